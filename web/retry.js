@@ -2,13 +2,40 @@
 import { currentSession } from "./api.js";
 import { answersPayment, contentOf, describe, hasAmount, refOf, status } from "./columns.js";
 import { ask } from "./dialog.js";
-import { button, dayField, field, h, hint, input, valuesIn } from "./dom.js";
+import { button, dayField, field, h, hint, input, select, valuesIn } from "./dom.js";
 import { memberField } from "./filters.js";
 import { money, requireAmount } from "./format.js";
 import { canBeRetried } from "./standing.js";
 
 // The frame replaces it with one that enters the order and shows its answer.
 export const retryHooks = { enter(_order) {} };
+
+// A wire that came to nothing is on the ledger as one dated sum, so the clerk says which it was.
+function paybackFields({ wired, interest, fees, value_date: day, loan }) {
+  if (!(wired || interest || fees || day)) return undefined;
+  const meaning = select("meaning", [
+    ["wired", "The whole wire, which the wallet splits"],
+    ["principal", "Principal, beside the interest and fees"],
+  ]);
+  meaning.value = interest || fees ? "principal" : "wired";
+  const charge = (label, name, value) => field(label, input(name, { inputmode: "decimal", value }));
+  const charges = [charge("Interest", "interest", interest), charge("Fees", "fees", fees)];
+  const always = [field("The amount is", meaning), dayField("Value date", "value_date", day)];
+  const fields = h("div", { class: "fields" }, always);
+  meaning.onchange = () => {
+    for (const one of charges) meaning.value === "wired" ? one.remove() : fields.append(one);
+  };
+  meaning.onchange();
+  const content = (amount) => {
+    const { meaning: chosen, value_date, ...parts } = valuesIn(fields);
+    const details = { loan, value_date };
+    for (const [name, text] of Object.entries(parts)) details[name] = requireAmount(text);
+    if (chosen === "wired") details.wired = requireAmount(amount);
+    const paysOnlyCharges = Object.keys(parts).length > 0 && !/[1-9]/.test(amount);
+    return { amount: paysOnlyCharges ? "0" : requireAmount(amount), details };
+  };
+  return { shown: [fields, loan && hint(`It goes first to the loan ${loan}.`)], content };
+}
 
 function openDialog(request) {
   const amount = input("amount", {
@@ -21,13 +48,14 @@ function openDialog(request) {
   const counterparty = to.querySelector("input");
   counterparty.value = request.counterparty;
   const due = request.details?.due && dayField("Due", "due", request.details.due);
+  const payback = request.operation === "pay" && paybackFields(request.details ?? {});
   // It names the failure that the clerk saw, so sending it twice asks afresh only once.
   const send = () =>
     retryHooks.enter({
       ...contentOf(request),
       ...(isPayment && { counterparty: counterparty.value }),
       ...(due && { details: { ...request.details, due: valuesIn(due).due } }),
-      amount: requireAmount(amount.value),
+      ...(payback ? payback.content(amount.value) : { amount: requireAmount(amount.value) }),
       try_again: true,
       after_receipt: request.receipt?.position,
     });
@@ -39,6 +67,7 @@ function openDialog(request) {
     isPayment && to,
     hasAmount(request) && field("Amount", amount),
     due,
+    payback?.shown,
     hint(
       request.pair?.drawn
         ? "Nothing more is drawn. The payment is sent afresh under the same reference."

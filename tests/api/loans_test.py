@@ -145,7 +145,7 @@ class LoansTest(unittest.TestCase):
         self.assertEqual(line.mill.refusal("drawAndPay", asked | {"ref": "FITS"})["code"],
                          "conflict")
         for details in ({"value_date": day(3)}, {"value_date": day(-400)}, {"due": day(1)},
-                        {"value_date": "2027-02-30"}, {"wired": "1"}, {"rate": "1"}, {"x": "1"},
+                        {"value_date": "2027-02-30"}, {"wired": "2"}, {"rate": "1"}, {"x": "1"},
                         {"interest": "100000000000000"}, {"loan": loan, "invoice": "FITS"}):
             order = line.payback("X", **details) | {"amount": "1"}
             refusal = line.bank.refusal("enterRequest", order)
@@ -302,8 +302,10 @@ class LoansTest(unittest.TestCase):
              for row in rows_in(result)],
             [["30.00", "10.00", "20.00", "0.00"], ["1034.17", "", "34.17", "1000.00"],
              ["3000.00", "", "", "3000.00"]])
-        for again in (wires, result):
-            self.assertEqual(self.import_file(line.bank, again.encode()), result)
+        self.assertEqual(self.import_file(line.bank, wires.encode()), result)
+        # The result states the wires' days, so it is another file of the same requests.
+        again = rows_in(self.import_file(line.bank, result.encode()))
+        self.assertEqual([row | {"invoice": ""} for row in again], list(rows_in(result)))
         line.bank("previewImport", wires.encode(), expect_total="4064.17")
         respelt = line.bank.refusal("beginImport", wires.replace("W-00", "W-").encode())
         self.assertEqual(str(respelt).count("may repeat"), 3)

@@ -8,7 +8,7 @@ from local_cluster import eventually
 
 
 class LoansPageTest(ClerkCase):
-    exporters = 3
+    exporters = 4
 
     def downloaded(self, name: str) -> str:
         file = self.page.downloads / name
@@ -57,6 +57,20 @@ class LoansPageTest(ClerkCase):
         self.page.expect(r"W-1\s+\$4,000.00\s+\$54.17", "dialog")
         self.page.look("loan")
         eventually(lambda: self.api(mill)("showBalances")["drawn"] == "6000.00", "the repayment")
+
+    def test_a_wire_that_is_tried_again_books_just_the_sum_that_is_typed(self) -> None:
+        line = Line(self.cluster, 4)
+        line.by_bank("terms", "T-RETRY", "--rate", "0", "--fee", "1")
+        line.lend("RETRIED", "1000", 30)
+        self.start_as(BANK)
+        self.page.go("Loans")
+        self.page.click("Pay back RETRIED")
+        self.page.fill("dialog", ref="W-SLIP", wired="30000")
+        self.page.agree()
+        self.page.click("Try again W-SLIP")
+        self.page.fill("dialog", amount="300.00")
+        self.agree_to("The whole wire")
+        self.expect_answer(r"Fees: 10.00.*\$290.00.*Committed")
 
     def test_charts_lead_to_their_loans(self) -> None:
         line = Line(self.cluster, 2)

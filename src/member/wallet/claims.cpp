@@ -18,7 +18,7 @@ Result<> Claims::load() {
 void Claims::add(Loss claim) {
   const auto [first, end] = claims_.equal_range(key_of(claim.state.request, false));
   const auto is_same = [&](const auto& other) {
-    return catalogue_.same_request(other.second.state.request, claim.state.request);
+    return catalogue_.same_request(claim.state.request, other.second.state.request);
   };
   if (claim.kind == Loss::Kind::doubt && std::any_of(first, end, is_same)) return;
   claim.number = last_number_ + 1;

@@ -20,6 +20,7 @@ struct Draft {
   struct Item {
     RecordView record;
     Outcome outcome{};
+    std::optional<Request> completed{};  // What the ledger gets, if not just what the clerk said.
   };
 
   Id id = 0;                // The contract's own number for it.

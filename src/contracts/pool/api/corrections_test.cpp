@@ -39,17 +39,9 @@ class Corrections : public ::testing::Test, public TestService {
                   {"counterparty", "mill"},
                   {"details", {{"wired", wired}}}});
   }
-  // As a program does, it sends the call again for as long as the wallet is catching up.
   std::string principal_of_wire(const std::string& ref, const std::string& wired) {
-    Response answer = wire(ref, wired);
-    for (int tries = 0; tries < 10 && answer.code() == "catching_up"; ++tries) {
-      loop.run_for(500ms);
-      answer = wire(ref, wired);
-    }
+    const Response answer = wire(ref, wired);
     return answer.json().value("amount", answer.text);
-  }
-  Response upload(const std::string& rows) {
-    return send(request_by("enterer", "POST /v1/imports", "ref,type,amount,to\n" + rows));
   }
 
   std::shared_ptr<Response> begin_to_get(const std::string& target) {
@@ -73,36 +65,6 @@ TEST_F(Corrections, AWireThatFollowsItsLoansAcceptanceAtOncePaysTheFee) {
   const json ids = json::array({ask_for("A", 10'000)});
   ASSERT_EQ(call("enterer", "POST /v1/payments/accept?wait=0", {{"ids", ids}}).status, 202);
   EXPECT_EQ(principal_of_wire("W", "51.00"), "50.00");
-}
-
-TEST_F(Corrections, AWireWaitsOnlyForTheAcceptanceOfALoanWhoseTurnComesFirst) {
-  lend("A", 5'000);
-  const auto begin_to_accept = [&](const std::string& id) {
-    const json body{{"ids", json::array({id})}};
-    ASSERT_EQ(call("enterer", "POST /v1/payments/accept?wait=0", body).status, 202);
-  };
-  begin_to_accept(ask_for("LATER", 1'000));
-  EXPECT_EQ(wire("W1", "1.50").json()["amount"], "1.00");
-  const std::string sooner =
-      ask_for("SOONER", 15'000, {.due = pool::date_at(loop.unix_time_ms(), {}) + 5});
-  EXPECT_THAT(upload(sooner + ",accept,150.00,mill\nW2,pay-wired,11.00,mill\n").text,
-              ::testing::HasSubstr("once that row has committed"));
-  begin_to_accept(sooner);
-  EXPECT_EQ(principal_of_wire("W3", "11.00"), "9.50");
-}
-
-TEST_F(Corrections, AFileCannotSplitAWireByLoansThatItsEarlierRowsWillChange) {
-  lend("A", 10'000);
-  ASSERT_EQ(principal_of_wire("SLIP", "15.00"), "14.00");
-  const std::string acceptance = ask_for("B", 10'000) + ",accept,100.00,mill\n";
-  const std::string reversal = "SLIP,reverse-payback,14.00,mill\n";
-  for (const std::string& above : {reversal, acceptance}) {
-    EXPECT_THAT(upload(above + "W,pay-wired,90.00,mill\n").text,
-                ::testing::HasSubstr("once that row has committed"));
-  }
-  ASSERT_EQ(upload(acceptance + "SMALL,pay-wired,1.00,mill\n" + reversal).status, 202);
-  loop.run_for(10s);
-  EXPECT_EQ(upload(reversal + "W,pay-wired,90.00,mill\n").status, 202);
 }
 
 TEST_F(Corrections, EveryScreenShowsAllOfALongCorrectionOrNoneOfItEvenAcrossARestart) {

@@ -60,31 +60,17 @@ Result<pool::Place> loan_of_invoice(const Context& context, notes::MemberId borr
   return fail("not_found", "this member owes nothing on an invoice with this reference");
 }
 
-// Likewise it must come to the same parts, though they have been paid.
-Result<> split_wire(const Context& context, Amount wired, const wallet::Request& earlier,
-                    wallet::Request& request, Details& details, pool::Lending::Drafts& drafts) {
-  if (request.operation != to_wallet(Operation::pay) ||
-      context.wallet.follower().head()->registry().find(*request.to)->role == notes::Role::bank) {
+// A view of an open wire has its sum as the amount too, and an approver restates that.
+Result<> make_wire(Amount wired, wallet::Request& request, Details& details) {
+  if (request.operation != to_wallet(Operation::pay)) {
     return fail("bad_request", "only a payback to an exporter takes `wired`");
   }
-  if (request.amount + details.interest + details.fees != Amount{}) {
-    return fail("bad_request", "give `wired`, or else the amount, interest and fees");
+  if (wired <= Amount{} || wired > pool::kMaxCharge) {
+    return fail("bad_amount", "a wire is from 0.01 to " + to_string(pool::kMaxCharge));
   }
-  if (is_same_wire(earlier, *request.to, wired, details)) {
-    request.amount = earlier.amount;
-    details = pool::unpack_details(earlier.details).value();
-    return {};
-  }
-  const pool::Engine& engine = engine_of(context);
-  const auto terms = engine.book().lent_to(*request.to).terms.value_or(pool::LineTerms{});
-  if (!details.value_date) details.value_date = date_at(engine.lending().now_ms(), terms.offset);
-  return engine.lending()
-      .split(*request.to, wired, details, drafts)
-      .map([&](const pool::Parts& parts) {
-        request.amount = parts.principal;
-        details.interest = parts.interest;
-        details.fees = parts.fees;
-      });
+  if (request.amount == Amount{}) request.amount = wired;
+  details.wired = wired;
+  return {};
 }
 
 // An empty one if the call makes a new request.
@@ -137,15 +123,8 @@ Result<> check_for_slips(const pool::Engine& engine, const wallet::Request& requ
 
 }  // namespace
 
-bool is_same_wire(const wallet::Request& payback, notes::MemberId borrower, Amount wired,
-                  const Details& stated) {
-  const Details then = pool::unpack_details(payback.details).value();
-  return payback.to == borrower && payback.amount + then.interest + then.fees == wired &&
-         then.loan == stated.loan && (!stated.value_date || stated.value_date == then.value_date);
-}
-
 Result<> complete_about_loans(const Context& context, Input& stated, const Retry& retry,
-                              wallet::Request& request, pool::Lending::Drafts& drafts) {
+                              wallet::Request& request) {
   Details details = pool::details_in(stated);
   const std::optional<std::string> invoice = stated.optional_text("invoice");
   const std::optional<Amount> wired = pool::amount_in(stated, "wired");
@@ -172,7 +151,7 @@ Result<> complete_about_loans(const Context& context, Input& stated, const Retry
       }));
     }
     if (earlier->ref.empty()) PLEDGER_TRY(check_for_slips(engine_of(context), request, details));
-    if (wired) PLEDGER_TRY(split_wire(context, *wired, *earlier, request, details, drafts));
+    if (wired) PLEDGER_TRY(make_wire(*wired, request, details));
   }
   request.details = pack(details);
   return {};

@@ -72,8 +72,7 @@ Result<> PoolPlugin::complete(const Context& context, Input& details, const Retr
                               wallet::Request& request) const {
   const pool::Operation operation = pool::from_wallet(request.operation);
   if (!has_counterparty(operation)) return {};
-  pool::Lending::Drafts drafts;
-  PLEDGER_TRY(complete_about_loans(context, details, retry, request, drafts));
+  PLEDGER_TRY(complete_about_loans(context, details, retry, request));
   if (!answers_a_payment(operation) && operation != pool::Operation::cancel) return {};
   return received_payment(engine_of(context).book(), request.ref).map([&](const auto& payment) {
     if (request.amount == notes::Amount{}) request.amount = payment.amount;

@@ -6,6 +6,7 @@
 #include <re2/re2.h>
 #include <unicode/normalizer2.h>
 #include <unicode/unistr.h>
+#include "contracts/pool/rules/wire.h"
 
 #include <algorithm>
 
@@ -228,9 +229,7 @@ void Lookalikes::compare(const pool::LedgerRequest& known) {
   compare_as_it_is(known);
   if (known.details.empty()) return;
   // A row may give a payback's whole wire.
-  const pool::Details details = pool::unpack_details(known.details).value();
-  compare_as_it_is(
-      {known.operation, known.ref, known.amount + details.interest + details.fees, known.to});
+  compare_as_it_is({known.operation, known.ref, whole_sum_of(known), known.to});
 }
 
 void Lookalikes::compare_as_it_is(const pool::LedgerRequest& known) {

@@ -54,7 +54,7 @@ uint8_t Details::fields() const {
   return uint8_t(flag(due.has_value(), has_due) | flag(value_date.has_value(), has_value_date) |
                  flag(loan.has_value(), has_loan) | flag(payback.has_value(), has_payback) |
                  flag(interest.cents != 0, has_interest) | flag(fees.cents != 0, has_fees) |
-                 flag(terms.has_value(), has_terms));
+                 flag(terms.has_value(), has_terms) | flag(wired.cents != 0, has_wired));
 }
 
 Bytes pack(const Details& details) {
@@ -68,6 +68,7 @@ Bytes pack(const Details& details) {
   if (details.interest.cents != 0) out.number(uint64_t(details.interest.cents));
   if (details.fees.cents != 0) out.number(uint64_t(details.fees.cents));
   if (details.terms) pack_line_terms(out, *details.terms);
+  if (details.wired.cents != 0) out.number(uint64_t(details.wired.cents));
   return out.take();
 }
 
@@ -83,6 +84,7 @@ Details read_details(notes::Unpacker& in) {
   if (has(Details::has_interest)) details.interest = charge();
   if (has(Details::has_fees)) details.fees = charge();
   if (has(Details::has_terms)) details.terms = unpack_line_terms(in);
+  if (has(Details::has_wired)) details.wired = charge();
   if (details.fields() != fields) in.reject();
   return details;
 }

@@ -22,6 +22,8 @@ struct Details {
   notes::Amount interest;
   notes::Amount fees;
   std::optional<LineTerms> terms;
+  // The whole sum of a wire that has yet to be split. The ledger never has it: see wire.h.
+  notes::Amount wired;
   bool operator==(const Details&) const = default;
 
   enum Field : uint8_t {
@@ -32,6 +34,7 @@ struct Details {
     has_interest = 16,
     has_fees = 32,
     has_terms = 64,
+    has_wired = 128,
   };
   uint8_t fields() const;
 };

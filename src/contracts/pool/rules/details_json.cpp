@@ -97,6 +97,7 @@ document::Json details_json(const Details& details) {
   if (details.payback) view["payback"] = to_string(*details.payback);
   if (details.interest.cents != 0) view["interest"] = to_string(details.interest);
   if (details.fees.cents != 0) view["fees"] = to_string(details.fees);
+  if (details.wired.cents != 0) view["wired"] = to_string(details.wired);
   return view;
 }
 

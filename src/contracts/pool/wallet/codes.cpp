@@ -1,6 +1,8 @@
 #include "contracts/pool/wallet/codes.h"
 
 #include "contracts/pool/rules/pair.h"
+#include "contracts/pool/rules/wire.h"
+
 namespace pledger::pool {
 namespace {
 
@@ -8,8 +10,13 @@ static_assert(to_wallet(Outcome::committed) == wallet::Outcome::committed);
 static_assert(to_wallet(Outcome::rejected) == wallet::Outcome::rejected);
 static_assert(to_wallet(Outcome::withdrawn) == wallet::Outcome::withdrawn);
 
+bool repeats(const wallet::Request& asked, const wallet::Request& held) {
+  return same_content(asked, held) || may_be_completed_as(from_wallet(asked), from_wallet(held));
+}
+
 wallet::Vocabulary make_vocabulary() {
   wallet::Vocabulary words{"pool", contract()};
+  words.same_content = repeats;
   for (uint8_t code = 0; is_pools(wallet::Operation{code}); ++code) {
     words.operations.push_back({wallet::Operation{code}, to_string(Operation{code})});
     words.operations.back().clerk_acts_on_it = Operation{code} == Operation::accept;
@@ -29,7 +36,9 @@ wallet::Vocabulary make_vocabulary() {
   refusal_of(Operation::cut, Outcome::no_room,
              "The amount is more than is left of the line's limit.");
   refusal_of(Operation::pay, Outcome::no_debt,
-             "A payback cannot exceed what is paid out on the line, less the paybacks under way.");
+             "A payback cannot exceed what is paid out on the line, less the paybacks under way "
+             "and any loan that came after its value date. Where such a loan is due sooner, book "
+             "one payback for each loan.");
   refusal_of(Operation::pay, Outcome::no_room,
              "The amount is more than the unused limit, or than the bank's line would take. "
              "A line takes nothing beyond its tenor or its expiry.");

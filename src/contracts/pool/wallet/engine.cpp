@@ -1,5 +1,6 @@
 #include "contracts/pool/wallet/engine.h"
 
+#include "contracts/pool/rules/wire.h"
 #include "contracts/pool/wallet/line_rules.h"
 #include "contracts/pool/wallet/state_of.h"
 #include "contracts/pool/wallet/upgrade/lines_upgrade.h"
@@ -93,6 +94,7 @@ Result<> Engine::open(wallet::Host& host) {
   tidy_later();
   PLEDGER_TRY(book_.emplace(host.store()).load());
   PLEDGER_TRY(lending_.emplace(host, *book_).load());
+  planner_.set_completer(completing_.emplace(judge_, *open_, *lending_));
   if (!book_->has_begun()) {
     PLEDGER_TRY(
         read_old_dealings(host.store()).map([&](auto read) { old_dealings_ = std::move(read); }));
@@ -109,18 +111,15 @@ Result<> Engine::open(wallet::Host& host) {
 Result<> Engine::check(const wallet::SealView& head, const notes::Member& self,
                        const wallet::Request& request) const {
   const LedgerRequest asked = from_wallet(request);
-  PLEDGER_TRY(check_request(head.registry(), self.id, asked));
+  PLEDGER_TRY(check_request(head.registry(), self.id, is_wire(asked) ? as_one_sum(asked) : asked));
   if (asked.is_about_loans()) PLEDGER_TRY(lending_->check(head, asked));
   return is_answer(from_wallet(request.operation)) ? check_answer(book(), request) : Result<>();
 }
 
-void Engine::on_entered(const wallet::RecordView& record) {
-  lending_->on_entered(record);
-  open_->on_entered(record);
-}
+void Engine::on_entered(const wallet::RecordView& record) { open_->on_entered(record); }
 
 void Engine::on_settled(const wallet::RequestRecord& record) {
-  lending_->on_settled(record);
+  if (record.saved.rank) completing_->on_settled(*record.saved.rank);
   open_->on_settled(record);
 }
 
@@ -137,10 +136,7 @@ Amount Engine::stake(const wallet::Request& request) const {
   // Terms hold for limits that are yet to be granted, so like a correction they are above any sum.
   if (is_correction(operation) || operation == Operation::terms)
     return notes::kMaxAmount + Amount{1};
-  if (operation == Operation::pay) {
-    const Details details = unpack_details(request.details).value_or(Details{});
-    return request.amount + details.interest + details.fees;
-  }
+  if (operation == Operation::pay) return whole_sum_of(from_wallet(request));
   if (!is_switch(operation) || !request.to) return request.amount;
   const CreditLine line = book().lent_to(*request.to);
   return std::max(line.limit, line.paid_out);

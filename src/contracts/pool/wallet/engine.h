@@ -6,6 +6,7 @@
 
 #include <map>
 
+#include "contracts/pool/wallet/completing.h"
 #include "contracts/pool/wallet/holdings.h"
 #include "contracts/pool/wallet/loans/lending.h"
 #include "contracts/pool/wallet/open_requests.h"
@@ -121,7 +122,9 @@ class Engine final : public wallet::Contract {
   mutable judging::Judge judge_{std::bind_front(&Engine::sealed, this)};
   plan::Planner planner_;
   std::optional<OpenRequests> open_;
+  std::optional<Completing> completing_;
   State::Ptr judged_under_;
+  bool were_loans_behind_ = false;
   bool will_go_on_ = false;
   bool is_time_to_tidy_ = false;
   Lifetime lifetime_;

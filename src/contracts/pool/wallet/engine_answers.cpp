@@ -31,7 +31,9 @@ std::string Engine::about(const wallet::Request& request) const {
 
 wallet::RecordView Engine::record_of(const wallet::Request& request) const {
   wallet::RecordView record = host_->find_unsealed(request.operation, request.ref);
-  return record && record->request() == request ? record : nullptr;
+  const bool is_same = record && record->request().round == request.round &&
+                       vocabulary().same_content(record->request(), request);
+  return is_same ? record : nullptr;
 }
 
 bool Engine::awaits_held_draw(const wallet::RequestState& state) const {

@@ -21,6 +21,7 @@ bool Engine::drafts_ahead_of_mail() const {
 std::optional<wallet::Draft> Engine::next_or_replace(const wallet::SealView& head,
                                                      std::span<const wallet::Draft::Id> young) {
   if (std::exchange(judged_under_, state_of(head)) != state_of(head)) judge_.on_books_changed();
+  if (std::exchange(were_loans_behind_, lending_->are_loans_behind())) judge_.on_books_changed();
   planner_.set_anchor(head.anchor());
   planner_.set_reserve(book().reserve().cash);
   planner_.hold_refusals(host_->awaits_mail());
@@ -60,8 +61,11 @@ wallet::Draft Engine::draft_of(const Job& job, const wallet::SealView& head) {
   Plan plan{.anchor = head.anchor(), .outputs = job.outputs};
   for (const auto& [rank, outcome] : job.items) {
     const wallet::RecordView& record = open_->at(rank);
-    plan.decisions.push_back({from_wallet(record->request()), outcome});
+    plan.decisions.push_back({completing_->request_of({rank, outcome}), outcome});
     draft.items.push_back({record, to_wallet(outcome)});
+    const LedgerRequest& booked = plan.decisions.back().request;
+    if (booked.details != record->request().details)
+      draft.items.back().completed = to_wallet(booked);
     if (!record->second) continue;
     plan.decisions.push_back({from_wallet(record->second->request()), outcome_of_payment(outcome)});
     draft.items.push_back({record->second, to_wallet(outcome)});

@@ -1,5 +1,6 @@
 #include "contracts/pool/wallet/open_requests.h"
 
+#include "contracts/pool/rules/wire.h"
 #include "contracts/pool/wallet/credit_line.h"
 #include "contracts/pool/wallet/pairs.h"
 
@@ -10,6 +11,11 @@ namespace {
 judging::Want want_of(const wallet::RequestRecord& record, wallet::Rank rank,
                       judging::LaneId lane) {
   using enum judging::PayKind;
+  if (!record.request().details.empty() && needs_completing(from_wallet(record.request()))) {
+    return {
+        rank, provisional_form_of(record.state()), record.saved.ruling ? plain : in_turn, 0, lane,
+        true};
+  }
   const judging::PayKind alone = record.saved.repeats_second ? again : plain;
   if (!record.second) return {rank, from_wallet(record.request()), alone, 0, lane, true};
   const LedgerRequest payment = from_wallet(record.second->request());
@@ -17,6 +23,15 @@ judging::Want want_of(const wallet::RequestRecord& record, wallet::Rank rank,
 }
 
 }  // namespace
+
+LedgerRequest provisional_form_of(const wallet::RequestState& state) {
+  LedgerRequest request = from_wallet(state.request);
+  if (!is_wire(request)) return request;
+  Details details = unpack_details(request.details).value();
+  if (!details.value_date) details.value_date = date_at(state.entered_ms, {});
+  request.details = pack(details);
+  return as_one_sum(std::move(request));
+}
 
 // A request never waits for one of a later rank, or two could wait for each other. So one that a
 // row waits for keeps the rank of its entry, or else stands between its draw and that row.

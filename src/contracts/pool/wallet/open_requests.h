@@ -9,6 +9,9 @@
 
 namespace pledger::pool {
 
+// The request as the ledger can take it before it is completed. A wire is then one dated sum.
+LedgerRequest provisional_form_of(const wallet::RequestState& state);
+
 class OpenRequests {
  public:
   OpenRequests(wallet::Host& host, judging::Judge& judge, plan::Planner& planner)

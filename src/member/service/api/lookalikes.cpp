@@ -11,7 +11,10 @@ Result<> check_unlike_others(const Context& context, const wallet::Request& requ
   for (const std::string& ref : *refs) {
     const auto other = wallet.find(request.operation, ref);
     PLEDGER_TRY(other);
-    if (!*other || !wallet.catalogue().same_content((*other)->request, request)) continue;
+    const wallet::Catalogue& catalogue = wallet.catalogue();
+    const bool is_alike = *other && (catalogue.same_content(request, (*other)->request) ||
+                                     catalogue.same_content((*other)->request, request));
+    if (!is_alike) continue;
     const auto own = wallet.find(request.operation, request.ref);
     PLEDGER_TRY(own);
     if (*own) break;

@@ -19,19 +19,6 @@ void reply_once_presentable(Context& context, const Call::Ptr& call, const walle
                    });
 }
 
-// A contract may fill in details from its books, and another copy's books may have been different.
-// So a call that lost to that copy is read once more, as it would be if it were sent again.
-void reply_as_if_sent_again(Context& context, const Call::Ptr& call, Input body,
-                            wallet::Answer answer) {
-  if (answer.is_conflict()) {
-    const auto again = read_request(context, body);
-    if (!again && again.error().code == "catching_up") return call->send_error(again.error());
-    if (again && same_content(*again, answer.state.request))
-      answer.novelty = wallet::Novelty::repeat;
-  }
-  reply_once_presentable(context, call, answer);
-}
-
 Result<Duration> wait_of(const Call& call) {
   Input query = query_of(call);
   const Duration wait = read_wait(query);
@@ -41,21 +28,14 @@ Result<Duration> wait_of(const Call& call) {
 Result<> enter_from(Context& context, const Call::Ptr& call, Input body, Duration wait) {
   const Retry retry = read_retry(body);
   const bool is_different = body.flag("different");
-  auto with_details = body.has("details") ? std::optional(body) : std::nullopt;
   const auto request = read_request(context, body, /*may_be_pair=*/false, retry);
   PLEDGER_TRY(request);
   if (!is_different) PLEDGER_TRY(check_unlike_others(context, *request));
   const auto earlier = retry.is_asked ? find_answer(context, name_of(*request)) : std::nullopt;
   PLEDGER_TRY(earlier);
-  Callback<const wallet::Answer&> reply =
-      std::bind_front(reply_once_presentable, std::ref(context), call);
-  if (with_details) {
-    reply =
-        std::bind_front(reply_as_if_sent_again, std::ref(context), call, std::move(*with_details));
-  }
   return enter_and_wait(context, *call, *request,
                         retry.is_asked && retry.starts_afresh(context, *earlier), wait,
-                        std::move(reply));
+                        std::bind_front(reply_once_presentable, std::ref(context), call));
 }
 
 Result<> enter(Context& context, const Call::Ptr& call) {

@@ -185,12 +185,13 @@ void Outbox::begin(Contract& contract, Draft& draft, const SealView& head, Provi
   const Id id = next_id_++;
   Attempt& attempt = attempts_[id] = {id, &contract, draft.id};
   attempt.started_at = attempt.oldest = parts_.ports.loop.now();
-  for (const auto& [view, outcome] : draft.items) {
+  for (const auto& [view, outcome, completed] : draft.items) {
     const SharedRecord record = parts_.book.find_unsealed(view->request());
     PLEDGER_CHECK(record == view && !record->state().outcome && !record->state().is_held);
     PLEDGER_CHECK(record->saved.ruling.value_or(outcome) == outcome);
     PLEDGER_CHECK(!std::exchange(record->has_attempt, true));
     attempt.items.emplace_back(record, outcome);
+    if (completed) attempt.completed.emplace(record.get(), *completed);
     attempt.oldest = std::min(attempt.oldest, record->pending_since);
   }
   attempt.unused_turn = draft.turn;
@@ -335,7 +336,8 @@ void Outbox::on_commit(Attempt& attempt, ledger::Position position) {
   ++parts_.counters.transactions;
   committed_end_ = std::max(committed_end_, position + 1);
   for (const auto& [record, outcome] : attempt.items) {
-    parts_.book.decide({record->request(), outcome}, position);
+    const auto completed = attempt.completed.extract(record.get());
+    parts_.book.decide({completed ? completed.mapped() : record->request(), outcome}, position);
   }
   if (attempt.stage == Stage::sent) time_commit(attempt);
   attempt.stage = Stage::committed;
@@ -404,6 +406,8 @@ std::optional<Outbox::Made> Outbox::on_sealed(const ledger::TreeHash& leaf,
 void Outbox::drop_rivals(const ledger::Nullifiers& spent) {
   std::vector<Id> beaten;
   for (const auto& [id, attempt] : attempts_) {
+    // The two may share a request key that is their contract's own, which explains a spend.
+    for (const auto& [record, outcome] : attempt.items) record->blocked_since.reset();
     // What an attempt spends is not known until it is built, and little is lost by dropping it.
     const ledger::Nullifiers& own = attempt.transaction.statement.nullifiers;
     if (own == ledger::Nullifiers{} || std::ranges::find_first_of(own, spent) != own.end()) {

@@ -77,6 +77,7 @@ class Outbox {
     Contract* contract = nullptr;
     Draft::Id draft = 0;
     std::vector<std::pair<SharedRecord, Outcome>> items;
+    std::map<const RequestRecord*, Request> completed{};  // As in Draft::Item.
     Stage stage = Stage::building;
     ledger::Transaction transaction;  // Its statement once it is built, and then its proof.
     std::optional<Client::CallId> call;

@@ -36,7 +36,7 @@ struct Vocabulary {
   // Its older relations, oldest first. A ledger that deployed one goes on with it.
   std::vector<ledger::ContractId> earlier_ids = {};
   // A contract that completes a request in its turn must know it again in its completed form.
-  bool (*same_content)(const Request& one, const Request& other) = wallet::same_content;
+  bool (*same_content)(const Request& asked, const Request& held) = wallet::same_content;
 };
 
 // Immutable, so any thread may use it. The vocabularies must outlive it.
@@ -63,14 +63,14 @@ class Catalogue {
     return entry_of(operation).follows;
   }
   std::string_view name_of_pair(Operation second) const { return entry_of(second).name_of_pair; }
-  // Whether the two ask for the same thing, though the ledger may have one in a completed form.
-  bool same_content(const Request& one, const Request& other) const {
-    return knows(one.operation) ? contract_of(one.operation).same_content(one, other)
-                                : wallet::same_content(one, other);
+  // Whether `asked` repeats `held`. The ledger may have that in a completed form.
+  bool same_content(const Request& asked, const Request& held) const {
+    return knows(asked.operation) ? contract_of(asked.operation).same_content(asked, held)
+                                  : wallet::same_content(asked, held);
   }
   // The same, of one round under one reference.
-  bool same_request(const Request& one, const Request& other) const {
-    return one.ref == other.ref && one.round == other.round && same_content(one, other);
+  bool same_request(const Request& asked, const Request& held) const {
+    return asked.ref == held.ref && asked.round == held.round && same_content(asked, held);
   }
   // Null for `committed`, `rejected` and `withdrawn`.
   const Vocabulary::Reason* refusal(Operation operation, Outcome outcome) const;

@@ -8,7 +8,7 @@
 namespace pledger::service {
 
 std::optional<Ending> ending_of(const pool::LedgerRequest& request, const RequestState& state) {
-  if (!same_content(to_wallet(request), state.request)) return Ending::conflict;
+  if (!pool::vocabulary().same_content(to_wallet(request), state.request)) return Ending::conflict;
   const Status status = status_of(state);
   if (!is_final(status)) return std::nullopt;
   if (status == Status::committed) return Ending::committed;

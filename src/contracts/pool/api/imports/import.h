@@ -41,18 +41,11 @@ struct Import {
   size_t requests() const;  // A draw-and-pay is two.
 };
 
-// A row that stated a whole wire. It is saved as this wallet split it, and with a value date.
-struct Wire {
-  uint32_t row = 0;
-  bool states_date = false;
-};
-
 // What is kept of an import's file beside its rows.
 struct Source {
   bool is_workbook = false;
   std::vector<sheets::BadRow> left_out;
   std::vector<std::string> detail_names;  // Its result has a column for each.
-  std::vector<Wire> wires{};              // These are read back singly, by ImportTables::wire.
 };
 
 wallet::FileId file_of(const ImportId& id);

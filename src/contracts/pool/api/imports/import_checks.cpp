@@ -117,33 +117,19 @@ class Checks {
       }
     }
     wallet::Request request = to_wallet(row.request);
-    if (sheet_.wires.contains(row.number))
-      stated["wired"] = to_string(std::exchange(request.amount, {}));
+    if (sheet_.wires.contains(row.number)) stated["wired"] = to_string(request.amount);
     Input in(std::move(stated));
-    PLEDGER_TRY(complete_about_loans(context_, in, {}, request, drafts_));
+    PLEDGER_TRY(complete_about_loans(context_, in, {}, request));
     const pool::LedgerRequest whole = pool::from_wallet(request);
     if (whole.details != row.request.details) completed_[row.number] = whole;
-    if (state && same_content(state->request, request)) return {};
+    if (state && pool::vocabulary().same_content(request, state->request)) return {};
     return engine_.lending().check(*context_.wallet.follower().head(), whole,
                                    /*is_for_later=*/true);
   }
 
-  // The wires below it are split as if it had been booked.
-  void note_for_wires(const sheets::Row& row) {
-    if (sheet_.wires.empty()) return;
-    const auto whole = completed_.find(row.number);
-    if (!delay_) return;
-    delay_ = engine_.lending().expect(
-        to_wallet(whole != completed_.end() ? whole->second : row.request), drafts_);
-  }
-
   void note_new(const sheets::Row& row) {
     std::string problem = lookalikes_->problem_at({row.number, row.request.operation});
-    if (!problem.empty()) {
-      alike_.try_emplace(row.number, std::move(problem));
-    } else if (!problems_.contains(row.number)) {
-      note_for_wires(row);
-    }
+    if (!problem.empty()) alike_.try_emplace(row.number, std::move(problem));
   }
 
   // Half of a draw-and-pay may be new only if it pays out a draw that stands.
@@ -173,7 +159,6 @@ class Checks {
   const pool::Engine& engine_;
   const sheets::Sheet& sheet_;
   std::map<uint32_t, pool::LedgerRequest> completed_;
-  pool::Lending::Drafts drafts_;
   Result<> delay_;  // It is no fault of a row, which must not be left out for it.
   std::vector<uint32_t> marked_as_entered_;
   std::shared_ptr<const sheets::Lookalikes> lookalikes_;

@@ -1,6 +1,7 @@
 #include "contracts/pool/api/imports/import_replies.h"
 
 #include <numeric>
+#include "contracts/pool/rules/wire.h"
 
 #include "contracts/pool/api/wiring.h"
 #include "contracts/pool/wallet/codes.h"
@@ -115,6 +116,10 @@ json row_json(const Context& context, const WholeRow& whole, std::string_view un
     return view;
   }
   json answer = views.state(*state);
+  if (needs_completing(row.request) && state->outcome == wallet::Outcome::committed) {
+    view["amount"] = answer["amount"];
+    view["details"].update(answer.value("details", json::object()));
+  }
   for (const char* name : {"status", "reason", "receipt", "payment", "undone", "pair"}) {
     if (answer.contains(name)) view[name] = std::move(answer[name]);
   }

@@ -31,12 +31,8 @@ std::vector<ResultColumn> result_columns(std::span<const std::string> detail_nam
 // As the file had it, so that the result can be uploaded again even if a wire left no principal.
 void show_as_wire(json& row) {
   json& details = row["details"];
-  details[sheets::kPrincipalOfWire] = row["amount"];
-  notes::Amount wired;
-  for (const char* part : {"fees", "interest", sheets::kPrincipalOfWire}) {
-    wired += notes::parse_amount(details.value(part, "")).value_or(notes::Amount{});
-  }
-  row["amount"] = to_string(wired);
+  if (row["status"] == "committed") details[sheets::kPrincipalOfWire] = row["amount"];
+  row["amount"] = details["wired"];
 }
 
 std::string name_for(std::string_view upload_name, bool is_workbook) {
@@ -63,7 +59,6 @@ std::variant<CsvReply, sheets::WorkbookWriter> make_writer(const Call::Ptr& call
 ResultFile::ResultFile(const Call::Ptr& call, std::string_view upload_name, bool is_workbook,
                        std::span<const std::string> detail_names, Slots::Slot slot)
     : columns_(result_columns(detail_names)),
-      has_wires_(std::ranges::count(detail_names, sheets::kPrincipalOfWire) > 0),
       name_(name_for(upload_name, is_workbook)),
       slot_(std::move(slot)),
       writer_(make_writer(call, name_, is_workbook, columns_)) {}
@@ -71,8 +66,7 @@ ResultFile::ResultFile(const Call::Ptr& call, std::string_view upload_name, bool
 void ResultFile::add(json row) {
   const auto operation = pool::parse_operation(row["operation"].get_ref<std::string&>());
   if (operation && row["status"] != "left_out") {
-    const bool is_wire =
-        has_wires_ && operation == pool::Operation::pay && row["details"].contains("value_date");
+    const bool is_wire = row.contains(json::json_pointer("/details/wired"));
     if (is_wire) show_as_wire(row);
     row["operation"] = sheets::word_for({.operation = *operation, .is_wire = is_wire});
   }

@@ -29,7 +29,6 @@ class ResultFile {
 
  private:
   std::vector<ResultColumn> columns_;
-  bool has_wires_;
   std::string name_;
   Slots::Slot slot_;
   std::variant<CsvReply, sheets::WorkbookWriter> writer_;

@@ -308,17 +308,6 @@ Result<> preview(Context& context, const Call::Ptr& call, Upload upload) {
   return {};
 }
 
-std::vector<Wire> wires_of(const sheets::Sheet& sheet) {
-  std::vector<Wire> wires;
-  for (const uint32_t row : sheet.wires) {
-    const auto stated = sheet.details.find(row);
-    wires.push_back({row, stated != sheet.details.end() &&
-                              std::ranges::count(stated->second, "value_date",
-                                                 &sheets::StatedDetail::name) > 0});
-  }
-  return wires;
-}
-
 Result<> begin(Context& context, const Call::Ptr& call, Upload upload) {
   sheets::Sheet& sheet = upload.sheet;
   PLEDGER_TRY(check_not_removed(context, *call));
@@ -326,11 +315,10 @@ Result<> begin(Context& context, const Call::Ptr& call, Upload upload) {
   PLEDGER_TRY(ImportProfiles(context.wallet.store())
                   .remember(std::move(sheet.profile), upload.forgets_profiles));
   const uint64_t entered_ms = context.audit_trail.date_entry_by(call->clerk.name);
-  begin_once(
-      context, call, {upload.id, upload.name, call->clerk.name, entered_ms, sheet.sums},
-      std::move(sheet.rows),
-      {sheet.encoding.empty(), std::move(sheet.left_out), sheet.detail_names, wires_of(sheet)},
-      std::move(upload.turn));
+  begin_once(context, call, {upload.id, upload.name, call->clerk.name, entered_ms, sheet.sums},
+             std::move(sheet.rows),
+             {sheet.encoding.empty(), std::move(sheet.left_out), sheet.detail_names},
+             std::move(upload.turn));
   return {};
 }
 

@@ -16,7 +16,6 @@ constexpr const char* kOriginsTable = "import_origins.1";
 constexpr const char* kSourcesTable = "import_sources.1";
 constexpr const char* kLeftOutTable = "import_left_out.1";      // By import and row.
 constexpr const char* kCellsTable = "import_left_out_cells.1";  // By import and row.
-constexpr const char* kWiresTable = "import_wires.1";           // By import and row.
 constexpr const char* kEnteredTable = "import_entered.1";
 constexpr const char* kDoneTable = "import_done.1";  // By import and slice.
 
@@ -103,13 +102,6 @@ void ImportTables::put_source(const ImportId& id, const Source& source) {
     store_.put(kLeftOutTable, encode(id, row.number), encode(SavedBadRow{row.number, row.problem}));
     store_.put(kCellsTable, encode(id, row.number), encode(row.cells));
   }
-  for (const Wire& wire : source.wires) store_.put(kWiresTable, encode(id, wire.row), encode(wire));
-}
-
-Result<std::optional<Wire>> ImportTables::wire(const ImportId& id, uint32_t row) const {
-  return origin(id).and_then([&](const std::optional<ImportId>& earlier) {
-    return earlier ? wire(*earlier, row) : store_.get_as<Wire>(kWiresTable, encode(id, row));
-  });
 }
 
 // Release 0.2 saved none, and its imports have only their names to go by.

@@ -29,8 +29,6 @@ class ImportTables {
 
   void put_source(const ImportId& id, const Source& source);
   Result<Source> source(const Import& import) const;
-  // A retry's rows are its origin's.
-  Result<std::optional<Wire>> wire(const ImportId& id, uint32_t row) const;
   // Without reading them.
   Result<size_t> count_left_out(const ImportId& id) const;
 

@@ -3,7 +3,6 @@
 #include <ranges>
 
 #include "base/check.h"
-#include "contracts/pool/api/loan_requests.h"
 #include "contracts/pool/api/upgrade/imports_upgrade.h"
 #include "contracts/pool/api/wiring.h"
 #include "contracts/pool/wallet/engine.h"
@@ -147,32 +146,7 @@ std::optional<ImportId> Imports::retry_that_awaits(const RequestState& state) co
 }
 
 Imports::Rows Imports::rows_of(const ImportId& id) const {
-  return [this, id](size_t first) -> Result<std::vector<sheets::Row>> {
-    auto rows = tables_.slice(id, first);
-    PLEDGER_TRY(rows);
-    for (sheets::Row& row : *rows) PLEDGER_TRY(adopt_split(id, row));
-    return rows;
-  };
-}
-
-// Another copy of the wallet may have got the same wire through, as its own books split it.
-Result<> Imports::adopt_split(const ImportId& id, sheets::Row& row) const {
-  pool::LedgerRequest& own = row.request;
-  if (own.operation != pool::Operation::pay) return {};
-  pool::Details details = pool::unpack_details(own.details).value_or(pool::Details{});
-  if (!details.value_date) return {};
-  const auto state = look_up(row);
-  PLEDGER_TRY(state);
-  if (!*state || ending_of(own, **state) != Ending::conflict) return {};
-  return tables_.wire(id, row.number).map([&](const std::optional<Wire>& wire) {
-    if (!wire) return;
-    if (!wire->states_date) details.value_date.reset();
-    const wallet::Request& other = (*state)->request;
-    if (!is_same_wire(other, own.to.value(), own.amount + details.interest + details.fees, details))
-      return;
-    own.amount = other.amount;
-    own.details = other.details;
-  });
+  return [this, id](size_t first) { return tables_.slice(id, first); };
 }
 
 Imports::Rows Imports::rows_in(std::vector<sheets::Row> rows) {

@@ -89,7 +89,6 @@ class Imports {
     std::optional<size_t> rows{};
   };
 
-  Result<> adopt_split(const ImportId& id, sheets::Row& row) const;
   Result<bool> needs_saving(const Saving& saving) const;
   void save_some(std::unique_ptr<Saving> saving);
   void end_saving(Saving& saving);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "contracts/pool/api/imports/import_tables.h"
+#include "contracts/pool/rules/wire.h"
 #include "wallet/upgrade/version1.h"
 
 namespace pledger::service {
@@ -12,6 +13,7 @@ constexpr const char* kOldImportsTable = "imports.1";
 constexpr const char* kOldRowsTable = "import_rows.1";
 constexpr const char* kOldSetbacksTable = "import_setbacks.1";
 constexpr const char* kOldLayoutsTable = "import_layouts.1";
+constexpr const char* kOldWiresTable = "import_wires.1";  // By import and row.
 
 struct OldSum {
   size_t count = 0;
@@ -61,10 +63,52 @@ Result<std::vector<sheets::Row>> old_rows_of(const wallet::Store& store, const I
   });
 }
 
+// Release 0.5 saved a wire's row as it was split at the upload, and listed such rows apart.
+struct OldWire {
+  uint32_t row = 0;
+  bool states_date = false;
+};
+
+Result<std::vector<OldWire>> old_wires_of(wallet::Store& store, const ImportId& id) {
+  return ImportTables(store).origin(id).and_then([&](const std::optional<ImportId>& origin) {
+    return origin ? old_wires_of(store, *origin)
+                  : store.list_as<OldWire>(kOldWiresTable, encode(id));
+  });
+}
+
+Result<> make_wires_whole(wallet::Store& store, Import import) {
+  auto wires = old_wires_of(store, import.id);
+  PLEDGER_TRY(wires);
+  if (wires->empty()) return {};
+  std::ranges::sort(*wires, {}, &OldWire::row);
+  ImportTables tables(store);
+  const size_t requests = import.requests();
+  import.sums.clear();
+  for (size_t first = 0; first < requests; first += ImportTables::kSliceRows) {
+    auto rows = tables.slice(import.id, first);
+    PLEDGER_TRY(rows);
+    for (sheets::Row& row : *rows) {
+      for (const OldWire& wire : std::ranges::equal_range(*wires, row.number, {}, &OldWire::row)) {
+        pool::Details details = pool::unpack_details(row.request.details).value();
+        if (!wire.states_date) details.value_date.reset();
+        row.request.details = pack(details);
+        row.request = as_wire(row.request);
+      }
+      add_to(import.sums, row.request);
+    }
+    tables.put_rows(import.id, *rows, first);
+  }
+  tables.put(import);
+  return {};
+}
+
 }  // namespace
 
 Result<> upgrade_imports(wallet::Store& store) {
   ImportTables tables(store);
+  const auto imports = tables.all();
+  PLEDGER_TRY(imports);
+  for (const Import& import : *imports) PLEDGER_TRY(make_wires_whole(store, import));
   const auto olds = store.list_as<OldImport>(kOldImportsTable);
   PLEDGER_TRY(olds);
   for (const OldImport& old : *olds) {
@@ -80,7 +124,7 @@ Result<> upgrade_imports(wallet::Store& store) {
   }
   // Releases 0.2 to 0.4 kept their counts right with the last of these.
   for (const auto* table :
-       {kOldSetbacksTable, kOldRowsTable, kOldImportsTable, "import_setbacks.2"}) {
+       {kOldWiresTable, kOldSetbacksTable, kOldRowsTable, kOldImportsTable, "import_setbacks.2"}) {
     const auto rows = store.list(table);
     PLEDGER_TRY(rows);
     for (const wallet::Row& row : *rows) store.erase(table, row.key);

@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kLookAhead = 1024;
 constexpr size_t kMostRowsLackingNotes = 128;
 constexpr size_t kMostCursorSteps = 2048;
+// A wire keeps its turn among all that books loans on its line, whoever entered that.
+constexpr const Lane* kAnyLane = nullptr;
 
 bool has_passed(const Entry& entry) {
   return entry.want.admission && entry.want.admission->only_as;
@@ -218,7 +220,8 @@ class Run::Pass {
       if (!entry.is_row && !run_.held_up_) run_.held_up_ = entry.want.request.to;
       return Reply::skip;
     }
-    const auto left = bookings_left_.find(std::pair(entry.lane, entry.want.request.to.value_or(0)));
+    const Lane* lane = entry.want.is_completed_in_turn() ? kAnyLane : entry.lane;
+    const auto left = bookings_left_.find(std::pair(lane, entry.want.request.to.value_or(0)));
     const bool is_too_soon = left != bookings_left_.end() && is_booking(entry) &&
                              !(left->second.only_open && only_opens(entry));
     if (entry.is_doomed || is_too_soon) return Reply::skip;
@@ -263,7 +266,8 @@ class Run::Pass {
 
   void leave_booking_to(const Entry& entry) {
     if (!is_booking(entry)) return;
-    bookings_left_[{entry.lane, *entry.want.request.to}].only_open &= only_opens(entry);
+    for (const Lane* lane : std::array<const Lane*, 2>{entry.lane, kAnyLane})
+      bookings_left_[{lane, *entry.want.request.to}].only_open &= only_opens(entry);
   }
 
   void leave_amounts_to(const Entry& entry, const Verdict& verdict) {
@@ -320,7 +324,7 @@ class Run::Pass {
   absl::flat_hash_map<std::pair<const Lane*, Counter>, Behind> behind_;
   absl::flat_hash_set<const Lane*> with_parked_;
   absl::flat_hash_set<MemberId> in_order_of_entry_;
-  absl::flat_hash_map<std::pair<Lane*, MemberId>, Bookings> bookings_left_;
+  absl::flat_hash_map<std::pair<const Lane*, MemberId>, Bookings> bookings_left_;
   bool has_seen_all_singles_ = false;
   bool has_stopped_ = false;
 };

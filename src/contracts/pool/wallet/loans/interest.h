@@ -22,6 +22,13 @@ struct Charge {
 };
 std::string to_string(Charge charge);
 
+// Pays as much of what is owed as is left, and returns that.
+inline Amount take_from(Amount& left, Charge owed) {
+  const Amount taken = owed.up_to(left);
+  left -= taken;
+  return taken;
+}
+
 class Accrual {
  public:
   Accrual(const LineTerms& terms, std::optional<Date> due) : terms_(terms), due_(due) {}

@@ -16,10 +16,12 @@ bool holds_correction(const wallet::HistoryLine& line) {
   return got != nullptr && is_correction(from_wallet(got->operation));
 }
 
-bool changes_loans(const wallet::Request& request) {
-  const Operation operation = from_wallet(request.operation);
-  return request.to && (operation == Operation::pay || operation == Operation::accept ||
-                        is_correction(operation));
+Posting as_next_payback(const LedgerRequest& payback, uint64_t unix_time_ms) {
+  return {.account = {true, payback.to.value()},
+          .step = {UINT64_MAX},
+          .unix_time_ms = unix_time_ms,
+          .amount = payback.amount,
+          .details = payback.details};
 }
 
 }  // namespace
@@ -65,15 +67,6 @@ uint64_t Lending::next_serial(MemberId borrower) const {
   return last != last_serials_.end() ? last->second + 1 : 0;
 }
 
-void Lending::on_entered(const wallet::RecordView& record) {
-  if (changes_loans(record->request()))
-    under_way_[{*record->request().to, record->ticket()}] = record;
-}
-
-void Lending::on_settled(const wallet::RequestRecord& record) {
-  if (record.request().to) under_way_.erase({*record.request().to, record.ticket()});
-}
-
 Result<const LoanBook*> Lending::loans() const {
   if (upgrade_.is_done()) return &loans_;
   return fail("catching_up",
@@ -91,74 +84,42 @@ uint64_t Lending::now_ms() const {
   return std::max(host_.loop().unix_time_ms(), head ? head->header.unix_time_ms : 0);
 }
 
-Posting Lending::as_next_payback(MemberId borrower, Amount amount, Bytes details) const {
-  return {.account = {true, borrower},
-          .step = {UINT64_MAX},
-          .unix_time_ms = now_ms(),
-          .amount = amount,
-          .details = std::move(details)};
-}
-
-Lending::Draft& Lending::draft_of(MemberId borrower, Drafts& drafts) const {
-  const auto [found, is_new] = drafts.try_emplace(borrower);
-  Draft& draft = found->second;
-  if (!is_new) return draft;
-  for (auto one = under_way_.lower_bound({borrower, {}});
-       one != under_way_.end() && one->first.first == borrower; ++one) {
-    const wallet::RequestState& state = one->second->state();
-    if ((state.outcome ? state.outcome : one->second->saved.ruling) > wallet::Outcome::committed)
-      continue;
-    if (state.request.operation == to_wallet(Operation::pay)) allot(state.request, draft.loans);
-    if (!state.is_held) note(state.request, draft.under_way);
-  }
-  return draft;
-}
-
-void Lending::note(const wallet::Request& request, Changes& changes) const {
-  const Operation operation = from_wallet(request.operation);
-  changes.has_correction |= is_correction(operation) && operation != Operation::write_back;
-  if (operation != Operation::accept) return;
+const Payment* Lending::payment_of(const LedgerRequest& acceptance) const {
+  if (acceptance.operation != Operation::accept) return nullptr;
   const auto& undecided = lines_.payments().open();
-  const auto payment = undecided.find(parse_place(request.ref).value_or(Place{}));
-  if (payment == undecided.end()) return;
-  changes.accepted.insert(
-      LoanTurn::of(unpack_details(payment->second.details).value().due, payment->first));
+  const auto found = undecided.find(parse_place(acceptance.ref).value());
+  return found != undecided.end() ? &found->second : nullptr;
 }
 
-// A busy line always has an acceptance under way, but seldom of a loan that is the next to be paid.
-bool Lending::Changes::affect(const LoanBook::Split& split, std::optional<Place> named) const {
-  return has_correction || std::ranges::any_of(accepted, [&](const LoanTurn& turn) {
-           return turn < split.reach || turn.id() == named;
-         });
+std::optional<LoanTurn> Lending::turn_of(const LedgerRequest& acceptance) const {
+  const Payment* payment = payment_of(acceptance);
+  if (payment == nullptr) return std::nullopt;
+  return LoanTurn::of(unpack_details(payment->details).value().due, payment->place);
 }
 
-void Lending::allot(const wallet::Request& payback, LoanBook::Draft& draft) const {
-  loans_.allot(as_next_payback(*payback.to, payback.amount, payback.details), now_ms(), draft);
-}
-
-Result<> Lending::expect(const wallet::Request& row, Drafts& drafts) const {
-  if (!changes_loans(row)) return {};
-  PLEDGER_TRY(loans_of({true, *row.to}));
-  Draft& draft = draft_of(*row.to, drafts);
-  row.operation == to_wallet(Operation::pay) ? allot(row, draft.loans) : note(row, draft.in_file);
-  return {};
-}
-
-Result<Parts> Lending::split(MemberId borrower, Amount wired, const Details& details,
-                             Drafts& drafts) const {
-  const Result<const LoanBook*> book = loans_of({true, borrower});
-  PLEDGER_TRY(book);
-  const Draft& draft = draft_of(borrower, drafts);
-  const auto split = (*book)->split(as_next_payback(borrower, wired, pack(details)), draft.loans);
-  if (draft.under_way.affect(split, details.loan)) {
-    return fail("catching_up", "a change to this line's loans is under way; try again in a moment");
+void Lending::expect(const LedgerRequest& request, LoanBook::Draft& draft) const {
+  if (request.operation == Operation::pay) {
+    loans_.allot(as_next_payback(request, now_ms()), now_ms(), draft);
+  } else if (const Payment* payment = payment_of(request)) {
+    Details details = unpack_details(payment->details).value();
+    details.value_date = unpack_details(request.details).value().value_date;
+    LoanBook::expect({.account = {true, payment->line.borrower},
+                      .step = {UINT64_MAX - 1},
+                      .unix_time_ms = now_ms(),
+                      .amount = payment->amount,
+                      .id = payment->place,
+                      .details = pack(details)},
+                     draft);
   }
-  if (draft.in_file.affect(split, details.loan)) {
-    return fail("conflict",
-                "a correction or an acceptance above changes the loans that this wire pays: upload "
-                "the wire once that row has committed");
-  }
-  return split.parts;
+}
+
+// Loans are dated by their seals, so a clock that is behind those must not put a wire before them.
+LoanBook::Completion Lending::complete(const wallet::RequestState& payback,
+                                       const LoanBook::Draft& draft) const {
+  const uint64_t clock_ms = host_.loop().unix_time_ms();
+  const uint64_t entered_ms = now_ms() - (clock_ms - std::min(clock_ms, payback.entered_ms));
+  return loans_.complete(as_next_payback(from_wallet(payback.request), entered_ms), now_ms(),
+                         draft);
 }
 
 void Lending::set_repays_unasked(bool does) {

@@ -2,8 +2,6 @@
 // about loans may be entered, and which a borrower's wallet makes without a clerk.
 #pragma once
 
-#include <set>
-
 #include "contracts/pool/wallet/loans/payback_cash.h"
 #include "contracts/pool/wallet/upgrade/loans_upgrade.h"
 
@@ -24,34 +22,22 @@ class Lending {
   }
   void on_taken(const Serial& serial);
   uint64_t next_serial(MemberId borrower) const;
-  // These two are as in wallet::Contract.
-  void on_entered(const wallet::RecordView& record);
-  void on_settled(const wallet::RequestRecord& record);
 
   // Fails with `catching_up` while an older store's loans are being worked out.
   Result<const LoanBook*> loans() const;
   // Likewise while a correction of this line is.
   Result<const LoanBook*> loans_of(const Account& account) const;
+  bool are_loans_behind() const { return !upgrade_.is_done() || loans_.is_mending(); }
   // The present by this machine's clock, since an idle ledger makes no seals.
   uint64_t now_ms() const;
-  // What is not in the book yet, and would change how a wire is split.
-  struct Changes {
-    bool has_correction = false;
-    std::set<LoanTurn> accepted;
-
-    bool affect(const LoanBook::Split& split, std::optional<Place> named) const;
-  };
-  struct Draft {
-    LoanBook::Draft loans;  // As the paybacks under way and a file's earlier rows will leave them.
-    Changes under_way;
-    Changes in_file;
-  };
-  using Drafts = std::map<MemberId, Draft>;  // By borrower.
-  // Fails if the parts depend on such a change: with `catching_up` if it is under way.
-  Result<Parts> split(MemberId borrower, Amount wired, const Details& details,
-                      Drafts& drafts) const;
-  // For a file's new row, which comes before the wires that are split afterwards.
-  Result<> expect(const wallet::Request& row, Drafts& drafts) const;
+  // Adds a request to an exporter that is to commit, and is in no seal. It is no correction of
+  // loans.
+  void expect(const LedgerRequest& request, LoanBook::Draft& draft) const;
+  // The turn of the loan that this acceptance would make, if its payment is undecided.
+  std::optional<LoanTurn> turn_of(const LedgerRequest& acceptance) const;
+  // As LoanBook::complete. The line's loans must be at hand.
+  LoanBook::Completion complete(const wallet::RequestState& payback,
+                                const LoanBook::Draft& draft) const;
 
   // These two are in loan_rules.cpp. The request has passed check_request, or has committed.
   // What passes `is_for_later` goes on passing, as it must for a file's rows to be entered.
@@ -74,10 +60,7 @@ class Lending {
 
  private:
   bool may_draw() const;
-  Posting as_next_payback(MemberId borrower, Amount amount, Bytes details) const;
-  void allot(const wallet::Request& payback, LoanBook::Draft& draft) const;
-  void note(const wallet::Request& request, Changes& changes) const;
-  Draft& draft_of(MemberId borrower, Drafts& drafts) const;
+  const Payment* payment_of(const LedgerRequest& acceptance) const;
   bool close_repayment(const LineBook::Reversal& reversal,
                        std::vector<wallet::Request>& requests) const;
   void add_refund(const LineBook::Reversal& reversal, std::vector<wallet::Request>& requests,
@@ -91,7 +74,6 @@ class Lending {
   LoansUpgrade upgrade_{host_, loans_};
   std::optional<ledger::Position> repays_from_;
   absl::btree_map<MemberId, uint64_t> last_serials_;
-  absl::btree_map<std::pair<MemberId, wallet::Ticket>, wallet::RecordView> under_way_;
 };
 
 }  // namespace pledger::pool

@@ -76,6 +76,24 @@ TEST_F(Loans, EachLaterPaybackRepaysItsDrawUnaskedAndOnceAmongCopies) {
   EXPECT_EQ(mill.on_ledger(), (Balances{{69'000}, {31'000}, {31'000}}));
 }
 
+TEST_F(Loans, TwoCopiesCannotPayBackMoreThanWasLent) {
+  TestParty press(world, kPress);
+  commit(alder, send(grant, "G", 50'000, kPress));
+  for (const int64_t cents : {600, 20'000}) {  // So the copies need not share a note.
+    Order pair = send(pay, "P" + std::to_string(cents), cents, kAlder);
+    pair.is_pair = true;
+    commit(alder, send(accept, to_string(commit(press, pair)), cents, kPress));
+  }
+  lend("INV", 9'000);
+  TestParty copy(world, kAlder);
+  copy.settle();
+  ASSERT_TRUE(alder->enter(send(pay, "W1", 9'000, kMill), {}));
+  ASSERT_TRUE(copy->enter(send(pay, "W2", 500, kMill), {}));
+  rest();
+  EXPECT_THAT(line().paid_out.cents, ::testing::AnyOf(0, 8'500));
+  EXPECT_TRUE(alder->pending().empty() && copy->pending().empty());
+}
+
 TEST_F(Loans, AReversalDrawsAgainJustWhatWasRepaidWithThatCash) {
   lend("INV", 9'000);
   const auto before = everything();

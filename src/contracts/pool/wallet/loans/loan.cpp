@@ -12,10 +12,7 @@ std::optional<LoanStanding> standing_of(const Loan& loan, const Viewpoint& viewp
     return booked_ms && *booked_ms < viewpoint.known_until_ms;
   };
   const auto is_later = [&](Date date) { return viewpoint.on && date > *viewpoint.on; };
-  if (!is_known(loan.booked_ms) ||
-      is_later(std::min(loan.value_date, date_at(loan.booked_ms, loan.offset())))) {
-    return std::nullopt;
-  }
+  if (!is_known(loan.booked_ms) || is_later(loan.first_day())) return std::nullopt;
   LoanStanding now{.day = viewpoint.on.value_or(date_at(viewpoint.unix_time_ms, loan.offset())),
                    .principal = loan.amount,
                    .due = loan.first_due};

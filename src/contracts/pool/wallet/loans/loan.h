@@ -50,6 +50,8 @@ struct Loan {
   bool operator==(const Loan&) const = default;
 
   UtcOffset offset() const { return terms ? terms->offset : UtcOffset{}; }
+  // The first day on which it can be paid back.
+  Date first_day() const { return std::min(value_date, date_at(booked_ms, offset())); }
 };
 
 struct Viewpoint {

@@ -41,10 +41,19 @@ void add_extension(Loan& loan, const Posting& posting) {
   if (std::ranges::count(loan.extensions, added) == 0) loan.extensions.push_back(added);
 }
 
-Amount take_from(Amount& left, Charge owed) {
-  const Amount taken = owed.up_to(left);
-  left -= taken;
-  return taken;
+Loan loan_of(const Posting& payout) {
+  const Details details = unpack_details(payout.details).value();
+  Loan loan{.account = payout.account,
+            .id = payout.id.value(),
+            .step = payout.step,
+            .ref = payout.ref,
+            .amount = payout.amount,
+            .is_between_banks = payout.is_between_banks,
+            .first_due = details.due,
+            .terms = details.terms,
+            .booked_ms = payout.unix_time_ms};
+  loan.value_date = details.value_date.value_or(date_at(payout.unix_time_ms, loan.offset()));
+  return loan;
 }
 
 }  // namespace
@@ -104,7 +113,7 @@ void LoanBook::book(Posting posting, Amount paid_out_before, uint64_t now_ms) {
     Draft draft;
     allot(posting, now_ms, draft);
     posting.loans.clear();
-    for (const auto& [id, change] : draft) {
+    for (const auto& [id, change] : draft.changes) {
       unlist(change.before, at);
       save(change.after, at);
       posting.loans.push_back(id);
@@ -113,18 +122,14 @@ void LoanBook::book(Posting posting, Amount paid_out_before, uint64_t now_ms) {
   }
 }
 
+void LoanBook::expect(const Posting& payout, Draft& draft) {
+  const Loan loan = loan_of(payout);
+  draft.changes[loan.id] = {loan, loan};
+  draft.new_loans.insert(LoanTurn::of(loan.first_due, loan.id));
+}
+
 void LoanBook::pay_out(const Posting& payout) {
-  const Details details = unpack_details(payout.details).value();
-  Loan loan{.account = payout.account,
-            .id = payout.id.value(),
-            .step = payout.step,
-            .ref = payout.ref,
-            .amount = payout.amount,
-            .is_between_banks = payout.is_between_banks,
-            .first_due = details.due,
-            .terms = details.terms,
-            .booked_ms = payout.unix_time_ms};
-  loan.value_date = details.value_date.value_or(date_at(payout.unix_time_ms, loan.offset()));
+  const Loan loan = loan_of(payout);
   save(loan, {payout.step, payout.unix_time_ms});
   label(loan, label_of(loan.ref));
 }
@@ -153,25 +158,9 @@ void LoanBook::allot(const Posting& payback, uint64_t now_ms, Draft& draft) cons
     instalment.paid.fees += std::exchange(left.fees, {});
     instalment.paid.interest += std::exchange(left.interest, {});
     if (instalment.paid == Parts{}) continue;
-    add_instalment(draft.try_emplace(loan.id, Change{loan, loan}).first->second.after,
+    add_instalment(draft.changes.try_emplace(loan.id, Change{loan, loan}).first->second.after,
                    std::move(instalment));
   }
-}
-
-LoanBook::Split LoanBook::split(const Posting& wire, const Draft& draft) const {
-  const std::optional<Place> named = unpack_details(wire.details).value().loan;
-  Amount left = wire.amount;
-  Parts parts;
-  LoanTurn reach;
-  in_turn(wire, /*pays_charges=*/true, draft, [&](const Loan& loan, const LoanStanding& owed) {
-    parts.fees += take_from(left, owed.fee.less(owed.fee_paid));
-    parts.interest += take_from(left, owed.interest.less(owed.interest_paid));
-    parts.principal += take_from(left, Charge::of(owed.outstanding));
-    if (loan.id != named) reach = LoanTurn::of(owed.due, loan.id);
-    return left > Amount{};
-  });
-  parts.principal += left;  // The payback is then refused as beyond its line.
-  return {parts, left > Amount{} ? LoanTurn::of({}, {UINT64_MAX}) : reach};
 }
 
 void LoanBook::in_turn(const Posting& payback, bool pays_charges, const Draft& draft,
@@ -179,8 +168,9 @@ void LoanBook::in_turn(const Posting& payback, bool pays_charges, const Draft& d
   const Details details = unpack_details(payback.details).value();
   const auto goes_on_after = [&](const Place& id) {
     if (payback.step.position < id.position) return true;
-    const auto changed = draft.find(id);
-    auto loan = changed != draft.end() ? changed->second.after : stored(payback.account, id);
+    const auto changed = draft.changes.find(id);
+    auto loan =
+        changed != draft.changes.end() ? changed->second.after : stored(payback.account, id);
     if (!loan || loan->cancelled_ms || payback.step < loan->step) return true;
     // Instalments with a later value date count too, so that nothing is paid twice.
     const uint64_t time_ms =
@@ -189,8 +179,15 @@ void LoanBook::in_turn(const Posting& payback, bool pays_charges, const Draft& d
         standing_of(*loan, {.unix_time_ms = time_ms, .extended_before = payback.step});
     return !owed || visit(std::move(*loan), *owed);
   };
+  const auto goes_on_unnamed = [&](const Place& id) {
+    return id == details.loan || goes_on_after(id);
+  };
+  auto new_loan = draft.new_loans.begin();
   const auto goes_on_in_turn = [&](const LoanTurn& turn) {
-    return turn.id() == details.loan || goes_on_after(turn.id());
+    for (; new_loan != draft.new_loans.end() && *new_loan < turn; ++new_loan) {
+      if (!goes_on_unnamed(new_loan->id())) return false;
+    }
+    return goes_on_unnamed(turn.id());
   };
   if (details.loan && !goes_on_after(*details.loan)) return;
 
@@ -212,6 +209,8 @@ void LoanBook::in_turn(const Posting& payback, bool pays_charges, const Draft& d
     }
   }
   while (charged && goes_on_in_turn(*charged)) charged = next_charged();
+  while (!charged && new_loan != draft.new_loans.end() && goes_on_unnamed(new_loan->id()))
+    ++new_loan;
 }
 
 void LoanBook::revise(const Account& account, const Place& id, const Booking& at, const Place& next,

@@ -35,7 +35,11 @@ class LoanBook {
     Loan before;
     Loan after;
   };
-  using Draft = std::map<Place, Change>;  // Changes that are not saved.
+  // Changes to one line that are not saved.
+  struct Draft {
+    std::map<Place, Change> changes;
+    std::set<LoanTurn> new_loans;
+  };
 
   // A slice of a correction does as much as reading `effort_at_once` postings.
   explicit LoanBook(wallet::Store& store, size_t effort_at_once = 8 * Slicer::kRows)
@@ -55,13 +59,17 @@ class LoanBook {
   // The loan with this reference on which anything is still owed.
   Result<std::optional<Loan>> find_unsettled(const Account& account, const std::string& ref) const;
   void allot(const Posting& payback, uint64_t now_ms, Draft& draft) const;
-  // What a wire would pay after the draft's paybacks. It settles one loan before the next. Its
-  // posting has the whole sum as its amount.
-  struct Split {
-    Parts parts;
-    LoanTurn reach;  // One more loan would take a share if its turn came before this.
+  static void expect(const Posting& payout, Draft& draft);
+
+  // How a wire, or a payback with a value date, is to be booked after the draft. Its posting has
+  // the time of its entry. A wire settles one loan before the next.
+  struct Completion {
+    bool fits = false;  // If not, it has no principal and no details.
+    Amount principal;
+    Details details;
+    LoanTurn reach;  // One more loan could change all this only if its turn came before this one.
   };
-  Split split(const Posting& wire, const Draft& draft) const;
+  Completion complete(const Posting& payback, uint64_t now_ms, const Draft& draft) const;
 
  private:
   static constexpr std::string_view kBacklogsTable = "loan_backlogs.1";  // By account.
@@ -92,6 +100,11 @@ class LoanBook {
   // Visits the loans that a payback may pay, for as long as `visit` returns true.
   void in_turn(const Posting& payback, bool pays_charges, const Draft& draft,
                absl::FunctionRef<bool(Loan, const LoanStanding&)> visit) const;
+  // These, and `complete`, are in loan_completing.cpp.
+  struct Shares;
+  Shares shares_of(const Posting& payback, const Draft& draft) const;
+  std::optional<Details> steer(Posting payback, const Shares& shares, const Draft& draft) const;
+
   std::optional<Loan> stored(const Account& account, const Place& id) const;
   // The loan is listed as it stood at `at`, and will be as it stands at `next`.
   void revise(const Account& account, const Place& id, const Booking& at, const Place& next,

@@ -128,15 +128,15 @@ struct Books {
       cents.push_back(standing.outstanding.cents);
     return cents;
   }
-  Parts split(int64_t wired, const Details& details) const {
-    return bank.loans
-        ->split({.account = {true, other},
-                 .step = {day + 1},
-                 .unix_time_ms = (day + 1) * kDayMs,
-                 .amount = {wired},
-                 .details = pack(details)},
-                {})
-        .parts;
+  Parts split(int64_t wired, Details details) const {
+    details.wired = {wired};
+    const Posting payback{.account = {true, other},
+                          .step = {day + 1},
+                          .unix_time_ms = (day + 1) * kDayMs,
+                          .amount = {wired},
+                          .details = pack(details)};
+    const auto booked = bank.loans->complete(payback, payback.unix_time_ms, {});
+    return {booked.details.fees, booked.details.interest, booked.principal};
   }
   Parts wire(const std::string& ref, int64_t wired, Details details = {}) {
     const Parts parts = split(wired, details);

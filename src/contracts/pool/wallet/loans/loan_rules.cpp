@@ -1,5 +1,6 @@
 // Which requests about loans may be entered. The books pass over one that fits nothing, so without
 // these checks it would commit and do nothing.
+#include "contracts/pool/rules/wire.h"
 #include "contracts/pool/wallet/line_rules.h"
 #include "contracts/pool/wallet/loans/lending.h"
 #include "contracts/pool/wallet/state_of.h"
@@ -24,6 +25,16 @@ Result<> check_value_date(Operation operation, Date value_date, uint64_t now_ms,
     return fail("bad_request", "the value date is more than a week ahead");
   }
   return {};
+}
+
+Result<> check_wire(const notes::Registry& registry, const LedgerRequest& wire) {
+  if (registry.find(*wire.to)->role == notes::Role::bank) {
+    return fail("bad_request", "only a payback to an exporter takes `wired`");
+  }
+  if (wire == as_wire(wire)) return {};
+  return fail(
+      "bad_request",
+      "give `wired` with at most a loan and a value date, or else the amount, interest and fees");
 }
 
 Result<Payment> payment_by(const LineBook& lines, const Place& id, MemberId borrower) {
@@ -95,6 +106,7 @@ Result<> Lending::check(const wallet::SealView& head, const LedgerRequest& reque
                         bool is_for_later) const {
   PLEDGER_TRY(check_has_loans(state_of(head)->format()));
   const Details details = unpack_details(request.details).value();
+  if (is_wire(request)) PLEDGER_TRY(check_wire(head.registry(), request));
   if (details.value_date) {
     PLEDGER_TRY(check_value_date(request.operation, *details.value_date, now_ms(), is_for_later));
   }

@@ -67,7 +67,9 @@ void Planner::fail(JobId id) {
 }
 
 Review Planner::review(JobId id) {
-  const Review review = judge_.review(id);
+  Review review = judge_.review(id);
+  if (review == Review::send && completer_ != nullptr)
+    review = completer_->review(jobs_.at(id), jobs_);
   review == Review::wait ? void(held_back_.insert(id)) : void(held_back_.erase(id));
   if (review == Review::send) judge_.on_sent(id);
   if (review == Review::drop) forget(id);
@@ -141,8 +143,29 @@ std::vector<MemberId> Planner::out_of_hints(std::span<const JobId> without) cons
   return members;
 }
 
+// A request that is in a job cannot be amended, so no job with one that may need it is replaced.
 std::optional<Choice> Planner::choose_job(const Capacity& capacity, size_t cores,
                                           std::span<const JobId> young) {
+  constexpr size_t kMostChoicesAtOnce = 8;
+  std::vector loose(young.begin(), young.end());
+  std::erase_if(loose, [this](JobId id) {
+    const auto job = jobs_.find(id);
+    return job != jobs_.end() && job->second.serial &&
+           std::ranges::any_of(job->second.items, [this](const Job::Item& item) {
+             return judge_.entry_of(item.rank).want.is_completed_in_turn();
+           });
+  });
+  for (size_t choices = 0; choices < kMostChoicesAtOnce; ++choices) {
+    std::optional<Choice> choice = choose_once(capacity, cores, loose);
+    if (choice) choice->job->serial = choice->run.serial();
+    if (!choice || completer_ == nullptr || !completer_->amend(*choice->job, jobs_)) return choice;
+  }
+  is_unfinished_ = true;
+  return std::nullopt;
+}
+
+std::optional<Choice> Planner::choose_once(const Capacity& capacity, size_t cores,
+                                           std::span<const JobId> young) {
   Choice choice = compose(capacity, cores);
   has_stuck_ = !choice.stuck.empty();
   is_unfinished_ = choice.run.is_unfinished();
@@ -312,7 +335,6 @@ Job Planner::start(Choice choice) {
   for (const JobId id : job.replaces) forget(id);
   job.id = next_job_.take();
   job.anchor = anchor_.seal;
-  job.serial = choice.run.serial();
   if (!has_just_given_back_ || job.is_merge) has_just_merged_ = job.is_merge;
   if (!job.items.empty()) calls_until_dormant_ = kCallsUntilDormant;
   for (const Piece& input : job.inputs) {

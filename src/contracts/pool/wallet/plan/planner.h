@@ -28,11 +28,27 @@ using wallet::Review;
 // that a merge does not show when its notes came.
 inline constexpr Duration kTidyPause = std::chrono::seconds(2);
 
+using Jobs = std::map<JobId, Job>;
+
+// Looks after the requests that are completed in their turn.
+class Completer {
+ public:
+  virtual ~Completer() = default;
+
+  // For a job that is about to start. If it has amended any request, the job must be chosen again.
+  virtual bool amend(const Job& job, const Jobs& in_flight) = 0;
+  // For a job that the judge would send.
+  virtual Review review(const Job& job, const Jobs& in_flight) = 0;
+};
+
 // It tells the judge of each job's start and end.
 class Planner {
  public:
   explicit Planner(judging::Judge& judge, size_t most_requests = kMaxRequestsPerTx)
       : judge_(judge), most_requests_(most_requests) {}
+
+  // It must outlive the planner's use.
+  void set_completer(Completer& completer) { completer_ = &completer; }
 
   // What a seal holds. A job whose transaction it is must be finished first. Any other job that
   // spends the note, or carries the request, is forgotten.
@@ -79,6 +95,8 @@ class Planner {
   const Piece* note_for(const Run::Offer& offer) const;
   std::optional<Choice> choose_job(const Capacity& capacity, size_t cores,
                                    std::span<const JobId> young);
+  std::optional<Choice> choose_once(const Capacity& capacity, size_t cores,
+                                    std::span<const JobId> young);
   std::optional<Choice> give_back(const Capacity& capacity, size_t cores);
   std::optional<Choice> spend_note_set_aside();
   Supply supply_of(const Stock& stock, std::span<const JobId> without = {}) const;
@@ -90,12 +108,13 @@ class Planner {
   void forget(JobId id);
 
   judging::Judge& judge_;
+  Completer* completer_ = nullptr;
   size_t most_requests_;
   ledger::Footing anchor_;
   Till till_;
   Amount reserved_cash_;
   std::map<ledger::Position, Piece> set_aside_;  // These are never free.
-  std::map<JobId, Job> jobs_;
+  Jobs jobs_;
   std::deque<JobId> failed_;
   std::set<JobId> held_back_;  // Proved, and waiting to be sent.
   JobId next_job_{1};

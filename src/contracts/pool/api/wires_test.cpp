@@ -1,0 +1,221 @@
+// A wire is split as if it were booked alone, at its place in the ledger's order.
+#include <fmt/format.h>
+
+#include "service/testing/story.h"
+
+namespace pledger::service::wires_test {
+namespace {
+
+using consortium::kAlder;
+using consortium::kMill;
+using enum pool::Operation;
+
+// The mill's line has a fee of 1%, and its rate comes to 0.1% a day.
+class Wires : public ::testing::Test, public TestService {
+ protected:
+  Wires() : TestService(kAlder) {
+    EXPECT_TRUE(Provenance{.has_place = true}.save(*storage));  // Another copy acts too.
+    cut_power_and_restart();
+    wait_until_ready();
+    set_terms("T", {});
+  }
+
+  void set_terms(const std::string& ref, pool::UtcOffset offset) {
+    const pool::LineTerms agreed{
+        .rate = {360'000}, .late_margin = {360'000}, .fee = {10'000}, .offset = offset};
+    ledger.commit(kAlder, {terms, ref, {}, kMill, 0, pack(pool::Details{.terms = agreed})});
+  }
+  pool::Date day(int later) const { return pool::date_at(loop.unix_time_ms(), {}) + later; }
+  json on(int later) const { return {{"value_date", to_string(day(later))}}; }
+
+  // Each payment is of 100.00.
+  std::string ask_for(const std::string& ref, std::optional<pool::Date> due = {}) {
+    ledger.commit(kMill, {pay, ref, {10'000}, kAlder, 0, pack(pool::Details{.due = due})});
+    loop.run_for(2s);
+    return call("viewer", "GET /v1/payments").json().at("payments").at(0).at("id");
+  }
+  std::string lend(const std::string& ref, int days_ago, std::optional<pool::Date> due = {}) {
+    std::string id = ask_for(ref, due);
+    ledger.commit(kAlder,
+                  {accept, id, {}, kMill, 0, pack(pool::Details{.value_date = day(-days_ago)})});
+    loop.run_for(2s);
+    return id;
+  }
+
+  static json wire(const std::string& ref, const std::string& wired,
+                   json details = json::object()) {
+    details["wired"] = wired;
+    return {{"operation", "pay"}, {"ref", ref}, {"counterparty", "mill"}, {"details", details}};
+  }
+  Response enter(const json& order) { return call("enterer", "POST /v1/requests?wait=30", order); }
+  json hand_in(const json& order, const std::string& clerk = "enterer") {
+    const Response answer = call(clerk, "POST /v1/requests?wait=0", order);
+    EXPECT_EQ(answer.status, 202) << answer.text;
+    return answer.json();
+  }
+  std::string upload(const std::string& rows) {
+    const Response answer =
+        send(request_by("enterer", "POST /v1/imports", "ref,type,amount,to\n" + rows));
+    EXPECT_EQ(answer.status, 202) << answer.text;
+    return "/v1/imports/" + answer.json().value("id", "");
+  }
+  void hold_above(const std::string& amount) {
+    ASSERT_EQ(call("administrator", "PUT /v1/policy", {{"approval_above", amount}}).status, 200);
+  }
+  void decide(const std::string& verb, const json& view) {
+    json restated;
+    for (const char* name : {"operation", "ref", "amount", "counterparty", "details"}) {
+      if (view.contains(name)) restated[name] = view[name];
+    }
+    const Response answer =
+        call("approver", "POST /v1/approvals/" + verb, {{"requests", json::array({restated})}});
+    ASSERT_LT(answer.status, 300) << answer.text;
+  }
+
+  // Once the wallet is at rest: its fee, interest and principal, or why it has none.
+  std::string split_of(const std::string& ref) {
+    loop.run_for(15s);
+    const json view = call("viewer", "GET /v1/requests?operation=pay&ref=" + ref).json();
+    if (view.value("status", "") != "committed")
+      return view.value("/reason/code"_json_pointer, view.dump());
+    return fmt::format("{} {} {}", view.value("/details/fees"_json_pointer, "0.00"),
+                       view.value("/details/interest"_json_pointer, "0.00"),
+                       view.value("amount", ""));
+  }
+  json loan(const std::string& id) {
+    loop.run_for(5s);
+    return call("viewer", "GET /v1/loans/" + id).json();
+  }
+};
+
+TEST_F(Wires, ARefusedRowTakesNothingFromTheRowsBelowIt) {
+  lend("A", 20);
+  const std::string file =
+      upload("W1,pay-wired,500.00,mill\nW2,pay-wired,2.00,mill\nW3,pay-wired,101.00,mill\n");
+  EXPECT_EQ(split_of("W1"), "no_debt");
+  EXPECT_EQ(split_of("W2"), "1.00 1.00 0.00");
+  EXPECT_EQ(split_of("W3"), "0.00 1.00 100.00");
+  const std::string result = call("viewer", "GET " + file + "/result").text;
+  EXPECT_THAT(result, ::testing::ContainsRegex("pay-wired.*W3.*101.00.*committed.*1.00.*100.00"));
+}
+
+TEST_F(Wires, OneThatAwaitsApprovalTakesNothingUntilItsTurn) {
+  lend("A", 20);
+  hold_above("10.00");
+  const json slip = hand_in(wire("SLIP", "20.00"));
+  const json large = hand_in(wire("LARGE", "30.00"));
+  enter(wire("SMALL", "2.00"));
+  decide("reject", slip);
+  decide("approve", large);
+  EXPECT_EQ(split_of("SMALL"), "1.00 1.00 0.00");
+  EXPECT_EQ(split_of("LARGE"), "0.00 1.00 29.00");
+}
+
+TEST_F(Wires, ARowThatIsTriedAgainIsSplitAfresh) {
+  const std::string file = upload("W,pay-wired,5.00,mill\n");
+  ASSERT_EQ(split_of("W"), "no_debt");
+  lend("A", 20);
+  ASSERT_EQ(call("enterer", "POST " + file + "/retry", json::object()).status, 202);
+  EXPECT_EQ(split_of("W"), "1.00 2.00 2.00");
+}
+
+TEST_F(Wires, ARowIsSplitByTheLoansThatTheRowsAboveItLeave) {
+  lend("A", 20);
+  enter(wire("SLIP", "15.00"));
+  upload("SLIP,reverse-payback,12.00,mill\n" + ask_for("B") +
+         ",accept,100.00,mill\nW,pay-wired,154.00,mill\n");
+  EXPECT_EQ(split_of("W"), "2.00 2.00 150.00");
+}
+
+TEST_F(Wires, ColleaguesWiresAndAcceptancesCountInTheLedgersOrder) {
+  const std::string old = lend("A", 20);
+  const std::string sooner = ask_for("SOONER", day(5));
+  hand_in(wire("W1", "2.00"));
+  hand_in(wire("W2", "11.00"), "both");
+  hand_in({{"operation", "accept"}, {"ref", sooner}}, "almighty");
+  hand_in(wire("W3", "6.00"));
+  EXPECT_EQ(split_of("W2"), "0.00 1.00 10.00");
+  EXPECT_EQ(split_of("W3"), "1.00 0.00 5.00");
+  EXPECT_EQ(loan(old)["owed"], "90.00");
+  EXPECT_EQ(loan(sooner)["owed"], "95.00");
+}
+
+TEST_F(Wires, OneThatAnotherCopyOvertakesIsSplitAgain) {
+  lend("A", 20);
+  hand_in(wire("W", "10.00"));
+  ledger.commit(kAlder, {pay, "THEIRS", {}, kMill, 0, pack(pool::Details{.fees = {100}})});
+  EXPECT_EQ(split_of("W"), "0.00 2.00 8.00");
+}
+
+TEST_F(Wires, APowerCutAtAnyMomentLeavesAWireItsSplitAndItsClerk) {
+  const std::string id = lend("A", 200);
+  for (Duration pause = 0ms; pause < 2s; pause += 100ms) {
+    const json order = wire("W" + std::to_string(pause.count()), "2.00");
+    hand_in(order);
+    loop.run_for(pause);
+    cut_power_and_restart();
+    wait_until_ready();
+    const json answer = enter(order).json();
+    EXPECT_EQ(answer.value("status", ""), "committed") << answer;
+    EXPECT_EQ(answer["entered_by"], "enterer");
+  }
+  EXPECT_EQ(loan(id)["outstanding"], "81.00");
+}
+
+TEST_F(Wires, ARespeltReferenceIsALookalikeBeforeTheSplitAndAfterIt) {
+  lend("A", 20);
+  hand_in(wire("WIRE-88", "10.00"));
+  EXPECT_EQ(enter(wire("WIRE 88", "10.00")).code(), "lookalike");
+  EXPECT_EQ(enter(wire("WIRE.88", "10.00", on(0))).code(), "lookalike");
+  ASSERT_EQ(split_of("WIRE-88"), "1.00 2.00 7.00");
+  EXPECT_EQ(enter(wire("WIRE88", "10.00")).code(), "lookalike");
+  EXPECT_EQ(enter(wire("WIRE/88", "10.01")).status, 200);
+}
+
+TEST_F(Wires, OneThatIsBookedLatePassesOverTheLoansThatCameAfterItsDay) {
+  const std::string old = lend("A", 20);
+  const std::string newer = lend("B", 0, day(5));
+  enter(wire("W", "12.00", on(-10)));
+  enter({{"operation", "pay"},
+         {"ref", "P"},
+         {"amount", "30.00"},
+         {"counterparty", "mill"},
+         {"details", on(-10)}});
+  enter(wire("BEYOND", "60.01", on(-10)));
+  EXPECT_EQ(split_of("W"), "1.00 1.00 10.00");
+  EXPECT_EQ(split_of("BEYOND"), "no_debt");
+  EXPECT_EQ(loan(old)["owed"], "60.60");
+  EXPECT_EQ(loan(newer)["owed"], "101.00");
+  EXPECT_EQ(enter(wire("W", "12.00", on(-10))).json()["repeat"], true);
+}
+
+TEST_F(Wires, OneThatIsReversedCanBeBookedAgainBehindALaterOne) {
+  const std::string id = lend("A", 20);
+  enter(wire("SLIP", "42.00", on(-10)));
+  enter(wire("LAST", "60.60"));
+  ASSERT_EQ(loan(id)["owed"], "0.00");
+  enter({{"operation", "reverse"}, {"ref", "SLIP"}});
+  lend("CASH", 0);  // It stands in for the refund.
+  enter(wire("RIGHT", "42.00", on(-10)));
+  EXPECT_EQ(split_of("RIGHT"), "1.00 1.00 40.00");
+  EXPECT_EQ(loan(id)["owed"], "0.00");
+}
+
+TEST_F(Wires, WhatLoansOweSettlesThemWhateverTheirTimeZones) {
+  set_terms("WEST", {-12 * 60});
+  const std::string first = lend("A", 20);
+  const std::string second = lend("B", 20);
+  set_terms("EAST", {14 * 60});
+  const std::string third = lend("C", 20);
+  const auto owed = [&](const std::string& id) {
+    return notes::parse_amount(std::string(loan(id)["owed"])).value();
+  };
+  enter(wire("ONE", to_string(owed(first))));
+  EXPECT_EQ(loan(first)["owed"], "0.00");
+  enter(wire("TWO", to_string(owed(second) + owed(third))));
+  EXPECT_EQ(loan(second)["owed"], "0.00");
+  EXPECT_EQ(loan(third)["owed"], "0.00");
+}
+
+}  // namespace
+}  // namespace pledger::service::wires_test

@@ -1,0 +1,49 @@
+#include "contracts/pool/rules/wire.h"
+
+namespace pledger::pool {
+namespace {
+
+// An order is compared with others before it is checked, so its details may be out of range.
+Details payback_details(const LedgerRequest& request) {
+  if (request.operation != Operation::pay) return {};
+  return unpack_details(request.details).value_or(Details{});
+}
+
+LedgerRequest without_parts(LedgerRequest payback, bool is_to_be_split) {
+  const Details details = payback_details(payback);
+  payback.amount = whole_sum_of(payback);
+  payback.details = pack({.value_date = details.value_date,
+                          .loan = details.loan,
+                          .wired = is_to_be_split ? payback.amount : Amount{}});
+  return payback;
+}
+
+}  // namespace
+
+bool is_wire(const LedgerRequest& request) { return payback_details(request).wired != Amount{}; }
+
+bool needs_completing(const LedgerRequest& request) {
+  return is_wire(request) || payback_details(request).value_date;
+}
+
+Amount whole_sum_of(const LedgerRequest& request) {
+  const Details details = payback_details(request);
+  return request.amount + details.interest + details.fees;
+}
+
+LedgerRequest as_wire(LedgerRequest payback) { return without_parts(std::move(payback), true); }
+
+LedgerRequest as_one_sum(LedgerRequest payback) { return without_parts(std::move(payback), false); }
+
+bool may_be_completed_as(const LedgerRequest& asked, const LedgerRequest& held) {
+  if (!needs_completing(asked) || held.operation != asked.operation || held.to != asked.to)
+    return false;
+  const LedgerRequest same_form = is_wire(asked) ? as_wire(held) : held;
+  const Details completed = payback_details(same_form);
+  Details stated = payback_details(asked);
+  if (!stated.value_date) stated.value_date = completed.value_date;
+  if (!stated.loan) stated.loan = completed.loan;
+  return asked.amount == same_form.amount && stated == completed;
+}
+
+}  // namespace pledger::pool

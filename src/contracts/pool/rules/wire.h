@@ -1,0 +1,25 @@
+// A wire is a payback of which the clerk gave only the whole sum, as its amount and as
+// Details::wired. Its request keeps that form until it has an outcome. The ledger has only parts.
+#pragma once
+
+#include "contracts/pool/rules/request.h"
+
+namespace pledger::pool {
+
+bool is_wire(const LedgerRequest& request);
+
+// Whether what the ledger is to get depends on the loans in the request's turn. A wire is split
+// then, and any payback with a value date is kept from the loans that came after that day.
+bool needs_completing(const LedgerRequest& request);
+
+// The amount, with any interest and fees.
+Amount whole_sum_of(const LedgerRequest& request);
+
+// These take a payback, in any form. The ledger has the second for a wire that did not commit.
+LedgerRequest as_wire(LedgerRequest payback);
+LedgerRequest as_one_sum(LedgerRequest payback);
+
+// Whether `held` has all that `asked` states, and beyond that only what completing it may add.
+bool may_be_completed_as(const LedgerRequest& asked, const LedgerRequest& held);
+
+}  // namespace pledger::pool

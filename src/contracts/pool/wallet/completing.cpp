@@ -1,0 +1,95 @@
+#include "contracts/pool/wallet/completing.h"
+
+#include "contracts/pool/rules/wire.h"
+
+namespace pledger::pool {
+
+using judging::PayKind;
+using plan::Job;
+using wallet::Review;
+
+bool Completing::amend(const Job& job, const plan::Jobs& in_flight) {
+  if (!job.serial) return false;
+  std::vector<Amendment> amendments = work_out(job, ahead_of(job, in_flight));
+  for (auto& [rank, request, kind] : amendments) judge_.amend(rank, std::move(request), kind);
+  return !amendments.empty();
+}
+
+// A busy line always has an acceptance under way, but seldom of a loan that is the next to be paid.
+// So acceptances take no serial, and keep their order only with the paybacks that reach them.
+Review Completing::review(const Job& job, const plan::Jobs& in_flight) {
+  if (reaches_.empty()) return Review::send;
+  const Items ahead = ahead_of(job, in_flight);
+  for (const Job::Item& earlier : ahead) {
+    const auto must_follow = [&](const Job::Item& own) {
+      return reaches(own, earlier) || reaches(earlier, own);
+    };
+    if (!open_.at(earlier.rank)->state().outcome && std::ranges::any_of(job.items, must_follow))
+      return Review::wait;
+  }
+  return work_out(job, ahead).empty() ? Review::send : Review::drop;
+}
+
+LedgerRequest Completing::request_of(const Job::Item& item) const {
+  LedgerRequest asked = from_wallet(open_.at(item.rank)->request());
+  if (!needs_completing(asked)) return asked;
+  if (item.outcome == Outcome::committed) return want_of(item).request;
+  return is_wire(asked) ? as_one_sum(want_of(item).request) : asked;
+}
+
+Completing::Items Completing::ahead_of(const Job& job, const plan::Jobs& in_flight) const {
+  const auto line_of = [](const Job& one) {
+    return one.serial ? one.serial->borrower : one.receiver;
+  };
+  Items ahead;
+  if (!line_of(job)) return ahead;
+  for (const auto& [id, other] : in_flight) {
+    if (id == job.id) break;
+    if (line_of(other) != line_of(job) || std::ranges::count(job.replaces, id) > 0) continue;
+    std::ranges::copy_if(other.items, std::back_inserter(ahead), [this](const Job::Item& item) {
+      return !judge_.entry_of(item.rank).is_doomed;
+    });
+  }
+  return ahead;
+}
+
+std::vector<Completing::Amendment> Completing::work_out(const Job& job, const Items& ahead) {
+  const auto is_in_turn = [this](const Job::Item& item) {
+    return want_of(item).is_completed_in_turn();
+  };
+  if (std::ranges::none_of(job.items, is_in_turn)) return {};
+  LoanBook::Draft draft;
+  for (const Job::Item& item : ahead) {
+    if (item.outcome == Outcome::committed) lending_.expect(want_of(item).request, draft);
+  }
+  std::vector<Amendment> amendments;
+  for (const Job::Item& item : job.items) {
+    const judging::Want& want = want_of(item);
+    Amendment right{item.rank, want.request, want.kind};
+    if (is_in_turn(item)) {
+      const wallet::RequestState& asked = open_.at(item.rank)->state();
+      const auto [fits, principal, details, reach] = lending_.complete(asked, draft);
+      reaches_[item.rank] = reach;
+      right = {item.rank, provisional_form_of(asked), fits ? PayKind::in_turn : PayKind::unfit};
+      if (fits) {
+        right.request.amount = principal;
+        right.request.details = pack(details);
+      }
+    }
+    if (item.outcome == Outcome::committed && right.kind != PayKind::unfit)
+      lending_.expect(right.request, draft);
+    if (right.request != want.request || right.kind != want.kind)
+      amendments.push_back(std::move(right));
+  }
+  return amendments;
+}
+
+bool Completing::reaches(const Job::Item& payback, const Job::Item& acceptance) const {
+  const auto reach = reaches_.find(payback.rank);
+  if (reach == reaches_.end() || acceptance.outcome != Outcome::committed) return false;
+  const std::optional<LoanTurn> turn = lending_.turn_of(want_of(acceptance).request);
+  return turn && (*turn < reach->second || turn->id() == reach->second.id() ||
+                  turn->id() == unpack_details(want_of(payback).request.details).value().loan);
+}
+
+}  // namespace pledger::pool
