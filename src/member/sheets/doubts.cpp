@@ -29,9 +29,10 @@ Topic topic_of_reply(const Confirmation& confirmation) {
   return topic_of("reply", confirmation.code, fmt::format("{}", confirmation.answers));
 }
 
-// A reply may come again with the call that saved it. Any other must not lose to saved answers.
-Result<> check_is_heeded(const Confirmation& confirmation, const Answers& saved) {
-  if (confirmation.code.empty() || saved.empty() || saved.contains(topic_of_reply(confirmation))) {
+// A reply may come again with the call that saved it. Any other must not lose to a profile.
+Result<> check_is_heeded(const Confirmation& confirmation, const Profile& saved) {
+  if (confirmation.code.empty() || saved.headings.empty() ||
+      saved.answers.contains(topic_of_reply(confirmation))) {
     return {};
   }
   return fail("reading_changed",
@@ -151,7 +152,7 @@ Result<> Doubts::settle(const std::vector<Line>& lines, const Confirmation& conf
     questions.list.push_back({doubt.fact + ". " + doubt.question, std::move(rows_of[index]),
                               doubt.choices, doubt.proposal});
   }
-  if (asked.empty()) return check_is_heeded(confirmation, profile.answers);
+  if (asked.empty()) return check_is_heeded(confirmation, profile);
   questions.code = fmt::format("{:08x}", uint32_t(short_hash("pledger.sheets.questions", shown)));
   open = std::move(questions);
   if (confirmation.code != open.code) {

@@ -128,6 +128,7 @@ void Notes::look_at_title(const std::string& where, std::string_view text, bool 
   }
   if (text.size() >= kLongestNoteBytes) unknown.emplace_back("…");
   const std::vector<std::string> telling = telling_words_in(text);
+  says_dollars_ |= std::ranges::any_of(telling, is_dollars);
   if (unknown.empty()) return note_plain_title(where, text, telling);
   const bool counts_the_rows = !heads_rows && lines_ > 2 && unknown.size() == 1 &&
                                figures == std::vector{std::to_string(lines_)};
@@ -252,13 +253,17 @@ void Notes::doubt_new_plain_titles() {
   }
 }
 
-// Nobody knows which words gave a clerk the unit. So once a layout has had another than dollars,
-// an answer holds only beside all the titles that it was given with, and no others.
+// Nobody knows which words gave a clerk the unit. So once a layout has had another than dollars, or
+// has lost the title that said dollars, an answer holds only beside all the titles that it was
+// given with, and no others.
 void Notes::tie_unit_to_wording() {
   const Answers& saved = layout_.known.answers;
   const auto other = std::ranges::find_if(saved, [](const auto& each) {
     return unit_named(each.second).value_or(Unit::dollars) != Unit::dollars;
   });
+  const Topic said_dollars = topic_of("said dollars", "");
+  if (says_dollars_) doubts_.remember(said_dollars);
+  const bool may_vary = other != saved.end() || (saved.contains(said_dollars) && !says_dollars_);
   std::string titles;
   for (const auto& [topic, id] : units_) titles += fmt::format("{} ", uint64_t(topic));
   const Topic wording = topic_of("wording", fmt::format("{}", fmt::join(headings_, "\n")), titles);
@@ -266,7 +271,7 @@ void Notes::tie_unit_to_wording() {
   for (const auto& [topic, id] : units_) {
     const Topic tied =
         topic_of("unit", std::to_string(uint64_t(wording)), std::to_string(uint64_t(topic)));
-    other != saved.end() ? doubts_.narrow(id, tied) : doubts_.save_also_as(id, tied);
+    may_vary ? doubts_.narrow(id, tied) : doubts_.save_also_as(id, tied);
     is_accounted_for |= !doubts_[id].is_presumed || saved.contains(tied);
   }
   if (other == saved.end() || (is_accounted_for && !saved.contains(wording))) return;

@@ -54,8 +54,9 @@ class Notes {
   std::vector<size_t> remarks_;                                   // The columns that are headed so.
   std::map<std::pair<size_t, bool>, std::vector<Label>> groups_;  // By column and `has_total`.
   std::map<Topic, DoubtId> units_;
-  std::set<DoubtId> agreeing_;              // The titles that only name the saved operation.
-  std::set<std::string> headings_;          // Of the amounts, with their signs.
+  std::set<DoubtId> agreeing_;      // The titles that only name the saved operation.
+  std::set<std::string> headings_;  // Of the amounts, with their signs.
+  bool says_dollars_ = false;
   std::set<std::string> saved_operations_;  // Those that the profile gives to rows.
   Words words_;
   std::set<const Verb*> verbs_of_lines_;

@@ -5,6 +5,8 @@
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
+#include <cmath>
+
 #include "sheets/text.h"
 
 namespace pledger::sheets {
@@ -16,7 +18,10 @@ constexpr const char* kFraction = "fraction";
 // Zero if the text has more than a number, such as a percent sign.
 double number_in(const DetailCell& cell) {
   double number = 0;
-  return absl::SimpleAtod(absl::StrReplaceAll(cell.text, {{",", "."}}), &number) ? number : 0;
+  return absl::SimpleAtod(absl::StrReplaceAll(cell.text, {{",", "."}}), &number) &&
+                 std::isfinite(number)
+             ? number
+             : 0;
 }
 
 double bare_number_in(const DetailCell& cell) {

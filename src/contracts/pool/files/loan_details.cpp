@@ -69,6 +69,9 @@ Result<Bytes> pack_stated(std::span<const StatedDetail> stated, pool::Operation 
   for (const auto& [name, value] : stated) {
     object[name] = name == "tenor" ? document::parse_untrusted(value) : document::Json(value);
   }
+  if (operation == pool::Operation::terms && !object.contains("rate")) {
+    return fail("bad_request", "terms need a rate, in a column headed Rate");
+  }
   const bool names_invoice = object.erase("invoice") > 0;
   document::Reader in(std::move(object));
   pool::Details details = pool::details_in(in);

@@ -158,6 +158,40 @@ TEST(Profiles, AUnitDoesNotOutliveAnyTitleThatItWasGivenWith) {
   }
 }
 
+TEST(Profiles, NorDoDollarsOutliveTheTitleThatNamedThem) {
+  const std::string table = "Alder Exports\nRef,Type,Amount\nA,draw,150";
+  EXPECT_THAT(insisted_on(table, after({}, "Amounts in dollars\n" + table)),
+              HasSubstr("What do the amounts count"));
+}
+
+TEST(Profiles, AllTheLinesOfInvoicesAreOneQuestion) {
+  const std::string file =
+      "Ref,Type,Amount,Quantity,Price\nA-1,draw,5,1000,1.00\nA-1,draw,5,2000,1.00\n"
+      "A-2,draw,6,3000,2.00\nA-2,draw,6,3000,4.00";
+  EXPECT_THAT(failure(file).questions.list.at(0).rows, ElementsAre(3, 5));
+}
+
+TEST(Profiles, AConfirmationDoesNotLoseToColumnsThatAColleagueStated) {
+  const std::string file = "Num,Type,Amount,Part\nA-1,draw,5.00,";
+  ReadOptions options = answering({}, file);
+  options.profiles = after({}, file, {.mapping = {{"reference_column", "Num"}}}).profiles;
+  EXPECT_EQ(code_of(file, options), "reading_changed");
+}
+
+TEST(Profiles, AnswersThatRelease05SavedWithoutEvidenceAskOnceMore) {
+  const ReadOptions old{
+      .profiles = {{.headings = {"amount", "ref"},
+                    .operation = "draw",
+                    .keeps_operation = true,
+                    .answers = {{topic_of("lasting", "", "draw"), kYes},
+                                {topic_of("note", "", "thousands"), "thousands"},
+                                {topic_of("trait 1 draw", "ref", "5 "), kSkip}}}}};
+  const std::string file = "In thousands\nRef,Amount\n70002,5\n70003,6";
+  EXPECT_THAT(insisted_on(file, old), AllOf(HasSubstr("In thousands"), HasSubstr("70002")));
+  EXPECT_THAT(read(file, after({"thousands", kEnter}, file, old)),
+              ElementsAre("draw 70002 5000.00", "draw 70003 6000.00"));
+}
+
 TEST(Profiles, ANewTitleOfKnownWordsAsksWhereTheOperationIsSaved) {
   for (const std::string table : {"\nNum,Total\nA-1,5.00", "\nRef,Type,Amount\nA-1,Item,5.00"}) {
     for (const auto& [first, next] : {std::pair{"Open Invoices", "Open Bills"},
