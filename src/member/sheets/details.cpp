@@ -157,7 +157,8 @@ void DetailColumns::look_at(const Record& record, Line& line) {
       continue;
     }
     if (column.splits) column.splits->look_at(record);
-    if (column.commas) column.commas->look_at(record);
+    // A result is written with decimal points.
+    if (column.commas && line.row_of_upload.empty()) column.commas->look_at(record);
     if (is_blank(text) && !look.flaws.has(Flaw::merged_across)) continue;
     DetailCell& cell = line.details.emplace_back(
         DetailCell{column.detail, column.place, std::string(text), look, column.flaw});
