@@ -113,6 +113,7 @@ Result<> StoredLedger::restore() {
   cut_ = {saved_seal_};
   new_snapshot_.reset();
   const Result<ledger::Snapshot> offered = snapshot();
+  snapshot_nullifiers_ = offered ? offered->checkpoint.spent.count : 0;
   snapshot_end_ = offered ? offered->checkpoint.header.end : 0;
   snapshot_seal_ = offered ? offered->checkpoint.header.number : UINT64_MAX;
   const auto kept = list_own(disk_, kKeptCheckpointPrefix);
@@ -216,6 +217,7 @@ void StoredLedger::retry_snapshot() const {
   if (!is_snapshot_unread_.exchange(false)) return;
   ledger::Position none = 0;
   if (const auto found = snapshot()) {
+    snapshot_nullifiers_ = found->checkpoint.spent.count;
     snapshot_end_.compare_exchange_strong(none, found->checkpoint.header.end);
   }
 }
@@ -236,7 +238,10 @@ Result<> StoredLedger::maintain() {
   if (!saving) return {};
   if (saving->snapshot) snapshot_seal_ = saving->snapshot->checkpoint.header.number;
   saved_seal_ = saving->seal;
-  if (saving->snapshot) snapshot_end_ = saving->snapshot->checkpoint.header.end;
+  if (saving->snapshot) {
+    snapshot_nullifiers_ = saving->snapshot->checkpoint.spent.count;
+    snapshot_end_ = saving->snapshot->checkpoint.header.end;
+  }
   return remove_kept_if_replaced();
 }
 

@@ -62,7 +62,7 @@ class StoredLedger {
   // memory.
   bool overloaded() const;
 
-  // These five may be called from any thread.
+  // These may be called from any thread.
   // No restart needs the seals up to this one, and nor does a peer that takes the snapshot.
   ledger::SealNumber unneeded_through() const {
     return replaces_kept_ != 0
@@ -72,6 +72,7 @@ class StoredLedger {
   // The newest whose nullifiers are all saved, so that they can be exported.
   Result<ledger::Snapshot> snapshot() const;
   ledger::Position snapshot_end() const { return snapshot_end_; }  // 0 if none can be read.
+  uint64_t snapshot_nullifiers() const { return snapshot_nullifiers_; }
   void retry_snapshot() const;  // Offers it again if it could not be read, and now can be.
   // Whether opening again would get past this head, since something can now be read. It is slow.
   bool can_pass(ledger::SealNumber head) const;
@@ -122,6 +123,7 @@ class StoredLedger {
   // A checkpoint from this seal on replaces the one that is kept. 0 if none is.
   std::atomic<ledger::SealNumber> replaces_kept_ = 0;
   mutable std::atomic<ledger::Position> snapshot_end_ = 0;
+  mutable std::atomic<uint64_t> snapshot_nullifiers_ = 0;
   std::atomic<ledger::SealNumber> snapshot_seal_ = UINT64_MAX;
   mutable std::atomic<bool> is_snapshot_unread_ = false;
 };

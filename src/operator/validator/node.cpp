@@ -8,6 +8,7 @@
 #include "net/process_metrics.h"
 #include "validator/intake/calls.h"
 #include "validator/membership/set_gossip.h"
+#include "validator/message_limits.h"
 #include "validator/recovery/epoch_watch.h"
 #include "validator/recovery/testimony.h"
 
@@ -141,7 +142,7 @@ void Node::receive(ValidatorId from, ByteView message) {
   Context& context = parts_->context;
   if (from == context.self()) return;
   const EpochLink::Opened opened = context.transport.open(message);
-  auto decoded = decode_message(opened.message);
+  auto decoded = decode_from_peer(opened.message);
   if (!decoded) return context.refuse(from, decoded.error());
   if (const auto* news = std::get_if<SetNews>(&*decoded))
     return parts_->gossip.receive(from, *news);

@@ -70,8 +70,8 @@ class TlsMesh final : public Mesh, MeshLink::Owner {
   }
 
   bool send(PeerId to, SharedBytes frame) override {
-    PLEDGER_CHECK(!frame->empty() && frame->size() <= options_.max_frame_bytes);
-    if (!is_connected(to)) return false;
+    PLEDGER_CHECK(!frame->empty());
+    if (!is_connected(to) || frame->size() > options_.max_frame_bytes) return false;
     const size_t queued = queued_bytes(to);
     if (queued > 0 && queued + frame->size() > options_.max_queue_bytes) return false;
     peers_[to].link->send_frame(std::move(frame));

@@ -58,8 +58,8 @@ class Mesh {
                                             MeshHandlers handlers);
   virtual ~Mesh() = default;
 
-  // False if the frame was dropped, since the peer is not connected or its queue is full.
-  // A frame has from 1 to `max_frame_bytes` bytes.
+  // False if the frame was dropped, since the peer is not connected, its queue is full, or the
+  // frame has more than `max_frame_bytes`. A frame is never empty.
   virtual bool send(PeerId to, SharedBytes frame) = 0;
 
   virtual bool is_connected(PeerId peer) const = 0;

@@ -176,6 +176,15 @@ TEST_F(MeshTest, AnOversizedFrameEndsTheConnectionUndelivered) {
   EXPECT_THAT(one.frames_from(0), ::testing::IsEmpty());
 }
 
+TEST_F(MeshTest, DropsAFrameThatIsTooLargeToSendAndGoesOn) {
+  options[0].max_frame_bytes = 2000;
+  Member zero(options[0]), one(options[1]);
+  ASSERT_TRUE(eventually([&] { return zero.send(1, Bytes(1)); }));
+  EXPECT_FALSE(zero.send(1, Bytes(2001)));
+  EXPECT_TRUE(zero.send(1, Bytes(2000)));
+  EXPECT_TRUE(eventually([&] { return one.frames_from(0).size() == 2; }));
+}
+
 TEST_F(MeshTest, RefusesAnotherLedger) {
   options[0].digest = {7};
   expect_only_the_sound_connect(options[0]);

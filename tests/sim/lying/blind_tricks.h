@@ -1,6 +1,9 @@
 // Lies that know nothing of the protocol.
 #pragma once
 
+#include <set>
+
+#include "net/mesh.h"
 #include "sim/lying/liar.h"
 
 namespace pledger::sim {
@@ -44,6 +47,27 @@ class Babble final : public Trick {
     }
     dice().one_in(4) ? liar().say_to_all(*message) : liar().say(to, *message);
   }
+};
+
+// Fills a few of its messages to the brim of a frame, and asks for all nullifiers at once.
+class Exaggerate final : public Trick {
+ public:
+  using Trick::Trick;
+
+  void alter(ValidatorId, validator::Message& message) override {
+    if (inflated_ < 3 && sent_.insert(message.index()).second && dice().one_in(2))
+      inflated_ += liar().mutator().inflate(message, net::MeshOptions{}.max_frame_bytes);
+  }
+
+  void tick() override {
+    if (!dice().one_in(20)) return;
+    const ledger::Position end = dice().below(liar().status().position + 1);
+    liar().say_to_all(validator::SpentWanted{dice().one_in(2) ? end : UINT64_MAX, 1, 0});
+  }
+
+ private:
+  std::set<size_t> sent_;  // By kind.
+  size_t inflated_ = 0;
 };
 
 // Keeps some kinds of message from some peers.

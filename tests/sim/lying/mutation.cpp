@@ -12,6 +12,13 @@ constexpr size_t kValuesRemembered = 48;
 constexpr size_t kLongList = validator::kMaxIdsInMessage + 1;
 constexpr size_t kMostBytesOfList = 1 << 20;
 
+template <class Visit>
+void for_each_flat_list(validator::Message& message, const Visit& visit) {
+  for_each_within(message, [&]<class Item>(std::vector<Item>& list) {
+    if constexpr (codec_detail::kIsFlat<Item>) visit(list);
+  });
+}
+
 }  // namespace
 
 template <class T>
@@ -129,6 +136,18 @@ void Mutator::learn(validator::Message message) { collect(message); }
 void Mutator::mutate(validator::Message& message) { change(message); }
 
 void Mutator::mutate(order::Payload& payload) { change(payload); }
+
+bool Mutator::inflate(validator::Message& message, size_t bytes) {
+  const size_t room = bytes - std::min(bytes, encode_message(message)->size());
+  size_t lists = 0;
+  for_each_flat_list(message, [&](auto&) { ++lists; });
+  if (lists == 0) return false;
+  size_t drawn = dice_.below(lists);
+  for_each_flat_list(message, [&](auto& list) {
+    if (drawn-- == 0) list.resize(list.size() + room / sizeof list.front());
+  });
+  return true;
+}
 
 validator::Message Mutator::invent_message() {
   validator::Message message;

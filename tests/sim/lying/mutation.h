@@ -16,6 +16,8 @@ class Mutator {
   // Each changes one part, at any depth.
   void mutate(validator::Message& message);
   void mutate(order::Payload& payload);
+  // Lengthens one list until the message has about so many bytes. False if it has no such list.
+  bool inflate(validator::Message& message, size_t bytes);
 
   validator::Message invent_message();
   validator::Command invent_command();

@@ -46,7 +46,9 @@ void for_each_part(T& value, Visit visit) {
 // Visits every part, at any depth, that `visit` takes. The innermost come first.
 template <class T, class Visit>
 void for_each_within(T& value, const Visit& visit) {
-  for_each_part(value, [&](auto& part) { for_each_within(part, visit); });
+  if constexpr (!std::is_same_v<T, Bytes>) {
+    for_each_part(value, [&](auto& part) { for_each_within(part, visit); });
+  }
   if constexpr (std::is_invocable_v<Visit, T&>) visit(value);
 }
 

@@ -1,5 +1,6 @@
 #include "sim/lying/stage.h"
 
+#include "net/mesh.h"
 #include "validator/epoch_link.h"
 
 namespace pledger::sim {
@@ -21,6 +22,11 @@ void Stage::intercept(ValidatorId from, ValidatorId to, validator::SharedBytes b
     has_liar_led_ |= body_in<order::Append>(message) != nullptr;
     return liar_->send(to, std::move(message));
   }
+  // The set of nullifiers is small here, so a portion is held to the policy's size.
+  const size_t most_bytes = std::holds_alternative<validator::SpentCopy>(message)
+                                ? 32 * validators.policy().history.spent_portion_bytes
+                                : net::MeshOptions{}.max_frame_bytes;
+  require(bytes->size() <= most_bytes, Promise::rest_go_on, "a sound validator sent too much");
   oracle.overhear(from, message);
   if (liar_ && to == liar_id_ && !liar_->hear(from, message)) return;
   validators.transmit(from, to, std::move(bytes));

@@ -30,6 +30,7 @@ std::vector<std::unique_ptr<Trick>> draw_tricks(Liar& liar) {
     draw<SmuggleProofs>(tricks, liar, "smuggles bad proofs");
     draw<Garble>(tricks, liar, "garbles");
     draw<Babble>(tricks, liar, "babbles");
+    draw<Exaggerate>(tricks, liar, "exaggerates", 8);
     draw<Withhold>(tricks, liar, "withholds");
   }
   if (!liar.world().dice.one_in(4)) tricks.push_back(std::make_unique<SignAnything>(liar));

@@ -49,6 +49,7 @@ void Signing::receive(ValidatorId from, CheckReply reply) {
   round.awaited.erase(from);
   typical_lateness_.add(context_.now() - round.checked_at.value_or(context_.now()));
   round.attestations.push_back(std::move(reply.attestation));
+  reply.tags.resize(std::min(reply.tags.size(), context_.id_limit()));
   round.tags.push_back(std::move(reply.tags));
   finish_if_signed(round);
 }

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "validator/message_limits.h"
+
 namespace pledger::validator {
 
 EntryGate::EntryGate(Context& context, BodyStore& bodies, BodyExchange& exchange,
@@ -21,7 +23,8 @@ EntryGate::EntryGate(Context& context, BodyStore& bodies, BodyExchange& exchange
 bool EntryGate::admits(ByteView bytes) const {
   Result<Command> command = decode_command(bytes);
   const bool is_own = ports_.core.leader() == context_.self();
-  return command && ports_.has_room() && (is_own || date_limit_.allows(date_of(*command))) &&
+  return command && is_within_limits(*command) && ports_.has_room() &&
+         (is_own || date_limit_.allows(date_of(*command))) &&
          std::ranges::all_of(bodies_of(std::move(*command)),
                              [&](const BodyId& id) { return bodies_.holds(id); });
 }

@@ -1,6 +1,7 @@
 #include "validator/repair/fragments.h"
 
 #include "crypto/random.h"
+#include "validator/message_limits.h"
 
 namespace pledger::validator {
 namespace {
@@ -68,7 +69,7 @@ std::optional<Message> FragmentJoiner::add(ValidatorId from, const Fragment& fra
   }
   partial.bytes.insert(partial.bytes.end(), fragment.bytes.begin(), fragment.bytes.end());
   if (partial.bytes.size() < fragment.total) return std::nullopt;
-  auto message = decode_message(std::exchange(partial, {}).bytes);
+  auto message = decode_from_peer(std::exchange(partial, {}).bytes);
   if (message && !std::holds_alternative<Fragment>(*message)) return std::move(*message);
   context_.refuse(from, {"malformed", "its fragments are not a message"});
   return std::nullopt;

@@ -1,13 +1,13 @@
 #pragma once
 
 #include "validator/history/seal_reader.h"
+#include "validator/message_limits.h"
 #include "validator/repair/fragments.h"
 
 namespace pledger::validator {
 
 // One reply is about this large, unless one seal is larger.
 inline constexpr size_t kSealRunBytes = 1 << 20;
-inline constexpr size_t kMaxSealsInRun = 256;
 
 // Gives peers seals, whole or rebuilt from shards.
 class SealServer {

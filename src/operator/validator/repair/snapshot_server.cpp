@@ -8,6 +8,8 @@ namespace {
 // Past these a request gets no reply, and its sender asks again.
 constexpr size_t kMaxReads = 128;
 constexpr size_t kMaxQueuedForPeer = 4 << 20;
+// The asker may be fetching an older snapshot, which had fewer nullifiers.
+constexpr size_t kPortionSlack = 8;
 
 }  // namespace
 
@@ -36,8 +38,17 @@ void SnapshotServer::serve(ValidatorId from, const SnapshotWanted&) {
       std::bind_front(&FragmentSender::send, &sender_, from));
 }
 
+// A portion is read whole, whatever part of it lies before the end that is wanted.
+bool SnapshotServer::is_modest(const SpentWanted& wanted) const {
+  const size_t most_bytes = kPortionSlack * context_.setup.policy.history.spent_portion_bytes;
+  return 0 < wanted.end && wanted.end <= stored_->snapshot_end() &&
+         wanted.portions >=
+             store::nullifier_portion_count(stored_->snapshot_nullifiers(), most_bytes);
+}
+
 // The receiver paces these, by asking for a few at a time.
 void SnapshotServer::serve(ValidatorId from, const SpentWanted& wanted) {
+  if (!is_modest(wanted)) return;
   reply(
       from,
       [stored = stored_, wanted] {

@@ -15,6 +15,7 @@ class SnapshotServer {
   void serve(ValidatorId from, const SpentWanted& wanted);
 
  private:
+  bool is_modest(const SpentWanted& wanted) const;
   template <class Read>
   void reply(ValidatorId to, Read read, Callback<SharedBytes> send);
 

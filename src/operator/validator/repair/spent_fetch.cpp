@@ -54,7 +54,8 @@ void SpentFetch::receive(ValidatorId from, SpentCopy copy) {
   const auto& [end, portions, portion] = copy.wanted;
   if (from == peer_) hearing();
   if (from != peer_ || end != end_ || portions != portions_ || asked_.erase(portion) == 0) return;
-  portion_bytes_ = copy.entries.size();
+  const bool is_first = next_to_take_ == 0 && arrived_.empty();
+  portion_bytes_ = std::max(copy.entries.size(), is_first ? 0 : portion_bytes_);
   arrived_[portion] = std::move(copy.entries);
   take_arrived();
   ask();

@@ -43,7 +43,7 @@ class SpentFetch {
   uint32_t next_to_ask_ = 0;
   uint32_t next_to_take_ = 0;
   uint32_t taken_ = 0;
-  size_t portion_bytes_;  // Of the last that came.
+  size_t portion_bytes_;  // Of the largest that came.
   Instant paced_until_;
   Alarm alarm_;
   Lifetime lifetime_;
