@@ -46,6 +46,14 @@ Result<uint64_t> first_free_run(FileSystem& disk) {
   });
 }
 
+Result<uint64_t> first_unused_run(FileSystem& disk) {
+  const auto runs = list_numbers(disk, kRunPrefix);
+  PLEDGER_TRY(runs);
+  return first_free_run(disk).map([&](uint64_t first_free) {
+    return std::max(first_free, (runs->empty() ? 0 : runs->back()) + 1);
+  });
+}
+
 Result<> remove_other_runs(FileSystem& disk, std::span<const RunLabel> listed) {
   auto numbers = list_numbers(disk, kRunPrefix);
   PLEDGER_TRY(numbers);

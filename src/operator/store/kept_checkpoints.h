@@ -20,6 +20,8 @@ Result<> take_checkpoint_back(FileSystem& disk, uint64_t number);
 
 // The runs with lower numbers belong to the kept checkpoint, and must be left alone.
 Result<uint64_t> first_free_run(FileSystem& disk);
+// The same, but above every run on the disk too, for a set that is written beside them.
+Result<uint64_t> first_unused_run(FileSystem& disk);
 // Removes the runs that are neither listed nor kept.
 Result<> remove_other_runs(FileSystem& disk, std::span<const RunLabel> listed);
 

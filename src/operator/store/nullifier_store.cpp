@@ -45,12 +45,12 @@ Result<std::unique_ptr<NullifierStore>> NullifierStore::draft(FileSystem& disk,
                                                               const NullifierSizes& sizes) {
   const auto numbers = list_numbers(disk, kRunPrefix);
   PLEDGER_TRY(numbers);
-  const auto first_free = first_free_run(disk);
-  PLEDGER_TRY(first_free);
+  const auto first_run = first_unused_run(disk);
+  PLEDGER_TRY(first_run);
   std::unique_ptr<NullifierStore> store(new NullifierStore(disk, sizes));
   store->hashes_ = RecentHashes(crypto::random<HashKey>());
   store->adopt(RunTree({}, sizes.filter_budget_bytes));
-  store->next_run_ = std::max(*first_free, (numbers->empty() ? 0 : numbers->back()) + 1);
+  store->next_run_ = *first_run;
   store->beside_.emplace();
   for (const uint64_t number : *numbers) store->beside_->push_back({.number = number});
   return store;

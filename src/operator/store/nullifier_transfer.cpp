@@ -10,6 +10,8 @@ namespace {
 
 constexpr uint8_t kMaxDepth = 15;
 constexpr size_t kUsualEntryBytes = 26;
+// Chance gives no portion more than twice its share of the entries and so many more.
+constexpr size_t kSpareEntries = 200;
 
 struct Portion {
   HashKey key;
@@ -24,6 +26,17 @@ uint8_t depth_for(uint64_t entries, size_t most) {
 }
 
 tl::unexpected<Error> bad_portions() { return damaged("the copy of the nullifier set"); }
+
+void add_salted(ledger::SpentHash& sum, const HashKey& key, ByteView packed,
+                const SpentSalt& salt) {
+  std::vector<PackedEntry> entries;
+  unpack_into(entries, key, packed);
+  for (const PackedEntry& entry : entries) {
+    ledger::ShortNullifier salted = entry.nullifier();
+    for (size_t at = 0; at < salted.bytes.size(); ++at) salted.bytes[at] ^= salt.bytes[at];
+    sum.add(salted, entry.spend());
+  }
+}
 
 }  // namespace
 
@@ -56,6 +69,13 @@ Result<Bytes> read_portion(FileSystem& disk, const HashKey& key, const RunTree::
   return encode(portion);
 }
 
+ledger::SpentHash salted_sum_of(ByteView portion, const SpentSalt& salt) {
+  const auto [key, packed] = decode<Portion>(portion).value();
+  ledger::SpentHash sum;
+  add_salted(sum, key, packed, salt);
+  return sum;
+}
+
 NullifierImport::NullifierImport(FileSystem& disk, const ledger::SpentHash& expected,
                                  uint32_t portion_count, const NullifierSizes& sizes)
     : disk_(&disk),
@@ -69,10 +89,7 @@ Result<NullifierImport> NullifierImport::begin(FileSystem& disk, const ledger::S
                                                uint32_t portion_count,
                                                const NullifierSizes& sizes) {
   PLEDGER_TRY(range_of_portion(0, portion_count));
-  // The checkpoint goes first, and for good, since the new runs reuse the names that it lists.
-  PLEDGER_TRY(remove_all(disk, kCheckpointName));
-  PLEDGER_TRY(remove_other_runs(disk, {}));
-  return first_free_run(disk).map([&](uint64_t first_run) {
+  return first_unused_run(disk).map([&](uint64_t first_run) {
     NullifierImport import(disk, expected, portion_count, sizes);
     import.next_run_ = first_run;
     return import;
@@ -87,6 +104,8 @@ Result<> NullifierImport::add(ByteView bytes) {
 
   const size_t known = entries_.size();
   unpack_into(entries_, checkpoint_.key, packed_.emplace_back(std::move(portion->packed)));
+  if (entries_.size() - known > 2 * (expected_.count / portion_count_) + kSpareEntries)
+    return bad_portions();
   for (const PackedEntry& entry : std::span(entries_).subspan(known)) {
     // The set's hash does not cover where an entry is placed, and a misplaced one is never found.
     if (!range->holds(entry.hash)) return bad_portions();
@@ -110,8 +129,21 @@ Result<> NullifierImport::write_run() {
   return {};
 }
 
+Result<ledger::SpentHash> NullifierImport::salted_sum(const SpentSalt& salt) const {
+  if (!is_whole()) return bad_portions();
+  ledger::SpentHash sum;
+  for (const RunLabel& label : checkpoint_.runs) {
+    const auto packed = Run::load(*disk_, label, 0).and_then([&](const Run& run) {
+      return run.read_entries(*disk_);
+    });
+    PLEDGER_TRY(packed);
+    add_salted(sum, checkpoint_.key, *packed, salt);
+  }
+  return sum;
+}
+
 Result<> NullifierImport::finish(Bytes state) {
-  if (next_portion_ != portion_count_ || received_ != expected_) return bad_portions();
+  if (!is_whole()) return bad_portions();
   checkpoint_.state = std::move(state);
   return checkpoint_.save(*disk_);
 }

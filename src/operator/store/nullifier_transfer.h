@@ -17,22 +17,31 @@ Result<HashRange> range_of_portion(uint32_t index, uint32_t count);
 Result<Bytes> read_portion(FileSystem& disk, const HashKey& key, const RunTree::Runs& runs,
                            HashRange range, ledger::Position end);
 
-// No NullifierStore may be open on the disk meanwhile. Until `finish` succeeds, one that opens
-// there is empty. After any error, begin again.
+// A forger can choose entries that give any SpentHash. It cannot if their hashes are salted with
+// bytes that are drawn afterwards.
+using SpentSalt = Blob<ledger::ShortNullifier::kSize, struct SpentSaltTag>;
+// Of a portion that this disk has given.
+ledger::SpentHash salted_sum_of(ByteView portion, const SpentSalt& salt);
+
+// It writes beside the set that is in use, which stays until `finish` succeeds and must be older
+// than the new one. No NullifierStore may be open on the disk meanwhile, and the next that opens
+// removes the runs of whichever set is left over. After any error, begin again.
 class NullifierImport {
  public:
-  // Erases the set that is in use, which must be older than the new one. A kept one stays.
   static Result<NullifierImport> begin(FileSystem& disk, const ledger::SpentHash& expected,
                                        uint32_t portion_count, const NullifierSizes& sizes = {});
 
   // Takes the portions of one sender in order. Fails with kDamaged on any other bytes.
   Result<> add(ByteView portion);
-  // Fails with kDamaged unless the portions were exactly the expected set.
+  // These two fail with kDamaged unless the portions had the expected count and sum. That stops no
+  // forger, so have the salted sum confirmed first. It reads the whole set back.
+  Result<ledger::SpentHash> salted_sum(const SpentSalt& salt) const;
   Result<> finish(Bytes state);
 
  private:
   NullifierImport(FileSystem& disk, const ledger::SpentHash& expected, uint32_t portion_count,
                   const NullifierSizes& sizes);
+  bool is_whole() const { return next_portion_ == portion_count_ && received_ == expected_; }
   Result<> write_run();
 
   FileSystem* disk_;

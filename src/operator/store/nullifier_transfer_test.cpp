@@ -51,6 +51,12 @@ TEST_F(NullifierTransfer, ACopyIsExactWhileItsSourceGrowsAndMerges) {
   sample::expect_holds(*copy, held, 0, held + 100);
 }
 
+TEST_F(NullifierTransfer, ACopyThatFailsLeavesTheSetThatWasInUse) {
+  sample::fill(*NullifierStore::open(target, kTransferSizes).value(), 0, 1000, 200);
+  ASSERT_FALSE(import([&](uint32_t index) { return portion(index, kCopied - 1); }));
+  sample::expect_holds(*NullifierStore::open(target, kTransferSizes).value(), 1000, 0, 2000);
+}
+
 TEST_F(NullifierTransfer, ACopyThatLacksOrAltersOneEntryIsNotKept) {
   EXPECT_EQ(import([&](uint32_t index) { return portion(index, kCopied - 1); }).error().code,
             kDamaged);

@@ -123,7 +123,7 @@ using Message =
                  SegmentCopies, BlocksWanted, BlocksCopy, SnapshotWanted, SnapshotCopy, SpentWanted,
                  SpentCopy, SetNews, ChangeReport, FormatReport, SignedBody, order::LinkReport,
                  ClockReport, CertificateWanted, ledger::Certificate, ChainWanted, ChainCopy,
-                 BadProofFound>;
+                 BadProofFound, SpentSumWanted, SpentSum>;
 
 SharedBytes encode_message(const Message& message);
 Result<Message> decode_message(ByteView bytes);

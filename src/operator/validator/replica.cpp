@@ -17,7 +17,7 @@ CatchUp::History history_of(const Storage& storage, const order::Status& log) {
 }  // namespace
 
 Replica::Replica(Context& context, Voter& voter, Storage storage, FeedServer& feed,
-                 ShardServer& shard_server, Endings endings)
+                 ShardServer& shard_server, SnapshotGivers& givers, Endings endings)
     : context_(context),
       voter_(voter),
       feed_(feed),
@@ -31,7 +31,7 @@ Replica::Replica(Context& context, Voter& voter, Storage storage, FeedServer& fe
                   .record_due = std::bind_front(&Sealing::record_is_due, &commits_.sealing),
                   .seal_damaged = std::bind_front(&RepairJobs::seal_damaged, &repairs_)}),
       repairs_(context, storage, history_of(storage, voter.ordering().core().status(context.now())),
-               commits_, old_seals_.reader(),
+               commits_, givers, old_seals_.reader(),
                {.fault = std::bind_front(&Replica::fault, this),
                 .snapshot_wanted =
                     [this](ValidatorId from) {

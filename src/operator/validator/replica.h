@@ -22,7 +22,7 @@ class Replica {
   };
 
   Replica(Context& context, Voter& voter, Storage storage, FeedServer& feed,
-          ShardServer& shard_server, Endings endings);
+          ShardServer& shard_server, SnapshotGivers& givers, Endings endings);
   ~Replica() { voter_.set_listener(std::nullopt); }
 
   void receive(ValidatorId from, Message message);

@@ -29,6 +29,7 @@ void Replica::receive(ValidatorId from, Message message) {
           [&](BlocksCopy& copy) { old_seals_.receive(from, std::move(copy)); },
           [&](const SnapshotWanted& wanted) { repairs_.snapshot_server().serve(from, wanted); },
           [&](const SpentWanted& wanted) { repairs_.snapshot_server().serve(from, wanted); },
+          [&](const SpentSumWanted& wanted) { repairs_.snapshot_server().serve(from, wanted); },
           [&](const ChangeReport& report) { reconfiguration_.receive(from, report); },
           [&](const FormatReport& report) { commits_.format_switch.receive(from, report); },
           // The voter takes these, and no peer sends them in fragments.
@@ -44,6 +45,7 @@ void Replica::receive(ValidatorId from, Message message) {
           [](const SegmentsWanted&) {},
           [](const SnapshotCopy&) {},
           [](const SpentCopy&) {},
+          [](const SpentSum&) {},
           [&](const Fragment& fragment) {
             if (auto whole = repairs_.join(from, fragment)) receive(from, std::move(*whole));
           },

@@ -161,7 +161,7 @@ void Supervisor::opened(Result<Storage> storage) {
             later([this, start = std::move(start)]() mutable { remake(std::move(start)); });
           }};
   replica_ = std::make_unique<Replica>(context_, *voter_, std::move(*storage), feed_, shard_server_,
-                                       std::move(endings));
+                                       givers_, std::move(endings));
   spdlog::info("recovering from seal {}", replica_->head().seal.number);
 }
 
@@ -183,16 +183,20 @@ void Supervisor::fetch_snapshot(ValidatorId peer) {
   close();
   after_writes([this, peer, head] {
     later([this, peer, head] {
-      snapshot_ =
-          std::make_unique<SnapshotFetch>(context_, peer, stored_, head, [this](Result<> fetched) {
-            later([this, fetched = std::move(fetched)] { fetched_snapshot(fetched); });
+      snapshot_ = std::make_unique<SnapshotFetch>(
+          context_, peer, stored_, head,
+          [this, peer, began = context_.now()](const Result<>& fetched) {
+            later([=, this] { fetched_snapshot(peer, began, fetched); });
           });
     });
   });
 }
 
-void Supervisor::fetched_snapshot(const Result<>& fetched) {
-  if (!fetched) return restart(fetched.error());
+void Supervisor::fetched_snapshot(ValidatorId peer, Instant began, const Result<>& fetched) {
+  if (!fetched) {
+    givers_.failed(peer, context_.now() - began);
+    return restart(fetched.error());
+  }
   context_.metrics.snapshots_fetched.Increment();
   close();
   open();

@@ -32,13 +32,14 @@ class Supervisor {
   void halt(const Error& error);
   void later(Task step);
   void fetch_snapshot(ValidatorId peer);
-  void fetched_snapshot(const Result<>& fetched);
+  void fetched_snapshot(ValidatorId peer, Instant began, const Result<>& fetched);
   void remake(Remaking::Start start);
   void remade(const Result<>& ended);
 
   Context& context_;
   FeedServer& feed_;
   ShardServer shard_server_;
+  SnapshotGivers givers_{context_};
   StoredChain stored_;  // Of the last opening.
   ChainServer chain_server_;
   ForkWatch fork_watch_;

@@ -48,6 +48,7 @@ class Liar {
   World& world() const { return world_; }
   Mutator& mutator() { return mutator_; }
   const validator::Status& status() const { return status_; }  // As of the last tick.
+  const store::MemoryFileSystem& disk() const { return validators_.disk(self_); }
   std::optional<ledger::Seal> own_seal(ledger::SealNumber number) const;
   // Sent or heard. Each kind is as likely as any other.
   std::optional<validator::Message> any_past_message();

@@ -4,6 +4,7 @@
 
 #include "ledger/starts.h"
 #include "validator/recovery/testimony.h"
+#include "validator/testing/false_nullifiers.h"
 
 namespace pledger::sim {
 namespace {
@@ -250,6 +251,8 @@ void Oracle::check() {
     report.require(id == liar_ || is_excused(id) ||
                        is_one_chain([&](const Signed& one) { return one.since.contains(id); }),
                    Promise::signs_one_chain, fmt::format("v{} has signed two histories", id));
+    report.require(!validator::testing::FalseNullifiers::are_on(validators_.disk(id)),
+                   Promise::nullifier_once, fmt::format("v{} has taken false nullifiers", id));
   }
   for (const ledger::Certificate& certificate : passed_on_ | std::views::values) {
     Signed within{certificate.seal};

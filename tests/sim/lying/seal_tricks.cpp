@@ -102,6 +102,15 @@ void ForgeHistory::alter(ValidatorId, validator::Message& message) {
   if (describes_segments && dice().one_in(3)) liar().mutator().mutate(message);
 }
 
+void ForgeNullifiers::alter(ValidatorId, validator::Message& message) {
+  auto* copy = std::get_if<validator::SpentCopy>(&message);
+  if (copy == nullptr) return;
+  const auto [forged, is_new] = by_end_.try_emplace(copy->wanted.end);
+  if (is_new)
+    forged->second = validator::testing::FalseNullifiers::forge(liar().disk(), forged->first);
+  if (forged->second) copy->entries = forged->second->portion(copy->wanted);
+}
+
 void SmuggleProofs::tick() {
   if (!dice().one_in(40)) return;
   const auto seal = liar().own_seal(liar().status().certified);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "sim/lying/liar.h"
+#include "validator/testing/false_nullifiers.h"
 
 namespace pledger::sim {
 
@@ -40,6 +41,16 @@ class ForgeHistory final : public Trick {
  public:
   using Trick::Trick;
   void alter(ValidatorId to, validator::Message& message) override;
+};
+
+// Gives false nullifiers that keep the count and the sum of hashes which the ledger recorded.
+class ForgeNullifiers final : public Trick {
+ public:
+  using Trick::Trick;
+  void alter(ValidatorId to, validator::Message& message) override;
+
+ private:
+  std::map<ledger::Position, std::optional<validator::testing::FalseNullifiers>> by_end_;
 };
 
 // As an origin, has a peer check a transaction with no proof, and spreads it as if that had passed.

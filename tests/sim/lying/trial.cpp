@@ -41,6 +41,7 @@ class Trial {
  private:
   void lie() {
     const bool drops_seals = ledger::is_coded_among(size_) && dice_.one_in(4);
+    if (drops_seals && dice_.one_in(2)) spend_many();
     pass(drops_seals ? kUntilSealsAreDropped : dice_.up_to(1s));
     const ValidatorId anyone = dice_.below(size_);
     stage_.corrupt(dice_.one_in(2) ? anyone : validators_.newest_leader().value_or(anyone));
@@ -62,6 +63,13 @@ class Trial {
     world_.is_calm = true;
     world_.between_validators = {};
     validators_.heal();
+  }
+
+  // Only a large set of nullifiers can be forged.
+  void spend_many() {
+    for (int burst = 0; burst < 8; ++burst, pass(100ms)) {
+      for (int count = 0; count < 32; ++count) stage_.callers.submit(dice_.below(size_));
+    }
   }
 
   void require_service(order::Term term) {

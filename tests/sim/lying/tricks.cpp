@@ -19,7 +19,9 @@ void draw(std::vector<std::unique_ptr<Trick>>& tricks, Liar& liar, std::string_v
 
 std::vector<std::unique_ptr<Trick>> draw_tricks(Liar& liar) {
   std::vector<std::unique_ptr<Trick>> tricks;
-  while (tricks.empty()) {
+  // It comes first, since it needs messages that no other trick has altered.
+  draw<ForgeNullifiers>(tricks, liar, "makes up nullifiers with the right sum", 2);
+  for (const size_t rare = tricks.size(); tricks.size() == rare;) {
     draw<Stall>(tricks, liar, "stalls", 20);
     draw<Equivocate>(tricks, liar, "gives followers different entries");
     draw<ForgeEntries>(tricks, liar, "forges entries");

@@ -4,6 +4,7 @@
 #include "ledger/ledger.h"
 #include "order/types.h"
 #include "store/coded/shard_file.h"
+#include "store/nullifier_transfer.h"
 
 namespace pledger::validator {
 
@@ -65,6 +66,17 @@ struct SpentWanted {
 struct SpentCopy {
   SpentWanted wanted;
   Bytes entries;
+};
+
+// Each validator cuts its set in its own way, so only the sums of all portions can be compared.
+struct SpentSumWanted {
+  SpentWanted spent;
+  store::SpentSalt salt;
+};
+
+struct SpentSum {
+  SpentSumWanted wanted;
+  ledger::SpentHash sum;
 };
 
 }  // namespace pledger::validator

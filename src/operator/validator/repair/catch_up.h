@@ -39,6 +39,7 @@ class CatchUp {
   // A peer whose snapshot would be much less to fetch than the seals up to it. The replica ends for
   // that, so it is given only once a certificate shows that there is more to fetch.
   std::optional<ValidatorId> take_snapshot_offer();
+  bool prefers_snapshot(const SealCopies& copies) const;
   bool note_offer(ValidatorId from, const SealCopies& copies);  // Says whether it is one.
 
   // The leader's log now starts after this entry. That lapses unless it is repeated, or a
@@ -62,7 +63,6 @@ class CatchUp {
   void absorb_arrived();
   void give_up_uncertified();
   void discard_arrived(std::optional<ValidatorId> source);
-  bool prefers_snapshot(const SealCopies& copies) const;
   std::optional<SealsWanted> next_gap() const;
   bool ask(const SealsWanted& wanted);
   void pass_over(ValidatorId peer);

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "validator/repair/spent_check.h"
+
 namespace pledger::validator {
 namespace {
 
@@ -47,9 +49,9 @@ void Remaking::receive(ValidatorId from, Message message) {
   } else if (auto* segments = std::get_if<SegmentCopies>(&message)) {
     keeper_.receive(std::move(*segments));
   } else if (auto* copies = std::get_if<SealCopies>(&message)) {
-    if (copies->first == kHeadWanted.first && copies->last > start_.head) {
-      give_way(fmt::format("validator {} has got further", from));
-    }
+    if (copies->first == kHeadWanted.first && copies->last > start_.head) further_.insert(from);
+    if (further_.size() >= vouchers_needed(context_))
+      give_way("enough peers can vouch for a snapshot");
     if (done_ && seal_repair_.awaits(*copies)) seal_repair_.receive(from, std::move(*copies));
   } else if (const auto* fragment = std::get_if<Fragment>(&message)) {
     seal_repair_.hearing_from(from);
@@ -111,8 +113,8 @@ void Remaking::tick() {
   ticker_.ring_by(now + kRemakingTickGap);
   if (now >= report_at_) {
     report_at_ = now + kProgressGap;
-    spdlog::warn("no peer has a snapshot; making the nullifiers again from seal {} of {}", next_,
-                 start_.record.seal - 1);
+    spdlog::warn("too few peers have a snapshot; making the nullifiers again from seal {} of {}",
+                 next_, start_.record.seal - 1);
   }
   if (now >= ask_at_) {
     ask_at_ = now + kHeadsGap;

@@ -10,8 +10,8 @@ namespace pledger::validator {
 
 // The way out of a DeadEnd: replays all history from the shards, keeping none of its seals, to make
 // the checkpoint whose hash the ledger recorded. No replica runs meanwhile. It is slow, so it ends
-// as soon as a peer has got further, or this disk would. Each peer may be doing the same with a
-// damaged seal of its own, so they mend each other's.
+// as soon as half of the voters have got further, or this disk would. Each peer may be doing the
+// same with a damaged seal of its own, so they mend each other's.
 class Remaking {
  public:
   struct Start {
@@ -38,6 +38,7 @@ class Remaking {
   Callback<Result<>> done_;
   std::shared_ptr<store::LedgerRemake> remake_;  // For the replay thread.
   ledger::SealNumber next_ = 1;
+  std::set<ValidatorId> further_;
   bool is_working_ = false;
   bool is_looking_ = false;
   Instant ask_at_;

@@ -190,13 +190,24 @@ TEST_F(BadRuns, PowerCutsMeanwhileCostOnlyTime) {
   expect_old_verdicts_and_new_commits();
 }
 
-TEST_F(BadRuns, OneSoundPeerSparesEveryoneTheShards) {
+TEST_F(BadRuns, ASoundMajoritySparesTheRestTheShards) {
+  kill_all();
+  withhold_shards();
+  for (const ValidatorId id : {3, 4, 5, 6}) story_.cluster.start(id);
+  start_with_bad_runs({0, 1, 2});
+  expect_old_verdicts_and_new_commits();
+  for (const ValidatorId id : {0, 1, 2}) EXPECT_EQ(story_.metric(id, "snapshots_fetched_total"), 1);
+}
+
+TEST_F(BadRuns, OnePeersWordDoesNotStandInForTheShards) {
   kill_all();
   withhold_shards();
   story_.cluster.start(6);
   start_with_bad_runs({0, 1, 2, 3, 4, 5});
+  story_.loop.run_for(20s);
+  for (ValidatorId id = 0; id < 6; ++id) EXPECT_EQ(story_.metric(id, "snapshots_fetched_total"), 0);
+  story_.cluster.heal();
   expect_old_verdicts_and_new_commits();
-  for (ValidatorId id = 0; id < 6; ++id) EXPECT_EQ(story_.metric(id, "snapshots_fetched_total"), 1);
 }
 
 TEST_F(BadRuns, TheOnlyPeerWithSoundRunsMayHaveADamagedRecentSeal) {
@@ -224,12 +235,19 @@ TEST_F(BadRuns, ThoseThatCannotMakeThemAgainMendTheOnlyOneThatCan) {
   expect_old_verdicts_and_new_commits();
 }
 
-TEST_F(BadRuns, ASoundPeerThatComesBackEndsTheRemaking) {
+TEST_F(BadRuns, ASoundMajorityThatComesBackEndsTheRemaking) {
   kill_all();
   withhold_shards();
+  std::map<ValidatorId, store::MemoryFileSystem> sound;
+  for (const ValidatorId id : {3, 4, 5}) sound[id] = story_.cluster.disk(id);
   start_with_bad_runs({0, 1, 2, 3, 4, 5});
   story_.loop.run_for(20s);
   ASSERT_EQ(askers_.size(), 6);
+  for (const auto& [id, disk] : sound) {
+    story_.cluster.kill(id);
+    story_.cluster.disk(id) = disk;
+    story_.cluster.start(id);
+  }
   story_.cluster.start(6);
   expect_old_verdicts_and_new_commits();
 }

@@ -6,10 +6,12 @@
 namespace pledger::validator {
 
 RepairJobs::RepairJobs(Context& context, const Storage& storage, const CatchUp::History& history,
-                       CommitJobs& commits, const ReadSeals& read, Events events)
+                       CommitJobs& commits, SnapshotGivers& givers, const ReadSeals& read,
+                       Events events)
     : context_(context),
       stored_(storage.ledger),
       commits_(commits),
+      givers_(givers),
       events_(std::move(events)),
       awaited_seals_(stored_->damaged_recent_seals()),
       awaited_since_(context.now()),
@@ -118,7 +120,8 @@ bool RepairJobs::offers_snapshot() const {
 
 void RepairJobs::receive(ValidatorId from, const SealsWanted& wanted) {
   if (wanted.first == kHeadWanted.first) {
-    return context_.send(from, SealCopies{.last = commits_.certifier.certified()});
+    return context_.send(from, SealCopies{.last = commits_.certifier.certified(),
+                                          .snapshot_end = stored_->snapshot_end()});
   }
   seal_server_.serve(
       from, wanted,
@@ -130,13 +133,22 @@ void RepairJobs::receive(ValidatorId from, const SealsWanted& wanted) {
 }
 
 void RepairJobs::receive(ValidatorId from, SealCopies copies) {
-  if (copies.first == kHeadWanted.first) return dead_end_.heard(from, copies.last);
+  if (copies.first == kHeadWanted.first) {
+    givers_.heard(from, copies.snapshot_end);
+    return dead_end_.heard(from, copies.last);
+  }
   if (copies.last == 0 && copies.seals.empty()) return catch_up_.receive(from, std::move(copies));
-  if (catch_up_.note_offer(from, copies)) return take_snapshot_if_offered();
+  if (note_offer(from, copies)) return take_snapshot_if_offered();
   if (awaits_seal(copies.first) && copies.last < copies.first && copies.seals.empty())
     return give_up_awaited_seal();
   seal_repair_.awaits(copies) ? seal_repair_.receive(from, std::move(copies))
                               : catch_up_.receive(from, std::move(copies));
+}
+
+bool RepairJobs::note_offer(ValidatorId from, const SealCopies& copies) {
+  if (!catch_up_.prefers_snapshot(copies)) return false;
+  givers_.call_roll();
+  return givers_.is_worth_fetching(from, copies.snapshot_end) && catch_up_.note_offer(from, copies);
 }
 
 void RepairJobs::take_snapshot_if_offered() {

@@ -5,6 +5,7 @@
 #include "validator/repair/remaking.h"
 #include "validator/repair/seal_repair.h"
 #include "validator/repair/seal_server.h"
+#include "validator/repair/snapshot_givers.h"
 #include "validator/repair/snapshot_server.h"
 
 namespace pledger::validator {
@@ -24,7 +25,7 @@ class RepairJobs {
   };
 
   RepairJobs(Context& context, const Storage& storage, const CatchUp::History& history,
-             CommitJobs& commits, const ReadSeals& read, Events events);
+             CommitJobs& commits, SnapshotGivers& givers, const ReadSeals& read, Events events);
 
   bool may_replay() const;  // It has every seal that the log follows.
 
@@ -42,6 +43,7 @@ class RepairJobs {
 
  private:
   bool offers_snapshot() const;
+  bool note_offer(ValidatorId from, const SealCopies& copies);  // Says whether it takes one.
   void take_snapshot_if_offered();
   bool awaits_seal(ledger::SealNumber number) const;
   void repaired(ledger::SealNumber number);
@@ -52,6 +54,7 @@ class RepairJobs {
   Context& context_;
   std::shared_ptr<store::StoredLedger> stored_;
   const CommitJobs& commits_;
+  SnapshotGivers& givers_;
   Events events_;
   // Damaged seals whose request keys still count. Nothing can be judged without them. They are
   // mended from the newest down, so that each copy is checked against the seal after it.

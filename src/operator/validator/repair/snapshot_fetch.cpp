@@ -48,6 +48,8 @@ void SnapshotFetch::receive(ValidatorId from, Message message) {
   } else if (auto* spent = std::get_if<SpentCopy>(&message)) {
     progressed_at_ = context_.now();  // It may have overtaken others, and so wait to be taken.
     if (spent_) spent_->receive(from, std::move(*spent));
+  } else if (const auto* sum = std::get_if<SpentSum>(&message)) {
+    if (check_ && !check_->has_passed()) check_->receive(from, *sum);
   }
 }
 
@@ -71,10 +73,22 @@ void SnapshotFetch::progressed(const Result<>& step) {
   if (!spent_) {
     spent_.emplace(context_, peer_, checkpoint_, std::bind_front(&SnapshotFetch::progressed, this));
   }
-  if (finishing_ || !seals_->has_all() || !spent_->has_all()) return;
-  finishing_ = true;
-  spent_->finish(store::StoredLedger::state_of(context_.rules.ledger(), checkpoint_),
-                 std::bind_front(&SnapshotFetch::end, this));
+  if (awaits_disk_ || !spent_->has_all()) return;
+  if (!check_) {
+    awaits_disk_ = true;
+    spent_->add_up(std::bind_front(&SnapshotFetch::check, this));
+  } else if (check_->has_passed() && seals_->has_all()) {
+    awaits_disk_ = true;
+    spent_->finish(store::StoredLedger::state_of(context_.rules.ledger(), checkpoint_),
+                   std::bind_front(&SnapshotFetch::end, this));
+  }
+}
+
+void SnapshotFetch::check(const Result<SpentSum>& own) {
+  awaits_disk_ = false;
+  progressed(own.map([this](const SpentSum& sum) {
+    check_.emplace(context_, peer_, sum, std::bind_front(&SnapshotFetch::progressed, this));
+  }));
 }
 
 void SnapshotFetch::end(Result<> result) {
@@ -87,7 +101,7 @@ void SnapshotFetch::tick() {
   const Instant now = context_.now();
   ticker_.ring_by(now + kTickGap);
   progressed_at_ = std::min(progressed_at_, checked_at_ + kLongestWithOnlyFragments);
-  if (!finishing_ &&
+  if (!awaits_disk_ &&
       now - progressed_at_ > kLeastPatienceForSnapshot + (progressed_at_ - started_at_) / 4) {
     return end(fail("no_snapshot", "the snapshot has stopped coming"));
   }

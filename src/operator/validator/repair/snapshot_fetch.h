@@ -3,6 +3,7 @@
 #include "validator/batches/body_exchange.h"
 #include "validator/repair/fragments.h"
 #include "validator/repair/snapshot_seals.h"
+#include "validator/repair/spent_check.h"
 #include "validator/repair/spent_fetch.h"
 
 namespace pledger::validator {
@@ -22,6 +23,7 @@ class SnapshotFetch {
  private:
   void start(const ledger::Snapshot& snapshot);
   void progressed(const Result<>& step);
+  void check(const Result<SpentSum>& own);
   void end(Result<> result);
   void tick();
 
@@ -38,9 +40,10 @@ class SnapshotFetch {
   FragmentJoiner joiner_;
   BodyRefusal body_refusal_;
   ledger::Checkpoint checkpoint_;
-  bool finishing_ = false;
+  bool awaits_disk_ = false;
   std::optional<SnapshotSeals> seals_;
   std::optional<SpentFetch> spent_;
+  std::optional<SpentCheck> check_;
   Alarm ticker_;
 };
 

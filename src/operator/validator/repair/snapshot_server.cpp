@@ -47,16 +47,28 @@ bool SnapshotServer::is_modest(const SpentWanted& wanted) const {
 }
 
 // The receiver paces these, by asking for a few at a time.
-void SnapshotServer::serve(ValidatorId from, const SpentWanted& wanted) {
+template <class MakeReply>
+void SnapshotServer::reply_from_portion(ValidatorId to, const SpentWanted& wanted, MakeReply make) {
   if (!is_modest(wanted)) return;
   reply(
-      from,
-      [stored = stored_, wanted] {
+      to,
+      [stored = stored_, wanted, make] {
         return stored->nullifiers()
             .export_portion(wanted.portion, wanted.portions, wanted.end)
-            .map([&](Bytes entries) { return SpentCopy{wanted, std::move(entries)}; });
+            .map(make);
       },
-      std::bind_front(&Transport::send, &context_.transport, from));
+      std::bind_front(&Transport::send, &context_.transport, to));
+}
+
+void SnapshotServer::serve(ValidatorId from, const SpentWanted& wanted) {
+  reply_from_portion(from, wanted,
+                     [wanted](Bytes entries) { return SpentCopy{wanted, std::move(entries)}; });
+}
+
+void SnapshotServer::serve(ValidatorId from, const SpentSumWanted& wanted) {
+  reply_from_portion(from, wanted.spent, [wanted](const Bytes& entries) {
+    return SpentSum{wanted, store::salted_sum_of(entries, wanted.salt)};
+  });
 }
 
 }  // namespace pledger::validator

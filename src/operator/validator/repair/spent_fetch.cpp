@@ -1,5 +1,7 @@
 #include "validator/repair/spent_fetch.h"
 
+#include "crypto/random.h"
+
 namespace pledger::validator {
 namespace {
 
@@ -61,7 +63,6 @@ void SpentFetch::receive(ValidatorId from, SpentCopy copy) {
   ask();
 }
 
-// The old set is erased only once the peer has shown that it can give the new one.
 void SpentFetch::take_arrived() {
   while (auto portion = arrived_.extract(next_to_take_)) {
     offload(
@@ -84,6 +85,18 @@ void SpentFetch::take_arrived() {
           on_progress_(taken);
         }));
   }
+}
+
+void SpentFetch::add_up(Callback<Result<SpentSum>> done) {
+  const SpentSumWanted wanted{{end_, portions_}, crypto::random<store::SpentSalt>()};
+  offload(
+      context_.threads.replay, context_.threads.loop,
+      [import = import_, wanted] {
+        return import->value().salted_sum(wanted.salt).map([&](const ledger::SpentHash& sum) {
+          return SpentSum{wanted, sum};
+        });
+      },
+      lifetime_.guard(std::move(done)));
 }
 
 void SpentFetch::finish(Bytes state, Callback<Result<>> done) {

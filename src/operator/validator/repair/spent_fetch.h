@@ -9,7 +9,7 @@
 
 namespace pledger::validator {
 
-// Copies a snapshot's nullifiers from one peer, on the replay thread, in place of this disk's.
+// Copies a snapshot's nullifiers from one peer, on the replay thread, beside this disk's.
 class SpentFetch {
  public:
   // `on_progress` runs after each portion has been taken, or has failed.
@@ -20,7 +20,9 @@ class SpentFetch {
   // Some seals have come, so the portions may be queued behind them on this link.
   void hearing() { heard_at_ = context_.now(); }
   bool has_all() const { return taken_ == portions_; }
-  // Once it has all. Checks the set against its hash, and only then saves the checkpoint.
+  // These two are for when it has all. The first draws a salt and adds up the set, for SpentCheck.
+  void add_up(Callback<Result<SpentSum>> done);
+  // Makes it the set in use.
   void finish(Bytes state, Callback<Result<>> done);
 
  private:

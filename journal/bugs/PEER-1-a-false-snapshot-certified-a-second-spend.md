@@ -1,0 +1,15 @@
+# PEER-1: one operator's false snapshot got a second spend certified
+
+**Found by** the tester of the validators' core.
+
+**How it showed.** An operator replaced the nullifiers in its own files by a few made-up ones, each repeated many times. Three replaced machines took its snapshot. With it they were a majority of seven, which certified a second spend, and the sound validators halted.
+
+**Cause.** The only check of a fetched set was the ledger's count and sum of hashes. The sum is linear, so a lattice reduction finds entries for any value in about a second. The fetch also erased the old set before it had checked anything.
+
+**Fix.** A fetched set is written beside the old one. The validator then draws a salt, and takes the set only if half of the voters get the same salted sum from their own. With too few to ask, it replays the certified seals. A giver whose snapshot failed is passed over for a time that doubles. [The design](../vouching-for-nullifiers.md) has the options.
+
+**Cost.** Each snapshot makes every voter read and hash its nullifiers once, at the pace of the fetch. The fetcher needs room for two sets. If half of the voters or more lack sound nullifiers, the others replay all history, where one sound peer used to be enough.
+
+**Tests.** The four of `AFalseSnapshot` use a real forgery. The three that were written before the fix were seen to fail. The simulator's liar forges sets in the same way, and broke `nullifier_once` without the fix in 1 of 500 seeds among 7 or 8 validators.
+
+**Tests that were wrong.** `BadRuns.OneSoundPeerSparesEveryoneTheShards` and `ASoundPeerThatComesBackEndsTheRemaking` required six validators to take one peer's word with every shard withheld, which is this bug. Each now has a sound majority in place of the one peer, and `OnePeersWordDoesNotStandInForTheShards` covers the old case.

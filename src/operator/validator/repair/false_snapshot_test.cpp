@@ -1,0 +1,115 @@
+// Givers of a snapshot whose false nullifiers have the count and the sum that the ledger recorded.
+#include <gtest/gtest.h>
+
+#include "store/snapshot.h"
+#include "validator/testing/coded_story.h"
+#include "validator/testing/false_nullifiers.h"
+
+namespace pledger::validator::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+class AFalseSnapshot : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(story.restart_aged(3000) && story.settle_coding());
+    early = story.transaction(story.newest_anchor(0));
+    ASSERT_TRUE(is_committed(story.call(0, early)) && story.grow_old());
+    end = store::load_snapshot(cluster.disk(0)).value().checkpoint.header.end;
+    forged = FalseNullifiers::forge(cluster.disk(0), end);
+    ASSERT_TRUE(forged);
+    victim = story.follower();
+  }
+
+  // Until the victim has asked for a snapshot, the sound peers say that they have no seals.
+  void let_lie(const std::set<ValidatorId>& liars) {
+    cluster.set_network([this, liars](ValidatorId from, ValidatorId to, ByteView bytes) {
+      Message message = decode_message(bytes).value();
+      has_asked |= std::holds_alternative<SnapshotWanted>(message);
+      const auto* seals = std::get_if<SealsWanted>(&message);
+      if (from == victim && !liars.contains(to) && !has_asked && seals != nullptr &&
+          seals->first > 0)
+        return tell_victim(to, SealCopies{seals->first});
+      if (to == victim && liars.contains(from) && falsify(message))
+        return tell_victim(from, message);
+      return std::optional<Duration>(1ms);
+    });
+  }
+
+  // In place of the message that was on its way.
+  std::optional<Duration> tell_victim(ValidatorId from, const Message& message) {
+    story.loop.after(1ms, [this, from, bytes = encode_message(message)] {
+      cluster.node(victim).receive(from, *bytes);
+    });
+    return std::nullopt;
+  }
+
+  bool falsify(Message& message) {
+    if (auto* reply = std::get_if<SpentSum>(&message)) {
+      reply->sum = store::salted_sum_of(forged->portion(reply->wanted.spent), reply->wanted.salt);
+      return true;
+    }
+    auto* copy = std::get_if<SpentCopy>(&message);
+    if (copy == nullptr || copy->wanted.end != end) return false;
+    copy->entries = forged->portion(copy->wanted);
+    ++lies;
+    return true;
+  }
+
+  void expect_the_true_set() {
+    ASSERT_TRUE(story.settle_coding());
+    EXPECT_GT(lies, 0);
+    EXPECT_FALSE(FalseNullifiers::are_on(cluster.disk(victim)));
+    ledger::Transaction again = story.transaction(story.newest_anchor(victim));
+    again.statement.nullifiers = early.statement.nullifiers;
+    EXPECT_EQ(story.call(victim, story.proved(again)).receipt.verdict, ledger::Verdict::spent);
+  }
+
+  CodedStory story;
+  Cluster& cluster = story.cluster;
+  ledger::Transaction early;
+  ledger::Position end = 0;
+  std::optional<FalseNullifiers> forged;
+  ValidatorId victim = 0;
+  bool has_asked = false;
+  size_t lies = 0;
+};
+
+TEST_F(AFalseSnapshot, IsNotTakenFromOneLiar) {
+  let_lie({story.follower(1)});
+  story.wipe(victim);
+  expect_the_true_set();
+}
+
+TEST_F(AFalseSnapshot, IsNotTakenThoughTheLargestMinorityVouchesForIt) {
+  let_lie({story.follower(1), story.follower(2), story.follower(3)});
+  story.wipe(victim);
+  expect_the_true_set();
+}
+
+TEST_F(AFalseSnapshot, GivesWayToTheCertifiedSealsIfTooFewSoundPeersAreUp) {
+  let_lie({story.follower(1)});
+  for (const ValidatorId id : {story.follower(2), story.follower(3)}) cluster.kill(id);
+  story.wipe(victim);
+  expect_the_true_set();
+  EXPECT_EQ(story.metric(victim, "snapshots_fetched_total"), 0);
+}
+
+TEST_F(AFalseSnapshot, LeavesALaggardItsOwnNullifiers) {
+  cluster.cut_off({victim});
+  ASSERT_TRUE(story.fill_seals(story.leader(), 2 * ledger::kWindowSeals));
+  story.loop.run_for(20s);
+  end = store::load_snapshot(cluster.disk(story.leader())).value().checkpoint.header.end;
+  forged = FalseNullifiers::forge(cluster.disk(story.leader()), end);
+  ASSERT_TRUE(forged);
+
+  let_lie({story.follower(1)});
+  ASSERT_TRUE(story.loop.run_until([&] { return story.status(victim).problem && lies > 0; }, 60s));
+  const auto own = store::NullifierCheckpoint::load(cluster.disk(victim));
+  EXPECT_TRUE(own && store::NullifierStore::check(cluster.disk(victim), *own));
+  expect_the_true_set();
+}
+
+}  // namespace
+}  // namespace pledger::validator::testing

@@ -1,0 +1,48 @@
+#include "validator/repair/snapshot_givers.h"
+
+#include "validator/repair/dead_end.h"
+#include "validator/repair/spent_check.h"
+
+namespace pledger::validator {
+namespace {
+
+constexpr Duration kRollCallGap = 250ms;
+constexpr Duration kRollCallLasts = 10s;
+constexpr Duration kShortestShun = 5s;
+constexpr Duration kLongestShun = 24h;
+
+}  // namespace
+
+void SnapshotGivers::call_roll() {
+  if (context_.now() < call_at_) return;
+  call_at_ = context_.now() + kRollCallGap;
+  context_.broadcast(kHeadWanted);
+}
+
+void SnapshotGivers::heard(ValidatorId peer, ledger::Position snapshot_end) {
+  peers_[peer].snapshot_end = snapshot_end;
+  peers_[peer].heard_at = context_.now();
+}
+
+bool SnapshotGivers::is_worth_fetching(ValidatorId giver, ledger::Position snapshot_end) const {
+  const Instant now = context_.now();
+  const auto can_vouch = [&](ValidatorId id) {
+    const Peer peer = peers_.contains(id) ? peers_.at(id) : Peer{};
+    return now >= peer.shunned_until && (id == giver || (peer.snapshot_end >= snapshot_end &&
+                                                         now - peer.heard_at < kRollCallLasts &&
+                                                         context_.transport.reaches(id)));
+  };
+  const size_t vouchers = std::ranges::count_if(context_.validators()->voters(), can_vouch);
+  return can_vouch(giver) && vouchers >= vouchers_needed(context_);
+}
+
+// Nothing shows who was at fault. But with each failure one more peer counts for nothing, or does
+// so for longer, until the seals have time to come.
+void SnapshotGivers::failed(ValidatorId giver, Duration spent) {
+  for (auto& [id, peer] : peers_) peer.snapshot_end = 0;
+  Peer& peer = peers_[giver];
+  peer.shunned_for = std::clamp(2 * peer.shunned_for + 4 * spent, kShortestShun, kLongestShun);
+  peer.shunned_until = context_.now() + peer.shunned_for;
+}
+
+}  // namespace pledger::validator

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+
+#include "validator/context.h"
+
+namespace pledger::validator {
+
+// Says whether a snapshot is worth fetching, which it is only if enough voters can vouch for it.
+// Otherwise a validator replays the certified seals, which is slow but takes nobody's word. This
+// outlasts a replica, so that a giver whose snapshot failed cannot interrupt that for ever.
+class SnapshotGivers {
+ public:
+  explicit SnapshotGivers(Context& context) : context_(context) {}
+
+  // Asks the peers how far their snapshots reach, unless it has just done so.
+  void call_roll();
+  void heard(ValidatorId peer, ledger::Position snapshot_end);
+  bool is_worth_fetching(ValidatorId giver, ledger::Position snapshot_end) const;
+  void failed(ValidatorId giver, Duration spent);
+
+ private:
+  struct Peer {
+    ledger::Position snapshot_end = 0;
+    Instant heard_at;
+    Instant shunned_until;
+    Duration shunned_for{};
+  };
+
+  Context& context_;
+  std::map<ValidatorId, Peer> peers_;
+  Instant call_at_;
+};
+
+}  // namespace pledger::validator
