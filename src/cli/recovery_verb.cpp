@@ -39,8 +39,31 @@ struct ReviewedAct {
   RecoveryAct act;
   ledger::SharedSet before;
 
-  ledger::UpdateHash hash() const {
+  ledger::UpdateHash hash() const { return act.hash(before->ledger()); }
+  ledger::UpdateHash hash_of_link() const {
     return hash_of(before->ledger(), act.link().update, act.terms());
+  }
+};
+
+constexpr const char* kRecoverySignatureKind = "recovery-signature";
+
+struct RecoverySignature {
+  ledger::Endorsement of_link;
+  crypto::Signature of_act;
+
+  nlohmann::json to_document() const {
+    using consortium::hex_of;
+    return consortium::new_document(kRecoverySignatureKind, {{"governor", hex_of(of_link.governor)},
+                                                             {"link", hex_of(of_link.signature)},
+                                                             {"act", hex_of(of_act)}});
+  }
+
+  static Result<RecoverySignature> read(const nlohmann::json& document) {
+    return consortium::read_document(document, kRecoverySignatureKind, [](consortium::Reader& in) {
+      return RecoverySignature{
+          {in.hex<crypto::SignerKey>("governor"), in.hex<crypto::Signature>("link")},
+          in.hex<crypto::Signature>("act")};
+    });
   }
 };
 
@@ -141,7 +164,7 @@ Result<> hold_to_one_act(const fs::path& keys, const ReviewedAct& reviewed) {
   const ledger::Epoch epoch = reviewed.act.terms().epoch;
   const fs::path record =
       keys / fmt::format("recovery-{}-{}", to_hex(reviewed.before->ledger()), epoch);
-  const std::string line = "pledger-own-recovery/1 " + to_hex(reviewed.hash()) + "\n";
+  const std::string line = "pledger-own-recovery/1 " + to_hex(reviewed.hash_of_link()) + "\n";
   if (const Result<Bytes> earlier = read_file(record); earlier && as_text(*earlier) != line) {
     return fail("conflict", fmt::format("this bank has signed another act for epoch {}; to replace "
                                         "that one, draft this with --epoch {}",
@@ -160,9 +183,9 @@ Result<> sign_recovery(const RecoveryOptions& options) {
     return fail("not_allowed", "these keys are not those of a bank that has a vote");
   }
   PLEDGER_TRY(hold_to_one_act(options.keys, *reviewed));
-  const consortium::Signature signature{options.out.stem(),
-                                        {bank.key(), bank.sign(reviewed->hash())}};
-  PLEDGER_TRY(write_json(options.out, to_document(signature)));
+  const RecoverySignature signature{{bank.key(), bank.sign(reviewed->hash_of_link())},
+                                    bank.sign(reviewed->hash())};
+  PLEDGER_TRY(write_json(options.out, signature.to_document()));
   fmt::print("Signed. Send {} to the drafter.\n", options.out.string());
   return {};
 }
@@ -172,17 +195,19 @@ Result<> enact_recovery(const RecoveryOptions& options) {
   auto reviewed = review_recovery(read_recovery(options.act), options.charter);
   PLEDGER_TRY(reviewed);
   std::vector<ledger::Endorsement>& all = reviewed->act.updates.back().recovery->endorsements;
-  if (!all.empty())
+  if (!all.empty() || !reviewed->act.signatures.empty())
     return fail("conflict", "this act has its signatures already; send it on as it is");
   for (const fs::path& file : options.signatures) {
-    const auto signature = read_json(file).and_then(consortium::read_signature);
+    const auto signature = read_json(file).and_then(RecoverySignature::read);
     PLEDGER_TRY(signature);
-    const ledger::Endorsement& one = signature->endorsement;
-    if (!crypto::is_signed_by(one.governor, reviewed->hash(), one.signature)) {
+    const ledger::Endorsement& one = signature->of_link;
+    if (!crypto::is_signed_by(one.governor, reviewed->hash_of_link(), one.signature) ||
+        !crypto::is_signed_by(one.governor, reviewed->hash(), signature->of_act)) {
       return fail("bad_signature", file.string() + " is forged, or is for another act");
     }
-    if (std::ranges::count(all, one.governor, &ledger::Endorsement::governor) == 0)
-      all.push_back(one);
+    if (std::ranges::count(all, one.governor, &ledger::Endorsement::governor) > 0) continue;
+    all.push_back(one);
+    reviewed->act.signatures.push_back(signature->of_act);
   }
   PLEDGER_TRY(ledger::ValidatorSet(*reviewed->before).apply(reviewed->act.link()));
   PLEDGER_TRY(write_file(options.act, encode_recovery_act(reviewed->act)));
@@ -255,8 +280,9 @@ void add_recovery_verb(CLI::App& app) {
       parent, "install", "Move a stopped validator to the act's epoch",
       [options](const fs::path& file) { return install_at_validator(*options, file); });
   install.add_option("act", options->act, "The act, with its signatures")->required();
-  install.add_flag("--accept-loss", options->accepts_loss,
-                   "Set aside certified seals that the drafter never saw");
+  install.add_flag(
+      "--accept-loss", options->accepts_loss,
+      "Once the new epoch has begun, set aside certified seals that the drafter never saw");
 }
 
 }  // namespace pledger::cli

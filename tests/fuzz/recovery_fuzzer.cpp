@@ -46,10 +46,11 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   if (act &&
       check_enacted(cluster.genesis().charter, *act, proof::MockVerifier(proof::CpuCost{}))) {
     PLEDGER_CHECK(act->terms() == outage.act.terms() && act->tail == outage.act.tail);
+    PLEDGER_CHECK(act->signatures.empty() || encode(act->findings) == encode(outage.act.findings));
   }
 
-  const auto ask = [&](const ledger::ValidatorIds& witnesses, order::Index sealed) {
-    Inquiry::Testimonies all;
+  const auto ask = [&](const auto&, const ledger::ValidatorIds& witnesses, order::Index sealed) {
+    Testimonies all;
     const Bytes bytes =
         encode_testimony(testimony_of(cluster.disk(1), cluster.ledger(), sealed).value());
     auto testimony = decode_testimony(spoilt(bytes, edits));

@@ -155,7 +155,12 @@ class Deployment:
     def recover(self, validators: list[Machine], *options: str,
                 other_signers: tuple[Machine, ...] = ()) -> str:
         """Gives what the draft printed."""
-        drafter = validators[0]
+        said = self.enact_a_recovery(validators[0], *options, other_signers=other_signers)
+        self.install_the_act(validators)
+        return said
+
+    def enact_a_recovery(self, drafter: Machine, *options: str,
+                         other_signers: tuple[Machine, ...] = ()) -> str:
         said = self.draft_the_act(drafter, *options)
         for bank in (self.wallet, *other_signers):
             bank.receive(drafter.home / "recovery.act")
@@ -163,7 +168,6 @@ class Deployment:
             drafter.receive(*bank.home.glob("*.recovery-signature"))
         drafter.follow("Signing the act", 1)
         shutil.copy(drafter.home / "recovery.act", self.folder)
-        self.install_the_act(validators)
         return said
 
     def install_the_act(self, validators: list[Machine]) -> None:

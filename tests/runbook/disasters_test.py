@@ -40,6 +40,22 @@ class DisastersTest(unittest.TestCase):
             self.await_commits(FIRST_NEW_POSITION)
         self.expect_the_record(survivors[-1])
 
+    def test_two_return_from_a_power_cut_while_the_bank_signs(self) -> None:
+        site = self.site
+        site.set_up()
+        with self.clerks_at_work():
+            survivors = self.cut_the_power()
+            self.await_the_cure(survivors[0], "2 more validators must start")
+            self.assertIn("Nothing confirmed is lost", site.enact_a_recovery(survivors[0]))
+            self.start([survivors[0], *(one for one in self.validators if one not in survivors)])
+            self.await_commits()
+            with self.assertRaisesRegex(AssertionError, "the act is out of date"):
+                site.install_the_act(survivors[:1])
+            self.start(survivors[:1])
+            self.await_commits()
+        self.assertLess(max(self.record.values()), FIRST_NEW_POSITION)
+        self.expect_the_record(survivors[1])
+
     def test_with_a_bound_of_one_that_needs_no_operator(self) -> None:
         self.site.set_up()
         self.assertIn("will need 6 of the 9", self.site.wallet.run(

@@ -20,6 +20,10 @@ class Supervisor {
   void receive(ValidatorId from, Message message);
   void connection_closed(ValidatorId peer);
   Status status() const;
+  // It may not be on the disk yet.
+  std::optional<ledger::Certificate> newest_certificate() const {
+    return stored_.certificates ? stored_.certificates->newest() : std::nullopt;
+  }
 
  private:
   void after_writes(Task task) const;

@@ -168,13 +168,32 @@ class Aftermath {
     if (!is_forked_ && do_some_commit()) return false;
     if (has_split()) judge_split();
     const ValidatorIds survivors = stage_.sound();
-    drafted_at_ = stage_.world.now();
-    const auto act = draft(survivors);
+    auto act = draft(survivors);
     if (!act && act.error().code == kStillCommits) return false;
+    // With the liar's help, the others may have gone on during the draft. So it is blocked first.
+    if (act && is_stale(survivors, *act)) {
+      stage_.stop_liar();
+      for (const ValidatorId id : survivors) validators_.start(id);
+      stage_.pass(3s);
+      act = draft(survivors);
+      if (!act && act.error().code == kStillCommits) return false;
+    }
     const Result<> done = act.and_then(std::bind_front(&Aftermath::install, this, survivors));
     if (!done) stage_.require(false, Promise::rest_go_on, "no recovery: " + done.error().message);
     ++report_[Count::recoveries];
     return true;
+  }
+
+  bool is_stale(const ValidatorIds& survivors, const validator::RecoveryAct& draft) {
+    const validator::RecoveryAct act = enacted(validators_, draft);
+    validator::Testimonies testimonies;
+    for (const ValidatorId id : survivors) {
+      testimonies[id] =
+          validator::testimony_of(validators_.disk(id), stage_.world.founding.id, UINT64_MAX)
+              .value();
+    }
+    const auto founders = ledger::ValidatorSet::of_founders(validators_.genesis().charter);
+    return !check_not_stale(*advanced(founders, act.updates), act, testimonies);
   }
 
   Result<> install(const ValidatorIds& survivors, const validator::RecoveryAct& act) {
@@ -186,14 +205,7 @@ class Aftermath {
     for (const ValidatorId id : survivors) {
       validators_.stop(id, false);
       oracle_.excuse(id);
-      Result<> installed = install_at(validators_, id, enacted(validators_, act));
-      // With the liar's signature, the others may have certified more since the draft.
-      if (!installed && installed.error().code == "loss_not_accepted") {
-        kept_until_ = drafted_at_;
-        installed = install_act(validators_.disk(id), stage_.world.founding.id,
-                                enacted(validators_, act), true);
-      }
-      PLEDGER_TRY(installed);
+      PLEDGER_TRY(install_at(validators_, id, enacted(validators_, act)));
     }
     stage_.callers.read_afresh();
     for (const ValidatorId id : voters) validators_.start(id);
@@ -211,23 +223,22 @@ class Aftermath {
     stage_.world.trace("the act is installed again at v{}", id);
     validators_.stop(id, false);
     oracle_.excuse(id);
-    const Result<> installed = install_act(validators_.disk(id), stage_.world.founding.id,
-                                           enacted(validators_, act), true);
+    const Result<> installed = install_at(validators_, id, enacted(validators_, act), {}, true);
     validators_.start(id);
     return stage_.require(installed.has_value(), Promise::rest_go_on, "no second installation");
   }
 
-  Result<validator::Inquiry::Testimonies> hear_witnesses(ValidatorId drafter,
-                                                         const ledger::SharedSet& set,
-                                                         const ValidatorIds& witnesses,
-                                                         order::Index sealed) {
+  Result<validator::Testimonies> hear_witnesses(ValidatorId drafter,
+                                                const ledger::ValidatorSet& set,
+                                                const ValidatorIds& witnesses,
+                                                order::Index sealed) {
     const crypto::Signer signer(validators_.secrets(drafter).signer);
-    validator::Inquiry::Testimonies testimonies;
+    validator::Testimonies testimonies;
     for (const ValidatorId id : witnesses) {
       if (!validators_.is_up(id)) continue;
       const auto response = std::make_shared<wallet::Response>();
       validators_.node(id).handle(
-          validator::testimony_request(*set, signer, id, sealed),
+          validator::testimony_request(set, signer, id, sealed),
           [=](const net::HttpReply& reply) { *response = response_of(reply); });
       stage_.wait_until([&] { return response->status != wallet::Response::kNone; }, kGoOnWithin);
       if (response->status != wallet::Response::kOk) {
@@ -248,7 +259,7 @@ class Aftermath {
     Result<validator::RecoveryAct> act;
     for (const ValidatorId id : drafters) {
       const ledger::SharedSet set = validators_.status(id).validators;
-      validator::Inquiry inquiry{std::bind_front(&Aftermath::hear_witnesses, this, id, set)};
+      validator::Inquiry inquiry{std::bind_front(&Aftermath::hear_witnesses, this, id)};
       if (set->is_member(stage_.liar())) inquiry.without = {set->ever()[stage_.liar()].info.name};
       validators_.keep_known_set(id);
       validators_.stop(id, false);
@@ -272,7 +283,7 @@ class Aftermath {
     ValidatorIds voters = stage_.sound();
     std::erase_if(voters, [&](ValidatorId id) { return !stage_.are_ready({id}); });
     const ledger::SealHash head = hash_of(stage_.callers.last_read(voters.front()));
-    if (report_[Count::rivals] == 0) oracle_.require_served_seals_in(head, kept_until_);
+    if (report_[Count::rivals] == 0) oracle_.require_served_seals_in(head);
     const bool is_leader_sure = report_[Count::faults] == 0 || oracle_.has_only_even_sound_sets();
     if (!stage_.has_liar_led() && is_leader_sure) oracle_.require_commits_in(head);
     const auto verdict = audit_of(voters);
@@ -286,8 +297,6 @@ class Aftermath {
   Oracle& oracle_ = stage_.oracle;
   Report& report_ = stage_.world.report;
   std::set<ValidatorId> replaced_;
-  Duration drafted_at_{};
-  Duration kept_until_ = Duration::max();  // No seal that was served by then may be lost.
   bool has_split_ = false;
   bool is_forked_ = false;  // Sound validators hold certificates of two histories.
 };

@@ -277,10 +277,9 @@ void Oracle::check() {
   }
 }
 
-void Oracle::require_served_seals_in(const ledger::SealHash& head, Duration until) const {
+void Oracle::require_served_seals_in(const ledger::SealHash& head) const {
   for (const Callers::Served& served : callers_.served()) {
-    if (served.by == liar_ || served.at > until || are_on_one_chain({hash_of(served.header), head}))
-      continue;
+    if (served.by == liar_ || are_on_one_chain({hash_of(served.header), head})) continue;
     world_.report.require(
         false, Promise::one_history,
         fmt::format("seal {}, which v{} served, is lost", served.header.number, served.by));

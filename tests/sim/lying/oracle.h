@@ -31,7 +31,7 @@ class Oracle {
   // Whether any two majorities have shared a sound disk: none was wiped, and no set was odd.
   bool has_only_even_sound_sets() const;
   // Of the history that ends with this seal.
-  void require_served_seals_in(const ledger::SealHash& head, Duration until) const;
+  void require_served_seals_in(const ledger::SealHash& head) const;
   void require_commits_in(const ledger::SealHash& head) const;
 
  private:

@@ -6,6 +6,7 @@
 #include "store/set_aside.h"
 #include "validator/commit/replay.h"
 #include "validator/recovery/log_tail.h"
+#include "validator/recovery/stale_act.h"
 #include "validator/storage.h"
 
 namespace pledger::validator {
@@ -18,7 +19,7 @@ class Drafter {
       : disk_(disk), setup_(std::move(setup)), verifier_(verifier), inquiry_(inquiry) {}
 
   Result<RecoveryAct> draft() {
-    PLEDGER_TRY(open());
+    PLEDGER_TRY(open_in_own_epoch());
     PLEDGER_TRY(hear_witnesses());
     PLEDGER_TRY(drop_own_bad_seals());
     PLEDGER_TRY(replay_best_log());
@@ -36,14 +37,23 @@ class Drafter {
 
   Result<> open() {
     storage_ = {};
-    if (!setup_.validators)
-      setup_.validators = ledger::ValidatorSet::of_founders(setup_.genesis->charter);
     return open_storage(disk_, setup_, setup_.validators, verifier_).map([&](Storage&& opened) {
       storage_ = std::move(opened);
       for (const ledger::SharedSet& set : {storage_.epoch, storage_.validators}) {
         if (set->version() > known().version()) setup_.validators = set;
       }
     });
+  }
+
+  Result<> open_in_own_epoch() {
+    if (!setup_.validators)
+      setup_.validators = ledger::ValidatorSet::of_founders(setup_.genesis->charter);
+    newest_epoch_ = known().epoch();
+    Result<> opened = open();
+    for (; !opened && opened.error().code == kNeedsRecoveryAct; opened = open())
+      setup_.validators = known().as_of(known().last_recovery()->update.number);
+    newest_epoch_ = std::max(newest_epoch_, known().epoch());
+    return opened;
   }
 
   Result<> check_names() const {
@@ -60,9 +70,9 @@ class Drafter {
     return {};
   }
 
-  Result<Inquiry::Testimonies> ask(ledger::ValidatorIds witnesses, order::Index sealed) const {
+  Result<Testimonies> ask(ledger::ValidatorIds witnesses, order::Index sealed) const {
     const bool asks_self = std::erase(witnesses, setup_.self) > 0;
-    auto testimonies = inquiry_.ask(witnesses, sealed);
+    auto testimonies = inquiry_.ask(known(), witnesses, sealed);
     if (!testimonies || !asks_self) return testimonies;
     auto own = testimony_of(disk_, known().ledger(), sealed);
     PLEDGER_TRY(own);
@@ -73,20 +83,27 @@ class Drafter {
   // Bodies are large, so only the log that is chosen later comes with them.
   Result<> hear_witnesses() {
     PLEDGER_TRY(check_names());
-    ledger::ValidatorIds witnesses = known().members();
-    std::erase_if(witnesses, [&](auto id) { return is_named(inquiry_.without, id); });
+    ledger::ValidatorIds witnesses;
+    for (const ValidatorId id : known().members())
+      (is_named(inquiry_.without, id) ? findings_.distrusted : witnesses).push_back(id);
     auto testimonies = ask(witnesses, UINT64_MAX);
     PLEDGER_TRY(testimonies);
     testimonies_ = std::move(*testimonies);
 
     std::vector<ledger::Certificate> shown = inquiry_.shown;
-    for (const auto& [id, testimony] : testimonies_) {
+    for (auto& [id, testimony] : testimonies_) {
       std::ranges::copy(testimony.certificates, std::back_inserter(shown));
+      testimony.blank |= testimony.epoch != known().epoch();
+      if (!testimony.blank)
+        findings_.newest_entry =
+            std::max(findings_.newest_entry, testimony.last(), order::is_behind);
     }
     for (ledger::Certificate& one : shown) {
-      if (std::ranges::count(certificates_, one.seal, &ledger::Certificate::seal) == 0 &&
-          check_past_certificate(known(), one)) {
+      if (std::ranges::count(certificates_, one.seal, &ledger::Certificate::seal) > 0) continue;
+      if (check_past_certificate(known(), one)) {
         certificates_.push_back(std::move(one));
+      } else if (may_be_genuine(known(), one)) {
+        of_other_histories_.push_back(std::move(one));
       }
     }
     std::ranges::sort(certificates_, store::is_newer, &ledger::Certificate::seal);
@@ -225,6 +242,11 @@ class Drafter {
         act.findings.unkept = std::max(act.findings.unkept, one.seal.number);
       }
     }
+    for (const ledger::Certificate& one : of_other_histories_) {
+      if (one.seal.electorate.epoch >= certificate->seal.electorate.epoch && !is_kept(one)) {
+        act.findings.unkept = std::max(act.findings.unkept, one.seal.number);
+      }
+    }
     for (auto number = certificate->seal.number + 1; number <= ledger().head().number; ++number) {
       PLEDGER_TRY(archive().read(number).map([&](auto&& files) { act.tail.push_back(files); }));
     }
@@ -234,9 +256,9 @@ class Drafter {
     const ledger::SharedSet before = last_that_vouches(*certificate);
     const ledger::SetUpdate update = successors_of(*before);
     PLEDGER_TRY(check_successors(setup_.genesis->charter, *before, update));
-    const ledger::Epoch epoch = inquiry_.epoch.value_or(known().epoch() + 1);
-    if (epoch <= known().epoch())
-      return fail("bad_epoch", fmt::format("the ledger is in epoch {} already", known().epoch()));
+    const ledger::Epoch epoch = inquiry_.epoch.value_or(newest_epoch_ + 1);
+    if (epoch <= newest_epoch_)
+      return fail("bad_epoch", fmt::format("the ledger is in epoch {} already", newest_epoch_));
     const ledger::OldDisks old_disks{old_disks_of(*before, fields).chosen,
                                      ledger::largest_minority(update.voters.size())};
     const ledger::Recovery terms{
@@ -267,8 +289,11 @@ class Drafter {
   const proof::Verifier& verifier_;
   const Inquiry& inquiry_;
   Storage storage_;
-  Inquiry::Testimonies testimonies_;
+  Testimonies testimonies_;
   std::vector<ledger::Certificate> certificates_;  // That hold. The newest is first.
+  // Of seals that an act has left out, or from voters that this disk does not know.
+  std::vector<ledger::Certificate> of_other_histories_;
+  ledger::Epoch newest_epoch_ = 0;  // That it has heard of.
   Findings findings_;
 };
 

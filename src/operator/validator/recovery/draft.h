@@ -9,8 +9,8 @@ namespace pledger::validator {
 
 struct Inquiry {
   // Asks these validators with testimony_request, and leaves out those that give no answer.
-  using Testimonies = std::map<ledger::ValidatorId, Testimony>;
-  std::function<Result<Testimonies>(const ledger::ValidatorIds& witnesses, order::Index sealed)>
+  std::function<Result<Testimonies>(const ledger::ValidatorSet& set,
+                                    const ledger::ValidatorIds& witnesses, order::Index sealed)>
       ask;
   std::vector<ledger::Certificate> shown;  // By relays and wallets. They are checked here.
 
@@ -23,6 +23,8 @@ struct Inquiry {
 
 // The validator must be stopped. If its seals after the last certificate have a false proof or are
 // not the certified ones, they are set aside. It blocks.
+//
+// A disk that has not installed the newest act drafts one that takes its place.
 Result<RecoveryAct> draft_recovery(store::FileSystem& disk, const Setup& setup,
                                    const proof::Verifier& verifier, const Inquiry& inquiry);
 

@@ -2,13 +2,15 @@
 
 #include <fmt/format.h>
 
-#include "validator/recovery/testimony.h"
-
 namespace pledger::validator {
 namespace {
 
 constexpr Duration kEpochWatchGap = 500ms;
 constexpr Duration kTimeToCertify = 3s;
+
+net::HttpReply testimony_reply(int status, const Testimony& testimony) {
+  return net::make_reply(status, "application/octet-stream", as_text(encode_testimony(testimony)));
+}
 
 }  // namespace
 
@@ -39,7 +41,7 @@ void EpochWatch::tick() {
 
 void EpochWatch::testify(ByteView request, HttpRespond respond) {
   const auto sealed = read_testimony_request(*context_.validators(), context_.self(), request);
-  if (!sealed) return respond(net::error_reply(403, sealed.error().code, sealed.error().message));
+  if (!sealed) return respond(testimony_reply(403, without_log()));
   const Status status = supervisor_.status();
   if (!status.serving) return give_testimony(*sealed, std::move(respond));
   // A lying leader can keep its followers serving, so only a new certificate shows that all is
@@ -48,20 +50,23 @@ void EpochWatch::testify(ByteView request, HttpRespond respond) {
   context_.threads.loop.after(kTimeToCertify, [this, sealed = *sealed, seal = status.seal,
                                                respond = std::move(respond)]() mutable {
     if (supervisor_.status().certified <= seal) return give_testimony(sealed, std::move(respond));
-    respond(net::error_reply(kStillCommitsStatus, "still_commits", "the ledger commits"));
+    respond(testimony_reply(kStillCommitsStatus, without_log()));
   });
 }
 
+Testimony EpochWatch::without_log() const {
+  const std::optional<ledger::Certificate> newest = supervisor_.newest_certificate();
+  return newest ? Testimony{{*newest}} : Testimony{};
+}
+
 void EpochWatch::give_testimony(order::Index sealed, HttpRespond respond) const {
-  context_.threads.log.run([&context = context_, sealed, is_stale = !context_.is_in_epoch(),
+  context_.threads.log.run([&context = context_, sealed, unsaved = without_log().certificates,
                             respond = std::move(respond)]() mutable {
     auto testimony = testimony_of(context.disk, context.rules.ledger(), sealed);
     if (!testimony)
       return respond(net::error_reply(500, testimony.error().code, testimony.error().message));
-    testimony->blank |= is_stale;
-    respond({200,
-             {{"Content-Type", "application/octet-stream"}},
-             {net::share(encode_testimony(*testimony))}});
+    std::ranges::copy(unsaved, std::back_inserter(testimony->certificates));
+    respond(testimony_reply(200, *testimony));
   });
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "validator/recovery/outage.h"
+#include "validator/recovery/testimony.h"
 #include "validator/supervisor.h"
 
 namespace pledger::validator {
@@ -16,6 +17,7 @@ class EpochWatch {
 
  private:
   void tick();
+  Testimony without_log() const;
   void give_testimony(order::Index sealed, HttpRespond respond) const;
 
   Context& context_;

@@ -45,7 +45,7 @@ Result<> begin_log(store::FileSystem& disk, const ledger::LedgerId& ledger,
   return log->write(std::array{with_bodies(first, {})});
 }
 
-// The disk's last seal that the act keeps. If it ends before the act's certified seal, that cannot
+// The disk's last seal that the act keeps. If it lacks the act's certified seal, that cannot
 // be seen, and the answer is `undisputed`.
 ledger::SealNumber last_in_common(const store::Archive& archive, const RecoveryAct& act,
                                   ledger::SealNumber undisputed) {
@@ -57,7 +57,8 @@ ledger::SealNumber last_in_common(const store::Archive& archive, const RecoveryA
     ++common;
   }
   const auto own = archive.header(certified.number);
-  return common > certified.number || (own && hash_of(*own) == certified.hash) ? common : 0;
+  if (common > certified.number || (own && hash_of(*own) == certified.hash)) return common;
+  return undisputed < certified.number ? undisputed : 0;
 }
 
 Result<> take_seals_back(store::FileSystem& disk, const RecoveryAct& act,
@@ -67,8 +68,9 @@ Result<> take_seals_back(store::FileSystem& disk, const RecoveryAct& act,
   const auto rivals = store::read_whole(disk, store::kRivalsName).and_then(ledger::decode_rivals);
   const bool has_met_rival = rivals && rivals->other.certificate.seal.electorate.epoch >=
                                            act.terms().certificate.seal.electorate.epoch;
-  const bool may_be_dropped = act.findings.unkept != 0 && own.number <= act.findings.unkept &&
-                              act.findings.unkept <= act.terms().kept.number;
+  const ledger::SealNumber unkept = act.declared().unkept;
+  const bool may_be_dropped =
+      unkept != 0 && own.number <= unkept && unkept <= act.terms().kept.number;
   // A blank disk may have been fetching from either side of a fork.
   const ledger::SealNumber undisputed = has_met_rival || may_be_dropped ? 0
                                         : own.number > 0 || was_blank   ? own.number
@@ -95,22 +97,63 @@ Result<ledger::SealVote> newest_certified(store::FileSystem& disk) {
 }
 
 // A certificate of the epoch shows it too, in case the file is damaged.
-ledger::Epoch epoch_of_disk(const std::optional<RecoveryAct>& act,
-                            const ledger::SealVote& certified) {
+ledger::Epoch epoch_shown_by(const std::optional<RecoveryAct>& act,
+                             const ledger::SealVote& certified) {
   return std::max(act ? act->terms().epoch : 0, certified.electorate.epoch);
+}
+
+// The disk must be of an earlier epoch than the act.
+Result<> check_losses(store::FileSystem& disk, ValidatorId self, const ledger::ValidatorSet& known,
+                      const RecoveryAct& act, Testimonies testimonies, bool accepts_loss) {
+  const auto certified = newest_certified(disk);
+  const auto archive = store::Archive::open(disk);
+  PLEDGER_TRY(certified);
+  PLEDGER_TRY(archive);
+  const bool is_loss_declared = act.declared().is_loss_certain();
+  const bool is_in_effect = has_taken_effect(known, act, testimonies);
+  if (!is_in_effect) {
+    // One that was away may hold more of a history that the banks have given up.
+    const auto own = testimony_of(disk, known.ledger(), UINT64_MAX);
+    if (own && (!is_loss_declared || std::ranges::binary_search(act.link().update.voters, self)))
+      testimonies[self] = *own;
+    PLEDGER_TRY(check_not_stale(known, act, testimonies));
+  }
+  const bool is_unkept = certified->number > act.terms().kept.number ||
+                         (certified->number <= (*archive)->last() &&
+                          certified->number > last_in_common(**archive, act, certified->number));
+  const bool is_past_saving =
+      is_in_effect || certified->electorate.epoch < act.terms().certificate.seal.electorate.epoch;
+  if (!is_unkept || is_loss_declared || (is_past_saving && accepts_loss)) return {};
+  return fail(
+      kLossNotAccepted,
+      fmt::format("this validator has a certificate of seal {}, which the act leaves out and its "
+                  "drafter never saw. {}",
+                  certified->number,
+                  is_past_saving
+                      ? "The ledger has gone on without it. Tell the banks, and add --accept-loss "
+                        "to set it aside"
+                      : "Start it again, and have a new act drafted with a higher --epoch"));
 }
 
 }  // namespace
 
-Result<> install_act(store::FileSystem& disk, const ledger::LedgerId& ledger,
-                     const RecoveryAct& act, bool accepts_loss) {
+Result<ledger::Epoch> epoch_of_disk(store::FileSystem& disk) {
+  const auto own = load_act(disk);
+  PLEDGER_TRY(own);
+  return newest_certified(disk).map(
+      [&](const ledger::SealVote& certified) { return epoch_shown_by(*own, certified); });
+}
+
+Result<> install_act(store::FileSystem& disk, ValidatorId self, const ledger::ValidatorSet& known,
+                     const RecoveryAct& act, Testimonies others, bool accepts_loss) {
+  const ledger::LedgerId& ledger = known.ledger();
   const auto identity = store::load_identity(disk, ledger);
   PLEDGER_TRY(identity);
   const auto own = load_act(disk);
   PLEDGER_TRY(own);
   const auto certified = newest_certified(disk);
   PLEDGER_TRY(certified);
-  const ledger::Epoch epoch = epoch_of_disk(*own, *certified);
+  const ledger::Epoch epoch = epoch_shown_by(*own, *certified);
   const bool has_other_act = *own && encode((*own)->link()) != encode(act.link());
   if (epoch > act.terms().epoch || (epoch == act.terms().epoch && has_other_act)) {
     return fail("other_act", fmt::format("this validator has begun epoch {} from another act, or "
@@ -118,19 +161,7 @@ Result<> install_act(store::FileSystem& disk, const ledger::LedgerId& ledger,
                                          epoch));
   }
   if (epoch < act.terms().epoch) {
-    const auto archive = store::Archive::open(disk);
-    PLEDGER_TRY(archive);
-    const bool is_unkept = certified->number > act.terms().kept.number ||
-                           (certified->number <= (*archive)->last() &&
-                            certified->number > last_in_common(**archive, act, certified->number));
-    if (is_unkept && !act.findings.is_loss_certain() && !accepts_loss) {
-      return fail(
-          "loss_not_accepted",
-          fmt::format("this validator has a certificate of seal {}, which the act leaves out "
-                      "and its drafter never saw. Tell the banks, who may sign a new draft "
-                      "from here. If they stand by this act, add --accept-loss",
-                      certified->number));
-    }
+    PLEDGER_TRY(check_losses(disk, self, known, act, std::move(others), accepts_loss));
     PLEDGER_TRY(begin_log(disk, ledger, act));
     PLEDGER_TRY(take_seals_back(disk, act, *certified, identity->blank));
   } else if (accepts_loss) {
@@ -150,7 +181,7 @@ Result<ledger::SharedSet> enter_epoch(store::FileSystem& disk, const ledger::Cha
   if (known->epoch() == 0) return known;
   const auto certified = newest_certified(disk);
   PLEDGER_TRY(certified);
-  const ledger::Epoch epoch = epoch_of_disk(*own, *certified);
+  const ledger::Epoch epoch = epoch_shown_by(*own, *certified);
   if (epoch >= known->epoch()) return known;
 
   const auto identity = store::load_identity(disk, known->ledger());

@@ -5,19 +5,23 @@
 // opened again after fetching that seal. A validator without the act fetches them once certified.
 #pragma once
 
-#include "validator/recovery/recovery_act.h"
+#include "validator/recovery/stale_act.h"
 #include "validator/setup.h"
 
 namespace pledger::validator {
 
 // The operator's step, for an act that has passed check_enacted. Like `init`, it declares that the
 // disk has forgotten nothing of this epoch. It may be repeated, and must be after a failure.
-// Unless `accepts_loss`, it refuses to give up a certified seal whose loss the banks were not told.
+// `known` and `others` are as in stale_act.h. Until the act has taken effect, it is refused if it
+// is stale. Afterwards, a certified seal whose loss the banks were not told needs `accepts_loss`.
 //
 // A disk that ends before the act's certified seal may hold such a seal unawares, and then halts
 // when it fetches the next. A second call with `accepts_loss` sets all of that disk's seals aside.
-Result<> install_act(store::FileSystem& disk, const ledger::LedgerId& ledger,
-                     const RecoveryAct& act, bool accepts_loss = false);
+Result<> install_act(store::FileSystem& disk, ValidatorId self, const ledger::ValidatorSet& known,
+                     const RecoveryAct& act, Testimonies others, bool accepts_loss);
+
+// The epoch that its log is of.
+Result<ledger::Epoch> epoch_of_disk(store::FileSystem& disk);
 
 // Before the disk is opened. Gives a set of the epoch that the disk is in. A blank
 // disk that holds nothing which a recovery may have left out enters the epoch of `known`.

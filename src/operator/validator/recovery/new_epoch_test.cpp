@@ -224,8 +224,8 @@ TEST(NewEpoch, FencesOutAMajorityThatLivesOnAndErasesNothingOfIt) {
 
   Inquiry inquiry{.returning = {"validator-2"}};
   inquiry.shown = testimony_of(story.cluster.disk(2), story.cluster.ledger(), 0)->certificates;
-  inquiry.ask = [&](const auto&, order::Index sealed) {
-    return Inquiry::Testimonies{
+  inquiry.ask = [&](const auto&, const auto&, order::Index sealed) {
+    return Testimonies{
         {1, testimony_of(story.cluster.disk(1), story.cluster.ledger(), sealed).value()}};
   };
   const RecoveryAct act = disaster.draft(0, inquiry);
@@ -277,8 +277,8 @@ TEST(NewEpoch, GivesNoPositionOfAMajorityThatWentOnToAnotherRecord) {
 
   Inquiry inquiry;
   inquiry.shown = testimony_of(story.cluster.disk(other), story.cluster.ledger(), 0)->certificates;
-  inquiry.ask = [&](const auto&, order::Index sealed) {
-    return Inquiry::Testimonies{
+  inquiry.ask = [&](const auto&, const auto&, order::Index sealed) {
+    return Testimonies{
         {survivor,
          testimony_of(story.cluster.disk(survivor), story.cluster.ledger(), sealed).value()}};
   };
@@ -442,6 +442,114 @@ TEST(NewEpoch, IsNotInstalledOverWhatCommittedAfterItsDraft) {
   EXPECT_TRUE(story.settle());
 }
 
+// Four of six are back from a power cut and have drafted an act, which says that nothing is lost.
+class AStaleAct : public ::testing::Test {
+ protected:
+  AStaleAct() {
+    disaster.confirm(0);
+    story.loop.run_for(3s);
+    disaster.cut_power(4);
+    act = disaster.draft(0, {.returning = {"validator-4", "validator-5"}});
+  }
+
+  void commit_without_the_drafter() {
+    for (const ValidatorId id : {4, 5}) cluster.start(id);
+    ASSERT_TRUE(story.settle());
+    disaster.confirm(1);
+  }
+
+  std::string refusal_at(ValidatorId id) {
+    if (cluster.is_up(id)) cluster.kill(id);
+    const Result<> installed = install_at(cluster, id, act, cluster.all(), true);
+    cluster.start(id);
+    return installed ? "" : installed.error().message;
+  }
+
+  Story story{6, 2, Policy{}};
+  Cluster& cluster = story.cluster;
+  Disaster disaster{story};
+  RecoveryAct act;
+};
+
+TEST_F(AStaleAct, IsRefusedAtItsDrafterEvenWithTheFlag) {
+  commit_without_the_drafter();
+  story.loop.run_for(10s);
+  EXPECT_THAT(refusal_at(0), HasSubstr("validator-1 has a certificate"));
+  EXPECT_TRUE(story.settle());
+}
+
+TEST_F(AStaleAct, IsRefusedThoughASecondPowerCutLeftNoCertificateOfTheCommit) {
+  commit_without_the_drafter();
+  disaster.cut_power(4);
+  EXPECT_THAT(refusal_at(0), HasSubstr("has logged a request since the draft"));
+  disaster.install_all(disaster.draft(1, {.epoch = 2}));
+  disaster.expect_all_kept(0);
+}
+
+TEST_F(AStaleAct, ThatHasHaltedTheLedgerIsReplacedByOneThatKeepsEverything) {
+  ASSERT_TRUE(install_at(cluster, 0, act, {1, 2, 3}));
+  commit_without_the_drafter();
+  story.loop.run_for(3s);
+  cluster.start(0);
+  story.loop.run_for(5s);
+  ASSERT_THAT(story.status(1).problem.value_or(""), HasSubstr("pledger recovery install"));
+  for (const ValidatorId id : cluster.all()) cluster.keep_known_set(id);
+  EXPECT_THAT(refusal_at(1), HasSubstr("draft a new act at validator-1, with --epoch 2"));
+
+  const RecoveryAct second = disaster.draft(1);
+  EXPECT_EQ(second.terms().epoch, 2);
+  EXPECT_FALSE(second.findings.is_loss_certain() || second.findings.could_all_miss_a_commit());
+  disaster.install_all(second);
+  disaster.expect_all_kept(0);
+  disaster.expect_sound(0);
+}
+
+TEST_F(AStaleAct, CannotBeFollowedInSilenceByAnotherThatLosesTheSame) {
+  ASSERT_TRUE(install_at(cluster, 0, act, {1, 2, 3}));
+  commit_without_the_drafter();
+  story.loop.run_for(10s);
+  cluster.start(0);
+  story.loop.run_for(5s);
+  EXPECT_TRUE(disaster.draft(0).findings.is_loss_certain());
+}
+
+TEST_F(AStaleAct, CannotBeMadeToDeclareALossAfterItWasSigned) {
+  commit_without_the_drafter();
+  story.loop.run_for(10s);
+  act.findings.unkept = UINT64_MAX;
+  act.findings.met_bad_proof = true;
+  EXPECT_THAT(refusal_at(0), HasSubstr("not the one that the banks signed"));
+  act.signatures.clear();
+  EXPECT_THAT(refusal_at(0), HasSubstr("out of date"));
+}
+
+TEST(NewEpoch, CountsACertificateFromUnknownVotersAsALoss) {
+  Story story(3);
+  Disaster disaster(story);
+  story.loop.run_for(3s);
+  disaster.cut_power(2);
+  const ledger::Certificate later = story.certificate({.electorate = {0, 2}, .number = 9}, {1, 2});
+  EXPECT_EQ(disaster.draft(0, {.shown = {later}}).findings.unkept, 9);
+}
+
+TEST(NewEpoch, BeginsFromAnActInTheFormOfTheLastRelease) {
+  Story story(3);
+  Disaster disaster(story);
+  disaster.confirm(0);
+  disaster.cut_power(2);
+  const RecoveryAct act = disaster.draft(0);
+  const Bytes old = encode(uint8_t{1}, act.updates, act.tail, std::array<uint16_t, 3>{3, 2, 0},
+                           uint64_t{0}, false);
+  story.cluster.kill(1);
+  for (const ValidatorId id : {0, 1}) {
+    ASSERT_TRUE(install_at(story.cluster, id, decode_recovery_act(old).value(), {0, 1}));
+    ASSERT_TRUE(store::save_checked(story.cluster.disk(id), store::kEpochName, 1, old));
+    story.cluster.start(id);
+  }
+  disaster.expect_all_kept(1);
+  disaster.expect_sound(1);
+}
+
 TEST(NewEpoch, AdmitsAValidatorWithNewKeys) {
   Story story(3);
   Disaster disaster(story);
@@ -587,7 +695,7 @@ TEST(NewEpoch, OneThatLagsOnASideThatTheDrafterNeverSawSaysWhatToDoAndThenGoesOn
 
   story.cluster.kill(2);
   story.cluster.disk(2) = halted;
-  ASSERT_TRUE(install_act(story.cluster.disk(2), story.cluster.ledger(), act, true));
+  ASSERT_TRUE(install_at(story.cluster, 2, act, {}, true));
   story.cluster.start(2);
   disaster.expect_all_kept(2);
   disaster.expect_sound(2);
@@ -596,7 +704,7 @@ TEST(NewEpoch, OneThatLagsOnASideThatTheDrafterNeverSawSaysWhatToDoAndThenGoesOn
   // Once it has the act's seals, the flag sets nothing aside.
   story.cluster.kill(2);
   const auto names = story.cluster.disk(2).list("").value();
-  ASSERT_TRUE(install_act(story.cluster.disk(2), story.cluster.ledger(), act, true));
+  ASSERT_TRUE(install_at(story.cluster, 2, act, {}, true));
   EXPECT_EQ(story.cluster.disk(2).list("").value(), names);
 }
 

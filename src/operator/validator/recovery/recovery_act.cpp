@@ -5,11 +5,32 @@
 #include <atomic>
 
 #include "base/parallel.h"
+#include "crypto/hash.h"
 
 namespace pledger::validator {
 namespace {
 
-constexpr uint8_t kRecoveryActVersion = 1;
+constexpr uint8_t kRecoveryActVersion = 2;
+
+struct ActOfVersion1 {
+  std::vector<ledger::SignedUpdate> updates;
+  std::vector<ledger::SealFiles> tail;
+  uint16_t voters = 0;
+  uint16_t logs = 0;
+  uint16_t other_logs = 0;
+  ledger::SealNumber unkept = 0;
+  bool met_bad_proof = false;
+};
+
+Result<RecoveryAct> decode_any_version(ByteView bytes) {
+  if (bytes.empty() || bytes[0] != 1)
+    return decode_versioned<RecoveryAct>(kRecoveryActVersion, bytes);
+  return decode_versioned<ActOfVersion1>(1, bytes).map([](ActOfVersion1 old) {
+    return RecoveryAct{std::move(old.updates),
+                       std::move(old.tail),
+                       {old.voters, old.logs, old.other_logs, old.unkept, old.met_bad_proof}};
+  });
+}
 
 Result<> check_tail(const ledger::LedgerId& ledger, const RecoveryAct& act,
                     const proof::Verifier& verifier) {
@@ -43,7 +64,9 @@ std::string words_for_losses(const Findings& found) {
   std::string text;
   if (found.unkept != 0) {
     text += fmt::format(
-        "CONFIRMED REQUESTS ARE LOST: seal {} has a certificate, and is not kept.\n", found.unkept);
+        "CONFIRMED REQUESTS ARE LOST: seal {} has a certificate, and is not kept, nor is any that "
+        "follows it.\n",
+        found.unkept);
   }
   if (found.met_bad_proof) {
     text += "REQUESTS ARE LOST: a false proof was ordered, and nothing from there on is kept.\n";
@@ -69,12 +92,19 @@ std::string words_for_losses(const Findings& found) {
 
 }  // namespace
 
+ledger::UpdateHash RecoveryAct::hash(const ledger::LedgerId& ledger) const {
+  return crypto::hash<ledger::UpdateHash>("pledger.recovery-act",
+                                          hash_of(ledger, link().update, terms()), findings);
+}
+
+Findings RecoveryAct::declared() const { return signatures.empty() ? Findings{} : findings; }
+
 Bytes encode_recovery_act(const RecoveryAct& act) {
   return encode_versioned(kRecoveryActVersion, act);
 }
 
 Result<RecoveryAct> decode_recovery_act(ByteView bytes) {
-  auto act = decode_versioned<RecoveryAct>(kRecoveryActVersion, bytes);
+  auto act = decode_any_version(bytes);
   if (act && !act->updates.empty() && act->link().recovery) return act;
   return fail("bad_act", "this is not a whole recovery act of this release");
 }
@@ -107,7 +137,17 @@ Result<ledger::SharedSet> check_enacted(const ledger::Charter& charter, const Re
   PLEDGER_TRY(before);
   auto after = std::make_shared<ledger::ValidatorSet>(**before);
   PLEDGER_TRY(after->apply(act.link()));
-  return after;
+  const auto is_by = [hash = act.hash(after->ledger())](const ledger::Endorsement& bank,
+                                                        const crypto::Signature& signature) {
+    return crypto::is_signed_by(bank.governor, hash, signature);
+  };
+  if (act.signatures.empty() ||
+      std::ranges::equal(act.link().recovery->endorsements, act.signatures, is_by)) {
+    return after;
+  }
+  return fail("bad_act",
+              "the act's account of what is lost is not the one that the banks signed; get the "
+              "file from the drafter again");
 }
 
 std::string describe(const RecoveryAct& act, const ledger::ValidatorSet& before) {

@@ -2,17 +2,22 @@
 #pragma once
 
 #include "ledger/validator_set.h"
+#include "order/types.h"
 #include "proof/proof.h"
 
 namespace pledger::validator {
 
-// What the drafter found, from which follows what may be lost. Only the drafter vouches for it.
+// What the drafter found, from which follows what may be lost. Only the drafter vouches for it,
+// and by signing it the banks accept those losses and no others.
 struct Findings {
   uint16_t voters = 0;
   uint16_t logs = 0;              // Of those voters that answered and are not blank.
   uint16_t other_logs = 0;        // That have entries or seals which are not kept.
   ledger::SealNumber unkept = 0;  // The newest certified seal that was shown and is not kept, or 0.
   bool met_bad_proof = false;     // Nothing is kept from there on.
+  order::Point newest_entry;      // Of all the logs that it was given.
+  ledger::ValidatorIds distrusted;     // Nothing that they say counts.
+  std::vector<std::string> addresses;  // At which it asked the founders, by id.
 
   bool could_all_miss_a_commit() const { return logs <= (voters - 1) / 2; }
   bool is_loss_certain() const { return unkept != 0 || met_bad_proof; }
@@ -23,7 +28,13 @@ struct RecoveryAct {
   // The seals after its certificate, up to the one that it keeps. Nobody's word counts for these.
   std::vector<ledger::SealFiles> tail;
   Findings findings;
+  // The link is all that the ledger records, so each bank that endorses it also signs `hash`.
+  std::vector<crypto::Signature> signatures;
 
+  // Of the link and the findings. It is what the banks compare.
+  ledger::UpdateHash hash(const ledger::LedgerId& ledger) const;
+  // The findings that the banks have signed. An act of release 0.5 or earlier accepts no loss.
+  Findings declared() const;
   const ledger::SignedUpdate& link() const { return updates.back(); }
   const ledger::Recovery& terms() const { return link().recovery.value().terms; }
 };

@@ -5,11 +5,12 @@
 #include "store/checked_file.h"
 #include "store/memory_file_system.h"
 #include "store/names.h"
+#include "validator/recovery/new_epoch.h"
 
 namespace pledger::validator {
 namespace {
 
-constexpr uint8_t kTestimonyVersion = 1;
+constexpr uint8_t kTestimonyVersion = 2;
 
 struct Summons {
   crypto::SignerKey drafter;
@@ -18,9 +19,9 @@ struct Summons {
 };
 
 // Only the witness sees the signature, and it opens no other's log, so it need not be fresh.
+// It names no epoch, since only one of the two may have heard of an act.
 auto hash_of_summons(const ledger::ValidatorSet& set, ledger::ValidatorId witness) {
-  return crypto::hash<Digest<struct SummonsTag>>("pledger.testimony", set.ledger(), set.epoch(),
-                                                 witness);
+  return crypto::hash<Digest<struct SummonsTag>>("pledger.testimony", set.ledger(), witness);
 }
 
 // Opening a log may change it, so this opens a copy.
@@ -76,7 +77,10 @@ Result<Testimony> testimony_of(store::FileSystem& disk, const ledger::LedgerId& 
   const auto certificates = store::CertificateStore::open(disk);
   PLEDGER_TRY(log);
   PLEDGER_TRY(certificates);
+  const auto epoch = epoch_of_disk(disk);
+  PLEDGER_TRY(epoch);
   Testimony testimony{.blank = log->saved.hard_state.blank,
+                      .epoch = *epoch,
                       .base = log->saved.base,
                       .entries = std::move(log->saved.entries)};
   order::Index index = testimony.base.index;

@@ -1,6 +1,9 @@
 // What a survivor tells the drafter of a recovery. A log shows who took in each transaction, so
-// only another validator's key gets it.
+// only another validator's key gets it. A refusal has a blank testimony with its newest
+// certificate.
 #pragma once
+
+#include <map>
 
 #include "net/http.h"
 #include "validator/commit/logged_bodies.h"
@@ -12,7 +15,8 @@ inline constexpr int kStillCommitsStatus = 409;
 
 struct Testimony {
   std::vector<ledger::Certificate> certificates;
-  bool blank = true;  // Also if its log is of an earlier epoch than it knows of.
+  bool blank = true;
+  ledger::Epoch epoch = 0;  // Of the log.
   order::Point base;
   std::vector<order::Entry> entries;
   std::vector<LoggedBody> bodies;  // Of the entries that the drafter has not sealed.
@@ -21,10 +25,11 @@ struct Testimony {
   // Whether the log has that entry, or starts just after it.
   bool passes_through(order::Point point) const;
 };
+using Testimonies = std::map<ledger::ValidatorId, Testimony>;
 
 net::HttpRequest testimony_request(const ledger::ValidatorSet& set, const crypto::Signer& drafter,
                                    ledger::ValidatorId witness, order::Index sealed);
-// Gives `sealed`, if a member made this request for that witness in the present epoch.
+// Gives `sealed`, if a member made this request for that witness.
 Result<order::Index> read_testimony_request(const ledger::ValidatorSet& set,
                                             ledger::ValidatorId witness, ByteView body);
 

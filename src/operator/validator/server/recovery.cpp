@@ -41,11 +41,12 @@ Result<Testimony> testimony_in(const net::HttpResponse& response, const std::str
                           name, response.status, name));
 }
 
-Result<Inquiry::Testimonies> ask_witnesses(const Setup& setup,
-                                           std::span<const net::Address> addresses,
-                                           const ledger::ValidatorIds& witnesses,
-                                           order::Index sealed) {
-  const ledger::ValidatorSet& set = *setup.validators;
+// It leaves out those that give no answer.
+std::map<ledger::ValidatorId, net::HttpResponse> summon(const Setup& setup,
+                                                        std::span<const net::Address> addresses,
+                                                        const ledger::ValidatorSet& set,
+                                                        const ledger::ValidatorIds& witnesses,
+                                                        order::Index sealed) {
   std::map<ledger::ValidatorId, std::future<Result<net::HttpResponse>>> answers;
   for (const ledger::ValidatorId id : witnesses) {
     answers[id] = std::async(std::launch::async, [&, id] {
@@ -57,19 +58,41 @@ Result<Inquiry::Testimonies> ask_witnesses(const Setup& setup,
           });
     });
   }
-  Inquiry::Testimonies testimonies;
+  std::map<ledger::ValidatorId, net::HttpResponse> responses;
   for (auto& [id, answer] : answers) {
-    const std::string& name = set.ever()[id].info.name;
-    const auto response = answer.get();
-    if (!response) {
-      spdlog::warn("{} gives no answer: {}", name, response.error().message);
-      continue;
+    if (auto response = answer.get()) {
+      responses[id] = std::move(*response);
+    } else {
+      spdlog::warn("{} gives no answer: {}", set.ever()[id].info.name, response.error().message);
     }
-    auto testimony = testimony_in(*response, name);
+  }
+  return responses;
+}
+
+Result<Testimonies> ask_witnesses(const Setup& setup, std::span<const net::Address> addresses,
+                                  const ledger::ValidatorSet& set,
+                                  const ledger::ValidatorIds& witnesses, order::Index sealed) {
+  Testimonies testimonies;
+  for (const auto& [id, response] : summon(setup, addresses, set, witnesses, sealed)) {
+    auto testimony = testimony_in(response, set.ever()[id].info.name);
     PLEDGER_TRY(testimony);
     testimonies[id] = std::move(*testimony);
   }
   return testimonies;
+}
+
+// A validator's `join` need not list them all.
+Result<std::vector<net::Address>> founders_addresses(const Setup& setup, const RecoveryAct& act) {
+  std::vector<net::Address> addresses = setup.addresses.clients;
+  if (!addresses.empty()) return addresses;
+  for (const std::string& text : act.declared().addresses) {
+    PLEDGER_TRY(
+        net::parse_address(text).map([&](const net::Address& one) { addresses.push_back(one); }));
+  }
+  if (discovery::check_count(setup.genesis->charter, addresses)) return addresses;
+  return fail(
+      "bad_config",
+      "the other validators must be asked first; give `join` an HTTPS address for each of `peers`");
 }
 
 }  // namespace
@@ -84,7 +107,10 @@ Result<RecoveryAct> draft_recovery(const Config& config, std::span<const net::Ad
   PLEDGER_TRY(disk);
   setup.validators = discovery::ask_for_updates(setup.validators, addresses);
   inquiry.ask = std::bind_front(ask_witnesses, std::cref(setup), addresses);
-  return draft_recovery(**disk, setup, proof::MockVerifier(), inquiry);
+  return draft_recovery(**disk, setup, proof::MockVerifier(), inquiry).map([&](RecoveryAct act) {
+    for (const net::Address& one : addresses) act.findings.addresses.push_back(to_string(one));
+    return act;
+  });
 }
 
 Result<bool> install_recovery(const Config& config, const RecoveryAct& act, bool accepts_loss) {
@@ -96,12 +122,23 @@ Result<bool> install_recovery(const Config& config, const RecoveryAct& act, bool
   PLEDGER_TRY(validators);
   const auto member = load_member(config, *validators);
   PLEDGER_TRY(member);
-  if (member->setup.validators->epoch() > act.terms().epoch) {
-    return fail("other_act", "the banks have signed a later recovery act; install that one");
-  }
   const auto disk = store::open_folder(config.data);
   PLEDGER_TRY(disk);
-  PLEDGER_TRY(install_act(**disk, (*validators)->ledger(), act, accepts_loss));
+  const auto addresses = founders_addresses(member->setup, act);
+  PLEDGER_TRY(addresses);
+  const ledger::SharedSet known = discovery::ask_for_updates(member->setup.validators, *addresses);
+  if (known->epoch() > act.terms().epoch) {
+    return fail("other_act", "the banks have signed a later recovery act; install that one");
+  }
+  ledger::ValidatorIds witnesses = witnesses_for(*known, act);
+  std::erase(witnesses, member->setup.self);
+  Testimonies others;
+  for (const auto& [id, response] :
+       summon(member->setup, *addresses, *known, witnesses, UINT64_MAX)) {
+    if (auto testimony = decode_testimony(response.body)) others[id] = std::move(*testimony);
+  }
+  PLEDGER_TRY(
+      install_act(**disk, member->setup.self, *known, act, std::move(others), accepts_loss));
   for (const auto& file : set_files(config)) {
     PLEDGER_TRY(discovery::save_set(*member->setup.validators, file));
   }

@@ -10,6 +10,7 @@ namespace pledger::validator {
 Result<RecoveryAct> draft_recovery(const Config& config, std::span<const net::Address> addresses,
                                    Inquiry inquiry);
 
+// It first asks the other validators whether the act is stale.
 // Gives whether the disk has the ledger, or must fetch it once the validator runs.
 Result<bool> install_recovery(const Config& config, const RecoveryAct& act, bool accepts_loss);
 

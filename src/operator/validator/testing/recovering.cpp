@@ -9,8 +9,8 @@ Result<RecoveryAct> draft_at(Machines& machines, ValidatorId drafter, Inquiry in
   PLEDGER_CHECK(!machines.is_up(drafter));
   const ledger::Charter& charter = machines.genesis().charter;
   if (!inquiry.ask) {
-    inquiry.ask = [&](const ledger::ValidatorIds& witnesses, order::Index sealed) {
-      Inquiry::Testimonies all;
+    inquiry.ask = [&](const auto&, const ledger::ValidatorIds& witnesses, order::Index sealed) {
+      Testimonies all;
       for (const ValidatorId id : witnesses) {
         if (id < machines.size() && machines.is_up(id))
           all[id] = testimony_of(machines.disk(id), id_of(charter), sealed).value();
@@ -25,15 +25,27 @@ Result<RecoveryAct> draft_at(Machines& machines, ValidatorId drafter, Inquiry in
 }
 
 RecoveryAct enacted(const Machines& machines, RecoveryAct draft) {
-  draft.updates.back() = ledger::sample::endorsed(id_of(machines.genesis().charter), draft.link());
+  const ledger::LedgerId ledger = id_of(machines.genesis().charter);
+  const std::vector<uint32_t> banks{0, 1};
+  draft.updates.back() = ledger::sample::endorsed(ledger, draft.link(), banks);
+  draft.signatures.clear();
+  for (const uint32_t bank : banks)
+    draft.signatures.push_back(ledger::sample::governor(bank).sign(draft.hash(ledger)));
   return draft;
 }
 
-Result<> install_at(Machines& machines, ValidatorId id, const RecoveryAct& act) {
+Result<> install_at(Machines& machines, ValidatorId id, const RecoveryAct& act,
+                    const ledger::ValidatorIds& witnesses, bool accepts_loss) {
   PLEDGER_CHECK(!machines.is_up(id));
-  const ledger::Charter& charter = machines.genesis().charter;
-  PLEDGER_TRY(check_enacted(charter, act, proof::MockVerifier(proof::CpuCost{})));
-  return install_act(machines.disk(id), id_of(charter), act);
+  auto known =
+      check_enacted(machines.genesis().charter, act, proof::MockVerifier(proof::CpuCost{}));
+  PLEDGER_TRY(known);
+  Testimonies others;
+  for (const ValidatorId witness : witnesses) {
+    if (witness == id) continue;
+    others[witness] = testimony_of(machines.disk(witness), (*known)->ledger(), UINT64_MAX).value();
+  }
+  return install_act(machines.disk(id), id, **known, act, std::move(others), accepts_loss);
 }
 
 }  // namespace pledger::validator::testing

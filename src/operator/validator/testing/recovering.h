@@ -12,7 +12,8 @@ Result<RecoveryAct> draft_at(Machines& machines, ValidatorId drafter, Inquiry in
 
 RecoveryAct enacted(const Machines& machines, RecoveryAct draft);
 
-// The validator must be down.
-Result<> install_at(Machines& machines, ValidatorId id, const RecoveryAct& act);
+// The validator must be down. It hears those in `witnesses`, whether they are up or not.
+Result<> install_at(Machines& machines, ValidatorId id, const RecoveryAct& act,
+                    const ledger::ValidatorIds& witnesses = {}, bool accepts_loss = false);
 
 }  // namespace pledger::validator::testing

@@ -1,0 +1,20 @@
+# EPOCH-1: a stale act halted a working ledger and dropped certified seals
+
+**Found by** the tester of recoveries.
+
+**How it showed.** Two of six machines came back while the banks signed an act that said "Nothing confirmed is lost". The ledger resumed, and a clerk was told to wire. The act then installed with no warning, halted the others, and dropped the payment. The new draft that one refusal advised could not be made.
+
+**Cause.** `install` looked only at the certificate that its own disk had saved, which lags by seconds, and the drafter had been stopped all along. A validator that had merely heard of an act could not open its disk to draft, and its log counted as blank.
+
+**Fix.**
+- `install` asks the other validators for their logs and newest certificates. Until the new epoch has certified a seal, it refuses if any holds a certified seal that the act neither keeps nor declares lost, or if a new voter has logged a request since the draft. `--accept-loss` does not override that.
+- The ledger can still resume between an installation and that validator's start, which halts it. So a disk that has not installed an act can now draft one that takes its place, and logs of the drafter's own epoch count.
+- A draft at a disk that did install the act now declares what the others hold as lost.
+
+[The design](../stale-recovery-acts.md) has the options.
+
+**Cost.** An installation waits up to seven seconds for validators that do not answer, and three for those that serve. A stale act costs the banks a second signing.
+
+**Tests.** The five of `AStaleAct`, which need the new interfaces and so were not run against the old code. `test_two_return_from_a_power_cut_while_the_bank_signs` follows the runbook on real processes under load, and was seen to fail on 0.5.
+
+**A test that was wrong.** The simulator's operators used to add `--accept-loss` when an act was refused, and excused the seals that this lost. They now draft again, and no served seal is excused.

@@ -1,0 +1,94 @@
+#include "validator/recovery/stale_act.h"
+
+#include <fmt/format.h>
+
+#include <ranges>
+
+namespace pledger::validator {
+namespace {
+
+// Only a disk can tell whether a seal before the act's certified one leads to it.
+bool is_undeclared(const RecoveryAct& act, const ledger::SealVote& seal) {
+  const ledger::SealVote& certified = act.terms().certificate.seal;
+  // An earlier act has decided on the seals of an epoch before that one's.
+  if (seal.number <= act.declared().unkept || seal.electorate.epoch < certified.electorate.epoch)
+    return false;
+  if (seal.number < certified.number) return seal.electorate.epoch > certified.electorate.epoch;
+  if (seal.number == certified.number) return seal.hash != certified.hash;
+  if (seal.number > act.terms().kept.number) return true;
+  const ledger::SealFiles& kept = act.tail.at(seal.number - certified.number - 1);
+  return seal.hash != hash_of(ledger::read_header(kept[index_of(ledger::Part::scan)]).value());
+}
+
+// It may have been answered, and even certified, though no disk has saved the certificate.
+bool has_logged_since_draft(const RecoveryAct& act, const Testimony& log) {
+  const Findings declared = act.declared();
+  if (log.blank || log.epoch != ledger::epoch_of(act.link().update.number) ||
+      declared.met_bad_proof)
+    return false;
+  const auto [kept_index, kept_term] = act.terms().kept.closed_at;
+  const order::Point seen =
+      std::max(declared.newest_entry, {kept_index - 1, kept_term}, order::is_behind);
+  order::Index index = log.base.index;
+  return std::ranges::any_of(log.entries, [&](const order::Entry& entry) {
+    const auto* command = std::get_if<order::Command>(&entry.payload);
+    return order::is_behind(seen, {++index, entry.term}) && command != nullptr &&
+           !bodies_of(decode_command(command->bytes).value_or(Command{})).empty();
+  });
+}
+
+tl::unexpected<Error> stale(const RecoveryAct& act, const std::string& name,
+                            const std::string& what) {
+  return fail(
+      kLossNotAccepted,
+      fmt::format("the act is out of date, and nothing was changed: {0} has {1}, which the act "
+                  "neither keeps nor declares lost. Start this validator again. If the ledger "
+                  "then commits, it needs no recovery. Otherwise draft a new act at {0}, "
+                  "with --epoch {2}",
+                  name, what, act.terms().epoch + 1));
+}
+
+}  // namespace
+
+bool may_be_genuine(const ledger::ValidatorSet& known, const ledger::Certificate& certificate) {
+  const Result<> holds =
+      check_past_certificate(*known.as_of(certificate.seal.electorate.since), certificate);
+  return holds || holds.error().code == ledger::kLaterVoters;
+}
+
+ledger::ValidatorIds witnesses_for(const ledger::ValidatorSet& known, const RecoveryAct& act) {
+  ledger::ValidatorIds ids;
+  std::ranges::set_union(known.as_of(act.link().update.number)->members(), known.members(),
+                         std::back_inserter(ids));
+  for (const ValidatorId id : act.declared().distrusted) std::erase(ids, id);
+  return ids;
+}
+
+bool has_taken_effect(const ledger::ValidatorSet& known, const RecoveryAct& act,
+                      const Testimonies& testimonies) {
+  const auto shows_it = [&](const ledger::Certificate& one) {
+    return one.seal.electorate.epoch >= act.terms().epoch && check_past_certificate(known, one);
+  };
+  return std::ranges::any_of(testimonies | std::views::values, [&](const Testimony& testimony) {
+    return std::ranges::any_of(testimony.certificates, shows_it);
+  });
+}
+
+// A log that the drafter never saw may end with entries that never committed. Any that commit
+// later reach the logs of the new voters too, unless the act says that those are too few.
+Result<> check_not_stale(const ledger::ValidatorSet& known, const RecoveryAct& act,
+                         const Testimonies& testimonies) {
+  for (const auto& [id, testimony] : testimonies) {
+    const std::string& name = known.ever()[id].info.name;
+    for (const ledger::Certificate& one : testimony.certificates) {
+      if (is_undeclared(act, one.seal) && may_be_genuine(known, one))
+        return stale(act, name, fmt::format("a certificate of seal {}", one.seal.number));
+    }
+    if (std::ranges::binary_search(act.link().update.voters, id) &&
+        has_logged_since_draft(act, testimony))
+      return stale(act, name, "logged a request since the draft");
+  }
+  return {};
+}
+
+}  // namespace pledger::validator

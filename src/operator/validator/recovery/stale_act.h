@@ -1,0 +1,25 @@
+// The banks take hours to sign. Machines may come back meanwhile, and the ledger may commit again.
+#pragma once
+
+#include "validator/recovery/recovery_act.h"
+#include "validator/recovery/testimony.h"
+
+namespace pledger::validator {
+
+inline constexpr const char* kLossNotAccepted = "loss_not_accepted";
+
+// Whether the voters of its own time signed it, whatever a recovery has left out since. One from
+// voters that `known` never had may be of seals that changed them, and so passes too.
+bool may_be_genuine(const ledger::ValidatorSet& known, const ledger::Certificate& certificate);
+
+// In these, `known` is the set that follows the act, or a later one.
+ledger::ValidatorIds witnesses_for(const ledger::ValidatorSet& known, const RecoveryAct& act);
+// Whether the act's epoch has certified a seal. From then on, no act could keep both histories.
+bool has_taken_effect(const ledger::ValidatorSet& known, const RecoveryAct& act,
+                      const Testimonies& testimonies);
+// Fails with kLossNotAccepted if a witness holds something that the act neither keeps nor declares
+// lost. That is a certified seal, or a request that a new voter has logged since the draft.
+Result<> check_not_stale(const ledger::ValidatorSet& known, const RecoveryAct& act,
+                         const Testimonies& testimonies);
+
+}  // namespace pledger::validator
