@@ -103,7 +103,13 @@ void Replica::confirm(const protocol::Confirm& call, Respond respond) {
 
 Status Replica::status() const {
   const HistoryStatus history = old_seals_.status();
-  const order::Status order = voter_.links().status(context_.now());
+  order::Status order = voter_.links().status(context_.now());
+  // Its core has heard nothing since the halt.
+  if (commits_.bad_proofs.is_proven()) {
+    order.role = order::Role::follower;
+    order.leader.reset();
+    order.in_quorum = false;
+  }
   return {.id = context_.self(),
           .order = order,
           .no_link_to = voter_.links().unlinked(),
@@ -168,7 +174,8 @@ void Replica::release_cross_checked() {
 }
 
 void Replica::update_state() {
-  if (!repairs_.catch_up().may_lack_filler()) commits_.ordering.set_silent(false);
+  if (!repairs_.catch_up().may_lack_filler())
+    commits_.ordering.set_silent(commits_.bad_proofs.is_proven());
   if (repairs_.may_replay()) commits_.attachment.start_replay();
   if (!commit_when_trusted_) {
     const order::Status order = commits_.ordering.core().status(context_.now());

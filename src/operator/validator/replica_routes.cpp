@@ -7,11 +7,20 @@ namespace pledger::validator {
 void Replica::receive(ValidatorId from, Message message) {
   std::visit(
       Overloaded{
-          [&](CheckRequest& request) { batches_.cosigning.receive(from, std::move(request)); },
+          [&](CheckRequest& request) {
+            if (!commits_.bad_proofs.is_proven())
+              batches_.cosigning.receive(from, std::move(request));
+          },
           [&](CheckReply& reply) { batches_.signing.receive(from, std::move(reply)); },
           [&](const CheckDeclined& declined) { batches_.signing.receive(from, declined); },
-          [&](const Ping& ping) { context_.send(from, Pong{ping.serial}); },
-          [&](const Pong& pong) { batches_.signer_choice.receive(from, pong); },
+          [&](const Ping& ping) {
+            const std::optional<BadProofFound> finding = commits_.bad_proofs.finding();
+            context_.send(from, finding ? Message(*finding) : Pong{ping.serial});
+          },
+          [&](const Pong& pong) {
+            batches_.signer_choice.receive(from, pong);
+            commits_.certifier.receive(from, pong);
+          },
           // Even while it wants none for itself, since the origin counts on it to pass this on.
           [&](SignedBody& body) { batches_.courier.receive(from, std::move(body)); },
           [&](const Proposal& proposal) { commits_.proposer.receive(from, proposal); },

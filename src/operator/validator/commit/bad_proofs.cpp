@@ -14,13 +14,14 @@ constexpr Duration kBadProofTellGap = 1s;
 struct SealChecked {
   ledger::SealHeader header;
   std::optional<size_t> bad_row;
+  bool is_unreadable = false;
 };
 
 SealChecked check_proof_in(const Context& context, const store::Archive& archive,
                            const BadProofFound& found) {
   const auto seal = archive.read(found.seal).and_then(ledger::read_seal);
   const auto records = seal.and_then(ledger::records_of);
-  if (!records) return {};
+  if (!records) return {.is_unreadable = found.seal >= archive.first()};
   size_t row = 0;
   for (const ledger::Record& record : *records) {
     for (const ledger::Transaction* transaction : ledger::transactions_of(record)) {
@@ -60,6 +61,11 @@ ledger::SealNumber BadProofs::held_from() const {
   return first;
 }
 
+std::optional<BadProofFound> BadProofs::finding() const {
+  const auto own = unchecked_.find(context_.self());
+  return proven_ || own == unchecked_.end() ? proven_ : own->second;
+}
+
 void BadProofs::progressed(Progress& progress) {
   for (auto& [header, batches] : std::exchange(progress.attested, {})) {
     context_.threads.seals.run([log = attesters_, header, batches = std::move(batches)] {
@@ -97,6 +103,13 @@ void BadProofs::check_next() {
         return check_proof_in(context, *archive, found);
       },
       lifetime_.guard([this, from = next->first](const SealChecked& seal) {
+        // A read error must not lift this validator's own halt.
+        if (seal.is_unreadable && from == context_.self()) {
+          return context_.threads.loop.after(kBadProofTellGap, lifetime_.guard([this] {
+            is_checking_ = false;
+            check_next();
+          }));
+        }
         checked(from, seal.header, seal.bad_row);
       }));
 }

@@ -18,6 +18,10 @@ class BadProofs {
   static std::optional<BadProofFound> load(store::FileSystem& disk);
 
   const std::optional<std::string>& problem() const { return problem_; }
+  // The validator must then take no part in ordering either.
+  bool is_proven() const { return proven_.has_value(); }
+  // What it has proven, or has found itself and has yet to check in its seal.
+  std::optional<BadProofFound> finding() const;
 
   void progressed(Progress& progress);
   void found(const BadProofFound& found);  // By this validator's own sample.

@@ -81,7 +81,7 @@ void Certifier::synced(ledger::SealNumber through) {
 std::optional<SealSigned> Certifier::sign(ledger::SealNumber number) const {
   const ledger::ValidatorSet& set = *context_.validators();
   const std::optional<ledger::SealVote> vote = own_.vote_for(number);
-  if (!vote || number > synced_ || number >= refused_from_ || stored_ ||
+  if (!vote || number > synced_ || number >= refused_from_ || stored_ || !all_clear_.is_given() ||
       vote->electorate.epoch < electorate_of(set).epoch ||
       !std::ranges::binary_search(voters_in(set, vote->electorate), context_.self())) {
     return std::nullopt;
@@ -135,6 +135,7 @@ void Certifier::ask(std::optional<ValidatorId> peer) {
 }
 
 void Certifier::tick() {
+  all_clear_.tick();
   take_stored();
   sign_due();
   if (!is_waiting() || context_.now() < ask_at_) return;

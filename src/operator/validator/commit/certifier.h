@@ -3,6 +3,7 @@
 #include <set>
 
 #include "store/certificate_store.h"
+#include "validator/commit/all_clear.h"
 #include "validator/commit/replay.h"
 #include "validator/commit/tally.h"
 
@@ -39,6 +40,7 @@ class Certifier {
   void receive(ValidatorId from, const SealSigned& signature);
   void receive(ValidatorId from, ledger::Certificate certificate);
   void receive(ValidatorId from, const CertificateWanted& wanted);
+  void receive(ValidatorId from, const Pong&) { all_clear_.heard(from); }
   void tick();
 
  private:
@@ -61,6 +63,7 @@ class Certifier {
   KnownLeader leader_;
   Events events_;
   Tally tally_;
+  AllClear all_clear_{context_};
   // The disk's newest, until the ledger reaches it. A damaged seal can leave the ledger short of
   // it.
   std::optional<ledger::Certificate> stored_;

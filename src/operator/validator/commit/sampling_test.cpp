@@ -23,7 +23,7 @@ class TwoOperatorsLie : public ::testing::Test {
   }
 
   // It comes between two sound ones, early in a seal.
-  void commit_a_forgery() {
+  void commit_a_forgery(ValidatorId last_origin = 2) {
     const ledger::SealNumber before = story_.status(0).seal;
     ASSERT_TRUE(is_committed(story_.call(0, story_.transaction())));
     ASSERT_TRUE(story_.loop.run_until([&] { return story_.status(0).seal > before; }, 1s));
@@ -32,7 +32,7 @@ class TwoOperatorsLie : public ::testing::Test {
     forged_.proof = story_.transaction().proof;
     ASSERT_TRUE(is_committed(story_.call(1, story_.transaction())));
     ASSERT_TRUE(is_committed(story_.call(4, forged_)));
-    ASSERT_TRUE(is_committed(story_.call(2, story_.transaction())));
+    ASSERT_TRUE(is_committed(story_.call(last_origin, story_.transaction())));
   }
 
   void expect_the_sound_ones_to_refuse() {
@@ -72,6 +72,43 @@ TEST_F(TwoOperatorsLie, OneThatFindsItConvincesThoseWhoseSampleMissedIt) {
   ASSERT_NO_FATAL_FAILURE(commit_a_forgery());
   expect_the_sound_ones_to_refuse();
   EXPECT_EQ(story_.metric(1, "proofs_sampled_total"), 1);
+}
+
+// It has the seal on its disk, and went down before it had signed or heard anything.
+TEST_F(TwoOperatorsLie, OneThatStartsWithTheirSealHearsOfTheHaltBeforeItSigns) {
+  Cluster& cluster = story_.cluster;
+  ASSERT_NO_FATAL_FAILURE(commit_a_forgery());
+  expect_the_sound_ones_to_refuse();
+  cluster.kill(2);
+  ASSERT_TRUE(cluster.disk(2).remove(store::kBadProofName));
+  cluster.start(2);
+  expect_the_sound_ones_to_refuse();
+}
+
+TEST_F(TwoOperatorsLie, ThoseThatHaveHaltedHelpToCommitNothing) {
+  ASSERT_NO_FATAL_FAILURE(commit_a_forgery());
+  story_.loop.run_for(1s);
+  ASSERT_TRUE(story_.status(0).has_bad_proof);
+  EXPECT_FALSE(is_committed(story_.call(4, story_.transaction())));
+}
+
+TEST(Sampling, ALeaderThatHaltsAloneLeavesTheLeadToAnother) {
+  const FixedVerdict faulty(false);
+  Story story(3, 1);
+  const ValidatorId halting = story.follower();
+  story.restart_with(halting, faulty);
+  for (int tries = 0; tries < 20 && story.leader() != halting; ++tries) {
+    story.cluster.cut_off({story.leader()});
+    story.loop.run_for(2s);
+    story.cluster.heal();
+    ASSERT_TRUE(story.settle());
+  }
+  ASSERT_EQ(story.leader(), halting);
+  ASSERT_TRUE(is_committed(story.call(story.follower(), story.transaction())));
+  story.loop.run_for(3s);
+  ASSERT_TRUE(story.status(halting).has_bad_proof);
+  EXPECT_NE(story.status(halting).order.role, order::Role::leader);
+  EXPECT_TRUE(is_committed(story.call((halting + 1) % 3, story.transaction())));
 }
 
 TEST_F(TwoOperatorsLie, ARecoveryGoesOnWithoutThemAndTheirForgery) {

@@ -1,0 +1,17 @@
+# PEER-6: a returning validator certified a known forgery, and a halted one went on leading
+
+**Found by** the tester of disks.
+
+**How it showed.** Two of five validators passed a bad proof, and two halted on it. The fifth was then started. It replayed the log, signed, and completed the certificate before it heard of the halt. In another run a validator halted alone and kept the lead, so the status said that a working ledger could not commit.
+
+**Cause.** A halt stopped only signing and calls. The validator still voted, led and gave out its log, and told of the bad proof only once a second.
+
+**Fix.** A halted validator is silent in consensus and co-signs nothing. It answers a ping with its finding. After a start, a pause or the loss of a majority of its links, a validator pings every voter, and signs only once all have answered or two seconds have passed. A seal that cannot be read no longer lifts a validator's own halt.
+
+**Not chosen.** Waiting only for a majority's answers, since the liars and others that have just started could be that majority. Waiting for all with no limit would let one dead validator stop the ledger.
+
+**Cost.** While any voter is down, a validator that returns signs nothing for two seconds. That delays certificates only if they need its signature.
+
+**Left.** A validator that can reach none of the halted ones cannot learn of the halt, and is then no better off than one whose sample missed the proof.
+
+**Tests.** `TwoOperatorsLie.OneThatStartsWithTheirSealHearsOfTheHaltBeforeItSigns`, `TwoOperatorsLie.ThoseThatHaveHaltedHelpToCommitNothing` and `Sampling.ALeaderThatHaltsAloneLeavesTheLeadToAnother`. All three were seen to fail without the fix.
