@@ -30,6 +30,7 @@ inline constexpr const char* kKeptCheckpointPrefix = "kept-checkpoint-";
 inline constexpr const char* kSegmentPrefix = "segment-";
 inline constexpr const char* kShardPrefix = "shard-";
 inline constexpr const char* kShardDraftPrefix = "draft-shard-";
+inline constexpr const char* kStripesPrefix = "stripes-";
 inline constexpr const char* kCertificatesPrefix = "certificates-";
 inline constexpr const char* kAttestersPrefix = "attesters-";
 inline constexpr const char* kCacheStartPrefix = "cache-start-";
@@ -45,23 +46,12 @@ inline bool is_stores_name(std::string_view name) {
   constexpr std::array kNames{kIdentityName, kCheckpointName, kSuspectRunsName,
                               kSnapshotName, kAddressName,    kCertificateName,
                               kRivalsName,   kEpochName,      kBadProofName};
-  constexpr std::array kPrefixes{kLogPrefix,
-                                 kNewestLogPrefix,
-                                 kSetAsidePrefix,
-                                 kSparePrefix,
-                                 kSealsPrefix,
-                                 kIndexPrefix,
-                                 kRepairPrefix,
-                                 kRunPrefix,
-                                 kKeptCheckpointPrefix,
-                                 kSegmentPrefix,
-                                 kShardPrefix,
-                                 kShardDraftPrefix,
-                                 kCertificatesPrefix,
-                                 kAttestersPrefix,
-                                 kCacheStartPrefix,
-                                 kCacheSealsPrefix,
-                                 kCacheSummariesPrefix,
+  constexpr std::array kPrefixes{kLogPrefix,        kNewestLogPrefix,    kSetAsidePrefix,
+                                 kSparePrefix,      kSealsPrefix,        kIndexPrefix,
+                                 kRepairPrefix,     kRunPrefix,          kKeptCheckpointPrefix,
+                                 kSegmentPrefix,    kShardPrefix,        kShardDraftPrefix,
+                                 kStripesPrefix,    kCertificatesPrefix, kAttestersPrefix,
+                                 kCacheStartPrefix, kCacheSealsPrefix,   kCacheSummariesPrefix,
                                  kCacheRowsPrefix};
   if (std::ranges::find(kNames, name) != kNames.end()) return true;
   return std::ranges::any_of(kPrefixes, [&](std::string_view prefix) {

@@ -29,6 +29,13 @@ void Oracle::overhear(ValidatorId from, const validator::Message& message) {
     note(from, *certificate);
   if (const auto* copy = std::get_if<validator::ChainCopy>(&message))
     note(from, copy->chain.certificate);
+  if (const auto* copies = std::get_if<validator::SealCopies>(&message);
+      copies != nullptr && from != liar_) {
+    for (const ledger::SealFiles& files : copies->seals) {
+      world_.report.require(ledger::read_seal(files).has_value(), Promise::one_history,
+                            fmt::format("v{} gave a seal that nobody made", from));
+    }
+  }
 }
 
 bool Oracle::is_genuine(const ledger::SealVote& vote, const ledger::VoterSignature& one) const {

@@ -2,6 +2,7 @@
 
 #include "base/overloaded.h"
 #include "ledger/sample.h"
+#include "validator/testing/coded_story.h"
 
 namespace pledger::sim {
 namespace {
@@ -109,6 +110,17 @@ void ForgeNullifiers::alter(ValidatorId, validator::Message& message) {
   if (is_new)
     forged->second = validator::testing::FalseNullifiers::forge(liar().disk(), forged->first);
   if (forged->second) copy->entries = forged->second->portion(copy->wanted);
+}
+
+void ForgeShards::alter(ValidatorId, validator::Message& message) {
+  auto* copy = std::get_if<validator::BlocksCopy>(&message);
+  if (copy == nullptr || copy->blocks.empty()) return;
+  validator::testing::spoil_past_checksums(copy->blocks, dice().below(copy->blocks.size()));
+}
+
+void ForgeShards::tick() {
+  if (dice().one_in(10))
+    liar().say(liar().any_peer(), validator::SealsWanted{2 + dice().below(8), 1});
 }
 
 void SmuggleProofs::tick() {

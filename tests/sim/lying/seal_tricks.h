@@ -53,6 +53,14 @@ class ForgeNullifiers final : public Trick {
   std::map<ledger::Position, std::optional<validator::testing::FalseNullifiers>> by_end_;
 };
 
+// Gives false blocks that keep their checksums, and asks the others for old seals.
+class ForgeShards final : public Trick {
+ public:
+  using Trick::Trick;
+  void alter(ValidatorId to, validator::Message& message) override;
+  void tick() override;
+};
+
 // As an origin, has a peer check a transaction with no proof, and spreads it as if that had passed.
 class SmuggleProofs final : public Trick {
  public:

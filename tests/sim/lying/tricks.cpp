@@ -19,8 +19,9 @@ void draw(std::vector<std::unique_ptr<Trick>>& tricks, Liar& liar, std::string_v
 
 std::vector<std::unique_ptr<Trick>> draw_tricks(Liar& liar) {
   std::vector<std::unique_ptr<Trick>> tricks;
-  // It comes first, since it needs messages that no other trick has altered.
+  // These need coded history, so they do not count as its one trick.
   draw<ForgeNullifiers>(tricks, liar, "makes up nullifiers with the right sum", 2);
+  draw<ForgeShards>(tricks, liar, "makes up blocks with the right checksums", 2);
   for (const size_t rare = tricks.size(); tricks.size() == rare;) {
     draw<Stall>(tricks, liar, "stalls", 20);
     draw<Equivocate>(tricks, liar, "gives followers different entries");

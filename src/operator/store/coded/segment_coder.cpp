@@ -90,6 +90,7 @@ Result<> SegmentCoder::read_next_file() {
 
 Result<> SegmentCoder::code(ByteView stripes) {
   const SegmentPlan& plan = segment_.plan;
+  append_stripe_hashes(stripe_hashes_, plan, stripes);
   std::vector<Bytes> shards(outputs_.size());
   std::vector<ByteView> stripe(plan.needed);
   while (!stripes.empty()) {
@@ -133,6 +134,7 @@ Result<> SegmentCoder::commit() {
   PLEDGER_CHECK(!segment_.shards.empty());
   for (Output& output : outputs_) {
     PLEDGER_TRY(output.writer.commit(label_of(segment_, output.target.holder)));
+    PLEDGER_TRY(save_stripe_hashes(*output.target.disk, segment_, stripe_hashes_));
     PLEDGER_TRY(save_segment(*output.target.disk, segment_));
   }
   return {};

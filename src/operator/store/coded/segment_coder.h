@@ -3,7 +3,7 @@
 
 #include "store/archive.h"
 #include "store/coded/segment_table.h"
-#include "store/coded/shard_file.h"
+#include "store/coded/stripe_hashes.h"
 
 namespace pledger::store {
 
@@ -53,6 +53,7 @@ class SegmentCoder {
   Segment segment_;
   std::vector<TableRow> table_;
   std::vector<ShardHasher> hashers_;
+  StripeHashes stripe_hashes_;
   std::vector<Output> outputs_;
   size_t files_read_ = 0;  // The table counts as the last.
   Bytes pending_;          // Content that is read, and coded as far as `coded_`.

@@ -118,40 +118,61 @@ void SealReader::read_coded(const SharedRead& read) {
       [&disk = context_.disk, count = keeper_.inventory().checked().segments, number] {
         return store::find_segment(disk, count, number);
       },
-      lifetime_.guard([this, read](Result<store::Segment> segment) {
-        if (segment) return open_segment(read, std::move(*segment));
+      lifetime_.guard([this, read](const Result<store::Segment>& segment) {
+        if (segment) return load_hashes(read, *segment);
         if (store::is_lost(segment.error())) keeper_.suspect_description(0);
         give_up(read, segment.error());
+      }));
+}
+
+void SealReader::load_hashes(const SharedRead& read, const store::Segment& segment) {
+  const auto made = [this, read, segment](Result<store::StripeHashes> hashes) {
+    ++reading_;
+    hashes ? open_segment(read, segment, std::move(*hashes)) : give_up(read, hashes.error());
+  };
+  offload(
+      context_.threads.readers, context_.threads.loop,
+      [&disk = context_.disk, segment] { return load_stripe_hashes(disk, segment); },
+      lifetime_.guard([this, read, segment, made](Result<store::StripeHashes> hashes) {
+        if (hashes) return open_segment(read, segment, std::move(*hashes));
+        // That takes seconds, so other reads have its turn meanwhile.
+        --reading_;
+        start_waiting();
+        hash_source_.make(segment, made);
       }));
 }
 
 // Gives `use` the extent's bytes, off the loop, and then gives `done` its result, unless it failed.
 template <class Use, class Done>
 void SealReader::fetch_extent(const SharedRead& read, const store::Segment& segment,
-                              store::Extent extent, Use use, Done done) {
+                              const SharedHashes& hashes, store::Extent extent, Use use,
+                              Done done) {
   auto decoded = lifetime_.guard([this, read, done = std::move(done)](auto result) {
     if (!result) fetch_.blocks_were_wrong();
     result ? done(std::move(result)) : give_up(read, result.error());
   });
-  auto decode = [this, read, plan = segment.plan, extent, use = std::move(use),
+  auto decode = [this, read, plan = segment.plan, hashes, extent, use = std::move(use),
                  decoded = std::move(decoded)](Result<std::vector<store::Chunk>> chunks) mutable {
     if (!chunks) return give_up(read, chunks.error());
     offload(
         context_.threads.readers, context_.threads.loop,
-        [plan = std::move(plan), chunks = std::move(*chunks), extent, use = std::move(use)] {
-          return use(decode_extent(plan, chunks, extent));
+        [plan = std::move(plan), hashes, chunks = std::move(*chunks), extent,
+         use = std::move(use)] {
+          return decode_checked(plan, *hashes, chunks, extent).and_then(use);
         },
         std::move(decoded));
   };
   fetch_.fetch(segment, segment.stripes_of(extent), lifetime_.guard(std::move(decode)));
 }
 
-void SealReader::open_segment(const SharedRead& read, store::Segment segment) {
+void SealReader::open_segment(const SharedRead& read, const store::Segment& segment,
+                              store::StripeHashes hashes) {
+  const auto shared = std::make_shared<const store::StripeHashes>(std::move(hashes));
   fetch_extent(
-      read, segment, store::SegmentTable::extent_in(segment),
-      [segment](ByteView bytes) {
+      read, segment, shared, store::SegmentTable::extent_in(segment),
+      [segment, shared](ByteView bytes) {
         return store::SegmentTable::read(segment, bytes).map([&](store::SegmentTable table) {
-          return std::make_shared<const OpenSegment>(segment, std::move(table));
+          return std::make_shared<const OpenSegment>(segment, shared, std::move(table));
         });
       },
       [this, read](Result<SharedSegment> open) {
@@ -170,7 +191,8 @@ void SealReader::read_parts(const SharedRead& read, const SharedSegment& open, s
   }
   const ledger::SealNumber first = read->range.first + read->seals.size();
   fetch_extent(
-      read, open->segment, open->table.extent_of(ledger::kParts[part], first, read->coming.size()),
+      read, open->segment, open->hashes,
+      open->table.extent_of(ledger::kParts[part], first, read->coming.size()),
       [read, open, part, first](ByteView bytes) {
         return open->table.split(bytes, ledger::kParts[part], first, read->coming);
       },

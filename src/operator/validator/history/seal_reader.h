@@ -4,6 +4,7 @@
 
 #include "store/coded/segment_table.h"
 #include "validator/history/shard_keeper.h"
+#include "validator/history/stripe_hash_source.h"
 
 namespace pledger::validator {
 
@@ -32,8 +33,10 @@ class SealReader {
 
  private:
   struct Read;
+  using SharedHashes = std::shared_ptr<const store::StripeHashes>;
   struct OpenSegment {
     store::Segment segment;
+    SharedHashes hashes;
     store::SegmentTable table;
   };
   using SharedRead = std::shared_ptr<Read>;
@@ -42,11 +45,13 @@ class SealReader {
   void start_waiting();
   void read_whole(const SharedRead& read);
   void read_coded(const SharedRead& read);
-  void open_segment(const SharedRead& read, store::Segment segment);
+  void load_hashes(const SharedRead& read, const store::Segment& segment);
+  void open_segment(const SharedRead& read, const store::Segment& segment,
+                    store::StripeHashes hashes);
   void read_parts(const SharedRead& read, const SharedSegment& open, size_t part);
   template <class Use, class Done>
-  void fetch_extent(const SharedRead& read, const store::Segment& segment, store::Extent extent,
-                    Use use, Done done);
+  void fetch_extent(const SharedRead& read, const store::Segment& segment,
+                    const SharedHashes& hashes, store::Extent extent, Use use, Done done);
   void give_up(const SharedRead& read, const Error& error);
   void finish(const SharedRead& read);
 
@@ -54,6 +59,7 @@ class SealReader {
   std::shared_ptr<const store::Archive> archive_;
   ShardKeeper& keeper_;
   ShardFetch& fetch_;
+  StripeHashSource hash_source_{context_, fetch_};
   Callback<ledger::SealNumber> on_damage_;
   std::deque<SharedRead> waiting_;
   size_t reading_ = 0;

@@ -1,17 +1,8 @@
 #include "validator/history/shard_jobs.h"
 
-#include <fmt/format.h>
-
 #include "store/coded/catalogue.h"
 
 namespace pledger::validator {
-namespace {
-
-// The bytes that one step of a rebuild fetches from all shards together, unless one chunk is
-// larger.
-constexpr size_t kBytesInStep = 1 << 20;
-
-}  // namespace
 
 CodingJob::CodingJob(std::shared_ptr<const store::Archive> archive, store::HolderDisk own,
                      store::SegmentIndex index, std::optional<store::SegmentPlan> plan)
@@ -54,39 +45,15 @@ Result<std::shared_ptr<RebuildJob>> RebuildJob::start(store::HolderDisk own,
 }
 
 RebuildJob::RebuildJob(store::HolderDisk own, store::Segment segment, store::ShardWriter writer)
-    : own_(own),
-      segment_(std::move(segment)),
-      writer_(std::move(writer)),
-      numbers_{segment_.plan.shard_of(own.holder).value()} {
-  if (numbers_.front() >= segment_.shards.size()) {
-    for (store::ShardNumber data = 0; data < segment_.plan.needed; ++data) numbers_.push_back(data);
-  }
-  hashers_.resize(numbers_.size());
-}
-
-store::Stripes RebuildJob::wanted() const {
-  const size_t chunks =
-      std::max<size_t>(1, kBytesInStep / (store::kStripesInChunk * segment_.plan.stripe_bytes()));
-  return {stripes_done_,
-          std::min<uint64_t>(chunks * store::kStripesInChunk, segment_.stripes() - stripes_done_)};
-}
+    : own_(own), check_(std::move(segment)), writer_(std::move(writer)) {}
 
 Result<bool> RebuildJob::step(std::span<const store::Chunk> chunks) {
-  for (const store::Chunk& chunk : chunks) {
-    const std::vector<Bytes> shards = recode(segment_.plan, chunk, numbers_);
-    PLEDGER_TRY(writer_.append(shards.front()));
-    for (size_t at = 0; at < shards.size(); ++at) hashers_[at].add(shards[at]);
-    stripes_done_ += chunk.stripes.count;
-  }
-  if (stripes_done_ < segment_.stripes()) return false;
-  for (size_t at = 0; at < numbers_.size(); ++at) {
-    const store::ShardNumber number = numbers_[at];
-    if (number >= segment_.shards.size() || hashers_[at].finish() == segment_.shards[number])
-      continue;
-    return fail("wrong_shard",
-                fmt::format("a peer gave wrong blocks of segment {}", segment_.plan.index));
-  }
-  PLEDGER_TRY(writer_.commit(label_of(segment_, own_.holder)));
+  const std::array own_number{segment().plan.shard_of(own_.holder).value()};
+  for (const store::Chunk& chunk : chunks)
+    PLEDGER_TRY(writer_.append(recode(segment().plan, chunk, own_number).front()));
+  if (Result<bool> is_whole = check_.step(chunks); !is_whole.value_or(false)) return is_whole;
+  PLEDGER_TRY(save_stripe_hashes(*own_.disk, segment(), check_.hashes()));
+  PLEDGER_TRY(writer_.commit(label_of(segment(), own_.holder)));
   return true;
 }
 

@@ -2,7 +2,6 @@
 // block, so that the keeper can pace them.
 #pragma once
 
-#include <deque>
 #include "store/coded/segment_coder.h"
 
 namespace pledger::validator {
@@ -41,21 +40,16 @@ class RebuildJob {
                                                    store::SegmentIndex index);
   RebuildJob(store::HolderDisk own, store::Segment segment, store::ShardWriter writer);
 
-  const store::Segment& segment() const { return segment_; }
-  store::Stripes wanted() const;
+  const store::Segment& segment() const { return check_.segment(); }
+  store::Stripes wanted() const { return check_.wanted(); }
   // Takes the chunks of `wanted`. Returns whether the shard is whole, matches its hash and is
   // durable.
   Result<bool> step(std::span<const store::Chunk> chunks);
 
  private:
   const store::HolderDisk own_;
-  const store::Segment segment_;
+  store::SegmentCheck check_;
   store::ShardWriter writer_;
-  // Its own shard comes first. If the description has no hash of that, it is followed by
-  // the shards that hold the data itself, which are made from the same blocks and do have hashes.
-  std::vector<store::ShardNumber> numbers_;
-  std::deque<store::ShardHasher> hashers_;  // One for each of those.
-  uint64_t stripes_done_ = 0;
 };
 
 }  // namespace pledger::validator

@@ -14,6 +14,12 @@ Policy coding_policy() {
   return policy;
 }
 
+void spoil_past_checksums(std::span<uint8_t> blocks, size_t offset) {
+  constexpr uint64_t kPolynomial = 0x1'05EC'76F1;
+  for (size_t term = 0; term <= 32 && offset + term < blocks.size(); ++term)
+    blocks[offset + term] ^= kPolynomial >> term & 1;
+}
+
 bool CodedStory::grow_old() {
   return fill_seals(leader(), ledger::kWindowSeals + 20) && settle_coding() &&
          status(leader()).history.whole_from > 10;

@@ -9,6 +9,10 @@ namespace pledger::validator::testing {
 
 Policy coding_policy();
 
+// Alters a shard's blocks by a multiple of CRC-32C's polynomial, which stays one when it is
+// decoded.
+void spoil_past_checksums(std::span<uint8_t> blocks, size_t offset);
+
 class CodedStory : public Story {
  public:
   explicit CodedStory(size_t validators = 7, const Policy& policy = coding_policy())
