@@ -1,4 +1,4 @@
-"""Nine validators meet each disaster while clerks keep drawing, and only the manual's blocks are
+"""Validators meet each disaster while clerks keep drawing, and only the manual's blocks are
 used to recover. The clerks' own record of their answers is then held against the ledger."""
 
 import itertools
@@ -41,20 +41,41 @@ class DisastersTest(unittest.TestCase):
         self.expect_the_record(survivors[-1])
 
     def test_two_return_from_a_power_cut_while_the_bank_signs(self) -> None:
-        site = self.site
-        site.set_up()
+        site = self.set_up_six()
+        drafter = self.validators[0]
         with self.clerks_at_work():
-            survivors = self.cut_the_power()
-            self.await_the_cure(survivors[0], "2 more validators must start")
-            self.assertIn("Nothing confirmed is lost", site.enact_a_recovery(survivors[0]))
-            self.start([survivors[0], *(one for one in self.validators if one not in survivors)])
+            self.cut_the_power()
+            self.await_the_cure(drafter, "1 more validators must start")
+            self.assertIn("Nothing confirmed is lost", site.enact_a_recovery(drafter))
+            self.start(self.validators[-2:])
             self.await_commits()
             with self.assertRaisesRegex(AssertionError, "the act is out of date"):
-                site.install_the_act(survivors[:1])
-            self.start(survivors[:1])
+                site.install_the_act([drafter])
+            self.start([drafter])
             self.await_commits()
         self.assertLess(max(self.record.values()), FIRST_NEW_POSITION)
-        self.expect_the_record(survivors[1])
+        self.expect_the_record(self.validators[1])
+
+    def test_two_return_between_an_installation_and_its_start(self) -> None:
+        site = self.set_up_six()
+        drafter, other = self.validators[:2]
+        with self.clerks_at_work():
+            self.cut_the_power()
+            self.await_the_cure(drafter, "1 more validators must start")
+            site.enact_a_recovery(drafter, "--returning", *names_of(self.validators[-2:]))
+            drafter.run(Machine.blocks["Installing the act", 0].replace(
+                "systemctl start pledger-validator", "true"))
+            self.start(self.validators[-2:])
+            self.await_commits()
+        self.start([drafter])
+        eventually(lambda: "pledger recovery install" in self.status_at(other), "the halt")
+        with self.assertRaisesRegex(AssertionError, "draft a new act at .* with --epoch 2"):
+            site.install_the_act([other])
+        said = site.recover([other, drafter, *self.validators[2:]], "--epoch 2")
+        self.assertIn("Nothing confirmed is lost", said)
+        with self.clerks_at_work():
+            self.await_commits(FIRST_NEW_POSITION)
+        self.expect_the_record(drafter)
 
     def test_with_a_bound_of_one_that_needs_no_operator(self) -> None:
         self.site.set_up()
@@ -142,6 +163,13 @@ class DisastersTest(unittest.TestCase):
             self.await_commits(FIRST_NEW_POSITION)
         self.expect_the_record(few[1])
 
+    def set_up_six(self) -> Deployment:
+        """An even number can resume after a power cut while the drafter is still stopped."""
+        self.site = Deployment(self.cleanup, 6)
+        self.validators = self.site.validators
+        self.site.set_up()
+        return self.site
+
     def make_slips(self, drafter: Machine, other: Machine) -> None:
         """None of them starts an epoch, though one of the two banks signs a first draft."""
         site, heading = self.site, "Signing the act"
@@ -207,8 +235,8 @@ class DisastersTest(unittest.TestCase):
         self.validators[0].run("kill -STOP " + " ".join(pids))
         for machine in self.validators:
             machine.switch_off()
-        self.start(self.validators[:7])
-        return self.validators[:7]
+        self.start(self.validators[:-2])
+        return self.validators[:-2]
 
     def put_gates_between(self, one_side: list[Machine], other_side: list[Machine]) -> list[Gate]:
         gates = {address: self.cleanup.enter_context(closing(Gate(address)))
