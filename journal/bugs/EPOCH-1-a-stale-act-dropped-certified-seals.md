@@ -15,6 +15,6 @@
 
 **Cost.** An installation waits up to seven seconds for validators that do not answer, and three for those that serve. A stale act costs the banks a second signing.
 
-**Tests.** The five of `AStaleAct`, which need the new interfaces and so were not run against the old code. `test_two_return_from_a_power_cut_while_the_bank_signs` follows the runbook on real processes under load, and was seen to fail on 0.5.
+**Tests.** The five of `AStaleAct`, which need the new interfaces and so were not run against the old code. `test_two_return_from_a_power_cut_while_the_bank_signs` and `test_two_return_between_an_installation_and_its_start` follow the runbook on real processes under load. The first was seen to fail on 0.5.
 
 **A test that was wrong.** The simulator's operators used to add `--accept-loss` when an act was refused, and excused the seals that this lost. They now draft again, and no served seal is excused.
