@@ -16,7 +16,7 @@ from wallet_case import WalletCase
 
 
 class BackupsTest(WalletCase):
-    exporters = 6
+    exporters = 9
 
     def setUp(self) -> None:
         super().setUp()
@@ -100,6 +100,49 @@ class BackupsTest(WalletCase):
         self.assertEqual(self.backups(), saved)
         pledger("wallet", "confirm-restore", "--yes", "--login", self.login)
         eventually(lambda: self.backups()[-1] > saved[-1], "a new backup")
+
+    def test_a_restart_in_an_outage_stops_no_backups_and_removes_no_earlier_one(self) -> None:
+        self.place.mkdir()
+        self.schedule(200)
+        self.admin("enterRequest", {"operation": "draw", "ref": "before", "amount": "5"}, wait=60)
+        self.await_backups(2)
+        relays = ("--only", "relays/00", "relays/01")
+        self.cluster.run("stop", *relays)
+        self.addCleanup(self.cluster.run, "start", *relays)
+        self.stop()
+        earlier = self.backups()
+        with self.on_a_disk_that_drops_writes():  # It drops none, and awaits no ledger.
+            draw = {"operation": "draw", "ref": "during", "amount": "5"}
+            eventually(lambda: self.admin.refusal("enterRequest", draw)["code"] is None, "a 202")
+            self.await_backups(5)
+        self.assertEqual(self.backups()[:len(earlier)], earlier)
+        self.assertIn(len(self.backups()) - len(earlier), (2, 3))
+
+    def test_a_seed_that_goes_bad_on_the_wallets_disk_spoils_no_backup(self) -> None:
+        self.place.mkdir()
+        self.schedule(200)
+        sound = (self.data / "seed.sealed").read_bytes()
+        (self.data / "seed.sealed").write_bytes(sound[:-1])
+        self.await_backups(4)
+        by_hand = Path(self.admin("backUp")["folder"])
+        self.stop()
+        self.assertEqual({(backup / "seed.sealed").read_bytes()
+                          for backup in (by_hand, *self.backups())}, {sound})
+
+    def test_a_second_copy_from_a_backup_removes_none_of_the_first_copys(self) -> None:
+        self.place.mkdir()
+        self.schedule(200)
+        self.await_backups(2)
+        self.stop()
+        firsts = self.backups()
+        shutil.rmtree(self.data)
+        shutil.copytree(firsts[-1], self.data)
+        pledger("wallet", "reset-admin", "--beside", "--config", self.config)
+        self.admin = Client(self.login)
+        self.start()
+        pledger("wallet", "confirm-restore", "--yes", "--login", self.login)
+        self.await_backups(3)
+        self.assertEqual(self.backups()[:len(firsts)], firsts)
 
     def test_a_backup_on_a_read_only_mount_passes_its_check(self) -> None:
         backup = pledger("wallet", "backup", "--login", self.login).stdout.strip()

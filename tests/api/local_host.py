@@ -54,10 +54,10 @@ class LocalHost:
             *(f"--set={key}={value}" for key, value in settings.items())]
         pledger("host", "init", self.folder, *self.options)
 
-    def start(self, *prefix: str) -> None:
+    def start(self, *prefix: str, awaits: str = "/readyz") -> None:
         process = self.process = serve("host", self.folder / "host.toml", self.home / "log", prefix)
-        eventually(lambda: process.poll() is not None or self.watch("/readyz") == "ready\n",
-                   "the host")
+        eventually(lambda: process.poll() is not None
+                   or self.watch(awaits) in ("ready\n", "live\n"), "the host")
         assert process.poll() is None, self.log()
 
     def kill(self) -> None:

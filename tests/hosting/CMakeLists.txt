@@ -4,6 +4,7 @@ if(PLEDGER_TESTS)
   target_compile_options(spare_pipes PRIVATE -fno-sanitize=all)
   target_link_options(spare_pipes PRIVATE -fno-sanitize=all LINKER:--defsym=pipe=spare_pipe)
 
+  pledger_python_test(host_backups_test)
   pledger_python_test(host_faults_test)
   pledger_python_test(host_isolation_test)
   pledger_python_test(host_joining_test)

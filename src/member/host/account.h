@@ -20,10 +20,11 @@ struct Account {
     uint64_t proofs = 0;
   };
 
-  Account(const Config& config, std::string label, MemberFolder folder, const notes::Seed& seed)
+  Account(const Config& config, std::string label, MemberFolder folder, const MemberSeed& own)
       : label(std::move(label)),
         folder(std::move(folder)),
-        seed(seed),
+        seed(own.seed),
+        sealed_seed(own.sealed),
         key(notes::viewing_key(notes::spending_key(seed))),
         open_calls(config.member_open_calls),
         calls(config.member_calls_per_second, std::chrono::seconds(1)) {}
@@ -37,6 +38,7 @@ struct Account {
   const std::string label;
   const MemberFolder folder;
   const notes::Seed seed;
+  const Bytes sealed_seed;
   const notes::ViewingKey key;
   Seat seat;
   // Calls that prove no clerk have limits of their own, so that strangers cannot use up the rest.
@@ -49,8 +51,9 @@ struct Account {
   service::Authenticator* authenticator = nullptr;  // While the wallet is open.
   Meter meter;
   std::optional<Error> problem;
-  service::Backups::Status backup;
-  uint64_t changes = 0;  // That no backup has.
+  service::Backups::Status backup;  // As the backup folder was last seen.
+  std::optional<uint64_t> last_backup_ms = folder.last_backup_ms();
+  uint64_t changes = 0;  // That this backup lacks.
 };
 
 }  // namespace pledger::host

@@ -44,7 +44,8 @@ json account_json(Account& account) {
           {"proofs", account.meter.proofs},
           {"store_bytes", bytes},
           {"backup", newest_ms ? json(service::time_text(*newest_ms)) : json()},
-          {"changed_since_backup", account.changes > 0},
+          {"changed_since_backup",
+           account.changes > 0 || !newest_ms || newest_ms != account.last_backup_ms},
           {"problem", problem ? json(problem->code) : json()}};
 }
 

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "service/folder/seed_file.h"
+#include "service/folder/unless_it_hangs.h"
 
 namespace pledger::host {
 namespace {
@@ -10,119 +10,145 @@ namespace {
 namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
-constexpr Duration kBetweenBackupLooks = 2s;
+constexpr Duration kBetweenRounds = 2s;
+// So a large host looks at about thirty quiet members in a second.
+constexpr Duration kBetweenLooksForEachMember = 30ms;
 constexpr Duration kBeforeBackupRetry = 1min;
+constexpr Duration kPatienceForPlace = 30s;
 constexpr size_t kBackupsAtOnce = 3;
 
-// The place itself is never made, since a missing one is probably a disk that is not mounted.
-Result<> copy_small_files(const fs::path& data, const fs::path& place) {
-  std::error_code missing;
-  if (!fs::is_directory(place, missing)) return fail("storage", place.string() + " is missing");
-  for (const std::string name : {service::kSeedFile, kInvitationsFile}) {
-    if (!fs::exists(data / name, missing)) continue;
-    const auto own = read_file(data / name);
-    PLEDGER_TRY(own);
-    if (fs::exists(place / name, missing) || missing) {
-      const auto there = read_file(place / name);
-      PLEDGER_TRY(there);
-      if (*there == *own) continue;
-      if (name == service::kSeedFile)
-        return fail("storage", place.string() + " has the backups of another host");
-    }
-    PLEDGER_TRY(write_file(place / name, *own, Access::owner_only));
-  }
-  return {};
+Duration age_of(uint64_t time_ms, uint64_t now_ms) {
+  return std::chrono::milliseconds(now_ms - std::min(time_ms, now_ms));
 }
 
-// A restored wallet makes no backup until it is confirmed, or it would push the good ones out.
-bool has_changes(Account& account) {
+void count_as_backed_up(Account& account, uint64_t changes) {
   const std::scoped_lock lock(account.mutex);
-  return account.changes > 0 && !(account.problem && account.problem->code == "restored");
+  account.last_backup_ms = account.backup.newest_ms;
+  account.changes -= changes;
+  if (account.changes == 0) account.folder.clear(MemberFolder::Flag::changed);
 }
 
-Duration age_of_backup(Account& account, uint64_t now_ms) {
-  const std::scoped_lock lock(account.mutex);
-  const uint64_t newest_ms = account.backup.newest_ms.value_or(0);
-  return std::chrono::milliseconds(newest_ms > now_ms ? now_ms : now_ms - newest_ms);
-}
-
-void make_backup(Host& host, Tenant& tenant, const Account::Ptr& account, Callback<Result<>> done) {
-  if (!tenant.wallet().ready()) return done(fail("catching_up", "its wallet is catching up"));
-  if (tenant.service().awaits_confirmation()) return done(Result<>());
+// A restored wallet makes no backup until it is confirmed, or it would push the good ones out. That
+// cannot happen where the place lacks even the one that its store came from.
+void make_backup(Premises& premises, Tenant& tenant, const Account::Ptr& account,
+                 bool is_place_behind, const std::function<void(Result<>)>& done) {
+  service::Backups& backups = tenant.service().context().backups;
   std::unique_lock lock(account->mutex);
   const uint64_t changes = account->changes;
   lock.unlock();
-  const ledger::SealNumber read = tenant.wallet().follower().progress().seal;
-  tenant.service().context().backups.make_scheduled(
-      [=, &host, hold = tenant.hold(), done = std::move(done)](const auto& status) mutable {
-        const std::scoped_lock held(account->mutex);
-        account->backup = status;
+  if (!is_place_behind && tenant.service().awaits_confirmation()) {
+    count_as_backed_up(*account, changes);
+    return done({});
+  }
+  if (!is_place_behind && !backups.has_waited_enough())
+    return done(fail("catching_up", "its wallet is catching up"));
+  const ledger::SealNumber read =
+      tenant.wallet().ready() ? tenant.wallet().follower().progress().seal : 0;
+  const uint64_t began_ms = premises.reading.unix_time_ms();
+  backups.make_scheduled(
+      [=, &premises, hold = tenant.hold()](const service::Backups::Status& status) {
         if (status.problem) return done(fail(*status.problem));
-        account->folder.set(MemberFolder::Flag::backed_up);
-        host.on_backed_up(account->seat, read);
-        account->changes -= changes;
-        if (account->changes == 0) account->folder.clear(MemberFolder::Flag::changed);
-        done(Result<>());
+        if (status.newest_ms < began_ms)
+          return done(fail("storage", "the backup folder changed meanwhile"));
+        premises.host->on_backed_up(account->seat, read);
+        premises.in_order.run([=] {
+          done(account->folder.note_last_backup(status.newest_ms.value()).map([&] {
+            std::unique_lock held(account->mutex);
+            account->backup = status;
+            held.unlock();
+            count_as_backed_up(*account, changes);
+          }));
+        });
       });
 }
 
 }  // namespace
 
 void BackupRound::start() {
-  if (!schedule_.folder.empty()) loop_.post([this] { look(); });
+  if (!schedule_.folder.empty()) loop_.post([this] { go_round(); });
 }
 
 BackupRound::Status BackupRound::status() {
   Status status{.lag = Duration::max()};
   if (schedule_.folder.empty()) return status;
   premises_.reading.call([&] {
-    status = {loop_.now() - own_files_copied_at_,
-              has_mail_failed_ || (own_problem_ && !own_problem_->code.empty())};
-    for (const auto& [seat, due] : due_) {
-      status.lag = std::max(status.lag, loop_.now() - due.noticed_at);
-      status.is_failing |= due.has_failed;
+    const Instant now = loop_.now();
+    const bool hangs = now - updating_own_files_since_.value_or(now) > kPatienceForPlace;
+    status = {now - own_files_level_at_,
+              hangs || has_mail_failed_ || (own_problem_ && !own_problem_->code.empty())};
+    for (const auto& [seat, watch] : watches_) {
+      status.lag = std::max(status.lag, now - watch.level_at);
+      status.is_failing |= watch.has_failed;
     }
   });
   return status;
 }
 
-void BackupRound::look() {
-  const Instant now = loop_.now();
-  loop_.after(kBetweenBackupLooks, [this] { look(); });
-  copy_own_files();
-  std::map<Seat, Due> before = std::exchange(due_, {});
-  queue_.clear();
-  for (const Account::Ptr& account : roster_.all()) {
-    const auto known = before.find(account->seat);
-    const bool is_under_way = known != before.end() && known->second.next_try == Instant::max();
-    if (!is_under_way && !has_changes(*account)) continue;
-    const Due& due = due_[account->seat] =
-        known != before.end()
-            ? known->second
-            : Due{account, now,
-                  now + schedule_.interval - age_of_backup(*account, loop_.unix_time_ms())};
-    if (due.next_try <= now) queue_.push_back(account->seat);
-  }
-  std::ranges::sort(queue_, {}, [this](Seat seat) { return due_.at(seat).next_try; });
+BackupPlace BackupRound::place() const {
+  return {premises_.config,
+          premises_.materials.seed,
+          {premises_.materials.sealed_seed, invitations_.file().sealed(),
+           roster_.endings().file().sealed()},
+          roster_.endings().get()};
 }
 
-void BackupRound::copy_own_files() {
-  if (std::exchange(is_copying_own_files_, true)) return;
-  offload(premises_.backing_up, loop_,
-          std::bind_front(copy_small_files, premises_.config.common.data, schedule_.folder),
-          [this](const Result<>& copied) {
-            is_copying_own_files_ = false;
-            if (!copied) {
-              if (!own_problem_ || own_problem_->message != copied.error().message)
-                spdlog::warn("no backup can be made: {}", copied.error().message);
-              own_problem_ = copied.error();
-              return;
-            }
-            own_problem_.reset();
-            own_files_copied_at_ = loop_.now();
-            begin_some();
-            back_up_mail();
-          });
+template <class Work, class Done>
+void BackupRound::in_place(Work work, Done done) {
+  offload(
+      premises_.backing_up, loop_,
+      [work = std::move(work), stop = premises_.stopping.get_token()] {
+        return service::unless_it_hangs(work, stop);
+      },
+      std::move(done));
+}
+
+Instant BackupRound::due_at(Account& account) const {
+  const std::scoped_lock lock(account.mutex);
+  if (account.changes == 0) return Instant::max();
+  const uint64_t last_ms = account.last_backup_ms.value_or(0);
+  const uint64_t now_ms = loop_.unix_time_ms();
+  const bool was_clock_set_back = last_ms > now_ms;
+  const Duration left = schedule_.interval - age_of(last_ms, now_ms);
+  return last_round_at_ + (was_clock_set_back ? Duration{} : std::max(left, Duration{}));
+}
+
+void BackupRound::go_round() {
+  const Instant before = std::exchange(last_round_at_, loop_.now());
+  loop_.after(kBetweenRounds, [this] { go_round(); });
+  update_own_files();
+  std::map<Seat, Watch> known = std::exchange(watches_, {});
+  queue_.clear();
+  for (const Account::Ptr& account : roster_.all()) {
+    watches_.insert(known.extract(account->seat));
+    const Watch& watch = watches_.try_emplace(account->seat, account, before).first->second;
+    const Instant due = std::max(watch.retry_at, std::min(watch.next_look, due_at(*account)));
+    if (!watch.is_under_way && due <= last_round_at_)
+      queue_.emplace(watch.next_look, account->seat);
+  }
+}
+
+void BackupRound::update_own_files() {
+  if (updating_own_files_since_) return;
+  updating_own_files_since_ = last_round_at_;
+  in_place([place = place()] { return place.update_own_files(); },
+           [this](const Result<BackupPlace::Found>& found) {
+             const Instant began = *std::exchange(updating_own_files_since_, std::nullopt);
+             if (!found) {
+               if (!own_problem_ || own_problem_->message != found.error().message)
+                 spdlog::warn("no backup can be made: {}", found.error().message);
+               own_problem_ = found.error();
+               return;
+             }
+             const bool is_back = std::exchange(own_problem_, std::nullopt).has_value();
+             for (auto& [seat, watch] : watches_) {
+               if (is_back || found->was_empty) watch.next_look = watch.retry_at = {};
+             }
+             own_files_level_at_ = began;
+             if (!found->has_mail && !has_mail_failed_ && next_mail_backup_ != Instant::max())
+               next_mail_backup_ = {};
+             begin_some();
+             back_up_mail();
+           });
 }
 
 void BackupRound::back_up_mail() {
@@ -148,31 +174,77 @@ void BackupRound::back_up_mail() {
       fs::remove(staged, replaced_next_time);
       return copied;
     };
-    offload(premises_.backing_up, loop_, copy, on_copied);
+    in_place(copy, on_copied);
   });
 }
 
+// Wallets take requests once the host is level, and also while the ledger is out of reach.
 void BackupRound::begin_some() {
-  if (own_problem_ || !premises_.host->mailroom().status().is_level) return;
-  for (; under_way_ < kBackupsAtOnce && !queue_.empty(); queue_.pop_front()) {
-    ++under_way_;
-    Due& due = due_.at(queue_.front());
-    due.next_try = Instant::max();
-    back_up(due.account, [this, account = due.account](const Result<>& made) {
-      --under_way_;
-      if (const auto ended = due_.find(account->seat); ended != due_.end() && !made) {
-        spdlog::warn("member {}: its backup failed: {}", account->label, made.error().message);
-        ended->second.has_failed = true;
-        ended->second.next_try =
-            loop_.now() + std::min<Duration>(schedule_.interval, kBeforeBackupRetry);
-      }
-      if (made) due_.erase(account->seat);
-      begin_some();
-    });
-  }
+  const Mailroom::Status mail = premises_.host->mailroom().status();
+  if (own_problem_ || !(mail.is_level || mail.obstacle)) return;
+  while (under_way_ < kBackupsAtOnce && !queue_.empty())
+    look_for(watches_.at(queue_.extract(queue_.begin()).value().second));
 }
 
-void BackupRound::back_up(const Account::Ptr& account, Callback<Result<>> done) {
+void BackupRound::look_for(Watch& watch) {
+  ++under_way_;
+  watch.is_under_way = true;
+  const Instant began = loop_.now();
+  if (began >= watch.trusted_until) {
+    watch.seen.reset();
+    watch.trusted_until = began + premises_.config.mail_backup_interval;
+  }
+  in_place([place = place(), account = watch.account,
+            known = watch.seen] { return place.look_for(*account, known); },
+           [this, began, account = watch.account](const Result<BackupPlace::Sighting>& seen) {
+             if (!seen) return end(account, fail(seen.error()), std::nullopt);
+             const auto found = watches_.find(account->seat);
+             if (found == watches_.end()) return end(account, {}, std::nullopt);
+             found->second.seen = *seen;
+             compare(found->second, began);
+           });
+}
+
+void BackupRound::compare(Watch& watch, Instant began) {
+  const Account::Ptr account = watch.account;
+  const auto there_ms = watch.seen ? std::optional(watch.seen->time_ms) : std::nullopt;
+  std::unique_lock lock(account->mutex);
+  account->backup.newest_ms = there_ms;
+  const std::optional<uint64_t> last_ms = account->last_backup_ms;
+  lock.unlock();
+  const Instant due = due_at(*account);
+  if (there_ms && there_ms == last_ms && due > last_round_at_)
+    return end(account, {}, due == Instant::max() ? std::optional(began) : std::nullopt);
+  const bool is_behind = !there_ms || there_ms < last_ms;
+  if (is_behind && last_ms)
+    watch.level_at = std::min(watch.level_at, began - age_of(*last_ms, loop_.unix_time_ms()));
+  back_up(account, is_behind,
+          [this, account, began](const Result<>& made) { end(account, made, began); });
+}
+
+void BackupRound::end(const Account::Ptr& account, const Result<>& result,
+                      std::optional<Instant> level_at) {
+  --under_way_;
+  if (const auto found = watches_.find(account->seat); found != watches_.end()) {
+    Watch& watch = found->second;
+    const Duration pause = std::min<Duration>(schedule_.interval / 2,
+                                              std::ssize(watches_) * kBetweenLooksForEachMember);
+    watch.is_under_way = false;
+    watch.has_failed = !result;
+    watch.next_look = loop_.now() + (result ? pause : Duration{});
+    if (result) watch.level_at = level_at.value_or(watch.level_at);
+    if (!result) {
+      spdlog::warn("member {}: its backup failed: {}", account->label, result.error().message);
+      watch.retry_at = loop_.now() + std::min<Duration>(schedule_.interval, kBeforeBackupRetry);
+    }
+    const std::scoped_lock lock(account->mutex);
+    account->backup.problem = result ? std::nullopt : std::optional(result.error());
+  }
+  begin_some();
+}
+
+void BackupRound::back_up(const Account::Ptr& account, bool is_place_behind,
+                          Callback<Result<>> done) {
   // It reports when its last copy goes, so a wallet that is closed meanwhile ends it too.
   struct Report {
     ~Report() {
@@ -185,12 +257,10 @@ void BackupRound::back_up(const Account::Ptr& account, Callback<Result<>> done) 
   };
   const auto report =
       std::make_shared<Report>(loop_, premises_.stopping.get_token(), std::move(done));
-  const auto end = [report](Result<> result) { report->result = std::move(result); };
-  premises_.backing_up.run([this, account, end] {
-    if (const Result<> made = make_folders(account->folder.backups()); !made) return end(made);
-    Tenant::visit(premises_, *account, [this, account, end](const Result<Tenant*>& tenant) {
-      tenant ? make_backup(*premises_.host, **tenant, account, end) : end(fail(tenant.error()));
-    });
+  const auto note = [report](Result<> result) { report->result = std::move(result); };
+  Tenant::visit(premises_, *account, [=, this](const Result<Tenant*>& tenant) {
+    tenant ? make_backup(premises_, **tenant, account, is_place_behind, note)
+           : note(fail(tenant.error()));
   });
 }
 

@@ -1,7 +1,9 @@
-// Keeps the backup folder up to date. A member whose clerks have changed nothing costs nothing,
-// since all else comes back from the ledger.
+// Keeps the backup folder up to date, by comparing what is in it with what should be. A member
+// whose clerks have changed nothing is not woken, since all else comes back from the ledger.
 #pragma once
 
+#include "host/backup_place.h"
+#include "host/invitations.h"
 #include "host/roster.h"
 
 namespace pledger::host {
@@ -10,39 +12,56 @@ namespace pledger::host {
 class BackupRound {
  public:
   struct Status {
-    Duration lag{};  // How long ago the oldest change that no backup has was noticed.
+    Duration lag{};  // The folder has been seen to have all that is older than this.
     bool is_failing = false;
   };
 
-  BackupRound(Premises& premises, const Roster& roster) : premises_(premises), roster_(roster) {}
+  BackupRound(Premises& premises, const Roster& roster, const Invitations& invitations)
+      : premises_(premises), roster_(roster), invitations_(invitations) {}
 
   void start();
   Status status();  // Thread-safe.
 
  private:
-  struct Due {
+  struct Watch {
     Account::Ptr account;
-    Instant noticed_at;
-    Instant next_try;
+    Instant level_at;  // The folder had all of the member then.
+    Instant next_look{};
+    Instant retry_at{};
+    BackupPlace::Sighting seen{};
+    Instant trusted_until{};  // Then that backup is read again, though its file looks the same.
+    bool is_under_way = false;
     bool has_failed = false;
   };
 
-  void look();
-  void copy_own_files();
+  BackupPlace place() const;
+  // Runs `work` off the loop, where it may hang.
+  template <class Work, class Done>
+  void in_place(Work work, Done done);
+
+  void go_round();
+  void update_own_files();
   void back_up_mail();
   void begin_some();
-  void back_up(const Account::Ptr& account, Callback<Result<>> done);
+  void look_for(Watch& watch);
+  void compare(Watch& watch, Instant began);
+  void back_up(const Account::Ptr& account, bool is_place_behind, Callback<Result<>> done);
+  void end(const Account::Ptr& account, const Result<>& result, std::optional<Instant> level_at);
+  // When its changes should be backed up. The end of time if it has none.
+  Instant due_at(Account& account) const;
 
   Premises& premises_;
   const Roster& roster_;
+  const Invitations& invitations_;
   Loop& loop_ = premises_.reading;
   const service::BackupSchedule& schedule_ = premises_.config.common.backups;
-  std::map<Seat, Due> due_;
-  std::deque<Seat> queue_;
+  Instant last_round_at_ = loop_.now();
+  std::map<Seat, Watch> watches_;
+  std::set<std::pair<Instant, Seat>> queue_;
   size_t under_way_ = 0;
-  bool is_copying_own_files_ = false;
-  Instant own_files_copied_at_ = loop_.now();
-  std::optional<Error> own_problem_ = Error();  // Members wait for the first copy.
+  std::optional<Instant> updating_own_files_since_;
+  Instant own_files_level_at_ = loop_.now();
+  std::optional<Error> own_problem_ = Error();  // Members wait for the first update.
   Instant next_mail_backup_;
   bool has_mail_failed_ = false;
 };

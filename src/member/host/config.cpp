@@ -18,7 +18,8 @@ config::Settings settings_of(Config& config) {
        "The most wallets that are open at once. Each takes about half a megabyte."},
       {"linger_ms", &config.linger, "How long a wallet stays open after it wakes or has a call."},
       {"mail_backup_interval_ms", &config.mail_backup_interval,
-       "A lost host reads the ledger again from its last backup of mail.db."},
+       "A lost host reads the ledger again from its last backup of mail.db. Members' newest "
+       "backups are checked in full as often."},
       {"member_calls_per_second", &config.member_calls_per_second,
        "The most that one member may make. More get `busy`."},
       {"member_open_calls", &config.member_open_calls,

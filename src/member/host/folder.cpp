@@ -1,10 +1,10 @@
 #include "host/folder.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
+#include "base/clocks.h"
 #include "base/parallel.h"
-#include "crypto/hash.h"
-#include "crypto/random.h"
 #include "service/folder/folder.h"
 #include "service/folder/seed_file.h"
 #include "wallet/store/database.h"
@@ -14,15 +14,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr uint8_t kSealedVersion = 1;
 constexpr const char* kOperatorFile = "operator.hash";
-
-struct SealedFile {
-  Digest<struct SealedSaltTag> salt;
-  Bytes ciphertext;
-
-  crypto::Key key(const notes::Seed& host_seed) const { return key_for(as_text(salt), host_seed); }
-};
 
 bool is_there(const fs::path& path) {
   std::error_code unknown;
@@ -34,31 +26,80 @@ Result<> copy_back(const Config& config, const char* file) {
                          Access::owner_only, [] { return false; });
 }
 
+// It gives a warning, or nothing.
+Result<std::string> restore_member(const MemberFolder& folder, const std::string& label,
+                                   const Endings& endings) {
+  const auto restored = folder.restore(std::nullopt, endings);
+  if (!restored) {
+    const auto& [code, why] = restored.error();
+    if (code == "removed") return "";
+    if (code == "not_found") return label + " is not restored: " + why;
+    return fail(code, fmt::format("{} is not restored: {}. Run this again, after moving away any "
+                                  "backup that never reads",
+                                  label, why));
+  }
+  if (!restored->is_from_backup)
+    return label + " has no whole backup, and is rebuilt from its seed";
+  if (restored->passed_over.empty()) return "";
+  return fmt::format("{} is restored from an older backup, since these are damaged: {}", label,
+                     fmt::join(restored->passed_over, ", "));
+}
+
+// A file that is damaged is left out, since the members matter more.
+Result<std::optional<Bytes>> read_backup_of(const char* name, const Config& config,
+                                            const notes::Seed& seed,
+                                            std::vector<std::string>& warnings) {
+  auto sealed = read_if_there(config.common.backups.folder / name);
+  if (!sealed || !*sealed) return sealed;
+  std::optional<Bytes> content = unseal(seed, **sealed);
+  if (!content)
+    warnings.push_back(fmt::format("{} is damaged, so check the list of members", name));
+  return content;
+}
+
+Result<Endings> restore_own_files(const Config& config, const service::OpenedSeed& own,
+                                  std::vector<std::string>& warnings) {
+  const fs::path& data = config.common.data;
+  const auto there = read_if_there(data / service::kSeedFile);
+  PLEDGER_TRY(there);
+  if (there->value_or(own.sealed) != own.sealed)
+    return fail("exists", data.string() + " holds another host's data");
+  PLEDGER_TRY(write_file(data / service::kSeedFile, own.sealed, Access::owner_only));
+
+  const auto invitations = read_backup_of(kInvitationsFile, config, own.seed, warnings);
+  PLEDGER_TRY(invitations);
+  if (*invitations) PLEDGER_TRY(SealedFile(data / kInvitationsFile, own.seed).write(**invitations));
+
+  const auto saved = read_backup_of(kEndingsFile, config, own.seed, warnings);
+  PLEDGER_TRY(saved);
+  Result<Endings> endings = *saved ? decode<Endings>(**saved) : Endings();
+  PLEDGER_TRY(endings);
+  endings->rebuilt_ms = std::max(endings->rebuilt_ms + 1, wall_clock_ms());
+  PLEDGER_TRY(SealedFile(data / kEndingsFile, own.seed).write(encode(*endings)));
+  return endings;
+}
+
 Result<std::vector<std::string>> restore_data(const Config& config) {
   const fs::path& backups = config.common.backups.folder;
   service::Config of_backups = config.common;
   of_backups.data = backups;
-  const auto seed = service::load_seed(of_backups);
-  PLEDGER_TRY(seed);
-  if (is_there(config.common.data / service::kSeedFile) &&
-      read_file(config.common.data / service::kSeedFile).value_or(Bytes()) !=
-          read_file(backups / service::kSeedFile).value_or(Bytes())) {
-    return fail("exists", config.common.data.string() + " holds another host's data");
-  }
-  PLEDGER_TRY(copy_back(config, service::kSeedFile));
-  if (is_there(backups / kInvitationsFile)) PLEDGER_TRY(copy_back(config, kInvitationsFile));
+  const auto own = service::open_seed(of_backups);
+  PLEDGER_TRY(own);
+  std::vector<std::string> warnings;
+  const auto endings = restore_own_files(config, *own, warnings);
+  PLEDGER_TRY(endings);
   const auto labels = labels_in(backups);
   PLEDGER_TRY(labels);
-  std::vector<std::string> warnings(labels->size());
+  std::vector<Result<std::string>> remarks(labels->size());
   for_each_index(labels->size(), 0, [&](size_t index) {
     const std::string& label = (*labels)[index];
-    const Result<bool> was_whole = MemberFolder(config, *seed, label).restore();
-    if (was_whole.value_or(false)) return;
-    warnings[index] = was_whole ? label + " has no whole backup, and is rebuilt from its seed"
-                                : label + " is not restored: " + was_whole.error().message;
+    remarks[index] = restore_member({config, own->seed, label}, label, *endings);
   });
-  std::erase(warnings, "");
-  if (wallet::check_backup_file(backups / kMailFile, key_for("mail", *seed))) {
+  for (const Result<std::string>& remark : remarks) {
+    PLEDGER_TRY(remark);
+    if (!remark->empty()) warnings.push_back(*remark);
+  }
+  if (wallet::check_backup_file(backups / kMailFile, key_for("mail", own->seed))) {
     PLEDGER_TRY(copy_back(config, kMailFile));
   } else {
     warnings.emplace_back("mail.db has no whole backup, so the host will read the ledger's past");
@@ -67,26 +108,6 @@ Result<std::vector<std::string>> restore_data(const Config& config) {
 }
 
 }  // namespace
-
-crypto::Key key_for(std::string_view purpose, const notes::Seed& host_seed) {
-  return crypto::Key(
-      crypto::hash<crypto::KeyBytes>("pledger.host", host_seed.reveal(), as_bytes(purpose)));
-}
-
-Result<> write_sealed(const fs::path& file, const notes::Seed& host_seed, ByteView content) {
-  SealedFile sealed{crypto::random<decltype(SealedFile::salt)>()};
-  sealed.ciphertext = crypto::encrypt(sealed.key(host_seed), 0, content);
-  return write_file(file, encode_versioned(kSealedVersion, sealed), Access::owner_only);
-}
-
-Result<Bytes> read_sealed(const fs::path& file, const notes::Seed& host_seed) {
-  const auto sealed = read_file(file).and_then(
-      [](const Bytes& bytes) { return decode_versioned<SealedFile>(kSealedVersion, bytes); });
-  PLEDGER_TRY(sealed);
-  auto content = crypto::decrypt(sealed->key(host_seed), 0, sealed->ciphertext);
-  if (!content) return fail("storage", file.string() + " is damaged, or is another host's");
-  return std::move(*content);
-}
 
 Result<std::vector<std::string>> create_folder(const fs::path& folder, const Config& config,
                                                bool from_backups) {

@@ -1,9 +1,8 @@
 // A host's files. Its data folder and its backup folder have the same names at the top.
 #pragma once
 
-#include "base/files.h"
 #include "host/config.h"
-#include "notes/keys.h"
+#include "host/endings.h"
 #include "service/clerks/repair.h"
 
 namespace pledger::host {
@@ -13,12 +12,6 @@ inline constexpr const char* kOperatorLoginFile = "operator.toml";
 inline constexpr const char* kMailFile = "mail.db";
 inline constexpr const char* kInvitationsFile = "invitations.sealed";
 inline constexpr const char* kMembersFolder = "members";
-
-// All that the host keeps is encrypted under keys from its own seed, which is no member's.
-crypto::Key key_for(std::string_view purpose, const notes::Seed& host_seed);
-Result<> write_sealed(const std::filesystem::path& file, const notes::Seed& host_seed,
-                      ByteView content);
-Result<Bytes> read_sealed(const std::filesystem::path& file, const notes::Seed& host_seed);
 
 // Makes a host's folder. With `from_backups` it has the members of the backup folder, and returns
 // a warning for each that is not whole. It may be run again until it has succeeded.
@@ -32,9 +25,23 @@ bool is_operators_token(const Config& config, std::string_view token);
 // The labels that have a folder under `top`, which is the data or the backup folder.
 Result<std::vector<std::string>> labels_in(const std::filesystem::path& top);
 
+struct MemberSeed {
+  notes::Seed seed;
+  Bytes sealed;  // Its file's bytes, which stay the same for as long as the host has the member.
+
+  // None if the file in this folder is missing or damaged.
+  static Result<std::optional<MemberSeed>> read(const std::filesystem::path& folder,
+                                                const notes::Seed& host_seed);
+};
+
 // One member's files. Every call blocks, and those that change the store need the wallet closed.
 class MemberFolder {
  public:
+  struct Restored {
+    bool is_from_backup = false;
+    std::vector<std::string> passed_over;  // The names of later backups, which are not whole.
+  };
+
   MemberFolder(const Config& config, const notes::Seed& host_seed, const std::string& label);
 
   std::filesystem::path data() const { return own_ / "data"; }       // As a lone wallet's.
@@ -42,30 +49,43 @@ class MemberFolder {
   bool exists() const;
 
   // Whole or not at all. `store` may name a backup's wallet.db.
-  Result<> create(const notes::Seed& seed, const service::Repair& administrator,
-                  const std::filesystem::path& store = {}) const;
-  // Puts the newest whole backup in the store's place, or else an empty store, and returns whether
-  // there was one. What it replaces is set aside.
-  Result<bool> restore() const;
-  // Moves the folder and its backups aside.
-  Result<> remove() const;
+  Result<MemberSeed> create(const notes::Seed& seed, const service::Repair& administrator,
+                            const std::filesystem::path& store = {}) const;
+  // Puts the newest whole backup in the store's place, or else an empty store. What it replaces is
+  // set aside. A backup that cannot be read is an error, and changes nothing. Without `seed` it
+  // takes the newest that it finds, and fails with `not_found` if there is none, or with `removed`.
+  Result<Restored> restore(std::optional<MemberSeed> seed, const Endings& endings) const;
+  Result<> set_aside() const;
 
-  Result<notes::Seed> read_seed() const;
+  // Whoever's they are, and the last first.
+  Result<std::vector<std::filesystem::path>> list_backups() const;
+  Result<> set_backups_aside() const;
+  Result<> set_aside_backups_of(const Endings& endings) const;
+
+  Result<MemberSeed> read_seed() const;
   Result<std::shared_ptr<wallet::Storage>> open_store(const notes::Seed& seed) const;
   uint64_t store_bytes() const;
 
+  // The time of the backup that the store last made or came from. It says what to look for, and not
+  // that it is there.
+  std::optional<uint64_t> last_backup_ms() const;
+  Result<> note_last_backup(uint64_t time_ms) const;
+
   // Empty files. They are not synced, but the store's first sync makes `awake` durable.
-  enum class Flag : uint8_t { awake, changed, backed_up };
+  enum class Flag : uint8_t { awake, changed };
   void set(Flag flag) const;
   void clear(Flag flag) const;
-  std::optional<uint64_t> set_at_ms(Flag flag) const;
+  bool is_set(Flag flag) const;  // Or may be.
 
  private:
   std::filesystem::path file_of(Flag flag) const;
-  Result<> fill(const std::filesystem::path& data, const notes::Seed& seed,
-                const std::filesystem::path& store, const service::Repair* repair) const;
-  Result<> install(const notes::Seed& seed, const std::filesystem::path& store,
-                   const service::Repair* repair) const;
+  // Makes a folder beside this one, with the seed and any store, and lets `finish` prepare it. If
+  // that says true, it takes this one's place.
+  Result<bool> install(const MemberSeed& seed, const std::filesystem::path& store,
+                       const std::function<Result<bool>(const MemberFolder&)>& finish) const;
+  Result<> take_place_of(const MemberFolder& old) const;
+  Result<> reset_administrator(const notes::Seed& seed, const service::Repair& repair) const;
+  Result<bool> restore_from(const std::filesystem::path& backup, const MemberSeed& seed) const;
 
   notes::Seed host_seed_;
   std::filesystem::path own_;

@@ -11,10 +11,10 @@ struct SavedInvitation {
 }  // namespace
 
 Result<> Invitations::load() {
-  if (std::error_code unknown; !exists(file_, unknown) && !unknown) return {};
-  const auto saved = read_sealed(file_, host_seed_).and_then([](const Bytes& bytes) {
-    return decode<std::vector<SavedInvitation>>(bytes);
-  });
+  const auto content = file_.load();
+  PLEDGER_TRY(content);
+  if (!*content) return {};
+  const auto saved = decode<std::vector<SavedInvitation>>(**content);
   PLEDGER_TRY(saved);
   ByLabel all;
   for (const auto& [label, invitation] : *saved) all[label] = invitation;
@@ -34,9 +34,7 @@ Result<> Invitations::change(const std::function<Result<>(ByLabel&)>& change) {
   PLEDGER_TRY(change(changed));
   std::vector<SavedInvitation> saved;
   for (const auto& [label, invitation] : changed) saved.push_back({label, invitation});
-  PLEDGER_TRY(write_sealed(file_, host_seed_, encode(saved)).map_error([](const Error& error) {
-    return Error{"storage", error.message};
-  }));
+  PLEDGER_TRY(file_.write(encode(saved)));
   all_.set(std::move(changed));
   return {};
 }

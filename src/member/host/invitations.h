@@ -23,17 +23,17 @@ class Invitations {
   using ByLabel = std::map<std::string, Invitation>;
 
   Invitations(const Config& config, const notes::Seed& host_seed)
-      : file_(config.common.data / kInvitationsFile), host_seed_(host_seed) {}
+      : file_(config.common.data / kInvitationsFile, host_seed) {}
 
   Result<> load();
   std::shared_ptr<const ByLabel> all() const { return all_.get(); }
   std::optional<Invitation> find(const std::string& label) const;
   // Blocks until the change is durable. After an error nothing has changed.
   Result<> change(const std::function<Result<>(ByLabel&)>& change);
+  const SealedFile& file() const { return file_; }
 
  private:
-  const std::filesystem::path file_;
-  const notes::Seed host_seed_;
+  SealedFile file_;
   std::mutex changing_;
   Latest<ByLabel> all_{ByLabel()};
 };

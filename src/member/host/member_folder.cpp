@@ -1,8 +1,10 @@
 #include <absl/time/clock.h>
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <fstream>
 
+#include "base/file_errors.h"
 #include "host/folder.h"
 #include "service/clerks/restore.h"
 #include "service/folder/backup_folder.h"
@@ -15,31 +17,34 @@ namespace fs = std::filesystem;
 using service::kSeedFile;
 using service::kStoreFile;
 
-// Its new name has a dot, and so is no label.
-Result<> set_aside(const fs::path& folder) {
-  if (std::error_code unknown; !fs::exists(folder, unknown) && !unknown) return {};
-  const std::string now = service::backup_name(absl::ToUnixMillis(absl::Now()));
-  return rename_durably(folder, fs::path(folder).concat(".until-" + now));
+constexpr const char* kLastBackupFile = "backed-up";
+
+// It has a dot, and so is no label.
+fs::path name_aside(const fs::path& folder) {
+  return fs::path(folder).concat(".until-" + service::backup_name(absl::ToUnixMillis(absl::Now())));
 }
 
-Result<std::vector<fs::path>> newest_first(const fs::path& backups) {
-  std::vector<fs::path> folders;
-  if (backups.empty()) return folders;
-  std::error_code error;
-  // A place that is not mounted must not pass for a member with no backups.
-  if (!fs::exists(backups.parent_path().parent_path() / kSeedFile, error))
-    return fail("storage", "the backup folder has none of this host's backups; is it mounted?");
-  if (!fs::exists(backups, error) && !error) return folders;
-  for (fs::directory_iterator entry(backups, error); !error && entry != fs::directory_iterator();
-       entry.increment(error)) {
-    if (!entry->path().filename().string().starts_with('.')) folders.push_back(entry->path());
-  }
-  if (error) return fail("storage", "cannot read " + backups.string() + ": " + error.message());
-  std::ranges::sort(folders, std::greater());
-  return folders;
+bool is_missing(const fs::path& path) {
+  std::error_code unknown;
+  return !fs::exists(path, unknown) && !unknown;
+}
+
+Result<> move_aside(const fs::path& folder) {
+  return is_missing(folder) ? Result<>() : rename_durably(folder, name_aside(folder));
 }
 
 }  // namespace
+
+Result<std::optional<MemberSeed>> MemberSeed::read(const fs::path& folder,
+                                                   const notes::Seed& host_seed) {
+  const auto sealed = read_if_there(folder / kSeedFile);
+  PLEDGER_TRY(sealed);
+  const std::optional<Bytes> text = *sealed ? unseal(host_seed, **sealed) : std::nullopt;
+  if (!text) return std::nullopt;
+  return notes::import_seed(as_text(*text)).map([&](const notes::Seed& seed) {
+    return std::optional(MemberSeed{seed, **sealed});
+  });
+}
 
 MemberFolder::MemberFolder(const Config& config, const notes::Seed& host_seed,
                            const std::string& label)
@@ -49,93 +54,168 @@ MemberFolder::MemberFolder(const Config& config, const notes::Seed& host_seed,
   if (!place.empty()) backups_ = place / kMembersFolder / label;
 }
 
-bool MemberFolder::exists() const {
-  std::error_code unknown;
-  return fs::exists(own_, unknown) || unknown;
-}
+bool MemberFolder::exists() const { return !is_missing(own_); }
 
-Result<> MemberFolder::create(const notes::Seed& seed, const service::Repair& administrator,
-                              const fs::path& store) const {
+Result<MemberSeed> MemberFolder::create(const notes::Seed& seed,
+                                        const service::Repair& administrator,
+                                        const fs::path& store) const {
   if (exists()) return fail("name_taken", "a member has this label already");
-  return install(seed, store, &administrator).map([this] { set(Flag::changed); });
+  const MemberSeed made{seed, seal(host_seed_, as_bytes(notes::export_seed(seed)))};
+  PLEDGER_TRY(install(made, store, [&](const MemberFolder& staged) -> Result<bool> {
+    if (!store.empty()) PLEDGER_TRY(service::check_backups_store(staged.data(), seed));
+    PLEDGER_TRY(staged.reset_administrator(seed, administrator));
+    return true;
+  }));
+  return made;
 }
 
-Result<> MemberFolder::fill(const fs::path& data, const notes::Seed& seed, const fs::path& store,
-                            const service::Repair* repair) const {
-  // Backups are known for the member's own by this file's very bytes.
-  const std::string text = notes::export_seed(seed);
-  const fs::path earlier = store.parent_path() / kSeedFile;
-  const auto never = [] { return false; };
-  PLEDGER_TRY(!store.empty() && read_sealed(earlier, host_seed_) == to_bytes(as_bytes(text))
-                  ? copy_large_file(earlier, data / kSeedFile, Access::owner_only, never)
-                  : write_sealed(data / kSeedFile, host_seed_, as_bytes(text)));
-  if (!store.empty()) {
-    PLEDGER_TRY(copy_large_file(store, data / kStoreFile, Access::owner_only, never));
-    PLEDGER_TRY(service::check_backups_store(data, seed));
-  }
-  if (repair == nullptr) return {};
-  return service::open_storage(data, seed).and_then([&](const auto& storage) {
-    const bool is_new = store.empty() && !repair->is_restore;
+Result<> MemberFolder::reset_administrator(const notes::Seed& seed,
+                                           const service::Repair& repair) const {
+  return service::open_storage(data(), seed).and_then([&](const auto& storage) {
     return service::Restore::reset_administrator(
-        *storage, *repair, is_new ? "made this wallet" : service::AuditTrail::kResetAdministrator);
+        *storage, repair,
+        repair.is_restore ? service::AuditTrail::kResetAdministrator : "made this wallet");
   });
 }
 
-Result<> MemberFolder::install(const notes::Seed& seed, const fs::path& store,
-                               const service::Repair* repair) const {
+Result<bool> MemberFolder::install(
+    const MemberSeed& seed, const fs::path& store,
+    const std::function<Result<bool>(const MemberFolder&)>& finish) const {
   MemberFolder staged = *this;
   staged.own_.concat(".new");
-  std::error_code reported_by_fill;
-  fs::remove_all(staged.own_, reported_by_fill);
-  const Result<> filled = fill(staged.data(), seed, store, repair).and_then([&] {
-    // A backup may hold requests that were pending.
-    return store.empty() ? Result<>() : write_file(staged.file_of(Flag::awake), {});
-  });
-  if (!filled) fs::remove_all(staged.own_, reported_by_fill);
-  PLEDGER_TRY(filled);
-  PLEDGER_TRY(set_aside(own_));
-  return rename_durably(staged.own_, own_);
+  const auto stage = [&]() -> Result<bool> {
+    PLEDGER_TRY(write_file(staged.data() / kSeedFile, seed.sealed, Access::owner_only));
+    if (!store.empty()) {
+      PLEDGER_TRY(copy_large_file(store, staged.data() / kStoreFile, Access::owner_only,
+                                  [] { return false; }));
+      // A backup may hold requests that were pending.
+      PLEDGER_TRY(write_file(staged.file_of(Flag::awake), {}));
+    }
+    Result<bool> is_fit = finish(staged);
+    if (is_fit.value_or(false)) PLEDGER_TRY(staged.take_place_of(*this));
+    return is_fit;
+  };
+  std::error_code reported_by_stage;
+  fs::remove_all(staged.own_, reported_by_stage);
+  Result<bool> is_installed = stage();
+  fs::remove_all(staged.own_, reported_by_stage);
+  return is_installed;
 }
 
-Result<bool> MemberFolder::restore() const {
-  const auto backups = newest_first(backups_);
-  PLEDGER_TRY(backups);
-  Result<notes::Seed> seed = read_seed();
-  for (const fs::path& backup : *backups) {
-    if (seed) break;
-    seed = read_sealed(backup / kSeedFile, host_seed_).and_then([](const Bytes& text) {
-      return notes::import_seed(as_text(text));
-    });
+// The two change places in one step, so that no crash leaves the label without a folder.
+Result<> MemberFolder::take_place_of(const MemberFolder& old) const {
+  if (!old.exists()) return rename_durably(own_, old.own_);
+  const fs::path aside = name_aside(old.own_);
+  PLEDGER_TRY(rename_durably(own_, aside));
+  if (::renameat2(AT_FDCWD, aside.c_str(), AT_FDCWD, old.own_.c_str(), RENAME_EXCHANGE) != 0)
+    return io_error("replace", old.own_);
+  return sync_folder_of(old.own_);
+}
+
+Result<MemberFolder::Restored> MemberFolder::restore(std::optional<MemberSeed> seed,
+                                                     const Endings& endings) const {
+  const auto all = list_backups();
+  PLEDGER_TRY(all);
+  std::vector<fs::path> backups;
+  for (const fs::path& backup : *all) {
+    const auto its = MemberSeed::read(backup, host_seed_);
+    PLEDGER_TRY(its);
+    if (*its && endings.has_wallet((*its)->sealed)) continue;
+    if (*its && !seed) seed.emplace(**its);
+    backups.push_back(backup);
   }
-  PLEDGER_TRY(seed);
-  for (const fs::path& backup : *backups) {
-    if (service::check_backups_store(backup, *seed))
-      return install(*seed, backup / kStoreFile, nullptr).map([] { return true; });
+  if (!seed && backups.empty() && !all->empty()) return fail("removed", "it has been removed");
+  if (!seed) return fail("not_found", "no backup has its seed");
+  Restored restored;
+  for (const fs::path& backup : backups) {
+    const Result<bool> is_whole = restore_from(backup, *seed);
+    PLEDGER_TRY(is_whole);
+    restored.is_from_backup = *is_whole;
+    if (*is_whole) return restored;
+    restored.passed_over.push_back(backup.filename());
   }
   const service::Repair with_no_credentials{
       .administrator = service::Clerk{.name = service::kFirstAdministrator,
                                       .roles = {service::Role::administer}},
       .is_restore = true};
-  return install(*seed, {}, &with_no_credentials).map([] { return false; });
+  PLEDGER_TRY(install(*seed, {}, [&](const MemberFolder& staged) {
+    return staged.reset_administrator(seed->seed, with_no_credentials).map([] { return true; });
+  }));
+  return restored;
 }
 
-Result<> MemberFolder::remove() const {
-  if (!backups_.empty()) PLEDGER_TRY(set_aside(backups_));
-  return set_aside(own_);
-}
-
-Result<notes::Seed> MemberFolder::read_seed() const {
-  return read_sealed(data() / kSeedFile, host_seed_).and_then([](const Bytes& text) {
-    return notes::import_seed(as_text(text));
+// It is copied first, so that a failed read of the backup folder is an error, and not damage. The
+// copy gets a second check for the same reason.
+Result<bool> MemberFolder::restore_from(const fs::path& backup, const MemberSeed& seed) const {
+  if (is_missing(backup / kStoreFile) && !is_missing(backup)) return false;
+  return install(seed, backup / kStoreFile, [&](const MemberFolder& staged) -> Result<bool> {
+    const auto is_whole = [&] {
+      return service::check_backups_store(staged.data(), seed.seed).has_value();
+    };
+    if (!is_whole() && !is_whole()) return false;
+    PLEDGER_TRY(staged.note_last_backup(service::time_of_backup(backup.filename()).value()));
+    return true;
   });
+}
+
+Result<> MemberFolder::set_aside() const { return move_aside(own_); }
+
+Result<std::vector<fs::path>> MemberFolder::list_backups() const {
+  std::vector<fs::path> folders;
+  if (backups_.empty()) return folders;
+  std::error_code error;
+  // A place that is not mounted must not pass for a member with no backups.
+  if (!fs::exists(backups_.parent_path().parent_path() / kSeedFile, error))
+    return fail("storage", "the backup folder has none of this host's backups; is it mounted?");
+  if (is_missing(backups_)) return folders;
+  for (fs::directory_iterator entry(backups_, error); !error && entry != fs::directory_iterator();
+       entry.increment(error)) {
+    if (service::time_of_backup(entry->path().filename())) folders.push_back(entry->path());
+  }
+  if (error) return fail("storage", "cannot read " + backups_.string() + ": " + error.message());
+  std::ranges::sort(folders, std::greater());
+  return folders;
+}
+
+Result<> MemberFolder::set_backups_aside() const { return move_aside(backups_); }
+
+Result<> MemberFolder::set_aside_backups_of(const Endings& endings) const {
+  const auto all = list_backups();
+  PLEDGER_TRY(all);
+  const fs::path aside = name_aside(backups_);
+  for (const fs::path& backup : *all) {
+    const auto sealed = read_if_there(backup / kSeedFile);
+    PLEDGER_TRY(sealed);
+    if (!*sealed || !endings.has_wallet(**sealed)) continue;
+    PLEDGER_TRY(make_folders(aside));
+    PLEDGER_TRY(rename_durably(backup, aside / backup.filename()));
+  }
+  return {};
+}
+
+Result<MemberSeed> MemberFolder::read_seed() const {
+  const auto seed = MemberSeed::read(data(), host_seed_);
+  PLEDGER_TRY(seed);
+  if (*seed) return **seed;
+  return fail("storage", (data() / kSeedFile).string() + " is missing or damaged");
+}
+
+std::optional<uint64_t> MemberFolder::last_backup_ms() const {
+  return service::time_of_backup(read_text_file(data() / kLastBackupFile).value_or(""));
+}
+
+Result<> MemberFolder::note_last_backup(uint64_t time_ms) const {
+  return write_file(data() / kLastBackupFile, as_bytes(service::backup_name(time_ms)),
+                    Access::owner_only);
 }
 
 Result<std::shared_ptr<wallet::Storage>> MemberFolder::open_store(const notes::Seed& seed) const {
   PLEDGER_TRY(service::check_store_is_there(data()));
   const wallet::Keeping keeping{.is_one_of_many = true,
-                                .was_closed_cleanly = !set_at_ms(Flag::awake)};
+                                .was_closed_cleanly = is_missing(file_of(Flag::awake))};
   set(Flag::awake);
-  if (!set_at_ms(Flag::awake)) return fail("storage", "cannot write in " + data().string());
+  if (std::error_code unknown; !fs::exists(file_of(Flag::awake), unknown))
+    return fail("storage", "cannot write in " + data().string());
   return service::open_existing_storage(data(), seed, keeping);
 }
 
@@ -150,7 +230,7 @@ uint64_t MemberFolder::store_bytes() const {
 }
 
 fs::path MemberFolder::file_of(Flag flag) const {
-  constexpr std::array kNames{"awake", "changed", "backed-up"};
+  constexpr std::array kNames{"awake", "changed"};
   return data() / kNames.at(static_cast<size_t>(flag));
 }
 
@@ -165,11 +245,6 @@ void MemberFolder::clear(Flag flag) const {
   fs::remove(file_of(flag), costs_only_work);
 }
 
-std::optional<uint64_t> MemberFolder::set_at_ms(Flag flag) const {
-  std::error_code missing;
-  const auto time = fs::last_write_time(file_of(flag), missing);
-  if (missing) return std::nullopt;
-  return std::chrono::file_clock::to_sys(time).time_since_epoch() / std::chrono::milliseconds(1);
-}
+bool MemberFolder::is_set(Flag flag) const { return !is_missing(file_of(flag)); }
 
 }  // namespace pledger::host

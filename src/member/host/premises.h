@@ -44,7 +44,7 @@ struct Premises {
   net::WorkerPool provers{"prover", prover_count, net::Priority::low};
   net::WorkerPool hashing{"password", 1 + threads / 4};
   net::WorkerPool sheets{"sheets", 2 + threads / 4};
-  net::WorkerPool backing_up{"backup", 4};
+  net::WorkerPool backing_up{"backup", 5};
   net::WorkerPool in_order{"small-files", 1};
   const service::Hosting hosting{&in_order, service::Slots(2)};
   std::stop_source stopping;

@@ -20,14 +20,12 @@ notes::Address address_from(const notes::Seed& seed) {
 }  // namespace
 
 Result<> Roster::load() {
+  PLEDGER_TRY(endings_.load());
+  // Its copy also shows whose the backup folder is.
+  if (endings_.file().sealed()->empty()) PLEDGER_TRY(endings_.change([](Endings&) {}));
   const auto labels = labels_in(premises_.config.common.data);
   PLEDGER_TRY(labels);
-  for (const std::string& label : *labels) {
-    const auto account = seat(label);
-    if (account) continue;
-    spdlog::error("member {}: {}", label, account.error().message);
-    unreadable_[label] = account.error();
-  }
+  for (const std::string& label : *labels) (void)seat(label);
   return {};
 }
 
@@ -46,19 +44,24 @@ void Roster::release(const notes::Seed& seed) {
   addresses_.erase(address_from(seed));
 }
 
-Result<Account::Ptr> Roster::seat(const std::string& label) {
-  return folder_of(label).read_seed().and_then([&](const notes::Seed& seed) {
-    return claim(seed).map([&] { return seat_claimed(label, seed); });
+// A member that it cannot seat is listed as unreadable. A crash may have cut a removal short.
+Result<> Roster::seat(const std::string& label) {
+  Result<> seated = folder_of(label).read_seed().and_then([&](const MemberSeed& own) {
+    if (endings_.get()->has_wallet(own.sealed)) return folder_of(label).set_aside();
+    return claim(own.seed).map([&] { seat_claimed(label, own); });
   });
+  if (seated) return seated;
+  spdlog::error("member {}: {}", label, seated.error().message);
+  const std::scoped_lock lock(mutex_);
+  unreadable_[label] = seated.error();
+  return seated;
 }
 
-Account::Ptr Roster::seat_claimed(const std::string& label, const notes::Seed& seed) {
+Account::Ptr Roster::seat_claimed(const std::string& label, const MemberSeed& seed) {
   const MemberFolder folder = folder_of(label);
   const auto account = std::make_shared<Account>(premises_.config, label, folder, seed);
-  const bool was_awake = folder.set_at_ms(Flag::awake).has_value();
-  account->backup.newest_ms = folder.set_at_ms(Flag::backed_up);
-  if (was_awake || folder.set_at_ms(Flag::changed) || !account->backup.newest_ms)
-    account->note_change();
+  const bool was_awake = folder.is_set(Flag::awake);
+  if (was_awake || folder.is_set(Flag::changed)) account->note_change();
   Host& host = *premises_.host;
   account->seat =
       host.add(Tenant::member_for(premises_, account, make_plugins_), seated_++ % host.lanes());
@@ -98,9 +101,9 @@ Result<Account::Ptr> Roster::add(const std::string& label, const notes::Seed& se
   const service::Repair first{.administrator = administrator,
                               .is_restore = !store.empty(),
                               .issued_at = (*head)->header.end};
-  const Result<> made = folder_of(label).create(seed, first, store);
+  const Result<MemberSeed> made = folder_of(label).create(seed, first, store);
   if (!made) release(seed);
-  return made.map([&] { return seat_claimed(label, seed); });
+  return made.map([&](const MemberSeed& own) { return seat_claimed(label, own); });
 }
 
 void Roster::shut(const Account& account, Error why) {
@@ -115,33 +118,51 @@ void Roster::shut(const Account& account, Error why) {
 Result<bool> Roster::restore(const std::string& label) {
   PLEDGER_TRY(check_label(label));
   const Account::Ptr account = find(label);
-  if (account) shut(*account, {"catching_up", "the host is restoring this wallet"});
-  Result<bool> had_backup = folder_of(label).restore();
-  if (account) premises_.host->let_in(account->seat);
-  if (!account && had_backup) PLEDGER_TRY(seat(label));
-  return had_backup;
+  const MemberFolder folder = folder_of(label);
+  std::optional<MemberSeed> seed;
+  if (account) {
+    seed.emplace(account->seed, account->sealed_seed);
+    shut(*account, {"catching_up", "the host is restoring this wallet"});
+  } else if (const auto own = folder.read_seed()) {
+    seed.emplace(*own);
+  }
+  const auto restored = folder.restore(seed, *endings_.get());
+  if (account) {
+    const std::optional<uint64_t> last_backup_ms = folder.last_backup_ms();
+    const std::scoped_lock lock(account->mutex);
+    account->last_backup_ms = last_backup_ms;
+    premises_.host->let_in(account->seat);
+  }
+  if (!restored) return fail(restored.error().code == "removed" ? kNoSuchMember : restored.error());
+  for (const std::string& name : restored->passed_over)
+    spdlog::warn("member {}: its backup {} is damaged, and was passed over", label, name);
+  if (!account) PLEDGER_TRY(seat(label));
+  return restored->is_from_backup;
 }
 
+// It counts once it is recorded. The backup round sets the backups aside, whenever it meets them.
 Result<> Roster::remove(const std::string& label) {
   const Account::Ptr account = find(label);
-  if (!account && !unreadable().contains(label)) return fail(kNoSuchMember);
-  if (account) shut(*account, kNoSuchMember);
-  const Result<> removed = folder_of(label).remove();
-  if (!removed && account) premises_.host->let_in(account->seat);
-  PLEDGER_TRY(removed);
+  if (!account && !is_unreadable(label)) return fail(kNoSuchMember);
+  PLEDGER_TRY(endings_.change([&](Endings& endings) {
+    endings.removed.push_back({label, account ? account->sealed_seed : Bytes()});
+  }));
   if (account) {
+    shut(*account, kNoSuchMember);
     premises_.host->forget(account->seat);
     release(account->seed);
   }
+  Result<> is_aside = folder_of(label).set_aside();
   const std::scoped_lock lock(mutex_);
   accounts_.erase(label);
   unreadable_.erase(label);
-  return {};
+  if (!is_aside) unreadable_[label] = is_aside.error();
+  return is_aside;
 }
 
 Result<> Roster::restart(const std::string& label) {
   const Account::Ptr account = find(label);
-  if (!account) return fail(kNoSuchMember);
+  if (!account) return is_unreadable(label) ? seat(label) : fail(kNoSuchMember);
   shut(*account, {"catching_up", "the host is restarting this wallet"});
   premises_.host->let_in(account->seat);
   return {};

@@ -21,6 +21,7 @@ class Roster {
   // The members whose seeds cannot be read, which therefore have no account.
   std::map<std::string, Error> unreadable() const;
   bool is_unreadable(const std::string& label) const { return unreadable().contains(label); }
+  const SavedEndings& endings() const { return endings_; }
 
   // The rest block, and those about one label must come one at a time.
   // See MemberFolder for the first three.
@@ -36,14 +37,15 @@ class Roster {
 
  private:
   MemberFolder folder_of(const std::string& label) const;
-  Result<Account::Ptr> seat(const std::string& label);
+  Result<> seat(const std::string& label);
   Result<> claim(const notes::Seed& seed);
   void release(const notes::Seed& seed);
-  Account::Ptr seat_claimed(const std::string& label, const notes::Seed& seed);
+  Account::Ptr seat_claimed(const std::string& label, const MemberSeed& seed);
   void shut(const Account& account, Error why);
 
   Premises& premises_;
   const MakePlugins make_plugins_;
+  SavedEndings endings_{premises_.config.common.data, premises_.materials.seed};
   mutable std::shared_mutex mutex_;
   std::map<std::string, Account::Ptr, std::less<>> accounts_;
   std::map<std::string, Error> unreadable_;

@@ -118,7 +118,7 @@ class RunningHost final : public Server {
   Roster roster_{premises_, std::bind_front(&RunningHost::plugins_for, this)};
   const service::Router router_{plugins_for(nullptr)};
   Reception reception_{premises_, router_};
-  BackupRound backups_{premises_, roster_};
+  BackupRound backups_{premises_, roster_, invitations_};
   std::optional<BackOffice> back_office_{std::in_place, premises_, roster_, invitations_};
   std::unique_ptr<net::HttpServer> clerks_;
   std::unique_ptr<net::HttpServer> monitor_;

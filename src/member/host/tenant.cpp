@@ -53,11 +53,12 @@ Tenant::~Tenant() {
 
 Result<> Tenant::open(service::Plugins plugins, wallet::Ports ports) {
   service::Backups::Setup backups{premises_.config.common.backups, &premises_.backing_up,
-                                  premises_.stopping.get_token()};
+                                  premises_.stopping.get_token(), account_->sealed_seed};
   backups.schedule.folder = account_->folder.backups();
-  std::unique_lock lock(account_->mutex);
-  backups.kept_by_host = account_->backup;
-  lock.unlock();
+  backups.kept_by_host = [account = account_] {
+    const std::scoped_lock lock(account->mutex);
+    return account->backup;
+  };
   auto service = service::Service::open({.seed = account_->seed,
                                          .charter = premises_.materials.charter,
                                          .validators = premises_.validators,
@@ -72,7 +73,7 @@ Result<> Tenant::open(service::Plugins plugins, wallet::Ports ports) {
   PLEDGER_TRY(service);
   service_ = std::move(*service);
   report_now_and_then();
-  lock.lock();
+  const std::scoped_lock lock(account_->mutex);
   account_->authenticator = &service_->context().authenticator;
   account_->problem.reset();
   return {};

@@ -103,9 +103,10 @@ Result<Materials> read_materials_but_store(const Config& config) {
   PLEDGER_TRY(expiries);
   const auto provers_tls = read_provers_tls(config);
   PLEDGER_TRY(provers_tls);
-  const auto seed = load_seed(config);
+  const auto seed = open_seed(config);
   PLEDGER_TRY(seed);
-  return Materials{*seed, *charter, *server_tls, *endpoints, *expiries, *provers_tls, *feed};
+  return Materials{seed->seed, *charter,     *server_tls, *endpoints,
+                   *expiries,  *provers_tls, *feed,       seed->sealed};
 }
 
 }  // namespace pledger::service

@@ -18,6 +18,7 @@ struct Materials {
   net::Expiries certificates;
   net::Tls provers_tls;
   wallet::FeedMode feed = wallet::FeedMode::full;
+  Bytes sealed_seed{};  // As in OpenedSeed.
 };
 
 Result<Materials> read_materials(const Config& config);

@@ -53,18 +53,19 @@ Result<> Runtime::open(const Materials& materials, Plugins plugins,
     for (const net::Address& worker : config_.remote_provers) {
       proving_.add(provers::open_link(loop_, worker, materials.provers_tls));
     }
-    opened = Service::open({materials.seed,
-                            materials.charter,
-                            wallet::Client::Validators::of(materials.charter),
-                            config_.data,
-                            hashing_,
-                            workers_,
-                            endpoints,
-                            {config_.backups, &backing_up_, stopping_.get_token()},
-                            std::move(restores),
-                            wallet::Options{}.max_pending,
-                            materials.feed},
-                           std::move(plugins), std::move(ports))
+    opened = Service::open(
+                 {materials.seed,
+                  materials.charter,
+                  wallet::Client::Validators::of(materials.charter),
+                  config_.data,
+                  hashing_,
+                  workers_,
+                  endpoints,
+                  {config_.backups, &backing_up_, stopping_.get_token(), materials.sealed_seed},
+                  std::move(restores),
+                  wallet::Options{}.max_pending,
+                  materials.feed},
+                 std::move(plugins), std::move(ports))
                  .map([&](std::unique_ptr<Service> service) { service_ = std::move(service); });
   });
   return opened;

@@ -2,10 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include <future>
-#include <thread>
-
 #include "base/check.h"
+#include "service/folder/unless_it_hangs.h"
 
 namespace pledger::service {
 namespace {
@@ -23,23 +21,6 @@ void discard(const fs::path& folder) {
   fs::remove_all(folder, ignored);
 }
 
-// A thread that waits on a hung mount can be neither stopped nor joined. So `work` gets one of its
-// own, which is left behind if it does not end soon after `stop`. It must own all that it uses.
-std::optional<Backups::Status> unless_it_hangs(std::packaged_task<Backups::Status()> work,
-                                               const std::stop_token& stop) {
-  std::future<Backups::Status> status = work.get_future();
-  std::thread thread(std::move(work));
-  for (bool is_last_wait = false; !is_last_wait;) {
-    is_last_wait = stop.stop_requested();
-    if (status.wait_for(1s) == std::future_status::ready) {
-      thread.join();
-      return status.get();
-    }
-  }
-  thread.detach();
-  return std::nullopt;
-}
-
 }  // namespace
 
 Backups::Backups(Loop& loop, wallet::Wallet& wallet, const Restore& restore, Workers& workers,
@@ -50,11 +31,10 @@ Backups::Backups(Loop& loop, wallet::Wallet& wallet, const Restore& restore, Wor
       workers_(workers),
       seed_(seed),
       data_(std::move(data)),
-      setup_(std::move(setup)),
-      status_(setup_.kept_by_host.value_or(Status())) {
+      setup_(std::move(setup)) {
   if (schedule().folder.empty() || setup_.kept_by_host) return;
   PLEDGER_CHECK(setup_.worker != nullptr);
-  update_after([](const BackupFolder&) { return Result<>{}; });
+  update_after(nullptr);
   watch();
 }
 
@@ -67,9 +47,9 @@ void Backups::make(const fs::path& folder, Callback<Result<>> done) {
     };
     offload(workers_, loop_, std::move(mark), lifetime_.guard(std::move(done)));
   };
-  auto begin = [data = data_, folder] {
+  auto begin = [data = data_, sealed_seed = setup_.sealed_seed, folder] {
     discard(folder);
-    return begin_backup(data, folder);
+    return begin_backup(data, sealed_seed, folder);
   };
   offload(
       workers_, loop_, std::move(begin),
@@ -80,12 +60,18 @@ void Backups::make(const fs::path& folder, Callback<Result<>> done) {
 }
 
 std::optional<Duration> Backups::age() const {
-  if (!status_.newest_ms) return std::nullopt;
+  const std::optional<uint64_t> newest_ms = status().newest_ms;
+  if (!newest_ms) return std::nullopt;
   const uint64_t now_ms = loop_.unix_time_ms();
-  return std::chrono::milliseconds(now_ms - std::min(now_ms, *status_.newest_ms));
+  return std::chrono::milliseconds(now_ms - std::min(now_ms, *newest_ms));
 }
 
 void Backups::watch() {
+  if (early_since_ms_ && !working_since_ && (wallet_.ready() || restore_.is_unconfirmed())) {
+    const uint64_t since_ms = *std::exchange(early_since_ms_, std::nullopt);
+    if (restore_.is_unconfirmed())
+      update_after([since_ms](const BackupFolder& place) { return place.set_back(since_ms); });
+  }
   if (is_due()) make_scheduled();
   const Duration patience = std::max<Duration>(schedule().interval, kLeastPatience);
   if (working_since_ && loop_.now() - *working_since_ > patience) {
@@ -97,48 +83,61 @@ void Backups::watch() {
   loop_.after(kBetweenScheduleChecks, lifetime_.guard([this] { watch(); }));
 }
 
+bool Backups::has_waited_enough() const {
+  return wallet_.is_open() ||
+         loop_.now() - opened_at_ >= std::max<Duration>(schedule().interval, kLeastPatience);
+}
+
 // A restored wallet makes none until it is confirmed, or its store would become the newest backup
-// and push the good ones out. It may learn that it was restored only as it catches up.
+// and push the good ones out.
 bool Backups::is_due() const {
   if (working_since_ || loop_.now() < retry_at_) return false;
-  if (!wallet_.ready() || restore_.is_unconfirmed()) return false;
+  if (!has_waited_enough() || restore_.is_unconfirmed()) return false;
   const bool was_clock_set_back = status_.newest_ms > loop_.unix_time_ms();
   return !age() || *age() >= schedule().interval || was_clock_set_back;
 }
 
+// Until the wallet has caught up, its store may be an old image. So it removes no earlier backup.
 void Backups::make_scheduled(Callback<const Status&> done) {
   done_ = std::move(done);
   working_since_ = loop_.now();
   const fs::path staging = data_ / kStagingFolder;
-  make(staging, [this, staging, time_ms = loop_.unix_time_ms()](const Result<>& made) {
+  const uint64_t time_ms = loop_.unix_time_ms();
+  if (!wallet_.ready() && !early_since_ms_) early_since_ms_ = time_ms;
+  const uint64_t since_ms = wallet_.ready() ? 0 : *early_since_ms_;
+  make(staging, [=, this](const Result<>& made) {
     if (!made) return on_failure(made.error());
     update_after([=, kept = schedule().kept, stop = setup_.stop](const BackupFolder& place) {
-      return place.add(staging, time_ms, kept, stop);
+      return place.add(staging, time_ms, kept, stop, since_ms);
     });
   });
 }
 
-// Does `work` in the second place, and then reads the status from what is really there.
-template <class Work>
-void Backups::update_after(Work work) {
+// Does `work` in the second place, and then reads the status from what is really there. With no
+// work, it checks the backup that an earlier run left.
+void Backups::update_after(std::function<Result<>(const BackupFolder&)> work) {
   working_since_ = loop_.now();
-  auto look = [place = BackupFolder(schedule().folder, data_), work = std::move(work),
-               now_ms = loop_.unix_time_ms()] {
-    Status status;
-    if (const Result<> worked = work(place); !worked) status.problem = worked.error();
+  auto look = [place = BackupFolder(schedule().folder, setup_.sealed_seed), work = std::move(work),
+               seed = seed_, data = data_, now_ms = loop_.unix_time_ms()]() -> Result<Status> {
+    Status status{.shares_disk = place.shares_disk_with(data)};
+    if (!work) {
+      const auto last = place.last_if_whole(seed, std::nullopt);
+      if (last && !*last) return status;
+    } else if (const Result<> worked = work(place); !worked) {
+      status.problem = worked.error();
+    }
     const auto times = place.times();
     if (!times) status.problem = times.error();
     // A backup that a wrong clock dated in the future must not delay the next one.
     for (const uint64_t time_ms : times.value_or(std::vector<uint64_t>{})) {
       if (time_ms <= now_ms) status.newest_ms = time_ms;
     }
-    status.shares_disk = place.shares_the_wallets_disk();
     return status;
   };
   auto finish = [look = std::move(look), stop = setup_.stop, staging = data_ / kStagingFolder] {
-    const auto status = unless_it_hangs(std::packaged_task<Status()>(look), stop);
+    const Result<Status> status = unless_it_hangs(look, stop);
     discard(staging);
-    return status.value_or(Status());
+    return status ? *status : Status{.problem = status.error()};
   };
   offload(*setup_.worker, loop_, std::move(finish), lifetime_.guard([this](Status status) {
     if (status.shares_disk && !status_.shares_disk && !setup_.kept_by_host) {

@@ -21,8 +21,9 @@ class Backups {
     BackupSchedule schedule;
     Workers* worker = nullptr;  // One thread, which waits on the second place until `stop`.
     std::stop_token stop;       // Cuts a copy short, so that the wallet can end.
+    Bytes sealed_seed{};        // As in OpenedSeed.
     // A host keeps the status while the wallet is closed, and says when a backup is due.
-    std::optional<Status> kept_by_host{};
+    std::function<Status()> kept_by_host{};
   };
 
   Backups(Loop& loop, wallet::Wallet& wallet, const Restore& restore, Workers& workers,
@@ -31,19 +32,20 @@ class Backups {
   // Makes one in `folder`, on the wallet's disk, or leaves nothing there.
   void make(const std::filesystem::path& folder, Callback<Result<>> done);
 
+  // False while the wallet should first catch up, and so learn whether its store was put back.
+  bool has_waited_enough() const;
   // Makes one in the second place, and tells `done` the new status. One at a time.
   void make_scheduled(Callback<const Status&> done = nullptr);
 
   const BackupSchedule& schedule() const { return setup_.schedule; }
-  const Status& status() const { return status_; }
+  Status status() const { return setup_.kept_by_host ? setup_.kept_by_host() : status_; }
   // The age of the newest backup in the scheduled backups' folder.
   std::optional<Duration> age() const;
 
  private:
   void watch();
   bool is_due() const;
-  template <class Work>
-  void update_after(Work work);
+  void update_after(std::function<Result<>(const BackupFolder&)> work);
   void on_failure(Error error);
 
   Loop& loop_;
@@ -53,6 +55,8 @@ class Backups {
   const notes::Seed& seed_;
   const std::filesystem::path data_;
   const Setup setup_;
+  const Instant opened_at_ = loop_.now();
+  std::optional<uint64_t> early_since_ms_;  // Of the first backup from before it had caught up.
   Status status_;
   Callback<const Status&> done_;
   std::optional<Instant> working_since_;

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "base/file_errors.h"
 #include "base/files.h"
 #include "base/settle.h"
 #include "service/folder/seed_file.h"
@@ -20,13 +21,6 @@ constexpr const char* kNameFormat = "%E4Y%m%dT%H%M%E3SZ";
 constexpr std::string_view kPartialPrefix = ".partial-";
 // Left free for the wallet's own writes while the copy exists.
 constexpr uint64_t kSpareBytes = 64 << 20;
-
-std::optional<uint64_t> time_of(const std::string& name) {
-  absl::Time time;
-  if (!absl::ParseTime(kNameFormat, name, &time, nullptr)) return std::nullopt;
-  const auto unix_time_ms = static_cast<uint64_t>(absl::ToUnixMillis(time));
-  return backup_name(unix_time_ms) == name ? std::optional(unix_time_ms) : std::nullopt;
-}
 
 Result<> remove_folder(const fs::path& folder) {
   std::error_code error;
@@ -65,16 +59,20 @@ std::string backup_name(uint64_t unix_time_ms) {
                           absl::UTCTimeZone());
 }
 
-Result<> begin_backup(const fs::path& data, const fs::path& folder) {
+std::optional<uint64_t> time_of_backup(const std::string& name) {
+  absl::Time time;
+  if (!absl::ParseTime(kNameFormat, name, &time, nullptr)) return std::nullopt;
+  const auto unix_time_ms = static_cast<uint64_t>(absl::ToUnixMillis(time));
+  return backup_name(unix_time_ms) == name ? std::optional(unix_time_ms) : std::nullopt;
+}
+
+Result<> begin_backup(const fs::path& data, ByteView sealed_seed, const fs::path& folder) {
   std::error_code unknown;
   const uint64_t size = fs::file_size(data / kStoreFile, unknown);
   if (!unknown && fs::space(data, unknown).available < size + size / 4 + kSpareBytes) {
     return fail("storage", "the disk of " + data.string() + " has no room for a copy of the store");
   }
-  return read_file(data / kSeedFile)
-      .and_then([&](const Bytes& seed) {
-        return write_file(folder / kSeedFile, seed, Access::owner_only);
-      })
+  return write_file(folder / kSeedFile, sealed_seed, Access::owner_only)
       .map_error([](const Error& error) { return Error{"storage", error.message}; });
 }
 
@@ -92,14 +90,12 @@ Result<> check_restorable(const Config& config, const fs::path& folder) {
 }
 
 Result<std::vector<std::string>> BackupFolder::own_names() const {
-  const auto seed = read_file(data_ / kSeedFile);
-  PLEDGER_TRY(seed);
   std::vector<std::string> names;
   std::error_code error;
   for (fs::directory_iterator entry(place_, error); !error && entry != fs::directory_iterator();
        entry.increment(error)) {
     const auto other = read_file(entry->path() / kSeedFile);
-    if (other && *other == *seed) names.push_back(entry->path().filename());
+    if (other == sealed_seed_) names.push_back(entry->path().filename());
   }
   if (error) return fail("io", fmt::format("cannot read {}: {}", place_.string(), error.message()));
   std::ranges::sort(names);
@@ -111,19 +107,38 @@ Result<std::vector<uint64_t>> BackupFolder::times() const {
   PLEDGER_TRY(names);
   std::vector<uint64_t> times;
   for (const std::string& name : *names) {
-    if (const auto time = time_of(name)) times.push_back(*time);
+    if (const auto time = time_of_backup(name)) times.push_back(*time);
   }
   return times;
 }
 
+Result<std::optional<BackupFolder::Sighting>> BackupFolder::last_if_whole(
+    const notes::Seed& seed, const std::optional<Sighting>& known) const {
+  const auto all = times();
+  PLEDGER_TRY(all);
+  if (all->empty()) return std::nullopt;
+  const fs::path last = place_ / backup_name(all->back());
+  struct stat file{};
+  if (::stat((last / kStoreFile).c_str(), &file) != 0) {
+    if (errno != ENOENT) return io_error("read", last / kStoreFile);
+    return std::nullopt;
+  }
+  const Sighting seen{all->back(),
+                      {static_cast<int64_t>(file.st_dev), static_cast<int64_t>(file.st_ino),
+                       file.st_size, file.st_ctim.tv_sec, file.st_ctim.tv_nsec}};
+  // One failed read is no damage, but a block that never reads is.
+  const auto is_whole = [&] { return check_backups_checksum(last, seed).has_value(); };
+  return seen == known || is_whole() || is_whole() ? std::optional(seen) : std::nullopt;
+}
+
 Result<> BackupFolder::add(const fs::path& source, uint64_t unix_time_ms, size_t kept,
-                           const std::stop_token& stop) const {
+                           const std::stop_token& stop, uint64_t since_ms) const {
   const auto names = own_names();
   PLEDGER_TRY(names);
   std::vector<uint64_t> others;
   for (const std::string& name : *names) {
     if (name.starts_with(kPartialPrefix)) PLEDGER_TRY(remove_folder(place_ / name));
-    if (const auto time = time_of(name)) others.push_back(*time);
+    if (const auto time = time_of_backup(name)) others.push_back(*time);
   }
 
   const std::string name = backup_name(unix_time_ms);
@@ -136,17 +151,27 @@ Result<> BackupFolder::add(const fs::path& source, uint64_t unix_time_ms, size_t
     return added;
   }
   PLEDGER_TRY(date_before(place_, others, unix_time_ms));
+  std::erase_if(others, [&](uint64_t time_ms) { return time_ms < since_ms; });
   for (size_t oldest = 0; oldest < others.size() && others.size() - oldest >= kept; ++oldest) {
     PLEDGER_TRY(remove_folder(place_ / backup_name(others[oldest])));
   }
   return {};
 }
 
-bool BackupFolder::shares_the_wallets_disk() const {
+Result<> BackupFolder::set_back(uint64_t since_ms) const {
+  auto all = times();
+  PLEDGER_TRY(all);
+  if (all->empty() || all->front() >= since_ms) return {};
+  const uint64_t first_ms = all->front();
+  std::erase_if(*all, [&](uint64_t time_ms) { return time_ms < since_ms; });
+  return date_before(place_, *all, first_ms);
+}
+
+bool BackupFolder::shares_disk_with(const fs::path& data) const {
   struct stat place{};
-  struct stat data{};
-  return ::stat(place_.c_str(), &place) == 0 && ::stat(data_.c_str(), &data) == 0 &&
-         place.st_dev == data.st_dev;
+  struct stat own{};
+  return ::stat(place_.c_str(), &place) == 0 && ::stat(data.c_str(), &own) == 0 &&
+         place.st_dev == own.st_dev;
 }
 
 }  // namespace pledger::service

@@ -9,10 +9,12 @@
 namespace pledger::service {
 
 std::string backup_name(uint64_t unix_time_ms);
+std::optional<uint64_t> time_of_backup(const std::string& name);
 
 // Starts a backup in `folder` with the encrypted seed. Fails with `storage`, also if a copy of the
 // store would leave the wallet's disk nearly full.
-Result<> begin_backup(const std::filesystem::path& data, const std::filesystem::path& folder);
+Result<> begin_backup(const std::filesystem::path& data, ByteView sealed_seed,
+                      const std::filesystem::path& folder);
 
 // Whether the backup in `folder` may take the place of this wallet's data, which may be lost. It
 // must be whole, open with the passphrase and be this party's, and the wallet must be in no group.
@@ -22,23 +24,36 @@ Result<> check_restorable(const Config& config, const std::filesystem::path& fol
 // this wallet's encrypted seed, so it never removes another wallet's. Every call blocks.
 class BackupFolder {
  public:
-  BackupFolder(std::filesystem::path place, std::filesystem::path data)
-      : place_(std::move(place)), data_(std::move(data)) {}
+  // A backup that was whole when its store's file looked like this.
+  struct Sighting {
+    uint64_t time_ms = 0;
+    std::array<int64_t, 5> file{};
+    bool operator==(const Sighting&) const = default;
+  };
+
+  BackupFolder(std::filesystem::path place, Bytes sealed_seed)
+      : place_(std::move(place)), sealed_seed_(std::move(sealed_seed)) {}
 
   // The times of the complete backups, oldest first. The place is never created, since a missing
   // one is probably a disk that is not mounted.
   Result<std::vector<uint64_t>> times() const;
+  // The last of those, unless it is damaged. It is read in full unless it still looks as `known`.
+  Result<std::optional<Sighting>> last_if_whole(const notes::Seed& seed,
+                                                const std::optional<Sighting>& known) const;
   // Copies the backup in `source`, which gets its name only once it is whole. Then it renames any
-  // that are dated later to just before it, and removes the oldest until `kept` are left.
+  // that are dated later to just before it. Of those from `since_ms` on, it removes the oldest
+  // until `kept` are left.
   Result<> add(const std::filesystem::path& source, uint64_t unix_time_ms, size_t kept,
-               const std::stop_token& stop) const;
-  bool shares_the_wallets_disk() const;
+               const std::stop_token& stop, uint64_t since_ms = 0) const;
+  // Dates those from `since_ms` on before all the others, so that a restore takes them last.
+  Result<> set_back(uint64_t since_ms) const;
+  bool shares_disk_with(const std::filesystem::path& data) const;
 
  private:
   Result<std::vector<std::string>> own_names() const;
 
   std::filesystem::path place_;
-  std::filesystem::path data_;
+  Bytes sealed_seed_;
 };
 
 }  // namespace pledger::service

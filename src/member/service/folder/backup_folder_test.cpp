@@ -27,7 +27,7 @@ class BackupFolderTest : public ::testing::Test {
   fs::path data = temp.path() / "data";
   fs::path place = temp.path() / "place";
   Bytes store = Bytes(5'000'001);
-  BackupFolder folder{place, data};
+  BackupFolder folder{place, to_bytes(as_bytes("encrypted"))};
 };
 
 TEST_F(BackupFolderTest, KeepsTheNewestAndAlwaysTheOneJustMade) {
@@ -50,6 +50,17 @@ TEST_F(BackupFolderTest, TheLastNameIsTheLastMadeThoughTheClockWasOnceAhead) {
     in_order_of_name.push_back(read_file(place / backup_name(time) / kStoreFile).value().at(0));
   }
   EXPECT_THAT(in_order_of_name, ElementsAre(1, 2, 3));
+}
+
+TEST_F(BackupFolderTest, ThoseOfAStoreThatMayBeOldPushNoneOutAndCanBeSetBack) {
+  ASSERT_TRUE(folder.add(data, kNoon, 1, {}));
+  ASSERT_TRUE(write_file(data / kStoreFile, as_bytes("an old image")));
+  for (const uint64_t time : {kNoon + 10, kNoon + 20})
+    ASSERT_TRUE(folder.add(data, time, 1, {}, kNoon + 10));
+  EXPECT_THAT(folder.times().value(), ElementsAre(kNoon, kNoon + 20));
+  ASSERT_TRUE(folder.set_back(kNoon + 10));
+  EXPECT_THAT(folder.times().value(), ElementsAre(kNoon - 1, kNoon));
+  EXPECT_TRUE(read_file(place / backup_name(kNoon) / kStoreFile).value() == store);
 }
 
 TEST_F(BackupFolderTest, ACopyThatFailsOrIsStoppedLeavesNothingAndRemovesNothing) {

@@ -122,13 +122,14 @@ Result<> create_folder(const fs::path& folder, const NewWallet& wallet) {
 Result<> reset_administrator(const fs::path& config_file, Repair occasion) {
   const auto config = config::load<Config>(config_file);
   PLEDGER_TRY(config);
-  const auto seed = load_seed(*config);
+  const auto seed = open_seed(*config);
   PLEDGER_TRY(seed);
-  const auto storage = open_storage(config->data, *seed);
+  const auto storage = open_storage(config->data, seed->seed);
   const auto has_clerks =
       storage.and_then([](const auto& opened) { return Staff::has_any(*opened); });
   PLEDGER_TRY(has_clerks);
   occasion.is_restore |= !*has_clerks;
+  if (occasion.new_copy) PLEDGER_TRY(seal_afresh(*config, *seed));
   return make_administrator(fs::absolute(config_file).parent_path(), *config, **storage,
                             std::move(occasion));
 }

@@ -33,7 +33,9 @@ Result<std::string> read_passphrase(const Config& config) {
   return passphrase;
 }
 
-Result<Bytes> decrypt_seed(const Config& config, const EncryptedSeed& file) {
+Result<OpenedSeed> decrypt_seed(const Config& config, const Bytes& sealed) {
+  const auto file = decode_versioned<EncryptedSeed>(kVersion, sealed);
+  PLEDGER_TRY(file);
   const Result<std::string> passphrase = read_passphrase(config);
   // Up to release 0.4 a seed was sealed with the file's bytes, with any byte-order mark among them.
   std::vector<std::string> spellings;
@@ -45,8 +47,12 @@ Result<Bytes> decrypt_seed(const Config& config, const EncryptedSeed& file) {
     if (std::ranges::count(spellings, raw) == 0) spellings.push_back(raw);
   }
   for (const std::string& spelling : spellings) {
-    auto text = crypto::decrypt(key_from_passphrase(spelling, file.salt), kNonce, file.ciphertext);
-    if (text) return std::move(*text);
+    auto text =
+        crypto::decrypt(key_from_passphrase(spelling, file->salt), kNonce, file->ciphertext);
+    if (!text) continue;
+    return notes::import_seed(as_text(*text)).map([&](const notes::Seed& seed) {
+      return OpenedSeed{seed, sealed, spelling};
+    });
   }
   PLEDGER_TRY(passphrase);
   return fail("wrong_passphrase", "the passphrase in " + config.passphrase_file.string() +
@@ -56,15 +62,24 @@ Result<Bytes> decrypt_seed(const Config& config, const EncryptedSeed& file) {
 }  // namespace
 
 Result<> save_seed(const Config& config, const notes::Seed& seed) {
-  const auto salt = crypto::random<Salt>();
   const auto passphrase = read_passphrase(config);
   PLEDGER_TRY(passphrase);
-  const crypto::Key key = key_from_passphrase(*passphrase, salt);
-  const EncryptedSeed file{salt, crypto::encrypt(key, kNonce, as_bytes(notes::export_seed(seed)))};
+  return seal_afresh(config, {seed, {}, *passphrase});
+}
+
+Result<> seal_afresh(const Config& config, const OpenedSeed& opened) {
+  const auto salt = crypto::random<Salt>();
+  const crypto::Key key = key_from_passphrase(opened.passphrase, salt);
+  const EncryptedSeed file{salt,
+                           crypto::encrypt(key, kNonce, as_bytes(notes::export_seed(opened.seed)))};
   return write_file(config.data / kSeedFile, encode_versioned(kVersion, file), Access::owner_only);
 }
 
 Result<notes::Seed> load_seed(const Config& config) {
+  return open_seed(config).map([](const OpenedSeed& opened) { return opened.seed; });
+}
+
+Result<OpenedSeed> open_seed(const Config& config) {
   if (std::error_code error; !std::filesystem::exists(config.data / kSeedFile, error) && !error) {
     return fail("io", "cannot read " + (config.data / kSeedFile).string() +
                           ", which is missing. Restore a backup or, if this is a member of a "
@@ -72,11 +87,7 @@ Result<notes::Seed> load_seed(const Config& config) {
   }
   const auto bytes = read_file(config.data / kSeedFile);
   PLEDGER_TRY(bytes);
-  const auto file = decode_versioned<EncryptedSeed>(kVersion, *bytes);
-  PLEDGER_TRY(file);
-  const Result<Bytes> text = decrypt_seed(config, *file);
-  PLEDGER_TRY(text);
-  return notes::import_seed(as_text(*text));
+  return decrypt_seed(config, *bytes);
 }
 
 Result<> check_user_owns_wallet(const std::filesystem::path& config_file) {

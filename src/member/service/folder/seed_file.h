@@ -9,9 +9,19 @@ namespace pledger::service {
 
 inline constexpr const char* kSeedFile = "seed.sealed";
 
+struct OpenedSeed {
+  notes::Seed seed;
+  // The file's bytes. Backups get these, since the file may go bad while the wallet runs.
+  Bytes sealed;
+  std::string passphrase;
+};
+
 Result<> save_seed(const Config& config, const notes::Seed& seed);
 // Fails with `wrong_passphrase`, among others.
 Result<notes::Seed> load_seed(const Config& config);
+Result<OpenedSeed> open_seed(const Config& config);
+// Gives the file other bytes, so that the wallet takes no earlier backup for its own.
+Result<> seal_afresh(const Config& config, const OpenedSeed& opened);
 // For a command that writes the wallet's files. It refuses root if the wallet is another user's.
 Result<> check_user_owns_wallet(const std::filesystem::path& config_file);
 

@@ -94,6 +94,11 @@ Result<> check_backups_store(const fs::path& folder, const notes::Seed& seed) {
   return wallet::check_checksum(file, store_key(seed));
 }
 
+Result<> check_backups_checksum(const fs::path& folder, const notes::Seed& seed) {
+  PLEDGER_TRY(settle_on_disk(folder / kStoreFile));
+  return wallet::check_checksum(folder / kStoreFile, store_key(seed));
+}
+
 Result<std::shared_ptr<wallet::Storage>> open_storage(const fs::path& data, const notes::Seed& seed,
                                                       wallet::Keeping keeping) {
   PLEDGER_TRY(check_is_alone(data));

@@ -34,6 +34,8 @@ Result<> check_store_copy(const std::filesystem::path& file, const notes::Seed& 
 // The same for the store in a backup's folder, which stays as it is. It reads from the disk, and
 // also checks the backup's checksum.
 Result<> check_backups_store(const std::filesystem::path& folder, const notes::Seed& seed);
+// Only the checksum, which is enough for a backup that was checked when it was made.
+Result<> check_backups_checksum(const std::filesystem::path& folder, const notes::Seed& seed);
 
 // Fails with `no_store` if the store's file is missing or empty. It opens nothing.
 Result<> check_store_is_there(const std::filesystem::path& data);

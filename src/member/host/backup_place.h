@@ -1,0 +1,46 @@
+// What the host does in its backup folder. Every call blocks, for ever if the mount hangs, so a
+// copy of this class owns all that it uses.
+#pragma once
+
+#include "host/account.h"
+
+namespace pledger::host {
+
+class BackupPlace {
+ public:
+  using Sighting = std::optional<service::BackupFolder::Sighting>;
+  // The host's own files as it has them in memory. An empty one does not exist.
+  struct OwnFiles {
+    Bytes seed;
+    std::shared_ptr<const Bytes> invitations;
+    std::shared_ptr<const Bytes> endings;
+  };
+  struct Found {
+    bool was_empty = false;
+    bool has_mail = false;
+  };
+
+  BackupPlace(Config config, const notes::Seed& host_seed, OwnFiles files,
+              std::shared_ptr<const Endings> endings)
+      : config_(std::move(config)),
+        host_seed_(host_seed),
+        files_(std::move(files)),
+        endings_(std::move(endings)) {}
+
+  // Brings the host's own files there up to date, and sets removed members' backups aside.
+  Result<Found> update_own_files() const;
+  // The backup that a rebuild would try first, if that is the member's and whole. Unless this
+  // fails, the place is ready for another.
+  Result<Sighting> look_for(const Account& account, const Sighting& known) const;
+
+ private:
+  const std::filesystem::path& top() const { return config_.common.backups.folder; }
+  Result<> check_may_write() const;
+
+  Config config_;
+  notes::Seed host_seed_;
+  OwnFiles files_;
+  std::shared_ptr<const Endings> endings_;
+};
+
+}  // namespace pledger::host

@@ -1,0 +1,31 @@
+#include "host/endings.h"
+
+#include <algorithm>
+
+namespace pledger::host {
+
+bool Endings::has_label(const std::string& label) const {
+  return std::ranges::count(removed, label, &Wallet::label) > 0;
+}
+
+bool Endings::has_wallet(const Bytes& sealed_seed) const {
+  return !sealed_seed.empty() && std::ranges::count(removed, sealed_seed, &Wallet::sealed_seed) > 0;
+}
+
+Result<> SavedEndings::load() {
+  const auto content = file_.load();
+  PLEDGER_TRY(content);
+  if (!*content) return {};
+  return decode<Endings>(**content).map([this](Endings saved) { endings_.set(std::move(saved)); });
+}
+
+Result<> SavedEndings::change(const std::function<void(Endings&)>& change) {
+  const std::scoped_lock lock(changing_);
+  Endings changed = *get();
+  change(changed);
+  PLEDGER_TRY(file_.write(encode(changed)));
+  endings_.set(std::move(changed));
+  return {};
+}
+
+}  // namespace pledger::host

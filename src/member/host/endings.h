@@ -1,0 +1,44 @@
+// What has ended for good, so that neither an old disk nor an old machine can bring it back.
+#pragma once
+
+#include "host/sealed_file.h"
+
+namespace pledger::host {
+
+inline constexpr const char* kEndingsFile = "endings.sealed";
+
+struct Endings {
+  // A wallet's seed is sealed once, when it is added, so those bytes name it and its backups.
+  struct Wallet {
+    std::string label;
+    Bytes sealed_seed;  // Empty if it could not be read.
+  };
+
+  // When this host was rebuilt, or 0. That ended every host of its seed with an earlier time.
+  uint64_t rebuilt_ms = 0;
+  std::vector<Wallet> removed;
+
+  bool has_label(const std::string& label) const;
+  bool has_wallet(const Bytes& sealed_seed) const;
+};
+
+// Thread-safe.
+class SavedEndings {
+ public:
+  // `top` is the data or the backup folder.
+  SavedEndings(const std::filesystem::path& top, const notes::Seed& host_seed)
+      : file_(top / kEndingsFile, host_seed) {}
+
+  Result<> load();
+  std::shared_ptr<const Endings> get() const { return endings_.get(); }
+  // Blocks until the change is durable. After an error nothing has changed.
+  Result<> change(const std::function<void(Endings&)>& change);
+  const SealedFile& file() const { return file_; }
+
+ private:
+  SealedFile file_;
+  std::mutex changing_;
+  Latest<Endings> endings_{Endings()};
+};
+
+}  // namespace pledger::host

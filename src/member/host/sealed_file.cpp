@@ -1,0 +1,63 @@
+#include "host/sealed_file.h"
+
+#include "crypto/hash.h"
+#include "crypto/random.h"
+
+namespace pledger::host {
+namespace {
+
+constexpr uint8_t kSealedVersion = 1;
+
+struct Sealed {
+  Digest<struct SealedSaltTag> salt;
+  Bytes ciphertext;
+
+  crypto::Key key(const notes::Seed& host_seed) const { return key_for(as_text(salt), host_seed); }
+};
+
+}  // namespace
+
+crypto::Key key_for(std::string_view purpose, const notes::Seed& host_seed) {
+  return crypto::Key(
+      crypto::hash<crypto::KeyBytes>("pledger.host", host_seed.reveal(), as_bytes(purpose)));
+}
+
+Bytes seal(const notes::Seed& host_seed, ByteView content) {
+  Sealed sealed{crypto::random<decltype(Sealed::salt)>()};
+  sealed.ciphertext = crypto::encrypt(sealed.key(host_seed), 0, content);
+  return encode_versioned(kSealedVersion, sealed);
+}
+
+std::optional<Bytes> unseal(const notes::Seed& host_seed, ByteView sealed) {
+  const auto parts = decode_versioned<Sealed>(kSealedVersion, sealed);
+  if (!parts) return std::nullopt;
+  return crypto::decrypt(parts->key(host_seed), 0, parts->ciphertext);
+}
+
+Result<std::optional<Bytes>> read_if_there(const std::filesystem::path& file) {
+  if (std::error_code unknown; !exists(file, unknown) && !unknown) return std::nullopt;
+  return read_file(file).map([](Bytes bytes) { return std::optional(std::move(bytes)); });
+}
+
+Result<std::optional<Bytes>> SealedFile::load() {
+  auto sealed = read_if_there(file_);
+  if (!sealed || !*sealed) return sealed;
+  std::optional<Bytes> content = unseal(host_seed_, **sealed);
+  if (!content) {
+    return fail("storage", file_.string() +
+                               " is damaged, or is another host's. The data folder and the backup "
+                               "folder each have a copy");
+  }
+  sealed_.set(std::move(**sealed));
+  return content;
+}
+
+Result<> SealedFile::write(ByteView content) {
+  Bytes sealed = seal(host_seed_, content);
+  const Result<> written = write_file(file_, sealed, Access::owner_only);
+  if (!written) return fail("storage", written.error().message);
+  sealed_.set(std::move(sealed));
+  return {};
+}
+
+}  // namespace pledger::host
