@@ -88,7 +88,7 @@ class Play {
   void trace(MemberId party) {
     parties_[party].on_start = [this](const Job& job) {
       std::string line = fmt::format("{:.3f}", now_s());
-      for (const auto& [rank, outcome] : job.items) {
+      for (const auto& [rank, outcome, only_pays] : job.items) {
         line += fmt::format(" {}{}", outcome == pool::Outcome::committed ? '#' : '!', rank.value);
       }
       for (const auto& input : job.inputs) line += describe(input.balances);

@@ -163,6 +163,9 @@ int main(int argc, char** argv) {
   app.add_flag_callback(
       "--retries", [&] { sweep.write = pledger::reference::random_retries; },
       "Play histories in which one copy repays a returned payment that another offers again");
+  app.add_flag_callback(
+      "--invoices", [&] { sweep.write = pledger::reference::random_invoices; },
+      "Play one clerk's retries twice, with and without waiting for each answer");
   app.add_flag("--shrink", sweep.shrinks, "Cut each failing history down, and print it");
   app.add_flag("--tell", sweep.tells, "Print each history, and the wallet's log");
   CLI11_PARSE(app, argc, argv);

@@ -179,7 +179,7 @@ class Search {
                         deed.amount <= books.borrowed[deed.other].room_kept_for_cut());
     }
     if (node.precedes && is_placed_[*node.precedes]) return false;
-    // Whether a retried pair's own cash was spent is a promise of its own.
+    // Only a retry for more than its standing draw may get this, which is a promise of its own.
     if (deed.is_pair && !deed.draws && node.step.outcome == Outcome::no_cash) return true;
     return explains(books, node) && may_pass_earlier_ones(books, node) &&
            !lives_off_later_ones(books, node);

@@ -134,7 +134,7 @@ class Player {
   void ask_after_everything(Office& office) const {
     for (const Event& event : world_.record.events) {
       const Name name = name_of(event.deed.operation, event.ref);
-      if (world_.record.last(name) != &event || event.ref.starts_with("CUT ")) continue;
+      if (world_.record.standing(name) != &event || event.ref.starts_with("CUT ")) continue;
       if (event.deed.operation == Operation::return_release) continue;
       const json view = office.look_up(name);
       if (view.is_null()) throw Broken{"true_answers", "a copy lacks " + to_string(event)};
@@ -155,7 +155,7 @@ class Player {
       throw Broken{"true_answers", "a result has " + result};
     for (size_t index = 0; index < file.rows.size(); ++index) {
       const Order& row = file.rows[index];
-      const Event* last = world_.record.last(names_of(row).back());
+      const Event* last = world_.record.standing(names_of(row).back());
       const bool has_committed = last && last->has_committed() &&
                                  last->deed.operation == row.operation &&
                                  (last->deed.amount == row.amount || is_answer(row.operation));
@@ -172,6 +172,27 @@ class Player {
   std::deque<Office> offices_;
 };
 
+std::multiset<std::string> outcomes_in(const Record& record) {
+  std::multiset<std::string> outcomes;
+  for (const Event& event : record.events) {
+    if (!event.sending) continue;
+    outcomes.insert(fmt::format("{} {}: {}", to_string(event.deed.operation), event.ref,
+                                to_string(event.outcome)));
+  }
+  return outcomes;
+}
+
+void compare_with_a_clerk_who_waits(Script script, const Record& hurried) {
+  for (Act& act : script.acts) act.pause = kLongestSilence;
+  Record patient;
+  Player(script, patient).play();
+  std::vector<std::string> differences;
+  std::ranges::set_symmetric_difference(outcomes_in(hurried), outcomes_in(patient),
+                                        std::back_inserter(differences));
+  if (!differences.empty())
+    throw Broken{"order", "it depends on waiting whether there is " + differences.front()};
+}
+
 }  // namespace
 
 std::optional<Broken> play(const Script& script, Record& record) {
@@ -179,6 +200,7 @@ std::optional<Broken> play(const Script& script, Record& record) {
   const testing::SeededRandom random(script.seed);
   try {
     Player(script, record).play();
+    if (script.is_one_clerks) compare_with_a_clerk_who_waits(script, record);
   } catch (const Broken& broken) {
     return broken;
   }

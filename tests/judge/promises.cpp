@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "judge/invoice_cash.h"
 #include "judge/one_by_one.h"
 
 namespace pledger::reference {
@@ -84,36 +85,6 @@ void check_pair(const Record& record, const Step& step) {
   }
 }
 
-// Whether the party may have spent the cash that came at `back`, by the end of the step's
-// transaction. Cash has no names, so that is so once it has had less than all that ever came back.
-bool may_have_spent(const Record& record, const Event& back, const Step& step) {
-  Amount returned;
-  Amount least;  // In the transaction at hand, if what that yields comes last.
-  ledger::Position position = 0;
-  for (const Event& event : record.events) {
-    if (event.position > step.first->position) break;
-    if (std::exchange(position, event.position) != event.position) least = event.before.free_cash();
-    const Deed& deed = event.deed;
-    const bool is_turned_down = deed.operation == pay && event.outcome >= Outcome::rejected &&
-                                last_commit_before(record, event, {draw, event.ref});
-    if (&event == &back || is_turned_down ||
-        (deed.is_received && deed.operation == return_payment)) {
-      returned += deed.amount;
-    }
-    const auto is_its_draw = [&](const Event& other) {
-      return other.position == event.position && other.deed.operation == draw &&
-             other.has_committed() && other.ref == event.ref && other.deed.amount == deed.amount;
-    };
-    if (event.sending && event.has_committed() &&
-        (deed.operation == repay ||
-         (deed.operation == pay && std::ranges::none_of(record.events, is_its_draw)))) {
-      least -= deed.amount;
-    }
-    if (&event >= &back && least < returned) return true;
-  }
-  return false;
-}
-
 // A pair whose payment came back still has its cash, unless the party has spent that.
 void check_cash_of_retried_pair(const Record& record, const Step& step) {
   const Order& order = step.entry->order;
@@ -136,22 +107,33 @@ void check_cash_of_retried_pair(const Record& record, const Step& step) {
     return repayment.position == step.first->position ||
            (std::ranges::count(unknown, &repayment) > 0 && repayment.at >= step.began);
   };
-  bool may_be_spent = may_have_spent(record, *std::max(drawing, back ? back : drawing), step);
   bool is_spent = false;
   for (const Event& event : record.events) {
     if (!event.sending || !event.has_committed() || event.is({pay, order.ref})) continue;
     if (event.deed.operation != repay && event.deed.operation != pay) continue;
-    may_be_spent = may_be_spent || event.is({repay, order.ref});
     if (back == nullptr || &event < std::max(back, drawing) || &event > step.first) continue;
     is_spent = is_spent || (event.is({repay, order.ref}) && !is_simultaneous(event)) ||
                cash_after(event) < order.amount;
   }
+  Amount left = cash_left_for(record, order.ref, step.first->position);
+  for (const Event& event : record.events) {
+    const bool is_beside_it = event.position == step.first->position && event.has_committed();
+    if (is_beside_it && step.deed.draws && event.is({repay, order.ref})) left -= event.deed.amount;
+  }
   if (step.outcome == Outcome::no_cash) {
-    require(may_be_spent, "no_false_refusal", step, "its cash was untouched");
+    require(order.amount > drawing->deed.amount, "no_false_refusal", step,
+            "it could have paid with its cash, or else have drawn afresh");
   }
   if (step.outcome != Outcome::committed) return;
-  if (step.deed.draws) return require(may_be_spent, "once", step, "its first draw was untouched");
-  require(!is_spent, "own_cash", step, "it paid with another invoice's cash");
+  if (step.deed.draws) {
+    return require(left < std::min(order.amount, drawing->deed.amount), "once", step,
+                   "the cash of its first draw was there");
+  }
+  const bool is_first_payment = std::none_of(
+      drawing, step.first, [&](const Event& event) { return event.is({pay, order.ref}); });
+  const bool had_cash = is_first_payment || left >= order.amount;
+  require(!is_spent && (had_cash || !surprises(record, step).empty()), "own_cash", step,
+          "it paid with another invoice's cash");
 }
 
 void check_payment_behind_draw(const Record& record, const Step& step) {
@@ -237,6 +219,19 @@ void check_sightings(const Record& record, const std::vector<Step>& steps) {
   }
 }
 
+void check_draws_stand(const Record& record) {
+  std::set<std::pair<size_t, std::string>> committed;
+  for (const auto& [copy, clerk, view] : record.sightings) {
+    if (view.at("operation") != "draw") continue;
+    const std::pair<size_t, std::string> name(copy, view.at("ref"));
+    if (view.at("status") == "committed") {
+      committed.insert(name);
+    } else if (committed.contains(name)) {
+      throw Broken{"true_answers", "a draw that had committed is now " + view.dump()};
+    }
+  }
+}
+
 // With the open entries that it follows, and those that they follow.
 void gather_open(const Record& record, const Entry& entry, std::set<const Entry*>& open) {
   if (!record.is_open(entry) || !open.insert(&entry).second) return;
@@ -313,6 +308,7 @@ void check_outcomes(const Record& record) {
     check_order_of_switches(record, step);
   }
   check_sightings(record, steps);
+  check_draws_stand(record);
   check_one_by_one(record, steps);
 }
 

@@ -114,6 +114,49 @@ class Author {
     return std::move(script_);
   }
 
+  // Some payments come back or fail. One clerk then tries them again, and moves cash in between.
+  Script write_invoices() && {
+    using enum Operation;
+    script_ = {script_.seed, kMill, 1 + dice_.below(3), std::nullopt, dice_.any_of<size_t>({1, 8})};
+    script_.longest_delay = dice_.any_of<Duration>({0s, 1500ms});
+    script_.is_one_clerks = true;
+    others_ = {kAlder, kBirch};
+    longest_pause_ = dice_.any_of<Duration>({50ms, 600ms});
+    const auto small = [this](Order any) {
+      any.amount = {1'000 * int64_t(1 + dice_.below(2))};
+      return any;
+    };
+    const Amount opening_cash = openings()[script_.opening].limits.front().drawn;
+    if (opening_cash > Amount{}) add(Verb::enter, {{repay, new_ref(), opening_cash}});
+    std::vector<Order> invoices;
+    for (const MemberId bank : others_) {
+      Order& invoice = invoices.emplace_back(small(order(pay, true)));
+      invoice.other = bank;
+      if (dice_.one_in(3)) {
+        add(Verb::enter, {{draw, invoice.ref, invoice.amount}}).pause = 5s;
+        add(Verb::enter, {{pay, invoice.ref, {1'000'000}, bank}}).pause = 5s;
+      } else {
+        add(Verb::enter, {invoice}).pause = 5s;
+        add(Verb::receive, {answer(return_payment, invoice)}).pause = 5s;
+      }
+    }
+    const size_t first = script_.acts.size();
+    for (const Order& invoice : invoices) {
+      for (size_t count = dice_.below(5); count > 0; --count) {
+        Order moving = small(order(dice_.any_of({draw, repay})));
+        if (moving.operation == draw && dice_.one_in(4)) moving = order(draw);
+        if (moving.operation == repay && count == 1 && dice_.one_in(3))
+          moving = {repay, invoice.ref, invoice.amount};
+        add(Verb::enter, {moving});
+      }
+      if (dice_.one_in(6)) suffer<Verb::restart>();
+      add(Verb::try_again, {dice_.one_in(4) ? small(invoice) : invoice});
+    }
+    add(Verb::enter, {small(order(dice_.any_of({draw, repay})))});
+    script_.acts[first].pause = 5s;
+    return std::move(script_);
+  }
+
  private:
   using Move = void (Author::*)();
   static constexpr size_t kMostRequests = 20;
@@ -362,5 +405,6 @@ Script random_script(uint64_t seed) { return Author(seed).write(); }
 Script random_races(uint64_t seed) { return Author(seed).write_races(); }
 Script random_passes(uint64_t seed) { return Author(seed).write_passes(); }
 Script random_retries(uint64_t seed) { return Author(seed).write_retries(); }
+Script random_invoices(uint64_t seed) { return Author(seed).write_invoices(); }
 
 }  // namespace pledger::reference

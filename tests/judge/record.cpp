@@ -21,6 +21,13 @@ const Event* Record::last(const Name& name) const {
   return nullptr;
 }
 
+const Event* Record::standing(const Name& name) const {
+  for (const Event& event : std::views::reverse(events)) {
+    if (name.first == Operation::draw && event.is(name) && event.has_committed()) return &event;
+  }
+  return last(name);
+}
+
 bool Record::is_open(const Entry& entry) const {
   return std::ranges::any_of(entry.attempts, [&](const Attempt& half) { return !ending(half); });
 }

@@ -54,9 +54,9 @@ struct Entry {
   size_t copy = 0;
   std::string clerk;
   bool is_row = false;
-  std::vector<Attempt> attempts;   // A pair that draws has two, and a refused call has none.
-  std::vector<size_t> follows;     // The earlier entries of its clerk or file, in their order.
-  std::optional<Attempt> draw;     // For a plain payment, the pending draw that it waits for.
+  std::vector<Attempt> attempts;  // A pair has two unless its draw stands. A refused call has none.
+  std::vector<size_t> follows;    // The earlier entries of its clerk or file, in their order.
+  std::optional<Attempt> draw;    // For a plain payment, the pending draw that it waits for.
   std::optional<Instant> started;  // When it was entered, or approved if it needed that.
   bool was_rejected = false;
   Instant refused_at;  // If it has no attempts.
@@ -80,6 +80,8 @@ struct Record {
   // Null while the ledger has none.
   const Event* ending(const Attempt& attempt) const;
   const Event* last(const Name& name) const;
+  // The one that answers for the name. A draw that has committed outlasts later tries that fail.
+  const Event* standing(const Name& name) const;
   bool is_open(const Entry& entry) const;
 };
 

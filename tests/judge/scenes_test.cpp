@@ -149,6 +149,11 @@ class ReturnedPair : public Scene {
     add(Verb::receive, {{return_payment, invoice.ref, {}, kAlder}}, 3s);
   }
 
+  void expect_it_to_draw_afresh() const {
+    EXPECT_EQ(last(draw, invoice.ref).outcome, committed);
+    EXPECT_EQ(last(draw, invoice.ref).position, last(pay, invoice.ref).position);
+  }
+
   const Order invoice = pair("INVOICE", 6'000, kAlder);
   const Order repayment{repay, invoice.ref, invoice.amount};
 };
@@ -158,7 +163,7 @@ TEST_F(ReturnedPair, IsNotPaidByACopyThatHasYetToReadItsRepayment) {
   add(Verb::blind, {}, 700ms).span = 5s;
   add(Verb::try_again, {invoice}, 2s);
   play_it();
-  EXPECT_EQ(last(pay, invoice.ref).outcome, no_cash);
+  expect_it_to_draw_afresh();
 }
 
 TEST_F(ReturnedPair, IsNotPaidBehindItsClerksRepaymentInOneTransaction) {
@@ -166,7 +171,7 @@ TEST_F(ReturnedPair, IsNotPaidBehindItsClerksRepaymentInOneTransaction) {
   add(Verb::enter, {repayment}, 700ms);
   add(Verb::try_again, {invoice});
   play_it();
-  EXPECT_EQ(last(pay, invoice.ref).outcome, no_cash);
+  expect_it_to_draw_afresh();
 }
 
 TEST_F(ReturnedPair, IsNotOvertakenByItsClerksLaterRepayment) {
@@ -442,7 +447,8 @@ TEST_F(ReturnedInvoice, IsNotPaidAgainWithADrawOfTheSameTransaction) {
   blind.copy = 1;
   blind.span = 2s;
   play_it();
-  EXPECT_EQ(last(pay, invoice.ref).outcome, no_cash);
+  EXPECT_EQ(last(draw, invoice.ref).outcome, no_room);
+  EXPECT_EQ(last(pay, invoice.ref).outcome, withdrawn);
 }
 
 TEST_F(Scene, APairDoesNotDrawAgainForAPaymentThatWasRejected) {

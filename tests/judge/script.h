@@ -55,6 +55,8 @@ struct Script {
   Duration longest_delay{};  // Of a transaction on its way.
   Duration disk_time{};
   std::vector<Act> acts;
+  // It must end with the same outcomes if each act waits until the last is over.
+  bool is_one_clerks = false;
 
   size_t copies() const;
 };
@@ -66,6 +68,7 @@ Script random_script(uint64_t seed);
 Script random_races(uint64_t seed);
 Script random_passes(uint64_t seed);
 Script random_retries(uint64_t seed);
+Script random_invoices(uint64_t seed);
 std::string to_string(const Order& order);
 std::string to_string(const Act& act);
 

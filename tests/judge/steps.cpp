@@ -18,6 +18,16 @@ Step refused_call(const Entry& entry) {
           .ended = entry.refused_at};
 }
 
+// A retry's new draw shows in no look-up beforehand, since the one that stands answers for it.
+const Event* redraw_for(const Record& record, const Event& payment) {
+  if (payment.deed.operation != Operation::pay || &payment == record.events.data()) return nullptr;
+  const Event* before = &payment - 1;
+  const Name draw{Operation::draw, payment.ref};
+  const auto stands = [&](const Event& event) { return event.is(draw) && event.has_committed(); };
+  const bool is_its_half = before->position == payment.position && before->is(draw);
+  return is_its_half && std::any_of(record.events.data(), before, stands) ? before : nullptr;
+}
+
 }  // namespace
 
 std::vector<Step> steps_of(const Record& record) {
@@ -34,6 +44,10 @@ std::vector<Step> steps_of(const Record& record) {
       asked_for.insert(event);
     }
     if (own.empty()) continue;
+    if (const Event* redraw = entry.order.is_pair ? redraw_for(record, *own.front()) : nullptr) {
+      own.insert(own.begin(), redraw);
+      asked_for.insert(redraw);
+    }
     Step& step = steps.emplace_back(step_of(*own.front(), *own.back()));
     step.entry = &entry;
     step.began = entry.started.value_or(step.began);

@@ -68,7 +68,7 @@ class Host {
   virtual void rule(const RequestRecord& record, Outcome outcome) = 0;
   // The newest request under this reference whose outcome is in no seal yet, or null.
   virtual RecordView find_unsealed(Operation operation, const std::string& ref) const = 0;
-  // The newest round under this reference, or null.
+  // The round that answers for this reference, as Book::find gives it, or null.
   virtual Result<RecordView> find_record(Operation operation, const std::string& ref) const = 0;
   // The counters for the frame of a draft on the head, which may send a note to `counterparty`.
   virtual HintTurn take_turn(std::optional<MemberId> counterparty) = 0;
@@ -106,11 +106,6 @@ class Contract {
   bool may_try_again(const RequestState& state) const {
     if (state.outcome != Outcome::committed) return state.outcome.has_value();
     return undoing_of(state).value_or(Undoing{}).may_try_again;
-  }
-  // Whether a pair that is tried again needs a new first half, though `first` committed, because
-  // what that yielded is gone. `second` is the last try of the other half.
-  virtual bool is_used_up(const RequestState& /*first*/, const RequestState& /*second*/) const {
-    return false;
   }
 
   // A request was entered, or was loaded at a start. One that is held comes again once it has been

@@ -174,16 +174,19 @@ Result<Desk::Checked> Desk::check(Order order) const {
 
   const std::optional<Operation> first = parts_.catalogue.followed_by(order.operation);
   if (!first) return fail("bad_operation", "this operation is in no pair");
-  return parts_.book.find(*first, order.ref).map([&](SharedRecord earlier_first) {
-    return Checked{std::move(order), std::move(*earlier), std::move(earlier_first)};
-  });
+  auto earlier_first = parts_.book.find(*first, order.ref);
+  PLEDGER_TRY(earlier_first);
+  const auto last_try =
+      *earlier_first ? parts_.book.find_last_try(*first, (*earlier_first)->request().ref) : nullptr;
+  PLEDGER_TRY(last_try);
+  return Checked{std::move(order), std::move(*earlier), std::move(*earlier_first), *last_try};
 }
 
 Result<> Desk::check_room(std::span<const Checked> orders, FileId file) const {
   if (parts_.store.failure()) return fail(*parts_.store.failure());
   size_t more_held = 0;
   size_t more_pending = 0;
-  for (const auto& [order, earlier, earlier_first] : orders) {
+  for (const auto& [order, earlier, earlier_first, last_try] : orders) {
     PLEDGER_TRY(check_can_wait_for(earlier));
     if (starts_a_round(order, earlier)) ++(order.needs_approval ? more_held : more_pending);
   }
@@ -206,10 +209,18 @@ Result<> Desk::check_room(std::span<const Checked> orders, FileId file) const {
   return {};
 }
 
+// An earlier row of the same file may have taken the ref since the order was checked.
+void Desk::heed_earlier_rows(SharedRecord& earlier, Operation operation,
+                             const std::string& ref) const {
+  const bool stands = earlier && earlier->state().outcome == Outcome::committed &&
+                      parts_.catalogue.begins_a_pair(operation);
+  if (stands) return;
+  if (SharedRecord newer = parts_.book.find_unsealed(operation, ref)) earlier = std::move(newer);
+}
+
 Desk::Entered Desk::take(Checked checked, FileId file) {
   Order& order = checked.order;
-  // An earlier row of the same file may have taken the ref.
-  if (auto newer = parts_.book.find_unsealed(order.operation, order.ref)) checked.earlier = newer;
+  heed_earlier_rows(checked.earlier, order.operation, order.ref);
   Entered entered{order.request(), checked.earlier, starts_a_round(order, checked.earlier)};
   if (!entered.is_fresh) {
     const bool is_conflict = answer_to(entered).is_conflict();
@@ -226,7 +237,7 @@ Desk::Entered Desk::take(Checked checked, FileId file) {
                  .entered_ms = order.entered_ms.value_or(parts_.loop.unix_time_ms()),
                  .is_held = order.needs_approval}}};
   if (const std::optional<Operation> first = parts_.catalogue.followed_by(order.operation)) {
-    if (auto newer = parts_.book.find_unsealed(*first, order.ref)) checked.earlier_first = newer;
+    heed_earlier_rows(checked.earlier_first, *first, order.ref);
     tie(request, checked);
   }
   const std::optional<Ticket>& after = request.saved.after;
@@ -239,21 +250,23 @@ Desk::Entered Desk::take(Checked checked, FileId file) {
 }
 
 bool Desk::needs_new_first(const Checked& pair) const {
-  const auto& [order, second, first] = pair;
+  const auto& [order, second, first, last_try] = pair;
   return starts_a_round(order, first) ||
-         (second && first->request().round < std::numeric_limits<uint16_t>::max() &&
-          contract_of(order.operation).is_used_up(first->state(), second->state()));
+         (second && has_served(first->state(), second->state()) &&
+          last_try->request().round < std::numeric_limits<uint16_t>::max());
 }
 
 // Gives a new request the one that it follows: as its first half, or as one to wait for.
 void Desk::tie(OpenRequest& request, const Checked& checked) {
-  const auto& [order, earlier, first] = checked;
+  const auto& [order, earlier, first, last_try] = checked;
   RequestRecord::Saved& saved = request.saved;
   if (order.is_pair && needs_new_first(checked)) {
     request.second = saved.state;
     saved.state.request = {parts_.catalogue.followed_by(order.operation).value(),
                            first ? first->request().ref : order.ref, order.amount, std::nullopt,
-                           uint16_t(first ? first->request().round + 1 : 0)};
+                           uint16_t(last_try ? last_try->request().round + 1 : 0)};
+    if (!starts_a_round(order, first) && parts_.book.find_unsealed(earlier->request()))
+      saved.after = earlier->ticket();
     return;
   }
   if (!first) return;
@@ -264,8 +277,6 @@ void Desk::tie(OpenRequest& request, const Checked& checked) {
     saved.ruling = Outcome::withdrawn;
   } else if (order.is_pair) {
     saved.round_of_first = first->request().round;
-    saved.repeats_second =
-        earlier && first->state().outcome && first->state().position <= earlier->state().position;
     seat(first, saved.file);
   }
   const bool is_in_its_file = saved.file != kNoFile && saved.file == first->saved.file;

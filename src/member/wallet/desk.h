@@ -39,6 +39,7 @@ class Desk {
     Order order;
     SharedRecord earlier;
     SharedRecord earlier_first{};  // The same for the first half of a pair.
+    SharedRecord last_try_of_first{};
   };
   // What a clerk asked for, with the request that answers it.
   struct Entered {
@@ -52,6 +53,7 @@ class Desk {
   Result<Checked> check(Order order) const;
   Result<> check_room(std::span<const Checked> orders, FileId file) const;
   Entered take(Checked checked, FileId file);
+  void heed_earlier_rows(SharedRecord& earlier, Operation operation, const std::string& ref) const;
   bool needs_new_first(const Checked& pair) const;
   void tie(OpenRequest& request, const Checked& checked);
   void seat(const SharedRecord& record, FileId file);

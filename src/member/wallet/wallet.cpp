@@ -25,6 +25,10 @@ tl::unexpected<Error> in_doubt() {
               "of them; try again once a quorum of validators answers");
 }
 
+std::optional<RequestState> state_if_any(const SharedRecord& record) {
+  return record ? std::optional(record->state()) : std::nullopt;
+}
+
 Catalogue catalogue_of(const Contracts& contracts) {
   std::vector<const Vocabulary*> vocabularies;
   for (const auto& contract : contracts) vocabularies.push_back(&contract->vocabulary());
@@ -156,9 +160,12 @@ class RunningWallet final : public Wallet, Host {
     PLEDGER_TRY(check_can_show(operation, ref));
     return notes::normalise_ref(ref)
         .and_then([&](const std::string& normal) { return book_.find(operation, normal); })
-        .map([](const SharedRecord& record) {
-          return record ? std::optional(record->state()) : std::nullopt;
-        });
+        .map(state_if_any);
+  }
+  Result<std::optional<RequestState>> find_last_try(Operation operation,
+                                                    const std::string& ref) const override {
+    PLEDGER_TRY(check_can_show(operation, ref));
+    return book_.find_last_try(operation, ref).map(state_if_any);
   }
 
   Result<std::optional<RequestState>> find_last_of(Operation operation,

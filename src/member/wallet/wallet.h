@@ -144,6 +144,10 @@ class Wallet {
   // gives that of `operation` itself.
   virtual Result<std::optional<RequestState>> find_last_of(Operation operation,
                                                            std::string_view ref) const = 0;
+  // Once the first half of a pair has committed, `find` passes over later tries that have not. This
+  // gives the newest try. `ref` is as the wallet spells it.
+  virtual Result<std::optional<RequestState>> find_last_try(Operation operation,
+                                                            const std::string& ref) const = 0;
   // References that differ from this one only in spacing or punctuation, and that `find` may know.
   virtual Result<std::vector<std::string>> refs_like(Operation operation,
                                                      const std::string& ref) const = 0;

@@ -74,7 +74,8 @@ void reply_with_pair(Context& context, const Call::Ptr& call, const wallet::Requ
   const bool is_new = !earlier || earlier->request.round < draw.state.request.round ||
                       draw.state.entered_ms == pay.state.entered_ms;
   if (is_new && pay.novelty == fresh) draw.novelty = fresh;
-  if (!same_content(asked_draw, draw.state.request)) draw.novelty = conflict;
+  const bool stood_before = earlier && status_of(*earlier) == Status::committed;
+  if (!stood_before && !same_content(asked_draw, draw.state.request)) draw.novelty = conflict;
   when_presentable(context, pay.state, /*is_repeat=*/false,
                    [=, &context](const Result<>&) { send_pair(context, *call, draw, pay); });
 }
@@ -89,15 +90,20 @@ Result<> enter_pair(Context& context, const Call::Ptr& call, const DrawAndPay& a
   PLEDGER_TRY(pay);
   const Retry retry = for_both_halves(asked.retry, *draw, *pay);
   const bool is_new_pay = retry.starts_afresh(context, *pay);
-  const bool is_new_draw = retry.starts_afresh(context, *draw) ||
-                           (is_new_pay && *pay && engine.is_used_up(**draw, **pay));
+  const bool is_new_draw =
+      retry.starts_afresh(context, *draw) || (is_new_pay && *pay && has_served(**draw, **pay));
+  // A retry that paid with its draw's cash may have had a smaller amount.
+  const bool repeats_a_retry = *draw && *pay && (*pay)->request.round > 0 &&
+                               status_of(**draw) == Status::committed &&
+                               engine.pair_of((*pay)->request).value_or(std::nullopt);
   const auto refuse = [&](const RequestState& holder, const char* why) {
     call->send_error({"conflict", why}, {{"request", view_for(context, *call, holder)}});
     return Result<>();
   };
   constexpr const char* kOtherContent =
       "this reference was already used for another amount or counterparty, or other details";
-  if (!is_new_draw && !same_content((*draw)->request, asked.draw))
+  if (!is_new_draw && (is_new_pay || !repeats_a_retry) &&
+      !same_content((*draw)->request, asked.draw))
     return refuse(**draw, kOtherContent);
   if (is_new_draw && *draw && *pay && !(*pay)->outcome &&
       engine.record_of((*pay)->request)->saved.after) {

@@ -17,10 +17,16 @@ std::optional<pool::Pair> pair_of(const wallet::Wallet& wallet, const RequestSta
 bool is_drawn(const wallet::Wallet& wallet, const pool::Pair& pair) {
   const auto& engine = wallet.contract<pool::Engine>();
   const auto draw = wallet.find(pair.draw.operation, pair.draw.ref).value_or(std::nullopt);
-  if (!draw || draw->request != pair.draw || draw->outcome != wallet::Outcome::committed)
+  if (!draw || draw->outcome != wallet::Outcome::committed || draw->request.round > pair.draw.round)
     return false;
   const auto pay = wallet.find(pair.pay.operation, pair.pay.ref).value_or(std::nullopt);
-  return !pay || !engine.may_try_again(*pay) || !engine.is_used_up(*draw, *pay);
+  if (!pay) return true;
+  // The cash is not followed before a payment has ended in a seal.
+  const wallet::RecordView unsealed = engine.record_of(pay->request);
+  const bool is_followed = unsealed ? !unsealed->first.expired() : has_served(*draw, *pay);
+  const bool is_with_bank = pay->outcome && !engine.may_try_again(*pay);
+  return !is_followed || is_with_bank ||
+         engine.cash_of(pay->request.ref) >= std::min(draw->request.amount, pay->request.amount);
 }
 
 void add_pair(const wallet::Wallet& wallet, const pool::Pair& pair, json& view) {
@@ -46,7 +52,7 @@ void add_reason_of_draw(const Context& context, const RequestState& pay, json& v
   const auto pair = pair_of(context.wallet, pay);
   if (!pair) return;
   const auto draw =
-      context.wallet.find(pair->draw.operation, pair->draw.ref).value_or(std::nullopt);
+      context.wallet.find_last_try(pair->draw.operation, pair->draw.ref).value_or(std::nullopt);
   if (!draw || draw->request != pair->draw || status_of(*draw) <= Status::committed) return;
   json shown = context.views().state(*draw);
   for (const char* name : {"status", "reason"}) view[name] = std::move(shown[name]);

@@ -91,14 +91,16 @@ class Retried : public DrawAndPay {
   }
 
   // With slow commits, so that it is proved before the requests ahead of it are in a seal.
-  void expect_its_retry_to_be_refused() {
+  void expect_its_retry_to_draw_afresh() {
     std::vector again = pair("A", 8'000);
     again[1].try_again = true;
     enter(again);
     world.loop.run_for(800ms);
     for (auto& validator : world.network.validators) validator.extra_delay = 600ms;
     rest();
-    EXPECT_EQ(outcomes("A"), Outcomes(committed, no_cash));
+    EXPECT_EQ(outcomes("A"), Outcomes(committed, committed));
+    EXPECT_EQ(mill->find(to_wallet(Operation::draw), "A")->value().position,
+              mill->find(to_wallet(Operation::pay), "A")->value().position);
   }
 };
 
@@ -106,14 +108,14 @@ TEST_F(Retried, ItDoesNotPayOnceARepaymentOfItsReferenceIsOnItsWay) {
   mill.enter(repay("A", 8'000));
   world.loop.run_for(1ms);
   return_it();
-  expect_its_retry_to_be_refused();
+  expect_its_retry_to_draw_afresh();
 }
 
 TEST_F(Retried, ItDoesNotPayWithTheCashOfADrawOnceItsOwnIsBeingSpent) {
   return_it();
   mill.enter(repay("OTHER", mill.balances().cash.cents - 7'999));
   mill.enter(draw("NEXT", 8'000));
-  expect_its_retry_to_be_refused();
+  expect_its_retry_to_draw_afresh();
 }
 
 TEST_F(Retried, ItDrawsNothingMoreThoughAnotherInvoiceWasFinancedMeanwhile) {

@@ -79,6 +79,12 @@ judging::Cents Engine::sealed(judging::Counter counter) const {
       return lending_->next_serial(MemberId(counter.of));
     case Counter::other_cash:
       return in_range(sealed({Counter::cash}) - returned_cash_->total().cents).cents;
+    case Counter::all_returned:
+      return returned_cash_->total().cents;
+    case Counter::undipped:
+      return 1;
+    case Counter::was_drawn:
+      return returned_cash_->drawn_for(counter.of).cents;
     case Counter::returned_cash:
     case Counter::was_returned:
       return returned_cash_->left_for(counter.of).cents;

@@ -59,6 +59,10 @@ class Engine final : public wallet::Contract {
   bool awaits_held_draw(const wallet::RequestState& state) const;
   // For this round of a draw or a payment, however old.
   Result<std::optional<Pair>> pair_of(const wallet::Request& half) const;
+  // What is left for a reference whose payment came back or failed.
+  Amount cash_of(const std::string& ref) const {
+    return returned_cash_->left_for(judging::number_of(ref));
+  }
   // Whether the request is a payment to a bank that has committed.
   bool is_payment_to_a_bank(const wallet::RequestState& state) const;
   // Where such a payment stands. None until its seal has been read.
@@ -73,7 +77,6 @@ class Engine final : public wallet::Contract {
                  const wallet::Request& request) const override;
   Amount stake(const wallet::Request& request) const override;
   std::optional<wallet::Undoing> undoing_of(const wallet::RequestState& state) const override;
-  bool is_used_up(const wallet::RequestState& draw, const wallet::RequestState& pay) const override;
   void on_entered(const wallet::RecordView& record) override;
   void on_seated(const wallet::RecordView& record) override { open_->on_seated(record); }
   void on_settled(const wallet::RequestRecord& record) override;

@@ -84,14 +84,4 @@ std::optional<wallet::Undoing> Engine::undoing_of(const wallet::RequestState& st
                  : wallet::Undoing{"stopped", "The line was stopped after this resumption.", true};
 }
 
-bool Engine::is_used_up(const wallet::RequestState& draw, const wallet::RequestState& pay) const {
-  if (draw.outcome != wallet::Outcome::committed || pay.position < draw.position) return false;
-  const std::string& ref = pay.request.ref;
-  if (returned_cash_->left_for(judging::number_of(ref)) < draw.request.amount) return true;
-  const auto repayment = host_->find_record(to_wallet(Operation::repay), ref);
-  if (!repayment || !*repayment) return !repayment;
-  const wallet::RequestState& repay = (*repayment)->state();
-  return repay.outcome == wallet::Outcome::committed && repay.position >= draw.position;
-}
-
 }  // namespace pledger::pool

@@ -59,9 +59,11 @@ wallet::Draft Engine::draft_of(const Job& job, const wallet::SealView& head) {
   wallet::Draft draft{.id = job.id.value, .is_full = job.is_full};
   for (const plan::JobId replaced : job.replaces) draft.replaces.push_back(replaced.value);
   Plan plan{.anchor = head.anchor(), .outputs = job.outputs};
-  for (const auto& [rank, outcome] : job.items) {
-    const wallet::RecordView& record = open_->at(rank);
-    plan.decisions.push_back({completing_->request_of({rank, outcome}), outcome});
+  for (const auto& [rank, outcome, only_pays] : job.items) {
+    const wallet::RecordView record = only_pays ? open_->at(rank)->second : open_->at(rank);
+    plan.decisions.push_back(
+        {only_pays ? from_wallet(record->request()) : completing_->request_of({rank, outcome}),
+         outcome});
     draft.items.push_back({record, to_wallet(outcome)});
     const LedgerRequest& booked = plan.decisions.back().request;
     if (booked.details != record->request().details)

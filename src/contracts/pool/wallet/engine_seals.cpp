@@ -23,7 +23,7 @@ std::optional<std::vector<wallet::HistoryLine>> Engine::read(
             : judge_.refuse_those_passed_by({}, sent_before_restart(seal, finding, *effects));
   for (const auto& [rank, outcome] : rulings) {
     const wallet::RecordView& record = open_->at(rank);
-    if (!record->state().outcome) host_->rule(*record, to_wallet(outcome));
+    if (!record->is_decided()) host_->rule(*record, to_wallet(outcome));
   }
   draft ? planner_.finish({*draft}) : judge_.on_surprise();
   remember_pairs(effects->decisions);
@@ -36,7 +36,7 @@ std::optional<std::vector<wallet::HistoryLine>> Engine::read(
       {seal.registry(), finding.scan->format, finding.position, seal.header.unix_time_ms}, lines);
   move_notes(finding.position, *effects);
   const Amount free_cash = holdings_->total().cash - book.reserve().cash;
-  for (const std::string& ref : returned_cash_->apply(lines, free_cash)) {
+  for (const std::string& ref : returned_cash_->apply(finding.position, lines, free_cash)) {
     const wallet::RecordView repay = host_->find_unsealed(to_wallet(Operation::repay), ref);
     if (repay && repay->saved.rank) judge_.on_cash_returned(*repay->saved.rank);
   }

@@ -5,24 +5,25 @@
 #include "contracts/pool/wallet/pairs.h"
 
 namespace pledger::pool {
-namespace {
 
 // It is blocked, as a seat always is.
-judging::Want want_of(const wallet::RequestRecord& record, wallet::Rank rank,
-                      judging::LaneId lane) {
+judging::Want OpenRequests::want_of(const wallet::RequestRecord& record, wallet::Rank rank,
+                                    judging::LaneId lane) const {
   using enum judging::PayKind;
   if (!record.request().details.empty() && needs_completing(from_wallet(record.request()))) {
     return {
         rank, provisional_form_of(record.state()), record.saved.ruling ? plain : in_turn, 0, lane,
         true};
   }
-  const judging::PayKind alone = record.saved.repeats_second ? again : plain;
-  if (!record.second) return {rank, from_wallet(record.request()), alone, 0, lane, true};
+  const wallet::Request& first = record.request();
+  if (!record.second) return {rank, from_wallet(first), plain, 0, lane, true};
+  // If the store cannot say, the reference's cash will.
+  const bool is_only_draw =
+      first.round == 0 ||
+      host_.find_record(first.operation, first.ref).value_or(nullptr).get() == &record;
   const LedgerRequest payment = from_wallet(record.second->request());
-  return {rank, payment, with_draw, record.request().round, lane, true};
+  return {rank, payment, is_only_draw ? with_draw : again, first.round, lane, true};
 }
-
-}  // namespace
 
 LedgerRequest provisional_form_of(const wallet::RequestState& state) {
   LedgerRequest request = from_wallet(state.request);
@@ -91,10 +92,14 @@ void OpenRequests::on_settled(const wallet::RequestRecord& record) {
     }
     on_entered(pay);
   }
-  if (open.mapped().operation != Operation::pay) return;
+  const Operation operation = open.mapped().operation;
+  if (operation != Operation::draw && operation != Operation::pay) return;
   for (const Operation half : {Operation::draw, Operation::pay}) {
     const wallet::RecordView left = host_.find_unsealed(to_wallet(half), request.ref);
-    if (left && left->ticket() == record.ticket() && !left->state().outcome) on_entered(left);
+    if (!left || left->is_decided()) continue;
+    const bool is_next_try =
+        left->second && left->saved.after == record.ticket() && !left->saved.ruling;
+    if (is_next_try || left->ticket() == record.ticket()) on_entered(left);
   }
 }
 
@@ -104,7 +109,7 @@ bool OpenRequests::save_admissions() {
   const auto changes = judge_.take_admissions();
   for (const auto& [rank, admission] : changes) {
     const auto found = ranked_.find(rank);
-    if (found != ranked_.end() && !found->second->state().outcome)
+    if (found != ranked_.end() && !found->second->is_decided())
       host_.place(*found->second, rank, admission);
   }
   return !changes.empty();

@@ -42,6 +42,8 @@ class OpenRequests {
     bool is_held = false;
   };
 
+  judging::Want want_of(const wallet::RequestRecord& record, wallet::Rank rank,
+                        judging::LaneId lane) const;
   void list(const wallet::RecordView& record);
   void count(const Open& open, int sign);
   wallet::RecordView payment_after(const wallet::RequestRecord& draw) const;

@@ -1,14 +1,15 @@
 #include "contracts/pool/wallet/returned_cash.h"
 
 #include "contracts/pool/wallet/judge/rules.h"
-#include "contracts/pool/wallet/loans/payback_cash.h"
 #include "contracts/pool/wallet/upgrade/pairs_upgrade.h"
 
 namespace pledger::pool {
 namespace {
 
-constexpr std::string_view kReturnedCashTable = "returned_cash.1";       // By number.
-constexpr std::string_view kReturnsReadTable = "returned_cash_begun.1";  // It has one row.
+constexpr std::string_view kReturnedCashTable = "returned_cash.2";       // By number.
+constexpr std::string_view kReturnsReadTable = "returned_cash_begun.2";  // It has one row.
+// By reference: the round of the draw that has been counted. Cash that is spent stays spent.
+constexpr std::string_view kCountedDrawsTable = "counted_draws.1";
 
 const wallet::Transfer* return_in(const wallet::HistoryLine& line) {
   const auto* got = std::get_if<wallet::Transfer>(&line.what);
@@ -16,32 +17,6 @@ const wallet::Transfer* return_in(const wallet::HistoryLine& line) {
       got != nullptr && (got->operation == to_wallet(Operation::return_payment) ||
                          got->operation == to_wallet(Operation::cancel));
   return is_return && !line.about.empty() ? got : nullptr;
-}
-
-bool is_drawn_for(const wallet::Request& draw, const wallet::Request& use) {
-  if (draw.operation != to_wallet(Operation::draw)) return false;
-  if (use.operation == to_wallet(Operation::refund))
-    return payback_of_redraw(draw.ref) == parse_place(use.ref) && draw.amount <= use.amount;
-  return use.operation == to_wallet(Operation::pay) && use.amount == draw.amount &&
-         use.ref == draw.ref;
-}
-
-// A transaction's order is not that of its clerks, so the cash that it yields may have come after
-// all that it spends. Only a draw for one of its own payments or refunds surely came before.
-Amount late_yield_of(std::span<const wallet::HistoryLine> lines) {
-  Amount yield;
-  for (const wallet::HistoryLine& line : lines) {
-    const auto* own = std::get_if<wallet::Decision>(&line.what);
-    const auto uses_it = [own](const wallet::HistoryLine& other) {
-      const auto* use = std::get_if<wallet::Decision>(&other.what);
-      return use != nullptr && use->outcome == wallet::Outcome::committed &&
-             is_drawn_for(own->request, use->request);
-    };
-    const Amount change = Balances::of(line.change).cash;
-    if (own != nullptr && change > Amount{} && std::ranges::none_of(lines, uses_it))
-      yield += change;
-  }
-  return yield;
 }
 
 }  // namespace
@@ -56,39 +31,87 @@ Result<> ReturnedCash::load() {
   });
 }
 
-// After the first round, an earlier payment may have taken the draw's cash.
-bool ReturnedCash::leaves_its_draw(const wallet::Decision& decision) const {
-  const auto& [pay, outcome] = decision;
-  if (pay.operation != to_wallet(Operation::pay) || pay.round > 0) return false;
-  if (outcome != wallet::Outcome::rejected && outcome != wallet::Outcome::withdrawn) return false;
-  const auto draw = host_.find_record(to_wallet(Operation::draw), pay.ref).value_or(nullptr);
-  return draw && draw->state().outcome == wallet::Outcome::committed &&
-         draw->request().amount == pay.amount;
-}
-
-std::vector<std::string> ReturnedCash::apply(std::span<const wallet::HistoryLine> lines,
-                                             Amount cash) {
-  std::vector<std::string> refs;
+std::vector<std::string> ReturnedCash::apply(ledger::Position position, Lines lines, Amount cash) {
+  std::vector<std::pair<std::string, Amount>> unpaid;  // With what came back.
   for (const wallet::HistoryLine& line : lines) {
-    if (const auto* back = return_in(line)) keep(refs.emplace_back(line.about), back->amount);
+    if (const auto* back = return_in(line)) unpaid.emplace_back(line.about, back->amount);
     const auto* own = std::get_if<wallet::Decision>(&line.what);
     if (own == nullptr) continue;
-    if (leaves_its_draw(*own)) keep(refs.emplace_back(own->request.ref), own->request.amount);
-    if (Balances::of(line.change).cash < Amount{}) spend(own->request.ref);
+    const auto& [request, outcome] = *own;
+    const bool is_payment = request.operation == to_wallet(Operation::pay);
+    if (outcome != wallet::Outcome::committed) {
+      if (is_payment) unpaid.emplace_back(request.ref, Amount{});
+    } else if (is_payment || request.operation == to_wallet(Operation::repay)) {
+      spend(request.ref, request.amount);
+    }
   }
-  if (!kept_.empty()) cash -= late_yield_of(lines);
-  while (!kept_.empty() && total_ > cash) spend(std::string(kept_.begin()->second.ref));
+  while (!kept_.empty() && total_ > cash) spend(kept_.begin()->second.ref, total_ - cash);
+
+  std::vector<std::string> refs;
+  for (const auto& [ref, back] : unpaid) {
+    const Kept kept = work_out(ref, back, position, lines, cash);
+    if (kept.amount <= left_for(judging::number_of(ref))) continue;
+    save(kept);
+    refs.push_back(ref);
+  }
   return refs;
 }
 
-Amount ReturnedCash::left_for(uint64_t ref) const {
-  const auto found = numbers_.find(ref);
-  return found != numbers_.end() ? kept_.at(found->second).amount : Amount{};
+ReturnedCash::Kept ReturnedCash::work_out(const std::string& ref, Amount back,
+                                          ledger::Position position, Lines lines, Amount cash) {
+  const Amount before = left_for(judging::number_of(ref));
+  const Amount most = before + cash - total_;
+  Kept kept{kept_.empty() ? 0 : kept_.rbegin()->first + 1, ref, std::min(before + back, most)};
+  const auto draw = last_commit(Operation::draw, ref, position, lines);
+  if (!draw) return kept;
+  Amount owed = kept.drawn = draw->request.amount;
+  const auto repayment = last_commit(Operation::repay, ref, position, lines);
+  if (repayment && repayment->position >= draw->position) owed -= repayment->request.amount;
+  kept.amount = std::min(kept.amount, owed);
+
+  const auto counted = store_.get_as<uint16_t>(kCountedDrawsTable, encode(ref));
+  if (!counted || *counted == draw->request.round) return kept;
+  store_.put(kCountedDrawsTable, encode(ref), encode(draw->request.round));
+  if (owed <= most) kept.amount = owed;
+  return kept;
 }
 
-void ReturnedCash::keep(const std::string& ref, Amount amount) {
-  spend(ref);
-  const Kept kept{kept_.empty() ? 0 : kept_.rbegin()->first + 1, ref, amount};
+// The wallet's book lacks the transaction at hand, and has later ones if it is being read again.
+std::optional<wallet::RequestState> ReturnedCash::last_commit(Operation operation,
+                                                              const std::string& ref,
+                                                              ledger::Position position,
+                                                              Lines lines) const {
+  for (const wallet::HistoryLine& line : lines) {
+    const auto* own = std::get_if<wallet::Decision>(&line.what);
+    if (own != nullptr && own->outcome == wallet::Outcome::committed &&
+        own->request.operation == to_wallet(operation) && own->request.ref == ref) {
+      return wallet::RequestState{.request = own->request, .position = position};
+    }
+  }
+  const auto record = host_.find_record(to_wallet(operation), ref).value_or(nullptr);
+  const bool had_committed = record && record->state().outcome == wallet::Outcome::committed &&
+                             record->state().position <= position;
+  return had_committed ? std::optional(record->state()) : std::nullopt;
+}
+
+ReturnedCash::Kept ReturnedCash::kept_for(uint64_t ref) const {
+  const auto found = numbers_.find(ref);
+  return found != numbers_.end() ? kept_.at(found->second) : Kept();
+}
+
+void ReturnedCash::spend(const std::string& ref, Amount amount) {
+  Kept kept = kept_for(judging::number_of(ref));
+  if (kept.amount == Amount{}) return;
+  kept.amount -= std::min(kept.amount, amount);
+  save(kept);
+}
+
+void ReturnedCash::save(const Kept& kept) {
+  if (const auto number = numbers_.extract(judging::number_of(kept.ref))) {
+    total_ -= kept_.extract(number.mapped()).mapped().amount;
+    store_.erase(kReturnedCashTable, wallet::ordered_key(number.mapped()));
+  }
+  if (kept.amount == Amount{}) return;
   remember(kept);
   store_.put(kReturnedCashTable, wallet::ordered_key(kept.number), encode(kept));
 }
@@ -99,13 +122,8 @@ void ReturnedCash::remember(const Kept& kept) {
   total_ += kept.amount;
 }
 
-void ReturnedCash::spend(const std::string& ref) {
-  const auto number = numbers_.extract(judging::number_of(ref));
-  if (!number) return;
-  total_ -= kept_.extract(number.mapped()).mapped().amount;
-  store_.erase(kReturnedCashTable, wallet::ordered_key(number.mapped()));
+Result<> ReturnedCash::erase_saved() {
+  return store_.clear({kReturnedCashTable, kCountedDrawsTable});
 }
-
-Result<> ReturnedCash::erase_saved() { return store_.clear({kReturnedCashTable}); }
 
 }  // namespace pledger::pool

@@ -1,5 +1,4 @@
-// The cash that banks have sent back to the member, as far as it is unspent. That of a draw whose
-// first payment was rejected or withdrawn counts as sent back too.
+// The unspent cash of each reference whose payment came back or failed.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -9,21 +8,24 @@
 
 namespace pledger::pool {
 
-// Only with this may a draw-and-pay be tried again without a new draw. It is gone once a payment or
-// a repayment has the same reference. Other requests are taken to spend other cash first, and then
-// the oldest. It follows from the member's history, so the seed restores it.
+// Only with this is a draw-and-pay tried again without a new draw. A reference's cash is its draw
+// and what came back, less its payments and its repayment. Other requests are taken to spend other
+// cash first, and then the oldest. It follows from the member's history, so the seed restores it.
 class ReturnedCash {
  public:
+  using Lines = std::span<const wallet::HistoryLine>;
+
   explicit ReturnedCash(wallet::Host& host) : host_(host), store_(host.store()) {}
 
   Result<> load();
   Result<> erase_saved();
   // Takes a transaction's lines after LineBook::apply, and the cash that is then not reserved.
   // Returns the references for which it has kept cash.
-  std::vector<std::string> apply(std::span<const wallet::HistoryLine> lines, Amount cash);
+  std::vector<std::string> apply(ledger::Position position, Lines lines, Amount cash);
 
-  // `ref` is as judging::number_of gives it.
-  Amount left_for(uint64_t ref) const;
+  // `ref` is as judging::number_of gives it. Both are zero if it has no cash.
+  Amount left_for(uint64_t ref) const { return kept_for(ref).amount; }
+  Amount drawn_for(uint64_t ref) const { return kept_for(ref).drawn; }
   Amount total() const { return total_; }
 
  private:
@@ -31,12 +33,19 @@ class ReturnedCash {
     uint64_t number = 0;  // They rise.
     std::string ref;
     Amount amount;
+    Amount drawn;  // By the reference's standing draw.
   };
 
-  bool leaves_its_draw(const wallet::Decision& decision) const;
-  void keep(const std::string& ref, Amount amount);
+  Kept kept_for(uint64_t ref) const;
+  // The last such request that had committed by the end of this transaction.
+  std::optional<wallet::RequestState> last_commit(Operation operation, const std::string& ref,
+                                                  ledger::Position position, Lines lines) const;
+  // What a reference has once a payment has failed, or `back` has come back.
+  Kept work_out(const std::string& ref, Amount back, ledger::Position position, Lines lines,
+                Amount cash);
+  void spend(const std::string& ref, Amount amount);
+  void save(const Kept& kept);
   void remember(const Kept& kept);
-  void spend(const std::string& ref);
 
   const wallet::Host& host_;
   wallet::Store& store_;

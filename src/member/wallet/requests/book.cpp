@@ -19,6 +19,10 @@ void for_each_half(RequestRecord& first, auto change) {
   if (first.second) change(first.second->saved);
 }
 
+SharedRecord record_with(RequestState state) {
+  return std::make_shared<RequestRecord>(RequestRecord{.saved = {.state = std::move(state)}});
+}
+
 // Returns the other half, if any. Each keeps the pair's place.
 SharedRecord split(const SharedRecord& half) {
   const SharedRecord first = half->second ? half : half->first.lock();
@@ -80,13 +84,35 @@ Result<SharedRecord> Book::find(Operation operation, const std::string& ref) con
 }
 
 Result<SharedRecord> Book::find_exactly(Operation operation, const std::string& ref) const {
+  auto newest = find_last_try(operation, ref);
+  if (!newest || !*newest || (*newest)->state().outcome == Outcome::committed) return newest;
+  auto standing = standing_before((*newest)->request());
+  return !standing || *standing ? standing : newest;
+}
+
+Result<SharedRecord> Book::find_last_try(Operation operation, const std::string& ref) const {
   if (SharedRecord record = find_unsealed(operation, ref)) return record;
+  return find_sealed(operation, ref);
+}
+
+Result<SharedRecord> Book::find_sealed(Operation operation, const std::string& ref) const {
   const auto row = store_.get(kAnswersTable, encode(catalogue_.refs_of(operation), ref));
   PLEDGER_TRY(row);
   if (!*row) return nullptr;
-  return decode_versioned<RequestState>(kAnswerVersion, **row).map([](RequestState&& state) {
-    return std::make_shared<RequestRecord>(RequestRecord{.saved = {.state = std::move(state)}});
-  });
+  return decode_versioned<RequestState>(kAnswerVersion, **row).map(record_with);
+}
+
+Result<SharedRecord> Book::standing_before(Request request) const {
+  if (request.round == 0 || !catalogue_.begins_a_pair(request.operation)) return nullptr;
+  while (request.round-- > 0) {
+    SharedRecord record = find_unsealed(request);
+    if (!record) break;
+    if (record->state().outcome == Outcome::committed) return record;
+  }
+  auto sealed = find_sealed(request.operation, request.ref);
+  if (!sealed || (*sealed && (*sealed)->state().outcome == Outcome::committed)) return sealed;
+  return store_.get_as<RequestState>(kStandingTable, encode(request.operation, request.ref))
+      .map([](const auto& state) { return state ? record_with(*state) : nullptr; });
 }
 
 Result<std::optional<RequestState>> Book::find_last_of(Operation operation,
@@ -114,7 +140,7 @@ SharedRecord Book::add(OpenRequest request, bool has_rank) {
 
 void Book::add_seat(RequestRecord& record, FileId file) {
   auto& seats = record.saved.seats;
-  if (file == kNoFile || file == record.saved.file || record.state().outcome ||
+  if (file == kNoFile || file == record.saved.file || record.is_decided() ||
       std::ranges::count(seats, file, &RequestRecord::Seat::file) > 0) {
     return;
   }
@@ -179,7 +205,7 @@ RequestState Book::archive(const Decision& decision, const Source& source) {
     decide(decision, source.position);
     store_.erase(kPendingTable, ordered_key(record->ticket().value));
     unsealed_.erase(record);
-    if (other_half && !other_half->state().outcome) go_on_alone(other_half, has_committed);
+    if (other_half && !other_half->state().outcome) go_on_alone(other_half, *record, has_committed);
   } else {
     spellings_.remember(request.operation, request.ref);
     record = std::make_shared<RequestRecord>();
@@ -189,17 +215,28 @@ RequestState Book::archive(const Decision& decision, const Source& source) {
     record->saved.state.position = source.position;
     on_outcome_(record);
   }
-  store_.put(kAnswersTable, encode(catalogue_.refs_of(request.operation), request.ref),
-             encode_versioned(kAnswerVersion, record->state()));
-  if (decision.outcome != Outcome::committed && catalogue_.shares_refs(request.operation)) {
-    store_.put(kFailuresTable, encode(request.operation, request.ref), encode(record->state()));
-  }
+  save_answer(record->state());
   return record->state();
 }
 
-// The other half may be next in the same transaction. If not, another copy of the wallet has used
-// one of the pair's references for something else.
-void Book::go_on_alone(const SharedRecord& half, bool has_other_committed) {
+void Book::save_answer(const RequestState& answer) {
+  const Request& request = answer.request;
+  if (const SharedRecord standing = standing_before(request).value_or(nullptr))
+    store_.put(kStandingTable, encode(request.operation, request.ref), encode(standing->state()));
+  store_.put(kAnswersTable, encode(catalogue_.refs_of(request.operation), request.ref),
+             encode_versioned(kAnswerVersion, answer));
+  if (answer.outcome != Outcome::committed && catalogue_.shares_refs(request.operation))
+    store_.put(kFailuresTable, encode(request.operation, request.ref), encode(answer));
+}
+
+// The other half may be next in the same transaction, or be a first half that was not needed. If
+// not, another copy of the wallet has used one of the pair's references for something else.
+void Book::go_on_alone(const SharedRecord& half, RequestRecord& other, bool has_other_committed) {
+  if (const SharedRecord standing = standing_before(half->request()).value_or(nullptr)) {
+    other.saved.round_of_first = standing->request().round;
+    unsealed_.erase(half);
+    return;
+  }
   list(half);
   if (has_other_committed || half->saved.ruling) return save(*half);
   half->state().is_held ? decline(half, Outcome::withdrawn, {}) : rule(*half, Outcome::withdrawn);
@@ -215,8 +252,12 @@ Result<> Book::take_back(std::span<const RequestState> answers) {
   ledger::Position last_position = 0;
   for (const RequestState& answer : answers) {
     const Request& request = answer.request;
-    const auto newest = find_exactly(request.operation, request.ref);
+    const Bytes name = encode(request.operation, request.ref);
+    const auto standing = store_.get_as<RequestState>(kStandingTable, name);
+    const auto newest = find_last_try(request.operation, request.ref);
+    PLEDGER_TRY(standing);
     PLEDGER_TRY(newest);
+    if (*standing && (*standing)->request == request) store_.erase(kStandingTable, name);
     if (!*newest || (*newest)->request() != request) continue;
     store_.erase(kAnswersTable, encode(catalogue_.refs_of(request.operation), request.ref));
     RequestState state = (*newest)->state();
@@ -346,7 +387,7 @@ void Book::end_hold(const SharedRecord& record) {
 }
 
 void Book::save(const RequestRecord& record) {
-  PLEDGER_CHECK(!record.state().outcome && record.first.expired());
+  PLEDGER_CHECK(!record.is_decided() && record.first.expired());
   const auto second = record.second ? std::optional(record.second->state()) : std::nullopt;
   store_.put(kPendingTable, ordered_key(record.ticket().value), encode(record.saved, second));
 }

@@ -26,10 +26,13 @@ class Book {
   // Returns the requests that have no outcome, in order of entry.
   Result<ByTicket> load();
 
-  // The newest round of a request, or null. `ref` is normalised. If no request has exactly that
-  // reference, one with the same plain form will do.
+  // The newest round of a request, or null. But the first half of a pair stands once it has
+  // committed, so for that it is the newest round that did. `ref` is normalised. If no request has
+  // exactly that reference, one with the same plain form will do.
   Result<SharedRecord> find(Operation operation, const std::string& ref) const;
   Result<SharedRecord> find_exactly(Operation operation, const std::string& ref) const;
+  // The newest round under exactly this reference, even if an earlier one stands.
+  Result<SharedRecord> find_last_try(Operation operation, const std::string& ref) const;
   // As `find`, but it passes over the rounds of another operation that shares the references.
   Result<std::optional<RequestState>> find_last_of(Operation operation,
                                                    const std::string& ref) const;
@@ -101,11 +104,15 @@ class Book {
     const Catalogue* catalogue;
   };
 
+  Result<SharedRecord> find_sealed(Operation operation, const std::string& ref) const;
+  // Null unless it is the first half of a pair, and an earlier round of it has committed.
+  Result<SharedRecord> standing_before(Request request) const;
+  void save_answer(const RequestState& answer);
   SharedRecord remember(OpenRequest request);
   SharedRecord remember(RequestRecord::Saved saved);
   void list(const SharedRecord& record);
   void unlist(Ticket ticket);
-  void go_on_alone(const SharedRecord& half, bool has_other_committed);
+  void go_on_alone(const SharedRecord& half, RequestRecord& other, bool has_other_committed);
   void correct_clerk(RequestRecord& record, const Decision& decision, const Source& source) const;
   RequestState others_entry(const Decision& decision, const Source& source) const;
   void end_hold(const SharedRecord& record);

@@ -8,6 +8,8 @@ namespace pledger::wallet {
 inline constexpr std::string_view kPendingTable = "pending";  // By ticket.
 inline constexpr std::string_view kAnswersTable =
     "answers";  // By operation and ref: the newest round.
+// By operation and ref: the last round of a pair's first half that committed, if it has later ones.
+inline constexpr std::string_view kStandingTable = "standing_firsts.1";
 
 // An answer's first byte is 128 plus its version. Release 0.1's began with their operation, which
 // is smaller.

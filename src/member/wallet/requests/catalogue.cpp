@@ -41,6 +41,11 @@ const Vocabulary& Catalogue::contract_of(Operation operation) const {
   return *vocabularies_[index_of_contract(operation)];
 }
 
+bool Catalogue::begins_a_pair(Operation operation) const {
+  return knows(operation) && std::ranges::count(contract_of(operation).operations, operation,
+                                                &Vocabulary::OperationName::follows) > 0;
+}
+
 bool Catalogue::shares_refs(Operation operation) const {
   const auto has_same_refs = [refs = refs_of(operation)](const std::optional<Entry>& entry) {
     return entry && entry->refs == refs;

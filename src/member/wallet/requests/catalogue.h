@@ -62,6 +62,7 @@ class Catalogue {
   std::optional<Operation> followed_by(Operation operation) const {
     return entry_of(operation).follows;
   }
+  bool begins_a_pair(Operation operation) const;
   std::string_view name_of_pair(Operation second) const { return entry_of(second).name_of_pair; }
   // Whether `asked` repeats `held`. The ledger may have that in a completed form.
   bool same_content(const Request& asked, const Request& held) const {

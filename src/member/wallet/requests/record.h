@@ -12,7 +12,9 @@
 namespace pledger::wallet {
 
 // Two requests that were entered as a pair have one ticket, one approval and one outcome. The first
-// stands for both wherever open requests are listed, saved or handed to their contract.
+// stands for both wherever open requests are listed, saved or handed to their contract. Where an
+// earlier round of the first half stands, the contract may commit the second alone. The first is
+// then forgotten, and never gets an outcome.
 struct RequestRecord {
   // The place of a later file's row that asks for the same.
   struct Seat {
@@ -31,10 +33,12 @@ struct RequestRecord {
     // None for a single request that awaits approval, or waits for one that does.
     std::optional<Rank> rank{};
     std::optional<Admission> admission{};
-    std::optional<Ticket> after{};  // It waits for this request, and is withdrawn if that fails.
+    // It waits for this request's seal. That is its first half, and it is withdrawn if that fails.
+    // For a whole pair, it is the try before.
+    std::optional<Ticket> after{};
     // Set if it was entered as a pair, whose first half had been entered before: that one's round.
     std::optional<uint16_t> round_of_first{};
-    bool repeats_second = false;  // That first half has had a second before.
+    bool repeats_second = false;  // Only release 0.5 set it. See upgrade/old_retries.h.
     std::vector<Seat> seats{};
   };
 
@@ -56,12 +60,19 @@ struct RequestRecord {
 
   Ticket ticket() const { return saved.ticket; }
   bool is_row() const { return saved.file != kNoFile; }
+  bool is_decided() const { return state().outcome || (second && second->state().outcome); }
   bool awaits_confirmation() const { return is_unconfirmed && !saved.ruling; }
   const RequestState& state() const { return saved.state; }
   // What the clerk said, until it has an outcome. From then on it is what the ledger has, which may
   // be another copy's request.
   const Request& request() const { return saved.state.request; }
 };
+
+// Whether the first half of a pair stands, and a try of the second has ended since. What the first
+// yielded may then be gone, so the next try brings a new first half for its contract to choose.
+inline bool has_served(const RequestState& first, const RequestState& second) {
+  return first.outcome == Outcome::committed && second.outcome && first.position <= second.position;
+}
 
 // As the store has it.
 struct OpenRequest {

@@ -4,6 +4,7 @@
 #include "wallet/requests/record.h"
 #include "wallet/requests/spellings.h"
 #include "wallet/sync/bookmark.h"
+#include "wallet/upgrade/old_retries.h"
 #include "wallet/upgrade/version1.h"
 #include "wallet/upgrade/version3.h"
 
@@ -13,7 +14,7 @@ namespace {
 constexpr std::string_view kFormatTable = "wallet_format";
 // An earlier release refuses a later version. So raise it whenever the wallet saves something that
 // the last release would misread or overlook, even in a new table.
-constexpr uint8_t kTablesVersion = 4;
+constexpr uint8_t kTablesVersion = 5;
 
 Result<> remember_spellings_of_answers(Store& store) {
   constexpr size_t kKeysAtOnce = 10'000;
@@ -91,13 +92,17 @@ Result<> upgrade_tables(Store& store) {
     // No attempt can commit after the ledger's switch of formats, and one that committed before is
     // read from the feed, so its requests only have to stay pending.
     PLEDGER_TRY(drop_table(store, "attempts"));
-  } else if (*version && *version != encode(uint8_t{2}) && *version != encode(uint8_t{3})) {
+  } else if (*version > encode(kTablesVersion)) {
     PLEDGER_TRY(decode_versioned<std::monostate>(kTablesVersion, **version));
   }
-  if (*version != encode(kTablesVersion)) {
+  if (*version < encode(uint8_t{4})) {
     PLEDGER_TRY(remember_spellings_of_answers(store));
     PLEDGER_TRY(drop_table(store, "spellings"));
     PLEDGER_TRY(version3::upgrade_open_requests(store));
+  }
+  if (*version != encode(kTablesVersion)) {
+    PLEDGER_TRY(restore_standing_draws(store));
+    PLEDGER_TRY(make_retries_whole(store));
     store.put(kFormatTable, key, encode(kTablesVersion));
   }
   // Whatever the version, since release 0.2 upgraded the cursor only when it next moved.

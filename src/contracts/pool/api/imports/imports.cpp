@@ -195,19 +195,20 @@ Result<WholeRow> Imports::look_up(std::span<const sheets::Row> rows, size_t inde
   }
   if (!is_pair || !state || !engine.may_try_again(*state)) return whole;
 
-  // Where the halves were two requests, the draw may be what is in the way.
-  return look_up(rows[index]).map([&](const std::optional<RequestState>& draw) {
-    if (!draw) return whole;
-    if (engine.may_try_again(*draw)) {
-      if (state->outcome != wallet::Outcome::withdrawn || !state->declined_by.empty()) return whole;
-      state->outcome = draw->outcome;
-      state->declined_by = draw->declined_by;
-    } else if (draw->request.amount != whole.row.request.amount &&
-               !engine.is_used_up(*draw, *state)) {
-      state = draw;
-    }
-    return whole;
-  });
+  // The draw has the reason for a failure, or may itself be what is in the way.
+  const auto draw = look_up(rows[index]);
+  PLEDGER_TRY(draw);
+  if (!*draw) return whole;
+  const auto last_try = wallet_.find_last_try((*draw)->request.operation, (*draw)->request.ref);
+  PLEDGER_TRY(last_try);
+  if (engine.may_try_again(**last_try)) {
+    if (state->outcome != wallet::Outcome::withdrawn || !state->declined_by.empty()) return whole;
+    state->outcome = (*last_try)->outcome;
+    state->declined_by = (*last_try)->declined_by;
+  } else if ((*draw)->request.amount != whole.row.request.amount && !has_served(**draw, *state)) {
+    state = *draw;
+  }
+  return whole;
 }
 
 bool Imports::is_held_as_its_own(const Import& import, const WholeRow& row) const {

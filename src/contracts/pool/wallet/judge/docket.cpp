@@ -5,9 +5,10 @@
 
 namespace pledger::pool::judging {
 
-Sums Want::change() const {
-  const Balances drawn =
-      is_pair() ? change_for_sender(Operation::draw, request.amount) : Balances{};
+Sums Want::change(bool redraws) const {
+  const Balances drawn = kind == PayKind::with_draw || redraws
+                             ? change_for_sender(Operation::draw, request.amount)
+                             : Balances{};
   return Sums::of(change_for_sender(request.operation, request.amount) + drawn);
 }
 

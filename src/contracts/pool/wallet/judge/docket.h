@@ -39,15 +39,15 @@ struct Want {
   // Set on entry if a transaction from before a restart may have it.
   std::optional<Admission> admission{};
 
-  bool is_pair() const { return kind == PayKind::with_draw; }
+  bool is_pair() const { return kind == PayKind::with_draw || kind == PayKind::again; }
   // Its amount and details are then provisional until it is in a job.
   bool is_completed_in_turn() const { return kind >= PayKind::in_turn; }
   // Whether no later request of its lane may pass it and add to what it takes, once it is admitted.
   bool bars_later_gifts(Values values) const {
     return !ruling && can_be_forestalled(request, kind, values);
   }
-  // To the member's notes, if it commits.
-  Sums change() const;
+  // To the member's notes, if it commits. `redraws` is as in its Verdict.
+  Sums change(bool redraws = false) const;
 };
 
 // What some requests add to the balances, and the sum of their amounts.
@@ -68,6 +68,7 @@ struct Entry {
   bool is_early = false;    // It was admitted ahead of an earlier request of its lane.
   bool is_doomed = false;   // Its job will never be sent, but has yet to give it up.
 
+  Sums change() const { return want.change((result & kRedraws) != 0); }  // In its job.
   Turn turn() const { return want.admission.value().turn; }
   bool is_from(const Lane& of, Rank first) const { return lane == &of && want.rank >= first; }
 };

@@ -28,7 +28,7 @@ void Judge::on_cash_returned(Rank repayment) {
   Job& job = jobs_.at(*entry->job);
   count(job, -1);
   Stake& own = job.stakes[{Counter::returned_cash, number_of(entry->want.request.ref)}];
-  own.taken = sealed_(own.counter);
+  own.taken = std::min<Cents>(sealed_(own.counter), entry->want.request.amount.cents);
   own.escrow = {.takes = own.taken, .is_ordered = true};
   count(job, 1);
 }

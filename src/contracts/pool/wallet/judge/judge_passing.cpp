@@ -15,12 +15,12 @@ bool Judge::passes_in_a_lane(const Job& job) {
 
 bool Judge::nets_in_a_lane(const Job& job, Sums inputs) {
   if (job.entries.size() < 2) return false;
-  for (const Entry* entry : job.entries) inputs -= entry->want.change().losses();
+  for (const Entry* entry : job.entries) inputs -= entry->change().losses();
   std::vector<Entry*> entries = job.entries;
   std::ranges::sort(entries, {}, [](const Entry* entry) { return entry->want.rank; });
   absl::flat_hash_set<std::pair<const Lane*, size_t>> taken;
   for (const Entry* entry : entries) {
-    const Sums change = entry->want.change();
+    const Sums change = entry->change();
     for (size_t part = 0; part < Sums::kParts; ++part) {
       if (change[part] < 0 && inputs[part] < 0) taken.emplace(entry->lane, part);
       if (change[part] > 0 && taken.contains({entry->lane, part})) return true;
@@ -49,7 +49,7 @@ bool Judge::follows_in_a_lane(const Job& job, const Entry* first) const {
     const Want& later = entry->want;
     return entry->is_from(*first->lane, want.rank) && entry->turn() > first->turn() &&
            outcome_in(entry->result) == Outcome::committed &&
-           ((bars_gifts && later.change().gains().min(want.change().losses()) != Sums{}) ||
+           ((bars_gifts && entry->change().gains().min(first->change().losses()) != Sums{}) ||
             (books && later.request.to == want.request.to && books_loans(later.request, sealed_) &&
              !(opens && only_opens_a_loan(later.request, sealed_))));
   });

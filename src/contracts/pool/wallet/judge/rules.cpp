@@ -55,10 +55,12 @@ class Transcript {
     move(counter, -amount);
   }
 
-  // Takes the amount, or else all that there is.
-  void drain(Counter counter, Cents amount) {
-    move(counter, -clamped(counter, 0, amount), -amount);
+  // Takes the amount, or else all that there is. Returns how much that is.
+  Cents drain(Counter counter, Cents amount) {
+    const Cents taken = clamped(counter, 0, amount);
+    move(counter, -taken, -amount);
     verdict_.stakes[counter].escrow.does_more_than_drain = false;
+    return taken;
   }
 
   void expect_back(Cents part, Cents amount) {
@@ -69,6 +71,15 @@ class Transcript {
     if (!is_refused()) verdict_.outcome = outcome;
   }
   void keep_order_on(Counter counter) { verdict_.stakes[counter].escrow.is_ordered = true; }
+  void redraw() { verdict_.redraws = true; }
+  // Other books would give it that verdict, so it holds in escrow what that one would.
+  void may_instead(const Verdict& other) {
+    for (const Stake& stake : other.stakes) {
+      if (verdict_.stakes.find(stake.counter) != nullptr) continue;
+      Escrow& escrow = verdict_.stakes[stake.counter].escrow = stake.escrow;
+      escrow.keep += escrow.takes;
+    }
+  }
   void confirm() { verdict_.needs_confirming = true; }
   void spend_cash_from_notes() { verdict_.stakes[{cash}].needs_notes = true; }
   bool is_refused() const { return verdict_.outcome != Outcome::committed; }
@@ -94,17 +105,65 @@ void start_business(Transcript& books, Cents amount) {
   books.take({room}, amount, Outcome::no_room);
 }
 
-void draw_and_pay(Transcript& books, Cents amount, MemberId bank, Date due) {
+// Cash is spent as ReturnedCash follows it: that of the request's own reference, then other cash,
+// and then that of other references. Nobody sees the middle of a transaction, so a request that
+// takes a reference's cash goes in one that yields none.
+void spend_cash(Transcript& books, Cents amount, std::string_view ref = {}) {
+  const Counter own_cash{returned_cash, number_of(ref)};
+  const bool has_own = !ref.empty() && books.glance({was_returned, own_cash.of}) > 0;
+  if (has_own) books.need({undipped}, 1, std::nullopt);  // Only a seal tells whose cash that took.
+  books.take({cash}, amount, Outcome::no_cash);
+  Cents rest = amount;
+  if (has_own) {
+    books.spend_cash_from_notes();
+    books.keep_order_on(own_cash);
+    rest -= books.drain(own_cash, amount);
+  }
+  if (books.glance({all_returned}) == 0) return books.move({other_cash}, -rest);
+  if (rest == 0 || books.drain({other_cash}, rest) == rest) return;
+  books.spend_cash_from_notes();
+  books.move({undipped}, -1);
+}
+
+void yield_cash(Transcript& books, Cents amount) {
+  books.move({cash}, amount);
+  if (books.glance({all_returned}) > 0) books.move({other_cash}, amount);
+}
+
+void take_line(Transcript& books, Cents amount, MemberId bank, Date due) {
   books.confirm();
-  start_business(books, amount);
   books.need({is_open, bank}, open_through(due), Outcome::no_room);
   books.take({available, bank}, amount, Outcome::no_room);
+}
+
+void draw_and_pay(Transcript& books, Cents amount, MemberId bank, Date due) {
+  start_business(books, amount);
+  take_line(books, amount, bank, due);
   books.move({debt}, amount);
+}
+
+// One for more than its standing draw is refused while all of that cash is there.
+void try_pair_again(Transcript& books, const LedgerRequest& request, Date due) {
+  const Cents amount = request.amount.cents;
+  const auto pay_with = [&](Transcript& either, bool draws) {
+    if (draws) return draw_and_pay(either, amount, *request.to, due);
+    either.need({other_cash}, 0, std::nullopt);  // What was sent before the cash was kept may dip.
+    either.need({returned_cash, number_of(request.ref)}, amount, Outcome::no_cash);
+    spend_cash(either, amount, request.ref);
+    take_line(either, amount, *request.to, due);
+  };
+  const Cents enough = std::min(amount, books.glance({was_drawn, number_of(request.ref)}));
+  const bool draws = enough == 0 || !books.has({returned_cash, number_of(request.ref)}, enough);
+  draws ? books.redraw() : books.need({undipped}, 1, std::nullopt);
+  pay_with(books, draws);
+  const auto values = [&books](Counter counter) { return books.glance(counter); };
+  Transcript other(values);
+  pay_with(other, !draws);
+  books.may_instead(std::move(other).finish());
 }
 
 // One that is beyond the line commits, takes none of the line, and is returned.
 void pay_bank(Transcript& books, Cents amount, MemberId bank, Date due) {
-  books.take({cash}, amount, Outcome::no_cash);
   const bool is_taken = books.has({is_open, bank}, open_through(due));
   const bool fits = books.has({available, bank}, amount);
   const Cents kept = is_taken && fits ? amount : 0;
@@ -118,10 +177,9 @@ void pay_back(Transcript& books, Cents amount, MemberId exporter, PayKind kind) 
   if (kind >= PayKind::in_turn) books.need({steady, exporter}, 1, std::nullopt);
   if (kind == PayKind::unfit) books.refuse(Outcome::no_debt);
   books.take({paid_out, exporter}, amount, Outcome::no_debt);
-  books.take({cash}, amount, Outcome::no_cash);
+  spend_cash(books, amount);
   books.drain({exposure, exporter}, amount);
   books.move({unused, exporter}, amount);
-  books.move({other_cash}, -amount);
 }
 
 // As far as the bank keeps it, it pays off that bank's cut, out of the room that is kept for cuts.
@@ -166,7 +224,7 @@ void accept(Transcript& books, const Place& place, MemberId borrower) {
   if (books.is_refused()) return;  // Nothing lifts an objection, so it holds nothing in escrow.
   books.need({unstopped, borrower}, 1, Outcome::no_room);
   books.need({uncut, borrower}, 1, std::nullopt);
-  books.move({cash}, amount);
+  yield_cash(books, amount);
   books.move({paid_out, borrower}, amount);
   books.move({exposure, borrower}, amount);
   set_off(books, amount, borrower);
@@ -212,8 +270,7 @@ void cancel_acceptance(Transcript& books, Cents amount, MemberId borrower) {
   if (books.glance({is_bank, borrower}) == 0) {
     books.need({paid_out, borrower}, amount, Outcome::no_debt);
   }
-  books.take({cash}, amount, Outcome::no_cash);
-  books.move({other_cash}, -amount);
+  spend_cash(books, amount);
   books.move({paid_out, borrower}, -amount);
   books.move({unused, borrower}, amount);
   books.move({available, borrower}, -amount);
@@ -226,28 +283,16 @@ void pay(Transcript& books, const LedgerRequest& request, PayKind kind) {
   const MemberId to = request.to.value();
   const Date due = unpack_details(request.details).value().due.value_or(Date{});
   if (kind == PayKind::with_draw) return draw_and_pay(books, amount, to, due);
+  if (kind == PayKind::again) return try_pair_again(books, request, due);
   if (books.glance({is_bank, to}) == 0) return pay_back(books, amount, to, kind);
-  if (kind == PayKind::again) {
-    books.confirm();
-    books.spend_cash_from_notes();
-    books.take({returned_cash, number_of(request.ref)}, amount, Outcome::no_cash);
-    books.need({other_cash}, 0, std::nullopt);  // Only a seal tells whose cash is spent beyond it.
-  } else {
-    books.move({other_cash}, -amount);
-  }
+  spend_cash(books, amount, request.ref);
   pay_bank(books, amount, to, due);
 }
 
 void repay(Transcript& books, Cents amount, const std::string& ref) {
   books.take({debt}, amount, Outcome::no_debt);
-  books.take({cash}, amount, Outcome::no_cash);
+  spend_cash(books, amount, ref);
   books.move({room}, amount);
-  books.move({other_cash}, -amount);
-  const Counter own_cash{returned_cash, number_of(ref)};
-  if (books.glance({was_returned, own_cash.of}) == 0) return;
-  books.spend_cash_from_notes();
-  books.keep_order_on(own_cash);
-  books.move(own_cash, -books.glance(own_cash));
 }
 
 void apply_rule(Transcript& books, const LedgerRequest& request, PayKind kind) {
@@ -257,7 +302,7 @@ void apply_rule(Transcript& books, const LedgerRequest& request, PayKind kind) {
     case Operation::draw:
       start_business(books, amount);
       books.move({debt}, amount);
-      return books.move({cash}, amount);
+      return yield_cash(books, amount);
     case Operation::repay:
       return repay(books, amount, request.ref);
     case Operation::grant:
@@ -296,8 +341,7 @@ void apply_rule(Transcript& books, const LedgerRequest& request, PayKind kind) {
     case Operation::write_back:
       return mend_exposure(books, amount, other);
     case Operation::refund:
-      books.take({cash}, amount, Outcome::no_cash);
-      return books.move({other_cash}, -amount);
+      return spend_cash(books, amount);
   }
 }
 

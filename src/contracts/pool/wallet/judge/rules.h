@@ -13,7 +13,7 @@ namespace pledger::pool::judging {
 enum class PayKind : uint8_t {
   plain,
   with_draw,  // A draw-and-pay.
-  again,      // The payment of a draw-and-pay once more, with the cash that its bank returned.
+  again,      // One whose reference has a standing draw. It draws only if that cash is gone.
   // Paybacks that are completed in their turn, from the loans as they then stand.
   in_turn,
   unfit,  // Those loans do not take it.
@@ -21,16 +21,21 @@ enum class PayKind : uint8_t {
 
 enum class Share : uint8_t { none, part, all };
 
+// In a result: a pair that is tried again draws afresh.
+inline constexpr uint8_t kRedraws = 0x40;
+
 struct Verdict {
   std::optional<Outcome> outcome = Outcome::committed;  // None if only a seal can tell.
   Share comes_back{};  // Of a payment or a release that commits, since its line does not take it.
   Stakes stakes;
   // Whether it must also hold of all that a quorum had committed when the request came.
   bool needs_confirming = false;
+  bool redraws = false;
 
   // What its clerk gets, as Admission::only_as keeps that.
   uint8_t result() const {
-    return outcome ? uint8_t(comes_back) << 4U | uint8_t(*outcome) : UINT8_MAX;
+    if (!outcome) return UINT8_MAX;
+    return (redraws ? kRedraws : 0U) | uint8_t(comes_back) << 4U | uint8_t(*outcome);
   }
 };
 

@@ -227,8 +227,8 @@ class Run::Pass {
     if (entry.is_doomed || is_too_soon) return Reply::skip;
     const bool is_serial = !entry.want.ruling &&
                            needs_serial(entry.want.request, std::bind_front(&Pass::in_turn, this));
-    const Reply reply = planner_(
-        {&entry.want, *verdict.outcome, entry.is_row, had_better_wait(entry, verdict), is_serial});
+    const Reply reply = planner_({&entry.want, *verdict.outcome, entry.is_row,
+                                  had_better_wait(entry, verdict), is_serial, verdict.redraws});
     has_stopped_ = reply == Reply::stop;
     if (reply != Reply::take) return reply;
     for (Stake& stake : verdict.stakes) {

@@ -44,6 +44,14 @@ class Run {
     // A refusal that may keep its transaction waiting for a seal, and that nothing is waiting for.
     bool had_better_wait = false;
     bool needs_serial = false;
+    bool redraws = false;
+
+    Sums change() const { return want->change(redraws); }
+    // Whether it is a pair that goes without its draw. Only a draw can carry the other outcomes.
+    bool only_pays() const {
+      return want->kind == PayKind::again && !redraws &&
+             (outcome == Outcome::committed || outcome == Outcome::no_cash);
+    }
   };
   enum class Reply : uint8_t {
     take,

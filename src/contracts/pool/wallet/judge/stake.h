@@ -39,10 +39,16 @@ struct Counter {
     steady,  // Likewise for each correction of loans, and 0 while the loans are being booked again.
     serial,  // The number of the line's next Serial. No rule reads it.
 
-    acceptable,     // The amount of the payment `of`, or 0 unless it awaits an answer.
-    returned_cash,  // What is left of a returned payment, for the reference `of`.
+    acceptable,  // The amount of the payment `of`, or 0 unless it awaits an answer.
+
+    // Of the reference `of`, whose payment came back or failed. See ReturnedCash.
+    returned_cash,  // The cash that is left for it.
     was_returned,   // The same as of the newest seal, since nothing moves it.
-    other_cash,     // The cash beyond all of those. What is not sealed yet can only lower it.
+    was_drawn,      // The amount of its standing draw, or 0 if it has no cash left.
+
+    all_returned,  // The cash that all such references have in the newest seal.
+    other_cash,    // The cash beyond that.
+    undipped,      // 1 in every seal. Each request that spends beyond the other cash takes 1.
   };
 
   Kind kind{};

@@ -62,7 +62,7 @@ class Packing {
       before = purse_.offers().size();
       pass(run_, purse_, with_rows, filter, [this](const Run::Offer& offer) {
         if (purse_.add_if_covered(offer, claimed_)) return on_taken(offer);
-        claim_for(*offer.want);
+        claim_for(offer);
         return Reply::lacks_notes;
       });
     }
@@ -121,9 +121,9 @@ class Packing {
   }
 
   // A request that cannot go yet claims the notes that it will need, and later ones leave them.
-  void claim_for(const Want& want) {
-    const Sums need = want.change().losses();
-    if (!stuck_.emplace(want.rank, need).second) return;
+  void claim_for(const Run::Offer& offer) {
+    const Sums need = offer.change().losses();
+    if (!stuck_.emplace(offer.want->rank, need).second) return;
     Claim& claim = claims_.at(need.room() != Sums{} ? 0 : 1);
     claim.add(need);
     claimed_ = claims_[0].notes();

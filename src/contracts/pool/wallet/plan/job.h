@@ -43,6 +43,7 @@ struct Job {
   struct Item {
     Rank rank;
     Outcome outcome{};
+    bool only_pays = false;  // As in Run::Offer.
     bool operator==(const Item&) const = default;
   };
 

@@ -11,7 +11,8 @@ bool add_to(Batch& space, const Run::Offer& offer, bool has_serial) {
       !space.add(decision_for({offer.want->request.to.value(), Serial::kLastNumber}))) {
     return false;
   }
-  if (!offer.want->is_pair()) return space.add({offer.want->request, offer.outcome});
+  if (!offer.want->is_pair() || offer.only_pays())
+    return space.add({offer.want->request, offer.outcome});
   const auto [draw, pay] =
       halves_of({offer.want->request, offer.outcome}, offer.want->round_of_draw);
   return space.add(draw) && space.add(pay);
@@ -68,7 +69,7 @@ bool Purse::has_space_for(const Run::Offer& offer) const {
 void Purse::Need::add(const Run::Offer& offer) {
   if (offer.outcome != Outcome::committed) return;
   Stretch& stretch = offer.want->request.operation == first_operation ? first : rest;
-  stretch.change += offer.want->change();
+  stretch.change += offer.change();
   stretch.need = stretch.need.max(stretch.change.losses());
 }
 
@@ -78,8 +79,8 @@ void Purse::add(const Run::Offer& offer) {
   offers_.push_back(offer);
   for (Need& need : needs_) need.add(offer);
   if (offer.outcome != Outcome::committed) return;
-  change_ += offer.want->change();
-  largest_ = largest_.max(offer.want->change().losses());
+  change_ += offer.change();
+  largest_ = largest_.max(offer.change().losses());
 }
 
 bool Purse::add_if_covered(const Run::Offer& offer, const Pieces& claimed) {
@@ -113,7 +114,8 @@ Job Purse::job() const {
     return offer.want->request.operation == first_operation_;
   });
   Job job{.inputs = inputs_, .receiver = space_.sends() ? counterparty() : std::nullopt};
-  for (const Run::Offer& offer : in_order) job.items.push_back({offer.want->rank, offer.outcome});
+  for (const Run::Offer& offer : in_order)
+    job.items.push_back({offer.want->rank, offer.outcome, offer.only_pays()});
   return job;
 }
 

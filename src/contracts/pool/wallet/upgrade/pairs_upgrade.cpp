@@ -3,18 +3,30 @@
 namespace pledger::pool {
 namespace {
 
-Result<uint64_t> next_that_may_keep(const wallet::Store& store, uint64_t from_sequence) {
-  wallet::HistoryQuery query{.from_sequence = from_sequence, .newest_first = false, .limit = 1};
-  for (const uint32_t labels :
-       {wallet::label_of(to_wallet(Operation::return_payment)),
-        wallet::label_of(to_wallet(Operation::pay)) | wallet::kRejectedLabel}) {
-    query.with_labels = labels;
-    const auto first = store.saved_history(query);
-    PLEDGER_TRY(first);
-    if (!first->empty()) query.until_sequence = first->front().sequence;
+// For each kind of entry after which cash may be kept, the sequence of the next one.
+class NextUnpaid {
+ public:
+  Result<uint64_t> from(const wallet::Store& store, uint64_t sequence) {
+    uint64_t first = wallet::HistoryQuery::kNoEnd;
+    for (auto& [labels, next] : kinds_) {
+      if (next < sequence) {
+        const auto found = store.saved_history(
+            {.from_sequence = sequence, .with_labels = labels, .newest_first = false, .limit = 1});
+        PLEDGER_TRY(found);
+        next = found->empty() ? wallet::HistoryQuery::kNoEnd : found->front().sequence;
+      }
+      first = std::min(first, *next);
+    }
+    return first;
   }
-  return query.until_sequence;
-}
+
+ private:
+  std::map<uint32_t, std::optional<uint64_t>> kinds_{
+      {wallet::label_of(to_wallet(Operation::return_payment)) | wallet::kReceivedLabel, {}},
+      {wallet::label_of(to_wallet(Operation::cancel)) | wallet::kReceivedLabel, {}},
+      {wallet::label_of(to_wallet(Operation::pay)) | wallet::kRefusedLabel, {}},
+      {wallet::label_of(to_wallet(Operation::pay)) | wallet::kRejectedLabel, {}}};
+};
 
 bool has_failed(const wallet::RequestState& state) {
   return state.outcome.value_or(wallet::Outcome::committed) != wallet::Outcome::committed;
@@ -23,23 +35,28 @@ bool has_failed(const wallet::RequestState& state) {
 }  // namespace
 
 // While nothing is kept, it skips ahead.
-Result<> read_old_returns(const wallet::Store& store, ReturnedCash& cash) {
-  for (wallet::HistoryQuery query{.newest_first = false};;) {
-    const bool skips = cash.total() == Amount{};
-    if (skips) {
-      const Result<uint64_t> next = next_that_may_keep(store, query.from_sequence);
+Result<> read_old_returns(wallet::Store& store, ReturnedCash& cash) {
+  NextUnpaid unpaid;
+  // A page holds more than one transaction does.
+  for (wallet::HistoryQuery query{.newest_first = false, .limit = 1'000};;) {
+    if (cash.total() == Amount{}) {
+      const Result<uint64_t> next = unpaid.from(store, query.from_sequence);
       PLEDGER_TRY(next);
       query.from_sequence = *next;
     }
-    query.limit = skips ? 1 : 1'000;
     const auto page = store.saved_history(query).and_then(wallet::from_rows);
     PLEDGER_TRY(page);
-    if (page->empty()) return {};
-    for (const wallet::HistoryEntry& entry : *page) {
-      const wallet::HistoryLine line{entry.what, entry.change, entry.about};
-      if (is_pools(entry)) cash.apply({&line, 1}, Balances::of(entry.after).cash);
+    if (page->empty()) return store.clear({"returned_cash.1", "returned_cash_begun.1"});
+    for (auto entry = page->begin(); entry != page->end();) {
+      const ledger::Position position = entry->position;
+      if (entry != page->begin() && position == page->back().position) break;  // It may go on.
+      std::vector<wallet::HistoryLine> lines;
+      for (; entry != page->end() && entry->position == position; ++entry) {
+        if (is_pools(*entry)) lines.push_back({entry->what, entry->change, entry->about});
+      }
+      cash.apply(position, lines, Balances::of(std::prev(entry)->after).cash);
+      query.from_sequence = std::prev(entry)->sequence + 1;
     }
-    query.from_sequence = page->back().sequence + 1;
   }
 }
 

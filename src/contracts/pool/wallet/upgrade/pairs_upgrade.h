@@ -7,7 +7,7 @@
 namespace pledger::pool {
 
 // Works the returned cash out from the history.
-Result<> read_old_returns(const wallet::Store& store, ReturnedCash& cash);
+Result<> read_old_returns(wallet::Store& store, ReturnedCash& cash);
 
 // For a pair of which nothing was saved, so that neither half is tried again alone.
 Result<std::optional<Pair>> failed_pair_of(const wallet::Wallet& wallet,

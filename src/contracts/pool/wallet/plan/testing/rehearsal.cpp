@@ -37,7 +37,7 @@ judging::Cents Rehearsal::sealed(judging::Counter counter) const {
   }
   const bool is_reserve =
       counter.kind <= Counter::kept_cash || counter.kind == Counter::called_back;
-  return is_reserve || counter.kind == Counter::was_returned ? 0 : judging::kFar / 2;
+  return is_reserve || counter.kind >= Counter::returned_cash ? 0 : judging::kFar / 2;
 }
 
 void Rehearsal::set_frozen(bool is_frozen) {
@@ -236,7 +236,7 @@ void Rehearsal::judge(const Job& job, uint32_t life) {
   history_.push_back(history_.back() + check(job));
   PLEDGER_CHECK(!Sums::of(history_.back() - settings_.reserve).is_short());
   for (const Piece& input : job.inputs) spent_.insert(input.id);
-  for (const auto& [rank, outcome] : job.items) {
+  for (const auto& [rank, outcome, only_pays] : job.items) {
     std::exchange(pending_.at(rank).done, nullptr)(outcome);
   }
   if (life == life_) judge_->on_committed(job.id);
@@ -262,13 +262,13 @@ Balances Rehearsal::check(const Job& job) const {
     held += input.balances;
   }
   Sums takes;
-  for (const auto& [rank, outcome] : job.items) {
+  for (const auto& [rank, outcome, only_pays] : job.items) {
     if (outcome == Outcome::committed) takes += pending_.at(rank).want.change().losses();
   }
 
   Balances change;
   Batch batch(*settings_.registry);
-  for (const auto& [rank, outcome] : job.items) {
+  for (const auto& [rank, outcome, only_pays] : job.items) {
     const auto& [want, done, entered_at, since] = pending_.at(rank);
     const LedgerRequest& request = want.request;
     const auto lacks = [&](const Balances& balances) {

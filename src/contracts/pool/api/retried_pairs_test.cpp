@@ -1,0 +1,156 @@
+// A draw-and-pay that is tried again draws only if its cash is gone, and its first draw stands.
+#include <fmt/format.h>
+
+#include "contracts/pool/wallet/engine.h"
+#include "service/testing/story.h"
+
+namespace pledger::service {
+namespace {
+
+// The party has 1,000.00 of room and of line at alder, and no cash.
+class RetriedPair : public Story {
+ protected:
+  RetriedPair() { commit(order("repay", "OPENING", "300")); }
+
+  static json order(const std::string& operation, const std::string& ref,
+                    const std::string& amount) {
+    json whole{{"operation", operation}, {"ref", ref}, {"amount", amount}};
+    if (operation != "draw" && operation != "repay") whole["counterparty"] = "alder";
+    return whole;
+  }
+  void commit(const json& whole) { EXPECT_EQ(enter(whole).json()["status"], "committed"); }
+  json finance(const std::string& amount, int wait_s = 30) {
+    const json body{
+        {"ref", "INV"}, {"amount", amount}, {"counterparty", "alder"}, {"try_again", true}};
+    return call("enterer", fmt::format("POST /v1/draw-and-pay?wait={}", wait_s), body).json();
+  }
+  void have_returned(const std::string& amount) {
+    const std::string id = finance(amount).at("pay").at("payment").at("id");
+    ledger.commit(consortium::kAlder, {pool::Operation::return_payment, id,
+                                       notes::parse_amount(amount).value(), consortium::kMill});
+    loop.run_for(5s);
+  }
+  json state_of(const std::string& operation) {
+    return get("/v1/requests?wait=30&ref=INV&operation=" + operation);
+  }
+
+  // Leaves the store as release 0.5 would have, where it chose that an open retry would only pay.
+  void restart_from_release_0_5() {
+    loop.run_for(60s);
+    wallet::WriteBatch old;
+    old.tables["wallet_format"][encode(uint8_t{0})] = encode(uint8_t{4});
+    for (const char* table :
+         {"standing_firsts.1", "returned_cash.2", "returned_cash_begun.2", "counted_draws.1"}) {
+      for (const auto rows = storage->list(table, {}); const wallet::Row& row : rows.value())
+        old.tables[table][row.key] = std::nullopt;
+    }
+    for (const auto rows = storage->list("pending", {}); const wallet::Row& row : rows.value()) {
+      auto [saved, second] = decode<wallet::OpenRequest>(row.value).value();
+      saved.state = std::exchange(second, std::nullopt).value();
+      saved.round_of_first = 0;
+      saved.repeats_second = true;
+      old.tables["pending"][row.key] = encode(saved, second);
+    }
+    ASSERT_TRUE(storage->apply_and_sync(old));
+    cut_power_and_restart();
+    wait_until_ready();
+  }
+};
+
+TEST_F(RetriedPair, ItsFirstDrawStaysCommittedWhileATryIsOpenAndAfterOneFails) {
+  have_returned("300");
+  const json receipt = state_of("draw").at("receipt");
+  commit(order("repay", "OTHER", "300"));
+  commit(order("draw", "MOST", "900"));
+  const auto expect_it_to_stand = [&](const char* when) {
+    json again = order("draw", "INV", "300");
+    again["try_again"] = true;
+    for (const json& view : {state_of("draw"), enter(again).json()}) {
+      EXPECT_EQ(json({view["status"], view["receipt"], view["entered_by"]}),
+                json({"committed", receipt, "enterer"}))
+          << when;
+    }
+  };
+  ASSERT_EQ(finance("300", 0)["status"], "pending");
+  expect_it_to_stand("while the try is open");
+  ASSERT_EQ(state_of("pay")["reason"]["code"], "no_room");
+  expect_it_to_stand("on its receipt");
+  ASSERT_EQ(finance("300")["pay"]["reason"]["code"], "no_room");
+  loop.run_for(5s);
+  expect_it_to_stand("after two tries");
+  restart_from_release_0_5();
+  expect_it_to_stand("after an upgrade");
+}
+
+TEST_F(RetriedPair, ADrawAndAPaymentInOneTransactionLeaveItsCashAlone) {
+  have_returned("400");
+  const json both{order("draw", "SMALL", "10"), order("pay", "ELSE", "10")};
+  call("enterer", "POST /v1/requests/many?wait=30", {{"requests", both}});
+  loop.run_for(5s);
+  EXPECT_EQ(finance("400")["pay"]["status"], "committed");
+  EXPECT_EQ(drawn(), "410.00");
+}
+
+TEST_F(RetriedPair, ItPaysWithItsDrawsCashAfterAMistypedPayment) {
+  commit(order("draw", "INV", "50"));
+  ASSERT_EQ(enter(order("pay", "INV", "500")).json()["status"], "refused");
+  EXPECT_EQ(finance("50")["pay"]["status"], "committed");
+  EXPECT_EQ(drawn(), "50.00");
+}
+
+TEST_F(RetriedPair, ItPaysWithItsDrawsCashAfterARejectionInALaterRound) {
+  ASSERT_EQ(enter(order("pay", "INV", "50")).json()["status"], "refused");
+  commit(order("draw", "INV", "50"));
+  require_approval_above("10");
+  for (const char* decision : {"reject", "reject", "approve"}) {
+    ASSERT_EQ(finance("50")["status"], "awaiting_approval");
+    ASSERT_EQ(decide("approver", decision, order("draw-and-pay", "INV", "50")).status, 200);
+  }
+  EXPECT_EQ(state_of("pay")["status"], "committed");
+  EXPECT_EQ(drawn(), "50.00");
+}
+
+TEST_F(RetriedPair, ItDrawsAfreshBehindAnOpenRequestThatSpendsItsCash) {
+  have_returned("400");
+  ASSERT_EQ(call("enterer", "POST /v1/requests", order("repay", "OTHER", "400")).status, 202);
+  const json answer = finance("400");
+  EXPECT_EQ(answer["pay"]["status"], "committed");
+  EXPECT_EQ(answer["draw"]["receipt"], answer["pay"]["receipt"]);
+  EXPECT_EQ(drawn(), "400.00");
+}
+
+TEST_F(RetriedPair, AnotherAmountDrawsNothingWhileTheCashIsThere) {
+  have_returned("400");
+  EXPECT_EQ(finance("500")["pay"]["reason"]["code"], "no_cash");
+  for (const bool is_repeat : {false, true}) {
+    json answer = finance("300");
+    EXPECT_EQ(json({answer["pay"]["status"], answer["pay"]["repeat"], answer["draw"]["conflict"]}),
+              json({"committed", is_repeat, false}));
+  }
+  EXPECT_EQ(drawn(), "400.00");
+  EXPECT_EQ(finance("300")["pay"]["repeat"], true);
+}
+
+TEST_F(RetriedPair, OneThatTheLastReleaseLeftOpenPaysWithItsCash) {
+  have_returned("400");
+  require_approval_above("100");
+  ASSERT_EQ(finance("400")["status"], "awaiting_approval");
+  restart_from_release_0_5();
+  ASSERT_EQ(decide("approver", "approve", order("draw-and-pay", "INV", "400")).status, 200);
+  EXPECT_EQ(state_of("pay")["status"], "committed");
+  EXPECT_EQ(drawn(), "400.00");
+}
+
+TEST_F(RetriedPair, OneThatTheLastReleaseLeftOpenDrawsIfItsCashHasGone) {
+  have_returned("400");
+  require_approval_above("100");
+  ASSERT_EQ(finance("400")["status"], "awaiting_approval");
+  commit(order("repay", "OTHER", "100"));
+  restart_from_release_0_5();
+  ASSERT_EQ(decide("approver", "approve", order("draw-and-pay", "INV", "400")).status, 200);
+  EXPECT_EQ(state_of("pay")["status"], "committed");
+  EXPECT_EQ(drawn(), "700.00");
+}
+
+}  // namespace
+}  // namespace pledger::service
