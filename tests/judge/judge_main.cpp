@@ -166,6 +166,9 @@ int main(int argc, char** argv) {
   app.add_flag_callback(
       "--invoices", [&] { sweep.write = pledger::reference::random_invoices; },
       "Play one clerk's retries twice, with and without waiting for each answer");
+  app.add_flag_callback(
+      "--grants", [&] { sweep.write = pledger::reference::random_grants; },
+      "Play a busy clerk at a full limit, beside a stream of grants");
   app.add_flag("--shrink", sweep.shrinks, "Cut each failing history down, and print it");
   app.add_flag("--tell", sweep.tells, "Print each history, and the wallet's log");
   CLI11_PARSE(app, argc, argv);

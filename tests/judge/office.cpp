@@ -188,6 +188,7 @@ service::Response Office::offer(const Act& act, const std::vector<Order>& orders
       entry.draw = latest_.at(draw).second;
     }
     if (!entry.attempts.empty() || reply.code() == "over_line") {
+      entry.entered = called;
       entry.refused_at = answered;
       entries.push_back(std::move(entry));
       if (!needs_approval) start(entries.size() - 1, called);

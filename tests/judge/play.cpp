@@ -47,6 +47,8 @@ class Player {
       ask_after_everything(office);
       for (const auto& [name, file] : office.files) compare_result(office.site, file);
     }
+    if (world_.script.longest_wait)
+      check_nobody_starves(world_.record, *world_.script.longest_wait);
     check_outcomes(world_.record);
   }
 

@@ -136,12 +136,27 @@ void check_cash_of_retried_pair(const Record& record, const Step& step) {
           "it paid with another invoice's cash");
 }
 
+bool are_opposite_switches(const Entry& one, const Entry& other) {
+  const std::set operations{one.order.operation, other.order.operation};
+  return operations == std::set{stop, resume} && one.order.other == other.order.other &&
+         one.copy == other.copy;
+}
+
+// Whether it is a resumption, and a stop of its line was entered or approved while it was open.
+bool is_overruled(const Record& record, const Step& step) {
+  return step.deed.operation == resume &&
+         std::ranges::any_of(record.entries, [&](const Entry& other) {
+           return are_opposite_switches(*step.entry, other) &&
+                  other.started > step.entry->entered && other.started < step.ended;
+         });
+}
+
 void check_payment_behind_draw(const Record& record, const Step& step) {
   const Event* drawing = step.entry->draw ? record.ending(*step.entry->draw) : nullptr;
   if (step.outcome == Outcome::withdrawn) {
     // A wallet also withdraws an answer that awaits approval, to return that payment itself.
     require((drawing && (!drawing->has_committed() || drawing->deed.amount != step.deed.amount)) ||
-                step.first->before.is_returning(step.deed.payment),
+                step.first->before.is_returning(step.deed.payment) || is_overruled(record, step),
             "no_false_refusal", step, "nobody withdrew it");
   } else if (step.outcome == Outcome::committed && step.entry->draw) {
     require(drawing && drawing->has_committed() && drawing < step.first, "own_cash", step,
@@ -180,16 +195,18 @@ void check_bounds(const Record& record, const Step& step) {
   require(false, "no_overshoot", step, fmt::format("it had {}", to_string(*objections.begin())));
 }
 
-// A stop and a resumption both commit in either order, so no outcome shows theirs.
+// A stop and a resumption both commit in either order, so no outcome shows theirs. The last one
+// entered decides, whoever entered it.
 void check_order_of_switches(const Record& record, const Step& step) {
-  const Operation operation = step.deed.operation;
-  if ((operation != stop && operation != resume) || step.outcome != Outcome::committed) return;
-  for (const size_t index : step.entry->follows) {
-    const Entry& earlier = record.entries[index];
-    if (earlier.order.other != step.deed.other) continue;
-    if (earlier.order.operation != (operation == stop ? resume : stop)) continue;
+  if (step.outcome != Outcome::committed) return;
+  for (const Entry& earlier : record.entries) {
+    if (!are_opposite_switches(earlier, *step.entry)) continue;
+    const bool came_first =
+        (earlier.started && *earlier.started < step.entry->entered) ||
+        std::ranges::count(step.entry->follows, size_t(&earlier - record.entries.data())) > 0;
     const Event* ending = record.ending(earlier.attempts.at(0));
-    require(!ending->has_committed() || ending < step.first, "order", step, "it came too soon");
+    require(!came_first || !ending->has_committed() || ending < step.first, "order", step,
+            "it came too soon");
   }
 }
 
@@ -236,6 +253,11 @@ void check_draws_stand(const Record& record) {
 void gather_open(const Record& record, const Entry& entry, std::set<const Entry*>& open) {
   if (!record.is_open(entry) || !open.insert(&entry).second) return;
   for (const size_t earlier : entry.follows) gather_open(record, record.entries[earlier], open);
+  if (entry.order.operation != resume) return;
+  for (const Entry& other : record.entries) {
+    if (are_opposite_switches(entry, other) && other.started && other.entered < entry.started)
+      gather_open(record, other, open);
+  }
 }
 
 // Whether each would be covered if it were for the sum of them all.
@@ -288,6 +310,13 @@ void check_waits(const Record& record) {
     if (line.cut > Amount{} && line.cut <= line.unused() && books.free_room() >= Amount{}) {
       throw Broken{"no_hang", "a cut is not released"};
     }
+  }
+}
+
+void check_nobody_starves(const Record& record, Duration longest_wait) {
+  for (const Step& step : steps_of(record)) {
+    if (step.entry != nullptr)
+      require(step.ended - step.began <= longest_wait, "no_hang", step, "it waited too long");
   }
 }
 

@@ -10,5 +10,7 @@ namespace pledger::reference {
 void check_waits(const Record& record);
 // For a finished record: all other promises.
 void check_outcomes(const Record& record);
+// For a history with no fault and no approval.
+void check_nobody_starves(const Record& record, Duration longest_wait);
 
 }  // namespace pledger::reference

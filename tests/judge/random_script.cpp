@@ -157,6 +157,29 @@ class Author {
     return std::move(script_);
   }
 
+  // One clerk draws at a full limit, and each of a stream of grants covers a larger draw than the
+  // last.
+  Script write_grants() && {
+    using enum Operation;
+    script_ = {script_.seed, kMill, 0, std::nullopt, dice_.any_of<size_t>({2, 8})};
+    script_.longest_wait = 10s;
+    longest_pause_ = 1ms;
+    Amount room;
+    for (const auto& line : openings()[0].limits)
+      room += line.party == "mill" ? line.limit : Amount{};
+    add(Verb::enter, {{draw, new_ref(), room}});
+    std::vector<Order> draws;
+    for (int64_t steps = 40 + dice_.below(24); steps > 0; --steps)
+      draws.push_back({draw, new_ref(), {10 * steps}});
+    Act& act = add(dice_.one_in(2) ? Verb::upload : Verb::enter, draws);
+    act.pause = 3s;
+    if (act.verb == Verb::upload) act.file = "draws.csv";
+    const Duration between_grants = dice_.between(400ms, 700ms);
+    for (Duration at{}; at < 15s; at += between_grants)
+      add(Verb::receive, {{grant, new_ref(), {10}, kBirch}}).pause = between_grants;
+    return std::move(script_);
+  }
+
  private:
   using Move = void (Author::*)();
   static constexpr size_t kMostRequests = 20;
@@ -406,5 +429,6 @@ Script random_races(uint64_t seed) { return Author(seed).write_races(); }
 Script random_passes(uint64_t seed) { return Author(seed).write_passes(); }
 Script random_retries(uint64_t seed) { return Author(seed).write_retries(); }
 Script random_invoices(uint64_t seed) { return Author(seed).write_invoices(); }
+Script random_grants(uint64_t seed) { return Author(seed).write_grants(); }
 
 }  // namespace pledger::reference

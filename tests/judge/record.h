@@ -59,6 +59,7 @@ struct Entry {
   std::optional<Attempt> draw;    // For a plain payment, the pending draw that it waits for.
   std::optional<Instant> started;  // When it was entered, or approved if it needed that.
   bool was_rejected = false;
+  Instant entered;
   Instant refused_at;  // If it has no attempts.
 };
 

@@ -18,6 +18,14 @@ Order pair(std::string ref, int64_t cents, MemberId bank) {
   return {pay, std::move(ref), {cents}, bank, true};
 }
 
+std::vector<Order> behind_many_grants(Order last) {
+  std::vector<Order> orders;
+  for (int64_t number = 1; number <= 300; ++number)
+    orders.push_back({grant, "G" + std::to_string(number), {number % 7 + 1}, consortium::kPress});
+  orders.push_back(std::move(last));
+  return orders;
+}
+
 class Scene : public ::testing::Test {
  protected:
   Act& add(Verb verb, std::vector<Order> orders = {}, Duration pause = {}) {
@@ -462,6 +470,43 @@ TEST_F(Scene, APairDoesNotDrawAgainForAPaymentThatWasRejected) {
   add(Verb::approve, {invoice});
   play_it();
   EXPECT_EQ(record.books.drawn, record.opening.drawn + invoice.amount);
+}
+
+TEST_F(Scene, AStopWithdrawsAnEarlierResumptionThatIsFarDownAQueue) {
+  for (const Verb verb : {Verb::upload, Verb::enter}) {
+    script = {.party = kAlder, .cores = 1};
+    add(verb, behind_many_grants({resume, "OPEN", {}, kMill}));
+    add(Verb::enter, {{stop, "SHUT", {}, kMill}}).clerk = kClerks[1];
+    play_it();
+    EXPECT_TRUE(record.books.lent[kMill].is_stopped);
+    EXPECT_LT(last(stop, "SHUT").position, last(resume, "OPEN").position);
+  }
+}
+
+TEST_F(Scene, AResumptionWaitsForAnEarlierStopThatIsFarDownAQueue) {
+  for (const Verb verb : {Verb::upload, Verb::enter}) {
+    script = {.party = kAlder, .cores = 1};
+    add(verb, behind_many_grants({stop, "SHUT", {}, kMill}));
+    add(Verb::enter, {{resume, "OPEN", {}, kMill}}).clerk = kClerks[1];
+    play_it();
+    EXPECT_FALSE(record.books.lent[kMill].is_stopped);
+  }
+}
+
+// The clerk's stop is behind a payment, which waits for a draw, which is behind the file's stop.
+TEST_F(Scene, AFilesStopDoesNotWaitForALaterOneThatWaitsForTheFile) {
+  script.approval_above = {6'000};
+  for (const char* ref : {"FIRST", "SECOND"}) add(Verb::receive, {{pay, ref, {1'000}, kMill}});
+  const Order early{stop, "EARLY", {}, kMill};
+  const Order late{stop, "LATE", {}, kMill};
+  add(Verb::upload,
+      {early, {accept, "FIRST", {}, kMill}, {pay, "BACK", {700}, kMill}, {draw, "X", {500}}});
+  add(Verb::enter, {{pay, "X", {500}, kBirch}, {accept, "SECOND", {}, kMill}, late}).clerk =
+      kClerks[1];
+  add(Verb::approve, {late});
+  add(Verb::approve, {early}, 2s);
+  play_it();
+  EXPECT_TRUE(record.books.lent[kMill].is_stopped);
 }
 
 }  // namespace

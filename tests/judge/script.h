@@ -57,6 +57,7 @@ struct Script {
   std::vector<Act> acts;
   // It must end with the same outcomes if each act waits until the last is over.
   bool is_one_clerks = false;
+  std::optional<Duration> longest_wait{};  // For any request's answer.
 
   size_t copies() const;
 };
@@ -69,6 +70,7 @@ Script random_races(uint64_t seed);
 Script random_passes(uint64_t seed);
 Script random_retries(uint64_t seed);
 Script random_invoices(uint64_t seed);
+Script random_grants(uint64_t seed);
 std::string to_string(const Order& order);
 std::string to_string(const Act& act);
 

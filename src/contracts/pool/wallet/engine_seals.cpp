@@ -25,7 +25,7 @@ std::optional<std::vector<wallet::HistoryLine>> Engine::read(
     const wallet::RecordView& record = open_->at(rank);
     if (!record->is_decided()) host_->rule(*record, to_wallet(outcome));
   }
-  draft ? planner_.finish({*draft}) : judge_.on_surprise();
+  draft ? planner_.finish({*draft}) : judge_.on_surprise(finding.sender == self);
   remember_pairs(effects->decisions);
   if (effects->serial) lending_->on_taken(*effects->serial);
 

@@ -112,6 +112,13 @@ bool OpenRequests::save_admissions() {
     if (found != ranked_.end() && !found->second->is_decided())
       host_.place(*found->second, rank, admission);
   }
+  for (const wallet::Rank rank : judge_.take_withdrawn()) {
+    const auto found = ranked_.find(rank);
+    if (found == ranked_.end()) continue;  // It is a seat.
+    const wallet::RecordView record = found->second;
+    host_.rule(*record, wallet::Outcome::withdrawn);
+    if (judge_.entry_of(rank).want.is_blocked) on_entered(record);
+  }
   return !changes.empty();
 }
 

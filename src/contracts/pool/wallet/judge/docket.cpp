@@ -20,6 +20,7 @@ void Docket::add(Want want) {
   Entry& entry = at->second;
   const bool floods = rank > lane.newest && lane.waiting_singles >= kMaxRequestsPerTx;
   entry.is_row = entry.want.lane.is_file || floods;
+  entry.arrival = ++arrivals_;
   entry.is_resumed = entry.want.admission.has_value();
   if (entry.is_resumed) next_turn_ = std::max(next_turn_, entry.want.admission->turn.next());
   ++lane.entries;
@@ -94,6 +95,23 @@ void Docket::send_back(Entry& entry) {
   put_on(entry);
 }
 
+void Docket::bring_forward(bool has_singles) {
+  constexpr size_t kMostJobsPassingAFile = 16;
+  for (const auto lanes = with_rows_; const auto& [id, lane] : lanes) {
+    auto& [first, jobs] = lane->passed_over;
+    if (std::exchange(first, lane->rows.begin()->first) != lane->rows.begin()->first) jobs = 0;
+    jobs += has_singles ? 1 : 0;
+    if (id.is_file && jobs < kMostJobsPassingAFile) continue;
+    while (!lane->rows.empty() && lane->waiting_singles < kMaxRequestsPerTx) {
+      Entry& entry = *lane->rows.begin()->second;
+      take_off(entry);
+      lane->cursor = {};
+      entry.is_row = false;
+      put_on(entry);
+    }
+  }
+}
+
 void Docket::on_change() {
   for (const auto& [id, lane] : with_rows_) lane->cursor.is_stale = true;
 }
@@ -125,8 +143,27 @@ size_t Docket::waiting_near(MemberId counterparty) const {
          });
 }
 
-void Docket::count(const Entry& entry, int sign) {
+std::vector<Entry*> Docket::rivals_of(const Entry& later, Precedence precedence) const {
+  std::vector<Entry*> rivals;
+  const Want& want = later.want;
+  const std::optional<MemberId> line = line_switched_by(want.request);
+  if (!line || want.ruling) return rivals;
+  for (const auto& [key, earlier] : std::ranges::subrange(
+           switches_.lower_bound({*line, {}}), switches_.lower_bound({*line, want.rank}))) {
+    if (earlier->lane != later.lane &&
+        precedence_of(want.request, earlier->want.request) == precedence) {
+      rivals.push_back(earlier);
+    }
+  }
+  return rivals;
+}
+
+void Docket::count(Entry& entry, int sign) {
   const Want& want = entry.want;
+  if (const auto line = line_switched_by(want.request); line && !want.admission && !want.ruling) {
+    const std::pair key(*line, want.rank);
+    sign > 0 ? void(switches_.emplace(key, &entry)) : void(switches_.erase(key));
+  }
   entry.lane->passed_by.clear();
   if (!entry.is_row) entry.lane->waiting_singles += sign;
   if (want.is_blocked) return;

@@ -63,10 +63,11 @@ struct Entry {
   Lane* lane = nullptr;
   std::optional<JobId> job{};
   uint8_t result = 0;       // Of its verdict in its job.
-  bool is_row = false;      // Of a file, or of a flood: what one clerk has waiting beyond 64.
+  bool is_row = false;      // It gives way to single requests. See Docket::bring_forward.
   bool is_resumed = false;  // It came with an admission.
   bool is_early = false;    // It was admitted ahead of an earlier request of its lane.
   bool is_doomed = false;   // Its job will never be sent, but has yet to give it up.
+  uint64_t arrival = 0;     // These rise as requests are entered or approved.
 
   Sums change() const { return want.change((result & kRedraws) != 0); }  // In its job.
   Turn turn() const { return want.admission.value().turn; }
@@ -82,6 +83,8 @@ struct Lane {
   size_t waiting_singles = 0;  // In no job.
   Rank newest;
   JobId last_served;
+  // Its first row, and how many jobs with single requests have started since that was first.
+  std::pair<Rank, size_t> passed_over;
   // For those that were admitted early before a restart, what they are still ahead of. It is worked
   // out when needed, and dropped when the lane changes.
   absl::flat_hash_map<const Entry*, Escrows> passed_by;
@@ -118,6 +121,11 @@ class Docket {
     return std::exchange(changes_, {});
   }
 
+  // Call it when a job has started. It makes single requests of the rows that have given way for
+  // long enough: a clerk's first 64 at once, and a file's once many jobs have passed its first row.
+  void bring_forward(bool has_singles);
+  uint64_t arrivals() const { return arrivals_; }
+
   // The counters have changed, or a request has gone.
   void on_change();
   // The lanes that have rows, the one that was served longest ago first. One whose cursor is stale
@@ -126,6 +134,8 @@ class Docket {
 
   const absl::btree_map<Turn, Entry*>& admitted() const { return admitted_; }
   const absl::btree_map<Rank, Entry*>& singles() const { return singles_; }
+  // The earlier requests of other lanes over which this one has that precedence.
+  std::vector<Entry*> rivals_of(const Entry& later, Precedence precedence) const;
   // Of the requests on it that are not blocked.
   size_t waiting() const { return waiting_; }
   size_t waiting_rows() const { return waiting_rows_; }
@@ -136,15 +146,27 @@ class Docket {
   size_t waiting_near(MemberId counterparty) const;
   const Totals& totals() const { return totals_; }  // If all without a ruling were to commit.
 
+  // The books have all that had committed when the requests up to this arrival came.
+  uint64_t known_through() const { return known_through_; }
+  void on_known_through(uint64_t arrival) { known_through_ = std::max(known_through_, arrival); }
+  // The requests up to this arrival were open when a proof was last dropped.
+  uint64_t set_back_through() const { return set_back_through_; }
+  void on_setback() { set_back_through_ = arrivals_; }
+
  private:
-  void count(const Entry& entry, int sign);
+  void count(Entry& entry, int sign);
 
   std::map<Rank, Entry> entries_;
   std::map<LaneId, Lane> lanes_;
   absl::btree_map<Turn, Entry*> admitted_;
   absl::btree_map<Rank, Entry*> singles_;
   absl::btree_map<LaneId, Lane*> with_rows_;
+  // Those that switch a line, and have neither a turn nor a ruling.
+  absl::btree_map<std::pair<MemberId, Rank>, Entry*> switches_;
   Turn next_turn_;
+  uint64_t arrivals_ = 0;
+  uint64_t set_back_through_ = 0;
+  uint64_t known_through_ = 0;
   std::vector<std::pair<Rank, std::optional<Admission>>> changes_;
   std::vector<Rank> recalled_;
   size_t waiting_ = 0;

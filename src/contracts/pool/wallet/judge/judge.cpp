@@ -122,8 +122,22 @@ void Judge::start(JobId id, Run run, const Sums& inputs) {
     entry->lane->last_served = id;
     job.entries.push_back(entry);
   }
+  for (const auto& [entry, is_early, result] : run.admitted_) {
+    if (!entry->want.admission) continue;
+    for (Entry* rival : docket_.rivals_of(*entry, Precedence::withdraws_it)) {
+      rule(*rival, Outcome::withdrawn);
+      withdrawn_.push_back(rival->want.rank);
+    }
+  }
   job.needs_confirming = job.needs_confirming || nets_in_a_lane(job, inputs);
   count(job, 1);
+
+  for (const Entry* entry : job.entries)
+    job.last_arrival = std::max(job.last_arrival, entry->arrival);
+  job.is_second_try = run.is_second_try_;
+  unconfirmed_[id] = docket_.arrivals();
+  fix_lacks();
+  docket_.bring_forward(!std::ranges::all_of(job.entries, &Entry::is_row));
 }
 
 void Judge::count(const Job& job, int sign) {
@@ -136,10 +150,16 @@ void Judge::count(const Job& job, int sign) {
 
 void Judge::on_confirmed(JobId id) {
   if (const auto found = jobs_.find(id); found != jobs_.end()) found->second.is_confirmed = true;
+  if (const auto started = unconfirmed_.find(id); started != unconfirmed_.end()) {
+    docket_.on_known_through(started->second);
+    unconfirmed_.erase(unconfirmed_.begin(), std::next(started));
+  }
+  fix_lacks();
 }
 
 // A later job that has been sent cannot be called back, so it counts as an earlier one.
-Review Judge::review(JobId id, const Stake& stake) const {
+Review Judge::review(JobId id, Stake stake) const {
+  stake.bounds.ceiling += gains_after(id, stake);
   Cents sure = sealed_(stake.counter);
   Cents to_come = 0;
   Cents unsealed_takes = 0;
@@ -224,7 +244,7 @@ std::vector<JobId> Judge::followers_of(std::span<const JobId> jobs) const {
   return followers;
 }
 
-void Judge::forget(JobId id) {
+void Judge::forget(JobId id, bool is_replaced) {
   const auto found = jobs_.find(id);
   if (found == jobs_.end()) return;
   doom(id);
@@ -232,6 +252,7 @@ void Judge::forget(JobId id) {
     entry->job.reset();
     entry->is_doomed = false;
   }
+  if (!is_replaced) docket_.on_setback();
   jobs_.erase(found);
   docket_.on_change();
 }
@@ -240,6 +261,7 @@ void Judge::doom(JobId id) {
   if (jobs_.at(id).stage == Job::doomed) return;
   std::vector<JobId> lost = followers_of({&id, 1});
   lost.push_back(id);
+  unfix_lacks(id);
   std::vector<const Entry*> early;
   for (const JobId each : lost) {
     Job& job = jobs_.at(each);

@@ -25,7 +25,7 @@ class Judge {
   Judge(const Judge&) = delete;
   Judge& operator=(const Judge&) = delete;
 
-  void on_books_changed() { docket_.on_change(); }
+  void on_books_changed();
   // Both need a request that is in no job, or unknown.
   void enter(Want want);
   void erase(Rank rank);
@@ -47,6 +47,9 @@ class Judge {
   void start(JobId id, Run run, const Sums& inputs);
   // Save these before the job is sent, and after a restart give each as its Want::admission.
   auto take_admissions() { return docket_.take_admissions(); }
+  // The stops and terms that were just admitted have the last word over these. Save each as
+  // withdrawn, and enter it again if it was blocked.
+  std::vector<Rank> take_withdrawn() { return std::exchange(withdrawn_, {}); }
 
   // The wallet has read all that a quorum had committed when the job started.
   void on_confirmed(JobId id);
@@ -56,7 +59,7 @@ class Judge {
   void on_failed(JobId id);  // It keeps its place, and is unsent again.
   void on_committed(JobId id);
   // The wallet has read a row that is no job's, which the jobs that have left could not heed.
-  void on_surprise();
+  void on_surprise(bool is_members_own);
   // The cash of its reference has come back, which it was judged without.
   void on_cash_returned(Rank repayment);
   // Call it just before a job, or a transaction from before a restart with these
@@ -67,7 +70,7 @@ class Judge {
   void on_sealed(JobId id);  // That ends its requests too.
   // It can never commit. Its requests are judged again, as are those of the jobs that waited for
   // it.
-  void forget(JobId id);
+  void forget(JobId id, bool is_replaced = false);
 
   // Of the requests that are to commit and are in no seal. The far rows of a long file count as far
   // as the balance covers them on average.
@@ -76,6 +79,13 @@ class Judge {
   const Docket& docket() const { return docket_; }
 
  private:
+  // Of a counter that some of a job's requests are refused for lacking. See judge_gains.cpp.
+  struct Lack {
+    Counter counter;
+    Cents judged_on = 0;  // Its value ahead of the job, before the gains that came later.
+    Cents lowest = 0;     // In the seals since.
+  };
+
   struct Job {
     enum Stage : uint8_t { unsent, sent, committed, doomed };
 
@@ -86,12 +96,21 @@ class Judge {
     bool is_confirmed = false;
     bool is_surprised = false;
     Stage stage = unsent;
+    uint64_t last_arrival = 0;  // Among its requests.
+    bool is_second_try = false;
+    std::optional<std::vector<Lack>> lacks{};
 
     bool has_left() const { return stage == sent || stage == committed; }
   };
 
   // Of one stake of the job that has or will get this id.
-  Review review(JobId id, const Stake& stake) const;
+  Review review(JobId id, Stake stake) const;
+  // What a counter will be once the jobs ahead of this one have committed.
+  Cents expected_before(JobId id, Counter counter) const;
+  void fix_lacks();
+  void unfix_lacks(JobId after);
+  // The gains that count as coming after the job.
+  Cents gains_after(JobId id, const Stake& stake) const;
   // The unsent jobs that wait for one of these, directly or not.
   std::vector<JobId> followers_of(std::span<const JobId> jobs) const;
   // Whether an earlier request of one of its lanes has no outcome yet, and is not in it.
@@ -104,6 +123,7 @@ class Judge {
   Review review_in_lanes(JobId id) const;
   // Those on the docket, in turn, and then those of the jobs that may commit.
   std::vector<Entry*> all_admitted() const;
+  void rule(Entry& entry, Outcome outcome);
   void doom(JobId id);
   void doom_unsent_from(const Lane& lane, Rank first);
   void send_back(const Entry& first);
@@ -112,6 +132,8 @@ class Judge {
   std::function<Cents(Counter)> sealed_;
   Docket docket_;
   std::map<JobId, Job> jobs_;
+  std::vector<Rank> withdrawn_;
+  std::map<JobId, uint64_t> unconfirmed_;  // With the last arrival before each job's start.
   absl::flat_hash_map<Counter, Outlook> in_flight_;  // What the jobs add to each counter.
 };
 

@@ -67,7 +67,8 @@ Review Judge::review_in_lanes(JobId id) const {
   return worst;
 }
 
-void Judge::on_surprise() {
+void Judge::on_surprise(bool is_members_own) {
+  if (is_members_own) unfix_lacks({});
   for (auto& [id, job] : jobs_) job.is_surprised |= job.has_left();
 }
 
@@ -78,14 +79,15 @@ Judge::Rulings Judge::refuse_those_passed_by(std::optional<JobId> id, std::span<
     if (Entry* entry = docket_.find(rank)) passing.push_back(entry);
   }
   Rulings rulings = left_short_by(passing);
-  for (const auto& [rank, outcome] : rulings) {
-    Entry& entry = *docket_.find(rank);
-    const bool is_on_docket = !entry.job || entry.is_doomed;
-    if (is_on_docket) docket_.take_off(entry);
-    entry.want.ruling = outcome;
-    if (is_on_docket) docket_.put_on(entry);
-  }
+  for (const auto& [rank, outcome] : rulings) rule(*docket_.find(rank), outcome);
   return rulings;
+}
+
+void Judge::rule(Entry& entry, Outcome outcome) {
+  const bool is_on_docket = !entry.job || entry.is_doomed;
+  if (is_on_docket) docket_.take_off(entry);
+  entry.want.ruling = outcome;
+  if (is_on_docket) docket_.put_on(entry);
 }
 
 // Only the seal of the job that has passed a request can tell whether that one is to be refused.

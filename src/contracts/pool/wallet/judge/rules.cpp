@@ -89,6 +89,8 @@ class Transcript {
       stake.escrow.keep -= stake.escrow.takes;
       if (is_refused())
         stake = {.counter = stake.counter, .bounds = stake.bounds, .escrow = stake.escrow};
+      if (stake.bounds.ceiling < kFar)
+        stake.least_lacked = is_refused() ? stake.bounds.ceiling : -kFar;
     }
     verdict_.needs_confirming |= is_refused();
     return std::move(verdict_);
@@ -373,6 +375,19 @@ std::optional<MemberId> line_switched_by(const LedgerRequest& request) {
   using enum Operation;
   constexpr std::array kSwitches{stop, resume, terms, extend};
   return std::ranges::count(kSwitches, request.operation) > 0 ? request.to : std::nullopt;
+}
+
+// A stop is urgent, and also returns payments. So it never waits, and is never withdrawn.
+Precedence precedence_of(const LedgerRequest& later, const LedgerRequest& earlier) {
+  using enum Operation;
+  const std::pair both(later.operation, earlier.operation);
+  if (both == std::pair(stop, resume) || both == std::pair(terms, terms))
+    return Precedence::withdraws_it;
+  const bool waits =
+      both == std::pair(resume, stop) ||
+      (both == std::pair(extend, extend) &&
+       unpack_details(later.details).value().loan == unpack_details(earlier.details).value().loan);
+  return waits ? Precedence::waits : Precedence::either_order;
 }
 
 Cents standing_under(std::optional<Outcome> bar) {

@@ -67,6 +67,10 @@ inline bool needs_serial(const LedgerRequest& request, Values values) {
 // The borrower, if the last such request on a line decides how it stands.
 std::optional<MemberId> line_switched_by(const LedgerRequest& request);
 
+// How such a request keeps the last word over an earlier one on its line that is not admitted yet.
+enum class Precedence : uint8_t { either_order, waits, withdraws_it };
+Precedence precedence_of(const LedgerRequest& later, const LedgerRequest& earlier);
+
 // The value of Counter::standing, for what bars a draw.
 Cents standing_under(std::optional<Outcome> bar);
 

@@ -116,11 +116,20 @@ class Run::Pass {
 
   bool is_decided(const Entry& entry, const Verdict& verdict) {
     if (entry.want.is_blocked || !verdict.outcome) return false;
-    const std::optional<MemberId> line = line_switched_by(entry.want.request);
-    if (line && in_order_of_entry_.contains(*line)) return false;
+    if (!entry.want.admission && (run_.overruled_.contains(&entry) || awaits_a_rival(entry)))
+      return false;
     return with_parked_.empty() ||
            std::ranges::all_of(verdict.stakes,
                                std::bind_front(&Pass::may_pass_parked, this, std::cref(entry)));
+  }
+
+  // A row that the run has passed over may not be admitted with it.
+  bool awaits_a_rival(const Entry& entry) const {
+    return std::ranges::any_of(
+        run_.docket_->rivals_of(entry, Precedence::waits), [this](const Entry* rival) {
+          if (rival->want.is_blocked) return false;
+          return rival->is_row ? !run_.has_taken(*rival) : !run_.replies_.contains(rival);
+        });
   }
 
   // It gets the earlier turn for good, so it may count on nothing that is in no seal.
@@ -224,7 +233,9 @@ class Run::Pass {
     const auto left = bookings_left_.find(std::pair(lane, entry.want.request.to.value_or(0)));
     const bool is_too_soon = left != bookings_left_.end() && is_booking(entry) &&
                              !(left->second.only_open && only_opens(entry));
-    if (entry.is_doomed || is_too_soon) return Reply::skip;
+    // With a request that is newer than the books, a second try would not be safe from gains.
+    const bool is_too_new = run_.is_second_try_ && entry.arrival > run_.docket_->known_through();
+    if (entry.is_doomed || is_too_soon || is_too_new) return Reply::skip;
     const bool is_serial = !entry.want.ruling &&
                            needs_serial(entry.want.request, std::bind_front(&Pass::in_turn, this));
     const Reply reply = planner_({&entry.want, *verdict.outcome, entry.is_row,
@@ -240,6 +251,8 @@ class Run::Pass {
     if (verdict.outcome == Outcome::committed) run_.amounts_ += entry.want.request.amount.cents;
     if (is_serial && !run_.serial_) take_serial(*entry.want.request.to);
     run_.needs_confirming_ |= verdict.needs_confirming;
+    run_.is_second_try_ |=
+        verdict.outcome != Outcome::committed && entry.arrival <= run_.docket_->set_back_through();
     return reply;
   }
 
@@ -261,6 +274,9 @@ class Run::Pass {
       leave_amounts_to(entry, verdict);
     }
     run_.admitted_.push_back({&entry, is_early, verdict.result()});
+    for (const Entry* rival : run_.docket_->rivals_of(entry, Precedence::withdraws_it)) {
+      if (!run_.replies_.contains(rival)) run_.overruled_.insert(rival);
+    }
     return run_.replies_[&entry] = reply;
   }
 
@@ -283,15 +299,12 @@ class Run::Pass {
     }
   }
 
-  // The last of a line's stops and resumptions decides, whoever entered it.
   void park(const Entry& entry, const Verdict& verdict) {
     for (const Stake& stake : verdict.stakes) {
       with_parked_.insert(entry.lane);
       behind_[{entry.lane, stake.counter}].parked += stake.escrow;
     }
     if (!verdict.outcome) leave_booking_to(entry);
-    const std::optional<MemberId> line = line_switched_by(entry.want.request);
-    if (line && !entry.is_row && !entry.want.ruling) in_order_of_entry_.insert(*line);
   }
 
   // Moves it past the rows that are blocked or depend on those. Returns whether it got past all.
@@ -323,7 +336,6 @@ class Run::Pass {
   absl::flat_hash_map<Counter, Passed> passed_;  // The admitted requests that do not go.
   absl::flat_hash_map<std::pair<const Lane*, Counter>, Behind> behind_;
   absl::flat_hash_set<const Lane*> with_parked_;
-  absl::flat_hash_set<MemberId> in_order_of_entry_;
   absl::flat_hash_map<std::pair<const Lane*, MemberId>, Bookings> bookings_left_;
   bool has_seen_all_singles_ = false;
   bool has_stopped_ = false;

@@ -88,10 +88,12 @@ class Run {
   std::function<Outlook(Counter)> before_;
   std::vector<Admitted> admitted_;  // In turn. Those of this run follow those of the docket.
   absl::flat_hash_map<const Entry*, Reply> replies_;  // The last for each of those.
+  absl::flat_hash_set<const Entry*> overruled_;       // By one of those, so they may not follow it.
   Stakes stakes_;
   std::optional<Serial> serial_;
   Cents amounts_ = 0;  // Of the requests that commit.
   bool needs_confirming_ = false;
+  bool is_second_try_ = false;  // It refuses a request that a dropped proof has delayed.
   bool is_unfinished_ = false;
   std::optional<MemberId> held_up_;
 };

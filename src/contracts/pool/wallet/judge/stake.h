@@ -101,6 +101,9 @@ struct Stake {
   bool may_take_more =
       false;  // With the same outcomes, as a payment does that comes to fit its line.
   bool needs_notes = false;  // So that another copy cannot spend what they take as well.
+  // The smallest amount for lack of which one of them is refused. It is -kFar if one that commits
+  // rests on the ceiling.
+  Cents least_lacked = kFar;
 
   Cents change() const { return given - taken; }
 
@@ -128,6 +131,7 @@ struct Stake {
     escrow += next.escrow;
     may_take_more |= next.may_take_more;
     needs_notes |= next.needs_notes;
+    least_lacked = std::min(least_lacked, next.least_lacked);
   }
 };
 

@@ -51,10 +51,10 @@ void Planner::settle(Rank rank) {
   judge_.erase(rank);
 }
 
-void Planner::forget(JobId id) {
+void Planner::forget(JobId id, bool is_replaced) {
   const auto job = jobs_.extract(id);
   if (!job) return;
-  judge_.forget(id);
+  judge_.forget(id, is_replaced);
   held_back_.erase(id);
   for (const Piece& input : job.mapped().inputs) {
     if (!is_set_aside(input)) till_.put_back(input);
@@ -332,7 +332,7 @@ std::optional<Job> Planner::renew(std::span<const Piece> pieces) {
 Job Planner::start(Choice choice) {
   Job job = std::move(choice.job).value();
   std::ranges::sort(job.replaces, std::greater());  // So that none is left with a follower.
-  for (const JobId id : job.replaces) forget(id);
+  for (const JobId id : job.replaces) forget(id, /*is_replaced=*/true);
   job.id = next_job_.take();
   job.anchor = anchor_.seal;
   if (!has_just_given_back_ || job.is_merge) has_just_merged_ = job.is_merge;

@@ -105,7 +105,7 @@ class Planner {
   std::optional<Choice> supersede(const Choice& choice, std::span<const JobId> young,
                                   const Capacity& capacity, size_t cores);
   Job start(Choice choice);
-  void forget(JobId id);
+  void forget(JobId id, bool is_replaced = false);
 
   judging::Judge& judge_;
   Completer* completer_ = nullptr;

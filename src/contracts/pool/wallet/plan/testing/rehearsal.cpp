@@ -54,18 +54,19 @@ void Rehearsal::add_note(const Balances& note) {
   sealed_.emplace(piece.id, note);
   balances_ += note;
   planner_->add(piece);
-  judge_->on_books_changed();
 }
 
 void Rehearsal::open(const Balances& note) {
   history_.back() += note;
   add_note(note);
+  judge_->on_books_changed();
 }
 
 void Rehearsal::receive(const Balances& note) {
   history_.push_back(history_.back() + note);
   at_next_seal([this, note] {
     add_note(note);
+    judge_->on_books_changed();
     wake();
   });
 }
@@ -312,6 +313,7 @@ void Rehearsal::seal(const Job& job, uint32_t life) {
   for (const Output& output : job.outputs) {
     for (const Balances& piece : pieces_of(output)) add_note(piece);
   }
+  judge_->on_books_changed();
   wake();
 }
 

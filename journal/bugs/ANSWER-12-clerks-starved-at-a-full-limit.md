@@ -1,0 +1,17 @@
+# ANSWER-12: busy clerks starved at a full limit
+
+**Found by** the tester of a full limit.
+
+**How it showed.** One exporter's clerks kept its limit nearly full, at 150 requests a second and with small grants coming in. The busiest clerks waited 22 to 50 s, at times until the others stopped.
+
+**Causes.** There were two.
+
+- A clerk's requests beyond 64 became rows, which every single request passes. All later ones then became rows too, so that clerk never got back in line. A file could starve in the same way.
+- A transaction with a refusal is right only below some balance. Each grant that came during its proof dropped it, with all the proofs behind it. The trace showed the same eight transactions being proved four times over.
+
+**Fix.** `Docket::bring_forward` keeps each clerk's first 64 requests among the single ones, and moves a file's up once 16 transactions have passed its first row.
+And a refusal that a dropped proof has delayed is no longer judged again for gains that came after its entry. [Refusals beside grants](../refusals-beside-grants.md) has the design, the figures and what is left.
+
+**Cost.** Such a refusal can stand on the ledger just after a grant that would have covered it, as one that had already been sent always could. A colleague can wait behind 64 requests of each busy clerk.
+
+**Tests.** Both of `FullLimit.*`, and the model's `judge_sim --grants`. All failed on release 0.5.

@@ -1,0 +1,19 @@
+# ANSWER-4: an earlier resumption undid a later stop
+
+**Found by** the tester of a wallet's requests, and for terms by the review of causes.
+
+**How it showed.** A program entered 300 grants and a resumption. A colleague's later stop committed, and then the resumption opened the line again. A file's terms replaced a colleague's later ones in the same way.
+A file's stop could also wait for a clerk's later stop, which waited for the file, and then nobody could stop that line.
+
+**Cause.** The order of a line's switches came from the order in which a pass of the judge met them. A pass meets rows last, whenever they were entered.
+
+**Fix.** The docket lists each line's waiting switches by rank, and `precedence_of` says what a later one does about an earlier one of another clerk or file.
+A stop withdraws a resumption, and terms withdraw terms, as they are admitted. A resumption waits for a stop, and an extension for one of the same loan. Every wait is for a lower rank, so there is no cycle.
+
+**Not chosen.** Letting a stop wait for the resumption would put it behind a whole file. Withdrawing an earlier stop would leave the payments that it should have returned.
+A table of each line's newest switch was not needed, since the withdrawal is saved with the admission.
+
+**Cost.** A resumption can wait for a colleague's long file. A request can end as `withdrawn` with no clerk's name.
+
+**Tests.** `Scene.AStopWithdrawsAnEarlierResumptionThatIsFarDownAQueue`, `Scene.AResumptionWaitsForAnEarlierStopThatIsFarDownAQueue` and `Scene.AFilesStopDoesNotWaitForALaterOneThatWaitsForTheFile`, which all failed on release 0.5.
+The model now holds all of a copy's switches to their order of entry, where it had checked only one clerk's. It excuses a withdrawn resumption only if a stop of that line came while it was open.

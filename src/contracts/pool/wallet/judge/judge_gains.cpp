@@ -1,0 +1,67 @@
+// What keeps a stream of grants or paybacks from dropping every proof that has a refusal.
+//
+// A job is dropped once a gain would cover a request that it refuses. Its second try is not, if two
+// things hold. The gain must have committed after all of the job's requests were entered, and all
+// of those ahead of it, so that it can count as coming after them. And the job's refusals must have
+// been true in some seal since then, less what the job itself takes.
+#include <ranges>
+
+#include "contracts/pool/wallet/judge/judge.h"
+
+namespace pledger::pool::judging {
+namespace {
+
+bool may_lack_a_gain(const Stake& stake) {
+  const Counter::Kind kind = stake.counter.kind;
+  return stake.least_lacked > 0 && stake.least_lacked < kFar &&
+         (kind == Counter::room || kind == Counter::cash || kind == Counter::available);
+}
+
+}  // namespace
+
+void Judge::on_books_changed() {
+  docket_.on_change();
+  for (auto& [id, job] : jobs_) {
+    if (!job.lacks) continue;
+    for (Lack& lack : *job.lacks) lack.lowest = std::min(lack.lowest, sealed_(lack.counter));
+  }
+}
+
+Cents Judge::expected_before(JobId id, Counter counter) const {
+  Cents value = sealed_(counter);
+  for (const auto& [other_id, other] : jobs_) {
+    const Stake* stake = other.stakes.find(counter);
+    if (stake != nullptr && (other_id < id || other.has_left())) value += stake->change();
+  }
+  return value;
+}
+
+void Judge::fix_lacks() {
+  for (auto& [id, job] : jobs_) {
+    if (job.stage == Job::doomed) continue;
+    if (job.last_arrival > docket_.known_through()) return;
+    if (!job.is_second_try || job.lacks || job.stage != Job::unsent) continue;
+    job.lacks.emplace();
+    for (const Stake& stake : job.stakes | std::views::filter(may_lack_a_gain)) {
+      job.lacks->push_back(
+          {stake.counter, expected_before(id, stake.counter), sealed_(stake.counter)});
+    }
+  }
+}
+
+// A lost job and another copy's transaction change what is expected too, and are no such gains.
+void Judge::unfix_lacks(JobId after) {
+  for (auto& [id, job] : std::ranges::subrange(jobs_.upper_bound(after), jobs_.end()))
+    job.lacks.reset();
+}
+
+Cents Judge::gains_after(JobId id, const Stake& stake) const {
+  const auto job = jobs_.find(id);
+  if (job == jobs_.end() || !job->second.lacks) return 0;
+  const std::vector<Lack>& lacks = *job->second.lacks;
+  const auto lack = std::ranges::find(lacks, stake.counter, &Lack::counter);
+  if (lack == lacks.end() || lack->lowest - stake.taken >= stake.least_lacked) return 0;
+  return std::max<Cents>(0, expected_before(id, stake.counter) - lack->judged_on);
+}
+
+}  // namespace pledger::pool::judging

@@ -1,0 +1,49 @@
+// Nobody starves while many clerks keep a limit full.
+#include <gtest/gtest.h>
+
+#include "contracts/pool/wallet/plan/testing/party.h"
+#include "testing/seeds.h"
+
+namespace pledger::pool::plan {
+namespace {
+
+// 150 requests a second, a quarter of them one clerk's. More is asked for than is repaid or
+// granted, so almost every transaction has a refusal that the next grant would cover.
+TEST(FullLimit, NoRequestWaitsLongBesideAStreamOfGrants) {
+  for (const uint32_t seed : test_seeds(1, 3)) {
+    std::mt19937 random(seed);
+    const auto cents = [&] { return int64_t(1 + (random() % 1000)); };
+    Party party({.seed = seed});
+    party.open_room(10'000, 8);
+    for (int note = 0; note < 8; ++note) party.rehearsal.open({{}, {1'000'000}, {1'000'000}});
+    for (int request = 0; request < 4500; ++request) {
+      const uint64_t clerk = random() % 4 == 0 ? 0 : random() % 100;
+      const Operation operation = random() % 5 < 3 ? Operation::draw : Operation::repay;
+      party.enter(operation, cents(), {.lane = {clerk}});
+      if (request % 150 == 0) party.rehearsal.receive({.room = {cents()}});
+      party.loop.run_for(6667us);
+    }
+    ASSERT_TRUE(party.settle());
+    EXPECT_LT(party.longest_wait() / 1.0s, 10) << seed;
+  }
+}
+
+// The colleagues fill every transaction, and never fall behind themselves.
+TEST(FullLimit, ABusyClerkAndAFileGetOnThoughColleaguesFillEveryTransaction) {
+  for (const bool in_file : {false, true}) {
+    Party party({.cores = 1, .most_requests = 4});
+    party.open_room(1'000'000, 8);
+    Rank last;
+    for (int row = 0; row < 100; ++row)
+      last = party.enter(Operation::draw, 1, {.lane = {0, in_file}});
+    for (uint64_t request = 0; request < 800; ++request) {
+      party.enter(Operation::draw, 1, {.lane = {1 + (request % 50)}});
+      party.loop.run_for(250ms);
+    }
+    ASSERT_TRUE(party.settle());
+    EXPECT_LT(party.wait_of(last) / 1.0s, 100) << in_file;
+  }
+}
+
+}  // namespace
+}  // namespace pledger::pool::plan
