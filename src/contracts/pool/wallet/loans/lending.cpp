@@ -28,7 +28,7 @@ Posting as_next_payback(const LedgerRequest& payback, uint64_t unix_time_ms) {
 
 Result<> Lending::load() {
   PLEDGER_TRY(loans_.load());
-  PLEDGER_TRY(payback_cash_.load());
+  PLEDGER_TRY(payback_cash_.load(std::bind_front(&Lending::bank_of, this)));
   PLEDGER_TRY(upgrade_.load(lines_));
   const auto serials = host_.store().list_as<Serial>(kSerialsTable);
   PLEDGER_TRY(serials);
@@ -51,10 +51,39 @@ void Lending::apply(const LineBook::Occasion& occasion, std::span<wallet::Histor
   }
   for (Posting& posting : lines_.apply(occasion, lines)) {
     if (posting.kind == Posting::payback && !posting.account.is_lent && posting.id) {
-      payback_cash_.set(*posting.id, posting.amount);
+      payback_cash_.add(*posting.id, posting.account.other, posting.amount);
     }
     if (upgrade_.has_reached(posting)) loans_.apply(std::move(posting));
   }
+}
+
+Result<MemberId> Lending::bank_of(const Place& payback) const {
+  for (const auto& [id, line] : lines_.lines()) {
+    const Account account{false, id.lender};
+    const auto made = lines_.postings().read({Postings::key(account, {payback.position}),
+                                              Postings::key(account, {payback.position + 1})},
+                                             1);
+    PLEDGER_TRY(made);
+    if (!made->empty()) return id.lender;
+  }
+  return fail(wallet::damaged_store());
+}
+
+// A repayment under the reference of a draw that was never paid out gives that draw's cash back.
+// Nor does a clerk repay with the paybacks that the wallet repays by itself.
+void Lending::follow_cash(std::span<const wallet::HistoryLine> lines, Amount cash) {
+  payback_cash_.apply(
+      lines, lines_, cash, [this](const wallet::Request& repayment) -> ledger::Position {
+        const auto pay =
+            host_.find_record(to_wallet(Operation::pay), repayment.ref).value_or(nullptr);
+        const auto payment = pay ? lines_.payments()
+                                       .find(pay->state().position, repayment.ref)
+                                       .value_or(std::nullopt)
+                                 : std::nullopt;
+        const bool is_paid_out = payment && payment->status != PaymentStatus::returned;
+        if (!is_paid_out && is_sealed_as_committed(Operation::draw, repayment.ref)) return 0;
+        return repays_from_.value_or(UINT64_MAX);
+      });
 }
 
 void Lending::on_taken(const Serial& serial) {
@@ -135,19 +164,20 @@ void Lending::set_repays_unasked(bool does) {
 
 void Lending::add_unasked(std::vector<wallet::Request>& requests, Balances free,
                           size_t most) const {
+  PaybackCash::Shares earmarked;
   for (const auto& [payback, reversal] : lines_.reversals()) {
     if (!reversal.is_refunded && !lines_.account_of(reversal.line).is_lent) {
-      add_refund(reversal, requests, free);
+      add_refund(reversal, requests, free, earmarked);
     }
   }
   if (!repays_from_) return;
   const auto& unspent = payback_cash_.unspent();
   for (const auto& [payback, left] :
        std::ranges::subrange(unspent.lower_bound({*repays_from_}), unspent.end())) {
-    const Amount amount = std::min(left, free.drawn);
+    const Amount amount = std::min(left.amount, free.drawn);
     if (requests.size() >= most || amount == Amount{}) return;
     std::string ref = ref_of_repayment(payback);
-    if (amount > free.cash || lines_.reversals().contains(payback) ||
+    if (amount > free.cash || earmarked.contains(payback) || lines_.reversals().contains(payback) ||
         is_sealed_as_committed(Operation::repay, ref)) {
       continue;
     }
@@ -187,19 +217,31 @@ bool Lending::is_to_be_withdrawn(const wallet::Request& unasked) const {
   return lines_.reversals().contains(payback_of_repayment(unasked.ref).value());
 }
 
-// It draws only within that bank's own limit, or a bank could take the room that others granted.
+// It spends what is left of that bank's paybacks, and draws the rest. It draws only within that
+// bank's own limit, or a bank could take the room that others granted.
 void Lending::add_refund(const LineBook::Reversal& reversal, std::vector<wallet::Request>& requests,
-                         Balances& free) const {
+                         Balances& free, PaybackCash::Shares& earmarked) const {
   const auto& [payback, id, ref, amount, unix_time_ms, is_refunded] = reversal;
-  if (!close_repayment(reversal, requests)) return;
-  const bool is_untraced = payback.position < upgrade_.first_new_position();
-  const Amount unspent = is_untraced ? free.cash : payback_cash_.left_of(payback);
+  const bool is_closed = close_repayment(reversal, requests);
+  const PaybackCash::Shares shares = payback_cash_.shares_for(reversal, [&](const Place& one) {
+    const bool is_for_another = one != reversal.payback && lines_.reversals().contains(one) &&
+                                !lines_.reversals().at(one).is_refunded;
+    if (is_for_another || (one != reversal.payback &&
+                           host_.find_unsealed(to_wallet(Operation::repay), ref_of_repayment(one))))
+      return notes::kMaxAmount;
+    return earmarked.contains(one) ? earmarked.at(one) : Amount{};
+  });
+  Amount unspent;
+  for (const auto& [one, share] : shares) unspent += share;
+  if (payback.position < upgrade_.first_new_position()) unspent = free.cash;  // It was not traced.
   const Amount lacking = amount - std::clamp(std::min(unspent, free.cash), Amount{}, amount);
+  const CreditLine line = lines_.line(id);
+  if (lacking > Amount{} &&
+      (line.paid_out + line.awaiting > line.limit || lacking > free.room || !may_draw()))
+    return;
+  for (const auto& [one, share] : shares) earmarked[one] += share;
+  if (!is_closed) return;
   if (lacking > Amount{}) {
-    const CreditLine line = lines_.line(id);
-    if (line.paid_out + line.awaiting > line.limit || lacking > free.room || !may_draw()) {
-      return;
-    }
     unsigned attempt = 1;  // A clerk may have spent what an earlier one drew.
     while (is_sealed_as_committed(Operation::draw, ref_of_redraw(payback, attempt))) ++attempt;
     requests.push_back({to_wallet(Operation::draw), ref_of_redraw(payback, attempt), lacking});

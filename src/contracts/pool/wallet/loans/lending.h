@@ -17,9 +17,7 @@ class Lending {
   // As LineBook::apply.
   void apply(const LineBook::Occasion& occasion, std::span<wallet::HistoryLine> lines);
   // Call it after that, as PaybackCash::apply.
-  void follow_cash(std::span<const wallet::HistoryLine> lines, Amount cash) {
-    payback_cash_.apply(lines, cash);
-  }
+  void follow_cash(std::span<const wallet::HistoryLine> lines, Amount cash);
   void on_taken(const Serial& serial);
   uint64_t next_serial(MemberId borrower) const;
 
@@ -64,7 +62,8 @@ class Lending {
   bool close_repayment(const LineBook::Reversal& reversal,
                        std::vector<wallet::Request>& requests) const;
   void add_refund(const LineBook::Reversal& reversal, std::vector<wallet::Request>& requests,
-                  Balances& free) const;
+                  Balances& free, PaybackCash::Shares& earmarked) const;
+  Result<MemberId> bank_of(const Place& payback) const;
   bool is_sealed_as_committed(Operation operation, const std::string& ref) const;
 
   wallet::Host& host_;

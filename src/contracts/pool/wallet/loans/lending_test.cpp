@@ -36,6 +36,13 @@ class Loans : public ::testing::Test {
     commit(alder, send(accept, to_string(id), cents, kMill));
     return id;
   }
+  void lend_to(TestParty& press, int64_t cents) {
+    const std::string ref = "P" + std::to_string(cents);
+    commit(alder, send(grant, ref, cents, kPress));
+    Order pair = send(pay, ref, cents, kAlder);
+    pair.is_pair = true;
+    commit(alder, send(accept, to_string(commit(press, pair)), cents, kPress));
+  }
   CreditLine line() { return book_of(alder).lent_to(kMill); }
   auto everything() {
     rest();
@@ -78,12 +85,8 @@ TEST_F(Loans, EachLaterPaybackRepaysItsDrawUnaskedAndOnceAmongCopies) {
 
 TEST_F(Loans, TwoCopiesCannotPayBackMoreThanWasLent) {
   TestParty press(world, kPress);
-  commit(alder, send(grant, "G", 50'000, kPress));
-  for (const int64_t cents : {600, 20'000}) {  // So the copies need not share a note.
-    Order pair = send(pay, "P" + std::to_string(cents), cents, kAlder);
-    pair.is_pair = true;
-    commit(alder, send(accept, to_string(commit(press, pair)), cents, kPress));
-  }
+  for (const int64_t cents : {600, 700, 20'000})
+    lend_to(press, cents);  // So the copies need not share a note.
   lend("INV", 9'000);
   TestParty copy(world, kAlder);
   copy.settle();
@@ -106,6 +109,41 @@ TEST_F(Loans, AReversalDrawsAgainJustWhatWasRepaidWithThatCash) {
     commit(alder, send(reverse, way, 4'000, kMill), {.payback = payback});
     EXPECT_EQ(everything(), before) << way;
   }
+}
+
+TEST_F(Loans, AReversalOnAClosedLineIsRefundedWithThePaybackThatReplacesIt) {
+  TestParty press(world, kPress);
+  lend_to(press, 20'000);
+  commit(mill, pool::repay("OPENING", 30'000));
+  lending_of(mill).set_repays_unasked(true);
+  lend("INV", 9'000);
+  const Place payback = commit(alder, send(pay, "W", 9'000, kMill));
+  commit(alder, send(cut, "CLOSE", 100'000, kMill));
+  ASSERT_EQ(std::get<1>(everything()), Balances{});
+  commit(alder, send(reverse, "W", 9'000, kMill), {.payback = payback});
+  commit(alder, send(pay, "RIGHT", 9'000, kMill));
+  EXPECT_EQ(std::get<1>(everything()), Balances{});
+  EXPECT_EQ(line().reversing, Amount{});
+}
+
+TEST_F(Loans, ARefundDrawsNothingWhileItsLineHasAnUnspentPayback) {
+  lend("INV", 9'000);
+  const Place payback = commit(alder, send(pay, "W", 4'000, kMill));
+  commit(mill, pool::repay("INV", 4'000));
+  commit(alder, send(pay, "RIGHT", 4'500, kMill));
+  commit(alder, send(reverse, "W", 4'000, kMill), {.payback = payback});
+  EXPECT_EQ(std::get<1>(everything()), (Balances{{65'000}, {35'000}, {30'500}}));
+}
+
+TEST_F(Loans, ARefundLeavesOtherCashAloneThoughPaybacksWereRepaidInOneSum) {
+  lend("INV", 9'000);
+  commit(alder, send(pay, "W1", 4'000, kMill));
+  const Place payback = commit(alder, send(pay, "W2", 5'000, kMill));
+  commit(mill, pool::draw("UNUSED", 700));
+  commit(mill, pool::repay("UNUSED", 700));
+  commit(mill, pool::repay("INV", 8'000));
+  commit(alder, send(reverse, "W2", 5'000, kMill), {.payback = payback});
+  EXPECT_EQ(std::get<1>(everything()), (Balances{{65'000}, {35'000}, {30'000}}));
 }
 
 TEST_F(Loans, AReversalLeavesACancelledInvoiceTheCashThatCameBack) {

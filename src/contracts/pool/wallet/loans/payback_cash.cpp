@@ -9,6 +9,13 @@ constexpr std::string_view kPaybackCashTable = "payback_cash.1";  // By payback.
 constexpr std::string_view kRepaymentWord = "PAYBACK ";
 constexpr std::string_view kRedrawWord = "REVERSAL ";
 
+struct SavedCash {
+  Place payback;
+  Amount unspent;
+  std::optional<MemberId> bank;
+};
+bool read_custom(Decoder& in, SavedCash& saved) { return read_as_far_as_stored(in, saved); }
+
 std::optional<Place> place_after(std::string_view word, std::string_view ref) {
   if (!ref.starts_with(word)) return std::nullopt;
   ref.remove_prefix(word.size());
@@ -33,63 +40,104 @@ std::optional<Place> payback_of_redraw(std::string_view ref) {
   return place_after(kRedrawWord, ref);
 }
 
-Result<> PaybackCash::load() {
-  return store_.list_as<Saved>(kPaybackCashTable).map([this](const std::vector<Saved>& all) {
-    for (const Saved& saved : all) remember(saved);
-  });
+Result<> PaybackCash::load(absl::FunctionRef<Result<MemberId>(const Place&)> bank_of) {
+  const auto all = store_.list_as<SavedCash>(kPaybackCashTable);
+  PLEDGER_TRY(all);
+  for (const SavedCash& saved : *all) {
+    if (saved.bank) {
+      remember(saved.payback, {saved.unspent, *saved.bank});
+    } else {
+      PLEDGER_TRY(bank_of(saved.payback).map([&](MemberId bank) {
+        add(saved.payback, bank, saved.unspent);
+      }));
+    }
+  }
+  return {};
 }
 
 Result<> PaybackCash::erase_saved() { return store_.clear({kPaybackCashTable}); }
 
-void PaybackCash::remember(const Saved& saved) {
-  unspent_.emplace(saved.payback, saved.unspent);
-  by_amount_.emplace(saved.unspent, saved.payback);
-  total_ += saved.unspent;
+void PaybackCash::remember(const Place& payback, Unspent unspent) {
+  unspent_.emplace(payback, unspent);
+  by_amount_.emplace(unspent.amount, payback);
+  total_ += unspent.amount;
 }
 
-void PaybackCash::set(const Place& payback, Amount unspent) {
-  const Saved saved{payback, unspent};
-  if (const auto before = unspent_.extract(saved.payback)) {
-    by_amount_.erase({before.mapped(), saved.payback});
-    total_ -= before.mapped();
+void PaybackCash::add(const Place& payback, MemberId bank, Amount amount) {
+  if (const auto before = unspent_.extract(payback)) {
+    by_amount_.erase({before.mapped().amount, payback});
+    total_ -= before.mapped().amount;
+    amount += before.mapped().amount;
   }
-  Bytes key = wallet::ordered_key(saved.payback.position, saved.payback.index);
-  if (unspent <= Amount{}) return store_.erase(kPaybackCashTable, std::move(key));
-  remember(saved);
-  store_.put(kPaybackCashTable, std::move(key), encode(saved));
+  Bytes key = wallet::ordered_key(payback.position, payback.index);
+  if (amount <= Amount{}) return store_.erase(kPaybackCashTable, std::move(key));
+  remember(payback, {amount, bank});
+  store_.put(kPaybackCashTable, std::move(key), encode(SavedCash{payback, amount, bank}));
 }
 
-Amount PaybackCash::left_of(const Place& payback) const {
+Amount PaybackCash::take(Place payback, Amount amount) {
   const auto found = unspent_.find(payback);
-  return found != unspent_.end() ? found->second : Amount{};
+  if (found == unspent_.end()) return {};
+  const Amount taken = std::min(amount, found->second.amount);
+  add(payback, found->second.bank, -taken);
+  return taken;
 }
 
-void PaybackCash::apply(std::span<const wallet::HistoryLine> lines, Amount cash) {
+PaybackCash::Shares PaybackCash::shares_for(const LineBook::Reversal& reversal,
+                                            absl::FunctionRef<Amount(const Place&)> kept) const {
+  Shares shares;
+  Amount left = reversal.amount;
+  const auto draw_on = [&](const std::pair<const Place, Unspent>& one) {
+    if (one.second.bank != reversal.line.lender || shares.contains(one.first)) return;
+    const Amount share = std::min(left, one.second.amount - kept(one.first));
+    if (share <= Amount{}) return;
+    shares[one.first] = share;
+    left -= share;
+  };
+  if (const auto own = unspent_.find(reversal.payback); own != unspent_.end()) draw_on(*own);
+  for (auto other = unspent_.rbegin(); other != unspent_.rend() && left > Amount{}; ++other)
+    draw_on(*other);
+  return shares;
+}
+
+void PaybackCash::apply(std::span<const wallet::HistoryLine> lines, const LineBook& book,
+                        Amount cash, Reach reach) {
+  const auto reversal_of = [&](std::optional<Place> payback) -> const LineBook::Reversal* {
+    const auto found = payback ? book.reversals().find(*payback) : book.reversals().end();
+    return found != book.reversals().end() ? &found->second : nullptr;
+  };
   for (const wallet::HistoryLine& line : lines) {
     const auto* own = std::get_if<wallet::Decision>(&line.what);
     if (own == nullptr || own->outcome != wallet::Outcome::committed) continue;
     const wallet::Request& request = own->request;
     if (request.operation == to_wallet(Operation::repay)) {
-      spend(request);
+      spend(request, reach);
     } else if (request.operation == to_wallet(Operation::refund)) {
-      set(parse_place(request.ref).value(), {});
+      const LineBook::Reversal* reversal = reversal_of(parse_place(request.ref));
+      if (reversal == nullptr) continue;
+      for (const auto& [payback, share] :
+           shares_for(*reversal, [](const Place&) { return Amount{}; }))
+        take(payback, share);
     } else if (request.operation == to_wallet(Operation::draw)) {
-      const std::optional<Place> payback = payback_of_redraw(request.ref);
-      if (payback) set(*payback, left_of(*payback) + request.amount);
+      const LineBook::Reversal* reversal = reversal_of(payback_of_redraw(request.ref));
+      if (reversal != nullptr) add(reversal->payback, reversal->line.lender, request.amount);
     }
   }
-  while (!unspent_.empty() && total_ > cash) {
-    const auto [oldest, left] = *unspent_.begin();
-    set(oldest, left - (total_ - cash));
-  }
+  while (!unspent_.empty() && total_ > cash) take(unspent_.begin()->first, total_ - cash);
 }
 
-void PaybackCash::spend(const wallet::Request& repayment) {
+void PaybackCash::spend(const wallet::Request& repayment, Reach reach) {
+  Amount left = repayment.amount;
+  const auto like = by_amount_.lower_bound({left, {}});
   if (const auto named = payback_of_repayment(repayment.ref)) {
-    return set(*named, left_of(*named) - repayment.amount);
+    take(*named, left);
+  } else if (like != by_amount_.end() && like->first == left) {
+    take(like->second, left);
+  } else if (!unspent_.empty()) {
+    const ledger::Position end = reach(repayment);
+    while (left > Amount{} && !unspent_.empty() && unspent_.begin()->first.position < end)
+      left -= take(unspent_.begin()->first, left);
   }
-  const auto like = by_amount_.lower_bound({repayment.amount, {}});
-  if (like != by_amount_.end() && like->first == repayment.amount) set(like->second, {});
 }
 
 }  // namespace pledger::pool

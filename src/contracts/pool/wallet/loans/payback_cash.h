@@ -5,8 +5,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
-#include "contracts/pool/wallet/codes.h"
-#include "wallet/store/store.h"
+#include "contracts/pool/wallet/line_book.h"
 
 namespace pledger::pool {
 
@@ -17,31 +16,43 @@ std::optional<Place> payback_of_repayment(std::string_view ref);
 std::optional<Place> payback_of_redraw(std::string_view ref);
 
 // Cash has no name. A repayment is taken to spend the payback that its reference names, or else the
-// oldest of just its amount. Anything else spends other cash first, and then the oldest payback's.
+// oldest of just its amount, or else the oldest that it may be for. A refund spends its own
+// payback, and then the newest of its line. Anything else spends other cash first, and then the
+// oldest payback's.
 class PaybackCash {
  public:
+  struct Unspent {
+    Amount amount;
+    MemberId bank = 0;
+  };
+  using Shares = std::map<Place, Amount>;  // By payback.
+  // The position from which on a repayment is for no payback that it does not match.
+  using Reach = absl::FunctionRef<ledger::Position(const wallet::Request&)>;
+
   explicit PaybackCash(wallet::Store& store) : store_(store) {}
 
-  Result<> load();
+  // Release 0.5 did not save which bank a payback came from.
+  Result<> load(absl::FunctionRef<Result<MemberId>(const Place&)> bank_of);
   Result<> erase_saved();
-  void set(const Place& payback, Amount unspent);
+  void add(const Place& payback, MemberId bank, Amount amount);
   // Takes a transaction's lines, and the cash that is then left for paybacks to be part of.
-  void apply(std::span<const wallet::HistoryLine> lines, Amount cash);
+  void apply(std::span<const wallet::HistoryLine> lines, const LineBook& book, Amount cash,
+             Reach reach);
 
-  const absl::btree_map<Place, Amount>& unspent() const { return unspent_; }
-  Amount left_of(const Place& payback) const;
+  const absl::btree_map<Place, Unspent>& unspent() const { return unspent_; }
+  // The cash that the refund of this reversal would spend. `kept` gives what it may not have of
+  // each payback.
+  Shares shares_for(const LineBook::Reversal& reversal,
+                    absl::FunctionRef<Amount(const Place&)> kept) const;
 
  private:
-  struct Saved {
-    Place payback;
-    Amount unspent;
-  };
-
-  void remember(const Saved& saved);
-  void spend(const wallet::Request& repayment);
+  void remember(const Place& payback, Unspent unspent);
+  // Returns how much of the amount was there.
+  Amount take(Place payback, Amount amount);
+  void spend(const wallet::Request& repayment, Reach reach);
 
   wallet::Store& store_;
-  absl::btree_map<Place, Amount> unspent_;
+  absl::btree_map<Place, Unspent> unspent_;
   absl::btree_set<std::pair<Amount, Place>> by_amount_;
   Amount total_;
 };
