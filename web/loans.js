@@ -18,7 +18,7 @@ import {
 } from "./dom.js";
 import { enteredBy } from "./entered.js";
 import { filterForm, memberField, reportReader } from "./filters.js";
-import { capitalise, count, ifPast, periodOf, when } from "./format.js";
+import { capitalise, count, ifPast, money, periodOf, when } from "./format.js";
 import { askForExtension, askForPayback, undoButton } from "./loan_dialogs.js";
 
 const pageSize = 50;
@@ -59,6 +59,8 @@ function showLoan(loan, mayCorrect) {
       loan.extensions.map(({ due, time }) => ` Extended to ${due} on ${when(time)}.`),
     ]),
     figures(loan, ["principal", "repaid", "interest", "interest_paid", "fee", "fee_paid", "owed"]),
+    loan.beyond_terms !== "0.00" &&
+      hint(`${money(loan.beyond_terms)} of interest and fees was paid beyond its terms.`),
     table(columns, instalments, "Nothing has been paid back."),
     mayCorrect && isUntouched && undoButton("cancel", mistake),
   );

@@ -47,14 +47,12 @@ class Journal final : public PeriodReport {
           to_string(details.value_date.value_or(date_at(posting.unix_time_ms, offset))),
           to_string(posting.kind), posting.account.other, posting.ref);
 
-    const auto owed_more = [&](notes::Amount paid) {
-      return Charge::of(posting.kind == Posting::reversal ? paid : -paid);
-    };
+    const pool::Parts paid = parts_paid_by(posting);
     const Charge principal = Charge::of(posting.change_of_paid_out());
     debit(kLoansAccount, principal);
-    debit(kInterestOwed, owed_more(details.interest));
-    debit(kFeesOwed, owed_more(details.fees));
-    debit(kBankAccount, Charge{} - principal - owed_more(details.interest + details.fees));
+    debit(kInterestOwed, Charge::of(-paid.interest));
+    debit(kFeesOwed, Charge::of(-paid.fees));
+    debit(kBankAccount, Charge::of(paid.interest + paid.fees) - principal);
     const notes::Amount written_off =
         before_.first == posting.account.other ? before_.second : notes::Amount{};
     transfer(kLoanLosses, kWrittenOff, Charge::of(posting.after.written_off - written_off));

@@ -70,6 +70,8 @@ class LineStatement final : public PeriodReport {
     const Charges sums = charges.empty() ? Charges() : charges.begin()->second;
     add_charges("charged", sums.interest, sums.fees);
     add_charges("paid", sums.interest_paid, sums.fees_paid);
+    if (sums.interest_on_no_loan != pool::Charge{} || sums.fees_on_no_loan != pool::Charge{})
+      add_charges("unallotted", sums.interest_on_no_loan, sums.fees_on_no_loan);
     add_line("closing", until_ms_);
     csv_ ? csv_->finish() : json_->finish(summary_);
   }

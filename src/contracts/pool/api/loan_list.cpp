@@ -37,7 +37,8 @@ auto loan_fields(const pool::Loan& loan, const pool::LoanStanding& now, const st
        {"interest_paid", to_string(now.interest_paid)},
        {"fee", to_string(now.fee)},
        {"fee_paid", to_string(now.fee_paid)},
-       {"owed", to_string(now.owed())}});
+       {"owed", to_string(now.owed())},
+       {"beyond_terms", to_string(now.beyond_terms())}});
 }
 
 std::string as_object(std::span<const LoanField> fields) {

@@ -14,10 +14,20 @@ struct PeriodReader {
   bool has_read_postings = false;
   std::map<notes::MemberId, Charges> charges{};
 
-  bool take(const pool::Posting& posting) const {
-    if (posting.unix_time_ms < query.until_ms) {
-      posting.unix_time_ms < query.from_ms ? report->pass(posting) : report->add(posting);
+  bool take(const pool::Posting& posting) {
+    if (posting.unix_time_ms >= query.until_ms) return true;
+    if (posting.unix_time_ms < query.from_ms) {
+      report->pass(posting);
+      return true;
     }
+    report->add(posting);
+    const pool::Parts paid = parts_paid_by(posting);
+    if (paid.interest + paid.fees == notes::Amount{}) return true;
+    Charges& line = charges[posting.account.other];
+    line.interest_paid += pool::Charge::of(paid.interest);
+    line.fees_paid += pool::Charge::of(paid.fees);
+    line.interest_on_no_loan = line.interest_paid;  // Until the loans have been read.
+    line.fees_on_no_loan = line.fees_paid;
     return true;
   }
 
@@ -31,8 +41,8 @@ struct PeriodReader {
     Charges& line = charges[loan.account.other];
     line.interest += end.interest - start.interest;
     line.fees += end.fee - start.fee;
-    line.interest_paid += end.interest_paid - start.interest_paid;
-    line.fees_paid += end.fee_paid - start.fee_paid;
+    line.interest_on_no_loan += start.interest_paid - end.interest_paid;
+    line.fees_on_no_loan += start.fee_paid - end.fee_paid;
     return true;
   }
 

@@ -11,6 +11,9 @@ struct Charges {
   pool::Charge fees;
   pool::Charge interest_paid;
   pool::Charge fees_paid;
+  // The parts of those two that no loan has, since none owed anything when they came.
+  pool::Charge interest_on_no_loan;
+  pool::Charge fees_on_no_loan;
 };
 
 // Used on any one thread at a time.

@@ -217,5 +217,49 @@ TEST_F(Wires, WhatLoansOweSettlesThemWhateverTheirTimeZones) {
   EXPECT_EQ(loan(third)["owed"], "0.00");
 }
 
+TEST_F(Wires, TheFeeOfACancelledLoanCountsAgainstWhatIsOwed) {
+  const std::string real = lend("A", 0);
+  const std::string mistake = lend("B", 0, day(5));
+  enter(wire("W1", "1.00", {{"loan", real}}));
+  enter(wire("W2", "5.00"));
+  enter({{"operation", "cancel"}, {"ref", mistake}});
+  EXPECT_EQ(loan(real)["owed"], "95.00");
+  EXPECT_EQ(loan(real)["beyond_terms"], "1.00");
+}
+
+TEST_F(Wires, LateMarginThatIsForgivenCountsAgainstWhatIsOwed) {
+  const std::string id = lend("A", 20, day(-10));
+  enter(wire("W1", "4.00"));
+  enter({{"operation", "extend"},
+         {"ref", "E"},
+         {"counterparty", "mill"},
+         {"details", {{"loan", id}, {"due", to_string(day(30))}}}});
+  ASSERT_EQ(loan(id)["owed"], "99.00");
+  enter(wire("W2", "99.00"));
+  loop.run_for(5s);
+  EXPECT_EQ(call("viewer", "GET /v1/loans?on=" + to_string(day(300))).json()["loans"][0]["owed"],
+            "0.00");
+
+  lend("CASH", 0);  // It stands in for the refund.
+  enter({{"operation", "reverse"}, {"ref", "W1"}});
+  enter(wire("AGAIN", "4.00"));
+  EXPECT_EQ(loan(id)["status"], "repaid");
+  EXPECT_EQ(loan(id)["beyond_terms"], "0.00");
+}
+
+TEST_F(Wires, InterestThatComesAfterThePrincipalIsInTheStatementsTotal) {
+  lend("A", 0);
+  enter(wire("W1", "101.00"));
+  enter({{"operation", "pay"},
+         {"ref", "W2"},
+         {"amount", "0"},
+         {"counterparty", "mill"},
+         {"details", {{"interest", "7.00"}}}});
+  loop.run_for(5s);
+  json statement = call("viewer", "GET /v1/lines/statement?member=mill").json();
+  EXPECT_EQ(statement["paid"], (json{{"interest", "7.00"}, {"fees", "1.00"}}));
+  EXPECT_EQ(statement["unallotted"], (json{{"interest", "7.00"}, {"fees", "0.00"}}));
+}
+
 }  // namespace
 }  // namespace pledger::service::wires_test

@@ -26,6 +26,9 @@ void print_loans(const json& list) {
     fmt::print(kRow, of("id"), of("ref"), of("member"), of("principal"), of("outstanding"),
                of("interest"), of("due"),
                of("status") + (loan["days_overdue"] > 0 ? " by " + of("days_overdue") + " d" : ""));
+    if (loan.value("beyond_terms", "0.00") != "0.00")
+      fmt::print("{:<12} {} of interest and fees was paid beyond its terms\n", "",
+                 of("beyond_terms"));
   }
 }
 

@@ -1,6 +1,22 @@
 #include "contracts/pool/wallet/loans/loan.h"
 
 namespace pledger::pool {
+namespace {
+
+Charge credit_of(const LoanStanding& loan, const LineTerms& terms) {
+  const bool has_interest = terms.rate != Rate{} || terms.late_margin != Rate{};
+  return (has_interest ? loan.interest_paid.less(loan.interest) : Charge{}) +
+         (terms.fee != Rate{} ? loan.fee_paid.less(loan.fee) : Charge{});
+}
+
+}  // namespace
+
+Parts parts_paid_by(const Posting& payback) {
+  if (payback.kind != Posting::payback && payback.kind != Posting::reversal) return {};
+  const Details details = unpack_details(payback.details).value();
+  if (payback.kind == Posting::payback) return {details.fees, details.interest, payback.amount};
+  return {-details.fees, -details.interest, -payback.amount};
+}
 
 std::string_view to_string(LoanStatus status) {
   constexpr std::array kNames{"open", "overdue", "repaid", "cancelled"};
@@ -27,6 +43,7 @@ std::optional<LoanStanding> standing_of(const Loan& loan, const Viewpoint& viewp
 
   const LineTerms terms = loan.terms.value_or(LineTerms{});
   Accrual accrual(terms, now.due);
+  Date last_paid = loan.value_date;
   for (const Instalment& one : loan.instalments) {
     const bool is_set_off = one.step == loan.step;
     if (!is_known(one.booked_ms) || is_known(one.undone_ms)) continue;
@@ -37,13 +54,19 @@ std::optional<LoanStanding> standing_of(const Loan& loan, const Viewpoint& viewp
       now.interest_paid += Charge::of(one.paid.interest);
       now.fee_paid += Charge::of(one.paid.fees);
       accrual.add(one.paid.principal, loan.value_date, std::min(one.value_date, now.day));
+      last_paid = std::max(last_paid, one.value_date);
     }
   }
   if (now.principal == Amount{}) return std::nullopt;
   now.outstanding = now.principal - now.repaid;
-  accrual.add(now.outstanding, loan.value_date, now.day);
-  now.interest = accrual.total();
   now.fee = fee_on(now.principal, terms);
+  const auto accrue = [&](Date first, Date end) {
+    accrual.add(now.outstanding, first, end);
+    now.interest = accrual.total();
+    now.credit = credit_of(now, terms);
+  };
+  accrue(loan.value_date, std::min(last_paid, now.day));
+  if (now.owed() != Charge{}) accrue(last_paid, now.day);  // What a credit has settled stays so.
   if (now.outstanding == Amount{}) {
     now.status = LoanStatus::repaid;
     return now;

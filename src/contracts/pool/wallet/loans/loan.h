@@ -15,6 +15,9 @@ struct Parts {
   bool operator==(const Parts&) const = default;
 };
 
+// A reversal's are below zero, and any posting but those two has none.
+Parts parts_paid_by(const Posting& payback);
+
 // One loan's share of a payback.
 struct Instalment {
   Place step;  // The loan's own, for what was set off against it as it was paid out.
@@ -76,11 +79,17 @@ struct LoanStanding {
   Charge interest_paid;
   Charge fee;
   Charge fee_paid;
+  // The part of `beyond_terms` that counts against the rest. Interest or fees that the terms do not
+  // charge at all are the bank's own reckoning, and give none.
+  Charge credit;
   bool operator==(const LoanStanding&) const = default;
 
-  Charge owed() const {
+  // What paybacks can still be booked on it, since each of their parts goes by itself.
+  Charge unpaid() const {
     return Charge::of(outstanding) + interest.less(interest_paid) + fee.less(fee_paid);
   }
+  Charge beyond_terms() const { return interest_paid.less(interest) + fee_paid.less(fee); }
+  Charge owed() const { return unpaid().less(credit); }
 };
 
 // Nothing if there was no such loan yet.

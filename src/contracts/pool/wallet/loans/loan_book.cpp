@@ -21,7 +21,7 @@ LoanStanding final_standing(const Loan& loan, const Place& step = {UINT64_MAX}) 
 }
 
 bool owes_only_charges(const LoanStanding& standing) {
-  return standing.outstanding == Amount{} && standing.owed() != Charge{};
+  return standing.outstanding == Amount{} && standing.unpaid() != Charge{};
 }
 
 // A correction takes instalments off and books them afresh. One that comes out the same stays.
@@ -93,7 +93,7 @@ Result<std::optional<Loan>> LoanBook::find_unsettled(const Account& account,
   PLEDGER_TRY(named);
   for (const wallet::Row& row : *named) {
     auto loan = store_.get_as<Loan>(kTable, row.value);
-    if (!loan || final_standing(loan->value()).owed() != Charge{}) return loan;
+    if (!loan || final_standing(loan->value()).unpaid() != Charge{}) return loan;
   }
   return std::nullopt;
 }

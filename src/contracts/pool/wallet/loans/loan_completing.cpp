@@ -43,7 +43,7 @@ LoanBook::Shares LoanBook::shares_of(const Posting& payback, const Draft& draft)
       return true;
     }
     const Charge interest = interest_due(loan, owed);
-    if (owed.owed() + interest == Charge{}) return true;
+    if (owed.unpaid() + interest == Charge{}) return true;
     if (details.wired != Amount{}) {
       shares.total.fees += take_from(shares.left, owed.fee.less(owed.fee_paid));
       shares.total.interest += take_from(shares.left, interest);
