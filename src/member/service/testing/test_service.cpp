@@ -42,9 +42,10 @@ class Recorder final : public Channel {
 std::string Response::code() const { return status < 300 ? "" : json()["error"]["code"]; }
 
 TestService::TestService(notes::MemberId member, consortium::TestGenesis genesis, size_t cores)
-    : ledger(std::move(genesis)),
-      member_(member),
-      proving_(loop, loop, ledger.prover(), cores, 1s) {
+    : TestService(std::make_shared<World>(std::move(genesis)), member, cores) {}
+
+TestService::TestService(std::shared_ptr<World> world, notes::MemberId member, size_t cores)
+    : world_(std::move(world)), member_(member), proving_(loop, loop, ledger.prover(), cores, 1s) {
   const std::map<std::string, std::vector<Role>> clerks = {
       {"viewer", {Role::view}},
       {"enterer", {Role::enter}},

@@ -26,11 +26,23 @@ struct Response {
 // Its clerks are named after their one role (viewer, enterer, approver, administrator), with `both`
 // to enter and approve, `almighty` and `nobody`. Each has its name as its token, and no password.
 class TestService {
+  struct World {
+    testing::VirtualLoop loop;
+    consortium::TestLedger ledger;
+    wallet::FakeNetwork network{loop, ledger};
+
+    explicit World(consortium::TestGenesis genesis) : ledger(std::move(genesis)) {}
+  };
+  std::shared_ptr<World> world_;
+
  public:
   explicit TestService(notes::MemberId member = consortium::kMill)
       : TestService(member, consortium::TestLedger().genesis()) {}
   TestService(notes::MemberId member, consortium::TestGenesis genesis,
               size_t cores = wallet::Proving::kUnlimited);
+  // One more wallet on the other's ledger and loop.
+  TestService(notes::MemberId member, const TestService& other)
+      : TestService(other.world_, member, wallet::Proving::kUnlimited) {}
 
   // Returns at once.
   std::shared_ptr<Response> begin(net::HttpRequest request);
@@ -52,9 +64,9 @@ class TestService {
   ledger::Position ledgers_end() const { return ledger.seals().back().header.end; }
   pool::Balances on_ledger() const { return ledger.restore(member_).balances; }
 
-  testing::VirtualLoop loop;
-  consortium::TestLedger ledger;
-  wallet::FakeNetwork network{loop, ledger};
+  testing::VirtualLoop& loop = world_->loop;
+  consortium::TestLedger& ledger = world_->ledger;
+  wallet::FakeNetwork& network = world_->network;
   std::shared_ptr<wallet::MemoryStorage> storage = std::make_shared<wallet::MemoryStorage>();
   // As in Setup, from the next start on.
   std::vector<Repair> restores;
@@ -62,6 +74,7 @@ class TestService {
   wallet::FeedMode feed = wallet::FeedMode::full;
 
  private:
+  TestService(std::shared_ptr<World> world, notes::MemberId member, size_t cores);
   void open();
 
   notes::MemberId member_;

@@ -1,0 +1,114 @@
+#include "loans/audit.h"
+
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+namespace pledger::loan_sim {
+namespace {
+
+int64_t cents(const std::string& text) {
+  return text.empty() ? 0 : notes::parse_amount(text).value().cents;
+}
+
+void insist(bool holds, std::string_view promise, const json& shown) {
+  if (!holds) throw std::runtime_error(fmt::format("{}: {}", promise, shown.dump()));
+}
+
+void audit_payback(const History& history, const json& entry, LineModel& line, Counts& counts) {
+  const auto& [asked, is_wire] = history.paybacks.at(entry["ref"]);
+  const LineModel::Split split = line.split(asked, is_wire);
+  if (entry["status"] != "committed") {
+    if (entry["status"] != "refused" || entry["reason"]["code"] != "no_debt" || !split.parts)
+      return;
+    const bool needs_two_names =
+        split.passes_a_loan && (split.outstanding.size() > 1 || !asked.loan.empty());
+    insist(needs_two_names, "a payback that fits is not refused", entry);
+    ++counts["late paybacks that one name cannot steer"];
+    return;
+  }
+  const json details = entry.value("details", json::object());
+  Payback booked{asked.ref,
+                 asked.day,
+                 details.value("loan", ""),
+                 {cents(details.value("fees", "")), cents(details.value("interest", "")),
+                  cents(entry["amount"])}};
+  if (!booked.day && details.contains("value_date"))
+    booked.day = history.day_of(details["value_date"]);
+  insist(split.parts == booked.parts, "a wire is split as if it were booked alone", entry);
+  line.book(booked);
+  for (const auto& [id, outstanding] : split.outstanding) {
+    insist(line.loan(id).unpaid(0).principal == outstanding,
+           "a payback goes to the loans of its day", entry);
+  }
+  if (split.passes_a_loan) ++counts["late paybacks that passed a loan"];
+}
+
+void audit_entry(const History& history, const json& entry, LineModel& line, Counts& counts) {
+  const std::string operation = entry["operation"];
+  ++counts[operation + " " + std::string(entry["status"])];
+  if (operation == "pay") return audit_payback(history, entry, line, counts);
+  if (entry["status"] != "committed") return;
+  if (operation == "accept") line.book(history.payments.at(entry["ref"]));
+  if (operation == "reverse" || operation == "cancel") line.undo(entry["ref"]);
+  if (operation == "extend")
+    line.book(Extension{entry["details"]["loan"], history.day_of(entry["details"]["due"])});
+}
+
+// Its debits less its credits.
+int64_t balance_of(const std::string& account, const std::string& journal) {
+  int64_t sum = 0;
+  const std::vector<std::string> rows =
+      absl::StrSplit(absl::StrReplaceAll(journal, {{"\"", ""}}), "\r\n", absl::SkipEmpty());
+  for (const std::string& row : rows) {
+    const std::vector<std::string> cells = absl::StrSplit(row, ',');
+    if (cells.at(6).starts_with(account)) sum += cents(cells.at(7)) - cents(cells.at(8));
+  }
+  return sum;
+}
+
+void audit_reports(TestService& office, bool is_lender, const LineModel& line) {
+  const auto get = [&](const std::string& target) {
+    return office.call("viewer", "GET /v1/" + target);
+  };
+  int64_t lent = 0;
+  for (const Loan& loan : line.loans()) {
+    const json shown = get("loans/" + loan.id).json();
+    const Parts paid{cents(shown.at("fee_paid")), cents(shown.at("interest_paid")),
+                     cents(shown.at("repaid"))};
+    insist(paid == loan.paid() &&
+               cents(shown["interest"]) == loan.interest_before(loan.terms.today) &&
+               cents(shown["owed"]) == loan.owed(),
+           "a loan stands as in the model", shown);
+    lent += loan.amount;
+  }
+  const Parts received = line.received();
+  const json ageing = get("ageing").json();
+  insist(cents(ageing.at("totals").at("outstanding")) == lent - received.principal,
+         "the ageing adds up to the loans", ageing);
+  const json paid = get(is_lender ? "lines/statement?member=mill" : "lines/statement?member=alder")
+                        .json()
+                        .at("paid");
+  insist(cents(paid["interest"]) == received.interest && cents(paid["fees"]) == received.fees,
+         "the statement has every charge that was paid", paid);
+  const std::string journal = get("journal").text;
+  const int sign = is_lender ? 1 : -1;
+  insist(sign * balance_of("bank", journal) == received.sum() - lent &&
+             sign * balance_of("loans ", journal) == lent - received.principal,
+         "the journal has every cent that was wired", journal);
+}
+
+}  // namespace
+
+void audit(History& history, Counts& counts) {
+  json entries = history.bank.call("viewer", "GET /v1/history?limit=1000").json().at("entries");
+  std::reverse(entries.begin(), entries.end());
+  LineModel line;
+  for (const json& entry : entries) {
+    if (entry["received"] == false) audit_entry(history, entry, line, counts);
+  }
+  for (TestService* office : {&history.bank, &history.copy, &history.mill})
+    audit_reports(*office, office != &history.mill, line);
+}
+
+}  // namespace pledger::loan_sim

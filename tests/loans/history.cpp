@@ -1,0 +1,183 @@
+#include "loans/history.h"
+
+#include <fmt/format.h>
+
+namespace pledger::loan_sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+std::string money(int64_t cents) { return to_string(notes::Amount{cents}); }
+
+json order_for_mill(const char* operation, const std::string& ref, json details) {
+  return {{"operation", operation},
+          {"ref", ref},
+          {"counterparty", "mill"},
+          {"details", std::move(details)}};
+}
+
+json listed(TestService& office, const std::string& path) {
+  const service::Response answer = office.call("viewer", "GET " + path);
+  if (answer.status != 200) throw std::runtime_error(answer.text);
+  return answer.json().at("requests");
+}
+
+void restart(TestService& office) {
+  office.cut_power_and_restart();
+  office.wait_until_ready();
+}
+
+}  // namespace
+
+History::History(uint64_t seed) : random_(seed) {
+  for (TestService* office : {&bank, &copy}) {
+    PLEDGER_CHECK(service::Provenance{.has_place = true}.save(*office->storage).has_value());
+    restart(*office);
+  }
+  for (TestService* office : {&bank, &copy}) {
+    if (roll(3) == 0)
+      office->call("administrator", "PUT /v1/policy", {{"approval_above", "15.00"}});
+  }
+  bank.network.commit_time = std::chrono::milliseconds(20 + 200 * roll(3));
+  mill.call("administrator", "PUT /v1/loan-policy", {{"repay_unasked", roll(2) == 0}});
+  set_terms();
+  for (int round = 0; round < 3; ++round) play_round();
+  bank.loop.run_for(1s);
+}
+
+std::string History::date(int day) const {
+  return to_string(pool::date_at(bank.loop.unix_time_ms(), {}) + day);
+}
+
+int History::day_of(const json& date) const {
+  return pool::parse_date(date.get<std::string>()).value() -
+         pool::date_at(bank.loop.unix_time_ms(), {});
+}
+
+// Nothing orders one copy's acceptance and another's wire, so a round with new loans has one copy.
+void History::play_round() {
+  if (roll(3) == 0) set_terms();
+  std::vector<std::string> undecided(payments.empty() ? 2 : roll(3));
+  for (std::string& id : undecided) id = ask_for_a_loan();
+  rest();
+  TestService& first = roll(2) == 0 ? bank : copy;
+  TestService& other = &first == &bank ? copy : bank;
+  TestService& second = undecided.empty() ? other : first;
+  for (int steps = 2 + roll(7); steps > 0 || !undecided.empty(); --steps) {
+    if (undecided.empty() || roll(3) == 0) {
+      act(roll(2) == 0 ? first : second);
+    } else {
+      const Loan& loan = payments.at(undecided.back());
+      enter(first, order_for_mill("accept", loan.id, {{"value_date", date(loan.value_date)}}));
+      undecided.pop_back();
+    }
+    if (roll(2) == 0) bank.loop.run_for(std::chrono::milliseconds(roll(1'500)));
+  }
+  for (TestService* office : {&bank, &copy}) decide_held(*office);
+  rest();
+}
+
+void History::set_terms() {
+  const pool::UtcOffset offset{int16_t(std::array{-12, 0, 9}.at(roll(3)) * 60)};
+  terms_ = {10 + roll(60), int64_t{10} * roll(3), roll(3),
+            day_of(to_string(date_at(bank.loop.unix_time_ms(), offset)))};
+  enter(bank, order_for_mill("terms", fresh_ref(),
+                             {{"rate", std::to_string(terms_.rate)},
+                              {"late_margin", std::to_string(terms_.late_margin)},
+                              {"fee", std::to_string(terms_.fee)},
+                              {"utc_offset", to_string(offset)}}));
+  decide_held(bank);
+  rest();
+}
+
+std::string History::ask_for_a_loan() {
+  Loan loan{"", 2'000 + roll(6'000), -roll(40), roll(40) - 15, terms_, payments.size()};
+  const json answer = mill.call("enterer", "POST /v1/draw-and-pay?wait=30",
+                                {{"ref", fresh_ref()},
+                                 {"amount", money(loan.amount)},
+                                 {"counterparty", "alder"},
+                                 {"details", {{"due", date(loan.due)}}}})
+                          .json();
+  loan.id = answer.at("pay").at("payment").at("id");
+  payments[loan.id] = loan;
+  return loan.id;
+}
+
+json History::new_payback() {
+  Asked asked{{.ref = fresh_ref(),
+               .parts = {.principal = 1 + roll(std::array{200, 3'000, 3'000, 15'000}.at(roll(4)))}},
+              roll(5) > 0};
+  Payback& payback = asked.payback;
+  json order = order_for_mill("pay", payback.ref, json::object());
+  (asked.is_wire ? order["details"]["wired"] : order["amount"]) = money(payback.parts.principal);
+  if (roll(3) == 0) order["details"]["value_date"] = date(payback.day.emplace(-roll(20)));
+  if (roll(4) == 0) order["details"]["loan"] = payback.loan = any_of(payments).first;
+  paybacks[payback.ref] = asked;
+  return orders_[payback.ref] = order;
+}
+
+void History::upload_wires(TestService& office) {
+  std::string file = "ref,type,amount,to\n";
+  for (int rows = 1 + roll(9); rows > 0; --rows) {
+    const Payback wire{.ref = fresh_ref(),
+                       .parts = {.principal = 1 + roll(roll(5) == 0 ? 20'000 : 500)}};
+    paybacks[wire.ref] = {wire, true};
+    file += fmt::format("{},pay-wired,{},mill\n", wire.ref, money(wire.parts.principal));
+  }
+  const json begun =
+      office.send(TestService::request_by("enterer", "POST /v1/imports", file)).json();
+  if (begun.contains("id")) files_.emplace_back(&office, begun["id"]);
+}
+
+void History::act(TestService& office) {
+  const int kind = orders_.empty() ? 0 : roll(16);
+  if (kind < 6) return enter(office, new_payback());
+  if (kind < 8) return upload_wires(office);
+  if (kind < 10) return enter(office, {{"operation", "reverse"}, {"ref", any_of(paybacks).first}});
+  if (kind == 10) return restart(office);
+  if (kind == 11) return decide_held(office);
+  const Loan& loan = any_of(payments).second;
+  if (kind == 12) return enter(office, {{"operation", "cancel"}, {"ref", loan.id}});
+  if (kind == 13)
+    return enter(office, order_for_mill("extend", fresh_ref(),
+                                        {{"loan", loan.id}, {"due", date(loan.due + roll(30))}}));
+  if (kind == 14 && !files_.empty() && files_.back().first == &office) {
+    office.call("enterer", "POST /v1/imports/" + files_.back().second + "/retry", json::object());
+    return;
+  }
+  json again = any_of(orders_).second;
+  again["try_again"] = true;
+  enter(office, again);
+}
+
+// Some orders are slips that the wallet turns away.
+void History::enter(TestService& office, const json& order) {
+  office.call(std::array{"enterer", "both", "almighty"}.at(roll(3)), "POST /v1/requests?wait=0",
+              order);
+}
+
+void History::decide_held(TestService& office) {
+  for (const json& view : listed(office, "/v1/approvals")) {
+    json restated;
+    for (const char* name : {"operation", "ref", "amount", "counterparty", "details"}) {
+      if (view.contains(name)) restated[name] = view[name];
+    }
+    const bool rejects =
+        view["operation"] != "accept" && view["operation"] != "terms" && roll(3) == 0;
+    office.call("approver", rejects ? "POST /v1/approvals/reject" : "POST /v1/approvals/approve",
+                {{"requests", json::array({restated})}});
+  }
+}
+
+void History::rest() {
+  const auto is_busy = [](TestService& office) {
+    return !listed(office, "/v1/requests/pending").empty();
+  };
+  for (int seconds = 0; is_busy(bank) || is_busy(copy); ++seconds) {
+    if (seconds == 120) throw std::runtime_error("a request stays pending");
+    bank.loop.run_for(1s);
+  }
+  bank.loop.run_for(1s);
+}
+
+}  // namespace pledger::loan_sim

@@ -1,0 +1,56 @@
+// Random work on one line, by three clerks at each of two copies of a bank's wallet.
+#pragma once
+
+#include <random>
+
+#include "loans/line_model.h"
+#include "service/testing/test_service.h"
+
+namespace pledger::loan_sim {
+
+using nlohmann::json;
+using service::TestService;
+
+class History {
+ public:
+  struct Asked {
+    Payback payback;
+    bool is_wire = false;
+  };
+
+  // It returns once all the wallets are at rest.
+  explicit History(uint64_t seed);
+
+  int day_of(const json& date) const;
+
+  TestService bank{consortium::kAlder};
+  TestService copy{consortium::kAlder, bank};
+  TestService mill{consortium::kMill, bank};
+  // What the clerks said.
+  std::map<std::string, Loan> payments;
+  std::map<std::string, Asked> paybacks;
+
+ private:
+  int roll(int sides) { return int(random_() % sides); }
+  const auto& any_of(const auto& map) { return *std::next(map.begin(), roll(int(map.size()))); }
+  std::string date(int day) const;
+  std::string fresh_ref() { return "R" + std::to_string(++refs_); }
+
+  void play_round();
+  void set_terms();
+  std::string ask_for_a_loan();
+  json new_payback();
+  void upload_wires(TestService& office);
+  void act(TestService& office);
+  void enter(TestService& office, const json& order);
+  void decide_held(TestService& office);
+  void rest();
+
+  std::mt19937_64 random_;
+  Terms terms_;
+  size_t refs_ = 100;
+  std::map<std::string, json> orders_;
+  std::vector<std::pair<TestService*, std::string>> files_;
+};
+
+}  // namespace pledger::loan_sim

@@ -1,0 +1,88 @@
+// One line's loans, booked one request at a time as docs/clerks/loans.md says. It shares no code
+// with the wallet. Money is in cents, and a day is a count from today in UTC.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+namespace pledger::loan_sim {
+
+struct Terms {
+  int64_t rate = 0;  // These three are in per cent.
+  int64_t late_margin = 0;
+  int64_t fee = 0;
+  int today = 0;  // In its time zone.
+};
+
+struct Parts {
+  int64_t fees = 0;
+  int64_t interest = 0;
+  int64_t principal = 0;
+
+  bool operator==(const Parts&) const = default;
+  int64_t sum() const { return fees + interest + principal; }
+  Parts operator+(const Parts& other) const {
+    return {fees + other.fees, interest + other.interest, principal + other.principal};
+  }
+};
+
+struct Loan {
+  std::string id;
+  int64_t amount = 0;
+  int value_date = 0;
+  int due = 0;
+  Terms terms;
+  size_t number = 0;                                 // Of its payment, in the ledger's order.
+  std::vector<std::pair<int, Parts>> instalments{};  // With their days.
+
+  Parts paid(int through_day = INT32_MAX) const;
+  int64_t interest_before(int day) const;
+  Parts unpaid(int day) const;
+  int64_t owed() const;
+};
+
+struct Payback {
+  std::string ref;
+  std::optional<int> day;
+  std::string loan;  // The one that it names, if any.
+  Parts parts;       // A wire that is not split has its sum as principal.
+};
+
+struct Extension {
+  std::string loan;
+  int due = 0;
+};
+
+class LineModel {
+ public:
+  using Event = std::variant<Loan, Payback, Extension>;
+
+  void book(const Event& event);
+  void undo(const std::string& loan_or_payback);
+
+  struct Split {
+    std::optional<Parts> parts;  // None if the loans of its day owe less.
+    bool passes_a_loan = false;
+    std::vector<std::pair<std::string, int64_t>>
+        outstanding;  // On those that it reaches, afterwards.
+  };
+  Split split(const Payback& asked, bool is_wire);
+
+  const std::vector<Loan>& loans() const { return loans_; }
+  const Loan& loan(const std::string& id) const;
+  Parts received() const;
+
+ private:
+  void apply(const Event& event);
+  void allot(const Payback& payback);
+  std::vector<Loan*> in_turn(const std::string& named);
+
+  std::vector<Event> events_;
+  std::vector<Loan> loans_;
+  int64_t surplus_ = 0;  // Principal that a cancellation has left with no loan, until the next one.
+};
+
+}  // namespace pledger::loan_sim
