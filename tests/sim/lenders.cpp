@@ -76,16 +76,7 @@ class Lenders {
 
     wallet::Request payback = fresh(Operation::pay, borrower);
     pool::Details details{.loan = dice_.one_in(2) ? earlier.id : std::nullopt};
-    if (borrower >= kBanks && dice_.one_in(2)) {
-      pool::Lending::Drafts drafts;
-      const auto split = engine.lending().split(borrower, payback.amount, details, drafts);
-      // While the line's loans are changing, the clerk books all of it as principal.
-      PLEDGER_CHECK(split || split.error().code == "catching_up");
-      const pool::Parts parts = split.value_or(pool::Parts{.principal = payback.amount});
-      payback.amount = parts.principal;
-      details.interest = parts.interest;
-      details.fees = parts.fees;
-    }
+    if (borrower >= kBanks && dice_.one_in(2)) details.wired = payback.amount;
     enter(wallet, payback, details);
   }
 

@@ -27,6 +27,37 @@ class ImportTablesTest : public ::testing::Test {
   ImportTables tables{store};
 };
 
+TEST_F(ImportTablesTest, WiresThatWereSavedInPartsAreWholeAgainInAFileAndInItsRetry) {
+  const pool::Date day{20'000};
+  const Bytes parts = pack(pool::Details{.value_date = day, .interest = {20}, .fees = {10}});
+  std::vector<sheets::Row> rows;
+  Import import{id};
+  for (const uint32_t number : {2, 3, 4}) {
+    rows.push_back({number, {pool::Operation::pay, std::to_string(number), {70}, 1, 0, parts}});
+    add_to(import.sums, rows.back().request);
+  }
+  const ImportId retry{{1}};
+  for (const ImportId& each : {id, retry}) {
+    import.id = each;
+    tables.put(import);
+    tables.put_rows(each, rows);
+  }
+  store.put("import_origins.1", encode(retry), encode(id));
+  for (const uint32_t number : {2, 3})
+    store.put("import_wires.1", encode(id, number),
+              encode(number, /*states its date*/ number == 3));
+  ASSERT_TRUE(upgrade_imports(store));
+
+  rows[0].request.amount = rows[1].request.amount = {100};
+  rows[0].request.details = pack(pool::Details{.wired = {100}});
+  rows[1].request.details = pack(pool::Details{.value_date = day, .wired = {100}});
+  for (const ImportId& each : {id, retry}) {
+    EXPECT_EQ(encode(tables.slice(each, 0).value()), encode(rows));
+    EXPECT_EQ(tables.find(each).value().value().sums.at(0).total, notes::Amount{270});
+  }
+  EXPECT_TRUE(store.list("import_wires.1")->empty());
+}
+
 // One large value makes SQLite slow for every key near it.
 TEST_F(ImportTablesTest, AReleasedImportKeepsItsRowsAndNoStoredValueGrowsWithThem) {
   std::vector<sheets::Row> rows;
