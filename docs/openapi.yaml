@@ -388,6 +388,7 @@ paths:
       operationId: showLastKnown
       x-role: view
       summary: The history as of the wallet's last seal, which needs no ledger. The newest entry has the balances.
+      description: Until a restarted wallet has caught up, only `admin` gets it.
       parameters: *history-search
       responses:
         "200":
@@ -1293,6 +1294,7 @@ paths:
                     properties: {name: {type: string}, roles: {$ref: "#/components/schemas/Roles"}}
                 approval_above: {anyOf: [{$ref: "#/components/schemas/Amount"}, {type: "null"}]}
                 requires_figures: {type: boolean}
+                repay_unasked: {type: boolean}
                 withdraw_requests:
                   type: boolean
                   description: Withdraw all that wait for this. Otherwise those that these clerks and this policy allow are carried out.
@@ -2493,6 +2495,10 @@ components:
               count: *count
               next_after: {type: [integer, "null"]}
               requests: {type: array, items: {$ref: "#/components/schemas/Request"}}
+              files:
+                description: Only from `/v1/restore/requests`. The files whose remaining rows wait for the confirmation too.
+                type: array
+                items: {required: [name, entered_by], properties: {name: {type: string}, entered_by: {type: string}}}
     Clerk:
       description: The clerk.
       content:
@@ -2511,7 +2517,7 @@ components:
               ledger:
                 required: [name, test]
                 properties: {name: {type: string}, test: {type: boolean}}
-              release: {type: string, description: "The wallet's, such as 0.5.0."}
+              release: {type: string, description: "The wallet's, such as 0.6.0."}
               restored: {type: boolean, description: A restore awaits confirmation.}
               hosted: {type: boolean, description: A host runs this wallet.}
               recovered: {type: boolean, description: The losses of a recovery await confirmation.}

@@ -8,7 +8,9 @@ import { importPolicyText } from "./expected.js";
 // entries, which is the only record of those that the restore has lost.
 export const restoreHooks = { async onConfirmed() {} };
 
-function waitingList({ count, requests }) {
+const isAnyWaiting = ({ count, files }) => count + files.length > 0;
+
+function waitingList({ count, requests, files }) {
   const words = ({ operation, ref, amount, counterparty, entered_by }) =>
     [operation, ref, amount, counterparty, "by", entered_by].filter(Boolean).join(" ");
   return [
@@ -22,6 +24,7 @@ function waitingList({ count, requests }) {
       "ul",
       {},
       requests.map((request) => h("li", {}, words(request))),
+      files.map(({ name, entered_by }) => h("li", {}, `The rest of the file ${name} by ${entered_by}`)),
     ),
   ];
 }
@@ -42,9 +45,10 @@ export function restoreCard(signal) {
     ),
     h("p", {}, policyText(shown)),
     h("p", {}, importPolicyText(shown.requires_figures)),
-    ...(waiting.count ? waitingList(waiting) : []),
+    h("p", {}, `Paybacks ${shown.repay_unasked ? "repay" : "do not repay"} unasked.`),
+    ...(isAnyWaiting(waiting) ? waitingList(waiting) : []),
     button("These are right: take requests again", confirmAll(shown), { class: "primary" }),
-    ...(waiting.count
+    ...(isAnyWaiting(waiting)
       ? [button("Confirm, and withdraw those requests", confirmAll({ ...shown, withdraw_requests: true }))]
       : []),
   ]);
@@ -52,9 +56,10 @@ export function restoreCard(signal) {
     const { clerks } = await get("/v1/clerks");
     const { approval_above } = await get("/v1/policy");
     const { requires_figures } = await get("/v1/import-policy");
+    const { repay_unasked } = await get("/v1/loan-policy");
     const waiting = await get("/v1/restore/requests?limit=1000");
     const stated = clerks.map(({ name, roles }) => ({ name, roles }));
-    summary.update({ shown: { clerks: stated, approval_above, requires_figures }, waiting });
+    summary.update({ shown: { clerks: stated, approval_above, requires_figures, repay_unasked }, waiting });
   });
   return card(
     "Confirm this restored wallet",

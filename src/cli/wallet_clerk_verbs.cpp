@@ -123,18 +123,21 @@ void add_consent(CLI::App& wallet) {
 }
 
 Result<json> unconfirmed_requests(const Caller& caller) {
-  json all = json::array();
+  json all = json::object();
   for (json after = 0; !after.is_null();) {
     const auto page = caller.api.get("/v1/restore/requests?limit=1000&after=" + after.dump());
     PLEDGER_TRY(page);
-    std::ranges::copy(page->at("requests"), std::back_inserter(all));
+    for (const json& request : page->at("requests")) all["requests"].push_back(request);
+    if (!page->value("files", json()).empty()) all["files"] = page->at("files");
     after = page->at("next_after");
   }
   return all;
 }
 
-void print_unconfirmed(const json& requests) {
-  if (requests.empty()) return;
+void print_unconfirmed(const json& shown) {
+  const json requests = shown.value("requests", json::array());
+  const json files = shown.value("files", json::array());
+  if (requests.empty() && files.empty()) return;
   fmt::print(
       "The wallet took these requests before it knew of its restore. Confirming carries out those "
       "that these clerks and this policy allow, unless you add --withdraw-requests:\n");
@@ -143,6 +146,10 @@ void print_unconfirmed(const json& requests) {
                text_of(request, "amount"), text_of(request, "counterparty"),
                text_of(request, "entered_by"));
   }
+  for (const json& file : files) {
+    fmt::print("  the rest of the file {:?} by {}\n", text_of(file, "name"),
+               text_of(file, "entered_by"));
+  }
 }
 
 Result<> confirm_restore(const Caller& caller, bool is_sure, bool withdraws) {
@@ -150,9 +157,11 @@ Result<> confirm_restore(const Caller& caller, bool is_sure, bool withdraws) {
   PLEDGER_TRY(listed);
   Result<json> stated = caller.api.get("/v1/policy");
   PLEDGER_TRY(stated);
-  const auto of_files = caller.api.get("/v1/import-policy");
-  PLEDGER_TRY(of_files);
-  stated->update(*of_files);
+  for (const char* path : {"/v1/import-policy", "/v1/loan-policy"}) {
+    const auto more = caller.api.get(path);
+    PLEDGER_TRY(more);
+    stated->update(*more);
+  }
   for (const json& clerk : listed->at("clerks")) {
     (*stated)["clerks"].push_back({{"name", clerk["name"]}, {"roles", clerk["roles"]}});
   }
@@ -164,7 +173,7 @@ Result<> confirm_restore(const Caller& caller, bool is_sure, bool withdraws) {
   } else {
     const auto requests = unconfirmed_requests(caller);
     PLEDGER_TRY(requests);
-    if (!requests->empty()) (*stated)["requests"] = *requests;
+    stated->update(*requests);
   }
   // A missing record only earns a warning: a wallet whose key was replaced also counts as restored,
   // and it cannot put a mark on the ledger.
@@ -173,10 +182,15 @@ Result<> confirm_restore(const Caller& caller, bool is_sure, bool withdraws) {
     for (const json& clerk : shown["clerks"]) print_clerk(clerk);
     print_policy(shown);
     print_import_policy(shown);
-    print_unconfirmed(shown.value("requests", json::array()));
-    fmt::print("{}\n", is_sure ? "Confirmed. Passwords work again, and programs need new tokens."
-                               : "Correct these with `clerks`, `policy` and `import-policy`, then "
-                                 "confirm with --yes.");
+    fmt::print("Paybacks {} unasked.\n",
+               shown.value("repay_unasked", false) ? "repay" : "do not repay");
+    print_unconfirmed(shown);
+    fmt::print(
+        "{}\n",
+        is_sure
+            ? "Confirmed. Passwords work again, and programs need new tokens."
+            : "Correct these with `clerks`, `policy`, `import-policy` and `repay-unasked`, then "
+              "confirm with --yes.");
   });
 }
 

@@ -516,24 +516,11 @@ class GroupSlipsTest(unittest.TestCase):
                                for folder in self.folders), "the draw's mark")
         self.assertRegex(self.put_both_back(), "^restored")
 
-    def test_a_restored_group_marks_its_held_requests_only_once_it_is_confirmed(self) -> None:
-        def marks() -> int:
-            return sum((folder / "log").read_text().count("a mark of the requests")
-                       for folder in self.folders)
+    def test_a_whole_group_marks_its_held_requests_too(self) -> None:
         self.start_group()
         self.wallet("draw", "held", "500.00", exits=3)
-        self.on(0, "reset-admin", "--restored")
-        eventually(lambda: "wallet_access_recorded 1" in self.get(0, "/metrics"), "its mark")
-        self.kill(0, 1, 2)
-        before = marks()
-        self.start(0, 1, 2)
-        self.await_whole()
-        self.kill(2)
-        eventually(lambda: is_ready(self.addresses[0], self.folders[0]), "the group")
-        time.sleep(3)  # Time for a mark that must not be sent.
-        self.assertEqual(marks(), before)
-        self.wallet("confirm-restore", "--yes")
-        eventually(lambda: marks() > before, "the draw's mark")
+        eventually(lambda: any("a mark of the requests" in (folder / "log").read_text()
+                               for folder in self.folders), "the draw's mark")
 
     def test_two_old_disks_that_no_mark_shows_are_noticed_once_they_are_declared(self) -> None:
         self.hold_a_draw_on_two_disks(proving_ms=60_000)

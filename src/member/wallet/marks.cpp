@@ -14,6 +14,7 @@ namespace {
 constexpr const char* kTable = "marks.1";
 constexpr const char* kLastReadTable = "last_mark.1";
 constexpr const char* kRestoredTable = "restored_at.1";
+constexpr const char* kForHeldTable = "mark_for_held.1";
 const Bytes kOnlyRow = {0};
 
 struct Mark {
@@ -104,6 +105,9 @@ Result<> Marks::open(Host& host) {
   const auto restored_ms = host.store().get_as<uint64_t>(kRestoredTable, kOnlyRow);
   PLEDGER_TRY(restored_ms);
   restored_ms_ = restored_ms->value_or(0);
+  const auto for_held = host.store().get_as<uint32_t>(kForHeldTable, kOnlyRow);
+  PLEDGER_TRY(for_held);
+  wanted_for_held_ = for_held->value_or(0);
   return host.store().get_as<Saved>(kTable, kOnlyRow).map([&](const std::optional<Saved>& saved) {
     saved_ = saved.value_or(Saved());
     if (saved_.store != 0) return;
@@ -135,10 +139,10 @@ Result<> Marks::name_new_store(Storage& storage) {
   return change_saved(storage, [](Saved& saved) { saved.store = random_store_id(); });
 }
 
-void Marks::want_for_held(const RecordsByTicket& held) {
-  if (held.empty() || held.rbegin()->first <= last_held_) return;
-  last_held_ = held.rbegin()->first;
+void Marks::want_for_held() {
+  if (wanted_for_held_ > saved_.drafted) return;
   wanted_for_held_ = saved_.drafted + 1;
+  host_->store().put(kForHeldTable, kOnlyRow, encode(wanted_for_held_));
   host_->wake();
 }
 
@@ -154,6 +158,9 @@ void Marks::become_another_store() {
   host_->store().put(kRestoredTable, kOnlyRow, encode(restored_ms_));
   saved_.store = random_store_id();
   save();
+  // A trial must send nothing, and a confirmation has a mark of its own.
+  wanted_for_held_ = 0;
+  host_->store().erase(kForHeldTable, kOnlyRow);
 }
 
 // The outbox sends nothing before the writes behind it are durable, and so not before its number.
@@ -184,7 +191,8 @@ std::optional<std::vector<HistoryLine>> Marks::read(const SealView&, const Findi
   const bool is_forgotten = is_own && said->mark.number > saved_.drafted;
   if (draft || (is_own && !is_forgotten)) on_recorded(said->mark.number);
   // A draft may be from before the store took another id, and then says nothing about it.
-  if (is_own || !draft) observer_({finding.position, is_own, is_forgotten, said->replaces});
+  if (is_own || !draft)
+    observer_({finding.position, is_own, is_forgotten, said->replaces, said->mark.store});
   if (!draft) return std::nullopt;
   is_in_flight_ = false;
   return std::vector<HistoryLine>();

@@ -33,6 +33,7 @@ class Marks final : public Contract {
     bool is_own = false;             // This store made it.
     bool is_forgotten = false;       // And does not remember that.
     std::optional<CopyId> replaces;  // Only in a declaration.
+    StoreId store = 0;
   };
   // It runs while the seal is being read, so its writes are atomic with it.
   using Observer = std::function<void(const Seen&)>;
@@ -48,9 +49,9 @@ class Marks final : public Contract {
   static Result<> want(Storage& storage);
   // Gives a new store its id before it runs, so that an image of it knows its own marks.
   static Result<> name_new_store(Storage& storage);
-  // Has a mark made for the requests that await approval, if one is new since the last call. Nobody
-  // waits for that mark, and a restart forgets it.
-  void want_for_held(const RecordsByTicket& held);
+  // Has a mark made for a new request that awaits approval, and so reaches the ledger in no other
+  // way. Nobody waits for that mark.
+  void want_for_held();
   // Whether the ledger holds every mark that `want` asked for.
   bool are_recorded() const { return saved_.recorded >= saved_.wanted; }
   // Tells `done` whether the marks wanted so far were recorded within `patience`.
@@ -112,7 +113,6 @@ class Marks final : public Contract {
   uint64_t restored_ms_ = 0;
   std::optional<CopyId> replaces_;
   ledger::Position last_read_ = 0;  // Of the member's newest mark, whichever store made it.
-  std::optional<Ticket> last_held_;
   uint32_t wanted_for_held_ = 0;
   bool is_in_flight_ = false;
   std::map<uint64_t, Waiter> waiters_;

@@ -55,8 +55,7 @@ bool Outage::may_hear() {
 void Outage::on_caught_up(bool is_store_old) {
   last_in_doubt_.reset();
   if (!is_store_old || !first_early_) return forget_early_entries();
-  const Book::ByTicket early(book_.pending().lower_bound(*first_early_), book_.pending().end());
-  for (const auto& [ticket, record] : early) {
+  for (const auto& [ticket, record] : early_entries()) {
     const bool may_be_on_its_way = record->has_attempt || record->saved.admission;
     if (!may_be_on_its_way && !record->saved.ruling) set_unconfirmed(record, true);
   }
@@ -74,17 +73,28 @@ void Outage::on_early_entry(const RequestRecord& record) {
   store_.put(kEarlyTable, {}, encode(*first_early_));
 }
 
+Book::ByTicket Outage::early_entries() const {
+  Book::ByTicket early;
+  if (!first_early_) return early;
+  for (const Book::ByTicket* open : {&book_.pending(), &book_.held()}) {
+    early.insert(open->lower_bound(*first_early_), open->end());
+  }
+  return early;
+}
+
 const Book::ByTicket& Outage::unconfirmed_entries() {
   unconfirmed_.clear();
-  if (!first_early_) return unconfirmed_;
-  std::ranges::copy_if(book_.pending(), std::inserter(unconfirmed_, unconfirmed_.end()),
+  std::ranges::copy_if(early_entries(), std::inserter(unconfirmed_, unconfirmed_.end()),
                        [](const auto& each) { return each.second->awaits_confirmation(); });
   return unconfirmed_;
 }
 
 void Outage::confirm_early_entries(const Stands& stands, const std::string& administrator) {
   for (const auto& [ticket, record] : unconfirmed_entries()) {
-    if (!stands(record->state())) {
+    const bool is_withdrawn = !stands(record->state());
+    if (is_withdrawn && record->state().is_held) {
+      book_.decline(record, Outcome::withdrawn, administrator);
+    } else if (is_withdrawn) {
       record->saved.state.declined_by = administrator;
       if (record->second) record->second->saved.state.declined_by = administrator;
       book_.rule(*record, Outcome::withdrawn);

@@ -42,6 +42,7 @@ class Outage {
  private:
   enum class Note : uint8_t { none, saved, being_erased };
 
+  Book::ByTicket early_entries() const;
   void set_unconfirmed(const SharedRecord& record, bool is_unconfirmed);
   void forget_early_entries();
 

@@ -35,9 +35,9 @@ Catalogue catalogue_of(const Contracts& contracts) {
   return Catalogue(std::move(vocabularies));
 }
 
-const Marks* marks_among(const Contracts& contracts) {
+Marks* marks_among(const Contracts& contracts) {
   for (const auto& contract : contracts) {
-    if (const auto* marks = dynamic_cast<const Marks*>(contract.get())) return marks;
+    if (auto* marks = dynamic_cast<Marks*>(contract.get())) return marks;
   }
   return nullptr;
 }
@@ -370,6 +370,9 @@ class RunningWallet final : public Wallet, Host {
 
   void on_entered(const SharedRecord& record) {
     if (!is_ready_ && !record->is_from_earlier_run) outage_.on_early_entry(*record);
+    if (marks_ != nullptr && record->state().is_held && !record->is_from_earlier_run) {
+      marks_->want_for_held();
+    }
     contract_of(record->request()).on_entered(record);
     outbox_->wake();
     const bool is_first_try =
@@ -400,7 +403,7 @@ class RunningWallet final : public Wallet, Host {
   Store store_;
   Client client_;
   Contracts contracts_;
-  const Marks* marks_;  // Or null.
+  Marks* marks_;  // Or null.
   Catalogue catalogue_;
   Book book_;
   Outage outage_{store_, book_, [this](const SharedRecord& record) {

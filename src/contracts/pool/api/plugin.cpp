@@ -21,6 +21,16 @@ Result<> PoolPlugin::open(Context& context) {
   return imports->load();
 }
 
+Result<> PoolPlugin::add_unfinished(std::vector<UnfinishedFile>& files) const {
+  for (const ImportId& id : imports->being_entered()) {
+    const auto found = imports->find(id);
+    PLEDGER_TRY(found);
+    const Import& import = found->value();
+    files.push_back({file_of(id), import.name, import.clerk, import.entered_ms});
+  }
+  return {};
+}
+
 Instant PoolPlugin::waits_since(const Context& /*context*/,
                                 const wallet::RequestRecord& record) const {
   return payment_waits->since(record);

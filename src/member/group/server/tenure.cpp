@@ -96,21 +96,8 @@ void Tenure::open(service::Plugins plugins, std::shared_ptr<wallet::Storage> sto
 
 void Tenure::watch_ledger() {
   runtime_.loop().after(kLateCall / 4, [this] { watch_ledger(); });
-  post([this] {
-    parts_.replica.note_wallet_alive();
-    if (parts_.replica.status().may_fail > 0) return;
-    runtime_.loop().post([this] { mark_held_requests(); });
-  });
+  post([this] { parts_.replica.note_wallet_alive(); });
   if (runtime_.service().wallet().client().longest_wait() > kLateCall) post(parts_.on_ledger_late);
-}
-
-// While a member is away, only two disks have a new request that awaits approval. If both are put
-// back, the mark shows it. Any other request reaches the ledger by itself.
-void Tenure::mark_held_requests() {
-  wallet::Wallet& wallet = runtime_.service().wallet();
-  // Another store may have replaced this one, which catching up shows.
-  if (!wallet.ready() || runtime_.service().awaits_confirmation()) return;
-  wallet.contract<wallet::Marks>().want_for_held(wallet.held());
 }
 
 void Tenure::commit(std::shared_ptr<const wallet::WriteBatch> batch, Task done) {

@@ -50,7 +50,6 @@ class Tenure final : wallet::Replication {
   void commit(std::shared_ptr<const wallet::WriteBatch> batch, Task done) override;
   void open(service::Plugins plugins, std::shared_ptr<wallet::Storage> storage);
   void watch_ledger();
-  void mark_held_requests();
 
   // From any thread to the member's loop, unless the tenure ends first.
   void post(Task task);

@@ -121,6 +121,7 @@ Result<> set_policy(Context& context, const Call::Ptr& call) {
   const std::optional<notes::Amount> threshold = *stated;
   const auto& current = context.approvals.threshold();
   if (current && (!threshold || *threshold > *current)) {
+    PLEDGER_TRY(check_may_give_access(context));
     PLEDGER_TRY(context.consents.require(
         call->clerk.name, threshold ? "raise the approval amount to " + to_string(*threshold)
                                     : "stop requiring approvals"));

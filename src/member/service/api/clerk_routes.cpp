@@ -2,9 +2,6 @@
 #include <absl/strings/str_join.h>
 #include <fmt/format.h>
 
-#include <set>
-
-#include "service/api/open_requests.h"
 #include "service/api/routes.h"
 #include "service/clerks/password.h"
 
@@ -14,7 +11,6 @@ namespace {
 using nlohmann::json;
 
 constexpr size_t kMaxTrailEntries = 1'000;
-constexpr size_t kMaxStaffBytes = Staff::kMaxClerks * 200;
 
 // What is absent stays as it is.
 struct Change {
@@ -50,8 +46,18 @@ Result<Clerk> named(const Context& context, const Call& call) {
   return *clerk;
 }
 
-Result<> check_consent(Context& context, const Call& call, const Clerk& before,
+bool gains_role_or_token(const Clerk& before, const Clerk& after) {
+  const auto is_gained = [&](Role role) { return after.may(role) && !before.may(role); };
+  return std::ranges::any_of(kAllRoles, is_gained) || (after.token && after.token != before.token);
+}
+
+Result<> check_allowed(Context& context, const Call& call, const Clerk& before,
                        const Clerk& after) {
+  if (gains_role_or_token(before, after)) PLEDGER_TRY(check_may_give_access(context));
+  // Even a restored store may be an old image of one, and no confirmation shows a password.
+  if (after.password_hash != before.password_hash && !after.password_hash.empty()) {
+    PLEDGER_TRY(check_caught_up(context));
+  }
   if (!context.approvals.threshold()) return {};
   PLEDGER_TRY(context.staff.check_update(after));  // A call that fails must use up no consent.
   return context.consents.require(call.clerk.name, before, after);
@@ -63,14 +69,10 @@ Result<Change> read_change(Input& body) {
   PLEDGER_TRY(body.check());
   if (change.password) PLEDGER_TRY(check_new_password(*change.password));
   if (!names) return change;
-  std::set<Role> roles;
-  for (const std::string& name : *names) {
-    const auto role = parse_role(name);
-    PLEDGER_TRY(role);
-    roles.insert(*role);
-  }
-  change.roles.emplace(roles.begin(), roles.end());
-  return change;
+  return parse_roles(*names).map([&](std::vector<Role> roles) {
+    change.roles = std::move(roles);
+    return change;
+  });
 }
 
 // Hashes the change's password, then calls `then(apply)`, where `apply(clerk)` makes the change.
@@ -111,7 +113,7 @@ Result<> add(Context& context, const Call::Ptr& call) {
   return prepare(context, call, *change, [&context, call, name](auto apply) -> Result<> {
     const Clerk clerk = apply(Clerk{.name = *name});
     PLEDGER_TRY(context.staff.check_add(*name));
-    PLEDGER_TRY(check_consent(context, *call, {.name = *name}, clerk));
+    PLEDGER_TRY(check_allowed(context, *call, {.name = *name}, clerk));
     PLEDGER_TRY(context.staff.add(clerk));
     context.reply_to_change_of_access(
         call,
@@ -130,7 +132,7 @@ Result<> update(Context& context, const Call::Ptr& call) {
     const auto before = named(context, *call);
     PLEDGER_TRY(before);
     const Clerk clerk = apply(*before);
-    PLEDGER_TRY(check_consent(context, *call, *before, clerk));
+    PLEDGER_TRY(check_allowed(context, *call, *before, clerk));
     PLEDGER_TRY(context.staff.update(clerk));
     if (clerk.password_hash != before->password_hash) {
       context.sessions.end_all_of(clerk.name, "an administrator set a new password for you");
@@ -143,7 +145,7 @@ Result<> update(Context& context, const Call::Ptr& call) {
 Result<> remove(Context& context, const Call::Ptr& call) {
   const auto clerk = named(context, *call);
   PLEDGER_TRY(clerk);
-  PLEDGER_TRY(check_consent(context, *call, *clerk, {.name = clerk->name}));
+  PLEDGER_TRY(check_allowed(context, *call, *clerk, {.name = clerk->name}));
   PLEDGER_TRY(context.staff.remove(clerk->name));
   context.sessions.end_all_of(clerk->name, "an administrator removed your access");
   context.reply_to_change_of_access(call, std::string(AuditTrail::kRemoved) + clerk->name,
@@ -156,7 +158,7 @@ Result<> set_token(Context& context, const Call::Ptr& call, std::optional<std::s
   PLEDGER_TRY(before);
   Clerk clerk = *before;
   clerk.token = token ? std::optional(hash_token(*token)) : std::nullopt;
-  PLEDGER_TRY(check_consent(context, *call, *before, clerk));
+  PLEDGER_TRY(check_allowed(context, *call, *before, clerk));
   PLEDGER_TRY(context.staff.update(clerk));
   // While the answer waits for its mark, the ledger may show that this store was put back.
   const auto check_holds = [&context, hash = clerk.token] {
@@ -175,62 +177,6 @@ Result<> issue_token(Context& context, const Call::Ptr& call) {
 
 Result<> revoke_token(Context& context, const Call::Ptr& call) {
   return set_token(context, call, std::nullopt);
-}
-
-Result<std::map<std::string, std::vector<Role>>> read_clerks(std::vector<Input> listed) {
-  std::map<std::string, std::vector<Role>> clerks;
-  for (Input& clerk : listed) {
-    const std::string name = clerk.text("name");
-    const auto change = read_change(clerk);
-    PLEDGER_TRY(change);
-    clerks[name] = change->roles.value_or(std::vector<Role>());
-  }
-  return clerks;
-}
-
-Result<> list_unconfirmed(Context& context, const Call::Ptr& call) {
-  PLEDGER_TRY(check_caught_up(context));
-  return list_open(context, call, context.wallet.unconfirmed_entries());
-}
-
-// Whether the clerks and the policy that are now in force would have let it through.
-bool would_pass_today(const Context& context, const RequestState& state) {
-  if (state.clerk == wallet::kWalletsOwnName || !state.approver.empty()) return true;
-  const Clerk* clerk = context.staff.find(state.clerk);
-  return clerk != nullptr && clerk->may(Role::enter) &&
-         !context.approvals.is_needed_for(state.request);
-}
-
-// The administrator restates the clerks and the policy, so that the confirmation holds for what
-// they looked at and nothing else.
-Result<> confirm_restore(Context& context, const Call::Ptr& call) {
-  Input body = body_of(*call);
-  const auto clerks = read_clerks(body.objects("clerks", Staff::kMaxClerks));
-  const bool withdraws = body.flag("withdraw_requests");
-  bool plugins_agree = true;
-  for (const auto& plugin : context.plugins.all()) {
-    const Result<bool> agrees = plugin->agrees_with_policy(context, body);
-    PLEDGER_TRY(agrees);
-    plugins_agree &= *agrees;
-  }
-  const auto threshold = read_threshold(body);
-  PLEDGER_TRY(threshold);
-  PLEDGER_TRY(clerks);
-  // Catching up could otherwise find the restore again, and end the credentials issued meanwhile.
-  if (!context.wallet.ready()) return fail("catching_up", "confirm once the wallet has caught up");
-  const auto is_same = [](const auto& stated, const auto& held) {
-    return stated.first == held.first && stated.second == held.second.roles;
-  };
-  if (!plugins_agree || *threshold != context.approvals.threshold() ||
-      !std::ranges::equal(*clerks, context.staff.all(), is_same)) {
-    return fail("conflict", "these are not the clerks, roles and policy that are in force");
-  }
-  PLEDGER_TRY(context.restore.confirm());
-  context.wallet.confirm_entries(
-      [&](const RequestState& state) { return !withdraws && would_pass_today(context, state); },
-      call->clerk.name);
-  context.reply_to_change_of_access(call, AuditTrail::kConfirmedRestore, json::object());
-  return {};
 }
 
 Result<> list_audit_trail(Context& context, const Call::Ptr& call) {
@@ -263,9 +209,7 @@ Routes clerk_routes() {
           {"DELETE", "/v1/clerks/{name}", Role::administer, remove},
           without_body({"POST", "/v1/clerks/{name}/token", Role::administer, issue_token}),
           {"DELETE", "/v1/clerks/{name}/token", Role::administer, revoke_token},
-          with_query({"GET", "/v1/audit-trail", Role::administer, list_audit_trail}),
-          with_query({"GET", "/v1/restore/requests", Role::administer, list_unconfirmed}),
-          {"POST", "/v1/restore/confirm", Role::administer, confirm_restore, kMaxStaffBytes}};
+          with_query({"GET", "/v1/audit-trail", Role::administer, list_audit_trail})};
 }
 
 }  // namespace pledger::service

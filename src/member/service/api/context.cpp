@@ -138,11 +138,16 @@ void Context::reply_when_handed_over(Call::Ptr call, nlohmann::json body, net::H
 
 void Context::reply_to_change_of_access(Call::Ptr call, std::string action, nlohmann::json body,
                                         unsigned status, std::function<Result<>()> check_holds) {
-  constexpr std::chrono::seconds kPatience{10};
   audit_trail.add(call->clerk.name, std::move(action));
-  restore.on_change_by(call->clerk.name);
+  restore.on_change_by_clerk();
   handover.save();
   wallet.store().when_durable([] {});
+  reply_when_recorded(std::move(call), std::move(body), status, std::move(check_holds));
+}
+
+void Context::reply_when_recorded(Call::Ptr call, nlohmann::json body, unsigned status,
+                                  std::function<Result<>()> check_holds) {
+  constexpr std::chrono::seconds kPatience{10};
   const std::optional<Error> problem = health.problem();
   const bool may_come = !problem || problem->code == "catching_up";
   marks.when_recorded(may_come ? kPatience : Duration{},

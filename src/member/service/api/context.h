@@ -61,6 +61,9 @@ struct Context {
   // If `check_holds` fails by then, its error is the answer.
   void reply_to_change_of_access(Call::Ptr call, std::string action, nlohmann::json body,
                                  unsigned status = 200, std::function<Result<>()> check_holds = {});
+  // The same answer, for a call that repeats such a change.
+  void reply_when_recorded(Call::Ptr call, nlohmann::json body, unsigned status = 200,
+                           std::function<Result<>()> check_holds = {});
 
   // Runs a slice of long work for `call` in its turn, once the caller has taken most of what was
   // written to it. It never does if the caller leaves first. An error becomes the reply.

@@ -19,6 +19,7 @@ struct Listing {
   size_t limit = 0;
   bool is_oldest_first = true;
   std::optional<wallet::Ticket> passed;  // The last request that was looked at.
+  json beside;
   Slots::Slot slot{};
   std::vector<std::pair<RequestState, bool /*is a pair*/>> listed{};
 
@@ -60,6 +61,7 @@ struct Listing {
   // Whoever sees a request here may rely on it, so it must be saved.
   void reply(json next_after) {
     json rest{{"count", requests.size()}, {"next_after", std::move(next_after)}};
+    rest.update(beside);
     context.wallet.store().when_durable([&context = context, call = call,
                                          listed = std::move(listed),
                                          rest = std::move(rest)]() mutable {
@@ -79,7 +81,7 @@ struct Listing {
 
 }  // namespace
 
-Result<> list_open(Context& context, const Call::Ptr& call, const Requests& requests) {
+Result<> list_open(Context& context, const Call::Ptr& call, const Requests& requests, json beside) {
   Input query = query_of(*call);
   const size_t limit = query.number("limit", 1, kMaxListed).value_or(50);
   const std::string order = query.optional_text("order").value_or("oldest");
@@ -90,7 +92,9 @@ Result<> list_open(Context& context, const Call::Ptr& call, const Requests& requ
   if (order != "oldest" && order != "newest") {
     return fail("bad_request", "`order` is oldest or newest");
   }
-  Listing{context, call, requests, std::move(*search), limit, order == "oldest", after}.take_turn();
+  Listing{context,           call,  requests,         std::move(*search), limit,
+          order == "oldest", after, std::move(beside)}
+      .take_turn();
   return {};
 }
 

@@ -6,7 +6,8 @@
 namespace pledger::service {
 
 // Answers with a page of `requests`, which are the wallet's pending or held ones.
-Result<> list_open(Context& context, const Call::Ptr& call,
-                   const wallet::RecordsByTicket& requests);
+// The answer also has the values in `beside`.
+Result<> list_open(Context& context, const Call::Ptr& call, const wallet::RecordsByTicket& requests,
+                   nlohmann::json beside = nlohmann::json::object());
 
 }  // namespace pledger::service

@@ -44,11 +44,12 @@ TEST_F(Outage, ARestartedWalletShowsWhatItLastKnewAsThatAndNothingElse) {
   loop.run_for(2s);
   const json history = get("/v1/history")["entries"];
   const ledger::SealHeader last = ledger.seals().back().header;
+  ASSERT_TRUE(Staff::install(*storage, {"admin", {Role::view}, "", hash_token("admin")}));
   stop_ledger();
   restart();
   ledger.seal(true);
 
-  const json known = get("/v1/history/last-known");
+  const json known = call("admin", "GET /v1/history/last-known").json();
   EXPECT_EQ(known["as_of"], (json{{"seal", last.number}, {"time", time_text(last.unix_time_ms)}}));
   EXPECT_EQ(known["entries"], history);
   EXPECT_EQ(known["entries"][0]["balances"]["drawn"], "310.00");
@@ -148,6 +149,92 @@ TEST_F(OldImageInAnOutage, TheAdministratorCanWithdrawAllThatItTook) {
   restart();
   EXPECT_EQ(drawn(), "310.00");
   EXPECT_EQ(shown_draw("BY-A-STOLEN-TOKEN")["reason"]["code"], "withdrawn");
+}
+
+TEST_F(OldImageInAnOutage, ItsCredentialsCanTakeAccessAwayAndGiveNone) {
+  const json password = {{"password", "chosen on the image"}};
+  ASSERT_EQ(call("almighty", "PUT /v1/policy", {{"approval_above", "50"}}).status, 202);
+  for (const auto& [line, body] : std::vector<std::pair<std::string, json>>{
+           {"PATCH /v1/clerks/viewer", password},
+           {"PATCH /v1/clerks/nobody", {{"roles", {"view"}}}},
+           {"POST /v1/clerks/viewer/token", {}},
+           {"POST /v1/clerks", {{"name", "heir"}, {"roles", {"view"}}}},
+           {"PUT /v1/session/password",
+            {{"password", "old"}, {"new_password", "chosen on the image"}}},
+           {"PUT /v1/policy", {{"approval_above", "51"}}}}) {
+    EXPECT_EQ(call("almighty", line, body).code(), "catching_up") << line;
+  }
+  EXPECT_EQ(call("almighty", "PATCH /v1/clerks/both", {{"roles", {"view"}}}).status, 202);
+  EXPECT_EQ(call("almighty", "DELETE /v1/clerks/enterer/token").status, 202);
+  EXPECT_EQ(call("almighty", "DELETE /v1/clerks/viewer").status, 202);
+}
+
+TEST_F(OldImageInAnOutage, ItShowsARemovedClerkNoHistory) {
+  EXPECT_EQ(call("both", "GET /v1/history/last-known").code(), "catching_up");
+}
+
+TEST_F(OldImageInAnOutage, TheConfirmationAlsoDecidesOnWhatAwaitsApproval) {
+  ASSERT_EQ(call("administrator", "PUT /v1/policy", {{"approval_above", "50"}}).status, 202);
+  EXPECT_EQ(enter(draw("REMOVED", "100"), "both").status, 202);
+  EXPECT_EQ(enter(draw("SOUND", "200")).status, 202);
+  let_the_administrator_in();
+  EXPECT_EQ(shown("/v1/restore/requests")["count"], 2);
+  ASSERT_EQ(call("admin", "DELETE /v1/clerks/both").status, 200);
+  ASSERT_EQ(send(confirmation_of_restore()).status, 200);
+
+  EXPECT_EQ(decide("admin", "approve", draw("REMOVED", "100")).code(), "not_awaiting_approval");
+  EXPECT_EQ(decide("admin", "approve", draw("SOUND", "200")).code(), "");
+  EXPECT_EQ(drawn(), "510.00");
+  EXPECT_EQ(shown_draw("REMOVED")["reason"]["code"], "withdrawn");
+}
+
+TEST_F(OldImageInAnOutage, ANamesakeDoesNotVouchForARemovedClerksEntry) {
+  EXPECT_EQ(enter(draw("REMOVED", "1"), "both").status, 202);
+  let_the_administrator_in();
+  ASSERT_EQ(call("admin", "DELETE /v1/clerks/both").status, 200);
+  ASSERT_EQ(call("admin", "POST /v1/clerks", {{"name", "both"}, {"roles", {"enter"}}}).status, 201);
+  ASSERT_EQ(send(confirmation_of_restore()).status, 200);
+  EXPECT_EQ(drawn(), "310.00");
+}
+
+// The image has saved a file of the removed clerk, and has entered only some of it.
+class OldImageWithAFile : public OldImageInAnOutage {
+ protected:
+  void SetUp() override {
+    OldImageInAnOutage::SetUp();
+    std::string file = "reference,operation,amount\n";
+    for (int row = 0; row < kRows; ++row) file += "R-" + std::to_string(row) + ",draw,0.01\n";
+    const auto reply = begin(request_by("both", "POST /v1/imports?name=long.csv", file));
+    const auto is_saved = [&] { return !storage->list("imports.2", {})->empty(); };
+    ASSERT_TRUE(loop.run_until(is_saved, 10s));
+    put_back(storage->after_power_cut());
+    stop_ledger(false);
+    wait_until_ready();
+    ASSERT_LT(shown("/v1/restore/requests")["count"], kRows);
+  }
+  void expect_all_to_be_withdrawn() {
+    restart();
+    loop.run_for(2min);
+    EXPECT_EQ(drawn(), "310.00");
+    EXPECT_EQ(shown("/v1/imports")["imports"][0]["rejected"], kRows);
+  }
+
+  static constexpr int kRows = 7'000;
+};
+
+TEST_F(OldImageWithAFile, TheRestIsListedAndIsWithdrawnWithItsClerk) {
+  EXPECT_EQ(shown("/v1/restore/requests")["files"],
+            json::array({{{"name", "long.csv"}, {"entered_by", "both"}}}));
+  ASSERT_EQ(call("admin", "DELETE /v1/clerks/both").status, 200);
+  ASSERT_EQ(send(confirmation_of_restore()).status, 200);
+  expect_all_to_be_withdrawn();
+}
+
+TEST_F(OldImageWithAFile, WithdrawingAllTakesTheRestToo) {
+  json stated = json::parse(confirmation_of_restore().body);
+  stated["withdraw_requests"] = true;
+  ASSERT_EQ(call("admin", "POST /v1/restore/confirm", stated).status, 200);
+  expect_all_to_be_withdrawn();
 }
 
 TEST_F(Outage, AStoreThatKnowsOfItsRestoreStaysClosed) {

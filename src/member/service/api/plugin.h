@@ -10,6 +10,14 @@ namespace pledger::service {
 
 struct Retry;
 
+// A file that is saved, and of which the wallet has yet to enter some rows.
+struct UnfinishedFile {
+  wallet::FileId id;
+  std::string name;
+  std::string clerk;
+  uint64_t entered_ms = 0;
+};
+
 // Every function is optional. Used from the wallet's loop, but `show_details` and `add_to_view` may
 // run on any thread.
 class Plugin {
@@ -25,6 +33,7 @@ class Plugin {
   virtual Routes routes() const { return {}; }
   // Whether it has work under way that no call waits for, and that is not yet a request.
   virtual bool has_work() const { return false; }
+  virtual Result<> add_unfinished(std::vector<UnfinishedFile>& /*files*/) const { return {}; }
   // Reads whichever of its own rules for clerks the confirmation of a restore restates.
   virtual Result<bool> agrees_with_policy(Context& /*context*/, Input& /*stated*/) const {
     return true;

@@ -363,6 +363,54 @@ TEST_F(PutBack, AnImageFromBeforeDeclarationsNoticesItsSuccessorAfterAMarkOfItsO
   EXPECT_EQ(enter(draw("a", "1")).code(), "not_signed_in");
 }
 
+// Release 0.4 ran it, and it had met a second copy.
+class ImageFromBeforeDeclarations : public PutBack {
+ protected:
+  void SetUp() override {
+    const uint64_t generation = Provenance::load(*old_)->generation;
+    ASSERT_TRUE((Provenance{.generation = generation, .has_place = true}.save(*old_)));
+    ASSERT_TRUE(old_->apply_and_sync(
+        {.tables = {{"provenance.1", {{Bytes{1}, std::nullopt}, {Bytes{3}, std::nullopt}}}}}));
+  }
+  void let_an_undeclared_store_make_a_mark() {
+    const Image other = std::make_shared<wallet::MemoryStorage>();
+    ASSERT_TRUE(Staff::install(*other, admin_) && Provenance{.has_place = true}.save(*other));
+    ASSERT_FALSE(is_restored_on(other));
+    ASSERT_EQ(call("admin", "POST /v1/clerks", {{"name", "joiner"}}).status, 201);
+  }
+
+  Image old_ = take_image();
+};
+
+TEST_F(ImageFromBeforeDeclarations, TakesAStoreThatItNeverMetForItsSuccessor) {
+  let_an_undeclared_store_make_a_mark();
+  EXPECT_TRUE(is_restored_on(old_));
+  EXPECT_EQ(enter(draw("a", "1")).code(), "not_signed_in");
+}
+
+TEST_F(ImageFromBeforeDeclarations, GoesByDeclarationsOnceItHasCaughtUp) {
+  ASSERT_FALSE(is_restored_on(old_));
+  const Image upgraded = take_image();
+  let_an_undeclared_store_make_a_mark();
+  EXPECT_FALSE(is_restored_on(upgraded));
+}
+
+TEST_F(PutBack, ConfirmingAWalletThatWasNeverRestoredChangesNothing) {
+  const json trail = administer("GET /v1/audit-trail").json();
+  EXPECT_EQ(send(confirmation_of_restore("administrator")).status, 200);
+  EXPECT_EQ(administer("GET /v1/audit-trail").json(), trail);
+}
+
+TEST_F(PutBack, AnImageThatLacksARequestWhichAwaitsApprovalIsNoticed) {
+  require_approval_above("100");
+  const Image before = take_image();
+  ASSERT_EQ(enter(draw("held", "200")).status, 202);
+  cut_power_and_restart();
+  loop.run_for(10s);
+  EXPECT_FALSE(is_restored_on(storage->after_power_cut()));
+  EXPECT_TRUE(is_restored_on(before));
+}
+
 TEST_F(PutBack, ATrialRestoreThatNobodyChangesReplacesNoStore) {
   const Image live = take_image();
   ASSERT_TRUE(is_restored_on(from_seed()));
@@ -430,10 +478,11 @@ TEST_F(PutBack, ARemovedClerkCannotTakeOverTheAdminThatAnImageIsAboutToSpare) {
       Restore::reset_administrator(*before, {.administrator = admin_, .issued_at = ledgers_end()}));
   for (auto& relay : network.relays) relay.silent = true;
   start_on(before);
-  const std::string taken = call("almighty", "POST /v1/clerks/admin/token").json()["token"];
+  EXPECT_EQ(call("almighty", "POST /v1/clerks/admin/token").code(), "catching_up");
   for (auto& relay : network.relays) relay.silent = false;
   wait_until_ready();
-  EXPECT_EQ(call(taken, "GET /v1/session").code(), "not_signed_in");
+  EXPECT_EQ(call("almighty", "POST /v1/clerks/admin/token").code(), "not_signed_in");
+  EXPECT_EQ(call("admin", "GET /v1/session").code(), "");
 }
 
 // The ledger has the declaration of an earlier restore, which the image has yet to read.
@@ -494,10 +543,29 @@ TEST_F(RestoredTwice, AnImageWithSuchATokenEndsItIfItWasRevokedSince) {
   EXPECT_EQ(call("admin", "GET /v1/session").code(), "");
 }
 
-// Nobody has declared this restore, so whoever asks for the token may have been removed since.
+// The image is of a restored store, which has gone on since.
 TEST_F(RestoredTwice, ATokenThatIsEndedWhileItsCallWaitsIsNotHandedOut) {
-  start_on(image_);
-  EXPECT_EQ(administer("POST /v1/clerks/enterer/token").code(), "restored");
+  put_back(image_);
+  const Image unconfirmed = take_image();
+  ASSERT_EQ(call("admin", "DELETE /v1/clerks/nobody").status, 200);
+  start_on(unconfirmed);
+  EXPECT_EQ(call("admin", "POST /v1/clerks/enterer/token").code(), "restored");
+}
+
+TEST_F(RestoredTwice, NoPasswordIsSetBeforeCatchingUp) {
+  set_silent(true);
+  put_back(image_);
+  EXPECT_EQ(call("admin", "PATCH /v1/clerks/enterer", {{"password", "long enough to do"}}).code(),
+            "catching_up");
+}
+
+TEST_F(PutBack, ATrialRestoreSendsNoMarkForWhatAwaitsApproval) {
+  require_approval_above("100");
+  ASSERT_EQ(enter(draw("held", "200")).status, 202);
+  const size_t sent = transactions_sent().size();
+  put_back(storage->after_power_cut());
+  loop.run_for(10s);
+  EXPECT_EQ(transactions_sent().size(), sent);
 }
 
 TEST_F(PutBack, AMarkLooksLikeADrawAndIsInNoHistory) {

@@ -138,7 +138,7 @@ Router::Router(const Plugins& plugins) {
   const auto add = [this](Routes more) { std::ranges::move(more, std::back_inserter(routes_)); };
   for (const auto group :
        {request_routes, approval_routes, clerk_routes, history_routes, member_routes,
-        operator_routes, page_routes, recovery_routes, session_routes}) {
+        operator_routes, page_routes, recovery_routes, restore_routes, session_routes}) {
     add(group());
   }
   for (const auto& plugin : plugins.all()) add(plugin->routes());

@@ -14,7 +14,13 @@ Routes operator_routes();
 Routes page_routes();
 Routes recovery_routes();
 Routes request_routes();
+Routes restore_routes();
 Routes session_routes();
+
+// For any change that gives a role or a token, or loosens the policy. A store that has not
+// caught up may be an old image, whose caller was removed since, and the change would outlast the
+// confirmation of that restore.
+Result<> check_may_give_access(const Context& context);
 
 // Reads `approval_above`, and checks `body`: read its other values first.
 Result<std::optional<notes::Amount>> read_threshold(Input& body);

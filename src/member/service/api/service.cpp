@@ -38,6 +38,7 @@ Result<> Service::start(Setup setup, wallet::Ports ports) {
   PLEDGER_TRY(context_->recent_calls.load());
   PLEDGER_TRY(context_->staff.load());
   PLEDGER_TRY(context_->restore.load());
+  wallet_->when_ready([this] { context_->restore.on_caught_up(); });
   for (const Repair& restore : context_->setup.restores) PLEDGER_TRY(make_once(restore));
   PLEDGER_TRY(context_->handover.load(!context_->restore.is_unconfirmed()));
   PLEDGER_TRY(context_->approvals.load());

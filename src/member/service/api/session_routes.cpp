@@ -122,6 +122,7 @@ Result<> change_password(Context& context, const Call::Ptr& call) {
   const std::string new_password = body.text("new_password");
   PLEDGER_TRY(body.check());
   PLEDGER_TRY(check_new_password(new_password));
+  PLEDGER_TRY(check_caught_up(context));  // In an old image, the password may be a stolen one.
   return with_password(context, call, call->clerk.name, password, new_password,
                        [&context, call](Clerk clerk, const std::string& new_hash) -> Result<> {
                          clerk.password_hash = new_hash;

@@ -77,6 +77,15 @@ TEST_F(Unconfirmed, AnApproverWithNewCredentialsCanConsentToAColleagues) {
   EXPECT_TRUE(call("admin", "POST /v1/clerks/enterer/token").json().contains("token"));
 }
 
+TEST_F(Unconfirmed, TheConfirmationRestatesWhetherPaybacksRepayUnasked) {
+  restore(storage->after_power_cut());
+  json stated = json::parse(confirmation_of_restore().body);
+  stated["repay_unasked"] = true;
+  EXPECT_EQ(call("admin", "POST /v1/restore/confirm", stated).code(), "conflict");
+  stated["repay_unasked"] = false;
+  EXPECT_EQ(call("admin", "POST /v1/restore/confirm", stated).status, 200);
+}
+
 TEST_F(Unconfirmed, AFileWaitsForTheConfirmationAndThenFollowsThePolicyOfThatDay) {
   set_validators(Validator::unavailable);
   const auto upload = begin(request_by("enterer", "POST /v1/imports", draws(7000, "0.02")));

@@ -12,6 +12,7 @@ namespace {
 // With a threshold, no clerk alone can enter a large request. There is none by default, since a new
 // wallet has one clerk. Set it once there is an approver. See journal/clerks-service.md.
 constexpr const char* kThresholdTable = "approval_threshold.1";
+constexpr const char* kWithdrawnFilesTable = "withdrawn_files.1";  // Who withdrew each.
 
 const Bytes kOnlyRow = {0};
 
@@ -77,7 +78,29 @@ Result<> Approvals::check_room_for(std::span<const wallet::Request> requests,
 
 Result<> Approvals::enter_many(std::vector<wallet::Order> orders, wallet::FileId file) {
   for (wallet::Order& order : orders) apply_rules(order);
-  return wallet_.enter_file(std::move(orders), {}, {}, file);
+  const auto withdrawer = wallet_.store().get_as<std::string>(kWithdrawnFilesTable, encode(file));
+  PLEDGER_TRY(withdrawer);
+  return *withdrawer ? enter_withdrawn(std::move(orders), file, **withdrawer)
+                     : wallet_.enter_file(std::move(orders), {}, {}, file);
+}
+
+void Approvals::withdraw_rest_of(wallet::FileId file, const std::string& administrator) {
+  wallet_.store().put(kWithdrawnFilesTable, encode(file), encode(administrator));
+}
+
+// Each row is held and declined in one task. One that repeats another request leaves that alone.
+Result<> Approvals::enter_withdrawn(std::vector<wallet::Order> orders, wallet::FileId file,
+                                    const std::string& administrator) {
+  if (!wallet_.ready()) return fail("catching_up", "the wallet has yet to catch up");
+  for (wallet::Order& order : orders) order.needs_approval = true;
+  const wallet::RecordsByTicket& held = wallet_.held();
+  const auto last = held.empty() ? std::nullopt : std::optional(held.rbegin()->first);
+  PLEDGER_TRY(wallet_.enter_file(std::move(orders), {}, {}, file));
+  std::vector<wallet::Request> rows;
+  for (auto row = last ? held.upper_bound(*last) : held.begin(); row != held.end(); ++row) {
+    rows.push_back(row->second->request());
+  }
+  return wallet_.decline(rows, wallet::Outcome::withdrawn, administrator);
 }
 
 Result<> Approvals::approve(std::span<const Restated> requests, const Clerk& approver) {

@@ -43,6 +43,8 @@ class Approvals {
                           const std::vector<bool>& try_again) const;
   // Rows of a file, in order. `find` tells what each became.
   Result<> enter_many(std::vector<wallet::Order> orders, wallet::FileId file);
+  // Those of its rows that are entered from now on are withdrawn in the administrator's name.
+  void withdraw_rest_of(wallet::FileId file, const std::string& administrator);
 
   // The approver restates each request, so an approval holds for that content and no other. A pair
   // must be named as one, or else by both its halves.
@@ -67,6 +69,8 @@ class Approvals {
   wallet::Order order_for(const wallet::Request& request, const std::string& clerk,
                           bool try_again) const;
   void apply_rules(wallet::Order& order) const;
+  Result<> enter_withdrawn(std::vector<wallet::Order> orders, wallet::FileId file,
+                           const std::string& administrator);
   // Fails unless all await approval.
   Result<Held> find_held(std::span<const Restated> restated, const Clerk& clerk) const;
   // `held` has the request that each of `restated` names.

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <set>
 
 #include "crypto/hash.h"
 #include "crypto/random.h"
@@ -22,6 +23,16 @@ Result<Role> parse_role(std::string_view text) {
     if (text == to_string(role)) return role;
   }
   return fail("bad_request", "a role is one of view, enter, approve and administer");
+}
+
+Result<std::vector<Role>> parse_roles(const std::vector<std::string>& texts) {
+  std::set<Role> roles;
+  for (const std::string& text : texts) {
+    const auto role = parse_role(text);
+    PLEDGER_TRY(role);
+    roles.insert(*role);
+  }
+  return std::vector(roles.begin(), roles.end());
 }
 
 std::string random_token() { return to_hex(crypto::random<TokenHash>()); }

@@ -15,6 +15,7 @@ inline constexpr std::array kAllRoles = {Role::view, Role::enter, Role::approve,
 
 std::string_view to_string(Role role);
 Result<Role> parse_role(std::string_view text);
+Result<std::vector<Role>> parse_roles(const std::vector<std::string>& texts);  // Sorted, each once.
 
 using TokenHash = Digest<struct TokenHashTag>;
 

@@ -12,6 +12,7 @@ constexpr uint8_t kFileVersion = 1;
 const Bytes kProvenanceKey = {0};
 const Bytes kSuccessionKey = {1};  // Stores of release 0.4 and earlier lack this row and the next.
 const Bytes kClearedAtKey = {2};
+const Bytes kSuspectsKey = {3};  // Those of release 0.5 lack this one too.
 
 struct FirstRow {
   uint64_t generation = 0;
@@ -42,9 +43,14 @@ Result<Provenance> provenance_in(auto& store) {
       .has_met_other_copy = first->has_place};
   const auto cleared_at = row_or(store, kClearedAtKey, ledger::Position{0});
   PLEDGER_TRY(cleared_at);
+  const auto declared = store.get(kProvenanceTable, kSuccessionKey);
+  PLEDGER_TRY(declared);
+  const auto suspects = row_or(store, kSuspectsKey, first->has_place && !*declared);
+  PLEDGER_TRY(suspects);
   return row_or(store, kSuccessionKey, implied).map([&](const Succession& succession) {
     return Provenance{first->generation, first->stage, first->has_new_administrator,
-                      first->has_place,  succession,   *cleared_at};
+                      first->has_place,  succession,   *cleared_at,
+                      *suspects};
   });
 }
 
@@ -68,13 +74,15 @@ Result<> Provenance::save(wallet::Storage& storage) const {
   return storage.apply_and_sync({.tables = {{kProvenanceTable,
                                              {{kProvenanceKey, first_row_of(*this)},
                                               {kSuccessionKey, encode(succession)},
-                                              {kClearedAtKey, encode(cleared_at)}}}}});
+                                              {kClearedAtKey, encode(cleared_at)},
+                                              {kSuspectsKey, encode(suspects_strangers)}}}}});
 }
 
 void Provenance::save(wallet::Store& store) const {
   store.put(kProvenanceTable, kProvenanceKey, first_row_of(*this));
   store.put(kProvenanceTable, kSuccessionKey, encode(succession));
   store.put(kProvenanceTable, kClearedAtKey, encode(cleared_at));
+  store.put(kProvenanceTable, kSuspectsKey, encode(suspects_strangers));
 }
 
 void Provenance::note(const Repair& repair) {

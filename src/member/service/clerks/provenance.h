@@ -47,6 +47,9 @@ struct Provenance {
   Succession succession{};
   // Every token and session that is in force was issued after every record before this position.
   ledger::Position cleared_at = 0;
+  // It is one of several copies from before stores declared themselves, and has not caught up since
+  // its upgrade. So any store that it had not met by then may be its successor.
+  bool suspects_strangers = false;
 
   // A store with no record has the default one.
   static Result<Provenance> load(wallet::Storage& storage);

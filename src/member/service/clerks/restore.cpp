@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "base/check.h"
 
 namespace pledger::service {
@@ -18,6 +20,11 @@ Result<> Restore::load() {
   const auto loaded = Provenance::load(store_);
   PLEDGER_TRY(loaded);
   provenance_ = *loaded;
+  if (provenance_.suspects_strangers) {
+    auto met = store_.list_as<wallet::StoreId>("other_stores.1");  // Release 0.4 wrote it.
+    PLEDGER_TRY(met);
+    stores_met_ = std::move(*met);
+  }
   // A leader holds all that its group ever committed, unless every member's disk was put back.
   if (const uint64_t seen = store_.is_replicated() ? read_generation(data_) : 0;
       provenance_.generation < seen) {
@@ -34,6 +41,10 @@ Result<> Restore::load() {
 
 void Restore::on_mark(const wallet::Marks::Seen& mark) {
   if (!mark.is_own) {
+    if (provenance_.suspects_strangers && !is_unconfirmed() &&
+        std::ranges::count(stores_met_, mark.store) == 0) {
+      on_stale(mark.position, "a store of this party that this one has never met");
+    }
     return mark.replaces ? on_declared_by_another(mark.position, *mark.replaces) : on_other_store();
   }
   if (mark.is_forgotten || (mark.replaces && provenance_.succession.step == undeclared)) {
@@ -80,6 +91,12 @@ void Restore::on_past_read() {
   provenance_.save(store_);
 }
 
+void Restore::on_caught_up() {
+  if (!std::exchange(provenance_.suspects_strangers, false)) return;
+  provenance_.save(store_);
+  store_.when_durable([] {});
+}
+
 // If the sign is later than the operator's credentials, it may stand for the change that ended
 // them.
 void Restore::on_stale(ledger::Position position, std::string_view sign) {
@@ -119,9 +136,7 @@ void Restore::set_step(Succession::Step step) {
   marks_.declare(step == declaring ? std::optional(replaced) : std::nullopt);
 }
 
-void Restore::on_change_by(std::string_view clerk) {
-  // In an image, this may be a clerk who was removed, and who now gives `admin` a token.
-  if (clerk != kFirstAdministrator && !is_unconfirmed()) provenance_.has_new_administrator = false;
+void Restore::on_change_by_clerk() {
   if (provenance_.succession.step == undeclared) set_step(declaring);
   on_change_of_access();
 }

@@ -39,9 +39,10 @@ class Restore {
   }
   // The wallet has read the party's whole past, and that is not empty.
   void on_past_read();
-  // Call it in the task in which this clerk changes a clerk or the policy. A restored store's first
+  void on_caught_up();
+  // Call it in the task in which a clerk changes a clerk or the policy. A restored store's first
   // such change, which may be the confirmation, declares it.
-  void on_change_by(std::string_view clerk);
+  void on_change_by_clerk();
   // The same for the operator's change, which declares nothing.
   void on_change_of_access();
   // Gives `admin` the repair's credentials. It is a change of access.
@@ -75,6 +76,7 @@ class Restore {
   std::filesystem::path data_;
   Workers* in_order_;
   Provenance provenance_;
+  std::vector<wallet::StoreId> stores_met_;  // Only while it suspects strangers.
 };
 
 }  // namespace pledger::service

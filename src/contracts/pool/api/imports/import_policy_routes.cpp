@@ -36,9 +36,11 @@ Result<> set_import_policy(Context& context, const Call::Ptr& call) {
 }  // namespace
 
 Result<bool> PoolPlugin::agrees_with_policy(Context& context, Input& stated) const {
-  if (!stated.has("requires_figures")) return true;
+  const bool repays = engine_of(context).lending().repays_unasked();
+  const bool agrees = !stated.has("repay_unasked") || stated.flag("repay_unasked") == repays;
+  if (!stated.has("requires_figures")) return agrees;
   return ImportProfiles(context.wallet.store()).requires_figures().map([&](bool are_required) {
-    return stated.flag("requires_figures") == are_required;
+    return stated.flag("requires_figures") == are_required && agrees;
   });
 }
 

@@ -1,0 +1,32 @@
+# COPY-1: an old image let ended credentials act
+
+**Fixed in part.** Seven of the row's eight scripts pass. What is left is under the last heading.
+
+**Found by** the tester of the operator's tools, the tester of wallets, and the trial of the known bugs.
+
+**How it showed.** An image from before a removal started, and had not caught up. The removed administrator set a colleague's password or token, and drew 90,000 after the restore was confirmed.
+A removed clerk read the history. Her request that awaited approval, and the rest of her file, outlasted `--withdraw-requests`. An image of 0.4 that had met a second copy was never noticed at all.
+
+**Cause.** A store cannot know that it is current until it has caught up. Until then it took every change of clerks, and the confirmation covered only pending requests.
+
+**Fix.** Until it has caught up, a store's credentials give nothing, and the confirmation decides on all that they began.
+
+- A change that gives a role or a token, or raises the approval amount, needs a wallet that has caught up, or one that has already ended its old credentials. A password always needs the first, since no confirmation shows it. This replaces the rule that a change by another clerk ends the sparing of `admin`.
+- Requests that await approval are early entries like any other. A namesake of a removed clerk no longer vouches for her entries.
+- Unfinished files are listed. If the confirmation withdraws one, each remaining row is entered as withdrawn, so it has an outcome on the ledger and can be tried again.
+- Only `admin` gets `last-known` before the wallet has caught up.
+- A store of 0.4 that had met a copy keeps that release's rule until it has caught up once: a mark of a store that it never met is a sign. Step 4 of the upgrade to 0.5 was wrong, since a restore with `--beside` replaces nothing. It is corrected.
+
+**Not chosen.** Early changes could be taken, and undone if the store proves old. Each kind of change would need its own undoing, and each request the history of the token that entered it.
+Making `wallet restore` require `--beside` or `--replace` would break every script that follows the manual to make a second copy.
+
+**Cost.** A wallet that restarts in an outage cannot add a clerk or replace a password or token until the ledger is back. It can still remove or revoke. Its named clerks see no last known balances. The store has two new kinds of row, whose absence means what 0.5 meant.
+
+**Tests.** `OldImageInAnOutage.*` and `OldImageWithAFile.*` in `outage_test.cpp`, of which the six new ones failed before the fix, and `ImageFromBeforeDeclarations.TakesAStoreThatItNeverMetForItsSuccessor`, which did too.
+
+## Still open
+
+- **A removal that never reached the ledger.** It is answered 202 with `recorded: false`, and the disk is then put back. The image and the ledger are bit for bit those of a wallet that merely restarted, as [GUARD-14](GUARD-14-image-before-an-unmarked-change.md) shows, so no rule can tell the two apart.
+  Refusing removals in an outage would keep the clerk in for certain. Treating every start as a restore would end every token at each restart.
+- **A lost wallet that is rebuilt by a plain `wallet restore`** is a second copy, and does not replace its own images. This belongs with COPY-4's rule, which needs its model first.
+- **Reading in an outage.** At an image that has not caught up, an ended token can still list open requests, and ask about a reference that it knows. Ended credentials of `admin` still get `last-known`.
