@@ -8,6 +8,7 @@
 
 **Fix.** Such a row is marked as half read. So is one whose unreadable sum is in another unit, and one that fills a loan column which its operation does not take. Its result has the operation `see-source` and no amount, and an upload refuses it by name.
 Every other left-out row is fully converted, now with its details even if its reference is bad.
+A result also showed a split payback as a wire. That ended when a wire's row came to be saved as the clerk gave it.
 
 **Not chosen.** Reading on past the flaw cannot work for a row whose cells have moved, and would ask about rows that are left out anyway.
 

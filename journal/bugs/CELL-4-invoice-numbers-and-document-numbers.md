@@ -3,12 +3,14 @@
 **Found by** the testers of files, of loans and of the wallet.
 
 **How it showed.** Under "Invoice No", a wire for INV-8 repaid INV-7, and the next one counted as imported before. With one amount of three empty, the wallet proposed a column of document numbers as the amounts.
+A reversal that restated 0.00 reversed a payback of 90,000.00.
 
-**Cause.** "Invoice No" is a heading of references, and a column had only one use. A column could be proposed for amounts only if over three quarters of its cells had one.
+**Cause.** "Invoice No" is a heading of references, and a column had only one use. A column could be proposed for amounts only if over three quarters of its cells had one. An amount of zero meant that none was stated.
 
 **Fix.** The column of references may name the loan as well. The wallet asks whether it does, and whether each invoice only ever gets one such row, with no proposal for either.
 A column that is headed like amounts may lack one more. A column of whole numbers is not proposed beside one with decimals, nor if all are long and of one length.
+A row is bad if completing it would change its amount.
 
 **Cost.** Two questions, once, for a bank's list under that heading.
 
-**Tests.** `Paybacks.AnInvoicesNumberIsTheReferenceOnlyIfAClerkSaysSoAndNamesItsLoan` and `Profiles.AnEmptyAmountNeverMakesDocumentNumbersTheAmounts` failed with the reader of 0.5.
+**Tests.** `Paybacks.AnInvoicesNumberIsTheReferenceOnlyIfAClerkSaysSoAndNamesItsLoan` and `Profiles.AnEmptyAmountNeverMakesDocumentNumbersTheAmounts` failed with the reader of 0.5. So did the reversal of 0.00 in `tests/api/loans_test.py`.

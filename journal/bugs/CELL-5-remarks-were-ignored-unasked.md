@@ -6,11 +6,12 @@
 
 **Cause.** A column of remarks, names or figures was ignored unless a cell had one of a list of words, or stood out.
 
-**Fix.** One question names every filled column that is neither read nor asked about by its values, with a few of its cells. The answer is saved for each column, so one that is first filled later asks then. No list of words has grown.
+**Fix.** One question names every filled column that is neither read nor asked about by its values, with a few of its cells. The answer is saved for each column, so one that is first filled later asks then. A known column for which the clerk stated another is not named. No list of words has grown.
 
 **Not chosen.** A question for each remark would let the clerk skip that row. But an unchanged layout would then ask every month.
 
 **Cost.** A file with any such column asks once, so a program that uploads one must confirm it once.
+That outdates two scripts, `earlier/public/sound_files_are_refused` and `earlier/reports/memo_of_two_lines_is_refused`. They expect a file with an unused column of remarks to be entered with no question, which is this bug. Their files have no bad row, and are read once the question is confirmed.
 
 **What is left.** Once a clerk has said that the column may be ignored, a later remark in it is caught only if it stands out or has a known word.
 

@@ -46,9 +46,7 @@ class ImportCommandTest(unittest.TestCase):
     def test_it_prints_the_wallets_reading_though_the_wallet_was_away(self) -> None:
         top = "Reference,Operation,Amount,Financed\n"
         self.file.write_text(top + "A-1,draw,1000.00,800.00\n")
-        ann, column = Clerk(self.admin, "ann"), "--amount-column=Financed"
-        asked = ann.run("import", self.file, column, exits=1)
-        ann.run("import", self.file, column, *asked.split("again with ")[1].split())
+        Clerk(self.admin, "ann").run("import", self.file, "--amount-column", "Financed")
         self.file.write_text(top + "A-2,draw,3000.00,2400.00\n")
         told = self.clerk_who_gets_through_every_second_time().run("import", self.file)
         self.assertIn("2400.00", told)

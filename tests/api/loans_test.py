@@ -14,7 +14,7 @@ from typing import Any
 import openpyxl
 from openpyxl.utils.datetime import CALENDAR_MAC_1904
 
-from described import Client
+from described import Client, Refusal
 from lines_test import listed, rows_in, wallet
 from local_cluster import LocalCluster, eventually, pledger, running_cluster
 
@@ -321,6 +321,10 @@ class LoansTest(unittest.TestCase):
             result = self.import_file(line.bank, file.encode())
             self.assertEqual(line.loans()["INV"]["owed"], owed)
             self.assertEqual(self.import_file(line.bank, result.encode()), result)
+        line.by_bank("pay", "LARGE", "9000")
+        with self.assertRaisesRegex(Refusal, "cannot be read"):
+            line.bank("previewImport",
+                      f"Ref,Type,Amount,To\nLARGE,reverse-payback,0.00,{line.name}\n".encode())
 
     def test_searches_find_closed_loans_as_they_stood(self) -> None:
         line = Line(self.cluster, 1)

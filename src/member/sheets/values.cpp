@@ -67,6 +67,13 @@ bool says_no(const std::string& text) {
 Values::Values(const Layout& layout, Doubts& doubts, Traits& traits)
     : layout_(layout), doubts_(doubts), traits_(traits), words_(*layout.form, layout.mapping) {
   for (const std::string& key : layout.keys) columns_.push_back({what_heading_says(key)});
+  for (const Column& stated : layout.form->columns) {
+    if (!layout.mapping.contains(stated.option())) continue;
+    for (size_t column = 0; column < columns_.size(); ++column) {
+      columns_[column].is_passed_over |=
+          std::ranges::count(stated.headings, layout.keys[column]) > 0;
+    }
+  }
 }
 
 bool Values::may_matter(size_t column) const {
@@ -123,7 +130,7 @@ void Values::look_at(const Record& record, size_t column, bool is_unused, Line& 
     traits_.note_figure(column, cell, record.look(column), line);
   if (is_remark) traits_.note_remark(column, cell, line);
   const auto note_unused = [&](bool passes) {
-    if (!is_unused) return;
+    if (!is_unused || seen.is_passed_over) return;
     seen.has_passed |= passes;
     seen.is_beside_names |= !std::ranges::all_of(line.texts, &std::string::empty);
     if (seen.examples.size() < (is_remark ? kMostRemarksShown : 1) &&

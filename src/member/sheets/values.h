@@ -29,7 +29,8 @@ class Values {
     std::vector<DoubtId> of_kinds;
     bool has_too_many = false;
     bool has_plain_value = false;
-    bool has_passed = false;            // An unused cell gets no question of its own.
+    bool is_passed_over = false;  // Its heading is known, and a clerk chose another column instead.
+    bool has_passed = false;      // An unused cell gets no question of its own.
     bool is_beside_names = false;       // Such rows take details, so the column may matter anew.
     std::vector<std::string> examples;  // Of the unused cells that say something.
     size_t rows = 0;

@@ -24,7 +24,7 @@ TEST(Columns, TwoThatCouldHoldTheReferencesAreAskedAboutIfTheyDiffer) {
 TEST(Columns, AStatedOneOutlastsAnotherStatementAndAnotherHeading) {
   const std::string top = "Document,Reference,Type,Amount";
   ReadOptions options{.mapping = {{"reference_column", "Document"}}};
-  options = {.profiles = {sheet_of(top + "\nD-1,P-1,draw,5", options)->profile}};
+  options = {.profiles = {read_sheet(as_bytes(top + "\nD-1,P-1,draw,5"), options)->profile}};
   EXPECT_EQ(code_of(top + ",Notes\nD-2,P-2,draw,5,", options), kAsks);
   options.mapping["draw_word"] = "Advance";
   EXPECT_THAT(read(top + "\nD-2,P-2,Advance,5", options), ElementsAre("draw D-2 5.00"));

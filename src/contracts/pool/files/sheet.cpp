@@ -225,11 +225,7 @@ void complete(Sheet& sheet, const std::map<uint32_t, pool::LedgerRequest>& reque
   for (const auto& [number, whole] : requests) {
     const auto rows = std::ranges::equal_range(sheet.rows, number, {}, &Row::number);
     if (rows.empty()) continue;  // It is left out.
-    pool::LedgerRequest& request = rows.back().request;
-    std::ranges::find(sheet.sums, request.operation, &Sum::operation)->total +=
-        whole.amount - request.amount;
-    request.amount = whole.amount;
-    request.details = whole.details;
+    rows.back().request.details = whole.details;
   }
 }
 

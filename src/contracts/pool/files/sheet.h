@@ -81,7 +81,7 @@ struct Sheet : Reading {
 // Among `detail_names`, it says that the file had wires.
 inline constexpr const char* kPrincipalOfWire = "principal";
 
-// Gives these rows the amounts and details that a wallet has worked out.
+// Gives these rows the details that a wallet has worked out.
 void complete(Sheet& sheet, const std::map<uint32_t, pool::LedgerRequest>& requests);
 
 // The codes are those of a Table, and bad_rows.

@@ -120,6 +120,12 @@ class Checks {
     if (sheet_.wires.contains(row.number)) stated["wired"] = to_string(request.amount);
     Input in(std::move(stated));
     PLEDGER_TRY(complete_about_loans(context_, in, {}, request));
+    // A call may omit a correction's amount, but a row always states it, even if it is 0.00.
+    if (request.amount != row.request.amount) {
+      return fail("conflict",
+                  fmt::format("the principal of what it corrects is {}, and not {}",
+                              to_string(request.amount), to_string(row.request.amount)));
+    }
     const pool::LedgerRequest whole = pool::from_wallet(request);
     if (whole.details != row.request.details) completed_[row.number] = whole;
     if (state && pool::vocabulary().same_content(request, state->request)) return {};
