@@ -60,6 +60,7 @@ class PoolRules : public Rules {
 
   // Of what an export's own word can be confirmed to mean, only a draw-and-pay has details.
   unsigned uses_of(const Line& line) const override {
+    if (line.texts.empty()) return 0;  // It was refused before its cells were read.
     const Verb* verb = words_->find(line.operation);
     const std::string& name = line.texts.at(kCounterparty);
     if (verb == nullptr && name.empty()) return 0;

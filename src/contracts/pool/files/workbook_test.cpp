@@ -429,6 +429,15 @@ TEST(Workbook, ADamagedOneIsNeverReadAsOtherRows) {
   }
 }
 
+TEST(Workbook, AMergedRowMayFollowOneThatWasRefusedUnread) {
+  const std::string rows = "<row>" + text("Ref") + text("Type") + text("Amount") + text("Due") +
+                           "</row>" + draw(text("A"), text(std::string(300, '1'))) +
+                           "<row><c/><c/><c/>" + text("soon") + "</row>";
+  const Extras merged{.after_rows = R"(<mergeCells><mergeCell ref="A2:A3"/></mergeCells>)"};
+  const std::string file = workbook(rows, merged);
+  EXPECT_THAT(failure(file, answering({}, file)).bad_rows, Contains(is_bad(2, "too long")));
+}
+
 TEST(Workbook, ALoansCellIsReadOnlyAsTheSheetShowsIt) {
   const auto problems = [](const char* heading, const char* operation, const std::string& cell,
                            const Extras& extras) {
