@@ -2,8 +2,9 @@
 
 import re
 import unittest
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing
+from concurrent.futures import ThreadPoolExecutor, as_completed
+from contextlib import ExitStack, closing, suppress
+from pathlib import Path
 
 from described import OPERATIONS, Client
 from host_case import BANK, PASSWORD, HostCase
@@ -92,6 +93,77 @@ class IsolationTest(HostCase):
                 self.assertFalse(others_seed in file.read_text("latin-1"), file)
 
 
+class SharingTest(HostCase):
+    settings = {"linger_ms": 120_000}
+
+    def test_a_stranger_at_another_address_keeps_no_clerk_from_signing_in(self) -> None:
+        self.new_member("besieged")("addClerk", {"name": "ana", "password": PASSWORD, "roles": []})
+        guesser = self.enterContext(closing(stranger_at(self.host, "besieged").connect()))
+        vars(guesser)["source_address"] = ("127.0.0.3", 0)
+        guesses: list[int] = []
+        goes_on = [True]
+
+        def guess() -> None:
+            while goes_on:
+                guesser.request("DELETE", "/v1/session")
+                with guesser.getresponse() as response:
+                    response.read()
+                    guesses.append(response.status)
+        with ThreadPoolExecutor() as threads, ExitStack() as stack:
+            stack.callback(goes_on.clear)
+            guessing = threads.submit(guess)
+            eventually(lambda: 503 in guesses, "the guesser to be refused")
+            for _ in range(10):
+                self.assertEqual(call(stranger_at(self.host, "besieged"), "POST", "/v1/session",
+                                      {"name": "ana", "password": PASSWORD})[0], 200)
+        guessing.result()
+
+    def test_costly_calls_of_one_member_take_turns_with_its_neighbours_work(self) -> None:
+        loud, *neighbours = (self.new_member(label) for label in ("loud", "left", "right"))
+        body = b'{"a":[' + b"{}," * 170_000 + b"{}]}"
+        with ThreadPoolExecutor(150) as threads:
+            calls = [threads.submit(call, loud, "POST", "/v1/requests", body) for _ in range(150)]
+            eventually(lambda: self.host.members()["loud"]["calls"] > 150, "all to arrive")
+            for neighbour in neighbours:
+                neighbour("showBalances")
+            waiting = sum(not each.done() for each in calls)
+            self.host.operate("restart", "loud")  # It turns the rest away.
+        self.assertGreater(waiting, 30)
+
+    def test_a_member_has_only_its_own_room_for_long_bodies(self) -> None:
+        member = self.new_member("bulky")
+        relays = ("--only", "relays/00", "relays/01")
+        self.cluster.run("stop", *relays)  # So each call waits, with its body.
+        self.addCleanup(eventually, lambda: self.host.watch("/readyz") == "ready\n", "the host")
+        self.addCleanup(self.cluster.run, "start", *relays)
+        body = b"{}".ljust(30 << 20)
+        with ThreadPoolExecutor(5) as threads:
+            calls = [threads.submit(call, member, "POST", "/v1/disclosure/extract-checks", body)
+                     for _ in range(5)]
+            _, first = next(as_completed(calls)).result()
+            self.host.operate("restart", "bulky")
+        self.assertEqual(first["error"]["code"], "busy")
+
+    def test_two_members_extracts_keep_no_third_from_its_receipt(self) -> None:
+        *busy, third = (self.new_member(label) for label in ("first", "second", "third"))
+        self.commit(third, "INV")
+        for member in busy:
+            for number in range(20):
+                self.commit(member, f"INV-{number}")
+        for member in busy:
+            line = self.enterContext(closing(member.connect()))
+            line.request("POST", "/v1/disclosure/extracts", "{}", member.headers)
+        assert self.host.process
+        threads = Path(f"/proc/{self.host.process.pid}/task")
+
+        def is_slow_call(thread: Path) -> bool:
+            with suppress(OSError):  # It may have ended.
+                return "slow-call" in (thread / "comm").read_text()
+            return False
+        eventually(lambda: sum(map(is_slow_call, threads.iterdir())) >= 2, "both extracts to begin")
+        self.assertIsNone(third.refusal("makeReceipt", {"operation": "draw", "ref": "INV"})["code"])
+
+
 class NeighbourTest(HostCase):
     settings = {"member_calls_per_second": 30, "member_open_calls": 8, "member_store_mib": 2,
                 "backup_interval_ms": 1000}
@@ -171,6 +243,18 @@ class NeighbourTest(HostCase):
             self.commit(damaged, name, "1")
         self.assertEqual(damaged("showBalances")["drawn"], "7.00")
         eventually(lambda: self.host.metric("members_failing") == 0, "the alert to end")
+
+    def test_a_restart_mends_a_member_whose_seed_did_not_read_at_the_start(self) -> None:
+        member = self.new_member("unlucky")
+        seed = self.host.folder / "data/members/unlucky/data/seed.sealed"
+        self.host.close()
+        away = seed.rename(seed.with_name("away"))
+        self.host.start()
+        self.assertEqual(self.host.members()["unlucky"]["problem"], "storage")
+        away.rename(seed)
+        self.host.operate("restart", "unlucky")
+        self.assertIsNone(self.host.members()["unlucky"]["problem"])
+        eventually(lambda: member.refusal("showBalances")["code"] is None, "it to catch up")
 
     def test_it_takes_no_banks_seed_and_no_seed_twice(self) -> None:
         self.new_member("first")

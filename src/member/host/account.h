@@ -1,9 +1,9 @@
 // What the host keeps of a member whether or not its wallet is open.
 #pragma once
 
+#include "host/allowances.h"
 #include "host/core/mail.h"
 #include "host/folder.h"
-#include "relay/allowance.h"
 #include "service/api/service.h"
 
 namespace pledger::host {
@@ -43,11 +43,12 @@ struct Account {
   Seat seat;
   // Calls that prove no clerk have limits of their own, so that strangers cannot use up the rest.
   const service::Slots open_calls;
-  const service::Slots open_strangers_calls{64};
+  const service::Slots open_strangers_calls{256};  // More than may wait for a password's hash.
+  const service::Slots open_mib{128};              // Of long bodies.
 
   std::mutex mutex;  // For all that follows.
   relay::Allowance calls;
-  relay::Allowance strangers_calls{20, std::chrono::seconds(1)};
+  Allowances strangers_calls{20, std::chrono::seconds(1)};
   service::Authenticator* authenticator = nullptr;  // While the wallet is open.
   Meter meter;
   std::optional<Error> problem;

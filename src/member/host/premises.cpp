@@ -32,11 +32,7 @@ Result<> Premises::open() {
   const auto mail = wallet::open_database(file, key_for("mail", materials.seed));
   if (!mail && mail.error().code == "in_use")
     return fail("in_use", "another host is running on " + config.common.data.string());
-  if (!mail) {
-    return fail("storage", file.string() +
-                               " does not open. If the disk is sound, remove mail.db* "
-                               "and put its backup there, if there is one");
-  }
+  if (!mail) return fail(fault_of_mail());
   const auto transport_on = [this](net::EventLoop& loop) -> wallet::Transport& {
     return *transports_.emplace_back(wallet::open_https_transport(loop, endpoints));
   };
@@ -67,6 +63,7 @@ Result<> Premises::start() {
     started = own_chronicle_.attach(host->mailroom().store()).map(publish).and_then([this] {
       return host->start();
     });
+    if (!started && host->mailroom().store().storage()->damage()) started = fail(fault_of_mail());
   });
   return started;
 }

@@ -46,7 +46,7 @@ struct Premises {
   net::WorkerPool sheets{"sheets", 2 + threads / 4};
   net::WorkerPool backing_up{"backup", 5};
   net::WorkerPool in_order{"small-files", 1};
-  const service::Hosting hosting{&in_order, service::Slots(2)};
+  const service::Hosting hosting{&in_order, service::Slots(2), service::Slots(64)};
   std::stop_source stopping;
 
  private:

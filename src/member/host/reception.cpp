@@ -7,11 +7,6 @@
 namespace pledger::host {
 namespace {
 
-using namespace std::chrono_literals;
-
-constexpr double kVainWakes = 100;
-constexpr Duration kVainWakesPeriod = 10s;
-
 tl::unexpected<Error> too_many_calls() {
   return fail("busy", "too many calls to this wallet: try again in a moment");
 }
@@ -38,7 +33,8 @@ Result<> Reception::screen(Account& account, const net::HttpRequest& head) {
   } else {
     PLEDGER_TRY(check_may_wake(account, head));
   }
-  relay::Allowance& allowance = needs_clerk(route) ? account.calls : account.strangers_calls;
+  relay::Allowance& allowance =
+      needs_clerk(route) ? account.calls : account.strangers_calls.of(head.client_host, now());
   if (!allowance.has_room(now())) {
     ++account.meter.calls_limited;
     return too_many_calls();
@@ -55,8 +51,7 @@ Result<> Reception::screen(Account& account, const net::HttpRequest& head) {
 
 Result<> Reception::check_may_wake(const Account& account, const net::HttpRequest& head) {
   const std::scoped_lock lock(mutex_);
-  const auto vain = vain_wakes_.find(head.client_host);
-  if (vain != vain_wakes_.end() && !vain->second.has_room(now())) return too_many_calls();
+  if (!vain_wakes_.of(head.client_host, now()).has_room(now())) return too_many_calls();
   const size_t limit = router_.body_limit_of(head);
   size_t bytes = 0;
   const std::string length(net::find_header(head.headers, "Content-Length").value_or(""));
@@ -71,11 +66,7 @@ Result<> Reception::check_may_wake(const Account& account, const net::HttpReques
 
 void Reception::on_woken_in_vain(const std::string& client) {
   const std::scoped_lock lock(mutex_);
-  if (now() >= next_sweep_) {
-    next_sweep_ = now() + kVainWakesPeriod;
-    std::erase_if(vain_wakes_, [&](const auto& entry) { return entry.second.is_unused(now()); });
-  }
-  vain_wakes_.try_emplace(client, kVainWakes, kVainWakesPeriod).first->second.use(now());
+  vain_wakes_.of(client, now()).use(now());
 }
 
 void Reception::handle(const Account::Ptr& account, net::HttpRequest request,
@@ -83,9 +74,12 @@ void Reception::handle(const Account::Ptr& account, net::HttpRequest request,
   const service::Route& route = *router_.route_of(request);
   auto slot = (needs_clerk(route) ? account->open_calls : account->open_strangers_calls).take();
   if (!slot) return service::Call({}, std::move(channel)).send_error(slot.error());
+  auto room = account->open_mib.take(static_cast<long>(request.body.size() >> 20));
+  if (!room) return service::Call({}, std::move(channel)).send_error(room.error());
   Tenant::visit(
       premises_, *account,
-      [this, account, &route, slot = std::move(*slot), request = std::move(request),
+      [this, account, &route, slot = std::pair(std::move(*slot), std::move(*room)),
+       request = std::move(request),
        channel = std::move(channel)](const Result<Tenant*>& tenant) mutable {
         if (!tenant) return service::Call({}, std::move(channel)).send_error(tenant.error());
         service::Service& service = (*tenant)->service();

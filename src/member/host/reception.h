@@ -27,9 +27,8 @@ class Reception {
 
   // A closed wallet cannot say who its clerks are, so strangers could keep opening wallets.
   std::mutex mutex_;
-  std::map<std::string, relay::Allowance> vain_wakes_;  // By the client's address.
+  Allowances vain_wakes_{100, std::chrono::seconds(10)};
   relay::Allowance unscreened_mib_{64, std::chrono::seconds(10)};
-  Instant next_sweep_;
 };
 
 }  // namespace pledger::host

@@ -187,7 +187,8 @@ Result<> prove_receipt(Context& context, const Call::Ptr& call, const wallet::Re
                                     (*rows)->unix_time_ms,
                                     pool::state_of(*context.wallet.follower().head())};
   return context.slow_calls.run(
-      call, [reply, located](const std::stop_token&) { return reply(located); });
+      call, [reply, located](const std::stop_token&) { return reply(located); },
+      context.setup.hosting.value_or(Hosting()).receipts);
 }
 
 Result<> make_receipt(Context& context, const Call::Ptr& call) {

@@ -34,6 +34,14 @@ struct BuggyDisk final : Workers {
   const Bug& bug;
 };
 
+// Their work ends with them, as that of a process's threads does.
+struct MortalWorkers final : Workers {
+  explicit MortalWorkers(Workers& workers) : workers(workers) {}
+  void run(Task work) override { workers.run(lifetime.guard(std::move(work))); }
+  Workers& workers;
+  Lifetime lifetime;
+};
+
 // A member is named by the index of its seed in the test ledger.
 class TestHost {
  public:
@@ -48,15 +56,16 @@ class TestHost {
   void cut_power_and_restart() {
     auto& loop = world_.loop;
     host_.reset();
+    Workers& workers = workers_.emplace(loop);
     mail = mail->after_power_cut();
     host_.emplace(host::Ports{{loop, loop, 2, world_.network, world_.network.directory(),
                                consortium::check_acts},
                               mail,
                               {{loop, world_.network}, {loop, world_.network}},
-                              loop,
-                              loop,
-                              loop,
-                              {loop, world_.ledger.prover(), provers, 8, proof_time}},
+                              workers,
+                              workers,
+                              workers,
+                              {workers, world_.ledger.prover(), provers, 8, proof_time}},
                   host::Options{.linger = 5s});
     for (auto& [member, store] : stores) add(member, store->after_power_cut());
     EXPECT_TRUE(host_->start());
@@ -169,6 +178,7 @@ class TestHost {
   std::map<MemberId, host::Seat> seats_;
   std::set<MemberId> awake_;
   std::deque<BuggyDisk> disks_;
+  std::optional<MortalWorkers> workers_;
   std::optional<host::Host> host_;
 };
 
@@ -366,6 +376,47 @@ TEST_F(Hosting, ADamagedStoreStopsOnlyItsMember) {
   EXPECT_EQ(host.visit(kMill).error().code, "storage");
   EXPECT_EQ(host->tally().failing, 1U);
   host.expect_as_if_alone(kPress);
+}
+
+TEST_F(Hosting, AFaultOfTheMailIsNamedAndBlamedOnNoMembersStore) {
+  for (const bool is_damage : {true, false}) {
+    TestHost host(*this);
+    host.ask(kMill, draw("INV-1", 100));
+    host.wait_until_all_sleep();
+    is_damage ? host.mail->damage_table("mail.stops.1") : host.mail->fail_read_in_next_sync();
+    add_seals(*this, 2);
+    loop.run_for(5s);
+    from_alder(Operation::grant, kMill, 900);
+    loop.run_for(3s);
+    const std::optional<Error> fault = host.visit(kMill).value()->wallet().fault();
+    EXPECT_THAT(fault.value_or(Error()).message, ::testing::HasSubstr("mail.db"));
+    EXPECT_EQ(fault.value_or(Error()).code, "catching_up");
+    EXPECT_THAT(host->mailroom().status().failure.value().message, ::testing::HasSubstr("mail.db"));
+
+    host.mail = std::make_shared<MemoryStorage>();
+    host.cut_power_and_restart();
+    host.expect_as_if_alone(kMill);
+  }
+}
+
+TEST_F(Hosting, AStoreFromLongBeforeItsAdmissionIsServed) {
+  ledger.add_seed(notes::random_seed());
+  const MemberId loom = ledger.genesis().seeds.size() - 1;
+  add_seals(*this, 5);
+  ledger.enact(consortium::EndPeriod{});
+  add_seals(*this, 2);
+  std::optional<TestParty> alone(std::in_place, *this, loom);
+  loop.run_for(3s);
+  const auto store = alone->storage;
+  alone.reset();
+  for (int seal = 0; seal < 300; ++seal) from_alder(Operation::grant, kMill, 1);
+  ledger.enact(consortium::Admit{
+      {consortium::enrolment_of("loom", notes::Role::exporter, ledger.key(loom))}});
+  from_alder(Operation::grant, loom, 900);
+  TestHost host(*this, {});
+  loop.run_for(5s);
+  host.add(loom, store);
+  EXPECT_EQ(host.ask(loom, draw("INV-1", 800)), Outcome::committed);
 }
 
 TEST_F(Hosting, ARecoveryTurnsBackTheOpenAndTheSleepingAlike) {

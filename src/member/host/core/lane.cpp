@@ -13,6 +13,8 @@ constexpr Duration kBetweenSweeps = 500ms;
 constexpr Duration kPatienceForReady = 1s;
 constexpr Duration kPauseAfterFailure = 10s;
 constexpr Duration kPauseAfterMistake = 1s;
+// The limit on a member's calls keeps cheaper ones from filling a lane.
+constexpr Duration kCostlyVisit = 2ms;
 constexpr Duration kMostBetweenTriesUnasked = 5min;
 // Clerks then find the disk's workers free, however many wallets have mail.
 constexpr size_t kMostOpeningUnasked = 2;
@@ -40,8 +42,10 @@ void Lane::visit(Seat seat, Visit visit) {
   Room& room = rooms_.at(seat);
   if (refuses(room)) return visit(fail(*room.refusal));
   room.stays_until = parts_.loop.now() + parts_.linger;
-  if (room.receives && !room.loop.is_breached())
-    return room.loop.contain([&] { visit(room.guest.get()); });
+  if (room.receives) {
+    room.visits.push_back(std::move(visit));
+    return room.loop.contain([&] { serve_visits(room); });
+  }
   if (!window_.head()) {
     return visit(fail(window_.failure().value_or(
         Error{"catching_up", "the host is catching up with the ledger; try again in a moment"})));
@@ -165,7 +169,27 @@ void Lane::reopen(Seat seat) {
 void Lane::receive(Room& room) {
   room.receives = true;
   room.patience.reset();
-  for (Visit& visit : std::exchange(room.visits, {})) visit(room.guest.get());
+  serve_visits(room);
+}
+
+// After a costly visit the member rests for as long as that took. So its neighbours' tasks wait
+// behind one of its visits, however many it has.
+void Lane::serve_visits(Room& room) {
+  while (!room.visits.empty() && !room.awaits_turn) {
+    const Instant began = parts_.loop.now();
+    if (began < room.next_turn_at) {
+      room.awaits_turn = room.loop.start_timer(room.next_turn_at - began, [this, &room] {
+        room.awaits_turn.reset();
+        serve_visits(room);
+      });
+      return;
+    }
+    Visit visit = std::move(room.visits.front());
+    room.visits.pop_front();
+    visit(room.guest.get());
+    const Duration took = parts_.loop.now() - began;
+    if (took > kCostlyVisit) room.next_turn_at = began + 2 * took;
+  }
 }
 
 void Lane::on_breach(Seat seat) {
@@ -236,7 +260,7 @@ void Lane::sweep() {
 }
 
 Lane::Rest Lane::rest_of(Room& room) {
-  if (!room.receives || room.guest->is_in_use()) return Rest::none;
+  if (!room.receives || !room.visits.empty() || room.guest->is_in_use()) return Rest::none;
   if (wallet::Store& store = room.guest->wallet().store(); !store.is_all_saved()) {
     if (store.failure()) return Rest::none;
     store.when_durable([] {});
@@ -251,6 +275,7 @@ void Lane::close(Seat seat, bool is_at_rest) {
   room.was_at_rest = is_at_rest;
   room.receives = false;
   room.patience.reset();
+  room.awaits_turn.reset();
   room.guest.reset();
   room.proving.reset();
   let_go_of_storage(seat);

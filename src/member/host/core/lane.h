@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <deque>
+#include <list>
 
 #include "host/core/bulkhead.h"
 #include "host/core/fair_cores.h"
@@ -81,7 +82,9 @@ class Lane {
     Instant stays_until;
     Duration until_next_try{};          // It doubles with each opening that fails.
     uint64_t lacks_before_opening = 0;  // Of descriptors.
-    std::vector<Visit> visits;
+    std::list<Visit> visits;
+    Instant next_turn_at;  // For a visit.
+    Timer awaits_turn;
     std::vector<Task> awaiting_close;
     std::shared_ptr<wallet::Storage> storage;
     std::unique_ptr<wallet::Proving> proving;
@@ -97,6 +100,7 @@ class Lane {
   Result<> open_guest(Seat seat);
   void reopen(Seat seat);
   void receive(Room& room);
+  void serve_visits(Room& room);
   void on_failure(Seat seat, Error error, Duration pause);
   void on_breach(Seat seat);
   void turn_away(Room& room, const Error& error);

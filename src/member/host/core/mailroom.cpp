@@ -13,8 +13,16 @@ constexpr std::string_view kLostHeads = "mail.lost_heads.1";
 constexpr std::string_view kEnrolments = "mail.members.1";
 
 constexpr Duration kPauseAfterFalseSeals = std::chrono::seconds(1);
+constexpr Duration kBetweenLooksAtStore = std::chrono::seconds(1);
 
 }  // namespace
+
+Error fault_of_mail() {
+  return {"storage",
+          "mail.db is damaged or could not be read, and no member's store is at fault. Check the "
+          "disk and restart the host. If this comes again, remove mail.db* while the host is "
+          "stopped, and put its backup there, if there is one"};
+}
 
 Mailroom::Mailroom(ReadingPorts ports, Workers& disk, std::shared_ptr<wallet::Storage> storage,
                    std::function<void(Post)> on_post)
@@ -67,6 +75,7 @@ Result<> Mailroom::start() {
     if (saved_.epoch < set.epoch()) on_recovery(/*is_contradicted=*/false);
   });
   post();
+  watch_store();
   return {};
 }
 
@@ -126,11 +135,12 @@ void Mailroom::on_rest(Seat seat, ledger::SealNumber read) {
 
 Mailroom::Status Mailroom::status() const {
   const ledger::SealNumber read = head_ ? head_->header.number : 0;
+  const std::optional<Error> failure = failure_ ? failure_ : store_.failure();
   return {.head = is_recovering_ ? nullptr : head_,
           .is_level = head_ && has_met_keys_ && confirmed_ && head_->header.end >= *confirmed_,
           .awaiting_past = lacking_past_.size(),
           .past_reached = backfill_ ? backfill_->reached() : 0,
-          .failure = failure_ ? failure_ : store_.failure(),
+          .failure = store_.storage()->damage() ? fault_of_mail() : failure,
           .obstacle = client_.obstacle(),
           .seals_behind = std::max(client_.newest_seal(), read) - read};
 }
@@ -292,9 +302,28 @@ Result<> Mailroom::start_over() {
   return {};
 }
 
+// A store that saves nothing more never calls back those who wait for it.
+void Mailroom::watch_store() {
+  if (failure_) return;
+  if (store_.storage()->damage()) return stop(fault_of_mail());
+  const std::optional<Error> failure = store_.failure();
+  if (!std::exchange(was_store_failing_, failure.has_value()) && failure) {
+    spdlog::error(
+        "mail.db cannot be written, so wallets that wake must wait: {}. If this lasts once the "
+        "disk is mended, restart the host",
+        failure->message);
+  }
+  ports_.loop.after(kBetweenLooksAtStore, lifetime_.guard([this] { watch_store(); }));
+}
+
 void Mailroom::stop(Error error) {
-  spdlog::error("the host has stopped reading the ledger: {}", error.message);
-  failure_ = std::move(error);
+  const bool is_of_mail = store_.storage()->damage().has_value();
+  spdlog::error("the host has stopped reading the ledger: {}",
+                (is_of_mail ? fault_of_mail() : error).message);
+  failure_ = is_of_mail
+                 ? Error{"catching_up",
+                         "this wallet is sound, and waits for the host's operator to mend mail.db"}
+                 : std::move(error);
   sorter_.reset();
   post();
   serve_all();

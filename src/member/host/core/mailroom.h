@@ -11,6 +11,9 @@
 
 namespace pledger::host {
 
+// What the operator is told when the mailroom's store has met damage or a failed read.
+Error fault_of_mail();
+
 // Used from the loop of its ports. No callback runs after destruction.
 class Mailroom {
  public:
@@ -95,6 +98,7 @@ class Mailroom {
   std::optional<ledger::KeptSeal> recovery_ahead() const;
   void on_recovery(bool is_contradicted);
   Result<> start_over();
+  void watch_store();
   void stop(Error error);
 
   Result<std::optional<Bundle>> bundle_for(const Member& member, ledger::SealNumber after,
@@ -135,7 +139,8 @@ class Mailroom {
   std::set<Seat> lacking_past_;     // Among those.
   bool will_backfill_ = false;
   std::optional<Backfill> backfill_;
-  std::optional<Error> failure_;
+  std::optional<Error> failure_;  // As wallets are told it.
+  bool was_store_failing_ = false;
   Lifetime lifetime_;
 };
 

@@ -46,8 +46,13 @@ void Mailroom::serve(Seat seat) {
   auto bundle = start.and_then([&](const auto& from) {
     return from ? bundle_for(member, cursor.number, *from) : std::nullopt;
   });
+  // It is answered when `watch_store` stops the mailroom, in a task of its own.
+  if (!bundle && store_.storage()->damage()) return;
   if (!bundle) return answer(fail(bundle.error()));
-  if (!*bundle && caller->second.has_had_backfill) return answer(fail(wallet::damaged_store()));
+  if (!*bundle && caller->second.has_had_backfill) {
+    return answer(
+        fail("catching_up", "this wallet is sound, but the host's mail.db lacks some of its past"));
+  }
   if (!*bundle) {
     lacking_past_.insert(seat);
     return backfill();
@@ -72,12 +77,13 @@ Result<std::optional<ledger::Position>> Mailroom::start_for(const Member& member
   const auto stop = shelves_.stop_at(cursor.number);
   PLEDGER_TRY(stop);
   if (*stop && **stop != ledger::hash_of(cursor)) return fail(wallet::contradiction(cursor.number));
-  if (*stop) return cursor.end;
-  if (!is_kept_after(member, 0)) return std::nullopt;
-  // A wallet that has had no row has no leaf.
+  const auto at_cursor = *stop ? std::optional(cursor.end) : std::nullopt;
+  if (!is_kept_after(member, 0)) return at_cursor;
+  // A wallet that has had no row has no leaf. No bridge need lead on from its stop, since a
+  // Backfill may have skipped from there to its admission.
   return shelves_.parcels(member.enrolment.address, 0, 1).map([&](const auto& first) {
     const bool had_rows = !first.empty() && first.front().header.number <= cursor.number;
-    return had_rows ? std::nullopt : std::optional<ledger::Position>(0);
+    return had_rows ? at_cursor : std::optional<ledger::Position>(0);
   });
 }
 

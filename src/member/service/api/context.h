@@ -22,6 +22,7 @@ namespace pledger::service {
 struct Hosting {
   Workers* in_order = nullptr;  // One thread, for small files that the loop must not wait for.
   Slots slow_calls{1};          // Shared by all its wallets.
+  Slots receipts{1};  // Likewise, for those that read no ledger, and so take only a proof's time.
 };
 
 // What a service is given. The references must outlive it.

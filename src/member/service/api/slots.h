@@ -14,9 +14,9 @@ class Slots {
 
   explicit Slots(long count) : count_(count) {}
 
-  Result<Slot> take() const {
-    Slot slot(taken_.get(), [taken = taken_](const void*) { --*taken; });
-    if (++*taken_ <= count_) return slot;
+  Result<Slot> take(long count = 1) const {
+    Slot slot(taken_.get(), [taken = taken_, count](const void*) { *taken -= count; });
+    if ((*taken_ += count) <= count_ || count == 0) return slot;
     return fail("busy", "the wallet is busy with other calls of this kind: try again in a moment");
   }
 

@@ -23,8 +23,10 @@ class SlowCalls {
       : loop_(loop), slots_(std::move(slots)), alarm_(loop, [this] { watch_caller(); }) {}
   ~SlowCalls() { stop_.request_stop(); }
 
-  Result<> run(const Call::Ptr& call, Work work) {
-    Result<Slots::Slot> slot = slots_.take();
+  Result<> run(const Call::Ptr& call, Work work) { return run(call, std::move(work), slots_); }
+  // With one of `slots` instead.
+  Result<> run(const Call::Ptr& call, Work work, const Slots& slots) {
+    Result<Slots::Slot> slot = slots.take();
     if (!slot || running_.exchange(true)) {
       return fail("busy",
                   "the wallet is reading the whole ledger or opening a total: try again later");
