@@ -72,6 +72,7 @@ class StoredLedger {
   // The newest whose nullifiers are all saved, so that they can be exported.
   Result<ledger::Snapshot> snapshot() const;
   ledger::Position snapshot_end() const { return snapshot_end_; }  // 0 if none can be read.
+  ledger::SealNumber snapshot_seal() const { return snapshot_seal_; }
   uint64_t snapshot_nullifiers() const { return snapshot_nullifiers_; }
   void retry_snapshot() const;  // Offers it again if it could not be read, and now can be.
   // Whether opening again would get past this head, since something can now be read. It is slow.

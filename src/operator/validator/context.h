@@ -49,6 +49,7 @@ struct Context {
   Metrics metrics;
   std::atomic<ledger::SealNumber> uncached_through = 0;  // The cache of rows needs none of these.
   std::optional<ledger::GovernorsHash> governors;        // Of its newest certificate.
+  std::optional<size_t> survivors;  // Of the recovery whose ledger it has yet to fetch.
 
  private:
   void take_keys();

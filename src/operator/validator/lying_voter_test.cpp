@@ -419,5 +419,19 @@ TEST(ASlowClock, HoldsUpNothingIfItIsAMinuteBehindAMajorityThatHasLostAMember) {
   EXPECT_TRUE(story.fill_seals(leader, 2));
 }
 
+TEST(ASlowClock, LearnsTheDateFromACertifiedSealOnceTheMajorityHasLostAMember) {
+  Story story(3, 2, Policy{});
+  const ValidatorId leader = story.leader();
+  const ValidatorId lost = story.follower();
+  story.cluster.cut_off({story.follower(1)});
+  for (const ValidatorId id : {leader, lost}) story.cluster.set_calendar_error(id, 20min);
+  story.loop.run_for(1s);
+  ASSERT_TRUE(story.fill_seals(leader, 1));
+  story.cluster.kill(lost);
+  story.cluster.heal();
+  ASSERT_TRUE(story.settle());
+  EXPECT_TRUE(story.fill_seals(leader, 2));
+}
+
 }  // namespace
 }  // namespace pledger::validator::testing

@@ -202,6 +202,9 @@ void Replica::fault(const Error& error) {
 void Replica::tick() {
   const Instant now = context_.now();
   ticker_.ring_by(now + kTickGap);
+  // A certified seal proves its date, even when too few voters are left to confirm it.
+  if (commits_.ordering.gate().refuses_a_date())
+    repairs_.catch_up().want(commits_.ordering.core().last().index + 1);
   repairs_.tick();
   update_state();
   batches_.cadence.tick(head().end);

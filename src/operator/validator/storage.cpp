@@ -68,7 +68,9 @@ Result<> open_certificates(store::FileSystem& disk, const ledger::Charter& chart
   const auto rivals = store::read_whole(disk, store::kRivalsName).and_then(ledger::decode_rivals);
   if (rivals) storage.rivals = *rivals;
   storage.bad_proof = BadProofs::load(disk);
-  return {};
+  return survivors_for(disk, ledger.head().number).map([&](auto count) {
+    storage.survivors = count;
+  });
 }
 
 }  // namespace

@@ -19,8 +19,9 @@ struct Storage {
   OwnChain own_chain;
   // Of seals past the ledger's head, which a damaged one has kept it from reaching.
   std::map<ledger::SealNumber, ledger::SealHash> later_hashes;
-  ledger::SharedSet validators;  // As of that head.
-  ledger::SharedSet epoch;       // A set of the epoch that the log is of.
+  ledger::SharedSet validators;     // As of that head.
+  ledger::SharedSet epoch;          // A set of the epoch that the log is of.
+  std::optional<size_t> survivors;  // See survivors_for.
   std::optional<BadProofFound> bad_proof;
   std::optional<ledger::Rivals> rivals;  // On which the validator has halted.
 

@@ -58,5 +58,21 @@ TEST(StuckDisk, AFollowerWhoseLogHangsIsNotReadyAndUsesUpTheMargin) {
   EXPECT_EQ(shown_status(story, leader)["may_fail"], 1);
 }
 
+TEST(StuckDisk, AFollowerThatCannotSyncOneSealUsesUpTheMargin) {
+  Story story(3);
+  const ValidatorId leader = story.leader();
+  const ValidatorId hung = story.follower();
+  story.cluster.set_hanging(hung, Cluster::Thread::archive, true);
+  ASSERT_TRUE(story.fill_seals(leader, 1));
+  story.loop.run_for(4s);
+  EXPECT_EQ(shown_status(story, leader)["may_fail"], 0);
+  EXPECT_EQ(shown_status(story, hung)["problem"], "its disk is full, hangs or is very slow");
+
+  story.cluster.set_hanging(hung, Cluster::Thread::archive, false);
+  ASSERT_TRUE(story.settle());
+  story.loop.run_for(1s);
+  EXPECT_EQ(shown_status(story, leader)["may_fail"], 1);
+}
+
 }  // namespace
 }  // namespace pledger::validator::testing

@@ -146,6 +146,7 @@ void Supervisor::opened(Result<Storage> storage) {
     context_.adopt(storage->epoch);
   }
   context_.adopt(storage->validators);
+  context_.survivors = storage->survivors;
   if (const auto fork = fork_watch_.recall(storage->rivals)) return halt(*fork);
   problem_.reset();
   if (!voter_) {

@@ -174,7 +174,7 @@ struct Core::Parts {
     local.recovery.advance(local.log, local.commit);
     output.wake_at = leader ? leader->broadcast(now) : election.wake_at();
     if (follower) {
-      follower->acknowledge();
+      follower->acknowledge(now);
       output.fetch_seals = follower->take_seals_wanted();
       output.waiting_for_bodies = follower->is_waiting_for_bodies();
     }

@@ -146,7 +146,7 @@ void Following::admit_pending() {
   local_.commit = std::max(local_.commit, std::min(leader_commit_, *verified_));
 }
 
-void Following::acknowledge() {
+void Following::acknowledge(Instant now) {
   // Were the term lost in a crash, an earlier leader could overwrite what is acknowledged here.
   if (!local_.log.hard_state_synced()) return;
   const Index matched = std::min(verified_.value_or(0), local_.log.synced_index());
@@ -160,7 +160,7 @@ void Following::acknowledge() {
 
   ack_.matched = std::max(ack_.matched, matched);
   ack_.read = read;
-  ack_.is_suspended = local_.is_suspended;
+  ack_.is_suspended = local_.is_suspended || local_.is_host_stuck(now);
   ack_.unix_time_ms = local_.unix_time_ms;
   owes_ack_ = false;
   standing_sent_ = standing;

@@ -37,7 +37,7 @@ class Following {
     reassured_at_ = now;
     owes_ack_ = true;
   }
-  void acknowledge();
+  void acknowledge(Instant now);
   std::optional<Point> take_seals_wanted();
 
  private:

@@ -129,7 +129,10 @@ void Ordering::describe_host() {
   if (ledger_ != nullptr) {
     note_sealed_version();
     core_.set_pace(ledger_->cadence_.broadcast_gap_per_voter());
-    core_.set_host_busy_since(ledger_->replay_.busy_since());
+    const std::optional<Instant> busy = ledger_->replay_.busy_since();
+    const std::optional<Instant> unsynced = ledger_->events_.unsynced_since();
+    core_.set_host_busy_since(busy && unsynced ? std::min(busy, unsynced)
+                                               : std::max(busy, unsynced));
   }
   core_.set_may_lead(may_lead());
   const uint64_t unix_time_ms = context_.threads.loop.unix_time_ms();

@@ -17,6 +17,7 @@ class Ordering {
     Callback<order::Index> committed;
     Callback<order::ConfirmedRead> read_confirmed;
     Callback<order::Index> seals_wanted;
+    std::function<std::optional<Instant>()> unsynced_since;  // Of its seals.
   };
 
   // Joins an open ledger to the ordering for as long as it lives.

@@ -33,7 +33,9 @@ void Upkeep::progressed(const Progress& progress) {
     seals_in_log_.push_back({sealed->header.number, point_of(sealed->header), progress.head.roll});
   }
   if (progress.absorbed) absorbed_ = progress.head.seal.number;
-  if (!progress.seals.empty()) work();
+  if (progress.seals.empty()) return;
+  unsynced_since_ = unsynced_since_.value_or(context_.now());
+  work();
 }
 
 void Upkeep::certified(const ledger::SealVote& seal) {
@@ -87,6 +89,8 @@ void Upkeep::sync_seals() {
         PLEDGER_CHECK(durable > durable_ && durable <= seals_in_log_.size());
         context_.metrics.observe(Stage::seal_sync, context_.now() - began);
         durable_ = durable;
+        unsynced_since_ =
+            durable < seals_in_log_.size() ? std::optional(context_.now()) : std::nullopt;
         const LoggedSeal& newest = seals_in_log_[durable - 1];
         ordering_.tell().restore(newest.point, *newest.roll);
         events_.synced(newest.number);

@@ -24,6 +24,8 @@ class Upkeep {
   void tick() { work(); }
   uint64_t disk_free_bytes() const { return free_bytes_.value_or(0); }
   bool has_disk_space() const;
+  // Since when seals have waited with no sync ending. None is signed meanwhile.
+  std::optional<Instant> unsynced_since() const { return unsynced_since_; }
 
  private:
   struct LoggedSeal {
@@ -58,6 +60,7 @@ class Upkeep {
   bool syncing_ = false;
   bool working_ = false;
   std::optional<uint64_t> free_bytes_;
+  std::optional<Instant> unsynced_since_;
   Instant paused_until_;
   Instant measure_at_;
   Instant save_at_;

@@ -203,6 +203,13 @@ Result<ledger::SharedSet> enter_epoch(store::FileSystem& disk, const ledger::Cha
   return known;
 }
 
+Result<std::optional<size_t>> survivors_for(store::FileSystem& disk, ledger::SealNumber head) {
+  return load_act(disk).map([&](const std::optional<RecoveryAct>& act) -> std::optional<size_t> {
+    if (!act || head > act->terms().kept.number || act->declared().logs == 0) return std::nullopt;
+    return act->declared().logs;
+  });
+}
+
 Result<> carry_out_act(store::FileSystem& disk, const ledger::Charter& charter,
                        store::StoredLedger& stored) try {
   const auto own = load_act(disk);

@@ -142,6 +142,17 @@ TEST(NewEpoch, RebuildsCodedHistoryFromTheSurvivorsShards) {
   EXPECT_EQ(story.read_feed(0, last), history);
 }
 
+TEST(NewEpoch, GoesOnFromSurvivorsThatAreTooFewToVouchOrToRebuildHistory) {
+  CodedStory story(9);
+  Disaster disaster(story);
+  ASSERT_TRUE(story.grow_old() && story.settle_coding());
+  for (ValidatorId id = 0; id < 7; ++id) story.cluster.kill(id);
+  for (ValidatorId id = 0; id < 7; ++id) disaster.wipe(id);
+  disaster.install_all(disaster.draft(8));
+  ASSERT_TRUE(story.loop.run_until([&] { return story.status(0).serving; }, 60s));
+  disaster.confirm(0);
+}
+
 TEST(NewEpoch, FollowsALostSiteAndARestartOfAnotherAndTakesTheFirstBack) {
   Story story(9);
   Disaster disaster(story);

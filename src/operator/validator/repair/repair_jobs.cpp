@@ -10,14 +10,13 @@ RepairJobs::RepairJobs(Context& context, const Storage& storage, const CatchUp::
                        Events events)
     : context_(context),
       stored_(storage.ledger),
+      certificates_(storage.certificates),
       commits_(commits),
       givers_(givers),
       events_(std::move(events)),
       awaited_seals_(stored_->damaged_recent_seals()),
       awaited_since_(context.now()),
       look_at_(context.now() + kHistoryPatience),
-      segments_(commits.replay.head().coded.segments),
-      recorded_by_(commits.replay.head().seal.number),
       catch_up_(context,
                 {commits.replay.head(),
                  [&commits] {
@@ -63,9 +62,6 @@ std::optional<Message> RepairJobs::join(ValidatorId from, const Fragment& fragme
 
 void RepairJobs::progressed(const Progress& progress) {
   if (progress.absorbed) look_at_ = context_.now() + kHistoryPatience;
-  if (std::exchange(segments_, progress.head.coded.segments) != progress.head.coded.segments) {
-    recorded_by_ = progress.head.seal.number;
-  }
   catch_up_.progressed();
   // It may then be dropped, with the seal that would show a copy of it to be true.
   if (!awaited_seals_.empty() &&
@@ -123,13 +119,16 @@ void RepairJobs::receive(ValidatorId from, const SealsWanted& wanted) {
     return context_.send(from, SealCopies{.last = commits_.certifier.certified(),
                                           .snapshot_end = stored_->snapshot_end()});
   }
+  // The disk's certificate will do, though a new epoch has certified nothing yet.
+  const ledger::SealNumber certified = certificates_->newest().value_or(ledger::Certificate{}).seal.number;
+  const ledger::SealNumber snapshot = stored_->snapshot_seal();
   seal_server_.serve(
       from, wanted,
       {.last = commits_.replay.head().seal.number,
        .whole_history = catch_up_.has_whole_history(),
        .coded_through = commits_.replay.head().coded.through,
        .snapshot_end = offers_snapshot() ? stored_->snapshot_end() : 0,
-       .snapshot_needs = commits_.certifier.certified() < recorded_by_ ? recorded_by_ : 0});
+       .snapshot_needs = certified <= snapshot ? snapshot + 1 : 0});
 }
 
 void RepairJobs::receive(ValidatorId from, SealCopies copies) {

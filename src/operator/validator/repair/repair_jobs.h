@@ -53,6 +53,7 @@ class RepairJobs {
 
   Context& context_;
   std::shared_ptr<store::StoredLedger> stored_;
+  std::shared_ptr<const store::CertificateStore> certificates_;
   const CommitJobs& commits_;
   SnapshotGivers& givers_;
   Events events_;
@@ -62,8 +63,6 @@ class RepairJobs {
   Instant awaited_since_;  // For the first of them.
   Instant look_at_;
   bool is_looking_ = false;
-  uint64_t segments_;
-  ledger::SealNumber recorded_by_;  // The last of those was recorded no later than this seal.
 
   CatchUp catch_up_;
   FragmentSender fragment_sender_;

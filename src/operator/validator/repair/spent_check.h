@@ -7,8 +7,11 @@
 
 namespace pledger::validator {
 
-// So many voters include a sound one, for as long as fewer than half of them lie.
-inline size_t vouchers_needed(const Context& context) { return (context.size() + 1) / 2; }
+// So many voters include a sound one, for as long as fewer than half of them lie. If fewer disks
+// than that survived a disaster, the banks have signed that the ledger goes on from those.
+inline size_t vouchers_needed(const Context& context) {
+  return std::min<size_t>((context.size() + 1) / 2, context.survivors.value_or(SIZE_MAX));
+}
 
 // Has the voters vouch for nullifiers that were fetched, since the sum that the ledger records of
 // them can be forged. Each adds up its own set under a salt that the giver could not know.

@@ -1,0 +1,15 @@
+# PEER-5: a full follower counted in the margin, and a slow clock stopped a majority
+
+**Found by** the tester of the validators' core.
+
+**How it showed.** A follower's disk filled while its log went on in a reused file. The status said that one more validator could fail, and stopping one stopped the ledger. In another run, two of three validators were up and committed nothing, because one had a clock that was 20 minutes slow.
+
+**Cause.** A validator counted as stuck only once 64 MiB of seals waited, though it signs nothing from the first. And a follower takes a date beyond its clock only if a majority of the other voters confirm it, which a bare majority never can.
+
+**Fix.** A validator is stuck once a seal has waited for its sync as long as a log entry may, and it tells its leader so. A follower that refuses a date fetches certified seals, whose dates raise its limit.
+
+**Cost.** A follower reports that it is catching up while it refuses a date.
+
+**Left.** If the third validator died before that entry's seal was certified, only the leader vouches for the date. The slow one must still refuse it, since a lying leader could otherwise end every period. Setting its clock right ends the stall.
+
+**Tests.** `StuckDisk.AFollowerThatCannotSyncOneSealUsesUpTheMargin` and `ASlowClock.LearnsTheDateFromACertifiedSealOnceTheMajorityHasLostAMember`. Both were seen to fail without the fix.
