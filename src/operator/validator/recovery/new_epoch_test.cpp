@@ -150,6 +150,7 @@ TEST(NewEpoch, GoesOnFromSurvivorsThatAreTooFewToVouchOrToRebuildHistory) {
   for (ValidatorId id = 0; id < 7; ++id) disaster.wipe(id);
   disaster.install_all(disaster.draft(8));
   ASSERT_TRUE(story.loop.run_until([&] { return story.status(0).serving; }, 60s));
+  story.loop.run_for(3s);
   disaster.confirm(0);
 }
 

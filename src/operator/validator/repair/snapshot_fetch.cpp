@@ -106,6 +106,7 @@ void SnapshotFetch::tick() {
     return end(fail("no_snapshot", "the snapshot has stopped coming"));
   }
   body_refusal_.renew();
+  if (check_ && !check_->has_passed()) check_->tick();
   if (seals_) return seals_->catch_up().tick();
   if (now < ask_at_) return;
   ask_at_ = now + std::exchange(ask_gap_, 2 * ask_gap_);

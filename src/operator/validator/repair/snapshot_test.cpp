@@ -103,6 +103,22 @@ TEST(Snapshot, APeerThatDiesMidwayIsReplaced) {
   EXPECT_EQ(story.metric(blank, "restarts_total"), 1);
 }
 
+TEST(Snapshot, IsVouchedForAtItsPaceThoughSomeSumsAreLost) {
+  CodedStory story;
+  ASSERT_TRUE(story.grow_old());
+  size_t sums = 0;
+  story.cluster.set_network([&](ValidatorId, ValidatorId, ByteView bytes) {
+    return is_a<SpentSum>(bytes) && ++sums % 5 == 0 ? std::nullopt : std::optional(1ms);
+  });
+  story.cluster.policy().history.spent_bytes_per_s = 20'000;
+  story.cluster.policy().history.spent_portion_bytes = 300;
+  const ValidatorId blank = story.follower();
+  story.wipe(blank);
+  ASSERT_TRUE(story.settle_coding());
+  EXPECT_EQ(story.metric(blank, "snapshots_fetched_total"), 1);
+  EXPECT_EQ(story.metric(blank, "restarts_total"), 0);
+}
+
 TEST(Snapshot, PeersThatAreFetchingTheirOwnHoldNobodyUp) {
   CodedStory story;
   ASSERT_TRUE(story.grow_old());
