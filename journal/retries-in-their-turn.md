@@ -26,6 +26,12 @@ A request that dips below it goes in a transaction that yields no cash. The cash
 We first kept whatever was left for a failed payment, even if the draw's cash had long gone. That would have held paybacks back from being repaid, so a draw is counted whole or not at all.
 Release 0.5 forgot all of a reference's cash when any of it was spent. We keep the rest, so that a retry for a smaller amount can use it.
 
+## A plain payment behind its draw
+
+A payment used to be withdrawn if an open draw of its reference and amount then failed. A clerk who waited for the draw's refusal got a commit from other cash instead.
+One clerk's draw and payment are now judged in turn, as two rows of a file are. Whoever wants both or neither enters a draw-and-pay.
+The payment still waits, and falls with the draw, if that awaits approval or is a colleague's or another file's. No clerk's order covers those.
+
 ## What is left
 
 - A retry for more than its untouched draw is refused. Drawing only the difference would be better, but the ledger's readers know a pair by its equal amounts.

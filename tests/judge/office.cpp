@@ -185,7 +185,10 @@ service::Response Office::offer(const Act& act, const std::vector<Order>& orders
     const Name draw{Operation::draw, order.ref};
     if (order.operation == Operation::pay && entry.attempts.size() == 1 && is_open(before[draw]) &&
         before[draw].at("amount") == to_string(order.amount)) {
-      entry.draw = latest_.at(draw).second;
+      const Entry& drawing = entries.at(latest_.at(draw).first);
+      const bool is_in_turn = !order.is_pair && !is_file && !drawing.is_row &&
+                              drawing.clerk == act.clerk && !is_held(before[draw]);
+      if (!is_in_turn) entry.draw = latest_.at(draw).second;
     }
     if (!entry.attempts.empty() || reply.code() == "over_line") {
       entry.entered = called;

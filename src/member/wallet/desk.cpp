@@ -279,8 +279,11 @@ void Desk::tie(OpenRequest& request, const Checked& checked) {
     saved.round_of_first = first->request().round;
     seat(first, saved.file);
   }
-  const bool is_in_its_file = saved.file != kNoFile && saved.file == first->saved.file;
-  if (stands && parts_.book.find_unsealed(first->request()) && (order.is_pair || !is_in_its_file)) {
+  // Its contract keeps the order of one file, and of one clerk's requests that await no approval.
+  const bool is_in_turn = saved.file == first->saved.file &&
+                          (saved.file != kNoFile ||
+                           (saved.state.clerk == first->state().clerk && !first->state().is_held));
+  if (stands && parts_.book.find_unsealed(first->request()) && (order.is_pair || !is_in_turn)) {
     saved.after = first->ticket();
   }
 }

@@ -119,6 +119,13 @@ TEST_F(RetriedPair, ItDrawsAfreshBehindAnOpenRequestThatSpendsItsCash) {
   EXPECT_EQ(drawn(), "400.00");
 }
 
+TEST_F(RetriedPair, APlainPaymentIsJudgedInItsTurnThoughItsClerksDrawIsStillOpen) {
+  commit(order("draw", "ALL", "1000"));
+  ASSERT_EQ(call("enterer", "POST /v1/requests", order("draw", "INV", "100")).status, 202);
+  commit(order("pay", "INV", "100"));
+  EXPECT_EQ(state_of("draw")["status"], "refused");
+}
+
 TEST_F(RetriedPair, AnotherAmountDrawsNothingWhileTheCashIsThere) {
   have_returned("400");
   EXPECT_EQ(finance("500")["pay"]["reason"]["code"], "no_cash");

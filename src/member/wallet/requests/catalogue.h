@@ -17,7 +17,8 @@ struct Vocabulary {
     // names a clerk only if it knows that the transaction was its own.
     bool clerk_acts_on_it = false;
     // It waits for an open request of that operation with its reference and amount, unless both are
-    // rows of one file. The two can also be entered as a pair, which has this name.
+    // in turn in one file or for one clerk. The two can also be entered as a pair, which has this
+    // name.
     std::optional<Operation> follows = std::nullopt;
     std::string_view name_of_pair{};
   };
