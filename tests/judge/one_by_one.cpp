@@ -46,6 +46,15 @@ bool takes_returned_cash(const Record& record, const Step& repayment, const Step
   return was_paid;
 }
 
+// Such a retry lacks its own cash, whatever the party has.
+bool exceeds_its_draw(const Record& record, const Step& step) {
+  if (!step.deed.is_pair || step.deed.draws) return false;
+  return std::any_of(record.events.data(), step.last, [&](const Event& event) {
+    return event.is({Operation::draw, step.last->ref}) && event.has_committed() &&
+           event.deed.amount < step.deed.amount;
+  });
+}
+
 class Search {
  public:
   Search(const Record& record, const std::vector<Step>& steps, bool keeps_order)
@@ -54,7 +63,7 @@ class Search {
     for (const Step& step : steps) {
       if (step.outcome >= Outcome::rejected) continue;
       of_entry[step.entry] = nodes_.size();
-      nodes_.push_back({step, excuses_of(record, step)});
+      nodes_.push_back({step, excuses_of(record, step), exceeds_its_draw(record, step)});
     }
     for (Node& node : nodes_) {
       for (size_t other = 0; other < nodes_.size(); ++other) {
@@ -88,6 +97,7 @@ class Search {
   struct Node {
     const Step& step;
     std::vector<const Event*> surprises;
+    bool exceeds_its_draw = false;
     Instant unblocked = step.began;  // From then on, nothing that it follows awaited approval.
     std::vector<size_t> follows{};
     std::optional<size_t> precedes{};
@@ -179,8 +189,7 @@ class Search {
                         deed.amount <= books.borrowed[deed.other].room_kept_for_cut());
     }
     if (node.precedes && is_placed_[*node.precedes]) return false;
-    // Only a retry for more than its standing draw may get this, which is a promise of its own.
-    if (deed.is_pair && !deed.draws && node.step.outcome == Outcome::no_cash) return true;
+    if (node.exceeds_its_draw && node.step.outcome == Outcome::no_cash) return true;
     return explains(books, node) && may_pass_earlier_ones(books, node) &&
            !lives_off_later_ones(books, node);
   }

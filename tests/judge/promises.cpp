@@ -120,7 +120,9 @@ void check_cash_of_retried_pair(const Record& record, const Step& step) {
     const bool is_beside_it = event.position == step.first->position && event.has_committed();
     if (is_beside_it && step.deed.draws && event.is({repay, order.ref})) left -= event.deed.amount;
   }
-  if (step.outcome == Outcome::no_cash) {
+  const bool is_first_payment = std::none_of(
+      drawing, step.first, [&](const Event& event) { return event.is({pay, order.ref}); });
+  if (step.outcome == Outcome::no_cash && !is_first_payment) {
     require(order.amount > drawing->deed.amount, "no_false_refusal", step,
             "it could have paid with its cash, or else have drawn afresh");
   }
@@ -129,8 +131,6 @@ void check_cash_of_retried_pair(const Record& record, const Step& step) {
     return require(left < std::min(order.amount, drawing->deed.amount), "once", step,
                    "the cash of its first draw was there");
   }
-  const bool is_first_payment = std::none_of(
-      drawing, step.first, [&](const Event& event) { return event.is({pay, order.ref}); });
   const bool had_cash = is_first_payment || left >= order.amount;
   require(!is_spent && (had_cash || !surprises(record, step).empty()), "own_cash", step,
           "it paid with another invoice's cash");
