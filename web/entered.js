@@ -6,8 +6,9 @@ import { deliver, readAgain } from "./delivery.js";
 import { ask } from "./dialog.js";
 import { button, h, show } from "./dom.js";
 import { money, parseAmount, requireAmount, sentence } from "./format.js";
+import { letOrdersLapse } from "./orders_to_wire.js";
 import { retryButton } from "./retry.js";
-import { awaitsBank, canBeRetried, earlierEntryOf, hasFailed, isOpen } from "./standing.js";
+import { canBeRetried, earlierEntryOf, hasFailed, isOpen, mayBeUndone } from "./standing.js";
 
 const keptLines = 3;
 const lists = new Map();
@@ -59,17 +60,21 @@ function draw(line, request, remark, action) {
 }
 
 async function follow(line, list, request) {
-  for (let shown; ; ) {
+  let shown;
+  const redraw = () => {
     const text = JSON.stringify(request);
-    if (text !== shown) {
-      const action = canBeRetried(request) ? retryButton(request) : paymentLink(request);
-      draw(line, request, remarkOn(request), action);
-      list.onAnswer();
-    }
+    if (text === shown) return;
     shown = text;
+    const action = canBeRetried(request) ? retryButton(request) : paymentLink(request);
+    draw(line, request, remarkOn(request), action);
+    list.onAnswer();
+  };
+  for (;;) {
+    redraw();
+    letOrdersLapse([request], redraw);
     // A colleague may try a failure again.
-    const waits = isOpen(request) || awaitsBank(request) || request.reversal?.status === "pending";
-    const mayChange = waits || canBeRetried(request);
+    const waits = isOpen(request) || request.reversal?.status === "pending";
+    const mayChange = waits || mayBeUndone(request) || canBeRetried(request);
     if (!line.parentNode || !mayChange) return;
     await pauseFor(request, list);
     if (document.hidden || !isSignedInAs(list.clerk)) continue;

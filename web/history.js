@@ -7,7 +7,7 @@ import { periodOf, sentence } from "./format.js";
 import { undoButton } from "./loan_dialogs.js";
 import { withPairsJoined } from "./pairs.js";
 import { statusColumn, withRetriesMarked } from "./retry.js";
-import { awaitsBank } from "./standing.js";
+import { canBeRetried, mayBeUndone } from "./standing.js";
 
 const pageSize = 50;
 const maxAtOnce = 1000;
@@ -18,7 +18,7 @@ const operations = [
   ...["terms", "extend", "reverse", "cancel", "write-back", "refund"],
 ];
 const writeBack = (entry) =>
-  entry.operation === "write-off" && entry.status === "committed" && undoButton("write-back", entry);
+  entry.operation === "write-off" && mayBeUndone(entry) && undoButton("write-back", entry);
 const columns = [
   column.time,
   column.operation,
@@ -42,8 +42,13 @@ async function findOpen({ status, ...query }, wanted, signal) {
   };
 }
 
+// The cash of a returned draw-and-pay may be spent, which changes what trying it again does.
+function mayChange(entry) {
+  return mayBeUndone(entry) || Boolean(canBeRetried(entry) && entry.pair?.drawn);
+}
+
 // Returns a function that gives the newest entries that match. A search may be slow, so after the
-// first it looks only at what is new, and back to the oldest payment that may have been decided.
+// first it looks only at what is new, and back to the oldest entry that may have been undone.
 function historyFinder(query, signal) {
   let entries = [];
   let hasOlder = false;
@@ -53,7 +58,7 @@ function historyFinder(query, signal) {
   return async (wanted) => {
     const { sequence: newest } = await newestEntry();
     if (newest > readTo) {
-      const undecided = entries.map(awaitsBank).lastIndexOf(true);
+      const undecided = entries.map(mayChange).lastIndexOf(true);
       const settledTo = undecided < 0 ? readTo : (entries[undecided + 1]?.sequence ?? -1);
       const after = settledTo < 0 ? undefined : settledTo;
       const from = entries[undecided]?.time ?? query.from;

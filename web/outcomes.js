@@ -1,15 +1,17 @@
 // What a clerk's decisions on this visit came to, since the ledger may still refuse one. They are
 // followed in the history, so a whole file costs a call for each thousand rows.
-import { get, getHistory, newestEntry, unlessCatchingUp } from "./api.js";
+import { currentSession, get, getHistory, newestEntry, unlessCatchingUp } from "./api.js";
 import { answersPayment, column, contentOf } from "./columns.js";
 import { button, card, h, hint, live, table } from "./dom.js";
 import { count } from "./format.js";
+import { letOrdersLapse } from "./orders_to_wire.js";
 import { asWhole } from "./pairs.js";
 import {
   awaitsBank,
   earlierEntryOf,
   hasFailed,
   isOpen,
+  mayBeUndone,
   standingOf,
   whyTurnedAway,
 } from "./standing.js";
@@ -26,15 +28,39 @@ function keyOf(request) {
 }
 
 // The oldest first.
-async function entriesAfter(sequence) {
+async function entriesAfter(sequence, end = undefined, filters = {}) {
   const entries = [];
-  for (let before; before !== null; ) {
+  for (let before = end; before !== null; ) {
     const after = sequence < 0 ? undefined : sequence;
-    const page = await getHistory({ after, before, limit: maxAtOnce });
+    const page = await getHistory({ ...filters, after, before, limit: maxAtOnce });
     entries.push(...page.entries);
     before = page.next_before;
   }
   return entries.reverse();
+}
+
+function askAfter({ operation, ref }) {
+  return get("/v1/requests", { operation, ref }).catch((error) => {
+    if (error.code !== "conflict") throw error;
+    return error.details.request;
+  });
+}
+
+// Pairs each of these committed requests with a new reading of it. One search of the history finds
+// those that came from there, and the few others are asked after.
+async function readAfresh(requests) {
+  const placed = requests.filter(({ sequence }) => sequence !== undefined);
+  const first = Math.min(...placed.map(({ since }) => since));
+  const last = Math.max(...placed.map(({ sequence }) => sequence));
+  const filters = { clerk: currentSession().name, status: "committed" };
+  const entries = placed.length > 0 ? await entriesAfter(first, last + 1, filters) : [];
+  const bySequence = new Map(entries.map((entry) => [entry.sequence, entry]));
+  const read = async (request) => [
+    request,
+    bySequence.get(request.sequence) ?? (await askAfter(request)),
+  ];
+  const readings = await Promise.all(requests.map(read));
+  return readings.filter(([request, now]) => now.receipt?.position === request.receipt.position);
 }
 
 function whyOvertaken(entry) {
@@ -133,11 +159,8 @@ export function outcomesCard(title) {
     const waiting = [...unplaced];
     const { sequence } = await newestEntry();
     for (const request of waiting) {
-      const query = { operation: request.operation, ref: request.ref };
-      const now = await get("/v1/requests", query).catch((error) => {
-        if (error.code !== "conflict") throw error;
-        return error.details.request;
-      });
+      const now = await askAfter(request);
+      letOrdersLapse([now], draw);
       if (!isOpen(now)) settle(request, now);
       unplaced.delete(request);
       followFrom(sequence, request);
@@ -150,6 +173,7 @@ export function outcomesCard(title) {
   const watch = async (decide) => {
     const newest = await unlessCatchingUp(newestEntry());
     const decided = await decide(newest?.position);
+    letOrdersLapse(decided, draw);
     for (const request of decided) {
       request.decider ??= request.entered_by;
       followed.delete(keyOf(request));
@@ -169,24 +193,33 @@ export function outcomesCard(title) {
     if (!request || entry.sequence <= since) return;
     // A failed return takes nothing from an acceptance, nor the reverse.
     if (answersPayment(request) && entry.operation !== request.operation && hasFailed(entry)) return;
-    if (!isBanksAnswer) settle(request, entry);
+    if (!isBanksAnswer) settle(request, { ...entry, since });
     else if (entry.payment.id === request.payment?.id) request.payment = entry.payment;
     if (!mayChange(request)) followed.delete(key);
   };
   // A decision that is made while it reads lowers `unreadAfter` again, and so misses no entry.
-  const follow = async () => {
-    if (unplaced.size > 0) await place();
+  const readOn = async () => {
     let readTo = unreadAfter;
     unreadAfter = Infinity;
     if (followed.size === 0) return;
     try {
       const entries = await entriesAfter(readTo);
+      letOrdersLapse(entries, draw);
       entries.forEach(take);
       readTo = entries.at(-1)?.sequence ?? readTo;
       draw();
     } finally {
       unreadAfter = Math.min(unreadAfter, readTo);
     }
+  };
+  const follow = async () => {
+    if (unplaced.size > 0) await place();
+    const inView = summarise(own(), wanted).shown.concat(requests.filter(wasDecidedBefore));
+    const committed = inView.filter(mayBeUndone);
+    await readOn();
+    const readings = await readAfresh(committed);
+    letOrdersLapse(readings.map(([request, now]) => settle(request, now)), draw);
+    draw();
   };
   return { element: list.element, watch, follow };
 }

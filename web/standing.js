@@ -23,6 +23,12 @@ export function awaitsBank(request) {
   return ["awaiting", "returning"].includes(paymentStatusOf(request));
 }
 
+// A bank may return, cancel, reverse or write back any of these, however long ago it committed.
+export function mayBeUndone({ operation, status, undone }) {
+  const isCorrectable = ["pay", "draw-and-pay", "accept", "write-off"].includes(operation);
+  return isCorrectable && status === "committed" && (!undone || undone.code === "returning");
+}
+
 export function hasFailed(request) {
   return (
     ["refused", "rejected", "conflict", "too_late", "not_entered", "lost"].includes(request.status) ||
@@ -82,6 +88,9 @@ export function standingOf(request) {
       return { kind: "repeat", label: "Already entered", detail: entry + wire.message };
     }
     return { kind: status, label, detail: `${detail}. ${wire.message}` };
+  }
+  if (wire && status === "committed") {
+    return { kind: "undone", label: undone ? label : "Being returned", detail: wire.message };
   }
   if (!request.repeat || hasFailed(request)) {
     return { kind: undone ? "undone" : (paid ?? status), label, detail };
