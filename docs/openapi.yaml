@@ -377,6 +377,7 @@ paths:
                     additionalProperties:
                       properties:
                         wire: {$ref: "#/components/schemas/Wire"}
+                        undone: {$ref: "#/components/schemas/Undone"}
                         pair: {$ref: "#/components/schemas/Pair"}
                         status: {description: "With `reason`, that of the draw for which a payment was withdrawn."}
                         reason: {type: object}
@@ -2668,7 +2669,8 @@ components:
     Wire:
       description: >
         Who wires the real money. An acceptance has it when it is entered or asked after. It is `nobody`
-        unless the acceptance has committed. Pass one that is `unknown` to an administrator.
+        unless the acceptance has committed. Pass one that is `unknown` to an administrator. A wallet that
+        would say `you`, and is not level with the ledger, answers `catching_up` instead.
       required: [by, message]
       properties:
         by: {enum: [you, another, unknown, nobody]}
@@ -2869,7 +2871,7 @@ components:
         lines_switched_back: {<<: *count, description: "Lines that are not as its last `stop` or `resume` of them left them."}
         accepted_by_others:
           <<: *count
-          description: Acceptances that are not the caller's to wire, since `wire.by` is `another` or `unknown`.
+          description: Acceptances that are not the caller's to wire, since `wire.by` is not `you`.
     Member:
       type: object
       required: [name, role, suspended, locked, retired]

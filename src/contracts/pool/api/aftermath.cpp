@@ -36,6 +36,19 @@ std::optional<pool::Place> payment_named_in(const wallet::HistoryEntry& entry) {
   return pool::parse_place(is_payment ? entry.about : own ? own->request.ref : got->ref);
 }
 
+// So that the answer to an acceptance which came too late shows that it has been undone.
+void when_cancelled(Context& context, wallet::Request acceptance, Callback<Result<>> done) {
+  constexpr std::chrono::seconds kPatienceForCancellation{5};
+  const auto go_on = [&context, done = std::make_shared<decltype(done)>(std::move(done))] {
+    context.wallet.when_current([done](const Result<>&) { (*done)(Result<>()); });
+  };
+  acceptance.operation = to_wallet(Operation::cancel);
+  if (!context.wallet.when_final(acceptance, kPatienceForCancellation,
+                                 [go_on](const wallet::Answer&) { go_on(); })) {
+    go_on();
+  }
+}
+
 }  // namespace
 
 void add_aftermath(const pool::Engine& engine, const RequestState& state, json& view) {
@@ -72,9 +85,19 @@ void add_aftermath(const pool::Engine& engine, const wallet::HistoryEntry& entry
   }
 }
 
+void add_correction(const pool::Engine& engine, const RequestState& state, json& view) {
+  if (!pool::is_pools(state.request.operation) || state.outcome != wallet::Outcome::committed)
+    return;
+  add_undoing(engine.lending().undoing_of(pool::from_wallet(state.request)), view);
+}
+
 void when_aftermath_is_known(Context& context, const RequestState& state, bool is_repeat,
                              Callback<Result<>> done) {
   const Operation operation = pool::from_wallet(state.request.operation);
+  if (operation == Operation::accept && engine_of(context).late_acceptances().will_cancel(
+                                            pool::parse_place(state.request.ref).value())) {
+    return when_cancelled(context, state.request, std::move(done));
+  }
   if (operation == Operation::release || is_correction(operation) ||
       engine_of(context).is_payment_to_a_bank(state)) {
     // The request is final whether or not its seal comes in time, and the caller must hear so.

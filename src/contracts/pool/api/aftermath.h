@@ -12,6 +12,9 @@ void add_aftermath(const pool::Engine& engine, const RequestState& state, nlohma
 void add_aftermath(const pool::Engine& engine, const wallet::HistoryEntry& entry,
                    nlohmann::json& view);
 
+// Adds `undone` if the bank has cancelled, reversed or written back this request of its own.
+void add_correction(const pool::Engine& engine, const RequestState& state, nlohmann::json& view);
+
 // As Plugin::when_presentable. A repeated stop or resumption that no longer holds fails with
 // `undone`.
 void when_aftermath_is_known(Context& context, const RequestState& state, bool is_repeat,

@@ -85,7 +85,7 @@ void reply_with_pair(Context& context, const Call::Ptr& call, const wallet::Requ
   if (is_new && pay.novelty == fresh) draw.novelty = fresh;
   const bool stood_before = earlier && status_of(*earlier) == Status::committed;
   if (!stood_before && !same_content(asked_draw, draw.state.request)) draw.novelty = conflict;
-  when_presentable(context, pay.state, /*is_repeat=*/false,
+  when_presentable(context, call, pay.state, /*is_repeat=*/false,
                    [=, &context](const Result<>&) { send_pair(context, *call, draw, pay); });
 }
 

@@ -127,11 +127,19 @@ bool PoolPlugin::leaves_its_clerk_a_duty(wallet::Operation operation) const {
   return operation == to_wallet(pool::Operation::accept);
 }
 
+bool PoolPlugin::awaits_fresh_books(const Context& context, const Call& call,
+                                    const RequestState& state) const {
+  return !call.has_fresh_books && leaves_its_clerk_a_duty(state.request.operation) &&
+         state.clerk == call.clerk.name &&
+         wiring_of(context, call, state).by == Wirer::you_if_fresh;
+}
+
 void PoolPlugin::add_for_caller(const Context& context, const Call& call, const RequestState& state,
                                 nlohmann::json& view) const {
   add_wiring(context, call, state, view);
   // An entry of history cannot have these, since it must read the same on a copy of the wallet.
   if (view.contains("status")) return;
+  add_correction(engine_of(context), state, view);
   add_pair(context.wallet, state, view);
   add_reason_of_draw(context, state, view);
 }

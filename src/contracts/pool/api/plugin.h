@@ -30,6 +30,8 @@ class PoolPlugin final : public Plugin {
                    nlohmann::json& view) const override;
   void add_present(const wallet::Wallet& wallet, const RequestState& state,
                    nlohmann::json& view) const override;
+  bool awaits_fresh_books(const Context& context, const Call& call,
+                          const RequestState& state) const override;
   void add_for_caller(const Context& context, const Call& call, const RequestState& state,
                       nlohmann::json& view) const override;
   bool leaves_its_clerk_a_duty(wallet::Operation operation) const override;

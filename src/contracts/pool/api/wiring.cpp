@@ -20,6 +20,9 @@ std::string how_to_wire(const Context& context, const wallet::Request& acceptanc
 std::string instruction(const Context& context, const Call& call, Wirer wirer,
                         const RequestState& state) {
   if (wirer == Wirer::you) return how_to_wire(context, state.request);
+  if (wirer == Wirer::you_if_fresh) {
+    return "Do not wire it yet. The wallet is not level with the ledger, so ask again once it is.";
+  }
   if (wirer == Wirer::unknown && !context.wallet.ready()) {
     return "Do not wire it yet. The wallet has restarted, so ask again once it reaches the ledger.";
   }
@@ -63,26 +66,38 @@ Result<RequestState> with_time_of_entry(const Context& context, RequestState sta
   return saved->value_or(state);
 }
 
-// An acceptance that is being cancelled goes to an administrator, since that may yet be rejected.
-std::optional<nlohmann::json> wiring_if_cancelled(const Context& context, const std::string& id) {
+std::optional<Wiring> wiring_if_called_off(const Context& context, const std::string& id) {
+  const auto off = [](Wirer by, std::string message) {
+    return Wiring{by, std::move(message), true};
+  };
+  const pool::Engine& engine = engine_of(context);
+  const pool::Place place = pool::parse_place(id).value();
+  const auto payment = engine.book().payments().find(place);
   const auto cancellation = context.wallet.find(to_wallet(pool::Operation::cancel), id);
-  if (cancellation && (!*cancellation || status_of(**cancellation) > Status::committed)) {
-    return std::nullopt;
+  const bool is_asked =
+      cancellation && *cancellation && status_of(**cancellation) <= Status::committed;
+  const bool is_cancelled = is_asked && (*cancellation)->outcome;
+  if (payment && *payment && (*payment)->was_accepted_late) {
+    if (is_cancelled || engine.late_acceptances().will_cancel(place)) {
+      return off(Wirer::nobody,
+                 "Do not wire it. Its line was stopped or cut first, so the payment goes back.");
+    }
+    return off(Wirer::unknown,
+               "Do not wire it. Its line was stopped or cut first, so ask an administrator to "
+               "cancel it unless it was wired.");
   }
-  if (cancellation && (*cancellation)->outcome) {
-    return nlohmann::json{{"by", "nobody"},
-                          {"message", "Do not wire it. Its acceptance was cancelled."}};
-  }
-  return nlohmann::json{{"by", "unknown"},
-                        {"message",
-                         "Do not wire it yet. A clerk has asked to cancel its acceptance, so ask "
-                         "again once that is decided."}};
+  if (is_cancelled) return off(Wirer::nobody, "Do not wire it. Its acceptance was cancelled.");
+  if (payment && cancellation && !is_asked) return std::nullopt;
+  // The cancellation may yet be rejected.
+  return off(Wirer::unknown,
+             "Do not wire it yet. A clerk has asked to cancel its acceptance, so ask again once "
+             "that is decided.");
 }
 
 }  // namespace
 
 bool is_called_off(const Context& context, const std::string& payment_id) {
-  return wiring_if_cancelled(context, payment_id).has_value();
+  return wiring_if_called_off(context, payment_id).has_value();
 }
 
 Wirer who_wires(const Context& context, const Call& call, std::string_view clerk,
@@ -92,7 +107,8 @@ Wirer who_wires(const Context& context, const Call& call, std::string_view clerk
     return Wirer::another;
   }
   if (may_have_changed_hands(context, clerk, entered_ms)) return Wirer::unknown;
-  return clerk == call.clerk.name && check_not_removed(context, call) ? Wirer::you : Wirer::another;
+  if (clerk != call.clerk.name || !check_not_removed(context, call)) return Wirer::another;
+  return call.has_fresh_books ? Wirer::you : Wirer::you_if_fresh;
 }
 
 bool may_have_changed_hands(const Context& context, std::string_view clerk, uint64_t since_ms) {
@@ -101,22 +117,24 @@ bool may_have_changed_hands(const Context& context, std::string_view clerk, uint
          !context.wallet.ready();
 }
 
-void add_wiring(const Context& context, const Call& call, const RequestState& shown,
-                nlohmann::json& view) {
-  if (shown.request.operation != to_wallet(pool::Operation::accept)) return;
-  if (auto instead = wiring_if_cancelled(context, shown.request.ref)) {
-    view["wire"] = std::move(*instead);
-    return;
-  }
-  constexpr std::array kNames{"you", "another", "unknown", "nobody"};
-  RequestState unreadable = shown;
+Wiring wiring_of(const Context& context, const Call& call, const RequestState& acceptance) {
+  if (auto instead = wiring_if_called_off(context, acceptance.request.ref))
+    return std::move(*instead);
+  RequestState unreadable = acceptance;
   unreadable.clerk = wallet::kUnknownClerk;
-  const RequestState state = with_time_of_entry(context, shown).value_or(unreadable);
+  const RequestState state = with_time_of_entry(context, acceptance).value_or(unreadable);
   const Wirer wirer = state.outcome == wallet::Outcome::committed
                           ? who_wires(context, call, state.clerk, state.entered_ms)
                           : Wirer::nobody;
-  view["wire"] = {{"by", kNames.at(static_cast<size_t>(wirer))},
-                  {"message", instruction(context, call, wirer, state)}};
+  return {wirer, instruction(context, call, wirer, state)};
+}
+
+void add_wiring(const Context& context, const Call& call, const RequestState& shown,
+                nlohmann::json& view) {
+  if (shown.request.operation != to_wallet(pool::Operation::accept)) return;
+  constexpr std::array kNames{"you", "another", "unknown", "nobody", "unknown"};
+  const Wiring wiring = wiring_of(context, call, shown);
+  view["wire"] = {{"by", kNames.at(static_cast<size_t>(wiring.by))}, {"message", wiring.message}};
 }
 
 }  // namespace pledger::service

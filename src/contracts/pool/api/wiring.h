@@ -6,13 +6,24 @@
 
 namespace pledger::service {
 
-enum class Wirer : uint8_t { you, another, unknown, nobody };
+// A caller is shown `you_if_fresh` as `unknown`, since an unread seal may hold a cancellation.
+enum class Wirer : uint8_t { you, another, unknown, nobody, you_if_fresh };
 
-// For a committed acceptance that `clerk` entered at that time, as the caller sees it.
+struct Wiring {
+  Wirer by{};
+  std::string message;
+  bool is_called_off = false;  // It came too late, has been cancelled, or is about to be.
+};
+
+// For any acceptance, as the caller sees it.
+Wiring wiring_of(const Context& context, const Call& call, const RequestState& acceptance);
+
+// The part of that which many acceptances share. It is for a committed one that `clerk` entered at
+// that time, and that is not called off.
 Wirer who_wires(const Context& context, const Call& call, std::string_view clerk,
                 uint64_t entered_ms);
-
-// Whether its acceptance has been cancelled, or is about to be. Nobody is then told to wire it.
+// The other part. It can change only while the wallet has a `cancel` of this id that is in no seal,
+// or when one gets its outcome.
 bool is_called_off(const Context& context, const std::string& payment_id);
 
 // Whether another person may now have the name that a clerk had at that time.

@@ -101,6 +101,7 @@ Result<> Engine::open(wallet::Host& host) {
   PLEDGER_TRY(book_.emplace(host.store()).load());
   PLEDGER_TRY(lending_.emplace(host, *book_).load());
   planner_.set_completer(completing_.emplace(judge_, *open_, *lending_));
+  PLEDGER_TRY(late_acceptances_.emplace(host, *book_).load());
   if (!book_->has_begun()) {
     PLEDGER_TRY(
         read_old_dealings(host.store()).map([&](auto read) { old_dealings_ = std::move(read); }));

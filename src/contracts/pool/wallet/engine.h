@@ -8,6 +8,7 @@
 
 #include "contracts/pool/wallet/completing.h"
 #include "contracts/pool/wallet/holdings.h"
+#include "contracts/pool/wallet/late_acceptances.h"
 #include "contracts/pool/wallet/loans/lending.h"
 #include "contracts/pool/wallet/open_requests.h"
 #include "contracts/pool/wallet/pairs.h"
@@ -47,6 +48,7 @@ class Engine final : public wallet::Contract {
   const LineBook& book() const { return current_book(); }
   Lending& lending() { return *lending_; }
   const Lending& lending() const { return *lending_; }
+  const LateAcceptances& late_acceptances() const { return *late_acceptances_; }
   // The largest payment that the bank's line could take, whatever becomes of open requests.
   Amount most_on_line(MemberId bank) const;
   // The largest payback that an exporter's line would take, after the transactions in flight.
@@ -110,6 +112,7 @@ class Engine final : public wallet::Contract {
   void move_notes(ledger::Position position, const Effects& effects);
   void add_note(const plan::Piece& piece);
   std::vector<wallet::Request> due_unasked(size_t most) const;
+  void cancel_late_acceptances();
   void tidy_later();
   void enter_unasked(size_t slices_left);
 
@@ -120,6 +123,7 @@ class Engine final : public wallet::Contract {
   mutable std::vector<wallet::HistoryEntry> old_dealings_;  // Until then.
   std::optional<ReturnedCash> returned_cash_;
   mutable std::optional<Lending> lending_;
+  std::optional<LateAcceptances> late_acceptances_;
 
   // A look at the judge may move its cursors.
   mutable judging::Judge judge_{std::bind_front(&Engine::sealed, this)};

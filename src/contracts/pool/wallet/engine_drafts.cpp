@@ -48,6 +48,7 @@ std::optional<wallet::Draft> Engine::next_or_replace(const wallet::SealView& hea
   open_->save_admissions();  // Turns may have been taken back, though nothing starts.
   if (!job) return std::nullopt;
 
+  late_acceptances_->on_ready();
   host_->confirm(lifetime_.guard([this, id = job->id] {
     judge_.on_confirmed(id);
     host_->wake();

@@ -13,7 +13,21 @@ constexpr size_t kMostUnaskedAtOnce = 16 * Slicer::kRows;
 std::vector<wallet::Request> Engine::due_unasked(size_t most) const {
   std::vector due = unasked_requests(book(), holdings_->total(), most);
   lending_->add_unasked(due, holdings_->total() - book().reserve(), most);
+  late_acceptances_->add_cancellations(due, (holdings_->total() - book().reserve()).cash, most);
   return due;
+}
+
+// It does not wait for the timer, since a clerk could spend the cash meanwhile. It answers only
+// this wallet's own transaction, so its timing links no two parties. The timer sees to what is
+// left.
+void Engine::cancel_late_acceptances() {
+  if (!host_->ready()) return;
+  std::vector<wallet::Request> due;
+  late_acceptances_->add_cancellations(due, (holdings_->total() - book().reserve()).cash,
+                                       Slicer::kRows);
+  for (const wallet::Request& request : due) {
+    if (!host_->enter_unasked(request)) return;
+  }
 }
 
 bool Engine::has_duties() const {
@@ -43,8 +57,10 @@ void Engine::enter_unasked(size_t slices_left) {
   size_t entered = 0;
   for (const wallet::Request& request : due_unasked(kMostUnaskedAtOnce)) {
     if (const wallet::RecordView rival = host_->find_unsealed(request.operation, request.ref)) {
-      // An answer that awaits approval would keep the wallet from returning the payment.
-      if (is_answer(from_wallet(request.operation)) && rival->state().is_held) withdraw(rival);
+      // One that awaits approval would keep the wallet from sending the payment back.
+      const Operation operation = from_wallet(request.operation);
+      if ((is_answer(operation) || operation == Operation::cancel) && rival->state().is_held)
+        withdraw(rival);
       continue;
     }
     // A clerk's release that is on its way pays the cut off too.

@@ -18,9 +18,10 @@ std::optional<std::vector<wallet::HistoryLine>> Engine::read(
           : read_itemised(*state_of(seal), *finding.key, self, finding.sender, *finding.scan,
                           finding.detail);
   if (!effects) return std::nullopt;
-  const auto rulings =
-      draft ? judge_.refuse_those_passed_by(plan::JobId{*draft})
-            : judge_.refuse_those_passed_by({}, sent_before_restart(seal, finding, *effects));
+  const std::vector sent_earlier =
+      draft ? std::vector<wallet::Rank>() : sent_before_restart(seal, finding, *effects);
+  const auto rulings = draft ? judge_.refuse_those_passed_by(plan::JobId{*draft})
+                             : judge_.refuse_those_passed_by({}, sent_earlier);
   for (const auto& [rank, outcome] : rulings) {
     const wallet::RecordView& record = open_->at(rank);
     if (!record->is_decided()) host_->rule(*record, to_wallet(outcome));
@@ -32,8 +33,12 @@ std::optional<std::vector<wallet::HistoryLine>> Engine::read(
   std::vector<wallet::HistoryLine> lines = lines_of(*effects);
   LineBook& book = current_book();
   for (const OpeningLine& opening : effects->opened_lines) book.open(opening);
-  lending_->apply(
-      {seal.registry(), finding.scan->format, finding.position, seal.header.unix_time_ms}, lines);
+  const LineBook::Occasion occasion{seal.registry(), finding.scan->format, finding.position,
+                                    seal.header.unix_time_ms};
+  lending_->apply(occasion, lines);
+  if (late_acceptances_->apply(occasion, lines, draft || !sent_earlier.empty())) {
+    host_->loop().post(lifetime_.guard([this] { cancel_late_acceptances(); }));
+  }
   move_notes(finding.position, *effects);
   const Amount free_cash = holdings_->total().cash - book.reserve().cash;
   for (const std::string& ref : returned_cash_->apply(finding.position, lines, free_cash)) {
@@ -52,7 +57,11 @@ std::vector<wallet::Rank> Engine::sent_before_restart(const wallet::SealView& se
   std::vector<wallet::RecordView> records;
   std::vector<wallet::Rank> ranks;
   for (const Decision& decision : effects.decisions) {
-    const wallet::RecordView& record = records.emplace_back(record_of(to_wallet(decision.request)));
+    // Not by its content, since the ledger does not hold an acceptance's amount.
+    const wallet::Request request = to_wallet(decision.request);
+    wallet::RecordView& record =
+        records.emplace_back(host_->find_unsealed(request.operation, request.ref));
+    if (record && record->request().round != request.round) record = nullptr;
     if (record && record->saved.rank) ranks.push_back(*record->saved.rank);
   }
   if (ranks.empty()) return ranks;

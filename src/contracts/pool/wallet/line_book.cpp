@@ -280,6 +280,7 @@ void LineBook::answer(const Dealing& dealing) {
   }
   if (is_accepted) {
     pay_out(dealing, payment);
+    payment.was_accepted_late = payment.status == PaymentStatus::returning;
     payment.objection.reset();
   } else {
     post(dealing, Posting::returned, payment);

@@ -272,7 +272,7 @@ TEST_F(LineOrder, AStopThatCannotHaveBeenSentKeepsItsPlaceAcrossARestart) {
 }
 
 // The ledger knows no lines, and a wallet cannot know what another store has sent.
-TEST_F(LineOrder, AnotherCopysAcceptanceThatIsOnItsWayAtAStopIsStillWiredOnce) {
+TEST_F(LineOrder, AnotherCopysAcceptanceThatIsOnItsWayAtAStopLendsNothing) {
   TestParty copy(world, kAlder);
   const Order acceptance = answer(accept, paid("A", 10));
   copy.enter(acceptance);
@@ -288,9 +288,9 @@ TEST_F(LineOrder, AnotherCopysAcceptanceThatIsOnItsWayAtAStopIsStillWiredOnce) {
   rest();
   EXPECT_EQ(copy.state_of(accept, acceptance.ref).clerk, "bea");
   EXPECT_EQ(alder.state_of(accept, acceptance.ref).clerk, "");
-  EXPECT_EQ(payments_of(alder, true).at(0).status, PaymentStatus::accepted);
-  EXPECT_EQ(line().paid_out, Amount{10});
-  EXPECT_THAT(distances_from_stop(alder, {acceptance}), ElementsAre(::testing::Gt(0)));
+  EXPECT_EQ(payments_of(alder, true).at(0).status, PaymentStatus::returned);
+  EXPECT_EQ(line().paid_out, Amount{});
+  EXPECT_EQ(world.ledger.restore(kMill).balances.cash, Amount{30'001});
 }
 
 TEST_F(LineOrder, AWriteOffAtACopyThatHasNotReadARepaymentIsRefused) {

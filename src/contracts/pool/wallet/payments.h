@@ -37,6 +37,7 @@ struct Payment {
   std::optional<uint64_t> decided_ms;
   Bytes details;  // Its own, with the terms that the line had, and the due date that they imply.
   std::optional<uint64_t> cancelled_ms;  // It counted as accepted until then.
+  bool was_accepted_late = false;        // It was `returning` by then. See late_acceptances.h.
   bool operator==(const Payment&) const = default;
 
   bool is_open() const { return status <= PaymentStatus::returning; }

@@ -174,6 +174,10 @@ Result<> check_caught_up(const Context& context) {
   return context.wallet.ready() ? Result<>() : fail(why_behind(context));
 }
 
+Result<> check_fresh(const Context& context, const Call& call) {
+  return call.has_fresh_books ? Result<>() : fail(why_behind(context));
+}
+
 Result<wallet::SharedSeal> current_seal(const Context& context) {
   if (context.wallet.is_open()) return context.wallet.follower().head();
   return fail(why_behind(context));
@@ -186,6 +190,7 @@ Result<> with_fresh_seal(Context& context, const Call::Ptr& call, SealAnswer ans
   give_up_if_cut_off(context, waiter);
   context.wallet.catch_up(context.lifetime.guard([&context, waiter, slot] {
     if (!waiter->call) return;
+    waiter->call->has_fresh_books = true;
     const Result<> handled = waiter->answer(*context.wallet.follower().head());
     if (!handled) waiter->call->send_error(handled.error());
     *waiter = {};

@@ -4,6 +4,7 @@
 #include "service/api/backups.h"
 #include "service/api/disk_watch.h"
 #include "service/api/events.h"
+#include "service/api/fresh_books.h"
 #include "service/api/health.h"
 #include "service/api/recent_calls.h"
 #include "service/api/slots.h"
@@ -110,6 +111,7 @@ struct Context {
   DiskWatch disk_watch;
   Backups backups;
   wallet::FreshSeal fresh_seal;
+  FreshBooks fresh_books{loop, wallet, health};
   Approvals approvals;
   Events events;
   const Slots password_slots{64};
@@ -129,6 +131,8 @@ Result<> check_not_removed(const Context& context, const Call& call);
 
 // Fails with `catching_up` until the wallet is ready.
 Result<> check_caught_up(const Context& context);
+// Fails likewise unless `call.has_fresh_books`.
+Result<> check_fresh(const Context& context, const Call& call);
 // The newest seal. Fails likewise until the wallet is open.
 Result<wallet::SharedSeal> current_seal(const Context& context);
 

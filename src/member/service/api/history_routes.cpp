@@ -1,4 +1,5 @@
 // The history: searching it, and following it as it grows.
+#include "service/api/orders.h"
 #include "service/api/routes.h"
 #include "service/api/search.h"
 
@@ -20,6 +21,10 @@ Result<uint32_t> label_for(const std::optional<std::string>& status) {
   return fail("bad_request", "`status` is committed, refused or rejected");
 }
 
+RequestState state_in(const HistoryEntry& entry, const wallet::Decision& own) {
+  return {own.request, entry.clerk, entry.unix_time_ms, own.outcome, entry.position};
+}
+
 // What the entries mean for the caller, by their sequence numbers. It stands apart from them, since
 // they are the same for every clerk.
 json for_caller(const Context& context, const Call& call, std::span<const HistoryEntry> entries) {
@@ -27,8 +32,7 @@ json for_caller(const Context& context, const Call& call, std::span<const Histor
   for (const HistoryEntry& entry : entries) {
     const auto* own = std::get_if<wallet::Decision>(&entry.what);
     if (own == nullptr) continue;
-    const RequestState state{own->request, entry.clerk, entry.unix_time_ms, own->outcome,
-                             entry.position};
+    const RequestState state = state_in(entry, *own);
     json added;
     for (const auto& plugin : context.plugins.all()) {
       plugin->add_for_caller(context, call, state, added);
@@ -65,13 +69,27 @@ struct Reading {
         if (reading.search.names(entry)) reading.found.push_back(entry);
       }
       if (entries->size() < reading.query.limit || reading.found.size() > reading.limit) {
-        return std::move(reading).reply();
+        return std::move(reading).reply_when_fresh();
       }
       if (!reading.call->is_wanted()) return;
       reading.query.until_sequence = entries->back().sequence;
       reading.query.limit = kMaxPageEntries;
       std::move(reading).read(&wallet::Wallet::more_history);
     });
+  }
+
+  // The history can be read without fresh books too. It then tells nobody to act.
+  void reply_when_fresh() && {
+    const bool waits =
+        as_of.is_null() && std::ranges::any_of(found, [&](const HistoryEntry& entry) {
+          const auto* own = std::get_if<wallet::Decision>(&entry.what);
+          return own != nullptr && awaits_fresh_books(context, *call, state_in(entry, *own));
+        });
+    if (!waits) return std::move(*this).reply();
+    Context& owner = context;
+    const Call::Ptr caller = call;
+    owner.fresh_books.await(caller,
+                            [rest = std::move(*this)]() mutable { std::move(rest).reply(); });
   }
 
   void reply(size_t first = 0) && {

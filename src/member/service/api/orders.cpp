@@ -141,11 +141,30 @@ Result<> enter_and_wait(Context& context, const Call& call, const wallet::Reques
   return {};
 }
 
-void when_presentable(Context& context, const RequestState& state, bool is_repeat,
-                      Callback<Result<>> done) {
+bool awaits_fresh_books(const Context& context, const Call& call, const RequestState& state) {
+  return std::ranges::any_of(context.plugins.all(), [&](const auto& plugin) {
+    return plugin->awaits_fresh_books(context, call, state);
+  });
+}
+
+void when_presentable(Context& context, const Call::Ptr& call, const RequestState& state,
+                      bool is_repeat, Callback<Result<>> done) {
   if (state.outcome != wallet::Outcome::committed) return done(Result<>());
-  context.plugins.owner_of(state.request.operation, context.wallet.catalogue())
-      .when_presentable(context, state, is_repeat, std::move(done));
+  auto go_on = [&context, state, is_repeat, done = std::move(done)]() mutable {
+    context.plugins.owner_of(state.request.operation, context.wallet.catalogue())
+        .when_presentable(context, state, is_repeat, std::move(done));
+  };
+  if (!awaits_fresh_books(context, *call, state)) return go_on();
+  context.fresh_books.await(call, [&context, call, go_on = std::move(go_on)]() mutable {
+    const Result<> fresh = check_fresh(context, *call);
+    fresh ? go_on() : call->send_error(fresh.error());
+  });
+}
+
+void note_freshness(const Context& context, Call& call, const wallet::Answer& answer) {
+  call.has_fresh_books |= answer.novelty == wallet::Novelty::fresh && answer.state.outcome &&
+                          context.wallet.ready() &&
+                          answer.state.position < context.wallet.follower().progress().reached;
 }
 
 Result<> enter_all(Context& context, const Call::Ptr& call,
@@ -170,9 +189,10 @@ Result<> enter_all(Context& context, const Call::Ptr& call,
       call->reply(reply, is_final(gathered->least) ? 200 : 202);
     };
     PLEDGER_TRY(enter_and_wait(context, *call, requests[index], try_again.at(index), patience,
-                               [&context, take](const wallet::Answer& answer) {
+                               [&context, call, take](const wallet::Answer& answer) {
+                                 note_freshness(context, *call, answer);
                                  when_presentable(
-                                     context, answer.state, /*is_repeat=*/false,
+                                     context, call, answer.state, /*is_repeat=*/false,
                                      [take, answer](const Result<>&) { take(answer); });
                                }));
   }

@@ -56,10 +56,18 @@ Result<> enter_and_wait(Context& context, const Call& call, const wallet::Reques
                         bool try_again, Duration patience, Callback<const wallet::Answer&> done,
                         bool is_pair = false);
 
+// A request that the call itself entered committed after the call arrived. So the books are fresh
+// once they have it, and a first answer costs no further question to the validators.
+void note_freshness(const Context& context, Call& call, const wallet::Answer& answer);
+
+// As Plugin::awaits_fresh_books, for any contract's request.
+bool awaits_fresh_books(const Context& context, const Call& call, const RequestState& state);
+
 // Runs `done` once a view of the request would show what became of it: see
-// Plugin::when_presentable.
-void when_presentable(Context& context, const RequestState& state, bool is_repeat,
-                      Callback<Result<>> done);
+// Plugin::when_presentable. If the view needs fresh books and cannot have them, the call gets
+// `catching_up` instead.
+void when_presentable(Context& context, const Call::Ptr& call, const RequestState& state,
+                      bool is_repeat, Callback<Result<>> done);
 
 // Enters several in one write, each with its own `try_again`, and answers the call once all are as
 // above. `shape` makes the reply of their views. An error may come after some were entered.

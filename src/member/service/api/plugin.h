@@ -80,6 +80,11 @@ class Plugin {
   virtual void add_for_caller(const Context& /*context*/, const Call& /*call*/,
                               const wallet::RequestState& /*state*/,
                               nlohmann::json& /*view*/) const {}
+  // Whether `add_for_caller` would tell the caller to act, which it does only on fresh books.
+  virtual bool awaits_fresh_books(const Context& /*context*/, const Call& /*call*/,
+                                  const wallet::RequestState& /*state*/) const {
+    return false;
+  }
   // Whether `add_for_caller` must tell the request's own clerk from a namesake.
   virtual bool leaves_its_clerk_a_duty(wallet::Operation /*operation*/) const { return false; }
   virtual void on_hold_ended(const wallet::RequestState& /*state*/) {}

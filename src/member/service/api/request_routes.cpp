@@ -11,7 +11,8 @@ namespace {
 using nlohmann::json;
 
 void reply_once_presentable(Context& context, const Call::Ptr& call, const wallet::Answer& answer) {
-  when_presentable(context, answer.state, answer.novelty == wallet::Novelty::repeat,
+  note_freshness(context, *call, answer);
+  when_presentable(context, call, answer.state, answer.novelty == wallet::Novelty::repeat,
                    [&context, call, answer](const Result<>& holds) {
                      if (holds) return reply_with_answer(context, *call, answer);
                      call->send_error(holds.error(),
@@ -89,9 +90,9 @@ void reply_if_asked_for(Context& context, const Call::Ptr& call, wallet::Operati
     return call->send_error(held_by_another_operation(context, state),
                             {{"request", context.views().state(state)}});
   }
-  when_presentable(context, state, /*is_repeat=*/false, [&context, call, state](const Result<>&) {
-    call->reply(view_for(context, *call, state));
-  });
+  when_presentable(
+      context, call, state, /*is_repeat=*/false,
+      [&context, call, state](const Result<>&) { call->reply(view_for(context, *call, state)); });
 }
 
 Result<> show(Context& context, const Call::Ptr& call) {

@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "contracts/pool/api/wiring.h"
 #include "notes/ref.h"
 
 namespace pledger::service {
@@ -35,6 +36,7 @@ void ImportCounts::count(const Call::Ptr& call, const Import& import,
   const Result<> begun =
       refresh(call, file, 0, entered, [this, &file, progress, done = std::move(done)]() mutable {
         Counts counts = file.counts;
+        add_acceptances(file, counts);
         for (const auto& [borrower, row] : file.last_switches) {
           const bool is_undone =
               row.ending() == Ending::committed && engine().undoing_of(*row.state);
@@ -51,7 +53,24 @@ void ImportCounts::count(const Call::Ptr& call, const Import& import,
   if (!begun) call->send_error(begun.error());
 }
 
+// Only those that may be called off are looked up in the store.
+void ImportCounts::add_acceptances(File& file, Counts& counts) const {
+  for (auto& [id, acceptance] : file.accepted) {
+    if (acceptance.is_called_off ||
+        context_.wallet.find_unsealed(to_wallet(pool::Operation::cancel), id)) {
+      acceptance.is_called_off = is_called_off(context_, id);
+    }
+    ++(acceptance.is_called_off ? counts.called_off : counts.acceptances[acceptance.entry]);
+  }
+}
+
 void ImportCounts::on_changed(const RequestState& state) {
+  if (state.request.operation == to_wallet(pool::Operation::cancel)) {
+    for (auto& [id, file] : files_) {
+      const auto found = file.accepted.find(state.request.ref);
+      if (found != file.accepted.end()) found->second.is_called_off = true;
+    }
+  }
   if (by_ref_.empty()) return;
   const size_t hash = hash_of_ref(state.request.ref);
   for (auto next = by_ref_.lower_bound({hash, nullptr, 0}); next != by_ref_.end(); ++next) {
@@ -169,7 +188,8 @@ bool ImportCounts::recount(File& file, uint32_t index, const WholeRow& row) {
     return false;
   }
   if (operation != pool::Operation::accept) return now.kind == plain;
-  ++counts.acceptances[{row.state->clerk, row.state->entered_ms}];
+  const std::string& id = row.state->request.ref;
+  file.accepted[id] = {{row.state->clerk, row.state->entered_ms}, is_called_off(context_, id)};
   return false;
 }
 

@@ -31,7 +31,8 @@ class ImportCounts {
 
   struct Counts {
     std::array<size_t, release_not_kept + 1> rows{};
-    // Committed acceptances by their clerk and time of entry, which the rows of a slice share.
+    size_t called_off = 0;  // Committed acceptances that nobody is to wire.
+    // The other committed ones by their clerk and time of entry, which the rows of a slice share.
     std::map<std::pair<std::string, uint64_t>, size_t> acceptances;
     // The numbers of the rows that last stop or resume a line, where it has been switched back
     // since.
@@ -56,6 +57,11 @@ class ImportCounts {
     const ImportId* retry = nullptr;         // A key of `by_retry`.
   };
 
+  struct Acceptance {
+    std::pair<std::string, uint64_t> entry;  // As in `Counts::acceptances`.
+    bool is_called_off = false;
+  };
+
   // Rows are known by the index of their first request.
   struct File {
     Import import;
@@ -65,6 +71,7 @@ class ImportCounts {
     absl::btree_map<uint32_t, Followed> followed{};
     absl::btree_set<uint32_t> stale{};
     std::map<notes::MemberId, WholeRow> last_switches{};
+    absl::btree_map<std::string, Acceptance> accepted{};  // By the payment's id.
   };
 
   const pool::Engine& engine() const { return context_.wallet.contract<pool::Engine>(); }
@@ -76,6 +83,7 @@ class ImportCounts {
   bool has_changed(const File& file, uint32_t index, const Followed& row) const;
   // Returns whether the row has committed, and there is no more to it.
   bool recount(File& file, uint32_t index, const WholeRow& row);
+  void add_acceptances(File& file, Counts& counts) const;
   Followed standing_of(const File& file, const WholeRow& row) const;
 
   Context& context_;

@@ -15,7 +15,7 @@ json import_json(const Context& context, const Call& call, const Import& import,
                  const ImportCounts::Counts& counts) {
   using enum ImportCounts::Kind;
   const auto& rows = counts.rows;
-  size_t by_others = 0;
+  size_t by_others = counts.called_off;
   for (const auto& [entry, count] : counts.acceptances) {
     if (who_wires(context, call, entry.first, entry.second) != Wirer::you) by_others += count;
   }
@@ -50,6 +50,7 @@ struct Showing {
   std::vector<Import> imports;
   json views;
   std::function<void(json)> answer;
+  bool is_list = false;
 };
 
 // One import at a time, so that other calls are served in between.
@@ -59,6 +60,8 @@ void count_next(const std::shared_ptr<Showing>& showing) {
     return showing->answer(std::move(showing->views));
   const Import& import = showing->imports[showing->views.size()];
   pool_of(context).import_counts->count(showing->call, import, [&, showing](const auto& counts) {
+    const Result<> known = check_knows_who_wires(context, *showing->call, counts);
+    if (!known && !showing->is_list) return showing->call->send_error(known.error());
     showing->views.push_back(import_json(context, *showing->call, import, counts));
     if (showing->views.size() == showing->imports.size()) return count_next(showing);
     context.in_next_slice(showing->call, [showing] {
@@ -70,20 +73,36 @@ void count_next(const std::shared_ptr<Showing>& showing) {
 
 }  // namespace
 
-void when_payments_are_known(Context& context, std::span<const Import> imports, Task task) {
+bool has_acceptances(const Import& import) {
+  return std::ranges::count(import.sums, pool::Operation::accept, &sheets::Sum::operation) > 0;
+}
+
+Result<> check_knows_who_wires(const Context& context, const Call& call,
+                               const ImportCounts::Counts& counts) {
+  const bool is_unsure = std::ranges::any_of(counts.acceptances, [&](const auto& each) {
+    return who_wires(context, call, each.first.first, each.first.second) == Wirer::you_if_fresh;
+  });
+  return is_unsure ? check_fresh(context, call) : Result<>();
+}
+
+void when_payments_are_known(Context& context, const Call::Ptr& call,
+                             std::span<const Import> imports, Task task) {
   const auto is_on_a_line = [](const Import& import) {
     return std::ranges::any_of(import.sums, pool::has_counterparty, &sheets::Sum::operation);
   };
   if (std::ranges::none_of(imports, is_on_a_line)) return task();
+  if (std::ranges::any_of(imports, has_acceptances)) {
+    return context.fresh_books.await(call, std::move(task));
+  }
   context.wallet.when_current(
       [task = std::move(task)](const Result<>& /*current*/) mutable { task(); });
 }
 
 void show_imports(Context& context, const Call::Ptr& call, std::vector<Import> imports,
-                  std::function<void(json)> answer) {
+                  std::function<void(json)> answer, bool is_list) {
   const auto showing = std::make_shared<Showing>(
-      Showing{context, call, std::move(imports), json::array(), std::move(answer)});
-  when_payments_are_known(context, showing->imports, [showing] { count_next(showing); });
+      Showing{context, call, std::move(imports), json::array(), std::move(answer), is_list});
+  when_payments_are_known(context, call, showing->imports, [showing] { count_next(showing); });
 }
 
 bool came_to_nothing(const Context& context, const RequestState& state) {

@@ -1,6 +1,7 @@
 // What the routes for uploads and for their results share.
 #pragma once
 
+#include "contracts/pool/api/imports/import_counts.h"
 #include "contracts/pool/api/plugin.h"
 #include "service/api/context.h"
 
@@ -8,12 +9,20 @@ namespace pledger::service {
 
 // A payment shows as over its line only once its seal is read, which is after its outcome. If that
 // seal is late, `task` runs all the same, and the payment shows as awaiting its bank.
-void when_payments_are_known(Context& context, std::span<const Import> imports, Task task);
+// For acceptances it likewise tries for fresh books.
+void when_payments_are_known(Context& context, const Call::Ptr& call,
+                             std::span<const Import> imports, Task task);
+
+bool has_acceptances(const Import& import);
+// Fails with `catching_up` if only fresh books could tell whether the caller wires one of them.
+Result<> check_knows_who_wires(const Context& context, const Call& call,
+                               const ImportCounts::Counts& counts);
 
 // Gives `answer` an array with a view of each, once their payments are counted. It answers the
-// call, unless the counting fails.
+// call, unless the counting fails. A list does without fresh books, and then counts no acceptance
+// as the caller's.
 void show_imports(Context& context, const Call::Ptr& call, std::vector<Import> imports,
-                  std::function<void(nlohmann::json)> answer);
+                  std::function<void(nlohmann::json)> answer, bool is_list = false);
 
 // Whether its reference may be asked afresh, with any content.
 bool came_to_nothing(const Context& context, const RequestState& state);

@@ -40,15 +40,19 @@ Result<> answer_from_rows(Context& context, const Call::Ptr& call, Reader reader
   PLEDGER_TRY(slot);
   const auto shared = std::make_shared<Reader>(std::move(reader));
   const auto read = [&context, call, shared, import = *import, held = *slot](const auto& counts) {
+    if (const Result<> known = check_knows_who_wires(context, *call, counts); !known) {
+      return call->send_error(known.error());
+    }
     imports_of(context).walk(
         call, imports_of(context).rows_of(import.id), Imports::Pairs::whole,
         std::bind_front(&Reader::visit, shared, Reading{import, counts.switched_back}),
         [call, shared, import, held] { return shared->finish(call, import); });
   };
-  when_payments_are_known(context, {&*import, 1}, [&context, call, import = *import, read] {
-    const bool has_switches =
+  when_payments_are_known(context, call, {&*import, 1}, [&context, call, import = *import, read] {
+    const bool needs_counts =
+        has_acceptances(import) ||
         std::ranges::any_of(import.sums, pool::is_switch, &sheets::Sum::operation);
-    has_switches ? pool_of(context).import_counts->count(call, import, read)
+    needs_counts ? pool_of(context).import_counts->count(call, import, read)
                  : read(ImportCounts::Counts{});
   });
   return {};
@@ -64,8 +68,9 @@ Result<> list_imports(Context& context, const Call::Ptr& call) {
     before = decode<ImportId>(from_hex(*last_seen).value_or(Bytes{})).value_or(ImportId{});
   const auto newest = imports_of(context).newest(limit, before);
   PLEDGER_TRY(newest);
-  show_imports(context, call, *newest,
-               [call](json views) { call->reply({{"imports", std::move(views)}}); });
+  show_imports(
+      context, call, *newest, [call](json views) { call->reply({{"imports", std::move(views)}}); },
+      /*is_list=*/true);
   return {};
 }
 
@@ -76,20 +81,21 @@ Result<> show_import(Context& context, const Call::Ptr& call) {
 }
 
 // Whoever accepts a payment wires the money, so such a row is no success for any other caller.
-bool is_anothers_acceptance(const Context& context, const Call& call, const WholeRow& row) {
-  return row.row.request.operation == pool::Operation::accept &&
-         row.ending() == Ending::committed &&
-         (who_wires(context, call, row.state->clerk, row.state->entered_ms) != Wirer::you ||
-          is_called_off(context, row.row.request.ref));
+std::optional<Wiring> why_not_to_wire(const Context& context, const Call& call,
+                                      const WholeRow& row) {
+  if (row.row.request.operation != pool::Operation::accept || row.ending() != Ending::committed) {
+    return std::nullopt;
+  }
+  Wiring wiring = wiring_of(context, call, *row.state);
+  return wiring.by != Wirer::you ? std::optional(std::move(wiring)) : std::nullopt;
 }
 
 json result_of(const Context& context, const Call& call, const WholeRow& row) {
   json view = row_json(context, row, "pending");
-  if (!is_anothers_acceptance(context, call, row)) return view;
-  add_wiring(context, call, *row.state, view);
-  view["reason"] = {
-      {"code", is_called_off(context, row.row.request.ref) ? "cancelled" : "accepted_by_another"},
-      {"message", view["wire"]["message"]}};
+  if (const auto wiring = why_not_to_wire(context, call, row)) {
+    view["reason"] = {{"code", wiring->is_called_off ? "cancelled" : "accepted_by_another"},
+                      {"message", wiring->message}};
+  }
   return view;
 }
 
@@ -97,7 +103,7 @@ bool is_setback(const Context& context, const Call& call, const Reading& file,
                 const WholeRow& row) {
   if (row.ending().value_or(Ending::committed) != Ending::committed) return true;
   if (is_switch(row.row.request.operation)) return file.switched_back.contains(row.row.number);
-  return is_anothers_acceptance(context, call, row) || engine_of(context).undoing_of(*row.state);
+  return why_not_to_wire(context, call, row) || engine_of(context).undoing_of(*row.state);
 }
 
 bool awaits_approval(const Context& context, const Call& /*call*/, const Reading& file,

@@ -59,7 +59,7 @@ class Loans : public ::testing::Test {
       for (wallet::Row& row : rows_of(party, table)) batch.tables[table][row.key] = std::nullopt;
     }
     for (const auto& [table, newer_bytes] :
-         {std::pair("lines.1", 9), {"open_payments.1", 5}, {"decided_payments.1", 5}}) {
+         {std::pair("lines.1", 9), {"open_payments.1", 6}, {"decided_payments.1", 6}}) {
       for (wallet::Row& row : rows_of(party, table)) {
         batch.tables[table][row.key] = Bytes(row.value.begin(), row.value.end() - newer_bytes);
       }

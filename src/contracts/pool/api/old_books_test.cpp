@@ -1,0 +1,141 @@
+// Answers that books which lag would get wrong. The test ledger acts as the party's other copy.
+#include "service/testing/story.h"
+
+namespace pledger::service::old_books_test {
+namespace {
+
+using consortium::kAlder;
+using consortium::kMill;
+using ::testing::HasSubstr;
+using enum pool::Operation;
+
+class OldBooks : public ::testing::Test, public TestService {
+ protected:
+  explicit OldBooks(notes::MemberId member) : TestService(member) {
+    EXPECT_TRUE(Provenance{.has_place = true}.save(*storage));
+    cut_power_and_restart();
+    wait_until_ready();
+  }
+
+  // The wallet can still call the validators, but reads no new seal.
+  void cut_off_feed(bool is_cut_off) {
+    for (auto& relay : network.relays) {
+      relay.stuck_at = is_cut_off ? std::optional(ledger.seals().size() - 1) : std::nullopt;
+    }
+  }
+  Response get(const std::string& target) { return call("almighty", "GET " + target); }
+  json payments() { return get("/v1/payments").json().at("payments"); }
+};
+
+// The mill has paid the bank 1.00.
+class OrderToWire : public OldBooks {
+ protected:
+  OrderToWire() : OldBooks(kAlder) {
+    ledger.commit(kMill, {pay, "INV", {100}, kAlder});
+    loop.run_for(5s);
+    id = payments().at(0).at("id");
+  }
+
+  Response accept_it(const std::string& wait = "30") {
+    return call("almighty", "POST /v1/payments/accept?wait=" + wait, {{"ids", json::array({id})}});
+  }
+  std::string accept_by_file() {
+    const std::string sheet = "reference,operation,amount,counterparty\n" + id + ",accept,1,mill\n";
+    return "/v1/imports/" +
+           std::string(send(request_by("almighty", "POST /v1/imports", sheet)).json().at("id"));
+  }
+  Response acceptance() { return get("/v1/requests?operation=accept&ref=" + id); }
+  json wirer_in_history() {
+    return get("/v1/history?operation=accept").json().at("for_you").front().at("wire").at("by");
+  }
+  // The acceptance that was just entered commits after the other copy's request, unread.
+  void overtake_with(const pool::LedgerRequest& change) {
+    loop.run_for(900ms);
+    for (auto& validator : network.validators) validator.extra_delay = 600ms;
+    loop.run_for(300ms);
+    for (auto& validator : network.validators) validator.extra_delay = {};
+    // Under one anchor the copies would draw the same hint, and only one could commit.
+    ledger.commit(kMill, {pool::Operation::draw, "NEXT ANCHOR", {1}});
+    cut_off_feed(true);
+    const pool::Plan without_notes{.anchor = ledger.anchor(), .decisions = {{change}}};
+    ASSERT_EQ(ledger.submit(ledger.prove(kAlder, without_notes).value())->verdict,
+              ledger::Verdict::committed);
+    loop.run_for(3s);
+  }
+
+  std::string id;
+};
+
+TEST_F(OrderToWire, IsGivenNowhereByACopyThatHasNotReadTheCancellation) {
+  const std::string file = accept_by_file();
+  loop.run_for(5s);
+  ASSERT_EQ(acceptance().json()["wire"]["by"], "you");
+  ASSERT_EQ(wirer_in_history(), "you");
+  ASSERT_EQ(get(file).json()["accepted_by_others"], 0);
+
+  cut_off_feed(true);
+  ledger.commit(kAlder, {cancel, id, {100}, kMill});
+  EXPECT_EQ(acceptance().code(), "catching_up");
+  EXPECT_EQ(accept_it().code(), "catching_up");
+  const json again{{"operation", "accept"}, {"ref", id}};
+  EXPECT_EQ(call("almighty", "POST /v1/requests", again).code(), "catching_up");
+  EXPECT_THAT(call("almighty", "POST /v1/requests/many", {{"requests", json::array({again})}}).text,
+              HasSubstr("catching_up"));
+  EXPECT_EQ(wirer_in_history(), "unknown");
+  EXPECT_EQ(get(file).code(), "catching_up");
+  EXPECT_EQ(get(file + "/result").status, 503);
+  EXPECT_EQ(get("/v1/imports").json()["imports"][0]["accepted_by_others"], 1);
+
+  cut_off_feed(false);
+  EXPECT_EQ(acceptance().json()["wire"]["by"], "nobody");
+  EXPECT_EQ(get(file).json()["accepted_by_others"], 1);
+}
+
+TEST_F(OrderToWire, IsNotCountedInAFileWhileItsCancellationAwaitsApproval) {
+  const std::string file = accept_by_file();
+  loop.run_for(5s);
+  ASSERT_EQ(get(file).json()["accepted_by_others"], 0);
+  ASSERT_EQ(call("administrator", "PUT /v1/policy", {{"approval_above", "5"}}).code(), "");
+  ASSERT_EQ(call("enterer", "POST /v1/requests", {{"operation", "cancel"}, {"ref", id}}).status,
+            202);
+  EXPECT_EQ(get(file).json()["accepted_by_others"], 1);
+}
+
+TEST_F(OrderToWire, IsNeverGivenForAnAcceptanceThatCommitsAfterACut) {
+  const std::string file = accept_by_file();
+  overtake_with({cut, "C", {100'000}, kMill});
+  cut_off_feed(false);
+  for (int look = 0; look < 50; ++look) {
+    loop.run_for(100ms);
+    const json counts = get(file).json();
+    ASSERT_EQ(counts["accepted_by_others"], counts["committed"]);
+  }
+  EXPECT_EQ(acceptance().json()["status"], "committed");
+  EXPECT_EQ(acceptance().json()["wire"]["by"], "nobody");
+  EXPECT_EQ(payments().at(0)["status"], "returned");
+}
+
+TEST_F(OrderToWire, IsNotGivenAfterAStopThoughTheWalletCrashedBeforeItReadEither) {
+  accept_it("0");
+  overtake_with({stop, "S", {}, kMill});
+  cut_power_and_restart();
+  cut_off_feed(false);
+  wait_until_ready();
+  const json told = acceptance().json();
+  EXPECT_EQ(told.at("status"), "committed");
+  EXPECT_EQ(told.at("wire").at("by"), "nobody");
+  loop.run_for(10s);
+  EXPECT_EQ(payments().at(0)["status"], "returned");
+}
+
+// That copy may run an earlier release, which told its clerk to wire.
+TEST_F(OrderToWire, IsNotTakenBackIfAnotherCopyAcceptedAfterTheStop) {
+  ledger.commit(kAlder, {stop, "S", {}, kMill});
+  ledger.commit(kAlder, {accept, id, {}, kMill});
+  loop.run_for(20s);
+  EXPECT_EQ(payments().at(0)["status"], "accepted");
+  EXPECT_EQ(acceptance().json()["wire"]["by"], "unknown");
+}
+
+}  // namespace
+}  // namespace pledger::service::old_books_test
