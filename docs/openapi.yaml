@@ -2900,7 +2900,7 @@ components:
         act: {type: integer, description: "Its id, which is random and is used once."}
         expires: {type: string}
         description: {type: string}
-        effect: {type: string, description: "What it does to the bound on old disks, if it sets or caps that."}
+        effect: {type: string, description: "What it does to the bound on old disks, if it sets or caps that, or the end of a period that it calls off."}
         own_share:
           type: string
           description: When a raise is reviewed or signed, what this bank's opening in it takes up.

@@ -10,6 +10,7 @@
 #include "consortium/proposal_id.h"
 #include "consortium/versions.h"
 #include "crypto/random.h"
+#include "ledger/period_end.h"
 
 namespace pledger::consortium {
 namespace {
@@ -64,6 +65,25 @@ Result<> check_has_no_rival(const PublicView& view, const Measure& measure) {
         fmt::format("this ledger has {}, and with both an invoice could be pledged twice", rival));
   }
   return {};
+}
+
+// The ledger holds one end of a period at a time, and cannot go back to a seal that it has passed.
+// An earlier end may take a later one's place, since that can be enacted again afterwards.
+Result<> check_loses_no_total(const PublicView& view, const Proposal& proposal) {
+  const EndPeriod* end = std::get_if<EndPeriod>(&proposal.measure);
+  if (end == nullptr || end->unix_time_ms == 0) return {};
+  if (end->unix_time_ms <= view.unix_time_ms) {
+    return fail("out_of_turn", format_time(end->unix_time_ms) +
+                                   " has passed, and a period cannot end in the past");
+  }
+  if (proposal.expires_unix_ms >= end->unix_time_ms) {
+    return fail("out_of_turn",
+                "this proposal could be enacted after the period's end; propose it again");
+  }
+  const auto enacted = ledger::next_period_end(view.fields, view.unix_time_ms);
+  if (!enacted || end->unix_time_ms < *enacted) return {};
+  return fail("too_soon", "a period is to end at " + format_time(*enacted) +
+                              "; propose the next end once that has passed");
 }
 
 Result<> check_none_is_admitted(const PublicView& view, const Measure& measure) {
@@ -127,6 +147,7 @@ bool is_deployed(const ledger::Fields& fields, const ledger::ContractId& contrac
 Result<> check_open(const PublicView& view, const Proposal& proposal) {
   PLEDGER_TRY(check_in_turn(view, proposal));
   PLEDGER_TRY(check_has_no_rival(view, proposal.measure));
+  PLEDGER_TRY(check_loses_no_total(view, proposal));
   PLEDGER_TRY(check_none_is_admitted(view, proposal.measure));
   if (changes_members(proposal.measure) &&
       is_from_before_a_lock(proposal.id, view.pool->registry())) {
@@ -149,8 +170,12 @@ Result<Proposal> propose(const PublicView& view, Measure measure, uint64_t expir
     PLEDGER_TRY(check_has_no_rival(view, measure));
     PLEDGER_TRY(steps_of(view, measure, id));
   }
+  if (const auto* end = std::get_if<EndPeriod>(&measure); end != nullptr && end->unix_time_ms > 0) {
+    expires_unix_ms = std::min(expires_unix_ms, end->unix_time_ms - 1);
+  }
   const uint64_t version = version_of(view.fields, measure);
   Proposal proposal{view.pool->scope().ledger, id, std::move(measure), version, expires_unix_ms};
+  PLEDGER_TRY(check_loses_no_total(view, proposal));  // Or a past end would be called expired.
   PLEDGER_TRY(check_open(view, proposal));
   if (std::holds_alternative<Admit>(proposal.measure)) {  // No other measure comes near that size.
     PLEDGER_TRY(motion_of(view, proposal).and_then(std::bind_front(check_fits_an_act, view)));

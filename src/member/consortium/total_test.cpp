@@ -53,6 +53,27 @@ class Total : public testing::Test {
   std::vector<PeriodEnd> ends;
 };
 
+TEST_F(Total, ALaterEndIsRefusedUntilTheEnactedOneHasCome) {
+  ledger.enact(EndPeriod{90 * kDayMs});
+  EXPECT_FALSE(propose(ledger.view(), EndPeriod{180 * kDayMs}));
+  ledger.set_time(90 * kDayMs);
+  ledger.seal(/*even_if_empty=*/true);
+  EXPECT_TRUE(propose(ledger.present_view(), EndPeriod{180 * kDayMs}));
+}
+
+TEST_F(Total, AnEndCannotBeEnactedOnceItsTimeHasPassed) {
+  const Proposal proposal = proposed(EndPeriod{5 * kDayMs});
+  const ledger::Motion signed_in_time = motion_of(ledger.view(), proposal).value();
+  Proposal longer_lived = proposal;
+  longer_lived.expires_unix_ms = 6 * kDayMs;
+  EXPECT_FALSE(endorse(ledger.view(), longer_lived, ledger.key(kAlder)));
+
+  ledger.set_time(5 * kDayMs);
+  ledger.seal(/*even_if_empty=*/true);
+  EXPECT_FALSE(propose(ledger.present_view(), EndPeriod{5 * kDayMs}));
+  EXPECT_EQ(ledger.force(signed_in_time), ledger::Verdict::out_of_turn);
+}
+
 TEST_F(Total, IsTheSumOfAllDrawnAtTheNamedSeal) {
   ledger.enact(EndPeriod{5 * kDayMs});
   ledger.commit(kPress, {draw, "A", {12'345}});

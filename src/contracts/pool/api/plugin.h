@@ -16,6 +16,7 @@ class PoolPlugin final : public Plugin {
   Routes routes() const override;
   bool has_work() const override { return !imports->being_entered().empty(); }
   Result<> add_unfinished(std::vector<UnfinishedFile>& files) const override;
+  Result<bool> has_safeguard(const Context& context) const override;
   Result<bool> agrees_with_policy(Context& context, Input& stated) const override;
   void add_metrics(const Context& context, const AddMetric& add) const override;
   Instant waits_since(const Context& context, const wallet::RequestRecord& record) const override;

@@ -6,6 +6,8 @@
 namespace pledger::service {
 namespace {
 
+Result<> try_to_lock(Context& context, const Call::Ptr& call);
+
 // Another change to the members can make the lock fail, so the ledger is read again either way.
 void submit_lock(Context& context, const Call::Ptr& call, const ledger::Transaction& lock,
                  Slots::Slot slot) {
@@ -13,14 +15,12 @@ void submit_lock(Context& context, const Call::Ptr& call, const ledger::Transact
       lock, context.lifetime.guard([&context, call, slot](const protocol::Reply& reply) {
         const Result<> going = reply.answer == protocol::Answer::invalid
                                    ? fail("internal", "a validator found the lock invalid")
-                                   : lock_self(context, call);
+                                   : try_to_lock(context, call);
         if (!going) call->send_error(going.error());
       }));
 }
 
-}  // namespace
-
-Result<> lock_self(Context& context, const Call::Ptr& call) {
+Result<> try_to_lock(Context& context, const Call::Ptr& call) {
   const auto slot = context.ledger_slots.take();
   PLEDGER_TRY(slot);
   auto on_proved =
@@ -41,6 +41,18 @@ Result<> lock_self(Context& context, const Call::Ptr& call) {
               context.proving.prove(head.ledger, {built.statement, built.witness}, on_proved);
             });
       });
+}
+
+}  // namespace
+
+// A leaked seed cannot wait for a second clerk, or for the disk.
+Result<> lock_self(Context& context, const Call::Ptr& call) {
+  PLEDGER_TRY(try_to_lock(context, call));
+  if (context.wallet.follower().check_key()) {
+    context.audit_trail.add(call->clerk.name, "asked to lock the party");
+    context.wallet.store().when_durable([] {});
+  }
+  return {};
 }
 
 }  // namespace pledger::service

@@ -5,6 +5,7 @@
 #include "consortium/api/validator_checks.h"
 #include "consortium/member_keys.h"
 #include "consortium/versions.h"
+#include "service/api/routes.h"
 
 namespace pledger::service {
 namespace {
@@ -121,13 +122,30 @@ Result<> make_opening(Context& context, const Call::Ptr& call) {
       });
 }
 
+// Whoever holds the new key is bound by no approval, so one administrator cannot agree alone.
+Result<> record_agreement(Context& context, const Call& call, const std::string& what) {
+  if (call.clerk.name != kSeedsHolder) {
+    const Result<bool> is_guarded = has_safeguard(context);
+    PLEDGER_TRY(is_guarded);
+    const Result<> allowed =
+        *is_guarded ? context.consents.require(call.clerk.name, "agree to " + what) : Result<>();
+    context.handover.save();
+    PLEDGER_TRY(allowed);
+  }
+  context.audit_trail.add(call.clerk.name, "agreed to " + what);
+  return {};
+}
+
 Result<> consent_to_retire(Context& context, const Call::Ptr& call, Proposal proposal) {
   return with_fresh_view(context, call, [&context, call, proposal](const PublicView& view) mutable {
     Retire& retire = std::get<Retire>(proposal.measure);
     return consent_to(view, retire, proposal.id, notes::spending_key(context.setup.seed))
-        .map([&](const EqualLogs& consent) {
+        .and_then([&](const EqualLogs& consent) -> Result<> {
+          PLEDGER_TRY(record_agreement(context, *call, "the party's retirement"));
           retire.consent = consent;
-          call->reply(with(summary_of(proposal), "proposal", to_document(proposal)));
+          context.reply_when_durable(call,
+                                     with(summary_of(proposal), "proposal", to_document(proposal)));
+          return {};
         });
   });
 }
@@ -142,23 +160,26 @@ Result<> consent(Context& context, const Call::Ptr& call) {
     return fail("bad_proposal", "only a new key or a retirement takes consent");
   const auto slot = context.ledger_slots.take();
   PLEDGER_TRY(slot);
-  auto on_proved =
-      context.lifetime.guard([call, slot, proposal](const Result<ledger::Transaction>& proved) {
+  auto on_proved = context.lifetime.guard(
+      [&context, call, slot, proposal](const Result<ledger::Transaction>& proved) {
         if (!proved) return call->send_error(proved.error());
         Proposal agreed = *proposal;
         NewKey& agreed_change = std::get<NewKey>(agreed.measure);
         agreed_change.consent = *proved;
-        call->reply(with(with(summary_of(agreed), "newcomers", newcomers_json(agreed_change)),
-                         "proposal", to_document(agreed)));
+        context.reply_when_durable(
+            call, with(with(summary_of(agreed), "newcomers", newcomers_json(agreed_change)),
+                       "proposal", to_document(agreed)));
       });
-  return with_fresh_view(context, call,
-                         [&context, change = *change, on_proved](const PublicView& view) {
-                           return consent_to(view, change, notes::spending_key(context.setup.seed))
-                               .map([&](const pool::Unproved& built) {
-                                 context.proving.prove(view.pool->scope().ledger,
-                                                       {built.statement, built.witness}, on_proved);
-                               });
-                         });
+  return with_fresh_view(
+      context, call,
+      [&context, call, change = *change, on_proved](const PublicView& view) -> Result<> {
+        const auto built = consent_to(view, change, notes::spending_key(context.setup.seed));
+        PLEDGER_TRY(built);
+        PLEDGER_TRY(record_agreement(context, *call, "the new key " + fingerprint_of(change)));
+        context.proving.prove(view.pool->scope().ledger, {built->statement, built->witness},
+                              on_proved);
+        return {};
+      });
 }
 
 Result<> sign(Context& context, const Call::Ptr& call) {

@@ -4,6 +4,7 @@
 
 #include "discovery/joiner_addresses.h"
 #include "ledger/old_disks.h"
+#include "ledger/period_end.h"
 
 namespace pledger::service {
 
@@ -24,6 +25,10 @@ Result<> check_validators(const ledger::Charter& charter, const PublicView& view
 
 Json with_effect(Json summary, const ledger::Charter& charter, const PublicView& view,
                  const Measure& measure) {
+  if (const auto end = ledger::next_period_end(view.fields, view.unix_time_ms);
+      end && std::holds_alternative<EndPeriod>(measure)) {
+    summary["effect"] = "This calls off the end of a period at " + format_time(*end) + ".";
+  }
   const auto* change = std::get_if<ledger::ValidatorChange>(&measure);
   if (change == nullptr) return summary;
   ledger::WantedValidators wanted(charter, view.fields);

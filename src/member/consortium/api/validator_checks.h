@@ -11,8 +11,8 @@ namespace pledger::service {
 Result<> check_validators(const ledger::Charter& charter, const consortium::PublicView& view,
                           const consortium::Measure& measure);
 
-// `summary` with the `effect` on the bound on old disks, for a measure that sets or caps it. The
-// measure must have passed check_validators.
+// `summary` with the `effect` of a measure that sets or caps the bound on old disks, or calls off
+// the end of a period. The measure must have passed check_validators.
 nlohmann::json with_effect(nlohmann::json summary, const ledger::Charter& charter,
                            const consortium::PublicView& view, const consortium::Measure& measure);
 

@@ -153,10 +153,9 @@ void TestLedger::enact(const Proposal& proposal) {
   std::vector<ledger::Endorsement> endorsements;
   for (const notes::Member& member : state_->registry().members()) {
     if (member.role == notes::Role::bank && !member.retired)
-      endorsements.push_back(
-          endorse({fields(), state_, unix_time_ms_}, proposal, key(member.id)).value());
+      endorsements.push_back(endorse(present_view(), proposal, key(member.id)).value());
   }
-  const auto receipt = submit(act_of(view(), proposal, endorsements).value());
+  const auto receipt = submit(act_of(present_view(), proposal, endorsements).value());
   PLEDGER_CHECK(receipt.value().verdict == ledger::Verdict::committed);
   seal();
 }

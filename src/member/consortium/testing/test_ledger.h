@@ -52,6 +52,7 @@ class TestLedger {
   const ledger::Fields& fields() const { return ledger_->sealed_fields(); }
   const pool::State::Ptr& state() const { return state_; }
   PublicView view() const { return {fields(), state_}; }
+  PublicView present_view() const { return {fields(), state_, unix_time_ms_}; }
   const proof::Prover& prover() const { return prover_; }
   ledger::Footing anchor() const {
     return {{ledger_->head().number, ledger_->head().root}, ledger_->format()};
@@ -84,7 +85,7 @@ class TestLedger {
   void commit(notes::MemberId member, const pool::LedgerRequest& request);
   // Likewise for an act, which every bank signs.
   void enact(const Proposal& proposal);
-  void enact(const Measure& measure) { enact(propose(view(), measure).value()); }
+  void enact(const Measure& measure) { enact(propose(present_view(), measure).value()); }
   // Gives a member a new key, with its consent. `key` takes the answer in place of the member.
   notes::MemberId renew(notes::MemberId member);
   // What a dishonest majority can do: has every bank sign any motion as the next act, and seals it.

@@ -58,7 +58,9 @@ Result<> check_allowed(Context& context, const Call& call, const Clerk& before,
   if (after.password_hash != before.password_hash && !after.password_hash.empty()) {
     PLEDGER_TRY(check_caught_up(context));
   }
-  if (!context.approvals.threshold()) return {};
+  const Result<bool> is_guarded = has_safeguard(context);
+  PLEDGER_TRY(is_guarded);
+  if (!*is_guarded) return {};
   PLEDGER_TRY(context.staff.check_update(after));  // A call that fails must use up no consent.
   return context.consents.require(call.clerk.name, before, after);
 }
@@ -201,6 +203,18 @@ Result<> list_audit_trail(Context& context, const Call::Ptr& call) {
 }
 
 }  // namespace
+
+Result<bool> has_safeguard(const Context& context) {
+  if (context.approvals.threshold()) return true;
+  // The operator ends approvals when no approver can sign in, and the clerks must then be mended.
+  constexpr uint64_t kTimeToMendMs = std::chrono::milliseconds(std::chrono::days(1)).count();
+  const auto ended_ms = context.audit_trail.approvals_ended_ms();
+  if (ended_ms && context.loop.unix_time_ms() < *ended_ms + kTimeToMendMs) return false;
+  for (const auto& plugin : context.plugins.all()) {
+    if (Result<bool> has = plugin->has_safeguard(context); !has || *has) return has;
+  }
+  return false;
+}
 
 Routes clerk_routes() {
   return {{"GET", "/v1/clerks", Role::administer, list},

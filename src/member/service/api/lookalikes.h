@@ -5,8 +5,11 @@
 
 namespace pledger::service {
 
-// Fails with `lookalike` if the request is new, and another has the same content under a reference
-// that differs only in spacing or punctuation.
+// The requests with the same content whose references differ only in spacing or punctuation.
+Result<std::vector<RequestState>> lookalikes_of(const wallet::Wallet& wallet,
+                                                const wallet::Request& request);
+
+// Fails with `lookalike` if the request is new, and has one.
 Result<> check_unlike_others(const Context& context, const wallet::Request& request);
 
 }  // namespace pledger::service

@@ -197,6 +197,18 @@ TEST_F(OldImageInAnOutage, ANamesakeDoesNotVouchForARemovedClerksEntry) {
   EXPECT_EQ(drawn(), "310.00");
 }
 
+TEST_F(OldImageInAnOutage, ALookalikeOfWhatItHadForgottenIsWithdrawn) {
+  EXPECT_EQ(enter(draw("FOR GOTTEN", "10")).status, 202);
+  EXPECT_EQ(enter(draw("NEW-1", "1")).status, 202);
+  json meant = draw("NEW 1", "1");
+  meant["different"] = true;
+  EXPECT_EQ(enter(meant).status, 202);
+  let_the_administrator_in();
+  ASSERT_EQ(send(confirmation_of_restore()).status, 200);
+  EXPECT_EQ(drawn(), "312.00");
+  EXPECT_EQ(shown_draw("FOR%20GOTTEN")["reason"]["code"], "withdrawn");
+}
+
 // The image has saved a file of the removed clerk, and has entered only some of it.
 class OldImageWithAFile : public OldImageInAnOutage {
  protected:

@@ -1,4 +1,5 @@
 // Confirming a restored wallet's clerks and policy, and deciding on what its old credentials began.
+#include "service/api/lookalikes.h"
 #include "service/api/open_requests.h"
 #include "service/api/routes.h"
 
@@ -47,10 +48,20 @@ bool may_still_enter(const Context& context, const std::string& name, uint64_t s
          !context.audit_trail.was_removed_since(name, since_ms);
 }
 
+// Its clerk could not be asked about a request that the store had forgotten. Such a one has no
+// clerk.
+bool may_repeat_a_forgotten_one(const Context& context, const RequestState& state) {
+  const auto others = lookalikes_of(context.wallet, state.request);
+  return !others || std::ranges::any_of(*others, [](const RequestState& other) {
+    return other.clerk.empty() || other.clerk == wallet::kUnknownClerk;
+  });
+}
+
 // Whether the clerks and the policy that are now in force would have let it get as far as it has.
 bool would_pass_today(const Context& context, const RequestState& state) {
   if (state.clerk == wallet::kWalletsOwnName || !state.approver.empty()) return true;
   return may_still_enter(context, state.clerk, state.entered_ms) &&
+         !may_repeat_a_forgotten_one(context, state) &&
          (state.is_held || !context.approvals.is_needed_for(state.request));
 }
 

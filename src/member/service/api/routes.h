@@ -22,6 +22,10 @@ Routes session_routes();
 // confirmation of that restore.
 Result<> check_may_give_access(const Context& context);
 
+// Whether the party has set a rule that one administrator must not get round. Changes of clerks and
+// of the party's key then need an approver's consent.
+Result<bool> has_safeguard(const Context& context);
+
 // Reads `approval_above`, and checks `body`: read its other values first.
 Result<std::optional<notes::Amount>> read_threshold(Input& body);
 

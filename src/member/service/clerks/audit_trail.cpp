@@ -65,6 +65,7 @@ void AuditTrail::note(const Entry& entry) {
   if (entry.action == kConfirmedRestore) {
     last_restored_ms_ = std::max(last_restored_ms_, entry.unix_time_ms);
   }
+  if (entry.action == kEndedApprovals) approvals_ended_ms_ = entry.unix_time_ms;
   if (!entry.action.starts_with(kRemoved)) return;
   uint64_t& last_ms = last_removed_ms_[entry.action.substr(kRemoved.size())];
   last_ms = std::max(last_ms, entry.unix_time_ms);

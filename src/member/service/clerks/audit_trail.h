@@ -49,6 +49,9 @@ class AuditTrail {
   // Whether a restore has been confirmed since that time. It may have lost the removal of any
   // clerk.
   bool was_restored_since(uint64_t unix_time_ms) const { return last_restored_ms_ > unix_time_ms; }
+  std::optional<uint64_t> approvals_ended_ms() const {
+    return approvals_ended_ms_;
+  }  // The last time.
 
  private:
   void note(const Entry& entry);
@@ -59,6 +62,7 @@ class AuditTrail {
   std::map<std::string, uint64_t, std::less<>> last_removed_ms_;
   std::map<std::string, uint64_t, std::less<>> last_removal_numbers_;  // Only those since `load`.
   uint64_t last_restored_ms_ = 0;
+  std::optional<uint64_t> approvals_ended_ms_;
   uint64_t last_dated_ms_ = 0;
 };
 

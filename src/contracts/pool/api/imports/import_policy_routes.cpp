@@ -44,6 +44,10 @@ Result<bool> PoolPlugin::agrees_with_policy(Context& context, Input& stated) con
   });
 }
 
+Result<bool> PoolPlugin::has_safeguard(const Context& context) const {
+  return ImportProfiles(context.wallet.store()).requires_figures();
+}
+
 Routes import_policy_routes() {
   return {{"GET", "/v1/import-policy", AnyClerk{}, show_import_policy},
           {"PUT", "/v1/import-policy", Role::administer, set_import_policy}};

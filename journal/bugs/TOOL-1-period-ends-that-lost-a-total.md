@@ -1,0 +1,18 @@
+# TOOL-1: a second `end-period` erased the first, and a late one opened another total
+
+**Fixed.**
+
+**Found by** the tester of guards.
+
+**How it showed.** The banks enacted two quarter-ends ahead, and the first never came. An act that got its last signature after its time named its own seal, so the total was 5,100.00 where the statements closed with 100.00.
+
+**Cause.** The ledger has one field for the next end, and cannot name a seal that it has passed. Nothing checked either.
+
+**Fix.** `check_open`, through which every proposal, signature and enactment goes, refuses an end that is not before one which is enacted, or that could commit after its time.
+The proposal expires a millisecond before its time, and the validators already enforce expiry. Two proposals share the version of `period`, so they cannot pass each other.
+
+Refusing every second end would have let a mistyped year block all totals for good. So an earlier end may take a later one's place, and its review says so. That loses nothing, since the later end can be enacted again.
+
+**Cost.** An open proposal of 0.5 that would outlive its time must be proposed again. Acts that have passed read as before.
+
+**Tests.** `Total.ALaterEndIsRefusedUntilTheEnactedOneHasCome`, `Total.AnEndCannotBeEnactedOnceItsTimeHasPassed` and one story of `second_clerk_test.py`. Each failed before the fix, and both of the row's scripts pass.
