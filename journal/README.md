@@ -10,13 +10,47 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 
 | Bug | State |
 | --- | --- |
+| [ANSWER-1: a draw-and-pay that was tried again drew twice, or not at all](bugs/ANSWER-1-a-retry-drew-twice.md) | Found by the testers of a wallet's requests, of the record and of the known issues |
+| [ANSWER-2: approving a draw also approved a payment](bugs/ANSWER-2-approval-covered-an-unseen-payment.md) | Found by the tester of a wallet's requests |
+| [ANSWER-3: a clerk was told to wire a payment that goes back](bugs/ANSWER-3-told-to-wire-a-payment-that-goes-back.md) | Found by the tester of known issues, and by the tester who recorded clients' calls |
+| [ANSWER-4: an earlier resumption undid a later stop](bugs/ANSWER-4-earlier-resumption-undid-a-stop.md) | Found by the tester of a wallet's requests, and for terms by the review of causes |
+| [ANSWER-12: busy clerks starved at a full limit](bugs/ANSWER-12-clerks-starved-at-a-full-limit.md) | Found by the tester of a full limit |
+| [BOOK-1: a wire was split at its entry, and never again](bugs/BOOK-1-a-wire-was-split-at-its-entry.md) | Found by the testers of loans and of the wallet |
+| [BOOK-2: one wire was booked as `WIRE-88` and as `WIRE 88`](bugs/BOOK-2-a-respelt-wire-was-booked-twice.md) | Found by the testers of loans and of the judge |
+| [BOOK-3: two copies booked paybacks from the same books](bugs/BOOK-3-two-copies-booked-from-the-same-books.md) | Found by the tester of loans |
+| [BOOK-4: charges that turned out to be overpaid vanished](bugs/BOOK-4-overpaid-charges-vanished.md) | Found by the testers of loans and of the wallet |
+| [BOOK-5: a wire that was booked late went by today's loans](bugs/BOOK-5-a-late-wire-was-booked-by-todays-loans.md) | Found by the tester of loans |
+| [BOOK-6: a refund took the wrong cash, or none](bugs/BOOK-6-a-refund-took-the-wrong-cash.md) | Found by the tester of loans |
+| [CELL-1: a saved answer outranked the file](bugs/CELL-1-saved-answers-outranked-the-file.md) | Found by the testers of files, of upgrades and of the wallet |
+| [CELL-2: loan columns had a second, laxer reader](bugs/CELL-2-loan-columns-had-a-laxer-reader.md) | Found by the testers of files and of the wallet |
+| [CELL-3: a result offered half-read rows for upload](bugs/CELL-3-a-result-offered-half-read-rows.md) | Found by the tester of files |
+| [CELL-4: an invoice's number as a payback's reference, and document numbers as amounts](bugs/CELL-4-invoice-numbers-and-document-numbers.md) | Found by the testers of files, of loans and of the wallet |
+| [CELL-5: rows whose remark said "already paid" were financed with no question](bugs/CELL-5-remarks-were-ignored-unasked.md) | Found by the tester of the known issues |
+| [CELL-6: Enter took other requests than the preview showed](bugs/CELL-6-enter-took-other-rows-than-the-preview.md) | Found by the tester of the page |
+| [COPY-1: an old image let ended credentials act](bugs/COPY-1-old-credentials-in-an-image.md) | Fixed in part |
+| [COPY-2: no backups after a restart in an outage, and two other holes](bugs/COPY-2-a-lone-wallets-backups.md) | Found by the tester of upgrades and restores |
+| [COPY-3: an image lost a request that awaited approval, and said `ready`](bugs/COPY-3-images-lost-held-requests-unnoticed.md) | Fixed wherever the ledger is in reach |
+| [EPOCH-1: a stale act halted a working ledger and dropped certified seals](bugs/EPOCH-1-a-stale-act-dropped-certified-seals.md) | Found by the tester of recoveries |
+| [EPOCH-6: the banks' hash left out the losses, and a draft passed over a certificate](bugs/EPOCH-6-the-hash-left-out-the-losses.md) | Found by the tester of recoveries |
 | [GUARD-6: a replaced key showed later bids and pledges](bugs/GUARD-6-what-a-replaced-key-shows.md) | Fixed under `pledge/2` |
+| [HOST-1: the preview of next month's export aborted the wallet](bugs/HOST-1-an-export-with-only-skipped-odd-rows.md) | Found by the tester of files, with `files/next_months_export_aborts_the_wallet` and `files/one_firms_export_aborts_the_host` |
+| [HOST-1: one call aborted a whole host](bugs/HOST-1-one-call-aborted-a-host.md) | Found by the testers of loans, of guards, of files and of hosts |
+| [HOST-2: a short outage stopped a host for good](bugs/HOST-2-an-outage-leaked-provers.md) | Found by the tester of load |
+| [HOST-3: a host reported backups that were not there](bugs/HOST-3-backups-that-were-not-there.md) | Found by the testers of hosts and of what follows a fault, and the reviewer |
+| [HOST-4: a host called sound stores damaged](bugs/HOST-4-sound-stores-were-called-damaged.md) | Found by the testers of hosts and of what follows a fault |
+| [HOST-5: one party used up what a host's members share](bugs/HOST-5-using-up-what-members-share.md) | Found by the testers of hosts and of guards |
 | [LOAD-4: banks that fell behind together never caught up](bugs/LOAD-4-banks-that-never-caught-up.md) | Fixed in part. A relay without `feed_mbit` must have seen them keep up at that load |
+| [PAGE-1: an order to wire outlived its cancellation](bugs/PAGE-1-an-order-to-wire-outlived-its-cancellation.md) | Found by the tester of the page, in Chromium |
+| [PEER-1: one operator's false snapshot got a second spend certified](bugs/PEER-1-a-false-snapshot-certified-a-second-spend.md) | Found by the tester of the validators' core |
+| [PEER-2: one request from a follower aborted every other validator](bugs/PEER-2-one-request-aborted-every-peer.md) | Found by the tester of the validators' core |
+| [PEER-3: one holder's false shards made sound validators serve false seals](bugs/PEER-3-false-shards-were-served.md) | Found by the tester of the validators' core |
+| [PEER-5: a full follower counted in the margin, and a slow clock stopped a majority](bugs/PEER-5-a-false-margin-and-a-slow-clock.md) | Found by the tester of the validators' core |
+| [PEER-6: a returning validator certified a known forgery, and a halted one went on leading](bugs/PEER-6-a-returning-validator-certified-a-forgery.md) | Found by the tester of disks |
 | [POOL-14: returns starved a bank's clerks, a later file an earlier one, and small repayments a large one](bugs/POOL-14-starvation.md) | Fixed, but for requests that need thousands of notes |
 | [REC-52: draw-and-pays overshot a line that had shrunk](bugs/REC-52-pairs-overshot-a-line-that-had-shrunk.md) | Fixed, but for a race with what has been sent |
-| [WIRE-16: an acceptance committed after its own wallet's stop was answered](bugs/WIRE-16-acceptance-after-the-stop.md) | Fixed, but for a race with what has been sent |
 | [TEST-4: checks that could fail for the wrong reason](bugs/TEST-4-fragile-checks.md) | Fixed in part |
 | [TEST-10: no test held the guard that a group's new leader applies its log before it serves](bugs/TEST-10-a-guard-that-no-test-held.md) | Fixed in part |
+| [WIRE-16: an acceptance committed after its own wallet's stop was answered](bugs/WIRE-16-acceptance-after-the-stop.md) | Fixed, but for a race with what has been sent |
 
 ## The ledger and its contracts
 
@@ -48,6 +82,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [pieces-for-a-rush](pieces-for-a-rush.md) | Change is cut into equal pieces, so one turnaround supplies every core, and a backlog starts at once | Yes |
 | [many-requests-in-a-call](many-requests-in-a-call.md) | One call enters up to 1,000 requests, and streams a line for each answer | Yes |
 | [spending-unsealed-change](spending-unsealed-change.md) | Not built: no design is both private and honest on a mock prover | Yes |
+| [wires-in-their-turn](wires-in-their-turn.md) | Wires are split in their turn | Yes |
 
 ## Governance
 
@@ -92,6 +127,8 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [bound-on-old-disks-in-the-core](bound-on-old-disks-in-the-core.md) | The log carries the ledger's bound on old disks, in place of guessing at disks from before a change | Yes |
 | [recovery-act](recovery-act.md) | The banks begin a new epoch by an act that anyone with the charter can check, in place of the operators' override | Yes |
 | [long-lived-core](long-lived-core.md) | A repair closes only the ledger, and the core goes on voting | Yes |
+| [stale-recovery-acts](stale-recovery-acts.md) | An act may be stale by the time that it is signed | Yes |
+| [vouching-for-nullifiers](vouching-for-nullifiers.md) | Who vouches for a snapshot's nullifiers | Yes |
 
 ## Relays, the feed and the network
 
@@ -151,6 +188,10 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [declared-succession](declared-succession.md) | A restored store declares whose place it takes, and the ledger dates the operator's credentials | Yes |
 | [one-judge](one-judge.md) | One pure judge admits every request with its amounts in escrow, and the planner only packs notes | Yes |
 | [pairs-and-files-whole](pairs-and-files-whole.md) | A draw-and-pay is one record, and a file is entered whole | Yes |
+| [containing-mistakes](containing-mistakes.md) | A hosted wallet's mistake closes only that wallet | Yes |
+| [fresh-books](fresh-books.md) | Which answers need fresh books | Yes |
+| [refusals-beside-grants](refusals-beside-grants.md) | Refusals beside grants | Yes |
+| [retries-in-their-turn](retries-in-their-turn.md) | Retries in their turn | Yes |
 
 ## Clerks and operators
 
@@ -172,6 +213,8 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [what-only-sense-tells](what-only-sense-tells.md) | Where an ordinary file and a doubtful one have one form, both ask, and no encoding is guessed; the two that still pass | Yes |
 | [nothing-passed-over](nothing-passed-over.md) | Refuse every value that a route does not read and every cursor that the ledger did not give, and check all output once | Yes |
 | [patterns-of-references](patterns-of-references.md) | Find a reference that was typed again by the patterns that a member uses, with no index of references | Yes |
+| [answers-and-their-evidence](answers-and-their-evidence.md) | Saved answers and their evidence | Yes |
+| [backups-by-comparison](backups-by-comparison.md) | A host judges its backups by what is in the folder | Yes |
 
 ## Tests and measurements
 
@@ -255,6 +298,8 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [CLIENT-15: balances and units in other words were drawn](bugs/CLIENT-15-balances-and-units-in-other-words.md) | Fixed |
 | [CLIENT-16: ordinary files were refused for a false reason](bugs/CLIENT-16-needless-refusals.md) | Fixed |
 | [CLIENT-17: two forms of a row that were uploaded at one moment were both drawn](bugs/CLIENT-17-two-uploads-at-one-moment.md) | Fixed |
+| [COPY-5: a confirmation took back orders to wire, and turned `repay-unasked` on unseen](bugs/COPY-5-what-a-confirmation-did-unseen.md) | Fixed |
+| [COPY-6: an image that started in an outage judged by its old books](bugs/COPY-6-an-image-judged-by-old-books.md) | Fixed |
 | [CORE-1: a validator that took a snapshot lost its standing](bugs/CORE-1-a-snapshot-cost-the-standing.md) | Fixed |
 | [CORE-2: an expired proposal was enacted across an election](bugs/CORE-2-expired-act-at-an-election.md) | Fixed |
 | [CORE-3: a damaged inode kept a validator from starting](bugs/CORE-3-a-damaged-inode.md) | Fixed: a damaged disk is one crash |
@@ -523,6 +568,11 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [TEST-9: the simulator's last probe used a root that had left the window](bugs/TEST-9-a-probe-with-an-old-root.md) | Fixed |
 | [TEST-11: another test could take a cluster's port just after it was laid out](bugs/TEST-11-a-port-taken-after-the-lay-out.md) | Fixed |
 | [TEST-12: the page's tests could type into a field before its value had come](bugs/TEST-12-typing-into-a-field-that-is-loading.md) | Fixed |
+| [TOOL-1: a second `end-period` erased the first, and a late one opened another total](bugs/TOOL-1-period-ends-that-lost-a-total.md) | Fixed |
+| [TOOL-6: one administrator got round the second clerk](bugs/TOOL-6-one-administrator-got-round-the-second-clerk.md) | Fixed |
+| [TRUST-1: one validator made all others store a seal that it had made up](bugs/TRUST-1-one-validator-made-up-a-seal.md) | Fixed |
+| [TRUST-11: a wallet's list of lost answers is wrong after a recovery behind a partition](bugs/TRUST-11-wrong-losses-after-a-recovery.md) | Fixed |
+| [TRUST-12: two requests were withdrawn with nobody asking](bugs/TRUST-12-withdrawn-with-nobody-asking.md) | Fixed |
 | [WIRE-1: `wallet accept` exited 0 for two clerks](bugs/WIRE-1-two-commands-told-to-wire.md) | Fixed |
 | [WIRE-2: asking after an acceptance gave another request's success](bugs/WIRE-2-anothers-answer-to-an-acceptance.md) | Fixed |
 | [WIRE-3: a file of acceptances told two clerks to wire, or none](bugs/WIRE-3-files-of-acceptances.md) | Fixed |
@@ -541,6 +591,3 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [WIRE-17: a sign-out and a file's progress got errors across a takeover](bugs/WIRE-17-sign-outs-and-progress-at-a-takeover.md) | Fixed |
 | [WIRE-18: the manual's program wired by the clerk's name](bugs/WIRE-18-the-manual-wired-by-name.md) | Fixed |
 | [WIRE-19: an import's summary said that another clerk wires what nobody was told to wire](bugs/WIRE-19-a-summary-that-named-a-wirer.md) | Fixed |
-| [TRUST-1: one validator made all others store a seal that it had made up](bugs/TRUST-1-one-validator-made-up-a-seal.md) | Fixed |
-| [TRUST-11: a wallet's list of lost answers is wrong after a recovery behind a partition](bugs/TRUST-11-wrong-losses-after-a-recovery.md) | Fixed |
-| [TRUST-12: two requests were withdrawn with nobody asking](bugs/TRUST-12-withdrawn-with-nobody-asking.md) | Fixed |
