@@ -10,42 +10,11 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 
 | Bug | State |
 | --- | --- |
-| [ANSWER-1: a draw-and-pay that was tried again drew twice, or not at all](bugs/ANSWER-1-a-retry-drew-twice.md) | Found by the testers of a wallet's requests, of the record and of the known issues |
-| [ANSWER-2: approving a draw also approved a payment](bugs/ANSWER-2-approval-covered-an-unseen-payment.md) | Found by the tester of a wallet's requests |
-| [ANSWER-3: a clerk was told to wire a payment that goes back](bugs/ANSWER-3-told-to-wire-a-payment-that-goes-back.md) | Found by the tester of known issues, and by the tester who recorded clients' calls |
-| [ANSWER-4: an earlier resumption undid a later stop](bugs/ANSWER-4-earlier-resumption-undid-a-stop.md) | Found by the tester of a wallet's requests, and for terms by the review of causes |
-| [ANSWER-12: busy clerks starved at a full limit](bugs/ANSWER-12-clerks-starved-at-a-full-limit.md) | Found by the tester of a full limit |
-| [BOOK-1: a wire was split at its entry, and never again](bugs/BOOK-1-a-wire-was-split-at-its-entry.md) | Found by the testers of loans and of the wallet |
-| [BOOK-2: one wire was booked as `WIRE-88` and as `WIRE 88`](bugs/BOOK-2-a-respelt-wire-was-booked-twice.md) | Found by the testers of loans and of the judge |
-| [BOOK-3: two copies booked paybacks from the same books](bugs/BOOK-3-two-copies-booked-from-the-same-books.md) | Found by the tester of loans |
-| [BOOK-4: charges that turned out to be overpaid vanished](bugs/BOOK-4-overpaid-charges-vanished.md) | Found by the testers of loans and of the wallet |
-| [BOOK-5: a wire that was booked late went by today's loans](bugs/BOOK-5-a-late-wire-was-booked-by-todays-loans.md) | Found by the tester of loans |
-| [BOOK-6: a refund took the wrong cash, or none](bugs/BOOK-6-a-refund-took-the-wrong-cash.md) | Found by the tester of loans |
-| [CELL-1: a saved answer outranked the file](bugs/CELL-1-saved-answers-outranked-the-file.md) | Found by the testers of files, of upgrades and of the wallet |
-| [CELL-2: loan columns had a second, laxer reader](bugs/CELL-2-loan-columns-had-a-laxer-reader.md) | Found by the testers of files and of the wallet |
-| [CELL-3: a result offered half-read rows for upload](bugs/CELL-3-a-result-offered-half-read-rows.md) | Found by the tester of files |
-| [CELL-4: an invoice's number as a payback's reference, and document numbers as amounts](bugs/CELL-4-invoice-numbers-and-document-numbers.md) | Found by the testers of files, of loans and of the wallet |
-| [CELL-5: rows whose remark said "already paid" were financed with no question](bugs/CELL-5-remarks-were-ignored-unasked.md) | Found by the tester of the known issues |
-| [CELL-6: Enter took other requests than the preview showed](bugs/CELL-6-enter-took-other-rows-than-the-preview.md) | Found by the tester of the page |
 | [COPY-1: an old image let ended credentials act](bugs/COPY-1-old-credentials-in-an-image.md) | Fixed in part |
-| [COPY-2: no backups after a restart in an outage, and two other holes](bugs/COPY-2-a-lone-wallets-backups.md) | Found by the tester of upgrades and restores |
-| [COPY-3: an image lost a request that awaited approval, and said `ready`](bugs/COPY-3-images-lost-held-requests-unnoticed.md) | Fixed wherever the ledger is in reach |
-| [EPOCH-1: a stale act halted a working ledger and dropped certified seals](bugs/EPOCH-1-a-stale-act-dropped-certified-seals.md) | Found by the tester of recoveries |
-| [EPOCH-6: the banks' hash left out the losses, and a draft passed over a certificate](bugs/EPOCH-6-the-hash-left-out-the-losses.md) | Found by the tester of recoveries |
+| [COPY-3: an image lost a request that awaited approval, and said `ready`](bugs/COPY-3-images-lost-held-requests-unnoticed.md) | Fixed in part |
 | [GUARD-6: a replaced key showed later bids and pledges](bugs/GUARD-6-what-a-replaced-key-shows.md) | Fixed under `pledge/2` |
-| [HOST-1: the preview of next month's export aborted the wallet](bugs/HOST-1-an-export-with-only-skipped-odd-rows.md) | Found by the tester of files, with `files/next_months_export_aborts_the_wallet` and `files/one_firms_export_aborts_the_host` |
-| [HOST-1: one call aborted a whole host](bugs/HOST-1-one-call-aborted-a-host.md) | Found by the testers of loans, of guards, of files and of hosts |
-| [HOST-2: a short outage stopped a host for good](bugs/HOST-2-an-outage-leaked-provers.md) | Found by the tester of load |
-| [HOST-3: a host reported backups that were not there](bugs/HOST-3-backups-that-were-not-there.md) | Found by the testers of hosts and of what follows a fault, and the reviewer |
-| [HOST-4: a host called sound stores damaged](bugs/HOST-4-sound-stores-were-called-damaged.md) | Found by the testers of hosts and of what follows a fault |
-| [HOST-5: one party used up what a host's members share](bugs/HOST-5-using-up-what-members-share.md) | Found by the testers of hosts and of guards |
+| [HOST-5: one party used up what a host's members share](bugs/HOST-5-using-up-what-members-share.md) | Fixed in part |
 | [LOAD-4: banks that fell behind together never caught up](bugs/LOAD-4-banks-that-never-caught-up.md) | Fixed in part. A relay without `feed_mbit` must have seen them keep up at that load |
-| [PAGE-1: an order to wire outlived its cancellation](bugs/PAGE-1-an-order-to-wire-outlived-its-cancellation.md) | Found by the tester of the page, in Chromium |
-| [PEER-1: one operator's false snapshot got a second spend certified](bugs/PEER-1-a-false-snapshot-certified-a-second-spend.md) | Found by the tester of the validators' core |
-| [PEER-2: one request from a follower aborted every other validator](bugs/PEER-2-one-request-aborted-every-peer.md) | Found by the tester of the validators' core |
-| [PEER-3: one holder's false shards made sound validators serve false seals](bugs/PEER-3-false-shards-were-served.md) | Found by the tester of the validators' core |
-| [PEER-5: a full follower counted in the margin, and a slow clock stopped a majority](bugs/PEER-5-a-false-margin-and-a-slow-clock.md) | Found by the tester of the validators' core |
-| [PEER-6: a returning validator certified a known forgery, and a halted one went on leading](bugs/PEER-6-a-returning-validator-certified-a-forgery.md) | Found by the tester of disks |
 | [POOL-14: returns starved a bank's clerks, a later file an earlier one, and small repayments a large one](bugs/POOL-14-starvation.md) | Fixed, but for requests that need thousands of notes |
 | [REC-52: draw-and-pays overshot a line that had shrunk](bugs/REC-52-pairs-overshot-a-line-that-had-shrunk.md) | Fixed, but for a race with what has been sent |
 | [TEST-4: checks that could fail for the wrong reason](bugs/TEST-4-fragile-checks.md) | Fixed in part |
@@ -282,6 +251,23 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 
 | Bug | State |
 | --- | --- |
+| [ANSWER-1: a draw-and-pay that was tried again drew twice, or not at all](bugs/ANSWER-1-a-retry-drew-twice.md) | Fixed |
+| [ANSWER-2: approving a draw also approved a payment](bugs/ANSWER-2-approval-covered-an-unseen-payment.md) | Fixed |
+| [ANSWER-3: a clerk was told to wire a payment that goes back](bugs/ANSWER-3-told-to-wire-a-payment-that-goes-back.md) | Fixed |
+| [ANSWER-4: an earlier resumption undid a later stop](bugs/ANSWER-4-earlier-resumption-undid-a-stop.md) | Fixed |
+| [ANSWER-12: busy clerks starved at a full limit](bugs/ANSWER-12-clerks-starved-at-a-full-limit.md) | Fixed |
+| [BOOK-1: a wire was split at its entry, and never again](bugs/BOOK-1-a-wire-was-split-at-its-entry.md) | Fixed |
+| [BOOK-2: one wire was booked as `WIRE-88` and as `WIRE 88`](bugs/BOOK-2-a-respelt-wire-was-booked-twice.md) | Fixed |
+| [BOOK-3: two copies booked paybacks from the same books](bugs/BOOK-3-two-copies-booked-from-the-same-books.md) | Fixed |
+| [BOOK-4: charges that turned out to be overpaid vanished](bugs/BOOK-4-overpaid-charges-vanished.md) | Fixed |
+| [BOOK-5: a wire that was booked late went by today's loans](bugs/BOOK-5-a-late-wire-was-booked-by-todays-loans.md) | Fixed |
+| [BOOK-6: a refund took the wrong cash, or none](bugs/BOOK-6-a-refund-took-the-wrong-cash.md) | Fixed |
+| [CELL-1: a saved answer outranked the file](bugs/CELL-1-saved-answers-outranked-the-file.md) | Fixed |
+| [CELL-2: loan columns had a second, laxer reader](bugs/CELL-2-loan-columns-had-a-laxer-reader.md) | Fixed |
+| [CELL-3: a result offered half-read rows for upload](bugs/CELL-3-a-result-offered-half-read-rows.md) | Fixed |
+| [CELL-4: an invoice's number as a payback's reference, and document numbers as amounts](bugs/CELL-4-invoice-numbers-and-document-numbers.md) | Fixed |
+| [CELL-5: rows whose remark said "already paid" were financed with no question](bugs/CELL-5-remarks-were-ignored-unasked.md) | Fixed |
+| [CELL-6: Enter took other requests than the preview showed](bugs/CELL-6-enter-took-other-rows-than-the-preview.md) | Fixed |
 | [CLIENT-1: a restored wallet said that another copy's clerk wires](bugs/CLIENT-1-no-clerk-after-a-restore.md) | Fixed |
 | [CLIENT-2: the page followed an entry that a restore had lost for good](bugs/CLIENT-2-lost-entries-on-the-page.md) | Fixed |
 | [CLIENT-3: a pair's payment went ahead after its draw had failed](bugs/CLIENT-3-payment-after-a-failed-draw.md) | Fixed |
@@ -298,6 +284,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [CLIENT-15: balances and units in other words were drawn](bugs/CLIENT-15-balances-and-units-in-other-words.md) | Fixed |
 | [CLIENT-16: ordinary files were refused for a false reason](bugs/CLIENT-16-needless-refusals.md) | Fixed |
 | [CLIENT-17: two forms of a row that were uploaded at one moment were both drawn](bugs/CLIENT-17-two-uploads-at-one-moment.md) | Fixed |
+| [COPY-2: no backups after a restart in an outage, and two other holes](bugs/COPY-2-a-lone-wallets-backups.md) | Fixed |
 | [COPY-5: a confirmation took back orders to wire, and turned `repay-unasked` on unseen](bugs/COPY-5-what-a-confirmation-did-unseen.md) | Fixed |
 | [COPY-6: an image that started in an outage judged by its old books](bugs/COPY-6-an-image-judged-by-old-books.md) | Fixed |
 | [CORE-1: a validator that took a snapshot lost its standing](bugs/CORE-1-a-snapshot-cost-the-standing.md) | Fixed |
@@ -315,6 +302,8 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [DISK-4: read errors on the nullifiers that lasted over two minutes ended a coded ledger](bugs/DISK-4-long-read-errors-on-nullifiers.md) | Fixed |
 | [DISK-5: read errors that lasted over two minutes emptied the newest index everywhere](bugs/DISK-5-long-read-errors-on-an-index.md) | Fixed |
 | [DISK-6: the warnings of a wallet's store missed its log](bugs/DISK-6-the-stores-warnings-missed-the-log.md) | Fixed |
+| [EPOCH-1: a stale act halted a working ledger and dropped certified seals](bugs/EPOCH-1-a-stale-act-dropped-certified-seals.md) | Fixed |
+| [EPOCH-6: the banks' hash left out the losses, and a draft passed over a certificate](bugs/EPOCH-6-the-hash-left-out-the-losses.md) | Fixed |
 | [FILE-1: another column was taken for the reference](bugs/FILE-1-another-reference-column.md) | Fixed |
 | [FILE-2: an export that was saved again was drawn twice](bugs/FILE-2-respelt-references.md) | Fixed |
 | [FILE-3: rows were dropped in silence](bugs/FILE-3-rows-dropped-in-silence.md) | Fixed |
@@ -339,6 +328,11 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [GUARD-15: a member's own lock left proposals open, and a later release's post vanished](bugs/GUARD-15-own-locks-and-later-posts.md) | Fixed |
 | [GUARD-16: three ways for a secret to reach a disk in the clear](bugs/GUARD-16-secrets-on-disk.md) | Fixed |
 | [GUARD-17: a retried mark stood out, and a retry showed how many notes it spent](bugs/GUARD-17-retries-that-stand-out.md) | Fixed |
+| [HOST-1: the preview of next month's export aborted the wallet](bugs/HOST-1-an-export-with-only-skipped-odd-rows.md) | Fixed |
+| [HOST-1: one call aborted a whole host](bugs/HOST-1-one-call-aborted-a-host.md) | Fixed |
+| [HOST-2: a short outage stopped a host for good](bugs/HOST-2-an-outage-leaked-provers.md) | Fixed |
+| [HOST-3: a host reported backups that were not there](bugs/HOST-3-backups-that-were-not-there.md) | Fixed |
+| [HOST-4: a host called sound stores damaged](bugs/HOST-4-sound-stores-were-called-damaged.md) | Fixed |
 | [LOAD-3: other programs could starve a validator's verifiers](bugs/LOAD-3-starved-verifiers.md) | Fixed |
 | [LOSS-1: a wallet acknowledged requests while every sync failed](bugs/LOSS-1-failed-syncs.md) | Fixed |
 | [LOSS-2: a log built on a frame that was only in memory](bugs/LOSS-2-unsynced-frames.md) | Fixed |
@@ -443,6 +437,12 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [OPS-64: `may_fail` was 1 although no follower could reach a relay](bugs/OPS-64-followers-that-reach-no-relay.md) | Fixed |
 | [OPS-65: `admin.toml` forgot the company's authority](bugs/OPS-65-a-login-that-forgot-the-companys-authority.md) | Fixed |
 | [OPS-66: a scheduled backup removed the copy that the runbook's block was making](bugs/OPS-66-a-scheduled-backup-removed-the-operators-copy.md) | Fixed |
+| [PAGE-1: an order to wire outlived its cancellation](bugs/PAGE-1-an-order-to-wire-outlived-its-cancellation.md) | Fixed |
+| [PEER-1: one operator's false snapshot got a second spend certified](bugs/PEER-1-a-false-snapshot-certified-a-second-spend.md) | Fixed |
+| [PEER-2: one request from a follower aborted every other validator](bugs/PEER-2-one-request-aborted-every-peer.md) | Fixed |
+| [PEER-3: one holder's false shards made sound validators serve false seals](bugs/PEER-3-false-shards-were-served.md) | Fixed |
+| [PEER-5: a full follower counted in the margin, and a slow clock stopped a majority](bugs/PEER-5-a-false-margin-and-a-slow-clock.md) | Fixed |
+| [PEER-6: a returning validator certified a known forgery, and a halted one went on leading](bugs/PEER-6-a-returning-validator-certified-a-forgery.md) | Fixed |
 | [POOL-1: a draw-and-pay that was tried again at once was judged by the failed try](bugs/POOL-1-new-try-judged-as-the-old.md) | Fixed |
 | [POOL-2: a later request took the cash of a draw-and-pay](bugs/POOL-2-later-request-takes-the-cash.md) | Fixed |
 | [POOL-3: a corrected result split a draw-and-pay, and the wallet refused its own result](bugs/POOL-3-result-splits-a-pair.md) | Fixed |
