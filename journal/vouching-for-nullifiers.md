@@ -18,6 +18,6 @@
 - A first plan fetched the snapshot and only then looked for witnesses. With too few up, each attempt would have thrown away the seals that the fallback had fetched. A validator now calls the roll first.
 - A liar can answer the roll call and then disagree. Nothing shows whether it or the giver lied, so the giver is passed over in both roles, for longer each time. Soon too few are left for a snapshot, and the seals have time to come.
 - Validators that make their nullifiers again used to stop as soon as one peer had finished. One peer's word is no longer enough, so they would have lost their work. They now stop when half have finished.
-- After the loss of seven disks of nine, too few can vouch and too few hold shards, so a recovery never resumed. The act now sets the number, as the banks have signed how many logs survived. That holds only until the validator has reached the act's epoch. Survivors also had to offer their snapshot on the strength of the act's certificate, since the new epoch has none yet.
+- After the loss of seven disks of nine, too few can vouch and too few hold shards, so a recovery never resumed. The act now sets the number, as the banks have signed how many logs survived. That holds only until the validator has reached the act's epoch. Survivors also had to offer their snapshot on the strength of the act's certificate, since the new epoch has none yet. And the blank ones, which stay out of consensus until they have some of the ledger, now name the recovery as the cure themselves.
 
 **Left.** A set that a validator took under 0.5 is not checked again. Replacing that machine's disk gets it a checked one.

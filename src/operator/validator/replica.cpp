@@ -120,6 +120,7 @@ Status Replica::status() const {
                    std::ranges::binary_search(commits_.ordering.core().membership().voters,
                                               context_.self()),
           .catching_up = repairs_.catch_up().is_behind(),
+          .lacks_vouchers = repairs_.lacks_vouchers(),
           .has_disk_space = commits_.upkeep.has_disk_space(),
           .disk_free_bytes = commits_.upkeep.disk_free_bytes(),
           .checks_syncs = context_.disk.checks_syncs(),

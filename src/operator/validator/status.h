@@ -24,6 +24,7 @@ struct Status {
   bool serving = false;  // It takes transactions, unless it is busy.
   bool ready = false;    // It is serving, holds all its shards, and its disk has room and keeps up.
   bool catching_up = false;
+  bool lacks_vouchers = false;  // Too few voters have a snapshot for it to take one.
   bool has_disk_space = true;
   uint64_t disk_free_bytes = 0;
   bool checks_syncs = true;    // See store::FileSystem.

@@ -148,6 +148,8 @@ TEST(NewEpoch, GoesOnFromSurvivorsThatAreTooFewToVouchOrToRebuildHistory) {
   ASSERT_TRUE(story.grow_old() && story.settle_coding());
   for (ValidatorId id = 0; id < 7; ++id) story.cluster.kill(id);
   for (ValidatorId id = 0; id < 7; ++id) disaster.wipe(id);
+  story.loop.run_for(12s);
+  EXPECT_THAT(story.status(0).needs_recovery.value_or(""), HasSubstr("disks are blank"));
   disaster.install_all(disaster.draft(8));
   ASSERT_TRUE(story.loop.run_until([&] { return story.status(0).serving; }, 60s));
   story.loop.run_for(3s);

@@ -6,6 +6,7 @@ namespace pledger::validator {
 namespace {
 
 constexpr Duration kLastingOutage = std::chrono::seconds(8);
+constexpr const char* kTooManyBlank = "too many disks are blank for any quorum";
 
 // A new epoch certifies nothing until a majority has fetched the ledger.
 bool is_beginning(const Status& status) {
@@ -33,13 +34,15 @@ std::optional<std::string> cause_in(const Status& status, ledger::SealNumber cer
        (order.commit == committed_before && order.commit < order.last))) {
     return "too few validators save the leader's entries, or it does not commit them";
   }
+  // A blank validator takes no part in consensus until it has some of the ledger.
+  if (status.lacks_vouchers && order.standing == order::Standing::blank) return kTooManyBlank;
   const bool awaits_founding = order.term == 0 && order.standing != order::Standing::blank;
   // Unless it hears a majority, the others may be committing without it.
   if (order.leader || awaits_founding || order.heard.blank == order.heard.all ||
       !ledger::is_majority(order.heard.all, status.validators->voters().size())) {
     return std::nullopt;
   }
-  if (!order.must_start) return "too many disks are blank for any quorum";
+  if (!order.must_start) return kTooManyBlank;
   if (order.must_start == 0) return std::nullopt;
   return fmt::format("{} more validators must start", *order.must_start);
 }

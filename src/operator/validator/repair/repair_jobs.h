@@ -27,6 +27,7 @@ class RepairJobs {
   RepairJobs(Context& context, const Storage& storage, const CatchUp::History& history,
              CommitJobs& commits, SnapshotGivers& givers, const ReadSeals& read, Events events);
 
+  bool lacks_vouchers() const { return catch_up_.is_behind() && givers_.are_too_few(); }
   bool may_replay() const;  // It has every seal that the log follows.
 
   void receive(ValidatorId from, const SealsWanted& wanted);

@@ -21,25 +21,34 @@ void SnapshotGivers::call_roll() {
 
 void SnapshotGivers::heard(ValidatorId peer, ledger::Position snapshot_end) {
   peers_[peer].snapshot_end = snapshot_end;
-  peers_[peer].heard_at = context_.now();
+  peers_[peer].heard_until = context_.now() + kRollCallLasts;
 }
 
 bool SnapshotGivers::is_worth_fetching(ValidatorId giver, ledger::Position snapshot_end) const {
   const Instant now = context_.now();
   const auto can_vouch = [&](ValidatorId id) {
     const Peer peer = peers_.contains(id) ? peers_.at(id) : Peer{};
-    return now >= peer.shunned_until && (id == giver || (peer.snapshot_end >= snapshot_end &&
-                                                         now - peer.heard_at < kRollCallLasts &&
-                                                         context_.transport.reaches(id)));
+    return now >= peer.shunned_until &&
+           (id == giver || (peer.snapshot_end >= snapshot_end && now < peer.heard_until &&
+                            context_.transport.reaches(id)));
   };
   const size_t vouchers = std::ranges::count_if(context_.validators()->voters(), can_vouch);
   return can_vouch(giver) && vouchers >= vouchers_needed(context_);
 }
 
+bool SnapshotGivers::are_too_few() const {
+  const size_t without = std::ranges::count_if(peers_, [&](const auto& one) {
+    const auto& [id, peer] = one;
+    return context_.phase_of(id) == ledger::Phase::voting && peer.snapshot_end == 0 &&
+           context_.now() < peer.heard_until;
+  });
+  return without > 0 && context_.size() < 1 + without + vouchers_needed(context_);
+}
+
 // Nothing shows who was at fault. But with each failure one more peer counts for nothing, or does
 // so for longer, until the seals have time to come.
 void SnapshotGivers::failed(ValidatorId giver, Duration spent) {
-  for (auto& [id, peer] : peers_) peer.snapshot_end = 0;
+  for (auto& [id, peer] : peers_) peer.heard_until = {};
   Peer& peer = peers_[giver];
   peer.shunned_for = std::clamp(2 * peer.shunned_for + 4 * spent, kShortestShun, kLongestShun);
   peer.shunned_until = context_.now() + peer.shunned_for;

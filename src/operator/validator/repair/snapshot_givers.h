@@ -17,12 +17,14 @@ class SnapshotGivers {
   void call_roll();
   void heard(ValidatorId peer, ledger::Position snapshot_end);
   bool is_worth_fetching(ValidatorId giver, ledger::Position snapshot_end) const;
+  // Whether so many voters have lately said that they have none that the rest are too few.
+  bool are_too_few() const;
   void failed(ValidatorId giver, Duration spent);
 
  private:
   struct Peer {
     ledger::Position snapshot_end = 0;
-    Instant heard_at;
+    Instant heard_until;  // Its answer counts until then.
     Instant shunned_until;
     Duration shunned_for{};
   };
