@@ -8,15 +8,33 @@ namespace {
 
 Result<> try_to_lock(Context& context, const Call::Ptr& call);
 
+// The lock spends no note, so a light wallet need not wait for its mail, which may never end.
+bool goes_by_the_tip(const Context& context) {
+  const wallet::Follower& follower = context.wallet.follower();
+  return context.wallet.ready() && context.health.is_ledger_reachable() &&
+         follower.head() != follower.tip();
+}
+
+void look_again(Context& context, const Call::Ptr& call, ledger::Position end) {
+  constexpr std::chrono::milliseconds kBetweenLooks{100};
+  if (goes_by_the_tip(context) && context.wallet.follower().tip()->header.end < end) {
+    return context.loop.after(kBetweenLooks, context.lifetime.guard([&context, call, end] {
+      look_again(context, call, end);
+    }));
+  }
+  if (const Result<> going = try_to_lock(context, call); !going) call->send_error(going.error());
+}
+
 // Another change to the members can make the lock fail, so the ledger is read again either way.
 void submit_lock(Context& context, const Call::Ptr& call, const ledger::Transaction& lock,
                  Slots::Slot slot) {
   context.wallet.client().submit(
       lock, context.lifetime.guard([&context, call, slot](const protocol::Reply& reply) {
-        const Result<> going = reply.answer == protocol::Answer::invalid
-                                   ? fail("internal", "a validator found the lock invalid")
-                                   : try_to_lock(context, call);
-        if (!going) call->send_error(going.error());
+        if (reply.answer == protocol::Answer::invalid) {
+          return call->send_error({"internal", "a validator found the lock invalid"});
+        }
+        const bool has_committed = reply.receipt.verdict == ledger::Verdict::committed;
+        look_again(context, call, reply.receipt.position + (has_committed ? 1 : 0));
       }));
 }
 
@@ -27,20 +45,21 @@ Result<> try_to_lock(Context& context, const Call::Ptr& call) {
       context.lifetime.guard([&context, call, slot](const Result<ledger::Transaction>& lock) {
         lock ? submit_lock(context, call, *lock, *slot) : call->send_error(lock.error());
       });
-  return with_fresh_seal(
-      context, call, [&context, call, on_proved](const wallet::SealView& head) -> Result<> {
-        const notes::SpendingKey key = notes::spending_key(context.setup.seed);
-        const Result<notes::Membership> self = head.registry().membership(key);
-        PLEDGER_TRY(self);
-        if (self->member.locked) {
-          call->reply({{"locked", self->member.name}});
-          return {};
-        }
-        return build_lock(pool::state_of(head), key, head.anchor())
-            .map([&](pool::Unproved&& built) {
-              context.proving.prove(head.ledger, {built.statement, built.witness}, on_proved);
-            });
-      });
+  const auto prove = [&context, call, on_proved]() -> Result<> {
+    const wallet::SealView& tip = *context.wallet.follower().tip();
+    const notes::SpendingKey key = notes::spending_key(context.setup.seed);
+    const Result<notes::Membership> self = tip.registry().membership(key);
+    PLEDGER_TRY(self);
+    if (self->member.locked) {
+      call->reply({{"locked", self->member.name}});
+      return {};
+    }
+    return build_lock(pool::state_of(tip), key, tip.anchor()).map([&](pool::Unproved&& built) {
+      context.proving.prove(tip.ledger, {built.statement, built.witness}, on_proved);
+    });
+  };
+  if (goes_by_the_tip(context)) return prove();
+  return with_fresh_seal(context, call, [prove](const wallet::SealView&) { return prove(); });
 }
 
 }  // namespace

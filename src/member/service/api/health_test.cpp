@@ -84,6 +84,22 @@ TEST_F(Readiness, AFloodedLightWalletNamesTheBankOnlyToItsClerks) {
   expect_said(200, "ready");
 }
 
+TEST_F(Readiness, AFloodedLightWalletLocksItselfWithoutWaitingForItsMail) {
+  feed = wallet::FeedMode::light;
+  cut_power_and_restart();
+  loop.run_for(3s);
+  for (int count = 0; count < 120; ++count) {
+    ledger.commit(consortium::kBirch,
+                  {pool::Operation::grant, std::to_string(count), {1}, consortium::kMill});
+  }
+  loop.run_for(5s);
+  const auto lock = begin(request_by("administrator", "POST /v1/governance/lock"));
+  loop.run_for(5s);
+  EXPECT_EQ(lock->status, 200);
+  EXPECT_TRUE(ledger.state()->registry().find(consortium::kMill)->locked);
+  EXPECT_FALSE(get("/v1/session")["party"]["locked"]) << "its head should still be behind";
+}
+
 TEST_F(Readiness, ValidatorsWithNoRoomAreCalledBusyThoughTheyAnswerOtherCalls) {
   set_validators(Validator::short_of_room);
   for (int asked = 0; asked < 20; ++asked) {
