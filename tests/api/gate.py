@@ -11,6 +11,7 @@ class Gate(ThreadingTCPServer):
     """While `cuts()` is true, an answer on its way back breaks its connection instead."""
 
     daemon_threads = True
+    bytes_at_once = 1 << 16
 
     def __init__(self, target: str) -> None:
         super().__init__(("127.0.0.1", 0), Passage)
@@ -18,6 +19,9 @@ class Gate(ThreadingTCPServer):
         self.target = (host, int(port))
         self.address = f"127.0.0.1:{self.server_address[1]}"
         self.cuts: Callable[[], bool] = lambda: False
+        # Each is given the caller's port, and bytes that are about to pass.
+        self.on_question: Callable[[int, bytes], None] = lambda port, data: None
+        self.on_answer: Callable[[int, bytes], None] = lambda port, data: None
         self.is_open = threading.Event()
         self.is_open.set()
         threading.Thread(target=self.serve_forever, daemon=True).start()
@@ -47,8 +51,11 @@ class Passage(BaseRequestHandler):
             asking.join()
 
     def pass_on(self, source: socket.socket, sink: socket.socket, cuts: Callable[[], bool]) -> None:
+        gate = self.server
         with suppress(OSError):
-            while (data := source.recv(1 << 16)) and self.server.is_open.wait() and not cuts():
+            while (data := source.recv(gate.bytes_at_once)) and gate.is_open.wait() and not cuts():
+                watch = gate.on_question if source is self.request else gate.on_answer
+                watch(self.client_address[1], data)
                 sink.sendall(data)
         for end in (source, sink):
             with suppress(OSError):

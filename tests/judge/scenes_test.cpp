@@ -3,6 +3,7 @@
 
 #include "consortium/testing/test_ledger.h"
 #include "judge/play.h"
+#include "testing/known_bug.h"
 
 namespace pledger::reference {
 namespace {
@@ -202,11 +203,15 @@ TEST_F(ReturnedPair, EndsAsInOneWalletIfAnotherCopyRepaysWhileItIsOnItsWay) {
   std::swap(script.acts[2], script.acts[3]);
   add(Verb::blind).span = 2s;
   play_it();
-  ASSERT_LT(last(repay, invoice.ref).position, last(pay, invoice.ref).position);
-  EXPECT_EQ(last(pay, invoice.ref).outcome, committed);
   EXPECT_EQ(record.books.cash, in_one_wallet.cash);
   EXPECT_EQ(record.books.drawn, in_one_wallet.drawn);
   EXPECT_EQ(record.books.borrowed, in_one_wallet.borrowed);
+
+  const Event& payment = last(pay, invoice.ref);
+  const bool has_own_cash = payment.position < last(repay, invoice.ref).position ||
+                            payment.position == last(draw, invoice.ref).position;
+  const pledger::testing::KnownBug mark("ANSWER-8");
+  EXPECT_TRUE(has_own_cash || !payment.has_committed());
 }
 
 TEST_F(Scene, AnAcceptanceThatIsSetOffLeavesNothingToWriteOff) {

@@ -3,6 +3,7 @@
 
 #include "ledger/sample.h"
 #include "protocol/routes.h"
+#include "testing/known_bug.h"
 #include "validator/commit/notary.h"
 #include "validator/testing/story.h"
 
@@ -431,6 +432,20 @@ TEST(ASlowClock, LearnsTheDateFromACertifiedSealOnceTheMajorityHasLostAMember) {
   story.cluster.heal();
   ASSERT_TRUE(story.settle());
   EXPECT_TRUE(story.fill_seals(leader, 2));
+}
+
+TEST(ASlowClock, HoldsUpNothingIfTheMajorityLostAMemberBeforeItsSealWasCertified) {
+  Story story(3, 2, Policy{});
+  const ValidatorId leader = story.leader();
+  const ValidatorId lost = story.follower();
+  story.cluster.cut_off({story.follower(1)});
+  for (const ValidatorId id : {leader, lost}) story.cluster.set_calendar_error(id, 20min);
+  story.loop.run_for(1s);
+  ASSERT_TRUE(is_committed(story.call(leader, story.transaction())));
+  story.cluster.kill(lost);
+  story.cluster.heal();
+  const pledger::testing::KnownBug mark("PEER-5");
+  EXPECT_TRUE(story.settle());
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "testing/known_bug.h"
 #include "testing/virtual_loop.h"
 
 namespace pledger::fanout {
@@ -38,6 +39,18 @@ class ReplyPacerTest : public ::testing::Test {
 
   void follow_for_ten_seconds(size_t subscribers) {
     for (int seal = 0; seal < 40; ++seal) publish(subscribers, kSealBytes, 250ms);
+  }
+
+  // By each of a crowd that is behind, while 40 seals close.
+  size_t seals_read_in_ten_seconds(size_t crowd) {
+    const net::SharedBytes seal = net::share(Bytes(kSealBytes));
+    const uint64_t before = pacer_.bytes_sent();
+    for (int closed = 0; closed < 40; ++closed) {
+      for (size_t ask = 0; ask < 4 * crowd; ++ask)
+        pacer_.offer(Age::older, {.body = {seal}}, {[](const net::HttpReply&) {}});
+      publish(1, kSealBytes, 250ms);
+    }
+    return (pacer_.bytes_sent() - before) / kSealBytes / crowd;
   }
 
   pledger::testing::VirtualLoop loop_;
@@ -81,21 +94,19 @@ TEST_F(ReplyPacerTest, LeavesThePacketsOfAFastLinkUnspaced) {
 TEST_F(ReplyPacerTest, ACrowdThatHasFallenBehindGainsOnTheLedgerAndTakesNoMoreOfTheLink) {
   constexpr size_t kCrowd = 200;
   follow_for_ten_seconds(kCrowd);
-  const net::SharedBytes seal = net::share(Bytes(kSealBytes));
-  const auto seals_read_in_ten_seconds = [&] {
-    const uint64_t before = pacer_.bytes_sent();
-    for (int closed = 0; closed < 40; ++closed) {
-      for (size_t ask = 0; ask < 4 * kCrowd; ++ask)
-        pacer_.offer(Age::older, {.body = {seal}}, {[](const net::HttpReply&) {}});
-      publish(1, kSealBytes, 250ms);
-    }
-    return (pacer_.bytes_sent() - before) / kSealBytes / kCrowd;
-  };
   for (int round = 0; round < 3; ++round) {
-    const size_t read = seals_read_in_ten_seconds();
+    const size_t read = seals_read_in_ten_seconds(kCrowd);
     EXPECT_GT(read, 40);
     EXPECT_LE(read, 47);  // The headroom over the demand just after a seal.
   }
+}
+
+TEST_F(ReplyPacerTest, ACrowdThatFellBehindAsTheLedgerTurnedBusyGainsOnIt) {
+  constexpr size_t kCrowd = 200;
+  for (int seal = 0; seal < 40; ++seal) publish(kCrowd, kSealBytes / 100, 250ms);
+  const size_t read = seals_read_in_ten_seconds(kCrowd);
+  const pledger::testing::KnownBug mark("LAG-5");
+  EXPECT_GT(read, 40);
 }
 
 TEST_F(ReplyPacerTest, HardlyDelaysAFew) {

@@ -5,6 +5,7 @@
 #include "consortium/testing/test_ledger.h"
 #include "crypto/random.h"
 #include "notes/ref.h"
+#include "testing/known_bug.h"
 
 namespace pledger::pledge {
 namespace {
@@ -63,7 +64,7 @@ TEST_F(FirstPledging, ARetiredMemberPledgesNothing) {
   EXPECT_NE(proved.error().message.find("pledges nothing"), std::string::npos);
 }
 
-TEST_F(FirstPledging, ANewKeyCannotPledgeAnInvoiceAgain) {
+TEST_F(FirstPledging, ANewKeyCannotPledgeAnInvoiceAgainNorTheOldOneRecogniseItsPledges) {
   const notes::ViewingKey first = viewing_key(ledger.key(kMill));
   ASSERT_EQ(verdict_of(pledge("INV-1", kAlder)), ledger::Verdict::committed);
   const notes::SpendingKey key = ledger.key(ledger.renew(kMill));
@@ -75,6 +76,12 @@ TEST_F(FirstPledging, ANewKeyCannotPledgeAnInvoiceAgain) {
   };
   EXPECT_EQ(verdict_of(under_the_new_key("INV-1")), ledger::Verdict::spent);
   EXPECT_EQ(verdict_of(under_the_new_key("INV-2")), ledger::Verdict::committed);
+
+  const ledger::Statement shown = statement_of(under_the_new_key("INV-3"));
+  const ledger::Nullifier guess =
+      marker_nullifier({ledger.id(), shown.contract}, first, as_bytes("INV-3"));
+  const pledger::testing::KnownBug mark("TOOL-3");
+  EXPECT_EQ(std::ranges::count(shown.nullifiers, guess), 0);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "contracts/pool/wallet/test_lines.h"
+#include "testing/known_bug.h"
 
 namespace pledger::pool {
 namespace {
@@ -335,7 +336,8 @@ TEST_F(DrawAndPay, RowsThatWereLetThroughLeaveTheLineToAColleaguesPayment) {
 }
 
 // The ledger knows no lines, so it commits the pair after the cut.
-TEST_F(DrawAndPay, OneThatWasOnItsWayAtACutIsReturnedAndNeverAwaitsItsBank) {
+TEST_F(DrawAndPay, OneThatWasOnItsWayAtACutNeverAwaitsItsBankAndLeavesNoDebt) {
+  const Amount drawn = mill.balances().drawn;
   const Amount room = mill.balances().room;
   enter(pair("A", 8'000));
   world.loop.run_for(900ms);  // Its proof is nearly done.
@@ -347,11 +349,14 @@ TEST_F(DrawAndPay, OneThatWasOnItsWayAtACutIsReturnedAndNeverAwaitsItsBank) {
   mill.settle();
   ASSERT_EQ(book_of(mill).borrowed_from(kBirch).available(), Amount{6'000});
   rest();
-  EXPECT_EQ(payments_of(mill, false).at(0).status, PaymentStatus::returning);
-  TestParty bank(world, kBirch);
-  EXPECT_EQ(
-      bank.ask(answer(Operation::accept, payments_of(mill, false).at(0))).final->is_committed(),
-      false);
+  for (const Payment& payment : payments_of(mill, false)) {
+    EXPECT_EQ(payment.status, PaymentStatus::returning);
+    TestParty bank(world, kBirch);
+    EXPECT_FALSE(bank.ask(answer(Operation::accept, payment)).final->is_committed());
+    rest();
+  }
+  const pledger::testing::KnownBug mark("ANSWER-8");
+  EXPECT_EQ(mill.balances().drawn, drawn);
 }
 
 // They were only being proved, but the wallet cannot know that after the restart.

@@ -6,6 +6,7 @@
 #include "base/temp_dir.h"
 #include "service/clerks/provenance.h"
 #include "service/folder/seed_file.h"
+#include "testing/known_bug.h"
 #include "testing/ruined_inode.h"
 #include "wallet/store/leftover_log.h"
 
@@ -110,6 +111,17 @@ TEST_F(BackupsChecksum, OneThatWasCopiedOverAnotherInPartFailsItsCheck) {
     ASSERT_TRUE(write_file(file, mixed));
     EXPECT_FALSE(check_backups_store(backup, seed)) << size;
   }
+}
+
+// As the backups of releases before 0.4 are.
+TEST_F(BackupsChecksum, AMixOfTwoThatHaveNoneIsNotRestored) {
+  const Bytes earlier = back_up_with(1);
+  Bytes mixed = back_up_with(2);
+  mixed.resize(mixed.size() - mixed.size() % wallet::kPageBytes);
+  std::copy_n(earlier.begin(), wallet::kPageBytes, mixed.begin());
+  ASSERT_TRUE(write_file(file, mixed));
+  const pledger::testing::KnownBug mark("OPS-42");
+  EXPECT_FALSE(open_storage(backup, seed).has_value());
 }
 
 TEST_F(BackupsChecksum, ItIsGoneOnceTheBackupIsAWalletsStore) {

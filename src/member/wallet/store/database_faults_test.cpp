@@ -13,6 +13,7 @@
 
 #include "base/files.h"
 #include "base/temp_dir.h"
+#include "testing/known_bug.h"
 #include "testing/ruined_inode.h"
 #include "testing/seeds.h"
 #include "wallet/store/database.h"
@@ -757,14 +758,15 @@ TEST_F(DatabaseFaults, ALogThatIsLostWithTheInodeOfItsMarkIsNoticed) {
   EXPECT_TRUE(has_lost_writes);
 }
 
-// It is then like a disk that was put back, which only the ledger or the operator can tell.
-TEST_F(DatabaseFaults, ALogThatFsckClearsTogetherWithItsMarkLeavesAWholeEarlierStore) {
+TEST_F(DatabaseFaults, ALogThatFsckClearsTogetherWithItsMarkIsNoticed) {
   const auto database = open(file);
   save_many(*database, 5);
   const fs::path store = killed();
   fs::remove(log_of(store));
   fs::remove(mark_of(store));
   EXPECT_EQ(rows_in(*open(store)), 0);
+  const pledger::testing::KnownBug mark("STORE-13");
+  EXPECT_TRUE(has_lost_writes);
 }
 
 TEST_F(DatabaseFaults, TheOtherMarkIsUsedOnceFsckHasMendedTheFirst) {

@@ -5,6 +5,7 @@
 #include "base/files.h"
 #include "base/temp_dir.h"
 #include "contracts/pool/wallet/test_viewer.h"
+#include "testing/known_bug.h"
 #include "wallet/sync/bookmark.h"
 
 namespace pledger::wallet {
@@ -213,6 +214,20 @@ TEST(Spool, GivesValuesBackInOrderAndKeepsNoneInTheClear) {
   }
   EXPECT_EQ(popped, pushed);
   EXPECT_GT(bytes_seen, 4000U);
+}
+
+TEST(Spool, UsesItsFileAgainOnceThatCanBeWritten) {
+  testing::VirtualLoop loop;
+  const TempDir folder;
+  Spool spool(loop, loop, {folder.path() / "late", 100}, [] {});
+  while (!spool.is_full()) {
+    spool.push(std::string("value"));
+    loop.run_for(1ms);
+  }
+  create_directory(folder.path() / "late");
+  loop.run_for(1min);
+  const pledger::testing::KnownBug mark("LAG-11");
+  EXPECT_FALSE(spool.is_stuck());
 }
 
 }  // namespace

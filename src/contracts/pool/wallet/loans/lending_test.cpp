@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "contracts/pool/wallet/test_lines.h"
+#include "testing/known_bug.h"
 
 namespace pledger::pool::lending_test {
 namespace {
@@ -271,6 +272,24 @@ TEST_F(Loans, AReversalMendsALineThatAnEarlierReleaseLetFallBelowZero) {
   EXPECT_EQ(book_of(alder).lent_to(kPress), CreditLine{});
   EXPECT_EQ(book_of(upgraded).borrowed_from(kAlder), CreditLine{});
   EXPECT_EQ(upgraded.on_ledger(), (Balances{{50'000}}));
+}
+
+TEST_F(Loans, AStoreOfRelease02ShowsAReleaseThatTheBankDidNotKeep) {
+  commit(mill, send(release, "R", 500, kBirch));
+  const auto is_undone = [](TestParty& party) {
+    return party->contract<Engine>().undoing_of(party.state_of(release, "R")).has_value();
+  };
+  ASSERT_TRUE(is_undone(mill));
+  forget_loans(mill);
+  const std::string table = "releases_not_kept.1";
+  wallet::WriteBatch batch;
+  for (wallet::Row& row : rows_of(mill, table)) batch.tables[table][row.key] = std::nullopt;
+  ASSERT_TRUE(mill.storage->apply_and_sync(batch));
+
+  TestParty upgraded(world, kMill, {}, mill.storage->after_power_cut());
+  rest();
+  const pledger::testing::KnownBug mark("COPY-8");
+  EXPECT_TRUE(is_undone(upgraded));
 }
 
 TEST_F(Loans, AnOlderStoreGetsTheLoansOfOneFromTheSeedThroughWorkAndPowerCuts) {

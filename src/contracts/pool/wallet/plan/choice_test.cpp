@@ -3,6 +3,7 @@
 
 #include "contracts/pool/wallet/plan/testing/by_hand.h"
 #include "contracts/pool/wallet/plan/testing/dice.h"
+#include "testing/known_bug.h"
 #include "testing/seeds.h"
 
 namespace pledger::pool::plan {
@@ -172,7 +173,10 @@ TEST(Claims, ARequestTakesATurnaroundForEachFactorOfSixInItsNotes) {
   constexpr Duration kFourTurnaroundsAndSlack = 7s;
   EXPECT_LT(wait_on(300), kFourTurnaroundsAndSlack);
   // A proof removes five notes at most, so few cores set a floor of their own.
-  EXPECT_LT(wait_on(8), 1296 / 5 * 1s / 8 + kFourTurnaroundsAndSlack);
+  const Duration on_eight = wait_on(8);
+  EXPECT_LT(on_eight, 1296 / 5 * 1s / 8 + kFourTurnaroundsAndSlack);
+  const pledger::testing::KnownBug mark("ANSWER-10");
+  EXPECT_LT(on_eight, kFourTurnaroundsAndSlack);
 }
 
 }  // namespace

@@ -1,0 +1,102 @@
+"""Open bugs of a wallet's backups, restores and images."""
+
+import unittest
+
+from bug_case import main, staged
+from known_bug import known_bug
+from local_cluster import pledger
+from local_host import order
+from stage import FIRM, FIRMS_WALLET, RELAY, Stage, attempt, need, within
+
+
+class Bugs(unittest.TestCase):
+    @staged()
+    def test_COPY_1_a_clerk_who_was_removed_in_an_outage_stays_out_of_an_image(
+            self, stage: Stage) -> None:
+        stage.start_all()
+        firm = stage.firm
+        leaver = firm.hire("leaver", "enter")
+        image = stage.take_image(FIRMS_WALLET)
+        firm.await_readiness("ready")
+        stage.stop(RELAY)
+        firm("removeClerk", name="leaver")
+        stage.kill(FIRMS_WALLET)
+        stage.put_back(FIRMS_WALLET, image)
+        stage.start(RELAY, FIRMS_WALLET)
+        firm.await_readiness("ready", "restored")
+        has_drawn = within(5, lambda: leaver("enterRequest", order("UNWANTED", "900000"),
+                                             wait=30)["status"] == "committed")
+        with known_bug("COPY-1"):
+            self.assertFalse(has_drawn, "the removed clerk's draw committed")
+
+    @staged()
+    def test_COPY_3_an_image_that_lacks_a_request_of_an_outage_is_noticed(
+            self, stage: Stage) -> None:
+        stage.start_all()
+        firm = stage.firm
+        image = stage.take_image(FIRMS_WALLET)
+        firm.await_readiness("ready")
+        stage.stop(RELAY)
+        firm.enter("draw", "INV-7", "1250", wait=0)
+        stage.kill(FIRMS_WALLET)
+        stage.put_back(FIRMS_WALLET, image)
+        stage.start(RELAY, FIRMS_WALLET)
+        firm.await_readiness("ready", "restored")
+        seen = firm.readiness(), firm.refusal("showRequest", operation="draw", ref="INV-7")["code"]
+        with known_bug("COPY-3"):
+            self.assertNotEqual(seen, ("ready", "not_found"))
+
+    @staged()
+    def test_COPY_4_confirming_a_second_copy_leaves_a_rebuilt_wallet_its_tokens(
+            self, stage: Stage) -> None:
+        stage.start_all()
+        stage.firm.commit("draw", "INV-1", "100")
+        copy = stage.start_firms_copy()
+        stage.stop(FIRMS_WALLET)
+        rebuilt = stage.start_firms_copy("rebuilt", "init")
+        if within(10, lambda: copy.readiness() == "restored"):
+            stage.reset_and_confirm("copy")
+        within(5, lambda: rebuilt.readiness() == "restored")
+        refusal = rebuilt.refusal("enterRequest", order("INV-2"))
+        with known_bug("COPY-4"):
+            self.assertIsNone(refusal["code"])
+
+    @staged()
+    def test_COPY_6_what_an_image_took_in_an_outage_is_checked_again(self, stage: Stage) -> None:
+        stage.start_all()
+        firm = stage.firm
+        firm.commit("draw", "FIRST", "1")
+        firm.catch_up()
+        image = stage.take_image(FIRMS_WALLET)
+        firm.await_readiness("ready")
+        firm.commit("draw", "INV-1042", "50000")
+        firm.catch_up()
+        stage.kill(FIRMS_WALLET, RELAY)
+        stage.put_back(FIRMS_WALLET, image)
+        stage.start(FIRMS_WALLET)
+        within(30, lambda: firm.enter("draw", "INV 1042", "50000", wait=0))
+        stage.start(RELAY)
+        firm.await_readiness("restored")
+        firm = stage.reset_and_confirm(FIRM)
+        need(lambda: not firm("listPending")["requests"], "the outcomes")
+        drawn = firm("showBalances")["drawn"]
+        with known_bug("COPY-6"):
+            self.assertEqual(drawn, "50001.00")
+
+    @staged(exporters=0)
+    def test_COPY_7_a_backup_of_another_ledger_fails_its_check(self, stage: Stage) -> None:
+        rehearsal, keys = Stage(stage.cleanup, [], exporters=0), stage.new_path()
+        pledger("member", "keys", "--dir", keys, "--name=mill", "--role=exporter")
+        for ledger in (rehearsal, stage):
+            ledger.start_all()
+            ledger.enact("admit", keys / "member.json")
+            ledger.start(ledger.make_wallet("mill", keys))
+            ledger.party("mill").await_readiness("ready", "restored")
+        check = attempt("wallet", "check", "--backup", rehearsal.party("mill")("backUp")["folder"],
+                        "--config", stage.config("wallets/mill"))
+        with known_bug("COPY-7"):
+            self.assertEqual(check.returncode, 1, check.stdout)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,175 @@
+"""Open bugs of hosts."""
+
+import random
+import shutil
+import ssl
+import time
+import tomllib
+import unittest
+from contextlib import closing, suppress
+from http.client import HTTPException, HTTPSConnection
+
+from bug_case import main, staged
+from described import Client
+from gate import Gate
+from known_bug import known_bug
+from local_cluster import pledger
+from local_host import LocalHost, call, order, stranger_at
+from promises.program import PLEDGER, configure
+from stage import FIRM, PASSWORD, RELAY, Party, Stage, need, within
+
+
+def add_member(host: LocalHost, founder: int = 1) -> Party:
+    return Party(host.add(f"firm-{founder}", host.seed_of_founder(founder)).login_file)
+
+
+def await_backups(host: LocalHost) -> None:
+    need(lambda: all(member.get("backup") and not member["changed_since_backup"]
+                     for member in host.members().values()), "the backups")
+
+
+class Bugs(unittest.TestCase):
+    @staged("--wallets=1", exporters=3)
+    def test_HOST_5_two_members_extracts_leave_a_third_its_own(self, stage: Stage) -> None:
+        host = stage.start_with_host(linger_ms=120_000)
+        *busy, third = (add_member(host, founder) for founder in (1, 2, 3))
+        third.commit("draw", "INV-7", "100")
+        for number in range(12):
+            for member in busy:
+                member.commit("draw", f"INV-{number}", "1")
+        for member in busy:
+            member.catch_up()
+            stage.spawn(PLEDGER, "disclose", "extract", "--out", stage.new_path(),
+                        "--login", member.login_file)
+        time.sleep(3)
+        refusal = third.refusal("makeExtract", {})
+        with known_bug("HOST-5"):
+            self.assertIsNone(refusal["code"], refusal)
+
+    @staged("--wallets=1")
+    def test_HOST_6_a_reset_by_the_sheet_that_got_200_outlasts_an_image(self, stage: Stage) -> None:
+        host = stage.start_with_host()
+        firm, part = add_member(host), "hosts/host/host"
+        firm.commit("draw", "INV-1", "1")
+        leaked = tomllib.loads(firm.login_file.read_text())["password"]
+        host.close()
+        shutil.copytree(host.folder, image := stage.new_path())
+        host.start()
+        firm.catch_up()
+        stage.stop(RELAY)
+        reset, _ = call(stranger_at(host, "firm-1"), "POST", "/v1/session/recovery",
+                        {"sheet": host.seed_of_founder(1).read_text(), "new_password": PASSWORD})
+        host.kill()
+        stage.put_back(part, image)
+        stage.start(RELAY)
+        host.start()
+        firm.await_readiness("ready", "restored")
+        sign_in, _ = call(stranger_at(host, "firm-1"), "POST", "/v1/session",
+                          {"name": "admin", "password": leaked})
+        with known_bug("HOST-6"):
+            self.assertNotEqual((reset, sign_in), (200, 200), "the old password signs in again")
+
+    @staged("--wallets=1", exporters=2)
+    def test_HOST_7_a_relay_cannot_tell_members_apart_by_connection(self, stage: Stage) -> None:
+        host = stage.host(threads=4, linger_ms=120_000)
+        gate = stage.cleanup.enter_context(closing(Gate(host.relays[0])))
+        sent: list[tuple[int, int]] = []
+        gate.on_question = lambda port, data: sent.append((len(data), port))
+        configure(host.folder / "host.toml", relays=[gate.address])
+        stage.start_all()
+        host.start()
+        members = [add_member(host, founder) for founder in (1, 2)]
+        ports: list[set[int]] = [set(), set()]
+        for number, member in enumerate(random.Random(1).sample([0, 1] * 8, 16)):
+            time.sleep(0.4)
+            sent.clear()
+            members[member].commit("draw", f"INV-{number}", "1")
+            ports[member].add(max(sent)[1])  # Nothing else is as long as a transaction.
+        with known_bug("HOST-7"):
+            self.assertTrue(ports[0] & ports[1], f"each has connections of its own: {ports}")
+
+    @staged("--wallets=1")
+    def test_HOST_8_enacted_proposals_outlast_the_hosts_mail(self, stage: Stage) -> None:
+        host = stage.start_with_host()
+        firm = add_member(host)
+        keys = stage.new_path()
+        pledger("member", "keys", "--dir", keys, "--name=mill", "--role=exporter")
+        for seals, measure in ((80, ["suspend", FIRM]), (30, ["admit", f"{keys}/member.json"])):
+            for number in range(seals):
+                stage.bank.commit("draw", f"OTHER-{seals}-{number}", "1")
+                time.sleep(0.25)
+            stage.enact(*measure)
+
+        def closed() -> list[str]:
+            firm.catch_up()
+            return [each["description"] for each in firm("listClosedProposals")["proposals"]]
+        need(lambda: len(closed()) == 2, "both acts")
+        before = closed()
+        host.close()
+        for file in host.folder.glob("data/mail.db*"):
+            file.unlink()
+        host.start()
+        after = closed()
+        with known_bug("HOST-8"):
+            self.assertEqual(after, before)
+
+    @staged("--wallets=1")
+    def test_HOST_9_a_trial_rebuild_disturbs_no_member(self, stage: Stage) -> None:
+        spare = stage.host("spare")
+        live = stage.start_with_host()
+        firm = add_member(live)
+        await_backups(live)
+        for folder in (spare.folder, spare.backups):
+            shutil.rmtree(folder)
+        shutil.copytree(live.backups, spare.backups)
+        shutil.copy(live.home / "passphrase", spare.home)
+        pledger("host", "rebuild", spare.folder, *spare.options)
+        spare.start()
+        spare.operate("reset-admin", "firm-1", "--out", login := stage.new_path())
+        Party(login).catch_up()
+        within(15, lambda: firm.refusal("showBalances")["code"] == "not_signed_in")
+        refusal = firm.refusal("enterRequest", order("INV-1"))
+        with known_bug("HOST-9"):
+            self.assertIsNone(refusal["code"])
+
+    @staged("--wallets=1")
+    def test_HOST_10_a_wallet_that_wakes_in_an_outage_is_not_ready(self, stage: Stage) -> None:
+        host = stage.start_with_host(linger_ms=3000)
+        firm = add_member(host)
+        stage.stop(RELAY)
+        need(lambda: host.watch("/readyz") == "unreachable\n", "the host to notice")
+        host.await_all_asleep()
+        time.sleep(15)
+        readiness = firm.readiness()
+        with known_bug("HOST-10"):
+            self.assertNotEqual(readiness, "ready")
+
+    @staged("--wallets=1")
+    def test_HOST_11_dead_connections_do_not_lock_a_host_out(self, stage: Stage) -> None:
+        host = stage.host()
+        stage.start_all()
+        tls = ssl.create_default_context(cafile=stage.folder / RELAY / "office-certificate.pem")
+        tls.load_cert_chain(host.home / "member.pem")
+        # What a relay still holds of a host of 16 threads, whose firewall forgot it four times.
+        for _ in range(4 * 17):
+            dead = stage.cleanup.enter_context(
+                closing(HTTPSConnection(host.relays[0], context=tls)))
+            with suppress(OSError, HTTPException):
+                dead.request("GET", "/v1/newest-seal")
+                dead.getresponse().read()
+        host.start(awaits="/livez")
+        within(20, lambda: host.watch("/readyz") == "ready\n")
+        with known_bug("HOST-11"):
+            self.assertEqual(host.watch("/readyz"), "ready\n")
+
+    @staged("--wallets=1")
+    def test_CELL_7_an_error_value_in_a_list_of_firms_is_not_invited(self, stage: Stage) -> None:
+        host = stage.start_with_host()
+        Client(host.folder / "operator.toml").refusal("inviteFirms", b"Name\nLoom\n#REF!\n")
+        names = [member["name"] for member in host.members().values()]
+        with known_bug("CELL-7"):
+            self.assertNotIn("#REF!", names)
+
+
+if __name__ == "__main__":
+    main()

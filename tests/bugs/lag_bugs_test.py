@@ -1,0 +1,180 @@
+"""Open bugs of light wallets, relays and provers that fall behind."""
+
+import os
+import sys
+import time
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+
+from bug_case import main, staged
+from known_bug import known_bug
+from local_cluster import validator_name
+from promises.program import PLEDGER
+from stage import BANK, BANKS_WALLET, FIRM, FIRMS_WALLET, RELAY, Stage, need, within
+
+
+def start_light(stage: Stage) -> None:
+    stage.start_all()
+    stage.firm.await_light()
+
+
+def keep_mail_waiting(stage: Stage, seconds: int) -> None:
+    """About a dozen rows wait throughout, which take a light wallet some eight seconds."""
+    bank, firm, end = stage.bank, stage.firm, time.monotonic() + seconds
+    while time.monotonic() < end:
+        if firm.metric("waiting_rows") < 12:
+            bank.send_rows(1)
+        time.sleep(0.1)
+
+
+class Bugs(unittest.TestCase):
+    @staged("--light", "--wallets=2", exporters=3000)
+    def test_LAG_1_a_light_wallet_locks_itself_under_steady_mail(self, stage: Stage) -> None:
+        start_light(stage)
+        keep_mail_waiting(stage, 12)
+        stage.bank.send_rows(40)
+        lock = stage.spawn(PLEDGER, "member", "lock", "--login", stage.firm.login_file,
+                           "--seed-file", stage.keys_of_founder(1) / "seed")
+        end = time.monotonic() + 60
+        while lock.poll() is None and time.monotonic() < end:
+            stage.bank.send_rows(1)
+            time.sleep(0.25)
+        with known_bug("LAG-1"):
+            self.assertEqual(lock.poll(), 0)
+
+    @staged("--light")
+    def test_LAG_2_a_light_wallet_does_not_draw_on_a_limit_that_was_cut(self, stage: Stage) -> None:
+        start_light(stage)
+        stage.bank.send_rows(50)
+        stage.bank.commit("cut", "CUT-ALL", "1000050", FIRM)
+        time.sleep(8)
+        draw = stage.firm.enter("draw", "INV-1", "100000")
+        with known_bug("LAG-2"):
+            self.assertNotEqual(draw["status"], "committed")
+
+    @staged("--light")
+    def test_LAG_3_a_pledge_waits_only_for_the_mail_before_it(self, stage: Stage) -> None:
+        start_light(stage)
+        firm = stage.firm
+        stage.enact("deploy", "pledge/2")
+        need(lambda: "pledge/2" in firm("showGovernance")["contracts"], "the contract")
+        keep_mail_waiting(stage, 3)
+        firm.enter("pledge", "INV-9", "80000", BANK, wait=0)
+        keep_mail_waiting(stage, 30)
+        pledge = firm("showRequest", operation="pledge", ref="INV-9")
+        with known_bug("LAG-3"):
+            self.assertEqual(pledge["status"], "committed")
+
+    @staged()
+    def test_LAG_4_a_wallet_on_a_busy_core_slows_down_in_proportion(self, stage: Stage) -> None:
+        on_one_core = ["taskset", "-c", str(max(os.sched_getaffinity(0)))]
+        stage.configure(FIRMS_WALLET, proving_ms=1000)
+        stage.start(FIRMS_WALLET, prefix=on_one_core)
+        stage.start_all()
+        bank, firm = stage.bank, stage.firm
+        firm.commit("draw", "BEFORE", "1")
+        for _ in range(2):
+            stage.spawn(*on_one_core, sys.executable, "-c",
+                        "import signal\nsignal.alarm(40)\nwhile True: pass")
+        # A third of the core makes a proof in three seconds.
+        has_committed = within(30, lambda: bank.commit("draw", f"B-{time.monotonic_ns()}", "1")
+                               and firm.enter("draw", "INV-1", "1", wait=0)["status"] != "pending")
+        with known_bug("LAG-4"):
+            self.assertTrue(has_committed, "the draw is still pending")
+
+    @staged("--light")
+    def test_LAG_6_mail_does_not_make_a_restarted_wallet_read_in_full(self, stage: Stage) -> None:
+        stage.configure(FIRMS_WALLET, provers=16, proving_ms=300)
+        start_light(stage)
+        firm = stage.firm
+        with ThreadPoolExecutor(8) as clerks:  # After a rush it keeps notes for the draws below.
+            for number in range(150):
+                clerks.submit(firm.enter, "draw", f"RUSH-{number}", "10", wait=0)
+                time.sleep(0.02)
+        need(lambda: firm("showBalances")["drawn"] == "1500.00", "the rush")
+        stage.bank.send_rows(100)
+        for number in range(20):
+            firm.commit("draw", f"INV-{number}", "10")
+        time.sleep(1)
+        self.assertGreater(firm.metric("waiting_rows"), 0)
+        stage.stop(FIRMS_WALLET)
+        read = len(stage.log(FIRMS_WALLET))
+        stage.start(FIRMS_WALLET)
+        reads_in_full = within(25, lambda: "reads the full feed" in stage.log(FIRMS_WALLET)[read:])
+        with known_bug("LAG-6"):
+            self.assertFalse(reads_in_full, stage.log(FIRMS_WALLET)[read:])
+
+    @staged()
+    def test_LAG_7_a_wallet_that_is_far_behind_is_not_ready(self, stage: Stage) -> None:
+        gate = stage.gate_before(BANKS_WALLET)
+        gate.bytes_at_once = 1024
+        stage.start_all()
+        bank, firm = stage.bank, stage.firm
+        gate.on_answer = lambda port, data: time.sleep(len(data) / 8000)
+        sealed_at: dict[int, float] = {}
+        worst_s, end = 0.0, time.monotonic() + 90
+        while worst_s <= 15 and time.monotonic() < end:
+            for _ in range(4):
+                firm.commit("draw", f"INV-{time.monotonic_ns()}", "1")
+            sealed_at.setdefault(firm("showLastKnown", limit=1)["as_of"]["seal"], time.monotonic())
+            now = time.monotonic()
+            if bank.readiness() == "ready":
+                read = bank("showLastKnown", limit=1)["as_of"]["seal"]
+                worst_s = max([worst_s, *(now - at for n, at in sealed_at.items() if n > read)])
+        with known_bug("LAG-7"):
+            self.assertLessEqual(worst_s, 15, "seconds behind, where the manual allows ten")
+
+    @staged("--light")
+    def test_LAG_8_a_listing_behind_mail_heeds_its_wait(self, stage: Stage) -> None:
+        start_light(stage)
+        firm = stage.firm
+        stage.enact("deploy", "auction/1")
+        need(lambda: "auction/1" in firm("showGovernance")["contracts"], "the contract")
+        stage.bank.send_rows(60)
+        began = time.monotonic()
+        firm.refusal("sell", {"invoice": "INV-9", "face_value": "5", "max_bids": 1}, wait=1)
+        with known_bug("LAG-8"):
+            self.assertLess(time.monotonic() - began, 12)
+
+    @staged("--light")
+    def test_LAG_9_repaying_unasked_leaves_an_earlier_payback_alone(self, stage: Stage) -> None:
+        start_light(stage)
+        bank, firm = stage.bank, stage.firm
+        bank.accept(firm.ask_for("INV-7", "10000"))
+        firm.catch_up()
+        bank.send_rows(40)
+        bank.commit("pay", "WIRE-88", "4000", FIRM)
+        time.sleep(3)
+        firm("setLoanPolicy", {"repay_unasked": True})
+        need(lambda: firm("listPaybacks")["paybacks"], "the mail")
+        has_repaid = within(12, lambda: firm("showHistory", operation="repay")["entries"])
+        with known_bug("LAG-9"):
+            self.assertFalse(has_repaid, "it repaid a payback from before the choice")
+
+    @staged(validators=3)
+    def test_LAG_10_the_feed_goes_on_at_a_change_after_many_removals(self, stage: Stage) -> None:
+        stage.start_all()
+        firm, gone = stage.firm, range(3, 43)
+        stage.enact("validators", *stage.make_joiners(*gone))
+        need(lambda: stage.status_of(stage.validators[0])["set_version"], "their admission")
+        stage.bank.commit("draw", "FIRST", "1")
+        stage.enact("validators", "--remove", *(f"validator-{number:02}" for number in gone))
+        stage.await_status("--gone=validator-03", "--settled")
+        proposal = stage.propose("validators", *stage.make_joiners(43))
+        stage.stop(RELAY)
+        stage.configure(RELAY, validators=stage.addresses + [
+            stage.settings(validator_name(number))["client_listen"] for number in gone])
+        stage.start(RELAY)
+        stage.carry(proposal)
+        stage.start(validator_name(43))
+        longest_s, end = 0.0, time.monotonic() + 20
+        while (began := time.monotonic()) < end:
+            firm.commit("draw", f"INV-{time.monotonic_ns()}", "1")
+            firm.catch_up()
+            longest_s = max(longest_s, time.monotonic() - began)
+        with known_bug("LAG-10"):
+            self.assertLess(longest_s, 8, "seconds for a draw and the balances")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,87 @@
+"""Open bugs of validators, and of recovering the ledger."""
+
+import time
+import unittest
+
+from bug_case import main, staged
+from known_bug import known_bug
+from local_cluster import validator_name
+from stage import BANK, FIRM, Party, Stage, need, within
+
+
+class Bugs(unittest.TestCase):
+    @staged(validators=5)
+    def test_EPOCH_7_a_request_ends_though_its_contract_was_lost(self, stage: Stage) -> None:
+        stage.start_all()
+        firm = stage.firm
+        firm.commit("draw", "INV-1", "1")
+        with stage.lost_in_a_recovery():
+            stage.enact("deploy", "pledge/2")
+            need(lambda: "pledge/2" in firm("showGovernance")["contracts"], "the contract")
+            firm.commit("pledge", "INV-9", "80000", BANK)
+        firm.await_readiness("recovered")
+        firm.command("wallet", "confirm-recovery", "--yes")
+        pledge = firm("showRequest", operation="pledge", ref="INV-9", wait=15)
+        with known_bug("EPOCH-7"):
+            self.assertNotEqual(pledge["status"], "pending")
+
+    @staged("--wallets=1", validators=5)
+    def test_EPOCH_8_a_restarted_host_knows_who_must_confirm(self, stage: Stage) -> None:
+        host = stage.start_with_host()
+        firm = Party(host.add("loom", host.seed_of_founder(1)).login_file)
+        with stage.lost_in_a_recovery():
+            firm.commit("draw", "INV-1", "5000")
+            firm.catch_up()
+        firm.await_readiness("recovered")
+        host.await_all_asleep()
+        need(lambda: host.members()["loom"]["problem"] == "recovered", "the host to list it")
+        time.sleep(3)
+        host.close()
+        host.start()
+        within(10, lambda: host.members()["loom"]["problem"])
+        problem = host.members()["loom"]["problem"]
+        with known_bug("EPOCH-8"):
+            self.assertEqual(problem, "recovered")
+
+    @staged(validators=3, relays=2)
+    def test_PEER_4_two_old_disks_of_five_reverse_no_draw(self, stage: Stage) -> None:
+        stage.start_all()
+        copy, founders, images = stage.start_firms_copy(), stage.validators, {}
+        time.sleep(2)
+        for part in founders[1:]:
+            stage.await_status("--may-fail=1")
+            images[part] = stage.take_image(part)
+        stage.await_status("--may-fail=1")
+        away = (founders[0], "relays/01", "wallets/copy")
+        stage.stop(*away)
+        stage.enact("validators", *stage.make_joiners(3, 4))
+        stage.start(validator_name(3), validator_name(4))
+        stage.await_status("--ready=validator-04", "--settled")
+        stage.firm.commit("draw", "INV-1", "1000000")
+        stage.kill(*stage.processes)
+        for part, image in images.items():
+            stage.put_back(part, image)
+        stage.start(*images, *away)
+        within(30, lambda: copy.readiness() == "ready")
+        is_spent_again = within(
+            10, lambda: copy.enter("draw", "INV-2", "1000000", wait=10)["status"] == "committed")
+        with known_bug("PEER-4"):
+            self.assertFalse(is_spent_again, f"{FIRM} drew its whole limit twice")
+
+    @staged(validators=3)
+    def test_PEER_7_joiners_with_no_room_do_not_replace_sound_validators(
+            self, stage: Stage) -> None:
+        stage.start_all()
+        stage.enact("validators", "--remove", "validator-00", "validator-01", "validator-02",
+                    *stage.make_joiners(3, 4, 5))
+        for part in map(validator_name, (3, 4, 5)):
+            stage.configure(part, disk_reserve_mib=2**30)
+            stage.start(part)
+        stage.status("--gone=validator-00", "--wait=20")
+        draw = stage.firm.enter("draw", "INV-1", "1", wait=15)
+        with known_bug("PEER-7"):
+            self.assertEqual(draw["status"], "committed", stage.status())
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,80 @@
+"""Open bugs of the clerks' page."""
+
+import re
+import unittest
+from pathlib import Path
+
+from browser import Browser
+from bug_case import main, staged
+from described import Client
+from known_bug import known_bug
+from stage import BANK, FIRM, PASSWORD, Stage, need
+
+
+def open_browser(stage: Stage, authority: Path | None = None) -> Browser:
+    page = Browser(stage.new_path().parent, authority)
+    stage.cleanup.callback(page.driver.quit)
+    return page
+
+
+def sign_in_at_the_bank(stage: Stage) -> Browser:
+    page, login = open_browser(stage), stage.cluster.login(BANK)
+    page.driver.get(f"https://{login['wallet']}/")
+    page.fill(".sign-in", name="admin", password=login["password"] + "\n")
+    page.expect("admin", ".who")
+    return page
+
+
+class Bugs(unittest.TestCase):
+    @staged()
+    def test_PAGE_3_a_write_off_that_was_undone_is_not_offered_again(self, stage: Stage) -> None:
+        stage.start_all()
+        bank = stage.bank
+        bank.accept(stage.firm.ask_for("INV-7", "900"))
+        bank.commit("write-off", "LOSS", "70", FIRM)
+        bank.commit("write-back", "LOSS", "70", FIRM)
+        bank.catch_up()
+        page = sign_in_at_the_bank(stage)
+        page.go("History")
+        page.expect("(?s)LOSS.*LOSS", "main")
+        offers = page.driver.find_elements("css selector", "[aria-label='Write back LOSS']")
+        with known_bug("PAGE-3"):
+            self.assertEqual([offer.text for offer in offers], [])
+
+    @staged(exporters=0)
+    def test_PAGE_4_a_firm_can_read_its_fingerprint_for_the_banks(self, stage: Stage) -> None:
+        host = stage.start_with_host()
+        page = open_browser(stage, host.folder / "authority.pem")
+        invited = Client(host.folder / "operator.toml")("inviteFirms", b"Name\nLoom\n")
+        page.driver.get(invited["invitations"][0]["link"])
+        page.fill(".sign-in", password=PASSWORD, again=PASSWORD + "\n")
+        page.expect("Recovery code", "#sheet")
+        code = re.findall(r"seed\):\s(\S+)", page.text("#sheet"))[0]
+        page.click("I have saved it")
+        page.fill("#sheet", sheet=code)
+        page.click("Check it")
+        page.expect("Now: The host")
+        host.operate("confirm", "loom", fingerprint := page.text("#fingerprint"))
+        page.expect("Now: A bank puts")
+        with known_bug("PAGE-4"):
+            self.assertIn(fingerprint, page.text())
+
+    @staged()
+    def test_PAGE_5_a_loan_that_still_owes_its_fee_stays_in_the_list(self, stage: Stage) -> None:
+        stage.start_all()
+        bank, firm = stage.bank, stage.firm
+        bank.commit("terms", "T-1", "", FIRM, rate="0", fee="1")
+        need(lambda: "terms" in firm("listLines")["borrowed"][0], "the terms")
+        bank.accept(firm.ask_for("OTHER", "500"))
+        bank.accept(loan := firm.ask_for("OWES-FEE", "1000"))
+        bank.commit("pay", "WIRE-88", "1000", FIRM, loan=loan)
+        bank.catch_up()
+        page = sign_in_at_the_bank(stage)
+        page.go("Loans")
+        page.expect("OTHER", "#loans")
+        with known_bug("PAGE-5"):
+            self.assertIn("OWES-FEE", page.text("#loans"))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,329 @@
+"""A local cluster whose parts start and stop singly, and the steps that many bugs' cases share."""
+
+import json
+import re
+import shutil
+import ssl
+import subprocess
+import tempfile
+import time
+import tomllib
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import ExitStack, closing, contextmanager, suppress
+from datetime import datetime, timedelta, timezone
+from http.client import HTTPException, HTTPSConnection
+from pathlib import Path
+from typing import Any
+
+from described import Client, Refusal
+from gate import Gate
+from local_cluster import LocalCluster, pledger, reserve_address, validator_name
+from local_host import LocalHost, call
+from promises.crew import wait_until
+from promises.program import PATIENCE_S, PLEDGER, configure, serve
+
+BANK, FIRM = "bank-01", "exporter-0001"
+RELAY, BANKS_WALLET, FIRMS_WALLET = "relays/00", f"wallets/{BANK}", f"wallets/{FIRM}"
+PASSWORD = "a long enough password"
+
+
+def within(seconds: float, holds: Callable[[], object]) -> bool:
+    """A part that is silent or refuses is asked again."""
+    def once() -> object:
+        with suppress(OSError, HTTPException, Refusal):
+            return holds()
+        return False
+    return wait_until(once, seconds)
+
+
+def need(holds: Callable[[], object], what: str) -> None:
+    if not within(PATIENCE_S, holds):
+        raise TimeoutError(f"gave up waiting for {what}")
+
+
+def attempt(*words: str | Path) -> subprocess.CompletedProcess[str]:
+    """Runs a command that may fail. All that it prints is in `stdout`."""
+    return subprocess.run([PLEDGER, *words], input="", stdout=subprocess.PIPE,
+                          stderr=subprocess.STDOUT, text=True)
+
+
+def moment(seconds_ahead: float = 0) -> str:
+    return (datetime.now(timezone.utc) + timedelta(seconds=seconds_ahead)).strftime("%FT%TZ")
+
+
+def day(days_ahead: int) -> str:
+    return moment(days_ahead * 86_400)[:10]
+
+
+class Party(Client):
+    """A wallet's administrator."""
+
+    def enter(self, operation: str, ref: str, amount: str = "", to: str = "", wait: int = 60,
+              **details: object) -> Any:
+        body = {"operation": operation, "ref": ref, "amount": amount, "counterparty": to,
+                "details": details}
+        return self("enterRequest", {key: value for key, value in body.items() if value}, wait=wait)
+
+    def commit(self, operation: str, ref: str, amount: str = "", to: str = "",
+               **details: object) -> Any:
+        answer = self.enter(operation, ref, amount, to, 60, **details)
+        if answer["status"] != "committed":
+            raise RuntimeError(f"{ref} did not commit: {answer}")
+        return answer
+
+    def ask_for(self, ref: str, amount: str, **more: object) -> str:
+        """Draws and pays to the bank, and gives the payment's id."""
+        self("drawAndPay", {"ref": ref, "amount": amount, "counterparty": BANK} | more, wait=60)
+        need(lambda: self("showRequest", operation="pay", ref=ref).get("payment"), "the payment")
+        return str(self("showRequest", operation="pay", ref=ref)["payment"]["id"])
+
+    def accept(self, payment: str, **details: object) -> None:
+        need(lambda: self("showPayment", id=payment), "the payment to arrive")
+        self.commit("accept", payment, "", "", **details)
+
+    def send_rows(self, count: int) -> None:
+        """Grants to the firm that are each a row of their own, for its light wallet to fetch."""
+        for _ in range(count):
+            self.commit("grant", f"G-{time.monotonic_ns()}", "1", FIRM)
+
+    def command(self, *words: str | Path) -> str:
+        return pledger(*words, "--login", self.login_file).stdout
+
+    def attempt(self, *words: str | Path) -> subprocess.CompletedProcess[str]:
+        return attempt(*words, "--login", self.login_file)
+
+    def readiness(self) -> str:
+        answer = call(self, "GET", "/readyz")[1]
+        return answer.decode().strip() if isinstance(answer, bytes) else answer["error"]["code"]
+
+    def await_readiness(self, *words: str) -> None:
+        need(lambda: self.readiness() in words, f"the wallet to be {' or '.join(words)}")
+
+    def catch_up(self) -> None:
+        need(lambda: self("showBalances"), "the wallet to catch up")
+
+    def await_light(self) -> None:
+        need(lambda: self("showSession").get("feed") == "light", "the light feed")
+
+    def metric(self, name: str) -> float:
+        return float(re.findall(rf"(?m)^pledger_wallet_{name} (\S+)", self("showMetrics"))[0])
+
+
+class Stage:
+    """A part is named by its folder, such as `relays/00`."""
+
+    def __init__(self, cleanup: ExitStack, options: Sequence[str], validators: int = 1,
+                 relays: int = 1, banks: int = 1, exporters: int = 1) -> None:
+        self.cleanup = cleanup
+        self.cluster = LocalCluster(exporters, banks=banks, validators=validators,
+                                    options=[f"--relays={relays}", *options])
+        self.folder = self.cluster.folder
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        cleanup.enter_context(self.cluster.scratch)
+        cleanup.enter_context(self.cluster.ports)
+        cleanup.callback(lambda: self.kill(*self.processes))
+        self.validators = [validator_name(number) for number in range(validators)]
+        self.banks = [f"bank-{number + 1:02}" for number in range(banks)]
+        self.addresses = [self.settings(part)["client_listen"] for part in self.validators]
+        self.status_file = self.write(f'charter = "{self.folder}/charter"\n'
+                                      f"validators = {json.dumps(self.addresses)}\n")
+        for part in self.validators:
+            self.configure(part, cores=2, warm_memory_mib=0)
+
+    def new_path(self) -> Path:
+        return Path(tempfile.mkdtemp(dir=self.folder.parent)) / "new"
+
+    def write(self, text: str) -> Path:
+        (file := self.new_path()).write_text(text)
+        return file
+
+    def new_address(self) -> str:
+        return reserve_address(self.cluster.ports)
+
+    def config(self, part: str) -> Path:
+        return self.folder / part / f"{part.partition('s/')[0]}.toml"
+
+    def settings(self, part: str) -> dict[str, Any]:
+        return tomllib.loads(self.config(part).read_text())
+
+    def configure(self, part: str, **settings: object) -> None:
+        configure(self.config(part), **settings)
+
+    def log(self, part: str) -> str:
+        return (self.folder / part / "log").read_text()
+
+    def party(self, name: str) -> Party:
+        return Party(self.cluster.login_file(name))
+
+    @property
+    def bank(self) -> Party:
+        return self.party(BANK)
+
+    @property
+    def firm(self) -> Party:
+        return self.party(FIRM)
+
+    def start(self, *parts: str, prefix: Sequence[str] = ()) -> None:
+        for part in parts:
+            config = self.config(part)
+            self.processes[part] = serve(config.stem, config, config.with_name("log"), prefix)
+
+    def start_all(self) -> None:
+        """Starts whatever is not running, and waits for the wallets."""
+        parts = [f"{kind}/{folder.name}" for kind in ("validators", "relays", "wallets")
+                 for folder in sorted(self.folder.glob(f"{kind}/*"))]
+        self.start(*(part for part in parts if part not in self.processes))
+        for folder in self.folder.glob("wallets/*"):
+            self.party(folder.name).await_readiness("ready")
+
+    def stop(self, *parts: str) -> None:
+        for part in parts:
+            self.processes[part].terminate()
+        for part in parts:
+            self.processes[part].wait()
+            del self.processes[part]
+
+    def kill(self, *parts: str) -> None:
+        for part in parts:
+            self.processes[part].kill()
+        self.stop(*parts)
+
+    def spawn(self, *command: str | Path) -> subprocess.Popen[str]:
+        """Runs it until the test ends at most."""
+        process = self.cleanup.enter_context(subprocess.Popen(
+            command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
+            text=True))
+        self.cleanup.callback(process.kill)
+        return process
+
+    def gate_before(self, wallet: str) -> Gate:
+        """Puts a gate between the wallet, which has yet to start, and its relay."""
+        gate = Gate(self.settings(RELAY)["listen"])
+        self.cleanup.callback(gate.close)
+        self.configure(wallet, relays=[gate.address])
+        return gate
+
+    def take_image(self, part: str) -> Path:
+        self.stop(part)
+        shutil.copytree(self.folder / part, image := self.new_path())
+        self.start(part)
+        return image
+
+    def put_back(self, part: str, image: Path) -> None:
+        shutil.rmtree(self.folder / part)
+        image.rename(self.folder / part)
+
+    def host(self, name: str = "host", **settings: object) -> LocalHost:
+        """Make it before the relays start."""
+        host = LocalHost(self.cluster, name, **settings)
+        self.cleanup.callback(lambda: host.kill() if host.process else None)
+        return host
+
+    def start_with_host(self, **settings: object) -> LocalHost:
+        host = self.host("host", **settings)
+        self.start_all()
+        host.start()
+        return host
+
+    def keys_of_founder(self, member: int) -> Path:
+        """A folder with its `seed`. Banks come first."""
+        folder = self.new_path().parent
+        (folder / "seed").write_text((self.folder / "seeds").read_text().split()[member])
+        return folder
+
+    def make_wallet(self, name: str, keys: Path, verb: str = "init") -> str:
+        part, like = f"wallets/{name}", self.folder / BANKS_WALLET
+        pledger("wallet", verb, self.folder / part, "--seed-file", keys / "seed",
+                "--passphrase-file", keys / "passphrase", "--listen", self.new_address(),
+                "--charter", like / "charter", "--relay", *self.settings(BANKS_WALLET)["relays"],
+                "--relay-authority", like / "office-certificate.pem",
+                "--relay-certificate", like / "member.pem")
+        self.configure(part, proving_ms=20)
+        return part
+
+    def start_firms_copy(self, name: str = "copy", verb: str = "restore") -> Party:
+        """It is made from the seed, and confirmed."""
+        self.start(self.make_wallet(name, self.keys_of_founder(len(self.banks)), verb))
+        return self.confirm_restore(name)
+
+    def reset_and_confirm(self, name: str) -> Party:
+        self.stop(part := f"wallets/{name}")
+        pledger("wallet", "reset-admin", "--config", self.config(part))
+        self.start(part)
+        return self.confirm_restore(name)
+
+    def confirm_restore(self, name: str) -> Party:
+        party = self.party(name)
+        party.await_readiness("restored")
+        party.catch_up()
+        party.command("wallet", "confirm-restore", "--yes")
+        return party
+
+    def propose(self, *measure: str | Path) -> Path:
+        self.bank.catch_up()
+        self.bank.command("govern", "propose", *measure, "--out", proposal := self.new_path())
+        return proposal
+
+    def sign(self, bank: str, proposal: Path) -> Path:
+        self.party(bank).catch_up()
+        self.party(bank).command("govern", "sign", proposal, "--out", signature := self.new_path())
+        return signature
+
+    def carry(self, proposal: Path) -> None:
+        self.bank.command("govern", "enact", proposal,
+                          *(self.sign(bank, proposal) for bank in self.banks))
+
+    def enact(self, *measure: str | Path) -> None:
+        self.carry(self.propose(*measure))
+
+    def make_joiners(self, *numbers: int) -> list[str | Path]:
+        """Makes those validators' folders, and gives the options of the act that adds them."""
+        options: list[str | Path] = []
+        for number in numbers:
+            part = validator_name(number)
+            (folder := self.folder / part).mkdir()
+            pledger("validator", "keys", "--dir", folder / "keys", f"--name=validator-{number:02}",
+                    f"--operator=operator-{number:02}")
+            shutil.copy(self.folder / "genesis", folder)
+            shutil.copy(self.config(self.validators[0]), folder)
+            peer, client = self.new_address(), self.new_address()
+            self.configure(part, peer_listen=peer, client_listen=client)
+            options += ["--add", folder / "keys/validator.json", peer, client]
+        return options
+
+    def status(self, *conditions: str) -> str:
+        return attempt("status", "--config", self.status_file, *conditions).stdout
+
+    def status_of(self, validator: str) -> Any:
+        tls = ssl.create_default_context(cafile=self.folder / validator / "keys/authority.pem")
+        address = self.settings(validator)["client_listen"]
+        with closing(HTTPSConnection(address, context=tls)) as connection:
+            connection.request("GET", "/v1/status")
+            return json.load(connection.getresponse())
+
+    def await_status(self, *conditions: str) -> None:
+        pledger("status", "--config", self.status_file, f"--wait={PATIENCE_S}", *conditions)
+
+    @contextmanager
+    def lost_in_a_recovery(self) -> Iterator[None]:
+        """Two of five validators miss the block. The rest are then lost, and the two recover."""
+        few, most = self.validators[:2], self.validators[2:]
+        self.await_status("--may-fail=2")
+        self.bank.catch_up()
+        time.sleep(1.5)
+        self.stop(*few)
+        yield
+        time.sleep(2)
+        self.kill(*most)
+        self.start(few[1])
+        act, signature, charter = self.new_path(), self.new_path(), self.folder / "charter"
+        need(lambda: self.status_of(few[1]), "the other survivor")
+        pledger("recovery", "draft", "--config", self.config(few[0]), "--status", self.status_file,
+                "--out", act)
+        pledger("recovery", "sign", act, "--charter", charter, "--keys", self.keys_of_founder(0),
+                "--out", signature)
+        pledger("recovery", "enact", act, signature, "--charter", charter)
+        self.stop(few[1])
+        for part in few:
+            pledger("recovery", "install", act, "--config", self.config(part))
+        self.start(*few)
