@@ -39,5 +39,7 @@ if(CCACHE)
 endif()
 find_program(MOLD mold)
 if(MOLD)
-  add_link_options(-fuse-ld=mold)
+  # Without separate-code, mold 1.10 makes a program that cannot load if its code ends just short of
+  # a page's end.
+  add_link_options(-fuse-ld=mold LINKER:-z,separate-code)
 endif()
