@@ -94,7 +94,8 @@ class Party(Client):
 
     def readiness(self) -> str:
         answer = call(self, "GET", "/readyz")[1]
-        return answer.decode().strip() if isinstance(answer, bytes) else answer["error"]["code"]
+        word: str = answer.decode() if isinstance(answer, bytes) else answer["error"]["code"]
+        return word.strip()
 
     def await_readiness(self, *words: str) -> None:
         need(lambda: self.readiness() in words, f"the wallet to be {' or '.join(words)}")
