@@ -13,3 +13,6 @@ It asks about a rival column, a heading that is nearly known, a short year that 
 **Cost.** Dates such as `25/03/27` ask once, and so does a rate of `7` before a margin of `2` in a file with commas.
 
 **Tests.** These failed with the reader of 0.5: both tests of `Details`, `Paybacks.InterestIsReadAsAnAmountIs`, `Rates.ASumOfMoneyIsNoneAndTheReverse`, `DueDates.AShortYearMayComeFirst`, `DueDates.ABankMayBorrowFromAnother` and `Workbook.ALoansCellIsReadOnlyAsTheSheetShowsIt`.
+
+**The tester of the fix** tried fees, interest and tenors under other signs and cell formats, unquoted commas and hidden columns. Each was read rightly, refused or asked about.
+As second reader: `Rates.ThoseThatMayBeFractionsAsk` used to expect 0.065 beside 7 to be 0.065%, which is this bug. Its new form passes only if the wallet asks. `DueDates.TheWaysOfWritingOneDay` is as strict as before.

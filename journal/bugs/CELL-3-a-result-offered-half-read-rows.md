@@ -15,3 +15,6 @@ A result also showed a split payback as a wire. That ended when a wire's row cam
 **Cost.** Those rows are corrected in the source file. The left-out rows of imports that 0.5 saved stay as they were, since nothing tells which were half read.
 
 **Test.** `Months.ACorrectedResultGivesTheRequestsThatItsSourceMeantOrIsRefused` failed with the reader of 0.5.
+
+**The tester of the fix** found one more form. A row that left both its operation and its bank empty, as under a first row that has them, lost its due date in the result. It now keeps the date, and such a row with interest is marked `see-source`.
+`DueDates.ARowWithNoOperationAndNoBankKeepsItsDateForTheResult` failed first.

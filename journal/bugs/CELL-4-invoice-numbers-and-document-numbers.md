@@ -14,3 +14,7 @@ A row is bad if completing it would change its amount.
 **Cost.** Two questions, once, for a bank's list under that heading.
 
 **Tests.** `Paybacks.AnInvoicesNumberIsTheReferenceOnlyIfAClerkSaysSoAndNamesItsLoan` and `Profiles.AnEmptyAmountNeverMakesDocumentNumbersTheAmounts` failed with the reader of 0.5. So did the reversal of 0.00 in `tests/api/loans_test.py`.
+
+**The tester of the fix** found more forms of the wrong proposal. With two of four cells under Total empty the wallet proposed Tax, and with one of three under Betrag it proposed the numbers of orders.
+A column whose heading says nothing is now not proposed if a likelier one, or one as likely, lost only by its gaps. The clerk then states the column, also where a sound column with an unknown heading stands beside a half-filled one.
+`Profiles.EmptyAmountsNeverMakeAnotherColumnTheAmounts` failed first. Reversals with an empty amount, a zero or a dash were refused.

@@ -16,3 +16,13 @@ That outdates two scripts, `earlier/public/sound_files_are_refused` and `earlier
 **What is left.** Once a clerk has said that the column may be ignored, a later remark in it is caught only if it stands out or has a known word.
 
 **Test.** `Profiles.EveryFilledColumnThatIsNotUsedIsAskedAboutOnce` failed with the reader of 0.5. The reader's older tests now confirm this one question, and no other.
+
+**The tester of the fix** put `disputed` under twelve headings, and each file asked. But a column of free text that is headed Reference asked nothing once a clerk had stated another column of references. Now only its figures are spared the question.
+`Profiles.AColumnThatAClerkPassedOverIsAskedAboutIfItHasWords` failed first. `Profiles.ARemarkInALaterFileKeepsItsRowOut` is expected to fail, for what is left. The question also shows only the first eight remarks.
+
+No sound rule passes the two outdated scripts as well. Their files have `rest` and `Balance payment` among the remarks of plain draws, and the same files with `disputed` and `already paid` differ only in the sense of a word.
+Asking only where a row names a bank, or only from three rows on, would satisfy all three scripts, and draw those twins with no question.
+The scripts' own bugs were false refusals, and stay fixed: `Profiles.ASoundFileWithAnUnusedColumnGetsThatOneQuestionOnce` has their five files.
+
+As second reader: the tests that go through `sheet_of`, and `changed_files_test.py`, are as strict about every other doubt, since they confirm nothing if one is open. They no longer show that a file with an unused column asks nothing, as intended.
+`sheet_of` also confirms the question whether the operation lasts, which is never asked alone. The helper of the lookalikes' tests now takes any proposal, and their assertions are unchanged. So are those of the browser's upload test, whose first file lost a customer's name.

@@ -17,3 +17,7 @@ A call that is sent again after a lost answer therefore still passes. The page k
 **Cost.** Two clerks who give the same answers in other words get one refusal, and preview again. A program that sends no `reading` has no such check, as before.
 
 **Tests.** Three in `tests/browser/exports_test.py` failed with 0.5: `test_a_colleagues_answers_never_take_the_place_of_those_previewed`, `test_a_row_that_the_preview_skipped_is_not_entered` and `test_answers_outlast_a_figure_or_a_setting_that_is_typed_after_them`.
+
+**The tester of the fix** sent about 500 uploads twice, each with its `reading` and confirmation, and got the same import both times. If a colleague changes the saved answers between the tries, the second is refused, and said "nothing is entered" of rows that the first had entered.
+It now speaks only for itself, and points to the preview, which shows them. `Importing.AnUploadThatIsSentAgainUnderOtherAnswersDoesNotDenyItsFirstTry` failed first.
+Answering with the import that `reading` names was not chosen: a program that sent an old `reading` with a new file would be told that all is well.

@@ -40,6 +40,27 @@ Doubt doubt_of_date(const DetailCell& cell, DateOrders ruled_out, const Layout& 
   return doubt;
 }
 
+// As the day first makes of 28-04-08. A clerk may say so, but no saved answer.
+DateOrders orders_that_make_it_long_past(std::string_view cell) {
+  const DateReadings readings = readings_of_date(cell, false);
+  const std::string earliest = std::to_string(2000 + kLeastShortYear);
+  DateOrders orders;
+  for (size_t order = 0; order < readings.size(); ++order)
+    orders[order] = !readings[order].empty() && readings[order] < earliest;
+  return orders;
+}
+
+// How dates are written, beside their separator.
+constexpr unsigned kUnpadded = 1;
+constexpr unsigned kShortYear = 2;
+
+unsigned style_of(const std::string& date) {
+  static const RE2 kOneDigit(R"(^(?:\d\d\D+)?\d\D)");
+  static const RE2 kFullYear(R"(\d{4})");
+  return (RE2::PartialMatch(date, kOneDigit) ? kUnpadded : 0) |
+         (RE2::PartialMatch(date, kFullYear) ? 0 : kShortYear);
+}
+
 }  // namespace
 
 DateOrders orders_ruled_out_by(std::string_view cell) {
@@ -57,21 +78,21 @@ DateOrders orders_ruled_out_by(std::string_view cell) {
 
 DateOrder::DateOrder(std::span<const DetailCell* const> cells, const Layout& layout, Locale locale,
                      Doubts& doubts) {
-  static const RE2 kOneDigit(R"(^(?:\d\d\D+)?\d\D)");
   std::vector<const DetailCell*> as_text;
-  bool is_padded = true;
+  unsigned style = 0;
   for (const DetailCell* cell : cells) {
     if (days_among(readings_of_date(cell->text, cell->look.flaws.has(Flaw::date))) == 1) continue;
     as_text.push_back(cell);
     ruled_out_ |= orders_ruled_out_by(cell->text);
-    is_padded &= !RE2::PartialMatch(cell->text, kOneDigit);
+    locale.ruled_out |= orders_that_make_it_long_past(cell->text);
+    style |= style_of(cell->text);
   }
   if (as_text.empty()) return;
   has_dates_as_text_ = true;
-  const auto topic = [&](bool has_zeros, DateOrders against = {}) {
+  const auto topic = [&](unsigned written, DateOrders against = {}) {
     return topic_of("dates", layout.key_of(as_text[0]->column),
                     fmt::format("{} {:d} {} {}", pattern_of(as_text[0]->text).substr(0, 3),
-                                locale.separator, has_zeros, against.to_ulong()));
+                                locale.separator, written, against.to_ulong()));
   };
   const Answers& saved = layout.known.answers;
   locale.ruled_out |= ruled_out_;
@@ -79,10 +100,10 @@ DateOrder::DateOrder(std::span<const DetailCell* const> cells, const Layout& lay
     const size_t order = order_named(saved.contains(each) ? saved.at(each) : "");
     return order < kDateOrders.size() && locale.ruled_out[order];
   };
-  for (const bool has_zeros : {false, true}) {
+  for (unsigned written = 0; written <= (kUnpadded | kShortYear); ++written) {
     for (unsigned against = 0; against < 1U << kDateOrders.size(); ++against) {
       // A clerk may answer against the other columns, and is not asked about the same ones again.
-      const Topic each = topic(has_zeros, against);
+      const Topic each = topic(written, against);
       if (locale.ruled_out != against && is_contradicted(each)) doubts.forget(each);
     }
   }
@@ -90,9 +111,9 @@ DateOrder::DateOrder(std::span<const DetailCell* const> cells, const Layout& lay
     return days_among(readings_of_date(cell->text, false), ruled_out_) > 1;
   });
   if (unclear == as_text.end()) return;
-  const Topic plain = topic(is_padded);
+  const Topic plain = topic(style);
   const bool stands = saved.contains(plain) && !is_contradicted(plain);
-  doubt_ = doubts.raise(stands ? plain : topic(is_padded, locale.ruled_out),
+  doubt_ = doubts.raise(stands ? plain : topic(style, locale.ruled_out),
                         [&] { return doubt_of_date(**unclear, ruled_out_, layout); });
   doubts.save_also_as(*doubt_, plain);
 }

@@ -10,9 +10,6 @@
 namespace pledger::sheets {
 namespace {
 
-// No request is about an earlier year, so a smaller number that comes first is a day or a month.
-constexpr int kLeastShortYear = 20;
-
 std::string written(std::chrono::year_month_day day) {
   if (!day.ok()) return "";
   return fmt::format("{:04}-{:02}-{:02}", int(day.year()), unsigned(day.month()),

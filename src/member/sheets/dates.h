@@ -6,6 +6,9 @@
 
 namespace pledger::sheets {
 
+// No request is about an earlier year, so a smaller number that comes first is a day or a month.
+inline constexpr int kLeastShortYear = 20;
+
 inline constexpr std::array<const char*, 3> kDateOrders{"day-first", "month-first", "year-first"};
 using DateReadings = std::array<std::string, kDateOrders.size()>;
 

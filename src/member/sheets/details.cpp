@@ -153,7 +153,8 @@ void DetailColumns::look_at(const Record& record, Line& line) {
     const Look look = record.look(column.place);
     if ((column.detail->uses & uses) == 0) {
       // It may be the operation that is wrong.
-      line.is_half_read |= !is_blank(text) && !std::ranges::all_of(line.texts, is_blank);
+      line.is_half_read |=
+          !is_blank(text) && (uses != 0 || !std::ranges::all_of(line.texts, is_blank));
       continue;
     }
     if (column.splits) column.splits->look_at(record);

@@ -37,7 +37,7 @@ Result<> check_is_heeded(const Confirmation& confirmation, const Profile& saved)
   }
   return fail("reading_changed",
               "another upload has answered these questions meanwhile, perhaps not as you do, so "
-              "nothing is entered: preview the file again without your confirmation");
+              "nothing is entered now: preview the file again without your confirmation");
 }
 
 }  // namespace

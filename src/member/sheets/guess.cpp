@@ -143,6 +143,20 @@ bool could_hold(const Column& column, const Layout& layout, const Samples& sampl
   return !are_documents && !has_better && 4 * cells.numbers > 3 * samples.rows;
 }
 
+// A column whose heading says nothing must not win only because the amounts have gaps.
+bool wins_by_gaps(const Column& column, const Layout& layout, const Samples& samples, size_t at) {
+  if (column.holds != Holds::amount || rank_of_heading(column, layout.keys[at]) > 0) return false;
+  for (size_t other = 0; other < samples.columns.size(); ++other) {
+    const Sample& cells = samples.columns[other];
+    if (cells.numbers == 0 || 4 * cells.numbers > 3 * samples.rows || !layout.ignores(other))
+      continue;
+    const bool is_as_likely = 2 * cells.numbers >= samples.rows &&
+                              (cells.with_decimals > 0 || samples.columns[at].with_decimals == 0);
+    if (is_as_likely || rank_of_heading(column, layout.keys[other]) > 0) return true;
+  }
+  return false;
+}
+
 // The other columns of money, such as the net beside the gross, of which a clerk should be told.
 std::vector<size_t> runners_up(const Column& column, const Layout& layout, const Samples& samples,
                                size_t chosen) {
@@ -173,7 +187,7 @@ std::optional<size_t> likeliest(const Column& column, const Layout& layout, cons
                            is_amount ? cells.with_decimals : cells.distinct.size());
     if (!best || score > best_score) std::tie(best, best_score) = std::pair(at, score);
   }
-  return best ? best : by_heading;
+  return best && !wins_by_gaps(column, layout, samples, *best) ? best : by_heading;
 }
 
 bool is_guessable(const Column& column) {

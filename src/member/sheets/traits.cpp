@@ -223,22 +223,33 @@ Doubt Traits::describe(const Trait& trait, bool is_usual, bool is_one_of_many) c
 }
 
 // Numbers grow into other ranges, so a saved skip holds only near those that it was given for.
-void Traits::add_doubt(const Peers& peers, const Trait& trait, DoubtId id, Line& line) {
-  uint64_t number = 0;
-  if (trait.facet.first != layout_.reference || !absl::SimpleAtoi(line.reference, &number)) {
-    return line.doubts.push_back(id);
+// Numbers that lie all over, as those of customers' cheques do, are one neighbourhood.
+void Traits::add_doubts(const Peers& peers, const Trait& trait, DoubtId id,
+                        std::span<Line* const> lines) {
+  const Answers& saved = layout_.known.answers;
+  const auto answer = saved.find(topic("trait", peers, trait.facet, trait.value));
+  const bool was_skipped = answer != saved.end() && answer->second == kSkip;
+  std::map<std::string, std::vector<Line*>> neighbourhoods;
+  for (Line* line : lines) {
+    uint64_t number = 0;
+    if (trait.facet.first == layout_.reference && absl::SimpleAtoi(line->reference, &number)) {
+      neighbourhoods[neighbourhood_of(number)].push_back(line);
+    } else {
+      line->doubts.push_back(id);
+    }
   }
-  const Topic near = topic("near", peers, trait.facet, neighbourhood_of(number));
-  const auto saved = layout_.known.answers.find(topic("trait", peers, trait.facet, trait.value));
-  if (saved == layout_.known.answers.end()) {
-    doubts_.save_also_as(id, near);
-  } else if (saved->second == kSkip) {
-    id = doubts_.raise(near, [&] {
-      return doubt_of_value(layout_, *layout_.reference,
-                            "values like " + in_quotes(line.reference));
-    });
+  const Topic anywhere = topic("near", peers, trait.facet, kAnyOther + trait.value);
+  const bool are_scattered =
+      neighbourhoods.size() > kMostTraitsAskedAbout || saved.contains(anywhere);
+  for (const auto& [neighbourhood, neighbours] : neighbourhoods) {
+    Topic near = topic("near", peers, trait.facet, neighbourhood);
+    if (are_scattered && !saved.contains(near)) near = anywhere;
+    if (answer == saved.end()) doubts_.save_also_as(id, near);
+    const std::string shown = "values like " + in_quotes(neighbours[0]->reference);
+    const auto describe = [&] { return doubt_of_value(layout_, *layout_.reference, shown); };
+    const DoubtId own = was_skipped ? doubts_.raise(near, describe) : id;
+    for (Line* line : neighbours) line->doubts.push_back(own);
   }
-  line.doubts.push_back(id);
 }
 
 // A saved answer holds even in a file where nothing stands out.
@@ -259,10 +270,12 @@ void Traits::doubt(const Peers& peers, Facet facet, const Holders& holders) {
     const DoubtId id = doubts_.raise(
         is_one_of_many ? topic("many", peers, facet) : topic_for(holder.first),
         [&] { return describe(traits_[size_t(holder.first)], is_usual, is_one_of_many); });
-    if (!is_one_of_many) {
+    if (is_one_of_many) {
+      for (Line* line : holder.second) line->doubts.push_back(id);
+    } else {
       doubts_.remember(topic("asked", {}, facet, traits_[size_t(holder.first)].value));
+      add_doubts(peers, traits_[size_t(holder.first)], id, holder.second);
     }
-    for (Line* line : holder.second) add_doubt(peers, traits_[size_t(holder.first)], id, *line);
   }
 }
 

@@ -55,7 +55,7 @@ class Traits {
               std::string_view value = "") const;
   bool tells_apart(const Peers& peers, Facet facet, const Holders& holders);
   void doubt(const Peers& peers, Facet facet, const Holders& holders);
-  void add_doubt(const Peers& peers, const Trait& trait, DoubtId id, Line& line);
+  void add_doubts(const Peers& peers, const Trait& trait, DoubtId id, std::span<Line* const> lines);
   Doubt describe(const Trait& trait, bool is_usual, bool is_one_of_many) const;
 
   const Layout& layout_;

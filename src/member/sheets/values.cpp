@@ -130,7 +130,7 @@ void Values::look_at(const Record& record, size_t column, bool is_unused, Line& 
     traits_.note_figure(column, cell, record.look(column), line);
   if (is_remark) traits_.note_remark(column, cell, line);
   const auto note_unused = [&](bool passes) {
-    if (!is_unused || seen.is_passed_over) return;
+    if (!is_unused || (seen.is_passed_over && is_figure)) return;
     seen.has_passed |= passes;
     seen.is_beside_names |= !std::ranges::all_of(line.texts, &std::string::empty);
     if (seen.examples.size() < (is_remark ? kMostRemarksShown : 1) &&

@@ -233,5 +233,22 @@ TEST(DueDates, ASavedOrderEndsOnceAFileContradictsIt) {
               ElementsAre(HasSubstr("2028-06-03")));
 }
 
+TEST(DueDates, ASavedOrderHoldsNeitherForAShorterYearNorForADayLongPast) {
+  const ReadOptions in_full = having_entered(asking_for({"08-04-2028"}), "day-first");
+  EXPECT_THAT(insisted_on(asking_for({"27-04-30"}), in_full), HasSubstr("year-first"));
+  const ReadOptions in_short = having_entered(asking_for({"08-04-28"}), "day-first");
+  EXPECT_EQ(asked(asking_for({"25-04-28"}), in_short), "");
+  EXPECT_THAT(insisted_on(asking_for({"28-04-08"}), in_short), HasSubstr("year-first"));
+}
+
+TEST(DueDates, ARowWithNoOperationAndNoBankKeepsItsDateForTheResult) {
+  const std::string file = asking_for({"2028-04-08"}) + "INV-9,,16.00,,2028-04-09\n";
+  const Sheet sheet = sheet_of(file, {.leaves_out_bad_rows = true}).value();
+  EXPECT_THAT(sheet.left_out.at(0).cells.details,
+              ElementsAre(::testing::FieldsAre("due", "2028-04-09")));
+  const std::string paybacks = kTop + "interest\nW-1,pay,mill,5.00,\nW-2,,,6.00,1.50\n";
+  EXPECT_EQ(failure(paybacks, {}, kBank).bad_rows.at(0).cells.operation, "see-source");
+}
+
 }  // namespace
 }  // namespace pledger::sheets::detail_columns_test

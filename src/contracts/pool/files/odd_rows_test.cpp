@@ -165,5 +165,35 @@ TEST(OddRows, ManyDifferentExceptionsAreOneQuestion) {
   EXPECT_EQ(read(file, answering({kIgnore}, file, kAllDraws)).size(), 600);
 }
 
+// So many plain numbers of six digits, of which no two are near each other.
+Strings scattered(int first, int count) {
+  Strings references;
+  for (int row = 0; row < count; ++row) references.push_back(std::to_string(first + (2'003 * row)));
+  return references;
+}
+
+TEST(OddRows, AProfileDoesNotGrowWithTheNumbersOfItsFile) {
+  const auto answers_for = [](int count) {
+    Strings references = scattered(100'000, count);
+    references.emplace_back("CN-1");
+    return having_said("2=skip", with_references(references)).profiles.at(0).answers.size();
+  };
+  EXPECT_EQ(answers_for(400), answers_for(40));
+}
+
+TEST(OddRows, ASkipOfScatteredNumbersHoldsForTheirSeries) {
+  const auto beside_invoices = [](Strings references) {
+    for (int row = 0; row < 400; ++row) {
+      references.insert(references.begin(), fmt::format("INV-{}", row));
+    }
+    return with_references(references);
+  };
+  const std::string next = beside_invoices(scattered(500'000, 150));
+  const ReadOptions many = having_said("2=skip", beside_invoices(scattered(100'000, 150)));
+  EXPECT_EQ(read(next, many).size(), 400);
+  const ReadOptions one = having_said("2=skip", beside_invoices({"100000"}));
+  EXPECT_EQ(failure(next, one).questions.list.size(), 1);
+}
+
 }  // namespace
 }  // namespace pledger::sheets

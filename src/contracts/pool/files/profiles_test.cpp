@@ -1,5 +1,6 @@
 // What the reader cannot account for is asked about once, and the answers hold for the layout.
 #include "contracts/pool/files/reading_test.h"
+#include "testing/known_bug.h"
 
 namespace pledger::sheets {
 namespace {
@@ -299,6 +300,52 @@ TEST(Profiles, ReadingStopsOnceThereIsTooMuchToAskAbout) {
   }
   int rows = 0;
   EXPECT_EQ(code_of(file, {.is_abandoned = [&] { return ++rows > 20'000; }}), "columns_unclear");
+}
+
+TEST(Profiles, EmptyAmountsNeverMakeAnotherColumnTheAmounts) {
+  for (const char* file : {"Beleg,Auftrag,Betrag\nA-1,41041,1200\nA-2,41042,\nA-3,41043,900\n",
+                           "Beleg,Steuer,Betrag\nA-1,12.00,120.00\nA-2,13.00,\nA-3,9.00,90.00\n",
+                           "Beleg,Tax,Total\nA-1,12.00,120.00\nA-2,13.00,\nA-3,9.00,\n"}) {
+    EXPECT_EQ(code_of(file), "columns_unclear") << file;
+  }
+}
+
+TEST(Profiles, AColumnThatAClerkPassedOverIsAskedAboutIfItHasWords) {
+  std::string file = "Doc,Type,Amount,Reference\nD-99,draw,5,disputed\n";
+  for (int row = 0; row < 20; ++row) file += fmt::format("D-{},draw,7,Tea {:c}\n", row, 'A' + row);
+  const auto sheet = read_sheet(as_bytes(file), {.mapping = {{"reference_column", "Doc"}}});
+  ASSERT_FALSE(sheet);
+  EXPECT_THAT(sheet.error().questions.list.at(0).text, HasSubstr("disputed"));
+}
+
+TEST(Profiles, ASoundFileWithAnUnusedColumnGetsThatOneQuestionOnce) {
+  const std::string top = "Reference,Operation,Amount,";
+  for (const std::string& file :
+       {top + "Days\nD-1,draw,9000,90\nD-2,draw,\"12500\",120\nD-3,draw,4000,60\n",
+        top + "Address\nA-1,draw,900.00,\"Unit 4, 12, Harbour Road,\nPort Alder\"\n"
+              "A-2,draw,50.00,Mill Lane\n",
+        top + "Description\nD-1,draw,5000.00,Advance payment\nD-2,draw,5000.00,Balance payment\n",
+        top + "Payment terms\nP-1,draw,900.00,LC\nP-2,draw,700.00,CAD\n",
+        std::string(
+            "Remark,Reference,Drawdown,Repayment\n"
+            "\"Pallets 3, 4, 7, 8, 12\nleft on Friday\",INV-1,410.00,\nrest,INV-2,75.00,\n")}) {
+    const auto first = read_sheet(as_bytes(file), {});
+    ASSERT_FALSE(first) << file;
+    EXPECT_THAT(first.error().questions.list,
+                ElementsAre(::testing::Field(&Question::text, HasSubstr("does not read column"))));
+    const auto again = read_sheet(as_bytes(file), after({}, file));
+    ASSERT_TRUE(again) << file;
+    EXPECT_THAT(again->skipped, ::testing::IsEmpty());
+  }
+}
+
+TEST(Profiles, ARemarkInALaterFileKeepsItsRowOut) {
+  const auto file = [](const std::string& remark) {
+    return "Ref,Type,Amount,Remarks\nA-1,draw,5,Cloth\nA-2,draw,6," + remark + "\nA-3,draw,8,Tea\n";
+  };
+  const ReadOptions known = after({}, file("Wool"));
+  const testing::KnownBug bug("CELL-5");
+  EXPECT_THAT(held_back(file("already paid"), known), ElementsAre(3));
 }
 
 }  // namespace

@@ -55,6 +55,7 @@ class PoolRules : public Rules {
 
   void begin(const Layout& layout) override {
     own_file_.emplace(layout);
+    may_name_members_ = layout.texts.at(kCounterparty).has_value();
     words_.emplace(*layout.form, layout.mapping);
   }
 
@@ -63,7 +64,7 @@ class PoolRules : public Rules {
     if (line.texts.empty()) return 0;  // It was refused before its cells were read.
     const Verb* verb = words_->find(line.operation);
     const std::string& name = line.texts.at(kCounterparty);
-    if (verb == nullptr && name.empty()) return 0;
+    if (verb == nullptr && !may_name_members_) return 0;
     return uses_of_details(verb != nullptr ? order_of(*verb) : Order{pool::Operation::pay, true},
                            name, members_);
   }
@@ -85,6 +86,7 @@ class PoolRules : public Rules {
   }
 
   const std::optional<Members>& members_;
+  bool may_name_members_ = false;
   std::optional<Words> words_;
   std::optional<OwnFile> own_file_;
   std::optional<Contradictions> contradictions_;

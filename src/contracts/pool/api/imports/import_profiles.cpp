@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "contracts/pool/api/upgrade/imports_upgrade.h"
+#include "sheets/doubts.h"
 
 namespace pledger::service {
 namespace {
@@ -63,9 +64,14 @@ Result<> ImportProfiles::remember(sheets::Profile profile, bool replaces_all) {
   auto known = all();
   PLEDGER_TRY(known);
   if (!replaces_all && !known->empty() && known->front() == profile) return {};
-  // A profile that has lost its answers only asks again.
-  if (encode(to_saved(profile)).size() > kMaxProfileBytes) profile.answers.clear();
-  if (encode(to_saved(profile)).size() > kMaxProfileBytes) return {};
+  const auto is_too_large = [&] { return encode(to_saved(profile)).size() > kMaxProfileBytes; };
+  // These are only asked again. A skip or a unit matters even to a file that raises no doubt.
+  for (const char* answer : {sheets::kEnter, sheets::kYes}) {
+    if (!is_too_large()) break;
+    std::erase_if(profile.answers, [&](const auto& each) { return each.second == answer; });
+  }
+  if (is_too_large()) profile.answers.clear();
+  if (is_too_large()) return {};
   const size_t replaced = std::erase_if(*known, [&](const sheets::Profile& old) {
     return old.headings == profile.headings &&
            (replaces_all || old.operation == profile.operation || old.is_inherited);

@@ -44,5 +44,14 @@ TEST_F(ImportProfilesTest, EachOperationHasItsOwnUntilTheClerkIsAskedAgain) {
   EXPECT_THAT(profiles.all().value(), ::testing::ElementsAre(draws));
 }
 
+TEST_F(ImportProfilesTest, OneThatIsTooLargeStillKeepsRowsOut) {
+  const sheets::Answers needed{{sheets::Topic{1}, "skip"}, {sheets::Topic{2}, "cents"}};
+  Profile large = draws;
+  large.answers = needed;
+  for (uint64_t topic = 3; topic < 4'000; ++topic) large.answers[sheets::Topic{topic}] = "enter";
+  ASSERT_TRUE(profiles.remember(large, false));
+  EXPECT_EQ(profiles.all().value().at(0).answers, needed);
+}
+
 }  // namespace
 }  // namespace pledger::service

@@ -190,7 +190,8 @@ Result<> if_as_previewed(Context& context, const Call::Ptr& call, Upload upload,
   if (!upload.previewed.empty() && upload.previewed != upload.reading) {
     return fail("reading_changed",
                 "the file no longer gives the requests that its preview showed, as after a "
-                "colleague's upload, so nothing is entered: preview it again");
+                "colleague's upload, so nothing is entered now: preview it again, which also "
+                "shows the rows that were entered before");
   }
   return identify<kThen>(context, call, std::move(upload), std::move(held));
 }

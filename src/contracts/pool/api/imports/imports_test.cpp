@@ -637,5 +637,25 @@ TEST_F(Importing, RowsKeepTheirOrderAcrossSlicesAndRestarts) {
   EXPECT_EQ(get(path + "/setbacks")["rows"][0]["ref"], "FIRST");
 }
 
+TEST_F(Importing, AnUploadThatIsSentAgainUnderOtherAnswersDoesNotDenyItsFirstTry) {
+  const auto post = [&](const std::string& path, const std::string& rows) {
+    return send(request_by("enterer", "POST /v1/" + path, "Ref,Type,Amount,Status\n" + rows))
+        .json();
+  };
+  const auto confirm = [&](const std::string& rows, const std::string& answers) {
+    const std::string code = post("imports?profile=new", rows)["error"]["confirm"];
+    return post(fmt::format("imports?profile=new&confirm={}&answers={}", code, answers), rows);
+  };
+  ASSERT_TRUE(confirm("a,draw,1,Open\nb,draw,2,Held\n", "1=enter,2=skip").contains("id"));
+  const std::string rows = "c,draw,3,Open\nd,draw,4,Held\n";
+  const std::string path =
+      "imports?reading=" + post("import-previews", rows)["reading"].get<std::string>();
+  ASSERT_TRUE(post(path, rows).contains("id"));
+  ASSERT_TRUE(confirm("e,draw,5,Open\nf,draw,6,Held\n", "1=enter,2=enter").contains("id"));
+  EXPECT_THAT(post(path, rows).dump(), ::testing::HasSubstr("entered before"));
+  EXPECT_EQ(post("import-previews", rows)["entered_before"], 1);
+  EXPECT_EQ(drawn(), "315.00");
+}
+
 }  // namespace
 }  // namespace pledger::service
