@@ -1334,13 +1334,13 @@ paths:
                       required: [number, kind, operation, ref, amount, counterparty, about, entered_by, was, receipt, may_have_been_wired]
                       properties:
                         number: {type: integer}
-                        kind: {enum: [answer, doubt, transfer, dropped], description: See sync.md.}
+                        kind: {enum: [answer, doubt, transfer, dropped, act, lock], description: See sync.md.}
                         operation: {type: string}
                         ref: {type: string}
                         amount: {type: string}
                         details: {type: object}
                         counterparty: {type: [string, "null"]}
-                        about: {type: [string, "null"], description: "A payment's id, or for its answer, its reference."}
+                        about: {type: [string, "null"], description: "A payment's id, or for its answer, its reference. For an act, what it did."}
                         entered_by: {type: [string, "null"]}
                         was: {type: [string, "null"], description: The status that was lost.}
                         receipt: {type: [object, "null"], properties: {position: {type: integer}}}

@@ -3,6 +3,7 @@
 // of the ledger means. SimpleContract does half of that for one request a transaction.
 #pragma once
 
+#include "wallet/arrivals.h"
 #include "wallet/history/history.h"
 #include "wallet/outbox/hint_turns.h"
 #include "wallet/outbox/proving.h"
@@ -143,6 +144,36 @@ class Contract {
   // Erases from the store all that `read` has put there. The contract is then opened afresh, and
   // reads its rows again.
   virtual Result<> forget_feed() { return {}; }
+  // In place of `read`, for a contract with no operations, while the ledger is read again.
+  virtual void read_again(const Finding& /*finding*/) {}
+
+  // The next six are for asking again after a recovery. See Replay.
+  // Whether the wallet enters the request by itself, whenever the ledger calls for it.
+  virtual bool is_duty(const RequestState& /*state*/) const { return false; }
+  // What the transfer is known by when it comes again, at another position.
+  virtual std::string lasting_ref(const Transfer& transfer, const std::string& /*about*/) const {
+    return transfer.ref;
+  }
+  // The request that was at that position, with the ids that what it names has now. Fails with
+  // Arrivals::kAwaited until that is back, and all else from before that position that must come
+  // first.
+  virtual Result<Request> restate(const Request& request, ledger::Position /*was_at*/,
+                                  const Arrivals& /*arrivals*/) const {
+    return request;
+  }
+  // Says whether each request would commit on the newest seal, after those of which it said so.
+  using Trial = std::function<bool(const RequestRecord&, const Request& restated)>;
+  virtual Trial begin_trial() const {
+    return [](const RequestRecord&, const Request&) { return true; };
+  }
+  // Of the requests to one member for which this gives the same, the last must have the last word.
+  virtual std::optional<Operation> setting_changed_by(const Request& /*request*/) const {
+    return std::nullopt;
+  }
+  // That of the transfer which the request answers, if any.
+  virtual std::optional<ledger::Position> position_answered(const Request& /*request*/) const {
+    return std::nullopt;
+  }
 
   // Called for each seal, before its rows are read.
   virtual void on_seal(const SealView& /*seal*/) {}

@@ -27,8 +27,8 @@ void Losses::index(const Loss& loss) {
   all_.emplace(loss.number, loss);
   const Request& request = loss.state.request;
   if (!may_have_acted_on(loss)) return;
-  acted_on_.emplace(request.to, false, request.ref);
-  if (!loss.about.empty()) acted_on_.emplace(request.to, true, loss.about);
+  acted_on_.emplace(loss.counterparty, false, request.ref);
+  if (!loss.about.empty()) acted_on_.emplace(loss.counterparty, true, loss.about);
 }
 
 Result<> Losses::check_confirmed() const {
@@ -51,8 +51,9 @@ bool Losses::may_have_acted_on(const Loss& loss) const {
 }
 
 bool Losses::may_have_acted_on(const Request& request, const std::string& about) const {
-  return acted_on_.contains({request.to, false, request.ref}) ||
-         acted_on_.contains({request.to, true, about});
+  if (acted_on_.empty()) return false;
+  const std::string name = request.to ? name_of_(*request.to) : "";
+  return acted_on_.contains({name, false, request.ref}) || acted_on_.contains({name, true, about});
 }
 
 }  // namespace pledger::wallet

@@ -15,12 +15,14 @@ struct Loss {
     answer,    // The request had the outcome in `state`.
     doubt,     // It was under way when the wallet stopped, so it may have had one.
     transfer,  // Another member's request, which is `state.request.to`'s.
-    dropped,   // The request names a member whose admission was lost, so it cannot be asked again.
+    dropped,   // The request needs an act that was lost, so it cannot be asked again.
+    act,       // One of the banks', which `about` describes. It has no `state`.
+    lock,      // The member's own. Nor has this.
   };
-  friend constexpr Kind last_value(Kind) { return Kind::dropped; }
+  friend constexpr Kind last_value(Kind) { return Kind::lock; }
 
   Kind kind{};
-  RequestState state;
+  RequestState state{};
   std::string about{};         // As in HistoryEntry.
   std::string counterparty{};  // Its name.
   ledger::Epoch epoch = 0;     // That the recovery began.
@@ -32,7 +34,10 @@ struct Loss {
 // Losses are kept for good. Used from the wallet's loop.
 class Losses {
  public:
-  Losses(Store& store, const Catalogue& catalogue) : store_(store), catalogue_(catalogue) {}
+  using Names = std::function<std::string(MemberId)>;  // As of the newest seal.
+
+  Losses(Store& store, const Catalogue& catalogue, Names name_of)
+      : store_(store), catalogue_(catalogue), name_of_(std::move(name_of)) {}
   Result<> load();
 
   void add(Loss loss);
@@ -55,10 +60,12 @@ class Losses {
 
   Store& store_;
   const Catalogue& catalogue_;
+  Names name_of_;
   std::map<uint64_t, Loss> all_;
   uint64_t last_confirmed_ = 0;
   // The losses that a clerk acts on, by counterparty, whether the text is `about`, and the text.
-  std::set<std::tuple<std::optional<MemberId>, bool, std::string>> acted_on_;
+  // A member that is admitted again keeps its name, but not its number.
+  std::set<std::tuple<std::string, bool, std::string>> acted_on_;
 };
 
 }  // namespace pledger::wallet

@@ -13,6 +13,7 @@ namespace {
 
 constexpr const char* kTable = "marks.1";
 constexpr const char* kLastReadTable = "last_mark.1";
+constexpr const char* kDeclarationTable = "marks_declaration.1";
 constexpr const char* kRestoredTable = "restored_at.1";
 constexpr const char* kForHeldTable = "mark_for_held.1";
 const Bytes kOnlyRow = {0};
@@ -108,6 +109,9 @@ Result<> Marks::open(Host& host) {
   const auto for_held = host.store().get_as<uint32_t>(kForHeldTable, kOnlyRow);
   PLEDGER_TRY(for_held);
   wanted_for_held_ = for_held->value_or(0);
+  const auto declaration = host.store().get_as<Declaration>(kDeclarationTable, kOnlyRow);
+  PLEDGER_TRY(declaration);
+  declaration_ = declaration->value_or(Declaration());
   return host.store().get_as<Saved>(kTable, kOnlyRow).map([&](const std::optional<Saved>& saved) {
     saved_ = saved.value_or(Saved());
     if (saved_.store != 0) return;
@@ -169,7 +173,11 @@ std::optional<Draft> Marks::next(const SealView& head) {
   if (!is_wanted || std::exchange(is_in_flight_, true)) return std::nullopt;
   ++saved_.drafted;
   save();
-  const ledger::Salt salt = salt_of(host_->key(), {{saved_.store, saved_.drafted}, replaces_});
+  const bool declares_again =
+      !replaces_ && declaration_.is_lost && declaration_.store == saved_.store;
+  const ledger::Salt salt =
+      salt_of(host_->key(),
+              {{saved_.store, saved_.drafted}, declares_again ? declaration_.replaces : replaces_});
   // Like a request's, the tries for one mark share their nullifiers and keys.
   const ledger::Salt seed =
       notes::dummy_seed_from(encode(as_bytes("mark"), saved_.store, last_read_));
@@ -190,12 +198,31 @@ std::optional<std::vector<HistoryLine>> Marks::read(const SealView&, const Findi
   const bool is_own = said->mark.store == saved_.store;
   const bool is_forgotten = is_own && said->mark.number > saved_.drafted;
   if (draft || (is_own && !is_forgotten)) on_recorded(said->mark.number);
+  if (is_own && said->replaces) save({saved_.store, *said->replaces});
   // A draft may be from before the store took another id, and then says nothing about it.
   if (is_own || !draft)
     observer_({finding.position, is_own, is_forgotten, said->replaces, said->mark.store});
   if (!draft) return std::nullopt;
   is_in_flight_ = false;
   return std::vector<HistoryLine>();
+}
+
+Result<> Marks::forget_feed() {
+  save({declaration_.store, declaration_.replaces, /*is_lost=*/true});
+  want();
+  return {};
+}
+
+void Marks::read_again(const Finding& finding) {
+  if (finding.sender != host_->follower().self()->id) return;
+  const std::optional<Said> said = said_in(host_->key(), finding.scan->delivery.salt);
+  if (said && said->mark.store == saved_.store && said->replaces)
+    save({saved_.store, *said->replaces});
+}
+
+void Marks::save(const Declaration& declaration) {
+  declaration_ = declaration;
+  host_->store().put(kDeclarationTable, kOnlyRow, encode(declaration_));
 }
 
 void Marks::save() { host_->store().put(kTable, kOnlyRow, encode(saved_)); }

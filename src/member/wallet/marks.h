@@ -69,11 +69,9 @@ class Marks final : public Contract {
   Result<> check(const SealView&, const notes::Member&, const Request&) const override {
     return fail("bad_operation", "no such operation");
   }
-  // The ledger may have lost the last mark.
-  Result<> forget_feed() override {
-    want();
-    return {};
-  }
+  // The ledger may have lost the last mark, or the declaration.
+  Result<> forget_feed() override;
+  void read_again(const Finding& finding) override;
   void on_entered(const RecordView&) override {}
   void on_settled(const RequestRecord&) override {}
   bool drafts_ahead_of_mail() const override { return true; }
@@ -94,6 +92,11 @@ class Marks final : public Contract {
     uint32_t wanted = 0;  // This mark, or any later one, covers all that was asked for.
     uint32_t recorded = 0;
   };
+  struct Declaration {
+    StoreId store = 0;
+    CopyId replaces{};
+    bool is_lost = false;  // By a recovery, so the next mark makes it again.
+  };
   struct Waiter {
     uint32_t wanted = 0;
     Callback<bool> done;
@@ -101,6 +104,7 @@ class Marks final : public Contract {
 
   static Result<> change_saved(Storage& storage, void (*change)(Saved&));
   void save();
+  void save(const Declaration& declaration);
   void on_read(ledger::Position position);
   void on_recorded(uint32_t number);
   void answer(uint64_t waiter);
@@ -112,6 +116,7 @@ class Marks final : public Contract {
   Saved saved_;
   uint64_t restored_ms_ = 0;
   std::optional<CopyId> replaces_;
+  Declaration declaration_;         // The last that this store has made.
   ledger::Position last_read_ = 0;  // Of the member's newest mark, whichever store made it.
   uint32_t wanted_for_held_ = 0;
   bool is_in_flight_ = false;

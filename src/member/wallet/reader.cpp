@@ -39,6 +39,7 @@ void Reader::on_seal(const SealView& seal, std::span<const Finding> findings) {
   }
   record_history(seal);
   if (must_reopen) return parts_.reopen();
+  parts_.replay.on_seal();
   const bool has_requests = !parts_.book.pending().empty();
   if (has_requests || !findings.empty()) outbox_->wake();
 }
@@ -68,7 +69,10 @@ std::vector<HistoryLine> Reader::read(const SealView& seal, Finding finding) {
   for (const auto& contract : parts_.contracts) {
     if (made && made->contract != contract.get()) continue;
     // Marks, which have no operations, keep what they have read.
-    if (is_rereading_ && contract->vocabulary().operations.empty()) continue;
+    if (is_rereading_ && contract->vocabulary().operations.empty()) {
+      contract->read_again(finding);
+      continue;
+    }
     auto lines = contract->read(seal, finding, made ? std::optional(made->draft) : std::nullopt);
     if (!lines) continue;
     if (!lines->empty() && !is_rereading_) save_if_own(seal, finding);

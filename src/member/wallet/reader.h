@@ -17,6 +17,7 @@ class Reader final : public Listener {
     Book& book;
     const Observers& observers;
     TurningBack& turning_back;
+    Replay& replay;
     std::function<void()> reopen;
   };
 

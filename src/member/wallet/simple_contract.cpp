@@ -43,6 +43,14 @@ Result<> SimpleContract::check(const SealView& head, const notes::Member& self,
   return fail(std::string(reason.name), std::string(reason.message));
 }
 
+Result<Request> SimpleContract::restate(const Request& request, ledger::Position /*was_at*/,
+                                        const Arrivals& /*arrivals*/) const {
+  const Follower& follower = host_->follower();
+  const Result<> fit = check_request(*follower.head(), *follower.self(), request);
+  if (!fit && fit.error().code == "not_found") return fail(Arrivals::kAwaited, fit.error().message);
+  return request;
+}
+
 void SimpleContract::on_entered(const RecordView& record) {
   if (record->state().is_held || record->awaits_confirmation()) {
     waiting_.erase(record->ticket());

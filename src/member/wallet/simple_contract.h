@@ -18,6 +18,8 @@ class SimpleContract : public Contract {
   std::optional<Draft> next(const SealView& head) final;
   Review review(Draft::Id draft) final;
   void on_dropped(Draft::Id draft) final;
+  Result<Request> restate(const Request& request, ledger::Position was_at,
+                          const Arrivals& arrivals) const final;
   std::optional<std::vector<HistoryLine>> read(const SealView& seal, const Finding& finding,
                                                std::optional<Draft::Id> draft) final;
 
@@ -30,7 +32,8 @@ class SimpleContract : public Contract {
   virtual Result<> load() { return {}; }
   // Whether each transaction spends what the one before it made.
   virtual bool is_serial(const SealView& /*head*/) const { return false; }
-  // Fails if the request is malformed, or is not one that `self` may make.
+  // Fails if the request is malformed, or is not one that `self` may make. After a recovery, one
+  // that fails with `not_found` waits for what it names.
   virtual Result<> check_request(const SealView& head, const notes::Member& self,
                                  const Request& request) const = 0;
   // Which of the vocabulary's refusals stops the request as of `head`, if any. At entry the clerk

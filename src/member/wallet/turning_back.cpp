@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "base/check.h"
 #include "wallet/history/own_rows.h"
 
@@ -11,6 +13,7 @@ namespace {
 // Each has at most one row, with no key.
 constexpr std::string_view kEpochTable = "epoch.1";
 constexpr std::string_view kOldMembersTable = "epoch.members";
+constexpr std::string_view kBlindSpotTable = "epoch.blind_spot";
 
 // In all but the clerks' names, which the ledger does not have.
 bool is_same_entry(const HistoryEntry& one, const HistoryEntry& other) {
@@ -44,6 +47,10 @@ Result<> TurningBack::load() {
   auto members = parts_.store.get_as<std::vector<std::string>>(kOldMembersTable, {});
   PLEDGER_TRY(members);
   if (*members) members_ = std::move(**members);
+  const auto blind_spot = parts_.store.get_as<BlindSpot>(kBlindSpotTable, {});
+  PLEDGER_TRY(blind_spot);
+  blind_spot_ = blind_spot->value_or(BlindSpot());
+  PLEDGER_TRY(deeds_.load());
   return claims_.load();
 }
 
@@ -57,6 +64,8 @@ bool TurningBack::heed(const ledger::ValidatorSet& validators) {
   save();
   const ledger::Recovery* recovery = validators.recovery_after(epoch_read());
   if (recovery == nullptr) return false;
+  if (!parts_.host.follower().was_level() && !is_rereading())
+    save_blind_spot(validators.last_recovery()->recovery->terms.first_position);
   if (const SharedSeal& head = parts_.host.follower().head(); head && !is_rereading()) {
     members_.clear();
     for (const notes::Member& member : head->registry().members()) {
@@ -65,17 +74,48 @@ bool TurningBack::heed(const ledger::ValidatorSet& validators) {
     }
   }
 
-  bool has_quick_answers = false;  // They are not saved, so reopening takes them back.
-  for (const SharedRecord& record : parts_.book.unsealed()) {
+  const bool has_claims = claim_open_requests();
+  if (!has_read_other_seals(recovery->kept)) return has_claims;
+  insist(forget_feed());
+  return true;
+}
+
+// Quick answers are not saved, so reopening takes them back.
+bool TurningBack::claim_open_requests() {
+  const std::vector<SharedRecord> unsealed = parts_.book.unsealed();
+  bool has_claims = false;
+  for (const SharedRecord& record : unsealed) {
     const RequestState& state = record->state();
     if (!state.outcome && !parts_.outage.is_in_doubt(*record)) continue;
     claims_.add(loss_of(state.outcome ? Loss::Kind::answer : Loss::Kind::doubt, state,
                         contract_of(state.request).about(state.request)));
-    has_quick_answers |= state.outcome.has_value();
+    has_claims = true;
   }
-  if (!has_read_other_seals(recovery->kept)) return has_quick_answers;
-  insist(forget_feed());
+  if (!has_claims) return false;
+  for (const SharedRecord& record : unsealed) {
+    if (!record->first.expired()) continue;
+    Replay::Past past;
+    if (const RequestState& last = (record->second ? record->second : record)->state();
+        last.outcome) {
+      past = {last.position, last.outcome};
+    } else if (parts_.outage.is_in_doubt(*record) &&
+               (record->saved.admission || record->drafted_refusal)) {
+      past = {Replay::Past::kUnknown, record->drafted_refusal};
+    }
+    parts_.replay.add(*record, epoch(), past);
+  }
   return true;
+}
+
+void TurningBack::on_caught_up(bool is_sole_witness) {
+  if (blind_spot_.epoch == epoch()) return;
+  const ledger::EpochStart start = ledger::epoch_start_of(parts_.host.follower().head()->fields);
+  save_blind_spot(is_sole_witness ? blind_spot_.end : start.first_position);
+}
+
+void TurningBack::save_blind_spot(ledger::Position end) {
+  blind_spot_ = {epoch(), end};
+  parts_.store.put(kBlindSpotTable, {}, encode(blind_spot_));
 }
 
 // A wallet that is behind the kept seal finds out by reading on, and then heeds the recovery again.
@@ -132,13 +172,73 @@ Result<> TurningBack::drop_unchecked_history() {
     const bool is_own = std::holds_alternative<Decision>(entry.what);
     claims_.add(
         loss_of(is_own ? Loss::Kind::answer : Loss::Kind::transfer, state_in(entry), entry.about));
-    if (is_own) answers.push_back(state_in(entry));
+    is_own ? answers.push_back(state_in(entry))
+           : parts_.replay.arrivals().on_lost(epoch(), entry.position, lasting_form(entry));
   }
   store.append(HistoryRow::erasing_from(first));
-  return parts_.book.take_back(answers);
+  return take_back(answers);
+}
+
+Result<> TurningBack::take_back(std::span<const RequestState> lost) {
+  const auto kept = kept_rounds(lost);
+  PLEDGER_TRY(kept);
+  PLEDGER_TRY(parts_.book.take_back(lost, *kept));
+  std::set<std::tuple<std::optional<Operation>, std::string, Amount>> committed;
+  for (const RequestState& answer : lost) {
+    const auto& [operation, ref, amount, to, round, details] = answer.request;
+    if (answer.outcome == Outcome::committed) committed.emplace(operation, ref, amount);
+    const SharedRecord record = parts_.book.find_unsealed(answer.request);
+    if (!record->first.expired()) continue;
+    parts_.replay.add(*record, epoch(),
+                      {answer.position, answer.outcome,
+                       committed.contains({parts_.catalogue.followed_by(operation), ref, amount})});
+  }
+  return {};
+}
+
+// The book keeps only a request's last round, so those before the lost ones come from the history.
+Result<std::vector<RequestState>> TurningBack::kept_rounds(
+    std::span<const RequestState> lost) const {
+  constexpr size_t kPage = 1'000;
+  const auto name_of = [this](const Request& request) {
+    return std::pair(parts_.catalogue.refs_of(request.operation), request.ref);
+  };
+  std::set<std::pair<Operation, std::string>> wanted;
+  for (const RequestState& answer : std::views::reverse(lost)) {
+    const auto name = name_of(answer.request);
+    answer.request.round > 0 ? void(wanted.insert(name)) : void(wanted.erase(name));
+  }
+  std::vector<RequestState> kept;
+  for (HistoryQuery query{.limit = kPage}; !wanted.empty();) {
+    const auto page = parts_.store.saved_history(query).and_then(from_rows);
+    PLEDGER_TRY(page);
+    if (page->empty()) break;
+    query.until_sequence = page->back().sequence;
+    for (const HistoryEntry& entry : *page) {
+      const auto* own = std::get_if<Decision>(&entry.what);
+      if (own == nullptr || entry.position >= lost.front().position ||
+          !wanted.contains(name_of(own->request))) {
+        continue;
+      }
+      kept.push_back(state_in(entry));
+      if (own->request.round == 0) wanted.erase(name_of(own->request));
+    }
+  }
+  std::ranges::reverse(kept);
+  return kept;
+}
+
+Transfer TurningBack::lasting_form(const HistoryEntry& entry) const {
+  Transfer transfer = std::get<Transfer>(entry.what);
+  transfer.ref = contract_of({transfer.operation}).lasting_ref(transfer, entry.about);
+  return transfer;
 }
 
 void TurningBack::on_entry(const HistoryEntry& entry) {
+  if (parts_.replay.arrivals().awaits_any_before(UINT64_MAX) &&
+      std::holds_alternative<Transfer>(entry.what)) {
+    parts_.replay.arrivals().on_arrived(entry.position, lasting_form(entry));
+  }
   if (claims_.empty() || std::holds_alternative<Opening>(entry.what)) return;
   const auto claim = claims_.strike(state_in(entry), std::holds_alternative<Transfer>(entry.what));
   if (claim && claim->kind == Loss::Kind::answer)
@@ -146,10 +246,12 @@ void TurningBack::on_entry(const HistoryEntry& entry) {
 }
 
 bool TurningBack::may_have_acted_on(const Request& request, const std::string& about) const {
-  return parts_.losses.may_have_acted_on(request, about) || claims_.may_have_acted_on(request);
+  return parts_.losses.may_have_acted_on(request, about) || claims_.may_have_acted_on(request) ||
+         contract_of(request).position_answered(request).value_or(UINT64_MAX) < blind_spot_.end;
 }
 
 bool TurningBack::on_seal(const SealView& seal) {
+  insist(deeds_.on_seal(seal, parts_.host.follower().self(), epoch()));
   if ((claims_.empty() && !is_rereading()) || ledger::epoch_start_of(seal.fields).epoch < epoch())
     return false;
   insist(drop_unchecked_history());
@@ -162,7 +264,6 @@ bool TurningBack::on_seal(const SealView& seal) {
 }
 
 void TurningBack::review_open_requests(const SealView& head) {
-  const notes::Member* self = parts_.host.follower().self();
   const auto is_stranger = [&](const SharedRecord& half) {
     if (!half || !half->request().to) return false;
     const notes::Member* other = head.registry().find(*half->request().to);
@@ -171,13 +272,11 @@ void TurningBack::review_open_requests(const SealView& head) {
   Book::ByTicket open = parts_.book.pending();
   open.insert(parts_.book.held().begin(), parts_.book.held().end());
   for (const auto& [ticket, record] : open) {
-    const Request& request = record->request();
     if (is_stranger(record) || is_stranger(record->second)) {
       parts_.losses.add(loss_of(Loss::Kind::dropped, record->state()));
       parts_.book.drop(record);
-    } else if (self != nullptr && !record->saved.ruling &&
-               !contract_of(request).check(head, *self, request)) {
-      parts_.host.rule(*record, Outcome::withdrawn);  // Such as the answer to a lost payment.
+    } else {
+      parts_.replay.add(*record, epoch(), {});
     }
   }
 }

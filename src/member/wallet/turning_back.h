@@ -8,12 +8,15 @@
 // Most wallets' seals are the recovered ledger's, and their claims are only quick answers. Any
 // other erases what its contracts derive from the feed, and reads the ledger again. Its history
 // stays as far as the ledger agrees with it, and the rest becomes claims.
+// Replay then asks again for what is lost.
 // Each step that changes what the contracts have loaded ends in a reopening of the wallet.
 #pragma once
 
 #include "wallet/claims.h"
 #include "wallet/contract.h"
+#include "wallet/deeds.h"
 #include "wallet/outage.h"
+#include "wallet/replay.h"
 
 namespace pledger::wallet {
 
@@ -27,10 +30,14 @@ class TurningBack {
     Book& book;
     const Outage& outage;
     Losses& losses;
+    Replay& replay;
+    Deeds::Describe describe_act;
   };
 
   explicit TurningBack(const Parts& parts)
-      : parts_(parts), claims_(parts.store, parts.losses, parts.catalogue) {}
+      : parts_(parts),
+        claims_(parts.store, parts.losses, parts.catalogue),
+        deeds_(parts.store, parts.losses, parts.describe_act) {}
   Result<> load();
 
   ledger::Epoch epoch() const { return saved_.epoch; }  // The newest that it has heeded.
@@ -38,6 +45,9 @@ class TurningBack {
   // Heeds the recoveries since then. The follower must have stopped, and the store be durable.
   // Returns whether the wallet must reopen.
   bool heed(const ledger::ValidatorSet& validators);
+
+  // `is_sole_witness`: no other store of the member's can have had answers that this one lacks.
+  void on_caught_up(bool is_sole_witness);
 
   // While it is, contracts know of no request.
   bool is_rereading() const { return saved_.is_rereading; }
@@ -60,10 +70,21 @@ class TurningBack {
     uint64_t first_unchecked = HistoryQuery::kNoEnd;
   };
 
+  // Another store may have answered what came before this position, in seals that were lost.
+  struct BlindSpot {
+    ledger::Epoch epoch = 0;  // The last for which that was decided.
+    ledger::Position end = 0;
+  };
+
+  bool claim_open_requests();
+  void save_blind_spot(ledger::Position end);
   bool has_read_other_seals(const ledger::KeptSeal& kept) const;
   Result<> forget_feed();
   Result<> drop_unchecked_history();
+  Result<> take_back(std::span<const RequestState> lost);
+  Result<std::vector<RequestState>> kept_rounds(std::span<const RequestState> lost) const;
   void review_open_requests(const SealView& head);
+  Transfer lasting_form(const HistoryEntry& entry) const;
   Loss loss_of(Loss::Kind kind, const RequestState& state, std::string about = {}) const;
   void insist(const Result<>& done) const;
   Contract& contract_of(const Request& request) const;
@@ -71,7 +92,9 @@ class TurningBack {
 
   Parts parts_;
   Claims claims_;
+  Deeds deeds_;
   Saved saved_;
+  BlindSpot blind_spot_;
   // By id, as the wallet knew them. The recovered ledger may lack one, or give its id to another.
   std::vector<std::string> members_;
 };

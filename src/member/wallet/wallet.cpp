@@ -66,7 +66,7 @@ class RunningWallet final : public Wallet, Host {
                std::bind_front(&RunningWallet::check, this),
                std::bind_front(&RunningWallet::on_entered, this)}),
         reader_({ports_.loop, *this, contracts_, catalogue_, store_, book_, observers_,
-                 turning_back_, [this] { reopen(); }}) {}
+                 turning_back_, replay_, [this] { reopen(); }}) {}
 
   Result<> open(FeedMode feed) {
     PLEDGER_TRY(upgrade_tables(store_));
@@ -74,6 +74,7 @@ class RunningWallet final : public Wallet, Host {
     PLEDGER_TRY(unanswered);
     PLEDGER_TRY(outage_.load());
     PLEDGER_TRY(losses_.load());
+    PLEDGER_TRY(replay_.load());
     PLEDGER_TRY(turning_back_.load());
     const auto may_hear = [this] { return !is_closing_ && outage_.may_hear(); };
     client_.observe_outages([this] { on_stall(); }, may_hear);
@@ -234,7 +235,7 @@ class RunningWallet final : public Wallet, Host {
   void confirm_losses() override {
     PLEDGER_CHECK(is_ready_);
     losses_.confirm();
-    outbox_->start();
+    start_sending();
   }
   Result<std::optional<ledger::Certificate>> newest_certificate() override {
     save_certificate();
@@ -285,6 +286,7 @@ class RunningWallet final : public Wallet, Host {
     book_.place(*book_.find_unsealed(record.request()), rank, admission);
   }
   Result<> enter_unasked(const Request& request) override {
+    if (replay_.holds_new_requests()) return catching_up();
     Order order = order_of(request, kWalletsOwnName);
     order.try_again = true;
     return enter(std::move(order), {});
@@ -301,8 +303,14 @@ class RunningWallet final : public Wallet, Host {
     outage_.on_caught_up(/*is_store_old=*/!check_may_act_());
     is_ready_ = true;
     book_.on_caught_up();
-    if (losses_.check_confirmed()) outbox_->start();
+    turning_back_.on_caught_up(/*is_sole_witness=*/check_may_act_() && is_only_copy_());
+    if (losses_.check_confirmed()) start_sending();
     for (Task& task : std::exchange(awaiting_ready_, {})) task();
+  }
+
+  void start_sending() {
+    replay_.start();
+    outbox_->start();
   }
 
   void on_recovery() {
@@ -373,7 +381,7 @@ class RunningWallet final : public Wallet, Host {
     if (marks_ != nullptr && record->state().is_held && !record->is_from_earlier_run) {
       marks_->want_for_held();
     }
-    contract_of(record->request()).on_entered(record);
+    replay_.hand_over(record);
     outbox_->wake();
     const bool is_first_try =
         record->request().round == 0 && (!record->second || record->second->request().round == 0);
@@ -406,11 +414,14 @@ class RunningWallet final : public Wallet, Host {
   Marks* marks_;  // Or null.
   Catalogue catalogue_;
   Book book_;
-  Outage outage_{store_, book_, [this](const SharedRecord& record) {
-                   contract_of(record->request()).on_entered(record);
+  Outage outage_{store_, book_, [this](const SharedRecord& record) { replay_.hand_over(record); }};
+  Losses losses_{store_, catalogue_, [this](MemberId id) {
+                   const notes::Member* member = follower_->head()->registry().find(id);
+                   return member != nullptr ? member->name : "";
                  }};
-  Losses losses_{store_, catalogue_};
-  TurningBack turning_back_{{*this, store_, contracts_, catalogue_, book_, outage_, losses_}};
+  Replay replay_{{*this, store_, contracts_, catalogue_, book_, losses_}};
+  TurningBack turning_back_{{*this, store_, contracts_, catalogue_, book_, outage_, losses_,
+                             replay_, ports_.describe_act}};
   Desk desk_;
   Reader reader_;
   std::unique_ptr<Follower> follower_;

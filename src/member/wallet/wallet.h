@@ -29,6 +29,8 @@ struct Ports {
   // A host gives its own, which reads no feed.
   std::function<decltype(Follower::open)> open_follower = Follower::open;
   std::shared_ptr<Commons> commons = {};  // For wallets in one process that each read the feed.
+  // One sentence, for the list of what a recovery has lost.
+  std::function<std::string(const ledger::ActNotice&)> describe_act = {};
 };
 
 // How much of the ledger a wallet reads. See light_source.

@@ -66,6 +66,11 @@ struct CreditLine {
   Amount exposure() const { return std::max(Amount{}, paid_out - written_off); }
 };
 
+inline bool is_ref_of_due_release(std::string_view ref) {
+  const std::optional<Place> since = parse_place(ref.substr(ref.find(' ') + 1));
+  return since && CreditLine{.cut_since = *since}.ref_of_due_release() == ref;
+}
+
 inline bool read_custom(Decoder& in, CreditLine& line) { return read_as_far_as_stored(in, line); }
 
 }  // namespace pledger::pool

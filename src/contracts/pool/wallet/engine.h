@@ -84,6 +84,15 @@ class Engine final : public wallet::Contract {
   void on_settled(const wallet::RequestRecord& record) override;
   std::string about(const wallet::Request& request) const override;
   Result<> forget_feed() override;
+  bool is_duty(const wallet::RequestState& state) const override;
+  std::string lasting_ref(const wallet::Transfer& transfer,
+                          const std::string& about) const override;
+  Result<wallet::Request> restate(const wallet::Request& request, ledger::Position was_at,
+                                  const wallet::Arrivals& arrivals) const override;
+  Trial begin_trial() const override;
+  std::optional<wallet::Operation> setting_changed_by(
+      const wallet::Request& request) const override;
+  std::optional<ledger::Position> position_answered(const wallet::Request& request) const override;
   bool has_duties() const override;
   bool drafts_ahead_of_mail() const override;
   std::optional<wallet::Draft> next(const wallet::SealView& head) override {

@@ -39,7 +39,8 @@ wallet::RecordView Engine::record_of(const wallet::Request& request) const {
 bool Engine::awaits_held_draw(const wallet::RequestState& state) const {
   if (state.outcome || state.is_held || state.request.operation != to_wallet(Operation::pay))
     return false;
-  return open_->awaits_held_draw(*record_of(state.request));
+  const wallet::RecordView record = record_of(state.request);
+  return record && open_->awaits_held_draw(*record);
 }
 
 Result<std::optional<Pair>> Engine::pair_of(const wallet::Request& half) const {
@@ -73,7 +74,7 @@ std::optional<wallet::Undoing> Engine::undoing_of(const wallet::RequestState& st
     return undoing_of_release(state.position, request.ref);
   if (!is_switch(request.operation)) return std::nullopt;
   // The book knows nothing yet of one that is in no seal.
-  const wallet::RecordView unsealed = host_->find_unsealed(state.request.operation, request.ref);
+  const wallet::RecordView unsealed = record_of(state.request);
   const bool is_stop = request.operation == Operation::stop;
   const bool holds =
       (unsealed || book().lent_to(*request.to).is_stopped == is_stop) &&

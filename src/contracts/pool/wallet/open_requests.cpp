@@ -60,6 +60,7 @@ void OpenRequests::on_entered(const wallet::RecordView& record) {
 
   const uint64_t lane = record->is_row() ? saved.file.value : judging::number_of(saved.state.clerk);
   judging::Want want = want_of(*record, *saved.rank, {lane, record->is_row()});
+  if (record->is_asked_again) want.lane = {wallet::kNoFile.value, /*is_file=*/true};
   want.is_blocked = awaits_approval || awaits_draw || record->awaits_confirmation();
   if (saved.ruling) want.ruling = from_wallet(*saved.ruling);
   want.admission = saved.admission;
@@ -69,6 +70,7 @@ void OpenRequests::on_entered(const wallet::RecordView& record) {
 }
 
 void OpenRequests::on_seated(const wallet::RecordView& record) {
+  if (!open_.contains(record->ticket())) return;
   const auto& seat = record->saved.seats.back();
   judge_.enter(want_of(*record, seat.rank, {seat.file.value, true}));
 }
@@ -90,15 +92,15 @@ void OpenRequests::on_settled(const wallet::RequestRecord& record) {
         request.amount != pay->request().amount) {
       host_.rule(*pay, wallet::Outcome::withdrawn);
     }
-    on_entered(pay);
+    if (open_.contains(pay->ticket())) on_entered(pay);
   }
   const Operation operation = open.mapped().operation;
   if (operation != Operation::draw && operation != Operation::pay) return;
   for (const Operation half : {Operation::draw, Operation::pay}) {
     const wallet::RecordView left = host_.find_unsealed(to_wallet(half), request.ref);
     if (!left || left->is_decided()) continue;
-    const bool is_next_try =
-        left->second && left->saved.after == record.ticket() && !left->saved.ruling;
+    const bool is_next_try = left->second && left->saved.after == record.ticket() &&
+                             !left->saved.ruling && open_.contains(left->ticket());
     if (is_next_try || left->ticket() == record.ticket()) on_entered(left);
   }
 }

@@ -25,6 +25,8 @@ class OpenRequests {
   bool save_admissions();  // Whether any had changed.
 
   const wallet::RecordView& at(wallet::Rank rank) const { return ranked_.at(rank); }
+  judging::Want want_of(const wallet::RequestRecord& record, wallet::Rank rank,
+                        judging::LaneId lane) const;
   bool awaits_held_draw(const wallet::RequestRecord& pay) const;
   // The sum of the open acceptances of a borrower's payments.
   judging::Cents accepting(MemberId borrower) const;
@@ -42,8 +44,6 @@ class OpenRequests {
     bool is_held = false;
   };
 
-  judging::Want want_of(const wallet::RequestRecord& record, wallet::Rank rank,
-                        judging::LaneId lane) const;
   void list(const wallet::RecordView& record);
   void count(const Open& open, int sign);
   wallet::RecordView payment_after(const wallet::RequestRecord& draw) const;

@@ -29,6 +29,10 @@ class Governance final : public Plugin {
 
   void add_to(wallet::Ports& ports) override {
     ports.check_acts = check_acts;
+    ports.describe_act = [](const ledger::ActNotice& act) {
+      const Result<Proposal> proposal = decode_proposal(act.proposal);
+      return proposal ? describe(proposal->measure) : "An act with no proposal";
+    };
     if (shared_) return;
     ports.listeners.push_back(&own_.period_ends);
     ports.listeners.push_back(&own_.fates);

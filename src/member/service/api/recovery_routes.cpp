@@ -10,11 +10,14 @@ using wallet::Loss;
 constexpr size_t kMostLosses = 1'000;
 
 json loss_json(const Context& context, const Views& views, const Loss& loss) {
-  constexpr std::array kKinds{"answer", "doubt", "transfer", "dropped"};
+  constexpr std::array kKinds{"answer", "doubt", "transfer", "dropped", "act", "lock"};
+  const char* kind = kKinds.at(static_cast<size_t>(loss.kind));
   const RequestState& state = loss.state;
-  json view = views.request(state.request);
+  json view = loss.kind < Loss::Kind::act
+                  ? views.request(state.request)
+                  : json{{"operation", kind}, {"ref", ""}, {"amount", "0.00"}};
   view.update({{"number", loss.number},
-               {"kind", kKinds.at(static_cast<size_t>(loss.kind))},
+               {"kind", kind},
                {"counterparty", loss.counterparty.empty() ? json() : json(loss.counterparty)},
                {"about", loss.about.empty() ? json() : json(loss.about)},
                {"entered_by", state.clerk.empty() ? json() : json(state.clerk)},

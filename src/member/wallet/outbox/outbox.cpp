@@ -191,6 +191,7 @@ void Outbox::begin(Contract& contract, Draft& draft, const SealView& head, Provi
     PLEDGER_CHECK(record->saved.ruling.value_or(outcome) == outcome);
     PLEDGER_CHECK(!std::exchange(record->has_attempt, true));
     attempt.items.emplace_back(record, outcome);
+    parts_.book.on_drafted(*record, outcome);
     if (completed) attempt.completed.emplace(record.get(), *completed);
     attempt.oldest = std::min(attempt.oldest, record->pending_since);
   }

@@ -13,6 +13,12 @@ namespace {
 constexpr std::string_view kLeavesTable = "attempt_leaves.1";  // By ticket, from release 0.3.
 // By operation and ref: the last round that failed, of an operation that shares its references.
 constexpr std::string_view kFailuresTable = "shared_failures.1";
+constexpr std::string_view kRefusalsTable = "drafted_refusals.1";  // By ticket.
+
+struct DraftedRefusal {
+  Ticket ticket;
+  Outcome outcome{};
+};
 
 void for_each_half(RequestRecord& first, auto change) {
   change(first.saved);
@@ -51,6 +57,11 @@ Result<Book::ByTicket> Book::load() {
                                                                ordered_key(record->ticket().value));
     PLEDGER_TRY(leaves);
     if (*leaves) record->earlier_attempts = std::move(**leaves);
+  }
+  const auto refusals = store_.list_as<DraftedRefusal>(kRefusalsTable);
+  PLEDGER_TRY(refusals);
+  for (const auto& [ticket, outcome] : *refusals) {
+    if (all.contains(ticket)) all.at(ticket)->drafted_refusal = outcome;
   }
   return all;
 }
@@ -130,6 +141,14 @@ Result<std::optional<RequestState>> Book::find_last_of(Operation operation,
   return store_.get_as<RequestState>(kFailuresTable, encode(operation, round.ref));
 }
 
+Result<SharedRecord> Book::find_round_before(Request request) const {
+  if (request.round == 0) return nullptr;
+  while (request.round-- > 0) {
+    if (SharedRecord record = find_unsealed(request)) return record;
+  }
+  return find_sealed(request.operation, request.ref);
+}
+
 SharedRecord Book::add(OpenRequest request, bool has_rank) {
   request.saved.ticket = next_ticket_;
   if (has_rank) request.saved.rank = Rank{next_ticket_.value};
@@ -149,7 +168,8 @@ void Book::add_seat(RequestRecord& record, FileId file) {
   save(record);
 }
 
-void Book::place(RequestRecord& record, Rank rank, std::optional<Admission> admission) {
+void Book::place(RequestRecord& record, std::optional<Rank> rank,
+                 std::optional<Admission> admission) {
   record.saved.rank = rank;
   record.saved.admission = admission;
   save(record);
@@ -173,6 +193,20 @@ void Book::rule(RequestRecord& record, Outcome outcome) {
   PLEDGER_CHECK(record.saved.ruling.value_or(outcome) == outcome);
   for_each_half(record, [&](RequestRecord::Saved& saved) { saved.ruling = outcome; });
   save(record);
+}
+
+void Book::on_drafted(RequestRecord& record, Outcome outcome) {
+  const auto refusal = outcome == Outcome::committed ? std::nullopt : std::optional(outcome);
+  if (!record.first.expired() || std::exchange(record.drafted_refusal, refusal) == refusal) return;
+  const Bytes key = ordered_key(record.ticket().value);
+  refusal ? store_.put(kRefusalsTable, key, encode(DraftedRefusal{record.ticket(), outcome}))
+          : store_.erase(kRefusalsTable, key);
+}
+
+void Book::erase_saved(const RequestRecord& record) {
+  const Bytes key = ordered_key(record.ticket().value);
+  store_.erase(kPendingTable, key);
+  if (record.drafted_refusal) store_.erase(kRefusalsTable, key);
 }
 
 void Book::decide(const Decision& decision, ledger::Position position) {
@@ -203,7 +237,7 @@ RequestState Book::archive(const Decision& decision, const Source& source) {
     // This run's own transactions are decided before they are archived.
     if (!record->state().outcome) correct_clerk(*record, decision, source);
     decide(decision, source.position);
-    store_.erase(kPendingTable, ordered_key(record->ticket().value));
+    erase_saved(*record);
     unsealed_.erase(record);
     if (other_half && !other_half->state().outcome) go_on_alone(other_half, *record, has_committed);
   } else {
@@ -242,25 +276,19 @@ void Book::go_on_alone(const SharedRecord& half, RequestRecord& other, bool has_
   half->state().is_held ? decline(half, Outcome::withdrawn, {}) : rule(*half, Outcome::withdrawn);
 }
 
-Result<> Book::take_back(std::span<const RequestState> answers) {
-  std::map<Rank, SharedRecord> later;
-  for (const SharedRecord& record : unsealed_) {
-    if (record->saved.rank && record->first.expired()) later.emplace(*record->saved.rank, record);
-  }
-
+Result<> Book::take_back(std::span<const RequestState> lost, std::span<const RequestState> kept) {
   std::vector<OpenRequest> again;
   ledger::Position last_position = 0;
-  for (const RequestState& answer : answers) {
+  for (const RequestState& answer : lost) {
     const Request& request = answer.request;
-    const Bytes name = encode(request.operation, request.ref);
-    const auto standing = store_.get_as<RequestState>(kStandingTable, name);
-    const auto newest = find_last_try(request.operation, request.ref);
-    PLEDGER_TRY(standing);
+    const auto newest = find_sealed(request.operation, request.ref);
     PLEDGER_TRY(newest);
-    if (*standing && (*standing)->request == request) store_.erase(kStandingTable, name);
-    if (!*newest || (*newest)->request() != request) continue;
-    store_.erase(kAnswersTable, encode(catalogue_.refs_of(request.operation), request.ref));
-    RequestState state = (*newest)->state();
+    const bool is_newest = *newest && (*newest)->request().round == request.round;
+    RequestState state = is_newest ? (*newest)->state() : answer;
+    if (is_newest)
+      store_.erase(kAnswersTable, encode(catalogue_.refs_of(request.operation), request.ref));
+    for (const std::string_view table : {kStandingTable, kFailuresTable})
+      store_.erase(table, encode(request.operation, request.ref));
     const Outcome outcome = std::exchange(state.outcome, std::nullopt).value();
     const auto ruling = outcome == Outcome::committed ? std::nullopt : std::optional(outcome);
     const bool is_same_transaction = std::exchange(last_position, state.position) == state.position;
@@ -275,16 +303,11 @@ Result<> Book::take_back(std::span<const RequestState> answers) {
       again.push_back({{.state = std::move(state), .ruling = ruling}});
     }
   }
+  for (const RequestState& answer : kept) save_answer(answer);
   for (OpenRequest& request : again) {
     const SharedRecord record = add(std::move(request), /*has_rank=*/true);
     record->is_from_earlier_run = true;
     if (record->second) record->second->is_from_earlier_run = true;
-  }
-  // No root from before the recovery is valid, so nothing that was admitted can still commit.
-  for (const auto& [rank, record] : later) {
-    record->saved.state.outcome.reset();
-    if (record->second) record->second->saved.state.outcome.reset();
-    place(*record, take_rank(), std::nullopt);
   }
   return {};
 }
@@ -298,7 +321,7 @@ void Book::decide_again(RequestState answer, ledger::Position position) {
 
 void Book::drop(const SharedRecord& record) {
   unlist(record->ticket());
-  store_.erase(kPendingTable, ordered_key(record->ticket().value));
+  erase_saved(*record);
   if (record->second) unsealed_.erase(record->second);
   unsealed_.erase(record);
 }

@@ -39,6 +39,7 @@ class Book {
   SharedRecord find_unsealed(Operation operation, const std::string& ref) const;
   // The one with this request's identity, unless its outcome is sealed.
   SharedRecord find_unsealed(const Request& request) const;
+  Result<SharedRecord> find_round_before(Request request) const;  // Or null.
   const Spellings& spellings() const { return spellings_; }
   // Requests with no outcome: those that await approval, and all the others.
   const ByTicket& held() const { return held_; }
@@ -51,11 +52,13 @@ class Book {
   // It gives the ticket and the rank. These and the rest take the first half of a pair, for both.
   SharedRecord add(OpenRequest request, bool has_rank);
   void add_seat(RequestRecord& record, FileId file);
-  void place(RequestRecord& record, Rank rank, std::optional<Admission> admission);
+  void place(RequestRecord& record, std::optional<Rank> rank, std::optional<Admission> admission);
   // Both end a request's wait for approval.
   void approve(const SharedRecord& record, const std::string& approver);
   void decline(const SharedRecord& record, Outcome outcome, const std::string& clerk);
   void rule(RequestRecord& record, Outcome outcome);
+  // A transaction with this outcome is being made. Its clerk may hear of it before it is sealed.
+  void on_drafted(RequestRecord& record, Outcome outcome);
 
   // Whether somebody who is told of this decision then parts with real money.
   bool clerk_acts_on(const Decision& decision) const;
@@ -70,10 +73,10 @@ class Book {
   };
   // Returns the request as it is now kept.
   RequestState archive(const Decision& decision, const Source& source);
-  // A recovery has lost these sealed answers, which are in the ledger's order. Each request that
-  // has no later round is pending again, ahead of all others, and a refusal will be made again.
-  // After this and `drop`, contracts must be opened afresh.
-  Result<> take_back(std::span<const RequestState> answers);
+  // A recovery has lost these sealed answers, so each is pending again. `kept` are the rounds
+  // before them. Both are in the ledger's order. Contracts must not know a request that this or
+  // `drop` changes.
+  Result<> take_back(std::span<const RequestState> lost, std::span<const RequestState> kept);
   // The recovered ledger has an answer that was taken back. `archive` must follow.
   void decide_again(RequestState answer, ledger::Position position);
   void drop(const SharedRecord& record);
@@ -117,6 +120,7 @@ class Book {
   RequestState others_entry(const Decision& decision, const Source& source) const;
   void end_hold(const SharedRecord& record);
   void save(const RequestRecord& record);
+  void erase_saved(const RequestRecord& record);
 
   const Loop& loop_;
   Store& store_;

@@ -52,6 +52,9 @@ struct RequestRecord {
   bool was_beaten = false;           // Another store may have got the outcome for it.
   // An old store took it, so it may be in no draft until its clerk is confirmed. See Outage.
   bool is_unconfirmed = false;
+  // A recovery lost it. Such requests keep the order of their ranks, whoever entered them.
+  bool is_asked_again = false;
+  std::optional<Outcome> drafted_refusal;  // In its newest transaction. It survives a restart.
   // The leaves of the attempts that release 0.3 saved. Only where its clerk acts on it.
   std::vector<ledger::TreeHash> earlier_attempts;
   // The seal at which the ledger first called its key spent, though the member had not used it.

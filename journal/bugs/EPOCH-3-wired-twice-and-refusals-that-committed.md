@@ -1,0 +1,18 @@
+# EPOCH-3: a clerk was told twice to wire, and a refused draw committed
+
+**Found by** the testers of recoveries and of known issues.
+
+**How it showed.** `wire.by` was `you` before and after a recovery: when the payer was admitted again under another number, at a wallet that was restored from its seed, and at a second copy that had been off. A draw that was answered `refused` committed once the bank had granted more.
+
+**Cause.** The bar on wiring was keyed by the payer's number, and came only from the store's own losses. A refusal was kept only once its seal had been saved.
+
+**Fix.**
+- The bar is keyed by the payer's name.
+- A store that first reads the ledger after a recovery, is restored then, or knows of another copy, says `unknown` for each payment from before the act.
+- A refusal is saved with its draft, which is synced before it is sent. After a recovery it is made again.
+
+**Cost.** One small row for each refusal under way, with no further sync. A request that was drafted as a refusal just before a crash and a recovery is refused, even if nobody had been told. At a bank with two copies an administrator must settle each payment that awaited at the act.
+
+**Still open.** If the payment was lost too, a store that never read it takes it for a new one when it comes again. The payment itself would have to say that it is asked again, which needs a new ledger format.
+
+**Tests.** `ReplayedRefusal` and `AStoreThatNeverSawTheLostSealsTellsNobodyToWireWhatAwaitedThen`, which were seen to fail without the fix. Only the tester's script shows the bar by name.

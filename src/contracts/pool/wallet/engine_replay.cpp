@@ -1,0 +1,106 @@
+// What the wallet must know of the pool to ask again for what a recovery has lost.
+#include "contracts/pool/wallet/engine.h"
+
+namespace pledger::pool {
+namespace {
+
+bool is_named_by_its_payment(Operation operation) {
+  return answers_a_payment(operation) || operation == Operation::cancel;
+}
+
+// These decide what becomes of a payment, so the two must come in their old order.
+constexpr std::array kLineChanges{Operation::stop, Operation::resume, Operation::cut,
+                                  Operation::terms};
+
+bool awaits_other_side(const LedgerRequest& request, ledger::Position was_at,
+                       const wallet::Arrivals& arrivals) {
+  const auto awaits = [&](Operation theirs) {
+    return arrivals.awaits(*request.to, to_wallet(theirs), was_at);
+  };
+  if (request.operation == Operation::pay) return std::ranges::any_of(kLineChanges, awaits);
+  return std::ranges::count(kLineChanges, request.operation) > 0 && awaits(Operation::pay);
+}
+
+Result<Place> new_id_of(const Place& payment, const wallet::Arrivals& arrivals) {
+  return arrivals.find({payment.position, payment.index}).map([](wallet::Arrivals::Spot spot) {
+    return Place{spot.position, spot.index};
+  });
+}
+
+}  // namespace
+
+// Another copy's entries name no clerk, so its duties are known by their references.
+bool Engine::is_duty(const wallet::RequestState& state) const {
+  const Operation operation = from_wallet(state.request.operation);
+  const std::string& ref = state.request.ref;
+  if (operation == Operation::refund || operation == Operation::return_release) return true;
+  if (state.clerk == wallet::kWalletsOwnName) return operation != Operation::cancel;
+  return state.clerk.empty() && ((operation == Operation::repay && payback_of_repayment(ref)) ||
+                                 (operation == Operation::draw && payback_of_redraw(ref)) ||
+                                 (operation == Operation::release && is_ref_of_due_release(ref)));
+}
+
+std::string Engine::lasting_ref(const wallet::Transfer& transfer, const std::string& about) const {
+  const Operation operation = from_wallet(transfer.operation);
+  const bool has_id = is_named_by_its_payment(operation) || operation == Operation::refund ||
+                      operation == Operation::return_release ||
+                      (operation == Operation::release && is_ref_of_due_release(transfer.ref));
+  return has_id ? about : transfer.ref;
+}
+
+Result<wallet::Request> Engine::restate(const wallet::Request& request, ledger::Position was_at,
+                                        const wallet::Arrivals& arrivals) const {
+  const LedgerRequest asked = from_wallet(request);
+  if (awaits_other_side(asked, was_at, arrivals))
+    return fail(wallet::Arrivals::kAwaited, "the other side of the line comes first");
+  wallet::Request anew = request;
+  if (is_named_by_its_payment(asked.operation)) {
+    const Result<Place> id = new_id_of(parse_place(asked.ref).value(), arrivals);
+    PLEDGER_TRY(id);
+    anew.ref = to_string(*id);
+  }
+  Details details = unpack_details(asked.details).value();
+  if (details.loan) {
+    const Result<Place> id = new_id_of(*details.loan, arrivals);
+    PLEDGER_TRY(id);
+    details.loan = *id;
+  }
+  if (details.payback) {
+    const auto own = host_->find_record(to_wallet(Operation::pay), asked.ref);
+    PLEDGER_TRY(own);
+    const auto payback = book().postings().find_payback(
+        {true, *asked.to}, *own ? (*own)->state().position : 0, asked.ref);
+    PLEDGER_TRY(payback);
+    if (*payback) details.payback = (*payback)->id;
+  }
+  anew.details = pack(details);
+  return anew;
+}
+
+wallet::Contract::Trial Engine::begin_trial() const {
+  return [this, changes = absl::flat_hash_map<judging::Counter, judging::Cents>()](
+             const wallet::RequestRecord& record, const wallet::Request& restated) mutable {
+    judging::Want want = open_->want_of(record, {}, {});
+    want.request.ref = restated.ref;
+    const judging::Verdict verdict =
+        verdict_on(want.request, want.kind,
+                   [&](judging::Counter counter) { return sealed(counter) + changes[counter]; });
+    if (verdict.outcome != Outcome::committed || verdict.comes_back != judging::Share::none)
+      return false;
+    for (const judging::Stake& stake : verdict.stakes) changes[stake.counter] += stake.change();
+    return true;
+  };
+}
+
+std::optional<wallet::Operation> Engine::setting_changed_by(const wallet::Request& request) const {
+  const Operation operation = from_wallet(request.operation);
+  if (is_switch(operation)) return to_wallet(Operation::stop);
+  return operation == Operation::terms ? std::optional(request.operation) : std::nullopt;
+}
+
+std::optional<ledger::Position> Engine::position_answered(const wallet::Request& request) const {
+  if (!answers_a_payment(from_wallet(request.operation))) return std::nullopt;
+  return parse_place(request.ref).value().position;
+}
+
+}  // namespace pledger::pool

@@ -1,0 +1,378 @@
+// A bank and its borrowers ask again for what a recovery has lost.
+#include <fmt/format.h>
+
+#include <random>
+
+#include "service/testing/story.h"
+
+namespace pledger::service::recovery_replay_test {
+namespace {
+
+using ::testing::IsEmpty;
+
+struct Party : TestService {
+  using TestService::TestService;
+
+  json get(const std::string& target) {
+    wait_until_ready();
+    return call("viewer", "GET " + target).json();
+  }
+  json post(const std::string& target, const json& body, const char* clerk = "enterer") {
+    wait_until_ready();
+    json answer = call(clerk, "POST " + target + "?wait=30", body).json();
+    loop.run_for(1s);
+    return answer;
+  }
+  json enter(const char* operation, const std::string& ref, json order = json::object(),
+             const char* clerk = "enterer") {
+    order.update({{"operation", operation}, {"ref", ref}});
+    return post("/v1/requests", order, clerk);
+  }
+  void expect_other_copies() {
+    EXPECT_TRUE(Provenance{.has_place = true}.save(*storage));
+    cut_power_and_restart();
+  }
+  void confirm() {
+    const json seen{{"last", get("/v1/recovery").at("last")}};
+    EXPECT_EQ(call("administrator", "POST /v1/recovery/confirm", seen).status, 200);
+  }
+  std::vector<json> payments(const std::string& status) {
+    return get("/v1/payments?limit=1000&status=" + status).at("payments");
+  }
+  // All that it has done or got, without what a recovery may change: ids, positions and times.
+  std::multiset<std::string> deeds() {
+    // Cuts that come together are released together, and a refund draws only what was spent before
+    // it. These two sums stand for such duties.
+    wait_until_ready();
+    const pool::Balances held = on_ledger();
+    std::multiset<std::string> all{fmt::format("limit {}", held.limit().cents),
+                                   fmt::format("owes {}", (held.drawn - held.cash).cents)};
+    for (const json history = get("/v1/history?limit=1000"); json entry : history.at("entries")) {
+      const std::string ref = entry["ref"].is_null() ? "" : entry["ref"];
+      const bool has_id = pool::parse_place(ref) || ref.find(" P") != std::string::npos;
+      const bool varies = entry["operation"] == "release" || entry["operation"] == "draw";
+      if (has_id && (entry["status"] != "committed" || varies)) continue;
+      all.insert(fmt::format("{} {} {} {}", entry.value("operation", ""), has_id ? "ID" : ref,
+                             entry["amount"].dump(), entry.value("status", "")));
+    }
+    return all;
+  }
+};
+
+struct Line {
+  Party bank{consortium::kAlder};
+  Party mill{consortium::kMill, bank};
+  testing::VirtualLoop& loop = bank.loop;
+
+  ledger::SealNumber now() {
+    loop.run_for(1s);
+    return bank.ledger.anchor().seal;
+  }
+  void recover(ledger::SealNumber kept) {
+    for (auto& relay : bank.network.relays) relay = {.refuses = true};
+    loop.run_for(5s);
+    bank.network.recover(kept);
+    for (auto& relay : bank.network.relays) relay = {};
+    loop.run_for(20s);
+  }
+  json draw_and_pay(const std::string& ref, bool try_again = false) {
+    return mill.post(
+        "/v1/draw-and-pay",
+        {{"ref", ref}, {"amount", "4"}, {"counterparty", "alder"}, {"try_again", try_again}});
+  }
+  json to_mill(const char* operation, const std::string& ref, const char* amount = nullptr,
+               const char* clerk = "enterer") {
+    json order{{"counterparty", "mill"}, {"try_again", true}};
+    if (amount != nullptr) order["amount"] = amount;
+    return bank.enter(operation, ref, order, clerk);
+  }
+  std::string awaiting() { return bank.payments("awaiting").at(0).at("id"); }
+
+  void expect_all_back(ledger::SealNumber kept, bool is_bank_first, Duration crash_after = {}) {
+    loop.run_for(90s);
+    const std::array before{bank.deeds(), mill.deeds()};
+    recover(kept);
+    for (Party* party : {is_bank_first ? &bank : &mill, is_bank_first ? &mill : &bank}) {
+      party->confirm();
+      loop.run_for(crash_after);
+      if (crash_after > Duration{}) party->cut_power_and_restart();
+      loop.run_for(30s);
+    }
+    loop.run_for(150s);
+    expect_same(before[0], bank.deeds());
+    expect_same(before[1], mill.deeds());
+  }
+  static void expect_same(const std::multiset<std::string>& before,
+                          const std::multiset<std::string>& after) {
+    std::vector<std::string> gone;
+    std::vector<std::string> added;
+    std::ranges::set_difference(before, after, std::back_inserter(gone));
+    std::ranges::set_difference(after, before, std::back_inserter(added));
+    EXPECT_THAT(gone, IsEmpty());
+    EXPECT_THAT(added, IsEmpty());
+  }
+};
+
+// The parameter says whether the bank confirms first.
+class Replayed : public ::testing::TestWithParam<bool>, public Line {};
+INSTANTIATE_TEST_SUITE_P(Recovered, Replayed, ::testing::Bool());
+
+TEST_P(Replayed, EachMistakeIsCorrectedAgain) {
+  draw_and_pay("INV-1");
+  const std::string id = awaiting();
+  const ledger::SealNumber kept = now();
+  bank.enter("accept", id);
+  to_mill("pay", "WIRE", "1");
+  to_mill("write-off", "OFF", "1");
+  for (const auto& [operation, ref] :
+       {std::pair("reverse", "WIRE"), {"write-back", "OFF"}, {"cancel", id.c_str()}}) {
+    ASSERT_EQ(bank.enter(operation, ref, json::object(), "both")["status"], "committed");
+    loop.run_for(60s);  // For the refund.
+  }
+  expect_all_back(kept, GetParam());
+}
+
+TEST_P(Replayed, AColleaguesStopDoesNotPassTheAcceptancesBeforeIt) {
+  for (int number = 0; number < 150; ++number) {
+    const json pair{
+        {"ref", fmt::format("I{}", number)}, {"amount", "1"}, {"counterparty", "alder"}};
+    mill.call("enterer", "POST /v1/draw-and-pay?wait=0", pair);
+  }
+  loop.run_for(20s);
+  const ledger::SealNumber kept = now();
+  json ids;
+  for (const json& payment : bank.payments("awaiting")) ids.push_back(payment["id"]);
+  bank.post("/v1/payments/accept", {{"ids", ids}});
+  to_mill("stop", "S", nullptr, "both");
+  expect_all_back(kept, GetParam());
+  EXPECT_EQ(bank.payments("accepted").size(), 150U);
+}
+
+TEST_P(Replayed, ACutIsReleasedOnce) {
+  const ledger::SealNumber kept = now();
+  ASSERT_EQ(to_mill("cut", "C", "10")["status"], "committed");
+  expect_all_back(kept, GetParam());
+}
+
+TEST_P(Replayed, ARetryWaitsForTheReturnAndItsAcceptanceForTheRetry) {
+  draw_and_pay("INV-1");
+  const ledger::SealNumber kept = now();
+  bank.enter("return", awaiting());
+  draw_and_pay("INV-1", /*try_again=*/true);
+  ASSERT_EQ(bank.enter("accept", awaiting())["wire"]["by"], "you");
+  expect_all_back(kept, GetParam());
+  EXPECT_EQ(bank.enter("accept", bank.payments("accepted").at(0)["id"])["wire"]["by"], "unknown");
+}
+
+TEST_P(Replayed, APaymentDoesNotComeBeforeAStopThatHadEnded) {
+  const ledger::SealNumber kept = now();
+  to_mill("stop", "S");
+  to_mill("resume", "R");
+  draw_and_pay("INV-1");
+  bank.enter("accept", awaiting());
+  expect_all_back(kept, GetParam());
+}
+
+class Replaying : public ::testing::Test, public Line {};
+
+TEST_F(Replaying, ARetryIsDroppedIfAnotherCopyHasMadeItsFirstTry) {
+  mill.expect_other_copies();
+  const ledger::SealNumber kept = now();
+  const json retry{{"amount", "1"}, {"try_again", true}};
+  mill.enter("draw", "A", {{"amount", "9000"}});
+  mill.enter("draw", "A", retry);
+  const pool::Balances once = mill.on_ledger();
+  recover(kept);
+  Party copy(consortium::kMill, bank);
+  ASSERT_EQ(copy.enter("draw", "A", {{"amount", "1"}})["status"], "committed");
+  mill.confirm();
+  loop.run_for(20s);
+  EXPECT_EQ(mill.enter("draw", "A", retry)["status"], "committed");
+  EXPECT_EQ(mill.on_ledger(), once);
+}
+
+TEST_F(Replaying, AStoreThatNeverSawTheLostSealsTellsNobodyToWireWhatAwaitedThen) {
+  draw_and_pay("OLD");
+  const ledger::SealNumber kept = now();
+  ASSERT_EQ(bank.enter("accept", awaiting())["wire"]["by"], "you");
+  recover(kept);
+  Party from_seed(consortium::kAlder, bank);
+  EXPECT_EQ(from_seed.enter("accept", awaiting())["wire"]["by"], "unknown");
+  mill.confirm();
+  draw_and_pay("NEW");
+  EXPECT_EQ(from_seed.enter("accept", from_seed.payments("awaiting").at(0)["id"])["wire"]["by"],
+            "you");
+}
+
+TEST_F(Replaying, ADrawWaitsADayForItsGrantAndHoldsNothingUp) {
+  const ledger::SealNumber kept = now();
+  to_mill("grant", "G", "1000");
+  ASSERT_EQ(mill.enter("draw", "BIG", {{"amount", "1500"}})["status"], "committed");
+  recover(kept);
+  mill.confirm();
+  EXPECT_EQ(mill.enter("draw", "NEW", {{"amount", "1"}})["status"], "committed");
+  const std::string big = "/v1/requests?operation=draw&ref=BIG";
+  EXPECT_EQ(mill.get(big)["status"], "pending");
+  loop.set_clock_error(24h);
+  loop.run_for(20s);
+  EXPECT_EQ(mill.get(big)["status"], "refused");
+}
+
+TEST_F(Replaying, ALostResumptionThatHadToWaitDoesNotUndoANewStop) {
+  const ledger::SealNumber kept = now();
+  draw_and_pay("INV-1");
+  to_mill("stop", "OLD");
+  to_mill("resume", "OLD");
+  recover(kept);
+  bank.confirm();
+  ASSERT_EQ(to_mill("stop", "NEW")["status"], "committed");
+  loop.set_clock_error(24h);
+  loop.run_for(20s);
+  EXPECT_EQ(bank.get("/v1/requests?operation=resume&ref=OLD")["status"], "rejected");
+}
+
+TEST_F(Replaying, AStopGoesAheadInTheEndIfThePaymentBeforeItNeverComes) {
+  const ledger::SealNumber kept = now();
+  draw_and_pay("INV-1");
+  const std::string id = awaiting();
+  bank.enter("accept", id);
+  to_mill("stop", "S");
+  recover(kept);
+  bank.confirm();
+  loop.set_clock_error(24h);
+  loop.run_for(20s);
+  EXPECT_EQ(bank.get("/v1/requests?operation=accept&ref=" + id)["status"], "rejected");
+  EXPECT_EQ(bank.get("/v1/requests?operation=stop&ref=S")["status"], "committed");
+}
+
+TEST_F(Replaying, ALostActIsListedAtTheBanksAndALostLockAtItsMember) {
+  bank.ledger.enact(consortium::SetSuspended{"press", true});
+  const ledger::SealNumber kept = now();
+  bank.ledger.enact(consortium::Lock{"mill"});
+  now();
+  recover(kept);
+  for (const auto& [party, kind] : {std::pair(&bank, "act"), {&mill, "lock"}}) {
+    json recovery = party->get("/v1/recovery");
+    ASSERT_EQ(recovery["lost"].size(), 1U) << kind;
+    EXPECT_EQ(recovery["lost"][0]["kind"], kind);
+    EXPECT_THAT(recovery["lost"][0].value("about", ""), ::testing::HasSubstr("mill"));
+    EXPECT_EQ(recovery["stopped"], true);
+  }
+}
+
+TEST_F(Replaying, ARestoredStoreDeclaresAgainThatItReplacesTheOldOne) {
+  mill.enter("draw", "A", {{"amount", "1"}});
+  now();
+  const auto old_machine = mill.storage->after_power_cut();
+  mill.put_back(mill.storage->after_power_cut());
+  mill.wait_until_ready();
+  const ledger::SealNumber kept = now();
+  ASSERT_EQ(mill.send(mill.confirmation_of_restore()).status, 200);
+  now();
+  recover(kept);
+  EXPECT_EQ(mill.call("", "GET /readyz").text, "ready\n");
+  mill.storage = old_machine;
+  mill.cut_power_and_restart();
+  mill.wait_until_ready();
+  EXPECT_EQ(mill.call("", "GET /readyz").text, "restored\n");
+}
+
+class ReplayedRefusal : public ::testing::TestWithParam<bool>, public Line {};
+INSTANTIATE_TEST_SUITE_P(Recovered, ReplayedRefusal, ::testing::Bool());
+
+TEST_P(ReplayedRefusal, StaysOneThoughItsSealWasNeverReadOrACrashForgotIt) {
+  const ledger::SealNumber kept = now();
+  for (auto& relay : bank.network.relays) relay.stuck_at = kept;
+  ASSERT_EQ(mill.enter("draw", "BIG", {{"amount", "1500"}})["status"], "refused");
+  if (GetParam()) mill.cut_power_and_restart();
+  recover(kept);
+  ASSERT_EQ(to_mill("grant", "G", "1000")["status"], "committed");
+  mill.confirm();
+  EXPECT_EQ(mill.enter("draw", "BIG", {{"amount", "1500"}})["status"], "refused");
+}
+
+// Any suffix of a random history is lost, and either side confirms first.
+class RandomHistory : public Line {
+ public:
+  explicit RandomHistory(uint64_t seed) : dice_(seed) {}
+
+  void play() {
+    std::vector<ledger::SealNumber> seals{now()};
+    for (int step = 0; step < 16; ++step) {
+      act(std::to_string(step));
+      seals.push_back(now());
+    }
+    const ledger::SealNumber kept = seals[below(seals.size())];
+    const ledger::Position end = bank.ledger.seals().at(kept - 1).header.end;
+    const bool is_bank_first = below(2) == 0;
+    expect_all_back(kept, is_bank_first, int(below(4)) * 700ms);
+    for (const json& payment : bank.payments("accepted")) {
+      json answer = bank.enter("accept", payment["id"]);
+      EXPECT_EQ(answer["wire"]["by"], answer["receipt"]["position"] < end ? "you" : "unknown");
+    }
+  }
+
+ private:
+  size_t below(size_t end) { return dice_() % end; }
+  json any_payment(const std::string& status) {
+    const std::vector<json> all = bank.payments(status);
+    return all.empty() ? json() : all[below(all.size())];
+  }
+  void answer(const char* operation, const std::string& status) {
+    if (const json one = any_payment(status); !one.is_null()) bank.enter(operation, one["id"]);
+  }
+
+  // Some of these are refused, and some are not taken at all.
+  void act(const std::string& number) {
+    const std::string few = std::to_string(below(2));
+    const std::vector<std::function<void()>> acts{
+        [&] { draw_and_pay("I" + number); },
+        [&] {
+          draw_and_pay("I" + number);
+          answer(below(3) == 0 ? "return" : "accept", "awaiting");
+        },
+        [&] { answer("accept", "awaiting"); },
+        [&] { answer("return", "awaiting"); },
+        [&] { answer("cancel", "accepted"); },
+        [&] {
+          if (const json one = any_payment("returned"); !one.is_null())
+            draw_and_pay(one["ref"], /*try_again=*/true);
+        },
+        [&] {
+          mill.enter("draw", "D" + few,
+                     {{"amount", below(2) == 0 ? "9000" : "3"}, {"try_again", true}});
+        },
+        [&] { mill.enter("repay", "R" + number, {{"amount", "2"}}, "both"); },
+        [&] { to_mill("grant", "G" + number, "5"); },
+        [&] {
+          to_mill("cut", "C" + number, "5");
+          loop.run_for(60s);
+        },
+        [&] { to_mill("pay", "W" + few, "1"); },
+        [&] { bank.enter("reverse", "W" + few, json::object(), "both"); },
+        [&] { to_mill("write-off", "O" + few, "1"); },
+        [&] { bank.enter("write-back", "O" + few, json::object(), "both"); },
+        [&] {
+          to_mill("stop", "S", nullptr, "both");
+          if (below(3) > 0) to_mill("resume", "S");
+        },
+        [&] { to_mill("resume", "S"); }};
+    acts[below(acts.size())]();
+  }
+
+  std::mt19937_64 dice_;
+};
+
+// Run it with `--gtest_shuffle --gtest_repeat=N` for fresh seeds.
+TEST(RecoveredHistory, ComesBackWholeAndNobodyIsToldTwiceToWire) {
+  constexpr uint64_t kSeeds = 10;
+  const uint64_t first =
+      GTEST_FLAG_GET(shuffle) ? ::testing::UnitTest::GetInstance()->random_seed() * kSeeds : 0;
+  for (uint64_t seed = first; seed < first + kSeeds; ++seed) {
+    SCOPED_TRACE(seed);
+    RandomHistory(seed).play();
+  }
+}
+
+}  // namespace
+}  // namespace pledger::service::recovery_replay_test

@@ -1,0 +1,85 @@
+#include "wallet/arrivals.h"
+
+namespace pledger::wallet {
+namespace {
+
+constexpr std::string_view kArrivalsTable = "arrivals.1";  // By old spot and epoch.
+
+}  // namespace
+
+Result<> Arrivals::load() {
+  return store_.list_as<Lost>(kArrivalsTable).map([this](std::vector<Lost>&& all) {
+    for (Lost& lost : all) index(std::move(lost));
+  });
+}
+
+void Arrivals::on_lost(ledger::Epoch epoch, ledger::Position position, Transfer transfer) {
+  Lost lost{advance(last_lost_, position), epoch, std::move(transfer)};
+  save(lost);
+  index(std::move(lost));
+}
+
+void Arrivals::on_arrived(ledger::Position position, const Transfer& transfer) {
+  const Spot spot = advance(last_arrived_, position);
+  const Likeness likeness = likeness_of(transfer);
+  const auto oldest = awaited_.lower_bound({likeness, {}});
+  if (oldest == awaited_.end() || oldest->first != likeness) return;
+  Lost& lost = lost_.at(oldest->second);
+  lost.now = spot;
+  lost.has_changed = lost.transfer.details != transfer.details;
+  save(lost);
+  awaited_in_order_.erase(oldest->second);
+  awaited_.erase(oldest);
+}
+
+void Arrivals::clear() {
+  for (const auto& [name, lost] : std::exchange(lost_, {}))
+    store_.erase(kArrivalsTable, encode(lost.was, lost.epoch));
+  awaited_.clear();
+  awaited_in_order_.clear();
+}
+
+Result<Arrivals::Spot> Arrivals::find(Spot was) const {
+  for (auto next = lost_.lower_bound({was, 0}); next != lost_.end() && next->second.was == was;) {
+    const Lost& lost = next->second;
+    if (!lost.now) return fail(kAwaited, "its sender has yet to ask for it again");
+    if (lost.has_changed) return fail("conflict", "it has come back on other terms");
+    was = *lost.now;
+    next = lost_.upper_bound({was, lost.epoch});
+  }
+  return was;
+}
+
+bool Arrivals::awaits_any_before(ledger::Position position) const {
+  return !awaited_in_order_.empty() && awaited_in_order_.begin()->first.position < position;
+}
+
+bool Arrivals::awaits(MemberId from, Operation operation, ledger::Position before) const {
+  for (auto each = awaited_.lower_bound({{from, operation, {}, {}}, {}}); each != awaited_.end();
+       ++each) {
+    const Lost& lost = lost_.at(each->second);
+    if (lost.transfer.from != from || lost.transfer.operation != operation) break;
+    if (lost.was.position < before) return true;
+  }
+  return false;
+}
+
+Arrivals::Spot Arrivals::advance(std::optional<Spot>& last, ledger::Position position) {
+  last = {position, uint8_t(last && last->position == position ? last->index + 1 : 0)};
+  return *last;
+}
+
+void Arrivals::index(Lost lost) {
+  const Name name{lost.was, lost.epoch};
+  if (!lost.now) {
+    awaited_.emplace(likeness_of(lost.transfer), name);
+    awaited_in_order_.insert(name);
+  }
+  lost_.emplace(name, std::move(lost));
+}
+
+void Arrivals::save(const Lost& lost) {
+  store_.put(kArrivalsTable, encode(lost.was, lost.epoch), encode(lost));
+}
+
+}  // namespace pledger::wallet

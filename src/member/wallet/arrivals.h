@@ -1,0 +1,65 @@
+// What other members had sent in the seals that a recovery lost, and where each has arrived again.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "ledger/recovery.h"
+#include "wallet/history/history.h"
+#include "wallet/store/store.h"
+
+namespace pledger::wallet {
+
+// A transfer is known again by its sender, operation, amount and reference, so pass each with its
+// Contract::lasting_ref. Both kinds of call come in the ledger's order, and for whole transactions.
+class Arrivals {
+ public:
+  struct Spot {
+    ledger::Position position = 0;
+    uint8_t index = 0;  // Among its transaction's transfers.
+    auto operator<=>(const Spot&) const = default;
+  };
+
+  // The code of an error that another member's wallet may yet mend.
+  static constexpr const char* kAwaited = "awaited";
+
+  explicit Arrivals(Store& store) : store_(store) {}
+  Result<> load();
+
+  void on_lost(ledger::Epoch epoch, ledger::Position position, Transfer transfer);
+  void on_arrived(ledger::Position position, const Transfer& transfer);
+  void clear();
+
+  // Where the transfer that was there is now. One that was never lost has not moved. Fails with
+  // kAwaited, or with `conflict` if it has come back with other details.
+  Result<Spot> find(Spot was) const;
+  bool awaits_any_before(ledger::Position position) const;
+  bool awaits(MemberId from, Operation operation, ledger::Position before) const;
+
+ private:
+  using Name = std::pair<Spot, ledger::Epoch>;  // A later recovery may lose that spot again.
+  using Likeness = std::tuple<MemberId, Operation, std::string, Amount>;
+  struct Lost {
+    Spot was;
+    ledger::Epoch epoch = 0;
+    Transfer transfer;
+    std::optional<Spot> now{};
+    bool has_changed = false;
+  };
+
+  static Likeness likeness_of(const Transfer& one) {
+    return {one.from, one.operation, one.ref, one.amount};
+  }
+  static Spot advance(std::optional<Spot>& last, ledger::Position position);
+  void index(Lost lost);
+  void save(const Lost& lost);
+
+  Store& store_;
+  std::map<Name, Lost> lost_;
+  std::set<std::pair<Likeness, Name>> awaited_;
+  std::set<Name> awaited_in_order_;
+  std::optional<Spot> last_lost_;
+  std::optional<Spot> last_arrived_;
+};
+
+}  // namespace pledger::wallet

@@ -1,0 +1,311 @@
+#include "wallet/replay.h"
+
+#include <algorithm>
+
+#include "crypto/random.h"
+
+namespace pledger::wallet {
+namespace {
+
+constexpr std::string_view kStepsTable = "replay_steps.1";        // By ticket.
+constexpr std::string_view kPatienceTable = "replay_patience.1";  // One row, with no key.
+
+// A prompt step would let a relay link it to the transaction that it waited for.
+constexpr Duration kMeanPauseBetweenLooks = std::chrono::seconds(1);
+
+}  // namespace
+
+// One walk through the steps, which makes one wave.
+struct Replay::Pass {
+  bool is_patient = false;
+  std::map<const Contract*, Contract::Trial> trials{};
+  bool has_commits = false;
+  bool has_refusals = false;  // Its contract has the last word, so one may yet commit.
+  // Of the steps that were passed over.
+  std::set<std::string> refs{};
+  std::set<MemberId> counterparties{};
+};
+
+Result<> Replay::load() {
+  const auto steps = parts_.store.list_as<Step>(kStepsTable);
+  const auto patience = parts_.store.get_as<uint64_t>(kPatienceTable, {});
+  PLEDGER_TRY(steps);
+  PLEDGER_TRY(patience);
+  patient_until_ms_ = *patience;
+  for (const Step& step : *steps)
+    record_of(step.ticket) ? void(steps_.emplace(step.ticket, step)) : erase(step.ticket);
+  return arrivals_.load();
+}
+
+void Replay::add(const RequestRecord& record, ledger::Epoch epoch, const Past& past) {
+  has_started_ = false;
+  if (std::exchange(patient_until_ms_, std::nullopt)) parts_.store.erase(kPatienceTable, {});
+  const std::optional<Admission>& admission = record.saved.admission;
+  const Step fresh{
+      record.ticket(), epoch, past,
+      admission && past.position != Past::kUnsent ? admission->turn.value : record.ticket().value};
+  // One that is still open from an earlier recovery keeps its place, unless it has had an answer.
+  Step& step = steps_.try_emplace(record.ticket(), fresh).first->second;
+  if (past.position < Past::kUnknown) step = fresh;
+  step.is_in_wave = false;
+  save(step);
+}
+
+void Replay::hand_over(const SharedRecord& record) {
+  const RequestRecord::Saved& saved = record->saved;
+  if (const auto step = steps_.find(saved.ticket); step != steps_.end()) {
+    if (!step->second.is_in_wave) return;
+    if (!std::exchange(record->is_asked_again, true)) wave_.push_back(record);
+  } else if (!saved.admission) {  // Or else it may be on its way.
+    const bool follows_a_held_one =
+        saved.after && (steps_.contains(*saved.after) || new_requests_.contains(*saved.after));
+    if (holds_new_requests() || follows_a_held_one) return void(new_requests_.insert(saved.ticket));
+    withdraw_steps_overruled_by(*record);
+  }
+  contract_of(record->request()).on_entered(record);
+}
+
+// What a later recovery lost had gone ahead of all that still waited from an earlier one.
+void Replay::start() {
+  if (std::exchange(has_started_, true)) return;
+  order_.clear();
+  for (const auto& [ticket, step] : steps_) order_.push_back(ticket);
+  std::ranges::stable_sort(order_, {}, [this](Ticket ticket) {
+    const Step& step = steps_.at(ticket);
+    return std::tuple(step.was_sent() ? -int64_t{step.epoch} : 0, step.past.position, step.place);
+  });
+  advance();
+}
+
+void Replay::on_seal() {
+  const auto is_sealed = [this](const SharedRecord& record) {
+    return !record_of(record->ticket()) && parts_.book.find_unsealed(record->request()) != record;
+  };
+  if (wave_.empty()) return;
+  for (; !wave_.empty() && is_sealed(wave_.back()); wave_.pop_back()) erase(wave_.back()->ticket());
+  advance();
+}
+
+void Replay::advance() {
+  if (!has_started_ || !wave_.empty()) return;
+  Loop& loop = parts_.host.loop();
+  if (!steps_.empty() && !patient_until_ms_) {
+    patient_until_ms_ = loop.unix_time_ms() + kPatience / std::chrono::milliseconds(1);
+    parts_.store.put(kPatienceTable, {}, encode(*patient_until_ms_));
+  }
+
+  Pass pass{.is_patient = loop.unix_time_ms() < patient_until_ms_};
+  std::vector<Ticket> passed_over;
+  for (; !order_.empty(); order_.pop_front()) {
+    const Ticket ticket = order_.front();
+    if (!steps_.contains(ticket)) continue;
+    const SharedRecord record = record_of(ticket);
+    if (!record) erase(ticket);
+    if (record && !take_turn(steps_.at(ticket), record, pass)) break;
+    if (steps_.contains(ticket) && !steps_.at(ticket).is_in_wave) passed_over.push_back(ticket);
+  }
+  order_.insert(order_.begin(), passed_over.begin(), passed_over.end());
+  if (wave_.empty()) release_new_requests();
+  parts_.host.wake();
+
+  if (steps_.empty()) {
+    arrivals_.clear();
+    if (std::exchange(patient_until_ms_, std::nullopt)) parts_.store.erase(kPatienceTable, {});
+  } else if (wave_.empty() && !std::exchange(will_look_again_, true)) {
+    loop.after(Duration(crypto::random_below(2 * kMeanPauseBetweenLooks.count())),
+               lifetime_.guard([this] {
+                 will_look_again_ = false;
+                 advance();
+               }));
+  }
+}
+
+// Returns false if the wave must be sealed first.
+bool Replay::take_turn(Step& step, const SharedRecord& record, Pass& pass) {
+  if (!step.was_sent() && !wave_.empty()) return false;
+  const Request& request = record->request();
+  const Contract& contract = contract_of(request);
+  if (step.past.outcome > Outcome::committed && !record->saved.ruling)
+    parts_.host.rule(*record, *step.past.outcome);
+  const bool may_commit = !record->saved.ruling;
+  if (may_commit && contract.is_duty(record->state())) {
+    parts_.book.drop(record);
+    erase(step.ticket);
+    return true;
+  }
+  if (pass.refs.contains(request.ref) ||
+      (may_commit && request.to && pass.counterparties.contains(*request.to))) {
+    pass.refs.insert(request.ref);
+    return true;
+  }
+
+  Request restated = request;
+  const Obstacle obstacle = obstacle_to(step, *record, restated, pass);
+  if (obstacle == Obstacle::none) {
+    pass.has_commits |= may_commit && step.was_sent();
+    release(step, record, std::move(restated));
+    return true;
+  }
+  const bool is_up_to_others = obstacle <= Obstacle::unprovable;
+  if (!is_up_to_others &&
+      (pass.has_commits || (pass.has_refusals && obstacle != Obstacle::refusal) ||
+       (obstacle == Obstacle::earlier_try && !wave_.empty()))) {
+    return false;
+  }
+  if (pass.is_patient &&
+      (is_up_to_others || !pass.refs.empty() || arrivals_.awaits_any_before(step.past.position) ||
+       contract.has_duties())) {
+    pass.refs.insert(request.ref);
+    if (is_up_to_others && request.to) pass.counterparties.insert(*request.to);
+    return true;
+  }
+  obstacle == Obstacle::refusal ? release(step, record, std::move(restated))
+                                : give_up(step, record, obstacle);
+  pass.has_refusals = !wave_.empty();
+  return true;
+}
+
+Replay::Obstacle Replay::obstacle_to(const Step& step, const RequestRecord& record,
+                                     Request& restated, Pass& pass) const {
+  const Follower& follower = parts_.host.follower();
+  if (follower.self() == nullptr) return Obstacle::unprovable;
+  const Contract& contract = contract_of(restated);
+  Request last = record.second ? record.second->request() : restated;
+  if (!record.saved.ruling) {
+    Result<Request> anew =
+        contract.restate(last, pass.is_patient ? step.past.position : 0, arrivals_);
+    if (!anew) return anew.error().code == Arrivals::kAwaited ? Obstacle::awaited : Obstacle::unfit;
+    last = std::move(*anew);
+    if (!record.second) restated = last;
+  }
+  const Result<> fit = contract.check(*follower.head(), *follower.self(), last);
+  if (!fit && (fit.error().code == "not_deployed" || fit.error().code == "old_format"))
+    return Obstacle::unprovable;
+  if (!may_follow_its_earlier_try(record)) return Obstacle::earlier_try;
+  if (record.saved.ruling) return Obstacle::none;
+  const bool needs_first = !record.second && (step.past.followed_its_first || record.saved.after);
+  if (!fit) return Obstacle::unfit;
+  const Obstacle in_first = needs_first ? obstacle_in_first(restated, pass) : Obstacle::none;
+  if (in_first != Obstacle::none || !step.was_sent()) return in_first;
+
+  Contract::Trial& trial = pass.trials[&contract];
+  if (!trial) trial = contract.begin_trial();
+  return trial(record, restated) ? Obstacle::none : Obstacle::refusal;
+}
+
+// Even a refusal must not follow a round that stands, since a clerk could then try once more.
+bool Replay::may_follow_its_earlier_try(const RequestRecord& record) const {
+  const Contract& contract = contract_of(record.request());
+  const auto before = [this](const RequestRecord* half) {
+    return half ? parts_.book.find_round_before(half->request()).value_or(nullptr) : nullptr;
+  };
+  const SharedRecord first = before(&record);
+  const SharedRecord second = before(record.second.get());
+  for (const SharedRecord& earlier : {first, second}) {
+    if (earlier && parts_.book.find_unsealed(earlier->request())) return false;
+  }
+  if (second && !contract.may_try_again(second->state())) return false;
+  return !first || contract.may_try_again(first->state()) ||
+         (second && has_served(first->state(), second->state()));
+}
+
+Replay::Obstacle Replay::obstacle_in_first(const Request& request, const Pass& pass) const {
+  const std::optional<Operation> operation = parts_.catalogue.followed_by(request.operation);
+  if (!operation) return Obstacle::none;
+  const SharedRecord first = parts_.book.find(*operation, request.ref).value_or(nullptr);
+  if (!first || first->state().outcome > Outcome::committed) return Obstacle::unfit;
+  return pass.has_refusals && !first->state().outcome ? Obstacle::earlier_try : Obstacle::none;
+}
+
+void Replay::withdraw_steps_overruled_by(const RequestRecord& newer) {
+  const auto setting_of = [this](const RequestRecord& record) {
+    const Request& request = record.request();
+    return std::pair(contract_of(request).setting_changed_by(request), request.to);
+  };
+  if (steps_.empty() || newer.state().is_held || newer.saved.ruling || !setting_of(newer).first)
+    return;
+  for (const auto& [ticket, step] : steps_) {
+    const SharedRecord older = record_of(ticket);
+    if (older && !older->saved.ruling && !step.is_in_wave &&
+        (step.was_sent() || ticket < newer.ticket()) && setting_of(*older) == setting_of(newer)) {
+      parts_.host.rule(*older, Outcome::withdrawn);
+    }
+  }
+}
+
+void Replay::give_up(Step& step, const SharedRecord& record, Obstacle obstacle) {
+  if (obstacle == Obstacle::awaited || obstacle == Obstacle::unfit) {
+    parts_.host.rule(*record, Outcome::withdrawn);
+    return release(step, record);
+  }
+  if (obstacle == Obstacle::unprovable)
+    parts_.losses.add({.kind = Loss::Kind::dropped, .state = record->state(), .epoch = step.epoch});
+  parts_.book.drop(record);
+  erase(step.ticket);
+}
+
+// Under another reference it is another request. Its clerk watches the old one, so only what is
+// known to have committed is made anew.
+void Replay::release(Step& step, const SharedRecord& record, Request restated) {
+  if (restated.ref == record->request().ref) {
+    record->saved.state.request = std::move(restated);
+    return release(step, record);
+  }
+  Step anew = step;
+  RequestState state = record->state();
+  give_up(step, record, Obstacle::unfit);
+  const auto rival = parts_.book.find_exactly(restated.operation, restated.ref);
+  if (anew.past.outcome != Outcome::committed || !rival ||
+      (*rival && !contract_of(restated).may_try_again((*rival)->state()))) {
+    return;
+  }
+  restated.round = *rival ? (*rival)->request().round + 1 : 0;
+  state.request = std::move(restated);
+  const SharedRecord successor = parts_.book.add({{.state = std::move(state)}}, /*has_rank=*/true);
+  anew.ticket = successor->ticket();
+  release(steps_[anew.ticket] = anew, successor);
+}
+
+// No root from before the recovery is valid, so nothing that was admitted can still commit.
+void Replay::release(Step& step, const SharedRecord& record) {
+  Book& book = parts_.book;
+  if (step.was_sent()) {
+    book.place(*record, book.take_rank(), std::nullopt);
+    step.is_in_wave = true;
+    save(step);
+  } else {
+    book.place(*record, record->saved.rank, std::nullopt);
+    erase(step.ticket);
+  }
+  hand_over(record);
+}
+
+void Replay::release_new_requests() {
+  for (const Ticket ticket : std::exchange(new_requests_, {})) {
+    // A contract that knew it while it awaited approval may have taken it up by itself.
+    const SharedRecord record = record_of(ticket);
+    if (record && !record->has_attempt && !record->saved.admission) hand_over(record);
+  }
+}
+
+SharedRecord Replay::record_of(Ticket ticket) const {
+  for (const Book::ByTicket* open : {&parts_.book.pending(), &parts_.book.held()}) {
+    if (const auto found = open->find(ticket); found != open->end()) return found->second;
+  }
+  return nullptr;
+}
+
+Contract& Replay::contract_of(const Request& request) const {
+  return *parts_.contracts[parts_.catalogue.index_of_contract(request.operation)];
+}
+
+void Replay::save(const Step& step) {
+  parts_.store.put(kStepsTable, ordered_key(step.ticket.value), encode(step));
+}
+
+void Replay::erase(Ticket ticket) {
+  parts_.store.erase(kStepsTable, ordered_key(ticket.value));
+  steps_.erase(ticket);
+}
+
+}  // namespace pledger::wallet

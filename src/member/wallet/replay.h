@@ -1,0 +1,105 @@
+// Asks again for what a recovery has lost, as the history that it was.
+//
+// It stands between the book and the contracts. Each request that is open at a recovery becomes a
+// step, of which its contract hears only in its turn. Those that the ledger had taken come first,
+// in its order. They go in waves: as many as would commit one after another on the newest seal.
+// The next wave begins once that one is sealed.
+//
+// A step that lacks another member's lost request is passed over until that is back, or until the
+// wallet's patience ends. New requests wait for the waves, but not for such steps.
+#pragma once
+
+#include <deque>
+
+#include "wallet/arrivals.h"
+#include "wallet/contract.h"
+#include "wallet/losses.h"
+#include "wallet/requests/book.h"
+
+namespace pledger::wallet {
+
+class Replay {
+ public:
+  static constexpr Duration kPatience = std::chrono::hours(24);
+
+  struct Parts {
+    Host& host;
+    Store& store;
+    const Contracts& contracts;
+    const Catalogue& catalogue;
+    Book& book;
+    Losses& losses;
+  };
+  // What the old ledger did with a request.
+  struct Past {
+    static constexpr ledger::Position kUnsent = UINT64_MAX;
+    static constexpr ledger::Position kUnknown = kUnsent - 1;
+
+    ledger::Position position = kUnsent;
+    std::optional<Outcome> outcome{};
+    bool followed_its_first = false;  // It was entered apart from the request that it follows.
+  };
+
+  explicit Replay(const Parts& parts) : parts_(parts), arrivals_(parts.store) {}
+  Result<> load();  // The book must be loaded.
+
+  // After this the wallet must reopen, since contracts may know the request.
+  void add(const RequestRecord& record, ledger::Epoch epoch, const Past& past);
+  Arrivals& arrivals() { return arrivals_; }
+
+  // Stands for Contract::on_entered, which it calls now or in the request's turn.
+  void hand_over(const SharedRecord& record);
+  bool holds_new_requests() const { return has_started_ ? !wave_.empty() : !steps_.empty(); }
+  void start();  // The wallet has caught up, and its losses are confirmed.
+  void on_seal();
+
+ private:
+  struct Step {
+    Ticket ticket;
+    ledger::Epoch epoch = 0;
+    Past past;
+    uint64_t place = 0;  // Among those with its position.
+    bool is_in_wave = false;
+
+    bool was_sent() const { return past.position != Past::kUnsent; }
+  };
+  struct Pass;
+  // What keeps a step from going as it did.
+  enum class Obstacle : uint8_t {
+    none,
+    awaited,      // It names what another member has yet to ask for again.
+    unprovable,   // The ledger has lost the act that allowed it, and cannot even refuse it.
+    earlier_try,  // The round before it is open, or stands.
+    unfit,        // Its contract would not take it.
+    refusal,
+  };
+
+  void advance();
+  bool take_turn(Step& step, const SharedRecord& record, Pass& pass);
+  Obstacle obstacle_to(const Step& step, const RequestRecord& record, Request& restated,
+                       Pass& pass) const;
+  bool may_follow_its_earlier_try(const RequestRecord& record) const;
+  Obstacle obstacle_in_first(const Request& request, const Pass& pass) const;
+  void withdraw_steps_overruled_by(const RequestRecord& newer);
+  void give_up(Step& step, const SharedRecord& record, Obstacle obstacle);
+  void release(Step& step, const SharedRecord& record, Request restated);
+  void release(Step& step, const SharedRecord& record);
+  void release_new_requests();
+  SharedRecord record_of(Ticket ticket) const;
+  Contract& contract_of(const Request& request) const;
+  void save(const Step& step);
+  void erase(Ticket ticket);
+
+  Parts parts_;
+  Arrivals arrivals_;
+  std::map<Ticket, Step> steps_;
+  std::deque<Ticket> order_;  // It may name steps that are over.
+  std::vector<SharedRecord> wave_;
+  std::set<Ticket> new_requests_;
+  std::optional<uint64_t> patient_until_ms_;
+  bool has_started_ = false;
+  bool will_look_again_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace pledger::wallet
