@@ -285,7 +285,13 @@ void check_wait(const Record& record, const Entry& entry) {
   if (std::ranges::none_of(open, is_held)) {
     throw Broken{"no_hang", to_string(entry.order) + " is open, and follows no approval"};
   }
-  if (is_far_from_any_limit(record.books, open)) {
+  // Whether a request spends an invoice's cash decides whether that invoice's retry draws.
+  Books books = record.books;
+  std::set<std::string> refs;
+  for (const Event& event : record.events) {
+    if (refs.insert(event.ref).second) books.cash -= cash_left_for(record, event.ref, UINT64_MAX);
+  }
+  if (is_far_from_any_limit(books, open)) {
     throw Broken{"no_hang",
                  to_string(entry.order) + " waits for an approval that it does not need"};
   }
