@@ -2708,7 +2708,8 @@ components:
       properties:
         code:
           enum: [no_room, no_debt, no_cash, frozen, suspended, rejected, withdrawn, conflict,
-                 auction_closed, auction_full, not_allowed, no_change, accepted_by_another, cancelled]
+                 auction_closed, auction_full, not_allowed, no_change, accepted_by_another, cancelled,
+                 not_entered]
         message: {type: string}
     Balances:
       required: [limit, drawn, cash]
@@ -2845,7 +2846,7 @@ components:
       required: [id, name, retry, entered_by, entered_at, rows, awaiting_approval,
                  awaiting_from_others, left_out, pending, committed, refused, rejected, conflicts,
                  payments_awaiting, payments_accepted, payments_returned, releases_not_kept,
-                 lines_switched_back, accepted_by_others]
+                 undone, lines_switched_back, accepted_by_others]
       properties:
         id: {type: string}
         name: {type: string}
@@ -2864,10 +2865,11 @@ components:
         refused: *count
         rejected: *count
         conflicts: *count
-        payments_awaiting: {<<: *count, description: This and the next five are parts of `committed`.}
+        payments_awaiting: {<<: *count, description: This and the next six are parts of `committed`.}
         payments_accepted: *count
         payments_returned: {<<: *count, description: With those that are `returning`.}
         releases_not_kept: *count
+        undone: {<<: *count, description: "Paybacks that were reversed, and write-offs that were undone."}
         lines_switched_back: {<<: *count, description: "Lines that are not as its last `stop` or `resume` of them left them."}
         accepted_by_others:
           <<: *count

@@ -21,6 +21,7 @@ const counts = [
   ["payments_accepted", "committed", "accepted by the bank"],
   ["payments_returned", "refused", "returned by the bank"],
   ["releases_not_kept", "refused", "not kept by the bank"],
+  ["undone", "refused", "reversed or undone since"],
   ["lines_switched_back", "refused", "stopped or resumed again since"],
   ["accepted_by_others", "refused", "accepted, but not yours to wire"],
 ];
@@ -43,10 +44,10 @@ function progress(upload) {
 }
 
 function setbacksIn(upload) {
-  const { refused, rejected, conflicts, payments_returned: returned } = upload;
+  const { refused, rejected, conflicts, undone, payments_returned: returned } = upload;
   const committedInVain =
     returned + upload.releases_not_kept + upload.lines_switched_back + upload.accepted_by_others;
-  return refused + rejected + conflicts + committedInVain;
+  return refused + rejected + conflicts + undone + committedInVain;
 }
 
 // A row that was corrected after its refusal is in conflict with that refusal until it is tried.

@@ -9,6 +9,7 @@ A file's stop could also wait for a clerk's later stop, which waited for the fil
 
 **Fix.** The docket lists each line's waiting switches by rank, and `precedence_of` says what a later one does about an earlier one of another clerk or file.
 A stop withdraws a resumption, and terms withdraw terms, as they are admitted. A resumption waits for a stop, and an extension for one of the same loan. Every wait is for a lower rank, so there is no cycle.
+The upload of a very long file is answered before its last rows have ranks. One that switches a line now waits for them, unless the wallet can take no more rows for the moment. In that case a later stop can still rank first.
 
 **Not chosen.** Letting a stop wait for the resumption would put it behind a whole file. Withdrawing an earlier stop would leave the payments that it should have returned.
 A table of each line's newest switch was not needed, since the withdrawal is saved with the admission.

@@ -155,6 +155,15 @@ class Player {
     const std::vector<std::string> lines = absl::StrSplit(result, '\n', absl::SkipEmpty());
     if (lines.size() != file.rows.size() + 1)
       throw Broken{"true_answers", "a result has " + result};
+    for (const auto& [count, status] : {std::pair("committed", "committed"),
+                                        {"refused", "refused"},
+                                        {"rejected", "rejected"},
+                                        {"conflicts", "conflict"}}) {
+      const auto has_it = [cell = fmt::format(R"("{}")", status)](const std::string& line) {
+        return absl::StrContains(line, cell);
+      };
+      expect_shown(site.call(kBoss, path).json(), {{count, std::ranges::count_if(lines, has_it)}});
+    }
     for (size_t index = 0; index < file.rows.size(); ++index) {
       const Order& row = file.rows[index];
       const Event* last = world_.record.standing(names_of(row).back());

@@ -20,6 +20,10 @@ class PoolPlugin final : public Plugin {
   Result<bool> agrees_with_policy(Context& context, Input& stated) const override;
   void add_metrics(const Context& context, const AddMetric& add) const override;
   Instant waits_since(const Context& context, const wallet::RequestRecord& record) const override;
+  Result<std::vector<wallet::Request>> unentered_like(
+      const wallet::Request& request) const override {
+    return imports->unentered_like(request);
+  }
   bool needs_amount(wallet::Operation operation, const Input& details) const override;
   Result<> complete(const Context& context, Input& details, const Retry& retry,
                     wallet::Request& request) const override;

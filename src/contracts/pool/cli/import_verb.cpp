@@ -147,7 +147,7 @@ std::string path_of(const json& import) { return "/v1/imports/" + text_of(import
 bool is_success(const json& import) {
   return import["committed"] == import["rows"] &&
          std::ranges::all_of(std::array{"left_out", "payments_returned", "releases_not_kept",
-                                        "lines_switched_back", "accepted_by_others"},
+                                        "undone", "lines_switched_back", "accepted_by_others"},
                              [&](const char* count) { return import.value(count, 0) == 0; });
 }
 

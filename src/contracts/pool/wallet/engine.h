@@ -65,6 +65,8 @@ class Engine final : public wallet::Contract {
   Amount cash_of(const std::string& ref) const {
     return returned_cash_->left_for(judging::number_of(ref));
   }
+  // The references of the requests that corrections have undone, as far as this run has read.
+  const std::vector<std::string>& corrected_refs() const { return corrected_refs_; }
   // Whether the request is a payment to a bank that has committed.
   bool is_payment_to_a_bank(const wallet::RequestState& state) const;
   // Where such a payment stands. None until its seal has been read.
@@ -118,6 +120,7 @@ class Engine final : public wallet::Contract {
                                                 const wallet::Finding& finding,
                                                 const Effects& effects) const;
   void remember_pairs(std::span<const Decision> decisions);
+  void note_corrections(std::span<const wallet::HistoryLine> lines);
   void move_notes(ledger::Position position, const Effects& effects);
   void add_note(const plan::Piece& piece);
   std::vector<wallet::Request> due_unasked(size_t most) const;
@@ -131,6 +134,7 @@ class Engine final : public wallet::Contract {
   mutable std::optional<LineBook> book_;  // It begins at the first look that knows the member.
   mutable std::vector<wallet::HistoryEntry> old_dealings_;  // Until then.
   std::optional<ReturnedCash> returned_cash_;
+  std::vector<std::string> corrected_refs_;
   mutable std::optional<Lending> lending_;
   std::optional<LateAcceptances> late_acceptances_;
 

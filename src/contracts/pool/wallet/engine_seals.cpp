@@ -39,6 +39,7 @@ std::optional<std::vector<wallet::HistoryLine>> Engine::read(
   if (late_acceptances_->apply(occasion, lines, draft || !sent_earlier.empty())) {
     host_->loop().post(lifetime_.guard([this] { cancel_late_acceptances(); }));
   }
+  note_corrections(lines);
   move_notes(finding.position, *effects);
   const Amount free_cash = holdings_->total().cash - book.reserve().cash;
   for (const std::string& ref : returned_cash_->apply(finding.position, lines, free_cash)) {
@@ -78,6 +79,18 @@ void Engine::remember_pairs(std::span<const Decision> decisions) {
     const Pair pair{to_wallet(decisions[index - 1].request), to_wallet(decisions[index].request)};
     remember_half(host_->store(), pair.draw, pair);
     remember_half(host_->store(), pair.pay, pair);
+  }
+}
+
+// A bank's correction has the reference of its mistake. A cancellation is about the borrower's.
+void Engine::note_corrections(std::span<const wallet::HistoryLine> lines) {
+  for (const wallet::HistoryLine& line : lines) {
+    if (const auto* own = std::get_if<wallet::Decision>(&line.what)) {
+      if (is_correction(from_wallet(own->request.operation)))
+        corrected_refs_.push_back(own->request.ref);
+    } else if (const auto* got = std::get_if<wallet::Transfer>(&line.what)) {
+      if (got->operation == to_wallet(Operation::cancel)) corrected_refs_.push_back(line.about);
+    }
   }
 }
 

@@ -3,6 +3,14 @@
 #include <fmt/format.h>
 
 namespace pledger::service {
+namespace {
+
+bool ask_the_same(const wallet::Wallet& wallet, const wallet::Request& one,
+                  const wallet::Request& other) {
+  return wallet.catalogue().same_content(one, other) || wallet.catalogue().same_content(other, one);
+}
+
+}  // namespace
 
 Result<std::vector<RequestState>> lookalikes_of(const wallet::Wallet& wallet,
                                                 const wallet::Request& request) {
@@ -12,18 +20,21 @@ Result<std::vector<RequestState>> lookalikes_of(const wallet::Wallet& wallet,
   for (const std::string& ref : *refs) {
     const auto other = wallet.find(request.operation, ref);
     PLEDGER_TRY(other);
-    const wallet::Catalogue& catalogue = wallet.catalogue();
-    const bool is_alike = *other && (catalogue.same_content(request, (*other)->request) ||
-                                     catalogue.same_content((*other)->request, request));
-    if (is_alike) found.push_back(**other);
+    if (*other && ask_the_same(wallet, request, (*other)->request)) found.push_back(**other);
   }
   return found;
 }
 
 Result<> check_unlike_others(const Context& context, const wallet::Request& request) {
   const wallet::Wallet& wallet = context.wallet;
-  const auto others = lookalikes_of(wallet, request);
+  auto others = lookalikes_of(wallet, request);
+  const auto rows =
+      context.plugins.owner_of(request.operation, wallet.catalogue()).unentered_like(request);
   PLEDGER_TRY(others);
+  PLEDGER_TRY(rows);
+  for (const wallet::Request& row : *rows) {
+    if (ask_the_same(wallet, request, row)) others->push_back({row});
+  }
   if (others->empty()) return {};
   const auto own = wallet.find(request.operation, request.ref);
   PLEDGER_TRY(own);

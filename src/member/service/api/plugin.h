@@ -34,6 +34,11 @@ class Plugin {
   // Whether it has work under way that no call waits for, and that is not yet a request.
   virtual bool has_work() const { return false; }
   virtual Result<> add_unfinished(std::vector<UnfinishedFile>& /*files*/) const { return {}; }
+  // The requests that such work is yet to enter, whose references are spelt like this one's.
+  virtual Result<std::vector<wallet::Request>> unentered_like(
+      const wallet::Request& /*request*/) const {
+    return {};
+  }
   // Whether the party has set a rule of this plugin whose end needs an approver's consent.
   virtual Result<bool> has_safeguard(const Context& /*context*/) const { return false; }
   // Reads whichever of its own rules for clerks the confirmation of a restore restates.

@@ -54,6 +54,11 @@ bool are_grouped_alike(std::string_view one, std::string_view other) {
 
 }  // namespace
 
+bool are_spelt_alike(const std::string& one, const std::string& other) {
+  return one != other && notes::letters_and_digits(one) == notes::letters_and_digits(other) &&
+         are_grouped_alike(one, other);
+}
+
 Result<const Spellings::Patterns*> Spellings::patterns_in(const Bytes& family) const {
   constexpr size_t kMostFamilies = 1024;  // References with random letters have one each.
   const auto known = patterns_by_family_.find(family);
@@ -82,7 +87,7 @@ Result<std::vector<std::string>> Spellings::like(Operation operation,
   std::vector<std::string> found;
   for (const std::string& pattern : **patterns) {
     std::string other = with_digits_of(ref, pattern);
-    if (other != ref && are_grouped_alike(ref, other)) found.push_back(std::move(other));
+    if (are_spelt_alike(ref, other)) found.push_back(std::move(other));
   }
   return found;
 }

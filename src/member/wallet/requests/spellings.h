@@ -12,6 +12,10 @@
 
 namespace pledger::wallet {
 
+// Whether two references differ, but only in spacing or punctuation. Those whose digits are grouped
+// in two different ways, as 1-11 and 11-1 are, are not alike.
+bool are_spelt_alike(const std::string& one, const std::string& other);
+
 // It keeps the patterns that it has read in memory, so use only one at a time for a store.
 class Spellings {
  public:
@@ -20,8 +24,7 @@ class Spellings {
   // Call it for each request that enters the store.
   void remember(Operation operation, const std::string& ref);
 
-  // The other references that may be in the store, and are like this one. Those whose digits are
-  // grouped in two different ways, as 1-11 and 11-1 are, are not alike.
+  // The other references that may be in the store, and are like this one.
   Result<std::vector<std::string>> like(Operation operation, const std::string& ref) const;
 
  private:

@@ -20,6 +20,10 @@ ImportCounts::Kind kind_of(const pool::Payment& payment) {
                                                    : ImportCounts::returned;
 }
 
+bool may_be_corrected(pool::Operation operation) {
+  return operation == pool::Operation::pay || operation == pool::Operation::write_off;
+}
+
 }  // namespace
 
 void ImportCounts::count(const Call::Ptr& call, const Import& import,
@@ -31,6 +35,8 @@ void ImportCounts::count(const Call::Ptr& call, const Import& import,
     absl::erase_if(by_ref_, [&](const auto& key) { return std::get<File*>(key) == &file; });
     file = {import};
   }
+  for (const auto& refs = engine().corrected_refs(); corrections_seen_ < refs.size();)
+    mark_stale(refs[corrections_seen_++]);
   const auto progress = imports_.progress(import.id);
   const size_t entered = progress ? progress->requests_entered : import.requests();
   const Result<> begun =
@@ -71,8 +77,12 @@ void ImportCounts::on_changed(const RequestState& state) {
       if (found != file.accepted.end()) found->second.is_called_off = true;
     }
   }
+  mark_stale(state.request.ref);
+}
+
+void ImportCounts::mark_stale(const std::string& ref) {
   if (by_ref_.empty()) return;
-  const size_t hash = hash_of_ref(state.request.ref);
+  const size_t hash = hash_of_ref(ref);
   for (auto next = by_ref_.lower_bound({hash, nullptr, 0}); next != by_ref_.end(); ++next) {
     const auto& [its_hash, file, index] = *next;
     if (its_hash != hash) return;
@@ -112,8 +122,8 @@ Result<uint32_t> ImportCounts::look_again(File& file, uint32_t first) {
   for (uint32_t at = 0; at < count; ++at) {
     const auto each = file.followed.find(first + at);
     if (each == file.followed.end() || !has_changed(file, each->first, each->second)) continue;
-    PLEDGER_TRY(
-        imports_.look_up(*rows, at).map([&](const auto& row) { recount(file, first + at, row); }));
+    PLEDGER_TRY(imports_.look_up(file.import.id, first + at, std::span(*rows).subspan(at))
+                    .map([&](const auto& row) { recount(file, first + at, row); }));
   }
   return std::min(first + count, file.read);
 }
@@ -122,7 +132,8 @@ Result<uint32_t> ImportCounts::read_on(File& file) {
   ImportTables& tables = imports_.tables();
   const uint32_t first = file.read;
   const auto rows = imports_.rows_of(file.import.id)(first);
-  const auto known = tables.done(file.import.id, first);
+  const ledger::Epoch epoch = context_.wallet.client().validators().set()->epoch();
+  const auto known = tables.done(file.import.id, epoch, first);
   PLEDGER_TRY(rows);
   PLEDGER_TRY(known);
   ImportTables::Done done = *known;
@@ -132,13 +143,15 @@ Result<uint32_t> ImportCounts::read_on(File& file) {
     if ((done.at(at / 64) & bit) != 0) {
       ++file.counts.rows[plain];
     } else {
-      const auto row = imports_.look_up(*rows, at);
+      const auto row = imports_.look_up(file.import.id, first + at, std::span(*rows).subspan(at));
       PLEDGER_TRY(row);
       if (recount(file, first + at, *row)) done.at(at / 64) |= bit;
     }
     file.read += sheets::begins_pair(*rows, at) ? 2 : 1;
   }
-  if (done != *known && !file.lacks_rows) tables.set_done(file.import.id, first, done);
+  const bool is_of_epoch = context_.wallet.ready() && context_.wallet.knows_its_losses();
+  if (done != *known && !file.lacks_rows && is_of_epoch)
+    tables.set_done(file.import.id, epoch, first, done);
   return file.read;
 }
 
@@ -181,8 +194,7 @@ bool ImportCounts::recount(File& file, uint32_t index, const WholeRow& row) {
       !row.state || (has_aftermath && now.kind >= plain &&
                      row.state->position >= context_.wallet.follower().head()->header.end);
   is_early ? void(file.stale.insert(index)) : void(file.stale.erase(index));
-  if (is_early || now.kind < plain || now.kind == awaiting_bank || now.kind == returned ||
-      is_switch(operation)) {
+  if (is_early || now.kind < plain || may_be_corrected(operation) || is_switch(operation)) {
     file.followed.emplace(index, now);
     by_ref_.insert(key);
     return false;
@@ -205,8 +217,11 @@ ImportCounts::Followed ImportCounts::standing_of(const File& file, const WholeRo
     return {kind_of(*payment), payment->is_open() ? std::optional(payment->place) : std::nullopt};
   }
   if (engine().is_payment_to_a_bank(*row.state)) return {awaiting_bank};
-  const bool is_release = row.row.request.operation == pool::Operation::release;
-  return {is_release && engine().undoing_of(*row.state) ? release_not_kept : plain};
+  const pool::Operation operation = row.row.request.operation;
+  const bool is_release = operation == pool::Operation::release;
+  if ((!is_release && !may_be_corrected(operation)) || !engine().undoing_of(*row.state))
+    return {plain};
+  return {is_release ? release_not_kept : undone};
 }
 
 }  // namespace pledger::service

@@ -27,10 +27,11 @@ class ImportCounts {
     accepted_by_bank,
     returned,  // Or on its way back.
     release_not_kept,
+    undone,  // A payback that was reversed, or a write-off that was undone.
   };
 
   struct Counts {
-    std::array<size_t, release_not_kept + 1> rows{};
+    std::array<size_t, undone + 1> rows{};
     size_t called_off = 0;  // Committed acceptances that nobody is to wire.
     // The other committed ones by their clerk and time of entry, which the rows of a slice share.
     std::map<std::pair<std::string, uint64_t>, size_t> acceptances;
@@ -80,6 +81,7 @@ class ImportCounts {
   // Each does one slice, and returns where the next begins.
   Result<uint32_t> look_again(File& file, uint32_t first);
   Result<uint32_t> read_on(File& file);
+  void mark_stale(const std::string& ref);
   bool has_changed(const File& file, uint32_t index, const Followed& row) const;
   // Returns whether the row has committed, and there is no more to it.
   bool recount(File& file, uint32_t index, const WholeRow& row);
@@ -89,6 +91,7 @@ class ImportCounts {
   Context& context_;
   Imports& imports_;
   std::map<ImportId, File> files_;
+  size_t corrections_seen_ = 0;
   absl::btree_set<std::tuple<size_t, File*, uint32_t>> by_ref_;  // Followed rows, by a hash.
 };
 

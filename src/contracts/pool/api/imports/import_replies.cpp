@@ -38,6 +38,7 @@ json import_json(const Context& context, const Call& call, const Import& import,
                {"payments_accepted", rows[accepted_by_bank]},
                {"payments_returned", rows[returned]},
                {"releases_not_kept", rows[release_not_kept]},
+               {"undone", rows[undone]},
                {"lines_switched_back", counts.switched_back.size()},
                {"accepted_by_others", by_others}});
   if (!counts.by_retry.empty()) view["tried_again_in"] = to_hex(counts.by_retry.begin()->first);
@@ -113,7 +114,7 @@ bool came_to_nothing(const Context& context, const RequestState& state) {
 }
 
 json row_json(const Context& context, const WholeRow& whole, std::string_view unentered) {
-  const auto& [row, is_pair, state] = whole;
+  const auto& [row, is_pair, state, why_turned_away] = whole;
   const Views views = context.views();
   json view = views.request(to_wallet(row.request));
   view.update({{"row", row.number},
@@ -122,6 +123,12 @@ json row_json(const Context& context, const WholeRow& whole, std::string_view un
                {"reason", nullptr},
                {"receipt", nullptr}});
   if (is_pair) view["operation"] = pool::kNameOfPair;
+  if (why_turned_away) {
+    view["status"] = to_string(Status::refused);
+    view["reason"] = {
+        {"code", "not_entered"},
+        {"message", "The wallet could not enter this row: " + *why_turned_away + "."}};
+  }
   if (!state) return view;
   if (ending_of(row.request, *state) == Ending::conflict) {
     view["status"] = "conflict";

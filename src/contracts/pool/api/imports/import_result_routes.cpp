@@ -46,7 +46,7 @@ Result<> answer_from_rows(Context& context, const Call::Ptr& call, Reader reader
     imports_of(context).walk(
         call, imports_of(context).rows_of(import.id), Imports::Pairs::whole,
         std::bind_front(&Reader::visit, shared, Reading{import, counts.switched_back}),
-        [call, shared, import, held] { return shared->finish(call, import); });
+        [call, shared, import, held] { return shared->finish(call, import); }, import.id);
   };
   when_payments_are_known(context, call, {&*import, 1}, [&context, call, import = *import, read] {
     const bool needs_counts =
@@ -121,7 +121,8 @@ struct RowList {
   uint64_t listed = 0;
 
   bool visit(const Reading& file, const WholeRow& row) {
-    if (row.row.number <= after || !row.state || !is_wanted(context, *caller, file, row))
+    if (row.row.number <= after || (!row.state && !row.ending()) ||
+        !is_wanted(context, *caller, file, row))
       return true;
     download.add(result_of(context, *caller, row));
     return ++listed < limit;
@@ -216,17 +217,23 @@ struct RetriedRows {
   std::optional<ImportId> under_way{};  // Another retry that has one of the rows.
 
   bool visit(const Reading& file, const WholeRow& whole) {
-    const auto& [row, is_pair, state] = whole;
+    const auto& [row, is_pair, state, why_turned_away] = whole;
+    if (why_turned_away) return true;
     if (!state) return false;  // The rows below it would overtake it.
     if (!under_way && !whole.ending()) {
       under_way = imports_of(context).retry_that_awaits(*state);
       if (under_way == file.import.id) under_way.reset();
     }
-    const auto kind = kind_of_retry(context, row, *state);
+    // What holds the reference of a failed answer to a payment may be the other answer.
+    const RequestState holder =
+        is_answer(row.request.operation)
+            ? context.approvals.find(name_of(state->request)).value_or(state).value()
+            : *state;
+    const auto kind = kind_of_retry(context, row, holder);
     if (!kind || !kinds.contains(*kind)) return true;
     if (is_pair) rows.push_back({row.number, pool::halves_of({row.request}, 0).first.request});
     rows.push_back(row);
-    rounds.resize(rows.size(), state->request.round);
+    rounds.resize(rows.size(), holder.request.round);
     return true;
   }
 

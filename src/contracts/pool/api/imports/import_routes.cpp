@@ -259,7 +259,7 @@ struct Forecast {
   json first_rows = json::array();
 
   bool visit(const WholeRow& whole) {
-    const auto& [row, is_pair, state] = whole;
+    const auto& [row, is_pair, state, why_turned_away] = whole;
     if (first_rows.size() < kPreviewRows) first_rows.push_back(row_json(context, whole, "new"));
     if (state) {
       ++(ending_of(row.request, *state) == Ending::conflict ? conflicts : entered_before);

@@ -17,7 +17,8 @@ constexpr const char* kSourcesTable = "import_sources.1";
 constexpr const char* kLeftOutTable = "import_left_out.1";      // By import and row.
 constexpr const char* kCellsTable = "import_left_out_cells.1";  // By import and row.
 constexpr const char* kEnteredTable = "import_entered.1";
-constexpr const char* kDoneTable = "import_done.1";  // By import and slice.
+constexpr const char* kTurnedAwayTable = "import_turned_away.1";  // By import and row.
+constexpr const char* kDoneTable = "import_done.2";               // By import, epoch and slice.
 
 // SQLite reads a whole value whenever it compares another key with that value's key. So one large
 // value would slow down every read and write near it, whatever its table.
@@ -137,14 +138,23 @@ void ImportTables::set_entered(const ImportId& id, uint64_t requests) {
   store_.put(kEnteredTable, encode(id), encode(requests));
 }
 
-Result<ImportTables::Done> ImportTables::done(const ImportId& id, size_t first) const {
-  return store_.get_as<Done>(kDoneTable, encode(id, wallet::ordered_key(first))).map([](auto done) {
-    return done.value_or(Done{});
-  });
+void ImportTables::put(const TurnedAway& row) {
+  store_.put(kTurnedAwayTable, encode(row.import, row.row), encode(row));
 }
 
-void ImportTables::set_done(const ImportId& id, size_t first, const Done& done) {
-  store_.put(kDoneTable, encode(id, wallet::ordered_key(first)), encode(done));
+Result<std::vector<ImportTables::TurnedAway>> ImportTables::turned_away() const {
+  return store_.list_as<TurnedAway>(kTurnedAwayTable);
+}
+
+Result<ImportTables::Done> ImportTables::done(const ImportId& id, ledger::Epoch epoch,
+                                              size_t first) const {
+  return store_.get_as<Done>(kDoneTable, encode(id, epoch, wallet::ordered_key(first)))
+      .map([](auto done) { return done.value_or(Done{}); });
+}
+
+void ImportTables::set_done(const ImportId& id, ledger::Epoch epoch, size_t first,
+                            const Done& done) {
+  store_.put(kDoneTable, encode(id, epoch, wallet::ordered_key(first)), encode(done));
 }
 
 }  // namespace pledger::service

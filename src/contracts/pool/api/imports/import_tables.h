@@ -3,6 +3,7 @@
 
 #include "base/slicer.h"
 #include "contracts/pool/api/imports/import.h"
+#include "ledger/recovery.h"
 #include "wallet/store/store.h"
 
 namespace pledger::service {
@@ -36,10 +37,20 @@ class ImportTables {
   Result<uint64_t> entered(const Import& import) const;
   void set_entered(const ImportId& id, uint64_t requests);
 
-  // A bit for each request of the slice from `first` that is known to have committed for good.
+  // A row that the wallet could no longer take when its turn came.
+  struct TurnedAway {
+    ImportId import;
+    uint32_t row = 0;  // Its number.
+    std::string why;
+  };
+  void put(const TurnedAway& row);
+  Result<std::vector<TurnedAway>> turned_away() const;
+
+  // A bit for each request of the slice from `first` that has committed, and that nothing but a
+  // recovery can undo. So the bits hold for one epoch.
   using Done = std::array<uint64_t, kSliceRows / 64>;
-  Result<Done> done(const ImportId& id, size_t first) const;
-  void set_done(const ImportId& id, size_t first, const Done& done);
+  Result<Done> done(const ImportId& id, ledger::Epoch epoch, size_t first) const;
+  void set_done(const ImportId& id, ledger::Epoch epoch, size_t first, const Done& done);
 
  private:
   wallet::Store& store_;

@@ -1,11 +1,16 @@
 #include "contracts/pool/api/imports/imports.h"
 
+#include <absl/hash/hash.h>
+
 #include <ranges>
 
 #include "base/check.h"
 #include "contracts/pool/api/upgrade/imports_upgrade.h"
 #include "contracts/pool/api/wiring.h"
 #include "contracts/pool/wallet/engine.h"
+#include "notes/ref.h"
+#include "service/api/orders.h"
+#include "wallet/requests/spellings.h"
 
 namespace pledger::service {
 namespace {
@@ -25,19 +30,33 @@ Result<std::vector<sheets::Row>> whole_slice(const Imports::Rows& rows, size_t f
   return slice;
 }
 
+size_t spelling_of(const std::string& ref) { return absl::HashOf(notes::letters_and_digits(ref)); }
+
+void add_spellings(Imports::BySpelling& all, std::span<const sheets::Row> rows, size_t index) {
+  for (const sheets::Row& row : rows) all.emplace(spelling_of(row.request.ref), index++);
+}
+
 }  // namespace
 
 Result<> Imports::load() {
   PLEDGER_TRY(upgrade_imports(wallet_.store()));
   auto imports = tables_.all();
   PLEDGER_TRY(imports);
+  const auto turned_away = tables_.turned_away();
+  PLEDGER_TRY(turned_away);
+  for (const auto& [id, row, why] : *turned_away) turned_away_[{id, row}] = why;
   std::ranges::stable_sort(*imports, {}, &Import::entered_ms);
   for (const Import& import : *imports) {
     if (import.is_retry) retries_[file_of(import.id)] = import.id;
     const auto entered = tables_.entered(import);
     PLEDGER_TRY(entered);
     if (*entered == import.requests()) continue;
-    entering_[import.id] = {import, *entered};
+    Entering& file = entering_[import.id] = {import, *entered};
+    for (size_t first = *entered; first < import.requests(); first += ImportTables::kSliceRows) {
+      const auto rows = tables_.slice(import.id, first);
+      PLEDGER_TRY(rows);
+      add_spellings(file.by_spelling, *rows, first);
+    }
     answered_.push_back(import.id);
     wallet_.when_ready(lifetime_.guard([this, id = import.id] { enter_later(id); }));
   }
@@ -83,6 +102,7 @@ void Imports::save_some(std::unique_ptr<Saving> saving) {
   const auto rest = std::span(saving->rows).subspan(saving->saved);
   const auto some = rest.first(std::min(rest.size(), kRowsSavedAtOnce));
   tables_.put_rows(saving->import.id, some, saving->saved);
+  add_spellings(saving->by_spelling, some, saving->saved);
   saving->saved += some.size();
   if (some.size() == rest.size()) return end_saving(*saving);
   wallet_.store().in_next_slice(lifetime_.guard(
@@ -97,7 +117,8 @@ void Imports::end_saving(Saving& saving) {
     tables_.put(saving.import);
     tables_.put_source(id, saving.source);
     if (saving.import.is_retry) retries_[file_of(id)] = id;
-    size_t& rows = (entering_[id] = {saving.import}).rows.emplace(saving.rows.size());
+    entering_[id] = {.import = saving.import, .by_spelling = std::move(saving.by_spelling)};
+    size_t& rows = entering_[id].rows.emplace(saving.rows.size());
     for (size_t at = 0; at < saving.rows.size(); ++at)
       rows -= sheets::begins_pair(saving.rows, at) ? 1 : 0;
     enter_later(id);
@@ -110,6 +131,11 @@ void Imports::end_saving(Saving& saving) {
 
 void Imports::answer_early(Entering& file) {
   if (std::ranges::count(answered_, file.import.id) == 0) answered_.push_back(file.import.id);
+  // A stop that is entered after the answer must rank after these rows.
+  const auto switches_a_line = [](const sheets::Sum& sum) {
+    return is_switch(sum.operation) || sum.operation == pool::Operation::terms;
+  };
+  if (std::ranges::any_of(file.import.sums, switches_a_line)) return;
   for (Task& task : std::exchange(file.waiting, {})) task();
 }
 
@@ -122,6 +148,22 @@ std::optional<Imports::Progress> Imports::progress(const ImportId& id) const {
 std::vector<ImportId> Imports::being_entered() const {
   const auto ids = std::views::keys(entering_);
   return {ids.begin(), ids.end()};
+}
+
+Result<std::vector<wallet::Request>> Imports::unentered_like(const wallet::Request& request) const {
+  std::vector<wallet::Request> found;
+  for (const auto& [id, file] : entering_) {
+    const auto [begin, end] = file.by_spelling.equal_range(spelling_of(request.ref));
+    for (const auto& [spelling, index] : std::ranges::subrange(begin, end)) {
+      if (index < file.entered) continue;
+      const auto rows = tables_.slice(id, index);
+      PLEDGER_TRY(rows);
+      const pool::LedgerRequest& row = rows->at(0).request;
+      if (wallet::are_spelt_alike(notes::plain_ref(request.ref), notes::plain_ref(row.ref)))
+        found.push_back(to_wallet(row));
+    }
+  }
+  return found;
 }
 
 Result<std::vector<Import>> Imports::newest(size_t limit,
@@ -157,12 +199,13 @@ Imports::Rows Imports::rows_in(std::vector<sheets::Row> rows) {
 }
 
 void Imports::walk(const Call::Ptr& call, Rows rows, Pairs pairs, Visit visit, Context::Slice done,
-                   size_t first) {
+                   std::optional<ImportId> saved, size_t first) {
   const auto slice = whole_slice(rows, first);
   if (!slice) return call->send_error(slice.error());
   bool goes_on = true;
   for (std::span rest = *slice; goes_on && !rest.empty();) {
-    const auto row = look_up(pairs == Pairs::whole ? rest : rest.first(1), 0);
+    const auto row = saved ? look_up(*saved, first + slice->size() - rest.size(), rest)
+                           : look_up(pairs == Pairs::whole ? rest : rest.first(1));
     if (!row) return call->send_error(row.error());
     goes_on = visit(*row);
     rest = rest.subspan(row->is_pair ? 2 : 1);
@@ -173,7 +216,7 @@ void Imports::walk(const Call::Ptr& call, Rows rows, Pairs pairs, Visit visit, C
   }
   context_.in_next_slice(call, [=, this, rows = std::move(rows), visit = std::move(visit),
                                 done = std::move(done), next = first + slice->size()]() mutable {
-    walk(call, std::move(rows), pairs, std::move(visit), std::move(done), next);
+    walk(call, std::move(rows), pairs, std::move(visit), std::move(done), saved, next);
     return Result<>();
   });
 }
@@ -182,10 +225,30 @@ Result<std::optional<RequestState>> Imports::look_up(const sheets::Row& row) con
   return context_.approvals.find(filing_name(to_wallet(row.request)));
 }
 
-Result<WholeRow> Imports::look_up(std::span<const sheets::Row> rows, size_t index) const {
+Result<WholeRow> Imports::look_up(const ImportId& id, size_t index,
+                                  std::span<const sheets::Row> rows) const {
+  auto whole = look_up(rows);
+  PLEDGER_TRY(whole);
+  // A payment's other answer may have taken the reference after this one failed.
+  if (is_answer(whole->row.request.operation) && whole->ending() == Ending::conflict) {
+    auto own = find_answer(context_, name_of(to_wallet(whole->row.request)));
+    PLEDGER_TRY(own);
+    whole->state = std::move(*own);
+  }
+  if (const auto why = turned_away_.find({id, whole->row.number}); why != turned_away_.end())
+    whole->why_turned_away = why->second;
+  // Until a retry's row is entered, its reference shows the round before.
+  const auto file = entering_.find(id);
+  const bool is_ahead =
+      file != entering_.end() && file->second.import.is_retry && index >= file->second.entered;
+  if (is_ahead || whole->why_turned_away) whole->state.reset();
+  return whole;
+}
+
+Result<WholeRow> Imports::look_up(std::span<const sheets::Row> rows) const {
   const auto& engine = wallet_.contract<pool::Engine>();
-  const bool is_pair = sheets::begins_pair(rows, index);
-  WholeRow whole{rows[is_pair ? index + 1 : index], is_pair};
+  const bool is_pair = sheets::begins_pair(rows, 0);
+  WholeRow whole{rows[is_pair ? 1 : 0], is_pair};
   auto pay = look_up(whole.row);
   PLEDGER_TRY(pay);
   std::optional<RequestState>& state = whole.state = std::move(*pay);
@@ -196,7 +259,7 @@ Result<WholeRow> Imports::look_up(std::span<const sheets::Row> rows, size_t inde
   if (!is_pair || !state || !engine.may_try_again(*state)) return whole;
 
   // The draw has the reason for a failure, or may itself be what is in the way.
-  const auto draw = look_up(rows[index]);
+  const auto draw = look_up(rows.front());
   PLEDGER_TRY(draw);
   if (!*draw) return whole;
   const auto last_try = wallet_.find_last_try((*draw)->request.operation, (*draw)->request.ref);
@@ -227,7 +290,7 @@ void Imports::enter_later(const ImportId& id, Duration delay) {
     const bool is_its_turn = &first == &file;
     if (!is_its_turn && !is_held_up_) return enter_later(id, kBetweenLooks);
     // Every error here passes: the wallet is catching up, is full, or waits for disk space.
-    if (is_its_turn) is_held_up_ = !enter_some(file);
+    if (is_its_turn) is_held_up_ = !enter_what_fits(file);
     const bool is_whole = file.entered == file.import.requests();
     if (!is_whole && !is_held_up_) return enter_later(id);
     std::vector<Task> waiting = std::exchange(file.waiting, {});
@@ -242,7 +305,30 @@ void Imports::enter_later(const ImportId& id, Duration delay) {
   loop_.after(delay, lifetime_.guard([this, enter] { wallet_.store().in_next_slice(enter); }));
 }
 
-Result<> Imports::enter_some(Entering& file) {
+// A wallet may have less room than a whole slice takes.
+Result<> Imports::enter_what_fits(Entering& file) {
+  for (size_t most = ImportTables::kSliceRows;; most /= 2) {
+    Result<> entered = enter_some(file, most);
+    if (entered || entered.error().code != "too_many_pending" || most == 1) return entered;
+  }
+}
+
+// Time or a recovery can spoil a row after any check of its file. A repeat needs no check.
+void Imports::turn_away_if_spoilt(const ImportId& id, const sheets::Row& row, bool try_again) {
+  const auto& engine = wallet_.contract<pool::Engine>();
+  const wallet::Follower& follower = wallet_.follower();
+  if (!wallet_.ready() || follower.self() == nullptr) return;
+  const Result<> fits = engine.check(*follower.head(), *follower.self(), to_wallet(row.request));
+  if (fits || fits.error().code == "catching_up" || fits.error().code == "storage") return;
+  const auto state = look_up(row);
+  if (!state) return;
+  const bool is_repeat = *state && ending_of(row.request, **state) != Ending::conflict &&
+                         !(try_again && engine.may_try_again(**state));
+  if (!is_repeat && turned_away_.try_emplace({id, row.number}, fits.error().message).second)
+    tables_.put(ImportTables::TurnedAway{id, row.number, fits.error().message});
+}
+
+Result<> Imports::enter_some(Entering& file, size_t most) {
   const Import& import = file.import;
   auto rows = whole_slice(rows_of(import.id), file.entered);
   PLEDGER_TRY(rows);
@@ -258,22 +344,25 @@ Result<> Imports::enter_some(Entering& file) {
   const auto ask_for = [&](const sheets::Row& row) -> wallet::Order& {
     return orders.emplace_back(wallet::order_of(to_wallet(row.request), import.clerk));
   };
-  for (size_t index = 0; index < rows->size(); ++index) {
+  size_t index = 0;
+  for (; index < std::min(rows->size(), most); ++index) {
     const bool is_pair = sheets::begins_pair(*rows, index);
     const sheets::Row& row = (*rows)[is_pair ? ++index : index];
     for (; above != open->end() && above->number < row.number; ++above) ask_for(*above);
     const Result<bool> is_done =
         import.is_retry ? has_moved_on(import, file.entered + index, row) : true;
     PLEDGER_TRY(is_done);
+    turn_away_if_spoilt(import.id, row, /*try_again=*/!*is_done);
+    if (turned_away_.contains({import.id, row.number})) continue;
     wallet::Order& order = ask_for(row);
     order.is_pair = is_pair;
     order.try_again = !*is_done;
     if (is_orphan) order.entered_ms = import.entered_ms;
   }
-  std::for_each(above, open->end(), ask_for);
+  if (index == rows->size()) std::for_each(above, open->end(), ask_for);
   PLEDGER_TRY(context_.approvals.enter_many(std::move(orders), file_of(import.id)));
-  file.origin_read = origin_read;
-  tables_.set_entered(import.id, file.entered += rows->size());
+  if (index == rows->size()) file.origin_read = origin_read;
+  tables_.set_entered(import.id, file.entered += index);
   return {};
 }
 

@@ -1,6 +1,8 @@
 // Entering the rows of uploaded files, and looking them up.
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <deque>
 
 #include "contracts/pool/api/imports/import_tables.h"
@@ -15,8 +17,10 @@ struct WholeRow {
   // Whatever holds its reference now. A payment that waits for a draw's approval awaits that too,
   // and has no clerk then.
   std::optional<RequestState> state{};
+  std::optional<std::string> why_turned_away{};  // It then has no state, and counts as refused.
 
   std::optional<Ending> ending() const {
+    if (why_turned_away) return Ending::refused;
     return state ? ending_of(row.request, *state) : std::nullopt;
   }
 };
@@ -37,17 +41,22 @@ class Imports {
       : context_(context), loop_(context.loop), wallet_(context.wallet), tables_(wallet_.store()) {}
   Result<> load();
 
+  // The indexes of a file's rows, by a hash of the letters and digits of their references.
+  using BySpelling = absl::btree_multimap<size_t, uint32_t>;
   struct Saving {
     Import import;
     std::vector<sheets::Row> rows;
     Source source;
     Callback<Result<std::optional<Import>>> done;
     size_t saved = 0;
+    BySpelling by_spelling{};
   };
   // Saves and enters the rows, unless an import has its id already. `done` gets that one.
   void begin_once(Saving saving);
   // The files that are saved, and of which the desk lacks some rows.
   std::vector<ImportId> being_entered() const;
+  // Their rows that the desk lacks, and whose references are spelt like this request's.
+  Result<std::vector<wallet::Request>> unentered_like(const wallet::Request& request) const;
   struct Progress {
     size_t requests_entered = 0;
     size_t rows = 0;  // Of the whole file, where a draw-and-pay is one.
@@ -63,11 +72,12 @@ class Imports {
   Rows rows_of(const ImportId& id) const;
   static Rows rows_in(std::vector<sheets::Row> rows);
   // Looks up each row in order, in slices of work for `call`, and then runs `done`. The first slice
-  // runs at once.
+  // runs at once. Give `saved` if they are the rows of that import.
   void walk(const Call::Ptr& call, Rows rows, Pairs pairs, Visit visit, Context::Slice done,
-            size_t first = 0);
-  // The row that begins at `index`.
-  Result<WholeRow> look_up(std::span<const sheets::Row> rows, size_t index) const;
+            std::optional<ImportId> saved = {}, size_t first = 0);
+  // The row with which `rows` begin. It is at `index` of the import.
+  Result<WholeRow> look_up(const ImportId& id, size_t index,
+                           std::span<const sheets::Row> rows) const;
   // Whether the row awaits approval, and a decision on its file may take it. That must not reach a
   // colleague's request, a pair of which the row is one half, or a plain payment in place of a
   // pair.
@@ -87,6 +97,7 @@ class Imports {
     std::vector<Task>
         waiting{};  // Each runs once all is entered, or the wallet can take no more now.
     std::optional<size_t> rows{};
+    BySpelling by_spelling{};
   };
 
   Result<bool> needs_saving(const Saving& saving) const;
@@ -94,12 +105,16 @@ class Imports {
   void end_saving(Saving& saving);
   void enter_later(const ImportId& id, Duration delay = {});
   void answer_early(Entering& file);
-  Result<> enter_some(Entering& file);
+  Result<> enter_what_fits(Entering& file);
+  Result<> enter_some(Entering& file, size_t most);
+  void turn_away_if_spoilt(const ImportId& id, const sheets::Row& row, bool try_again);
   Result<std::vector<sheets::Row>> open_rows_among(std::vector<sheets::Row>& rows,
                                                    const ImportId& retry, size_t& read) const;
   Result<bool> has_moved_on(const Import& retry, size_t index, const sheets::Row& row) const;
   // Whatever holds the row's reference now.
   Result<std::optional<RequestState>> look_up(const sheets::Row& row) const;
+  // The same for the row with which `rows` begin, which may be a pair.
+  Result<WholeRow> look_up(std::span<const sheets::Row> rows) const;
 
   Context& context_;
   Loop& loop_;
@@ -110,6 +125,7 @@ class Imports {
   // Those whose upload was answered before they were whole, or before the start. They go first.
   std::deque<ImportId> answered_;
   std::map<wallet::FileId, ImportId> retries_;
+  std::map<std::pair<ImportId, uint32_t>, std::string> turned_away_;  // As in ImportTables.
   bool is_held_up_ = false;  // The desk refused the last slice.
   Lifetime lifetime_;
 };

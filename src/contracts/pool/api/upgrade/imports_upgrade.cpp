@@ -105,6 +105,7 @@ Result<> make_wires_whole(wallet::Store& store, Import import) {
 }  // namespace
 
 Result<> upgrade_imports(wallet::Store& store) {
+  PLEDGER_TRY(store.clear({"import_done.1"}));  // It was a cache, and could be wrong.
   ImportTables tables(store);
   const auto imports = tables.all();
   PLEDGER_TRY(imports);
