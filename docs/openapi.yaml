@@ -709,7 +709,7 @@ paths:
                 counterparty: {type: string}
                 details: {properties: {due: {$ref: "#/components/schemas/Date"}}}
                 different: *different
-                try_again: {type: boolean, description: "After a return or a failed payment it pays afresh, to any bank. It draws afresh only if the earlier draw's cash is gone when its turn comes, and until then `draw` shows that earlier one. For more than an untouched draw it fails with `conflict`, or is refused with `no_cash` if that shows only in its turn."}
+                try_again: {type: boolean, description: "After a return or a failed payment it pays afresh, to any bank. It draws afresh only if the earlier draw's cash is gone when its turn comes, and until then `draw` shows that earlier one. For more than an untouched draw it is refused with `no_cash`."}
                 after_receipt: *after-receipt
       responses:
         "200":

@@ -35,6 +35,7 @@ The payment still waits, and falls with the draw, if that awaits approval or is 
 ## What is left
 
 - A retry for more than its untouched draw is refused. Drawing only the difference would be better, but the ledger's readers know a pair by its equal amounts.
+  We tried answering `conflict` at its entry (044ac56e). That was the old guess again, and the model found outcomes that depended on waiting in 4% of its histories.
 - A retry with part of its cash draws its whole amount again. The remainder is spare cash, which can be repaid.
 - An open retry that release 0.5 had entered as a payment becomes a pair at the upgrade. If it had been approved as a payment and its cash then goes, it draws with that approval.
 - Another copy's repayment can be on its way beside the retry, as [before](one-judge.md#the-races-that-remain). That is the model's one excuse for a retry that pays without its cash.
@@ -42,4 +43,5 @@ The payment still waits, and falls with the draw, if that awaits approval or is 
 ## Tests that changed
 
 Three scenes of the model and two tests of the wallet expected `no_cash` for a retry whose cash had gone, which was the bug. They now require a new draw in the payment's transaction, or its refusal on a stopped line.
-The model had let a retry draw, or be refused, whenever its cash *might* have been spent. It now works that cash out by itself, allows `no_cash` only for a larger amount, and plays one clerk's history twice, with and without waiting.
+The model had let a retry draw, or be refused, whenever its cash *might* have been spent. It now works that cash out by itself, excuses `no_cash` only for a larger amount, and plays one clerk's history twice, with and without waiting.
+It also counts an invoice's cash as a limit, so a draw may wait for a held repayment that would dip into it (seed 7103656). Their order decides whether the retry draws.

@@ -32,15 +32,6 @@ std::optional<std::string> why_not_taken(const pool::Engine& engine, const walle
   return "the line at this bank has only " + to_string(engine.most_on_line(bank)) + " available";
 }
 
-// The judge would refuse it, but could not say what to do.
-bool exceeds_untouched_draw(const Context& context, const wallet::Request& pay,
-                            const RequestState& draw) {
-  const auto& [operation, ref, drawn, to, round, details] = draw.request;
-  return status_of(draw) == Status::committed && pay.amount > drawn &&
-         engine_of(context).cash_of(ref) >= drawn &&
-         !context.wallet.find_unsealed(to_wallet(Operation::repay), ref);
-}
-
 using MaybeState = std::optional<RequestState>;
 
 // Halves that were two requests have two receipts, and the caller may name either.
@@ -114,11 +105,6 @@ Result<> enter_pair(Context& context, const Call::Ptr& call, const DrawAndPay& a
   if (!is_new_draw && (is_new_pay || !repeats_a_retry) &&
       !same_content((*draw)->request, asked.draw))
     return refuse(**draw, kOtherContent);
-  if (is_new_pay && *draw && exceeds_untouched_draw(context, asked.pay, **draw)) {
-    return refuse(**draw,
-                  "less was drawn under this reference, and that cash is still there: pay no more "
-                  "than that, or repay it first");
-  }
   if (is_new_draw && *draw && *pay && !(*pay)->outcome &&
       engine.record_of((*pay)->request)->saved.after) {
     return fail("catching_up", "the last payment is still being withdrawn; try again in a moment");

@@ -29,11 +29,21 @@ bool is_drawn(const wallet::Wallet& wallet, const pool::Pair& pair) {
          engine.cash_of(pay->request.ref) >= std::min(draw->request.amount, pay->request.amount);
 }
 
+bool exceeds_its_draw(const wallet::Wallet& wallet, const pool::Pair& pair) {
+  const auto draw = wallet.find(pair.draw.operation, pair.draw.ref).value_or(std::nullopt);
+  return draw && draw->request.amount < pair.pay.amount;
+}
+
 void add_pair(const wallet::Wallet& wallet, const pool::Pair& pair, json& view) {
   view["pair"] = {{"attempt", pair.pay.round},
                   {"counterparty", wallet.contract<pool::Engine>().name_of(pair.pay.to.value())},
                   {"drawn", is_drawn(wallet, pair)}};
-  if (view.value("/reason/code"_json_pointer, "") != "no_room") return;
+  const std::string code = view.value("/reason/code"_json_pointer, "");
+  if (code == "no_cash" && exceeds_its_draw(wallet, pair)) {
+    view["reason"]["message"] =
+        "Less was drawn under this reference. Pay no more than that, or repay it and try again.";
+  }
+  if (code != "no_room") return;
   view["reason"]["message"] =
       wallet.catalogue().refusal(pair.pay.operation, to_wallet(pool::Outcome::no_room))->message;
 }

@@ -128,9 +128,9 @@ TEST_F(RetriedPair, APlainPaymentIsJudgedInItsTurnThoughItsClerksDrawIsStillOpen
 
 TEST_F(RetriedPair, AnotherAmountDrawsNothingWhileTheCashIsThere) {
   have_returned("400");
-  EXPECT_EQ(finance("500")["error"]["code"], "conflict");
-  ASSERT_EQ(call("enterer", "POST /v1/requests", order("repay", "INV", "900")).status, 202);
-  EXPECT_EQ(finance("500")["pay"]["reason"]["code"], "no_cash");
+  json reason = finance("500")["pay"]["reason"];
+  EXPECT_EQ(reason["code"], "no_cash");
+  EXPECT_THAT(reason.dump(), ::testing::HasSubstr("repay it"));
   for (const bool is_repeat : {false, true}) {
     json answer = finance("300");
     EXPECT_EQ(json({answer["pay"]["status"], answer["pay"]["repeat"], answer["draw"]["conflict"]}),
