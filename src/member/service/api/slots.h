@@ -16,7 +16,7 @@ class Slots {
 
   Result<Slot> take(long count = 1) const {
     Slot slot(taken_.get(), [taken = taken_, count](const void*) { *taken -= count; });
-    if ((*taken_ += count) <= count_ || count == 0) return slot;
+    if (taken_->fetch_add(count) + count <= count_ || count == 0) return slot;
     return fail("busy", "the wallet is busy with other calls of this kind: try again in a moment");
   }
 
