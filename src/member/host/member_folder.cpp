@@ -60,7 +60,7 @@ Result<MemberSeed> MemberFolder::create(const notes::Seed& seed,
                                         const service::Repair& administrator,
                                         const fs::path& store) const {
   if (exists()) return fail("name_taken", "a member has this label already");
-  const MemberSeed made{seed, seal(host_seed_, as_bytes(notes::export_seed(seed)))};
+  MemberSeed made{seed, seal(host_seed_, as_bytes(notes::export_seed(seed)))};
   PLEDGER_TRY(install(made, store, [&](const MemberFolder& staged) -> Result<bool> {
     if (!store.empty()) PLEDGER_TRY(service::check_backups_store(staged.data(), seed));
     PLEDGER_TRY(staged.reset_administrator(seed, administrator));
@@ -149,10 +149,8 @@ Result<MemberFolder::Restored> MemberFolder::restore(std::optional<MemberSeed> s
 Result<bool> MemberFolder::restore_from(const fs::path& backup, const MemberSeed& seed) const {
   if (is_missing(backup / kStoreFile) && !is_missing(backup)) return false;
   return install(seed, backup / kStoreFile, [&](const MemberFolder& staged) -> Result<bool> {
-    const auto is_whole = [&] {
-      return service::check_backups_store(staged.data(), seed.seed).has_value();
-    };
-    if (!is_whole() && !is_whole()) return false;
+    const auto check = [&] { return service::check_backups_store(staged.data(), seed.seed); };
+    if (!service::passes_in_two_tries(check)) return false;
     PLEDGER_TRY(staged.note_last_backup(service::time_of_backup(backup.filename()).value()));
     return true;
   });

@@ -76,6 +76,10 @@ Result<> begin_backup(const fs::path& data, ByteView sealed_seed, const fs::path
       .map_error([](const Error& error) { return Error{"storage", error.message}; });
 }
 
+bool passes_in_two_tries(const std::function<Result<>()>& check) {
+  return check().or_else([&](const Error&) { return check(); }).has_value();
+}
+
 Result<> check_restorable(const Config& config, const fs::path& folder) {
   PLEDGER_TRY(check_is_alone(config.data));
   Config restored = config;
@@ -126,9 +130,8 @@ Result<std::optional<BackupFolder::Sighting>> BackupFolder::last_if_whole(
   const Sighting seen{all->back(),
                       {static_cast<int64_t>(file.st_dev), static_cast<int64_t>(file.st_ino),
                        file.st_size, file.st_ctim.tv_sec, file.st_ctim.tv_nsec}};
-  // One failed read is no damage, but a block that never reads is.
-  const auto is_whole = [&] { return check_backups_checksum(last, seed).has_value(); };
-  return seen == known || is_whole() || is_whole() ? std::optional(seen) : std::nullopt;
+  const auto check = [&] { return check_backups_checksum(last, seed); };
+  return seen == known || passes_in_two_tries(check) ? std::optional(seen) : std::nullopt;
 }
 
 Result<> BackupFolder::add(const fs::path& source, uint64_t unix_time_ms, size_t kept,

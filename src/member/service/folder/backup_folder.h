@@ -16,6 +16,9 @@ std::optional<uint64_t> time_of_backup(const std::string& name);
 Result<> begin_backup(const std::filesystem::path& data, ByteView sealed_seed,
                       const std::filesystem::path& folder);
 
+// For a check of a backup. One failed read is no damage, but a block that never reads is.
+bool passes_in_two_tries(const std::function<Result<>()>& check);
+
 // Whether the backup in `folder` may take the place of this wallet's data, which may be lost. It
 // must be whole, open with the passphrase and be this party's, and the wallet must be in no group.
 Result<> check_restorable(const Config& config, const std::filesystem::path& folder);
