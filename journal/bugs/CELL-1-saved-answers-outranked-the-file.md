@@ -17,11 +17,12 @@ Answers that 0.5 made up for an inherited profile look like a clerk's, and stay 
 **Tests.** These failed with the reader of 0.5: `Months.AFileGivesTheSameRequestsWithAProfileAsWithATruthfulClerkAndNone`, `Profiles.AUnitDoesNotOutliveAnyTitleThatItWasGivenWith`, `Profiles.ANewTitleOfKnownWordsAsksWhereTheOperationIsSaved`,
 `Profiles.AnEqualInstalmentIsNoLineOfAnInvoice`, `Profiles.AnInheritedOneAnswersNothingThatNoClerkSaw`, `OddRows.ASavedSkipHoldsOnlyNearItsNumbers`, `Rates.AnAnswerHoldsOnlyForLikeNumbersUnderLikeHeadings` and `DueDates.ASavedOrderEndsOnceAFileContradictsIt`.
 
-**The tester of the fix** upgraded wallets in which the real 0.5 and 0.4 had entered files, and gave a wallet 720 made-up files of changing months. None ended it, and none asked again once entered. Three things were wrong, and are repaired.
+**The tester of the fix** upgraded wallets in which the real 0.5 and 0.4 had entered files, and gave a wallet 720 made-up files of changing months. None ended it, and none asked again once entered. Four things were wrong, and are repaired.
 
 - The fix saved an answer for each neighbourhood of plain numbers. With 6,000 scattered references the profile passed 32 KiB and lost all its answers, so next month's credit notes were drawn with no question. Scattered numbers are now one neighbourhood, and a profile that is too large gives up its skips and units last. Tests: `OddRows.AProfileDoesNotGrowWithTheNumbersOfItsFile` and `ImportProfilesTest.OneThatIsTooLargeStillKeepsRowsOut`.
 - A skip of 150 cheques' numbers became over 100 questions next month, which refused the file. Test: `OddRows.ASkipOfScatteredNumbersHoldsForTheirSeries`. Such a skip now holds for the whole series, as in 0.5.
 - An order that was saved for `08-04-2028` read `28-04-08` as a day in 2008. The year's length is evidence now, and no saved order gives a day before 2020. Test: `DueDates.ASavedOrderHoldsNeitherForAShorterYearNorForADayLongPast`.
+- A sheet named `Refunds 1` passed for a spreadsheet's own name, and was drawn. Now only `Sheet1` does, so a change to `Hoja 1` asks once. Test: `Workbook.ASheetWithAWordAndAOneMayBeAnotherReport`.
 
-Each test failed first. A sheet named `Refunds 1` still passes for a spreadsheet's own name, such as `Hoja 1`, since only a list of words could tell them apart.
+Each test failed first.
 As second reader: `Profiles.AnInheritedOneAnswersNothingThatNoClerkSaw` is stricter than the test that it replaced, which expected this bug.

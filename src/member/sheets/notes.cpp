@@ -140,9 +140,9 @@ void Notes::look_at_title(const std::string& where, std::string_view text, bool 
 }
 
 // Spreadsheets name a new sheet with one word of their own language and a 1, so one word alone is
-// taken to be a known one.
+// taken to be a known one. A new one may still ask, since "Refunds 1" has that form too.
 void Notes::look_at_sheet(const std::string& name) {
-  static const RE2 kDefault(R"([\pL\pM]+ ?1)");
+  static const RE2 kDefault("Sheet ?1");
   const std::string where = "The sheet's name";
   std::vector<std::string> words = words_in(fold(name));
   if (words.size() > 1 || may_give_a_unit(name) || may_unmake_a_row(fold(name))) {

@@ -322,6 +322,21 @@ TEST(Workbook, ASheetsNameMayGiveItsUnit) {
   EXPECT_THAT(asked(zipped(parts)), HasSubstr("sheet's name"));
 }
 
+TEST(Workbook, ASheetWithAWordAndAOneMayBeAnotherReport) {
+  const auto named = [](const char* name) {
+    auto parts = parts_of("<row>" + text("Invoice No") + text("Amount") + "</row><row>" +
+                              text("A-1") + number("5") + "</row>",
+                          {});
+    absl::StrReplaceAll({{"March", name}}, &parts["xl/w.xml"]);
+    return zipped(parts);
+  };
+  const std::string first = named("Hoja 1");
+  const ReadOptions known{.profiles = {sheet_of(first, answering({}, first)).value().profile}};
+  EXPECT_EQ(code_of(first, known), "accepted");
+  EXPECT_EQ(code_of(named("Sheet1"), known), "accepted");
+  EXPECT_THAT(insisted_on(named("Refunds 1"), known), HasSubstr("Refunds 1"));
+}
+
 TEST(Workbook, ARowThatWasPastedIntoOneCellIsNamed) {
   const std::string top = absl::StrReplaceAll(kTop, {{"<row>", "<row>" + text("Date")}});
   EXPECT_THAT(failure(workbook(top + draw(text("") + text("A"), number("1")) + "<row>" +
