@@ -510,7 +510,7 @@ paths:
                       properties:
                         time: *time
                         entry: {enum: [grant, release, payment, payout, return, payback, stop, resume, cut, write-off,
-                                       terms, extension, reversal, cancellation, write-back, refund]}
+                                       terms, extension, reversal, cancellation, write-back, refund, set-off]}
                         ref: &text-or-null {type: [string, "null"]}
                         id: {type: [string, "null"], description: Of the payment or the payback.}
                         amount: {$ref: "#/components/schemas/Amount"}
@@ -524,6 +524,7 @@ paths:
                       interest: {$ref: "#/components/schemas/Amount"}
                       fees: {$ref: "#/components/schemas/Amount"}
                   paid: *charges
+                  unallotted: *charges  # The part of `paid` that is on no loan, if there is any.
                   closing: {$ref: "#/components/schemas/LineAmounts"}
             text/csv:
               schema: {type: string}
@@ -2619,7 +2620,7 @@ components:
         invoice: {type: string, description: "Or else its payment's `ref`. The answer has `loan`."}
         interest: {$ref: "#/components/schemas/Amount", description: What a payback's wire paid beside its amount.}
         fees: {$ref: "#/components/schemas/Amount", description: Likewise.}
-        wired: {$ref: "#/components/schemas/Amount", description: "In place of a payback's amount, interest and fees, which the answer has."}
+        wired: {$ref: "#/components/schemas/Amount", description: "In place of a payback's amount, interest and fees, which it gets when it commits. Until then its `amount` is this sum too, and may be restated."}
         payback: {type: string, description: "For `reverse`, the payback's id. The wallet fills it in."}
     Row:
       allOf: [{$ref: "#/components/schemas/Content"}]
@@ -2792,7 +2793,7 @@ components:
       additionalProperties: false
     Loan:
       required: [id, ref, member, "on", status, principal, repaid, outstanding, value_date, due, days_overdue,
-                 rate, basis, late_margin, interest, interest_paid, fee, fee_paid, owed]
+                 rate, basis, late_margin, interest, interest_paid, fee, fee_paid, owed, beyond_terms]
       properties:
         id: {type: string, description: Its payment's.}
         ref: *text-or-null
@@ -2813,6 +2814,7 @@ components:
         fee: {$ref: "#/components/schemas/Amount"}
         fee_paid: {$ref: "#/components/schemas/Amount"}
         owed: {$ref: "#/components/schemas/Amount", description: The wire that would settle it on that day.}
+        beyond_terms: {$ref: "#/components/schemas/Amount", description: "Interest and fees that were paid beyond what it charges. They lower `owed`, unless it charges none of that kind."}
     PaymentStatus:
       description: Only one that is `awaiting` can be accepted. One that is `returning` goes back unasked.
       enum: [awaiting, returning, accepted, returned]

@@ -127,11 +127,12 @@ export function loansScreen(session, signal) {
     after = place;
     refresh();
   };
+  // The day is each loan's own, wherever the reader is, so the books are those of its end everywhere.
   // A coming day shows the loans as they will stand if nothing more is paid.
   const queries = () => {
     const { day, status, side, member, ...rest } = filters.values();
-    const { from, until } = periodOf(day, day);
-    const whole = { side, member, until: ifPast(until), on: from && !ifPast(from) ? day : "" };
+    const end = periodOf(day, day).from && new Date(`${day}T24:00-12:00`).toISOString();
+    const whole = { side, member, until: ifPast(end), on: day };
     return { whole, listed: { ...whole, ...rest, status: status === "any" ? "" : status } };
   };
   const saveButton = (path, part) =>

@@ -67,34 +67,33 @@ void send_ageing(const Call::Ptr& call, const AgeingQuery& query, const BookMome
                {"count", ageing.lines.size()}});
   for (int week = 0; week < Ageing::kWeeks; ++week) {
     json& view = rest["maturities"].emplace_back(tally_json(ageing.weeks.at(week)));
-    view["due_from"] = to_string(ageing.today + 7 * week);
+    view["due_from"] = to_string(week == 0 ? ageing.first_due : ageing.today + 7 * week);
     view["due_until"] = to_string(ageing.today + 7 * (week + 1));
   }
   send(JsonDownload(call, "lines", rest));
 }
 
 Ageing empty_ageing(const AgeingQuery& query, const BookMoment& moment) {
-  return {query.on.value_or(pool::date_at(moment.unix_time_ms, {}))};
+  return {moment.viewpoint(query.on).day_at({})};
 }
 
 Result<> age_spells(Context& context, const Call::Ptr& call, const AgeingQuery& query,
                     const BookMoment& moment, const pool::OpenLoans& open) {
   const auto ended = moment.ended_spells(open);
   PLEDGER_TRY(ended);
-  const auto day_at = [on = query.on, time_ms = moment.unix_time_ms](pool::UtcOffset offset) {
-    return on ? *on : date_at(time_ms, offset);
-  };
+  const pool::Viewpoint viewpoint = moment.viewpoint(query.on);
   Ageing ageing = empty_ageing(query, moment);
   for (const auto& [account, loans] : open.of_lines(query.accounts.is_lent, query.accounts.other)) {
     for (const auto& [turn, brief] : loans) {
       if (moment.includes(brief))
-        ageing.add(account.other, brief.outstanding, turn.due(), day_at(brief.offset));
+        ageing.add(account.other, brief.outstanding, turn.due(), viewpoint.day_at(brief.offset));
     }
   }
   auto step = [=, ageing = std::move(ageing), rest = *ended](wallet::Storage& storage) mutable {
     const Result<bool> goes_on = rest.read_some(storage, [&](const pool::Spell& spell) {
       if (!query.accounts.has(spell.account)) return;
-      ageing.add(spell.account.other, spell.outstanding, spell.turn.due(), day_at(spell.offset));
+      ageing.add(spell.account.other, spell.outstanding, spell.turn.due(),
+                 viewpoint.day_at(spell.offset));
     });
     if (goes_on && !*goes_on) send_ageing(call, query, moment, ageing);
     return goes_on;
@@ -107,7 +106,7 @@ ReadingStep age_loans(const Call::Ptr& call, const AgeingQuery& query, const Boo
   return [=, ageing = empty_ageing(query, moment),
           rest = query.accounts.keys()](wallet::Storage& storage) mutable {
     const auto visit = [&](const pool::Loan& loan) {
-      const auto now = standing_of(loan, {moment.until_ms, moment.unix_time_ms, query.on});
+      const auto now = standing_of(loan, moment.viewpoint(query.on));
       if (now && now->outstanding > notes::Amount{}) {
         ageing.add(loan.account.other, now->outstanding, now->due, now->day);
       }

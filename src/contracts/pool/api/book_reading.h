@@ -30,9 +30,13 @@ struct BookMoment {
   nlohmann::json heading = nlohmann::json::object();
 
   bool is_present() const { return heading.empty(); }
+  pool::Viewpoint viewpoint(std::optional<pool::Date> on = {}) const {
+    return {until_ms, unix_time_ms, on};
+  }
   // Whether the spells of this moment are the open loans of that day, if one is given.
   bool has_spells_for(std::optional<pool::Date> on) const {
-    return !on || on >= pool::date_at(unix_time_ms, {pool::UtcOffset::kMostMinutes});
+    return !on || on >= pool::date_at(unix_time_ms, {pool::UtcOffset::kMostMinutes}) +
+                            pool::kMostDaysAhead;
   }
   bool includes(const pool::OpenLoans::Brief& open) const {
     return is_present() || open.since_ms < until_ms;

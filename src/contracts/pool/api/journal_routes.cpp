@@ -48,7 +48,7 @@ class Journal final : public PeriodReport {
           to_string(posting.kind), posting.account.other, posting.ref);
 
     const pool::Parts paid = parts_paid_by(posting);
-    const Charge principal = Charge::of(posting.change_of_paid_out());
+    const Charge principal = Charge::of(posting.change_of_loans());
     debit(kLoansAccount, principal);
     debit(kInterestOwed, Charge::of(-paid.interest));
     debit(kFeesOwed, Charge::of(-paid.fees));

@@ -66,7 +66,7 @@ Result<LineQuery> read_line_query(Input in) {
 
 json lines_json(const ListedLines& lines, const LineQuery& query, const BookMoment& moment) {
   const auto view_of = [&](const ListedLine& one) {
-    json view = line_json(one.line, one.account.is_lent, moment.unix_time_ms);
+    json view = line_json(one.line, one.account.is_lent, moment.viewpoint().last_ms());
     view["member"] = moment.name_of(one.account.other);
     return view;
   };
@@ -79,7 +79,7 @@ json lines_json(const ListedLines& lines, const LineQuery& query, const BookMome
       view["borrowed"].push_back(view_of(one));
       continue;
     }
-    totals += LineAmounts(one.line, moment.unix_time_ms);
+    totals += LineAmounts(one.line, moment.viewpoint().last_ms());
     const std::string& name = moment.name_of(one.account.other);
     if (query.only != nullptr && query.only(one.line) <= 0) continue;
     if (!query.search.empty() && in_any_case(name).find(query.search) == std::string::npos)

@@ -53,8 +53,10 @@ class LineStatement final : public PeriodReport {
   void add(const Posting& posting) override {
     open();
     line_ = posting.after;
+    const bool is_set_off = posting.change_of_paid_out() != notes::Amount{} &&
+                            posting.change_of_loans() == notes::Amount{};
     const json view{{"time", time_text(posting.unix_time_ms)},
-                    {"entry", to_string(posting.kind)},
+                    {"entry", is_set_off ? "set-off" : to_string(posting.kind)},
                     {"ref", posting.ref.empty() ? json() : json(posting.ref)},
                     {"id", posting.id ? json(to_string(*posting.id)) : json()},
                     {"amount", to_string(posting.amount)},
@@ -82,7 +84,8 @@ class LineStatement final : public PeriodReport {
   }
 
   void add_line(const std::string& name, uint64_t time_ms) {
-    const json& line = summary_[name] = line_json(line_, is_lent_, time_ms);
+    const json& line = summary_[name] =
+        line_json(line_, is_lent_, pool::Viewpoint{time_ms, time_ms}.last_ms());
     if (csv_)
       csv_->add({{"time", time_text(time_ms)}, {"entry", name + " balance"}, {"line", line}});
   }

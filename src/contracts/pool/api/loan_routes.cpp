@@ -109,8 +109,7 @@ Result<> list_open_loans(Context& context, const Call::Ptr& call, const LoanQuer
   }
   const auto is_wanted = [=](const pool::LoanTurn& turn, pool::UtcOffset offset) {
     if (after && !(*after < turn)) return false;
-    const int days =
-        pool::days_overdue(turn.due(), query.on.value_or(date_at(moment.unix_time_ms, offset)));
+    const int days = pool::days_overdue(turn.due(), moment.viewpoint(query.on).day_at(offset));
     return query.accepts(days > 0 ? LoanStatus::overdue : LoanStatus::open, turn.due(), days);
   };
   pool::FirstInTurn first =
@@ -137,7 +136,7 @@ Result<> list_open_loans(Context& context, const Call::Ptr& call, const LoanQuer
       if (!*row) continue;  // It is from after the moment.
       const Result<Loan> loan = decode<Loan>(**row);
       PLEDGER_TRY(loan);
-      const auto standing = standing_of(*loan, {moment.until_ms, moment.unix_time_ms, query.on});
+      const auto standing = standing_of(*loan, moment.viewpoint(query.on));
       if (standing) list.add(*loan, *standing, moment.name_of(account.other));
     }
     list.finish(with_next(moment.heading, query, next_after));
@@ -158,7 +157,7 @@ ReadingStep list_any_loans(const Call::Ptr& call, const LoanQuery& query,
           last = pool::Place()](wallet::Storage& storage) mutable {
     std::optional<pool::Place> next_after;
     const auto visit = [&](const Loan& loan) {
-      const auto now = standing_of(loan, {moment.until_ms, moment.unix_time_ms, query.on});
+      const auto now = standing_of(loan, moment.viewpoint(query.on));
       if (!now || !query.accepts(now->status, now->due, now->days_overdue)) return true;
       if (list.size() == query.limit) {
         next_after = last;

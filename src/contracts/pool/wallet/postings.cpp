@@ -30,6 +30,12 @@ Amount Posting::change_of_paid_out() const {
   return kind == payback || kind == cancellation ? -amount : Amount{};
 }
 
+Amount Posting::change_of_loans() const {
+  const Amount change = change_of_paid_out();
+  if (!is_between_banks) return change;
+  return std::max(Amount{}, after.paid_out) - std::max(Amount{}, after.paid_out - change);
+}
+
 std::string_view to_string(Posting::Kind kind) {
   constexpr std::array<std::string_view, Posting::refund + 1> kNames{
       "grant",    "release",      "payment",    "payout",    "return", "payback",

@@ -54,6 +54,8 @@ struct Posting {
   std::vector<Place> loans;  // Those that a payback now counts for. The loan book fills it in.
 
   Amount change_of_paid_out() const;
+  // Between banks one wire is on both lines, and each has only the part that is not set off.
+  Amount change_of_loans() const;
   bool is_correction() const { return kind == reversal || kind == cancellation; }  // Of loans.
 };
 std::string_view to_string(Posting::Kind kind);

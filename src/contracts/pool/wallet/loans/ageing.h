@@ -33,7 +33,9 @@ struct Ageing {
     Amount overdue;
   };
 
-  Date today;  // The first week begins on it.
+  Date today;  // The weeks count from it.
+  Date first_due =
+      today;  // West of UTC, a loan that was due the day before may not be overdue yet.
   Line total{};
   std::vector<Line> lines{};
   std::array<Tally, kWeeks> weeks{};
@@ -51,7 +53,9 @@ struct Ageing {
       line->ages.at(age).add(outstanding);
       if (age > 0) line->overdue += outstanding;
     }
-    if (due >= today && *due - today < 7 * kWeeks) weeks.at((*due - today) / 7).add(outstanding);
+    if (!due || age > 0 || *due - today >= 7 * kWeeks) return;
+    first_due = std::min(first_due, *due);
+    weeks.at(std::max(0, *due - today) / 7).add(outstanding);
   }
 };
 

@@ -107,7 +107,11 @@ TEST(Interest, AgreesWithExactFractionsOnRandomLoans) {
       repay(loan, below(left + 1), later());
       left -= loan.instalments.back().paid.principal.cents;
     }
-    const LoanStanding standing = standing_of(loan, {.on = later()}).value();
+    const Date on = later();
+    const std::optional<LoanStanding> found = standing_of(loan, {.on = on});
+    ASSERT_EQ(found.has_value(), on >= first) << each;
+    if (!found) continue;
+    const LoanStanding& standing = *found;
     ASSERT_EQ(to_string(standing.interest), exact_interest(loan, standing.day)) << each;
     ASSERT_EQ(to_string(standing.fee),
               in_dollars(loan.amount.cents * cpp_rational(loan.terms->fee.millionths, 1'000'000)));

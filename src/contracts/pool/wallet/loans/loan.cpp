@@ -28,10 +28,10 @@ std::optional<LoanStanding> standing_of(const Loan& loan, const Viewpoint& viewp
     return booked_ms && *booked_ms < viewpoint.known_until_ms;
   };
   const auto is_later = [&](Date date) { return viewpoint.on && date > *viewpoint.on; };
-  if (!is_known(loan.booked_ms) || is_later(loan.first_day())) return std::nullopt;
-  LoanStanding now{.day = viewpoint.on.value_or(date_at(viewpoint.unix_time_ms, loan.offset())),
-                   .principal = loan.amount,
-                   .due = loan.first_due};
+  if (!is_known(loan.booked_ms) || is_later(loan.value_date)) return std::nullopt;
+  const Date accrued_to = viewpoint.on.value_or(date_at(viewpoint.unix_time_ms, loan.offset()));
+  LoanStanding now{
+      .day = viewpoint.day_at(loan.offset()), .principal = loan.amount, .due = loan.first_due};
   for (const Extension& extension : loan.extensions) {
     if (is_known(extension.booked_ms) && extension.step < viewpoint.extended_before)
       now.due = extension.due;
@@ -53,7 +53,7 @@ std::optional<LoanStanding> standing_of(const Loan& loan, const Viewpoint& viewp
       now.repaid += one.paid.principal;
       now.interest_paid += Charge::of(one.paid.interest);
       now.fee_paid += Charge::of(one.paid.fees);
-      accrual.add(one.paid.principal, loan.value_date, std::min(one.value_date, now.day));
+      accrual.add(one.paid.principal, loan.value_date, std::min(one.value_date, accrued_to));
       last_paid = std::max(last_paid, one.value_date);
     }
   }
@@ -65,8 +65,8 @@ std::optional<LoanStanding> standing_of(const Loan& loan, const Viewpoint& viewp
     now.interest = accrual.total();
     now.credit = credit_of(now, terms);
   };
-  accrue(loan.value_date, std::min(last_paid, now.day));
-  if (now.owed() != Charge{}) accrue(last_paid, now.day);  // What a credit has settled stays so.
+  accrue(loan.value_date, std::min(last_paid, accrued_to));
+  if (now.owed() != Charge{}) accrue(last_paid, accrued_to);  // What a credit has settled stays so.
   if (now.outstanding == Amount{}) {
     now.status = LoanStatus::repaid;
     return now;

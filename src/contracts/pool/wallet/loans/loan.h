@@ -36,6 +36,8 @@ struct Extension {
   bool operator==(const Extension&) const = default;
 };
 
+inline constexpr int kMostDaysAhead = 7;  // Of a loan's value date, when it is accepted.
+
 struct Loan {
   Account account;
   Place id;    // Its payment's.
@@ -62,6 +64,12 @@ struct Viewpoint {
   uint64_t unix_time_ms = 0;             // It gives the day, in each loan's own calendar.
   std::optional<Date> on;                // Another day. What has a later value date is left out.
   Place extended_before{UINT64_MAX};     // An extension counts only if its step is before this.
+
+  // A moment that ends at midnight has its last day's interest, and is otherwise of that day.
+  uint64_t last_ms() const {
+    return unix_time_ms - (unix_time_ms == known_until_ms && unix_time_ms > 0 ? 1 : 0);
+  }
+  Date day_at(UtcOffset offset) const { return on.value_or(date_at(last_ms(), offset)); }
 };
 
 enum class LoanStatus : uint8_t { open, overdue, repaid, cancelled };

@@ -16,7 +16,8 @@ Charge interest_due(const Loan& loan, const LoanStanding& on_its_day) {
     paid_later += Charge::of(one.paid.interest);
   }
   const Charge accrued_later =
-      standing_of(loan, {.on = last}).value().interest - on_its_day.interest;
+      standing_of(loan, {.unix_time_ms = late_on(last, loan.offset())}).value().interest -
+      on_its_day.interest;
   const Charge paid = on_its_day.interest_paid - paid_later + paid_later.less(accrued_later);
   return on_its_day.interest.less(paid);
 }

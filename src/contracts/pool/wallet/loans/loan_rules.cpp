@@ -13,7 +13,6 @@ namespace {
 Result<> check_value_date(Operation operation, Date value_date, uint64_t now_ms,
                           bool is_for_later) {
   const int most_days_back = is_for_later ? 367 : 397;
-  constexpr int kMostDaysAhead = 7;
   const Date today = date_at(now_ms, {UtcOffset::kMostMinutes});
   if (today - value_date > most_days_back) {
     return fail("bad_request", "the value date is more than a year ago");
