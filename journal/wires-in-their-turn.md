@@ -21,3 +21,5 @@ The split is checked once more before sending, and the line's serial keeps other
 A transaction with an acceptance holds the next serial up until its seal. So colleagues' acceptances and paybacks no longer share one. That let a wire pass the earlier acceptance of the very loan that it was for, which a story test caught. A wire now keeps its turn among all that books loans on its line.
 
 A wire was first to match a payback in either direction. A call with stated parts would then have been a repeat of a pending wire, and a conflict later. The comparison now runs from what was asked to what is held.
+
+The first 20,001 histories of `loan_sim` had ten failures. A loan that a transaction in flight had paid off still took its turn, so a late wire was refused, or its interest was expected on the wrong loan. With that mended, 20,000 fresh ones had none. The same model fails 69 of the first 100 histories on 0.5.

@@ -322,6 +322,7 @@ class LoansTest(unittest.TestCase):
             self.assertEqual(line.loans()["INV"]["owed"], owed)
             self.assertEqual(self.import_file(line.bank, result.encode()), result)
         line.by_bank("pay", "LARGE", "9000")
+        self.assertEqual(line.loans()["INV"]["outstanding"], "1000.00")  # So it is in a seal.
         with self.assertRaisesRegex(Refusal, "cannot be read"):
             line.bank("previewImport",
                       f"Ref,Type,Amount,To\nLARGE,reverse-payback,0.00,{line.name}\n".encode())

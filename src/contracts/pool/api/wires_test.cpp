@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "service/testing/story.h"
+#include "testing/known_bug.h"
 
 namespace pledger::service::wires_test {
 namespace {
@@ -187,6 +188,38 @@ TEST_F(Wires, OneThatIsBookedLatePassesOverTheLoansThatCameAfterItsDay) {
   EXPECT_EQ(loan(old)["owed"], "60.60");
   EXPECT_EQ(loan(newer)["owed"], "101.00");
   EXPECT_EQ(enter(wire("W", "12.00", on(-10))).json()["repeat"], true);
+}
+
+TEST_F(Wires, ALateOneNeedNotPassALoanThatTheWireBeforeItSettles) {
+  lend("A", 20);
+  lend("B", 20);
+  lend("NEW", 0, day(5));
+  hand_in(wire("W1", "101.00"));
+  hand_in(wire("LATE", "110.00", on(-10)));
+  EXPECT_EQ(split_of("LATE"), "2.00 2.00 106.00");
+}
+
+TEST_F(Wires, ALateOnePassesANewerLoanOnItsWayToTwoOlderOnes) {
+  lend("A", 20);
+  lend("B", 20);
+  lend("NEW", 0, day(5));
+  enter(wire("LATE", "110.00", on(-10)));
+  const testing::KnownBug bug("BOOK-5");
+  EXPECT_EQ(split_of("LATE"), "2.00 2.00 106.00");
+}
+
+TEST_F(Wires, OneThatAnotherCopysAcceptanceOvertakesPaysThatLoan) {
+  lend("A", 20);
+  const std::string sooner = ask_for("SOONER", day(5));
+  hand_in(wire("W", "10.00"));
+  for (auto& relay : network.relays) relay.feed_delay = 2s;
+  loop.run_for(900ms);
+  pool::Plan with_no_notes = ledger.plan(kAlder, {pool::Decision{{accept, sooner, {}, kMill}}});
+  with_no_notes.inputs.clear();
+  with_no_notes.outputs.clear();
+  ASSERT_TRUE(ledger.submit(ledger.prove(kAlder, with_no_notes).value()));
+  const testing::KnownBug bug("BOOK-3");
+  EXPECT_EQ(split_of("W"), "1.00 0.00 9.00");
 }
 
 TEST_F(Wires, OneThatIsReversedCanBeBookedAgainBehindALaterOne) {

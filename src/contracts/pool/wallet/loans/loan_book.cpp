@@ -172,6 +172,11 @@ void LoanBook::in_turn(const Posting& payback, bool pays_charges, const Draft& d
     auto loan =
         changed != draft.changes.end() ? changed->second.after : stored(payback.account, id);
     if (!loan || loan->cancelled_ms || payback.step < loan->step) return true;
+    if (changed != draft.changes.end() && id != details.loan) {
+      // The lists still have a loan that the draft has paid off.
+      const LoanStanding last = final_standing(*loan);
+      if (last.outstanding == Amount{} && !(pays_charges && owes_only_charges(last))) return true;
+    }
     // Instalments with a later value date count too, so that nothing is paid twice.
     const uint64_t time_ms =
         details.value_date ? late_on(*details.value_date, loan->offset()) : payback.unix_time_ms;
