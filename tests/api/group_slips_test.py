@@ -5,7 +5,6 @@ import shutil
 import socket
 import ssl
 import subprocess
-import time
 import tomllib
 import unittest
 from collections.abc import Sequence
