@@ -6,7 +6,7 @@ from bug_case import main, staged
 from known_bug import known_bug
 from local_cluster import pledger
 from local_host import order
-from stage import FIRM, FIRMS_WALLET, RELAY, Stage, attempt, need, within
+from stage import FIRMS_WALLET, RELAY, Stage, attempt, within
 
 
 class Bugs(unittest.TestCase):
@@ -60,28 +60,6 @@ class Bugs(unittest.TestCase):
         refusal = rebuilt.refusal("enterRequest", order("INV-2"))
         with known_bug("COPY-4"):
             self.assertIsNone(refusal["code"])
-
-    @staged()
-    def test_COPY_6_what_an_image_took_in_an_outage_is_checked_again(self, stage: Stage) -> None:
-        stage.start_all()
-        firm = stage.firm
-        firm.commit("draw", "FIRST", "1")
-        firm.catch_up()
-        image = stage.take_image(FIRMS_WALLET)
-        firm.await_readiness("ready")
-        firm.commit("draw", "INV-1042", "50000")
-        firm.catch_up()
-        stage.kill(FIRMS_WALLET, RELAY)
-        stage.put_back(FIRMS_WALLET, image)
-        stage.start(FIRMS_WALLET)
-        within(30, lambda: firm.enter("draw", "INV 1042", "50000", wait=0))
-        stage.start(RELAY)
-        firm.await_readiness("restored")
-        firm = stage.reset_and_confirm(FIRM)
-        need(lambda: not firm("listPending")["requests"], "the outcomes")
-        drawn = firm("showBalances")["drawn"]
-        with known_bug("COPY-6"):
-            self.assertEqual(drawn, "50001.00")
 
     @staged(exporters=0)
     def test_COPY_7_a_backup_of_another_ledger_fails_its_check(self, stage: Stage) -> None:

@@ -1,5 +1,6 @@
 """Open bugs of hosts."""
 
+import json
 import random
 import shutil
 import ssl
@@ -45,6 +46,30 @@ class Bugs(unittest.TestCase):
         refusal = third.refusal("makeExtract", {})
         with known_bug("HOST-5"):
             self.assertIsNone(refusal["code"], refusal)
+
+    @staged("--wallets=1")
+    def test_HOST_5_a_guesser_at_a_clerks_address_keeps_no_known_browser_out(
+            self, stage: Stage) -> None:
+        firm = add_member(stage.start_with_host(linger_ms=120_000))
+        firm("addClerk", {"name": "ana", "roles": ["enter"], "password": PASSWORD})
+        connection = stage.cleanup.enter_context(closing(firm.connect()))
+
+        def sign_in(name: str, cookies: str = "") -> tuple[str | None, str]:
+            connection.request("POST", "/v1/session",
+                               json.dumps({"name": name, "password": PASSWORD}),
+                               {"Content-Type": "application/json", "Cookie": cookies})
+            response = connection.getresponse()
+            given = [each.partition(";")[0] for each in response.headers.get_all("Set-Cookie", [])]
+            return json.load(response).get("error", {}).get("code"), "; ".join(given)
+
+        code, cookies = sign_in("ana")
+        self.assertIsNone(code)
+        codes = []
+        for _ in range(3):
+            any(sign_in("nobody")[0] == "busy" for _ in range(2000))
+            codes.append(sign_in("ana", cookies)[0])
+        with known_bug("HOST-5"):
+            self.assertNotIn("busy", codes)
 
     @staged("--wallets=1")
     def test_HOST_6_a_reset_by_the_sheet_that_got_200_outlasts_an_image(self, stage: Stage) -> None:

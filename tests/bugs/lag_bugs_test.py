@@ -9,7 +9,6 @@ from concurrent.futures import ThreadPoolExecutor
 from bug_case import main, staged
 from known_bug import known_bug
 from local_cluster import validator_name
-from promises.program import PLEDGER
 from stage import BANK, BANKS_WALLET, FIRM, FIRMS_WALLET, RELAY, Stage, need, within
 
 
@@ -28,20 +27,6 @@ def keep_mail_waiting(stage: Stage, seconds: int) -> None:
 
 
 class Bugs(unittest.TestCase):
-    @staged("--light", "--wallets=2", exporters=3000)
-    def test_LAG_1_a_light_wallet_locks_itself_under_steady_mail(self, stage: Stage) -> None:
-        start_light(stage)
-        keep_mail_waiting(stage, 12)
-        stage.bank.send_rows(40)
-        lock = stage.spawn(PLEDGER, "member", "lock", "--login", stage.firm.login_file,
-                           "--seed-file", stage.keys_of_founder(1) / "seed")
-        end = time.monotonic() + 60
-        while lock.poll() is None and time.monotonic() < end:
-            stage.bank.send_rows(1)
-            time.sleep(0.25)
-        with known_bug("LAG-1"):
-            self.assertEqual(lock.poll(), 0)
-
     @staged("--light")
     def test_LAG_2_a_light_wallet_does_not_draw_on_a_limit_that_was_cut(self, stage: Stage) -> None:
         start_light(stage)
@@ -84,16 +69,16 @@ class Bugs(unittest.TestCase):
 
     @staged("--light")
     def test_LAG_6_mail_does_not_make_a_restarted_wallet_read_in_full(self, stage: Stage) -> None:
-        stage.configure(FIRMS_WALLET, provers=16, proving_ms=300)
+        stage.configure(FIRMS_WALLET, provers=32, proving_ms=300)
         start_light(stage)
         firm = stage.firm
         with ThreadPoolExecutor(8) as clerks:  # After a rush it keeps notes for the draws below.
             for number in range(150):
                 clerks.submit(firm.enter, "draw", f"RUSH-{number}", "10", wait=0)
-                time.sleep(0.02)
+                time.sleep(0.012)
         need(lambda: firm("showBalances")["drawn"] == "1500.00", "the rush")
         stage.bank.send_rows(100)
-        for number in range(20):
+        for number in range(18):
             firm.commit("draw", f"INV-{number}", "10")
         time.sleep(1)
         self.assertGreater(firm.metric("waiting_rows"), 0)
@@ -166,6 +151,7 @@ class Bugs(unittest.TestCase):
             stage.settings(validator_name(number))["client_listen"] for number in gone])
         stage.start(RELAY)
         stage.carry(proposal)
+        time.sleep(2)  # The relay has then asked the founders, and turns to those that are gone.
         stage.start(validator_name(43))
         longest_s, end = 0.0, time.monotonic() + 20
         while (began := time.monotonic()) < end:

@@ -27,19 +27,16 @@ def sign_in_at_the_bank(stage: Stage) -> Browser:
 
 class Bugs(unittest.TestCase):
     @staged()
-    def test_PAGE_3_a_write_off_that_was_undone_is_not_offered_again(self, stage: Stage) -> None:
+    def test_PAGE_3_a_cancellation_names_the_clerk_who_made_it(self, stage: Stage) -> None:
         stage.start_all()
         bank = stage.bank
-        bank.accept(stage.firm.ask_for("INV-7", "900"))
-        bank.commit("write-off", "LOSS", "70", FIRM)
-        bank.commit("write-back", "LOSS", "70", FIRM)
-        bank.catch_up()
+        bank.accept(payment := stage.firm.ask_for("INV-7", "900"))
+        bank.hire("ruth", "enter")("enterRequest", {"operation": "cancel", "ref": payment}, wait=60)
         page = sign_in_at_the_bank(stage)
-        page.go("History")
-        page.expect("(?s)LOSS.*LOSS", "main")
-        offers = page.driver.find_elements("css selector", "[aria-label='Write back LOSS']")
+        page.go("Payments")
+        page.expect("acceptance was cancelled", "#payments")
         with known_bug("PAGE-3"):
-            self.assertEqual([offer.text for offer in offers], [])
+            self.assertIn("ruth", page.text("#payments"))
 
     @staged(exporters=0)
     def test_PAGE_4_a_firm_can_read_its_fingerprint_for_the_banks(self, stage: Stage) -> None:

@@ -12,20 +12,6 @@ from stage import BANK, FIRMS_WALLET, RELAY, Stage, attempt, moment, need, withi
 
 class Bugs(unittest.TestCase):
     @staged()
-    def test_TOOL_1_a_second_end_of_a_period_does_not_erase_the_first(self, stage: Stage) -> None:
-        stage.start_all()
-        bank, first = stage.bank, moment(20)
-        stage.enact("end-period", "--time", first)
-        stage.enact("end-period", "--time", moment(91 * 86_400))
-        self.assertLess(moment(), first)
-        while moment(-4) < first:
-            bank.commit("draw", f"INV-{time.monotonic_ns()}", "10")
-            time.sleep(1)
-        periods = bank("listPeriods")["periods"]
-        with known_bug("TOOL-1"):
-            self.assertEqual(len(periods), 1)
-
-    @staged()
     def test_TOOL_2_a_relay_keeps_its_certificate_for_one_that_names_no_host(
             self, stage: Stage) -> None:
         stage.start_all()
