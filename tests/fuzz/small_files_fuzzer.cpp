@@ -23,7 +23,7 @@ void read_invitations(const std::filesystem::path& folder, ByteView bytes) {
   config.common.data = folder;
   const auto file = folder / host::kInvitationsFile;
   PLEDGER_CHECK(write_file(file, bytes) && !host::Invitations(config, kSeed).load());
-  PLEDGER_CHECK(host::write_sealed(file, kSeed, bytes) &&
+  PLEDGER_CHECK(write_file(file, host::seal(kSeed, bytes)) &&
                 host::read_sealed(file, kSeed) == to_bytes(bytes));
   std::ignore = host::Invitations(config, kSeed).load();
 }

@@ -1,4 +1,4 @@
-# A program that had linked could not load
+# BUILD-1: a program that had linked could not load
 
 **Found by** a developer, after adding three lines to a test.
 
