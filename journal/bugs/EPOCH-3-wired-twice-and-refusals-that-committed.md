@@ -1,5 +1,7 @@
 # EPOCH-3: a clerk was told twice to wire, and a refused draw committed
 
+**Fixed in part.** All five of the row's scripts pass. What is left is under "Still open".
+
 **Found by** the testers of recoveries and of known issues.
 
 **How it showed.** `wire.by` was `you` before and after a recovery: when the payer was admitted again under another number, at a wallet that was restored from its seed, and at a second copy that had been off. A draw that was answered `refused` committed once the bank had granted more.
@@ -13,6 +15,6 @@
 
 **Cost.** One small row for each refusal under way, with no further sync. A request that was drafted as a refusal just before a crash and a recovery is refused, even if nobody had been told. At a bank with two copies an administrator must settle each payment that awaited at the act.
 
-**Still open.** If the payment was lost too, a store that never read it takes it for a new one when it comes again. The payment itself would have to say that it is asked again, which needs a new ledger format.
+**Still open.** If the payment was lost too, a store that never read it takes it for a new one when it comes again. The payment itself would have to say that it is asked again, which needs a new ledger format. `NorToWireALostPaymentThatComesAgain` shows it.
 
 **Tests.** `ReplayedRefusal` and `AStoreThatNeverSawTheLostSealsTellsNobodyToWireWhatAwaitedThen`, which were seen to fail without the fix. Only the tester's script shows the bar by name.

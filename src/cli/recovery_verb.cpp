@@ -148,7 +148,7 @@ Result<> draft_act(const RecoveryOptions& options, const fs::path& config_file) 
   const auto reviewed =
       review_recovery(draft_recovery(*config, status->validators, *inquiry), status->charter);
   PLEDGER_TRY(reviewed);
-  if (reviewed->act.findings.is_loss_certain() && !options.accepts_loss) {
+  if (reviewed->act.findings.loses_anything() && !options.accepts_loss) {
     return fail("loss_not_accepted",
                 "nothing was written. Start any validator that holds what would be lost, and draft "
                 "the act there. If there is none, add --accept-loss");

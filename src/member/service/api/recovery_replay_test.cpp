@@ -3,7 +3,9 @@
 
 #include <random>
 
+#include "contracts/pool/wallet/codes.h"
 #include "service/testing/story.h"
+#include "testing/known_bug.h"
 
 namespace pledger::service::recovery_replay_test {
 namespace {
@@ -202,6 +204,66 @@ TEST_F(Replaying, AStoreThatNeverSawTheLostSealsTellsNobodyToWireWhatAwaitedThen
   draw_and_pay("NEW");
   EXPECT_EQ(from_seed.enter("accept", from_seed.payments("awaiting").at(0)["id"])["wire"]["by"],
             "you");
+}
+
+TEST_F(Replaying, NorToWireALostPaymentThatComesAgain) {
+  const ledger::SealNumber kept = now();
+  draw_and_pay("INV-1");
+  ASSERT_EQ(bank.enter("accept", awaiting())["wire"]["by"], "you");
+  recover(kept);
+  Party from_seed(consortium::kAlder, bank);
+  mill.confirm();
+  loop.run_for(20s);
+  json answer = from_seed.enter("accept", awaiting());
+  ASSERT_EQ(answer["status"], "committed");
+  const testing::KnownBug bug("EPOCH-3");
+  EXPECT_EQ(answer["wire"]["by"], "unknown");
+}
+
+TEST_F(Replaying, ASecondRecoveryLosesNothingThatStillWaited) {
+  const ledger::SealNumber kept = now();
+  to_mill("grant", "G", "5");
+  draw_and_pay("INV-1");
+  bank.enter("accept", awaiting());
+  to_mill("pay", "WIRE", "1");
+  const std::multiset<std::string> before = bank.deeds();
+  recover(kept);
+  const ledger::SealNumber kept_again = now();
+  bank.confirm();
+  loop.run_for(20s);
+  recover(kept_again);
+  bank.confirm();
+  mill.confirm();
+  loop.run_for(60s);
+  expect_same(before, bank.deeds());
+}
+
+TEST_P(Replayed, ALoanKeepsItsTermsItsExtensionAndTheSplitOfItsWire) {
+  const ledger::SealNumber kept = now();
+  const auto with = [](const json& details) {
+    return json{{"counterparty", "mill"}, {"details", details}};
+  };
+  const auto in_days = [this](uint64_t days) {
+    return to_string(pool::date_at(loop.unix_time_ms() + days * 86'400'000, {}));
+  };
+  const pool::Details terms{.terms = pool::LineTerms{.fee = {10'000}}};
+  ASSERT_TRUE(bank.context().wallet.enter(
+      wallet::order_of(
+          {to_wallet(pool::Operation::terms), "T", {}, consortium::kMill, 0, pack(terms)},
+          "enterer"),
+      {}));
+  loop.run_for(5s);
+  mill.post("/v1/draw-and-pay", {{"ref", "INV-1"},
+                                 {"amount", "100"},
+                                 {"counterparty", "alder"},
+                                 {"details", {{"due", in_days(30)}}}});
+  const std::string id = awaiting();
+  bank.enter("accept", id);
+  ASSERT_EQ(bank.enter("extend", "E", with({{"loan", id}, {"due", in_days(60)}}))["status"],
+            "committed");
+  ASSERT_EQ(bank.enter("pay", "W", with({{"loan", id}, {"wired", "51"}}))["amount"], "50.00");
+  expect_all_back(kept, GetParam());
+  EXPECT_EQ(bank.get("/v1/loans")["loans"][0]["due"], in_days(60));
 }
 
 TEST_F(Replaying, ADrawWaitsADayForItsGrantAndHoldsNothingUp) {

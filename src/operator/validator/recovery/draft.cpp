@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "ledger/old_disks.h"
+#include "store/coded/catalogue.h"
 #include "store/set_aside.h"
 #include "validator/commit/replay.h"
 #include "validator/recovery/log_tail.h"
@@ -233,6 +234,40 @@ class Drafter {
     return update;
   }
 
+  // An act ends every change that is under way.
+  std::vector<std::string> lapsed_by(const ledger::SetUpdate& update,
+                                     const ledger::ValidatorSet& before) const {
+    const ledger::WantedValidators wanted(setup_.genesis->charter, ledger().sealed_fields());
+    std::vector<std::string> names;
+    for (const ValidatorId id : update.members) {
+      if (id < before.ever().size() && !std::ranges::binary_search(wanted.ids(), id))
+        names.push_back(before.ever()[id].info.name);
+    }
+    for (const ValidatorId id : wanted.ids()) {
+      if (id >= before.ever().size()) names.push_back(wanted.ever()[id].info.name);
+    }
+    return names;
+  }
+
+  // Each disk that is not blank, or is to return, is taken to have its shard of every segment.
+  ledger::SealNumber newest_undecodable(const ledger::SetUpdate& update) const {
+    const auto holders =
+        std::ranges::count_if(update.members,
+                              [this](ValidatorId id) {
+                                const auto witness = testimonies_.find(id);
+                                return witness == testimonies_.end() || !witness->second.blank;
+                              }) -
+        std::ssize(update.admitted);
+    ledger::SealNumber newest = 0;
+    for (store::SegmentIndex index = 0; const auto segment = store::load_segment(disk_, index);
+         ++index) {
+      const store::SegmentPlan& plan = segment->plan;
+      if (plan.first < archive().first() && holders < plan.needed)
+        newest = std::min(plan.last, archive().first() - 1);
+    }
+    return newest;
+  }
+
   Result<RecoveryAct> write_act() {
     const auto certificate = newest_kept();
     PLEDGER_TRY(certificate);
@@ -256,6 +291,8 @@ class Drafter {
     const ledger::SharedSet before = last_that_vouches(*certificate);
     const ledger::SetUpdate update = successors_of(*before);
     PLEDGER_TRY(check_successors(setup_.genesis->charter, *before, update));
+    act.findings.lapsed = lapsed_by(update, *before);
+    act.findings.undecodable = newest_undecodable(update);
     const ledger::Epoch epoch = inquiry_.epoch.value_or(newest_epoch_ + 1);
     if (epoch <= newest_epoch_)
       return fail("bad_epoch", fmt::format("the ledger is in epoch {} already", newest_epoch_));

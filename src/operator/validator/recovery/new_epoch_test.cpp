@@ -134,7 +134,10 @@ TEST(NewEpoch, RebuildsCodedHistoryFromTheSurvivorsShards) {
   const auto history = story.read_feed(8, last);
   disaster.confirm(8);
   for (ValidatorId id = 0; id < 5; ++id) disaster.wipe(id);
-  disaster.install_all(disaster.draft(8));
+  const RecoveryAct act = disaster.draft(8);
+  EXPECT_FALSE(act.findings.loses_anything());
+  EXPECT_THAT(act.findings.lapsed, IsEmpty());
+  disaster.install_all(act);
   disaster.expect_all_kept(0);
   ASSERT_TRUE(story.settle_coding());
   for (ValidatorId id = 5; id < 9; ++id) story.cluster.kill(id);
@@ -150,7 +153,10 @@ TEST(NewEpoch, GoesOnFromSurvivorsThatAreTooFewToVouchOrToRebuildHistory) {
   for (ValidatorId id = 0; id < 7; ++id) disaster.wipe(id);
   story.loop.run_for(12s);
   EXPECT_THAT(story.status(0).needs_recovery.value_or(""), HasSubstr("disks are blank"));
-  disaster.install_all(disaster.draft(8));
+  const RecoveryAct act = disaster.draft(8);
+  EXPECT_GT(act.findings.undecodable, 0U);
+  EXPECT_TRUE(act.findings.loses_anything());
+  disaster.install_all(act);
   ASSERT_TRUE(story.loop.run_until([&] { return story.status(0).serving; }, 60s));
   story.loop.run_for(3s);
   disaster.confirm(0);
@@ -581,6 +587,18 @@ TEST(NewEpoch, AdmitsAValidatorWithNewKeys) {
   }
   disaster.expect_all_kept(3);
   disaster.expect_sound(3);
+}
+
+TEST(NewEpoch, SaysThatItKeepsAValidatorWhoseRemovalWasEnacted) {
+  Story story(6);
+  Disaster disaster(story);
+  story.loop.run_for(3s);
+  disaster.enact(script_of(ledger::ValidatorChange{.remove = {"validator-2"}}, {}));
+  disaster.cut_power(4);
+  story.loop.run_for(1s);
+  const RecoveryAct act = disaster.draft(1);
+  ASSERT_THAT(act.link().update.voters, ElementsAre(0, 1, 2, 3));
+  EXPECT_THAT(act.findings.lapsed, ElementsAre("validator-2"));
 }
 
 TEST(NewEpoch, MayBeginAtAnyMomentOfAChangeOfValidators) {

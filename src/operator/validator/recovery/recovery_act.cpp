@@ -71,6 +71,18 @@ std::string words_for_losses(const Findings& found) {
   if (found.met_bad_proof) {
     text += "REQUESTS ARE LOST: a false proof was ordered, and nothing from there on is kept.\n";
   }
+  if (found.undecodable != 0) {
+    text += fmt::format(
+        "HISTORY IS LOST: too few of these validators hold shards of the seals up to {}. No wallet "
+        "can be restored from its seed, and one that has read a seal which is not kept cannot go "
+        "on.\n",
+        found.undecodable);
+  }
+  if (!found.lapsed.empty()) {
+    text += fmt::format(
+        "AN ENACTED CHANGE OF VALIDATORS LAPSES: the banks must order the change again for {}.\n",
+        fmt::join(found.lapsed, ", "));
+  }
   if (found.other_logs > 0) {
     text += fmt::format(
         "{} of the logs had entries that are not kept. Unless a leader lied, none of "
@@ -84,7 +96,7 @@ std::string words_for_losses(const Findings& found) {
   if (found.could_all_miss_a_commit()) {
     return text + " Whatever only the others held is lost, even if it was confirmed.\n";
   }
-  if (found.is_loss_certain()) return text + "\n";
+  if (found.loses_anything() || !found.lapsed.empty()) return text + "\n";
   return text +
          fmt::format(" Nothing confirmed is lost, unless {} or more of those disks are old.\n",
                      found.logs - minority);
