@@ -14,4 +14,4 @@ And a refusal that a dropped proof has delayed is no longer judged again for gai
 
 **Cost.** Such a refusal can stand on the ledger just after a grant that would have covered it, as one that had already been sent always could. A colleague can wait behind 64 requests of each busy clerk.
 
-**Tests.** Both of `FullLimit.*`, and the model's `judge_sim --grants`. All failed on release 0.5.
+**Tests.** `FullLimit.NoRequestWaitsLong…`, `FullLimit.ABusyClerkAndAFile…` and the model's `judge_sim --grants` all failed on release 0.5. `FullLimit.AQueueOfDraws…` shows what is left, and is expected to fail.

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "contracts/pool/wallet/plan/testing/party.h"
+#include "testing/known_bug.h"
 #include "testing/seeds.h"
 
 namespace pledger::pool::plan {
@@ -26,6 +27,20 @@ TEST(FullLimit, NoRequestWaitsLongBesideAStreamOfGrants) {
     ASSERT_TRUE(party.settle());
     EXPECT_LT(party.longest_wait() / 1.0s, 10) << seed;
   }
+}
+
+// Some grant is always unspent, so no refusal is ever true, and the draws go only as grants come.
+TEST(FullLimit, AQueueOfDrawsEndsSoonThoughEachGrantOfAStreamCoversOne) {
+  Party party;
+  party.open_room(10, 1);
+  for (int grant = 0; grant < 60; ++grant) {
+    for (int draw = 0; grant == 5 && draw < 100; ++draw) party.enter(Operation::draw, 10);
+    party.rehearsal.receive({.room = {10}});
+    party.loop.run_for(300ms);
+  }
+  ASSERT_TRUE(party.settle());
+  const testing::KnownBug known("ANSWER-12");
+  EXPECT_LT(party.longest_wait() / 1.0s, 10);
 }
 
 // The colleagues fill every transaction, and never fall behind themselves.
