@@ -30,7 +30,7 @@ void move_balances(Books& books, const Deed& deed) {
     books.drawn += borrowed;
     books.cash += borrowed;
   }
-  if (operation == pay || operation == return_payment) books.cash += gained;
+  if (operation == pay || operation == return_payment || operation == cancel) books.cash += gained;
   if (operation == grant || operation == release || operation == return_release) {
     books.room += gained;
   }
@@ -50,6 +50,7 @@ void answer_payment(Books& books, const Deed& deed) {
   if (answered.empty()) return;
   senders_line(books, deed).awaiting -= answered.mapped().counted;
   if (deed.operation != Operation::accept) return;
+  if (answered.mapped().is_returning) books.accepted_late[deed.payment] = answered.mapped();
   senders_line(books, deed).paid_out += answered.mapped().amount;
   if (books.is_of_bank && is_bank(deed.other)) {
     pay_back(receivers_line(books, deed), answered.mapped().amount);
@@ -83,6 +84,10 @@ void change_lines(Books& books, const Deed& deed, Amount taken) {
     case Operation::accept:
     case Operation::return_payment:
       return answer_payment(books, deed);
+    case Operation::cancel:
+      books.accepted_late.erase(deed.payment);
+      if (books.is_of_bank && is_bank(deed.other)) receivers.paid_out += deed.amount;
+      return pay_back(senders, deed.amount);
     case Operation::stop:
       senders.is_stopped = true;
       return return_beyond(books, deed, {});

@@ -68,6 +68,7 @@ struct Books {
   std::array<Line, kMemberNames.size()> lent{};
   std::array<Line, kMemberNames.size()> borrowed{};
   std::map<Place, Payment> undecided;
+  std::map<Place, Payment> accepted_late;  // They were returning, and must be cancelled.
   auto operator<=>(const Books&) const = default;
 
   Amount free_room() const;

@@ -39,6 +39,7 @@ void check_unasked(const Step& step) {
   const Books& books = step.first->before;
   const Deed& deed = step.deed;
   require((deed.operation == return_payment && books.is_returning(deed.payment)) ||
+              (deed.operation == cancel && books.accepted_late.contains(deed.payment)) ||
               (deed.operation == return_release && deed.amount <= books.room_to_return) ||
               (deed.operation == release && step.first->ref.starts_with("CUT ")),
           "once", step, "nobody asked for it");
@@ -229,8 +230,9 @@ void check_sightings(const Record& record, const std::vector<Step>& steps) {
     }
     if (event->deed.operation != accept) continue;
     const Step& step = *std::ranges::find(steps, &*event, &Step::last);
-    const bool must_wire =
-        event->has_committed() && step.entry->copy == copy && step.entry->clerk == clerk;
+    const bool must_wire = event->has_committed() &&
+                           !event->before.is_returning(event->deed.payment) &&
+                           step.entry->copy == copy && step.entry->clerk == clerk;
     require(is_told_to_wire == must_wire, "wiring", step,
             fmt::format("{} at copy {} is told {}", clerk, copy + 1, view.at("wire").dump()));
   }
@@ -302,6 +304,11 @@ void check_wait(const Record& record, const Entry& entry) {
 void check_waits(const Record& record) {
   for (const Entry& entry : record.entries) check_wait(record, entry);
   const Books& books = record.books;
+  for (const auto& [place, payment] : books.accepted_late) {
+    if (payment.amount > std::min(books.free_cash(), books.lent.at(payment.other).paid_out))
+      continue;
+    throw Broken{"wiring", "the late acceptance of " + to_string(place) + " was not cancelled"};
+  }
   for (const auto& [place, payment] : books.undecided) {
     const Name answer{accept, to_string(place)};
     const bool has_open_answer = std::ranges::any_of(record.entries, [&](const Entry& entry) {

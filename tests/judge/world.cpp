@@ -75,7 +75,8 @@ void World::read_row(const consortium::Sighting& row) {
     const pool::LedgerRequest& request = decision.request;
     Deed deed{request.operation, request.amount, is_received ? row.sender : request.to.value_or(0),
               is_received};
-    if (answers_a_payment(deed.operation)) deed.payment = pool::parse_place(request.ref).value();
+    if (answers_a_payment(deed.operation) || deed.operation == Operation::cancel)
+      deed.payment = pool::parse_place(request.ref).value();
     if (deed.operation == Operation::pay && is_bank(*request.to)) {
       // The model also asks what a refused payment would have done, so each needs a place.
       deed.payment = is_addressed(decision) ? place : Place{record.events.size(), UINT8_MAX};
