@@ -2666,6 +2666,7 @@ components:
       properties:
         attempt: {type: integer, description: The two halves of one try have the same `ref` and `attempt`.}
         counterparty: {type: string, description: The bank that is to pay out.}
+        details: {$ref: "#/components/schemas/LoanDetails"}
         drawn: {type: boolean, description: "The draw has committed, and its cash has not since been repaid or spent on something else."}
     Wire:
       description: >

@@ -35,7 +35,7 @@ export function describe(request) {
 }
 
 export function particulars({ details }) {
-  const each = ([name, value]) => `${capitalise(name)}: ${value}`;
+  const each = ([name, value]) => `${capitalise(name)}: ${value ?? "none"}`;
   return details && h("div", { class: "detail" }, Object.entries(details).map(each).join(", "));
 }
 

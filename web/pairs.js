@@ -4,7 +4,8 @@
 export function asWhole(request) {
   const { operation, status, pair } = request;
   if (!pair || (operation === "draw" && status === "committed")) return request;
-  return { ...request, operation: "draw-and-pay", counterparty: pair.counterparty };
+  const { counterparty, details = request.details } = pair;
+  return { ...request, operation: "draw-and-pay", counterparty, details };
 }
 
 // For entries of the history, which a filter or the end of a page may have left with one half.

@@ -1,6 +1,14 @@
 // Asking afresh for a request that came to nothing, perhaps with another amount or at another bank.
 import { currentSession } from "./api.js";
-import { answersPayment, contentOf, describe, hasAmount, refOf, status } from "./columns.js";
+import {
+  answersPayment,
+  contentOf,
+  describe,
+  hasAmount,
+  particulars,
+  refOf,
+  status,
+} from "./columns.js";
 import { ask } from "./dialog.js";
 import { button, dayField, field, h, hint, input, select, valuesIn } from "./dom.js";
 import { memberField } from "./filters.js";
@@ -37,6 +45,23 @@ function paybackFields({ wired, interest, fees, value_date: day, loan }) {
   return { shown: [fields, loan && hint(`It goes first to the loan ${loan}.`)], content };
 }
 
+// All of a request's details are sent again, so all are shown. Its dates can be corrected.
+function detailFields(request) {
+  const { due, value_date: day, ...rest } = request.details ?? {};
+  const dates = h(
+    "div",
+    { class: "fields" },
+    due && dayField("Due", "due", due),
+    day && dayField("Value date", "value_date", day),
+  );
+  const content = (amount) => ({
+    amount: hasAmount(request) ? requireAmount(amount) : request.amount,
+    details: request.details ? { ...rest, ...valuesIn(dates) } : undefined,
+  });
+  const others = Object.keys(rest).length > 0 && particulars({ details: rest });
+  return { shown: [(due || day) && dates, others], content };
+}
+
 function openDialog(request) {
   const amount = input("amount", {
     value: money(request.amount),
@@ -47,15 +72,14 @@ function openDialog(request) {
   const to = memberField("To", "counterparty", currentSession().party);
   const counterparty = to.querySelector("input");
   counterparty.value = request.counterparty;
-  const due = request.details?.due && dayField("Due", "due", request.details.due);
   const payback = request.operation === "pay" && paybackFields(request.details ?? {});
+  const details = payback || detailFields(request);
   // It names the failure that the clerk saw, so sending it twice asks afresh only once.
   const send = () =>
     retryHooks.enter({
       ...contentOf(request),
       ...(isPayment && { counterparty: counterparty.value }),
-      ...(due && { details: { ...request.details, due: valuesIn(due).due } }),
-      ...(payback ? payback.content(amount.value) : { amount: requireAmount(amount.value) }),
+      ...details.content(amount.value),
       try_again: true,
       after_receipt: request.receipt?.position,
     });
@@ -66,11 +90,11 @@ function openDialog(request) {
     send,
     isPayment && to,
     hasAmount(request) && field("Amount", amount),
-    due,
-    payback?.shown,
+    details.shown,
     hint(
       request.pair?.drawn
-        ? "Nothing more is drawn. The payment is sent afresh under the same reference."
+        ? "The payment is sent afresh with the cash that was drawn for it. If that cash has been " +
+            "repaid or spent by then, the amount is drawn again."
         : "It is asked afresh under the same reference, and still counts at most once.",
     ),
   );

@@ -37,9 +37,16 @@ export function hasFailed(request) {
   );
 }
 
-// What a member received is not its own to try again.
-export function canBeRetried({ status, undone, received, tried_again: wasRetried }) {
-  if (received || wasRetried) return false;
+// Another copy's entries name no clerk, but the references of these requests give them away.
+function wasUnasked({ entered_by: clerk, operation, ref }) {
+  if (clerk === "(wallet)" || ["refund", "return-release"].includes(operation)) return true;
+  return operation === "repay" && /^PAYBACK P\d+-\d+$/.test(ref);
+}
+
+// What a member received, or its wallet entered by itself, is no clerk's to try again.
+export function canBeRetried(request) {
+  const { status, undone, received, tried_again: wasRetried } = request;
+  if (received || wasRetried || wasUnasked(request)) return false;
   return ["refused", "rejected"].includes(status) || Boolean(undone?.may_try_again);
 }
 

@@ -1,5 +1,6 @@
 #include "contracts/pool/api/pair_views.h"
 
+#include "contracts/pool/rules/details_json.h"
 #include "contracts/pool/wallet/engine.h"
 #include "contracts/pool/wallet/upgrade/pairs_upgrade.h"
 
@@ -38,6 +39,9 @@ void add_pair(const wallet::Wallet& wallet, const pool::Pair& pair, json& view) 
   view["pair"] = {{"attempt", pair.pay.round},
                   {"counterparty", wallet.contract<pool::Engine>().name_of(pair.pay.to.value())},
                   {"drawn", is_drawn(wallet, pair)}};
+  if (!pair.pay.details.empty()) {
+    view["pair"]["details"] = details_json(pool::unpack_details(pair.pay.details).value());
+  }
   const std::string code = view.value("/reason/code"_json_pointer, "");
   if (code == "no_cash" && exceeds_its_draw(wallet, pair)) {
     view["reason"]["message"] =
