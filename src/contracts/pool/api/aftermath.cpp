@@ -86,9 +86,17 @@ void add_aftermath(const pool::Engine& engine, const wallet::HistoryEntry& entry
 }
 
 void add_correction(const pool::Engine& engine, const RequestState& state, json& view) {
-  if (!pool::is_pools(state.request.operation) || state.outcome != wallet::Outcome::committed)
-    return;
+  if (!may_be_undone(state)) return;
   add_undoing(engine.lending().undoing_of(pool::from_wallet(state.request)), view);
+}
+
+bool may_be_undone(const RequestState& state) {
+  if (!pool::is_pools(state.request.operation) || state.outcome != wallet::Outcome::committed)
+    return false;
+  using enum Operation;
+  const Operation operation = pool::from_wallet(state.request.operation);
+  return is_switch(operation) ||
+         std::ranges::count(std::array{pay, accept, write_off, reverse}, operation) > 0;
 }
 
 void when_aftermath_is_known(Context& context, const RequestState& state, bool is_repeat,

@@ -15,6 +15,9 @@ void add_aftermath(const pool::Engine& engine, const wallet::HistoryEntry& entry
 // Adds `undone` if the bank has cancelled, reversed or written back this request of its own.
 void add_correction(const pool::Engine& engine, const RequestState& state, nlohmann::json& view);
 
+// Whether it has committed, and a later seal could change what `add_aftermath` shows.
+bool may_be_undone(const RequestState& state);
+
 // As Plugin::when_presentable. A repeated stop or resumption that no longer holds fails with
 // `undone`.
 void when_aftermath_is_known(Context& context, const RequestState& state, bool is_repeat,

@@ -42,13 +42,14 @@ std::optional<Error> refusal_of(const pool::Payment& payment, const wallet::Requ
                                (is_accepting ? "returned" : "accepted") + by};
 }
 
-Result<Step> step_for(const Context& context, const pool::Payment& payment,
+Result<Step> step_for(const Context& context, const Call& call, const pool::Payment& payment,
                       const wallet::Request& request, const Retry& retry) {
   PLEDGER_TRY(check_answer(engine_of(context).book(), request));
   const auto holder = context.approvals.find(name_of(request));
   const auto own = context.wallet.find_last_of(request.operation, request.ref);
   PLEDGER_TRY(holder);
   PLEDGER_TRY(own);
+  PLEDGER_TRY(retry.check_books(context, call, *own));
   if (!retry.starts_afresh(context, *own)) return Step{.is_repeat = true, .has_holder = true};
   std::optional<Error> refusal = refusal_of(payment, request, *holder);
   return Step{.is_new = !refusal, .has_holder = holder->has_value(), .refusal = std::move(refusal)};
@@ -80,7 +81,7 @@ Result<> enter_answers(Context& context, const Call::Ptr& call, const Answers& a
     }
     requests.push_back(answer_to(*payment, answers.operation));
     requests.back().details = answers.details;
-    const auto step = step_for(context, *payment, requests.back(), answers.retry);
+    const auto step = step_for(context, *call, *payment, requests.back(), answers.retry);
     PLEDGER_TRY(step);
     steps.push_back(*step);
     try_again.push_back(step->is_new);
@@ -103,21 +104,16 @@ Result<> answer(Context& context, const Call::Ptr& call) {
     return fail("bad_request", "`ids` lists from 1 to 1,000 payments");
   }
   PLEDGER_TRY(current_seal(context));
-  Result<> entered = enter_answers(context, call, answers);
-  if (entered || entered.error().code != "not_found") return entered;
-  // The payer may have named a payment that is in no seal yet.
-  return with_fresh_seal(context, call, [&context, call, answers](const wallet::SealView&) {
-    return enter_answers(context, call, answers);
-  });
+  return enter_answers(context, call, answers);
 }
 
 }  // namespace
 
 Routes answer_routes() {
   return {repeatable(with_query(
-              {"POST", "/v1/payments/accept", Role::enter, retrying<answer<Operation::accept>>})),
+              {"POST", "/v1/payments/accept", Role::enter, denying<answer<Operation::accept>>})),
           repeatable(with_query({"POST", "/v1/payments/return", Role::enter,
-                                 retrying<answer<Operation::return_payment>>}))};
+                                 denying<answer<Operation::return_payment>>}))};
 }
 
 }  // namespace pledger::service

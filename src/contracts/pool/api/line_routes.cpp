@@ -81,14 +81,14 @@ void reply_with_pair(Context& context, const Call::Ptr& call, const wallet::Requ
 }
 
 // Nothing is drawn for a payment that could not be made.
-Result<> enter_pair(Context& context, const Call::Ptr& call, const DrawAndPay& asked,
-                    bool has_caught_up = false) {
+Result<> enter_pair(Context& context, const Call::Ptr& call, const DrawAndPay& asked) {
   const pool::Engine& engine = engine_of(context);
   const auto draw = context.approvals.find(name_of(asked.draw));
   const auto pay = context.approvals.find(name_of(asked.pay));
   PLEDGER_TRY(draw);
   PLEDGER_TRY(pay);
   const Retry retry = for_both_halves(asked.retry, *draw, *pay);
+  PLEDGER_TRY(retry.check_books(context, *call, *pay));
   const bool is_new_pay = retry.starts_afresh(context, *pay);
   const bool is_new_draw =
       retry.starts_afresh(context, *draw) || (is_new_pay && *pay && has_served(**draw, **pay));
@@ -118,11 +118,7 @@ Result<> enter_pair(Context& context, const Call::Ptr& call, const DrawAndPay& a
     return {};
   }
   if (const auto why = is_new_pay ? why_not_taken(engine, asked.pay) : std::nullopt) {
-    if (has_caught_up) return fail("over_line", *why);
-    // The bank may have granted more a moment ago.
-    return with_fresh_seal(context, call, [&context, call, asked](const wallet::SealView&) {
-      return enter_pair(context, call, asked, true);
-    });
+    return fail("over_line", *why);
   }
   return enter_and_wait(
       context, *call, asked.pay, is_new_pay, asked.wait,
@@ -156,8 +152,7 @@ Result<> draw_and_pay(Context& context, const Call::Ptr& call) {
 }  // namespace
 
 Routes line_routes() {
-  return {
-      repeatable(with_query({"POST", "/v1/draw-and-pay", Role::enter, retrying<draw_and_pay>}))};
+  return {repeatable(with_query({"POST", "/v1/draw-and-pay", Role::enter, denying<draw_and_pay>}))};
 }
 
 }  // namespace pledger::service

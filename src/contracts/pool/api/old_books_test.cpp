@@ -1,5 +1,6 @@
 // Answers that books which lag would get wrong. The test ledger acts as the party's other copy.
 #include "service/testing/story.h"
+#include "testing/known_bug.h"
 
 namespace pledger::service::old_books_test {
 namespace {
@@ -11,11 +12,7 @@ using enum pool::Operation;
 
 class OldBooks : public ::testing::Test, public TestService {
  protected:
-  explicit OldBooks(notes::MemberId member) : TestService(member) {
-    EXPECT_TRUE(Provenance{.has_place = true}.save(*storage));
-    cut_power_and_restart();
-    wait_until_ready();
-  }
+  explicit OldBooks(notes::MemberId member) : TestService(member) {}
 
   // The wallet can still call the validators, but reads no new seal.
   void cut_off_feed(bool is_cut_off) {
@@ -31,6 +28,9 @@ class OldBooks : public ::testing::Test, public TestService {
 class OrderToWire : public OldBooks {
  protected:
   OrderToWire() : OldBooks(kAlder) {
+    EXPECT_TRUE(Provenance{.has_place = true}.save(*storage));
+    cut_power_and_restart();
+    wait_until_ready();
     ledger.commit(kMill, {pay, "INV", {100}, kAlder});
     loop.run_for(5s);
     id = payments().at(0).at("id");
@@ -135,6 +135,123 @@ TEST_F(OrderToWire, IsNotTakenBackIfAnotherCopyAcceptedAfterTheStop) {
   loop.run_for(20s);
   EXPECT_EQ(payments().at(0)["status"], "accepted");
   EXPECT_EQ(acceptance().json()["wire"]["by"], "unknown");
+}
+
+class Denial : public OrderToWire {};
+
+TEST_F(Denial, OfAPaymentOrLoanWaitsForTheSealsThatMayHoldIt) {
+  cut_off_feed(true);
+  ledger.commit(kAlder, {accept, id, {}, kMill});
+  const std::string next = to_string(pool::Place{ledgers_end()});
+  ledger.commit(kMill, {pay, "NEXT", {100}, kAlder});
+  const json orders{{{"operation", "accept"}, {"ref", next}},
+                    {{"operation", "pay"},
+                     {"ref", "W"},
+                     {"counterparty", "mill"},
+                     {"details", {{"wired", "0.50"}, {"invoice", "INV"}}}},
+                    {{"operation", "cancel"}, {"ref", id}}};
+  for (const json& order : orders) {
+    EXPECT_EQ(call("enterer", "POST /v1/requests", order).code(), "catching_up") << order;
+  }
+  const std::string sheet = "reference,operation,amount,counterparty\n" + next + ",accept,1,mill\n";
+  EXPECT_EQ(send(request_by("enterer", "POST /v1/imports", sheet)).code(), "catching_up");
+  EXPECT_EQ(get("/v1/payments/" + next).code(), "catching_up");
+  EXPECT_EQ(get("/v1/loans/" + id).code(), "catching_up");
+
+  loop.after(1s, [this] { cut_off_feed(false); });
+  EXPECT_THAT(call("enterer", "POST /v1/requests/many", {{"requests", orders}}).text,
+              AllOf(HasSubstr("\"index\":2,\"status\":202"), Not(HasSubstr("error"))));
+  const json unknown{{"operation", "accept"}, {"ref", "P999-0"}};
+  EXPECT_EQ(call("enterer", "POST /v1/requests", unknown).code(), "not_found");
+}
+
+TEST_F(Denial, ThatMustWaitHoldsNoOtherRequestOfItsCallBack) {
+  set_validators(Validator::silent);
+  const json orders{{{"operation", "accept"}, {"ref", "P999-0"}}, service::draw("D", "1")};
+  EXPECT_THAT(
+      call("enterer", "POST /v1/requests/many", {{"requests", orders}}).text,
+      AllOf(HasSubstr("\"index\":0,\"status\":503"), HasSubstr("\"index\":1,\"status\":202")));
+}
+
+// The mill has drawn and paid 1.00.
+class Borrower : public OldBooks {
+ protected:
+  Borrower() : OldBooks(kMill) {
+    const json paid = draw_and_pay().json().at("pay");
+    id = paid.at("payment").at("id");
+    order.update({{"try_again", true}, {"after_receipt", paid.at("receipt").at("position")}});
+    loop.run_for(5s);
+  }
+
+  Response draw_and_pay() { return call("enterer", "POST /v1/draw-and-pay?wait=30", order); }
+  void restart_in_an_outage() {
+    for (auto& relay : network.relays) relay.refuses = true;
+    cut_power_and_restart();
+    loop.run_for(4s);
+    ASSERT_TRUE(context().wallet.is_open());
+  }
+
+  json order{{"ref", "INV"}, {"amount", "1"}, {"counterparty", "alder"}};
+  std::string id;
+};
+
+TEST_F(Borrower, TriesAgainAtAWalletThatHasNotReadTheReturn) {
+  cut_off_feed(true);
+  ledger.commit(kAlder, {return_payment, id, {100}, kMill});
+  loop.after(1s, [this] { cut_off_feed(false); });
+  EXPECT_EQ(draw_and_pay().json()["pay"]["repeat"], false);
+  EXPECT_EQ(payments().size(), 2U);
+}
+
+TEST_F(Borrower, TriesAFilesRowAgainAtAWalletThatHasNotReadItsReturn) {
+  const Response upload =
+      send(request_by("enterer", "POST /v1/imports",
+                      "reference,operation,amount,counterparty\nROW,draw-and-pay,2,alder\n"));
+  loop.run_for(5s);
+  const std::string row = payments().at(0).at("id");
+  cut_off_feed(true);
+  ledger.commit(kAlder, {return_payment, row, {200}, kMill});
+  loop.after(1s, [this] { cut_off_feed(false); });
+  const std::string file = "/v1/imports/" + std::string(upload.json().at("id"));
+  EXPECT_EQ(call("enterer", "POST " + file + "/retry?rows=returned").code(), "");
+}
+
+TEST_F(Borrower, IsNotToldAfterARestartThatAReturnedPaymentAwaits) {
+  const std::string payment = "/v1/requests?operation=pay&ref=INV";
+  ledger.commit(kAlder, {return_payment, id, {100}, kMill});
+  while (!get(payment).json().contains("undone")) loop.run_for(10ms);
+  restart_in_an_outage();
+  EXPECT_EQ(get(payment).code(), "catching_up");
+  EXPECT_EQ(draw_and_pay().code(), "catching_up");
+}
+
+// The store may be an image from before the failure that the caller saw.
+TEST_F(Borrower, CannotTryAgainAtARestartedWalletWithoutNamingTheFailure) {
+  restart_in_an_outage();
+  json again = service::draw("REFUSED", "1");
+  again["try_again"] = true;
+  EXPECT_EQ(call("enterer", "POST /v1/requests", again).code(), "catching_up");
+}
+
+TEST_F(Borrower, SeesNothingThatCommittedAsPendingAfterARestart) {
+  const Response upload =
+      send(request_by("enterer", "POST /v1/imports", "reference,operation,amount\nROW,draw,1\n"));
+  const std::string file = "/v1/imports/" + std::string(upload.json().at("id"));
+  while (get(file).json().at("committed") == 0) loop.run_for(10ms);
+  restart_in_an_outage();
+  for (const std::string& target :
+       {file, file + "/result", std::string("/v1/imports"), std::string("/v1/requests/pending")}) {
+    EXPECT_EQ(get(target).status, 503) << target;
+  }
+}
+
+TEST_F(Borrower, IsNotToldPendingOfWhatACopyUnknownToItHasCommitted) {
+  for (auto& relay : network.relays) relay.refuses = true;
+  ledger.commit(kMill, {pool::Operation::draw, "ELSEWHERE", {100}});
+  restart_in_an_outage();
+  const Response answer = call("enterer", "POST /v1/requests", service::draw("ELSEWHERE", "1"));
+  const pledger::testing::KnownBug known("ANSWER-6");
+  EXPECT_NE(answer.status, 202);
 }
 
 }  // namespace

@@ -129,8 +129,10 @@ bool PoolPlugin::leaves_its_clerk_a_duty(wallet::Operation operation) const {
 
 bool PoolPlugin::awaits_fresh_books(const Context& context, const Call& call,
                                     const RequestState& state) const {
-  return !call.has_fresh_books && leaves_its_clerk_a_duty(state.request.operation) &&
-         state.clerk == call.clerk.name &&
+  if (call.has_fresh_books) return false;
+  // It may have told of a return or a correction just before it stopped, and not have saved that.
+  if (!context.wallet.ready()) return may_be_undone(state);
+  return leaves_its_clerk_a_duty(state.request.operation) && state.clerk == call.clerk.name &&
          wiring_of(context, call, state).by == Wirer::you_if_fresh;
 }
 
@@ -163,7 +165,10 @@ Result<> with_book(Context& context, const Call::Ptr& call,
   PLEDGER_TRY(current_seal(context));
   auto go_on = [&context, call, answer = std::move(answer)](const Result<>& current) {
     const Result<> answered = current.and_then([&]() -> Result<> {
-      if (context.wallet.follower().self() != nullptr) return answer(engine_of(context).book());
+      if (context.wallet.follower().self() != nullptr) {
+        return deny_only_on_fresh_books(
+            context, call, [&context, answer] { return answer(engine_of(context).book()); });
+      }
       return fail("not_a_member", "no member of this ledger has this wallet's seed");
     });
     if (!answered) call->send_error(answered.error());

@@ -178,6 +178,22 @@ Result<> check_fresh(const Context& context, const Call& call) {
   return call.has_fresh_books ? Result<>() : fail(why_behind(context));
 }
 
+bool needs_fresh_books(const Call& call, const Result<>& handled) {
+  constexpr std::array kDenials{"old_books", "not_found", "conflict", "over_line"};
+  return !handled && !call.has_fresh_books &&
+         std::ranges::count(kDenials, handled.error().code) > 0;
+}
+
+Result<> deny_only_on_fresh_books(Context& context, const Call::Ptr& call,
+                                  std::function<Result<>()> attempt) {
+  if (Result<> handled = attempt(); !needs_fresh_books(*call, handled)) return handled;
+  context.fresh_books.await(call, [&context, call, attempt = std::move(attempt)] {
+    const Result<> handled = check_fresh(context, *call).and_then(attempt);
+    if (!handled) call->send_error(handled.error());
+  });
+  return {};
+}
+
 Result<wallet::SharedSeal> current_seal(const Context& context) {
   if (context.wallet.is_open()) return context.wallet.follower().head();
   return fail(why_behind(context));

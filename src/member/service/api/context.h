@@ -94,6 +94,7 @@ struct Context {
 
   const Setup setup;
   Loop& loop;
+  const uint64_t opened_ms = loop.unix_time_ms();
   wallet::Wallet& wallet;
   wallet::Proving& proving;
   const Plugins& plugins;
@@ -133,6 +134,19 @@ Result<> check_not_removed(const Context& context, const Call& call);
 Result<> check_caught_up(const Context& context);
 // Fails likewise unless `call.has_fresh_books`.
 Result<> check_fresh(const Context& context, const Call& call);
+// Whether a seal that the wallet has not read could make this refusal of the call wrong. The code
+// `old_books` says just that, and never reaches a caller.
+bool needs_fresh_books(const Call& call, const Result<>& handled);
+// Runs `attempt`, which must change nothing if it fails. If its error needs fresh books, it runs
+// once more with those, or else the call gets `catching_up`.
+Result<> deny_only_on_fresh_books(Context& context, const Call::Ptr& call,
+                                  std::function<Result<>()> attempt);
+template <auto kHandler>
+Result<> denying(Context& context, const Call::Ptr& call) {
+  return deny_only_on_fresh_books(context, call,
+                                  [&context, call] { return kHandler(context, call); });
+}
+
 // The newest seal. Fails likewise until the wallet is open.
 Result<wallet::SharedSeal> current_seal(const Context& context);
 

@@ -4,10 +4,14 @@ namespace pledger::service {
 
 void FreshBooks::await(const Call::Ptr& call, Task done) {
   constexpr std::chrono::seconds kLongestWait{5};  // Longer than an election.
+  constexpr size_t kMostRowsAwaited = 15;
   if (call->has_fresh_books || !health_.is_ledger_reachable()) return done();
   const uint64_t id = next_waiter_++;
   waiters_[id] = {call, std::move(done)};
-  loop_.after(kLongestWait, lifetime_.guard([this, id] {
+  // A light wallet must first fetch the rows that it knows of, at a fixed pace.
+  const Duration fetching =
+      time_to_fetch(std::min(wallet_.follower().progress().waiting_rows, kMostRowsAwaited));
+  loop_.after(kLongestWait + fetching, lifetime_.guard([this, id] {
     if (auto late = waiters_.extract(id)) late.mapped().done();
   }));
   ask();

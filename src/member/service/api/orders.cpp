@@ -30,26 +30,23 @@ bool Retry::starts_afresh(const Context& context,
          context.wallet.contracts()[contract]->may_try_again(*earlier);
 }
 
+Result<> Retry::check_books(const Context& context, const Call& call,
+                            const std::optional<RequestState>& earlier) const {
+  if (!is_asked || call.has_fresh_books) return {};
+  const bool has_given_every_answer = context.wallet.ready() && context.restore.is_only_copy();
+  const bool knows_the_answer = after_receipt == kAnyReceipt
+                                    ? has_given_every_answer
+                                    : after_receipt < context.wallet.follower().head()->header.end;
+  const bool may_be_undone = earlier && earlier->outcome && earlier->position <= after_receipt &&
+                             !starts_afresh(context, earlier);
+  if (knows_the_answer && !may_be_undone) return {};
+  return fail("old_books", "the wallet may not have read the failure");
+}
+
 Retry read_retry(Input& body) {
   Retry retry{body.flag("try_again")};
   if (body.has("after_receipt")) retry.after_receipt = body.integer("after_receipt");
   return retry;
-}
-
-bool names_unread_receipt(const Context& context, const Input& body) {
-  if (!body.has("after_receipt")) return false;
-  Input copy = body;
-  const Retry retry = read_retry(copy);
-  const auto head = current_seal(context);
-  return head && retry.is_asked && retry.after_receipt >= (*head)->tree.frontier().size;
-}
-
-Result<> after_reading_receipt(Context& context, const Call::Ptr& call,
-                               Result<> (*handler)(Context&, const Call::Ptr&)) {
-  if (!names_unread_receipt(context, body_of(*call))) return handler(context, call);
-  return with_fresh_seal(context, call, [&context, call, handler](const wallet::SealView&) {
-    return handler(context, call);
-  });
 }
 
 Result<RequestName> read_name(const Context& context, Input& input, bool may_be_pair) {

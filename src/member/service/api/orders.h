@@ -13,25 +13,22 @@ Duration read_wait(Input& query);
 
 // A call's wish to ask afresh under a reference that has been used.
 struct Retry {
+  static constexpr ledger::Position kAnyReceipt = INT64_MAX;
+
   bool is_asked = false;
   // The receipt of the failure that the caller saw. A later one is the answer to this very call, so
   // sending it again starts no further round.
-  ledger::Position after_receipt = INT64_MAX;
+  ledger::Position after_receipt = kAnyReceipt;
 
   // Whether the call makes a new request, given the one that holds the reference.
   bool starts_afresh(const Context& context, const std::optional<RequestState>& earlier) const;
+  // Fails with `old_books` if the caller may have seen a failure that this wallet has not read. It
+  // would take the call for a repeat, or start a round that is over.
+  Result<> check_books(const Context& context, const Call& call,
+                       const std::optional<RequestState>& earlier) const;
 };
 // Reads `try_again` and `after_receipt`.
 Retry read_retry(Input& body);
-bool names_unread_receipt(const Context& context, const Input& body);
-// Runs `handler` once the wallet has read as far as the body's `after_receipt`. That may be another
-// copy's receipt, and a wallet that lags would start a round that is over.
-Result<> after_reading_receipt(Context& context, const Call::Ptr& call,
-                               Result<> (*handler)(Context&, const Call::Ptr&));
-template <auto kHandler>
-Result<> retrying(Context& context, const Call::Ptr& call) {
-  return after_reading_receipt(context, call, kHandler);
-}
 
 // Reads `operation` and `ref`, and checks `input`: read its other values first.
 Result<RequestName> read_name(const Context& context, Input& input, bool may_be_pair = false);

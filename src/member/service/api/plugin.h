@@ -87,7 +87,8 @@ class Plugin {
   virtual void add_for_caller(const Context& /*context*/, const Call& /*call*/,
                               const wallet::RequestState& /*state*/,
                               nlohmann::json& /*view*/) const {}
-  // Whether `add_for_caller` would tell the caller to act, which it does only on fresh books.
+  // Whether `add_for_caller` would tell the caller to act, which it does only on fresh books, or
+  // the view could otherwise take back what the wallet has said.
   virtual bool awaits_fresh_books(const Context& /*context*/, const Call& /*call*/,
                                   const wallet::RequestState& /*state*/) const {
     return false;

@@ -34,6 +34,7 @@ Result<> enter_from(Context& context, const Call::Ptr& call, Input body, Duratio
   if (!is_different) PLEDGER_TRY(check_unlike_others(context, *request));
   const auto earlier = retry.is_asked ? find_answer(context, name_of(*request)) : std::nullopt;
   PLEDGER_TRY(earlier);
+  PLEDGER_TRY(retry.check_books(context, *call, *earlier));
   return enter_and_wait(context, *call, *request,
                         retry.is_asked && retry.starts_afresh(context, *earlier), wait,
                         std::bind_front(reply_once_presentable, std::ref(context), call));
@@ -51,19 +52,29 @@ struct Entries {
   std::vector<Input> bodies;
   Duration wait;
   size_t next = 0;
+  bool has_awaited_books = false;
 };
 
 Result<> enter_a_slice(Context& context, const std::shared_ptr<Entries>& entries) {
-  auto& [call, parts, bodies, wait, next] = *entries;
-  const size_t first = std::exchange(next, std::min(bodies.size(), next + Slicer::kRows));
-  for (size_t index = first; index < next; ++index) {
-    const Call::Ptr part = parts.part(index);
-    const Result<> entered = enter_from(context, part, std::move(bodies[index]), wait);
+  const auto go_on = [&context, entries] {
+    context.in_next_slice(entries->call,
+                          std::bind_front(enter_a_slice, std::ref(context), entries));
+  };
+  auto& [call, parts, bodies, wait, next, has_awaited_books] = *entries;
+  for (const size_t end = std::min(bodies.size(), next + Slicer::kRows); next < end; ++next) {
+    const Call::Ptr part = parts.part(next);
+    Result<> entered = enter_from(context, part, bodies[next], wait);
+    if (needs_fresh_books(*part, entered)) {
+      // The later ones wait too, so that all keep their order.
+      if (!std::exchange(has_awaited_books, true)) {
+        context.fresh_books.await(call, go_on);
+        return {};
+      }
+      entered = check_fresh(context, *part);
+    }
     entered ? context.disk_watch.watch(part, wait) : part->send_error(entered.error());
   }
-  if (next < bodies.size()) {
-    context.in_next_slice(call, std::bind_front(enter_a_slice, std::ref(context), entries));
-  }
+  if (next < bodies.size()) go_on();
   return {};
 }
 
@@ -76,11 +87,7 @@ Result<> enter_many(Context& context, const Call::Ptr& call) {
   PLEDGER_TRY(body.check());
   const auto entries = std::make_shared<Entries>(
       Entries{call, CallParts(context.loop, call, bodies.size()), std::move(bodies), *wait});
-  const auto is_ahead = std::bind_front(names_unread_receipt, std::cref(context));
-  if (std::ranges::none_of(entries->bodies, is_ahead)) return enter_a_slice(context, entries);
-  return with_fresh_seal(context, call, [&context, entries](const wallet::SealView&) {
-    return enter_a_slice(context, entries);
-  });
+  return enter_a_slice(context, entries);
 }
 
 // Another copy of the wallet may give the reference to the other operation while the call waits.
@@ -115,14 +122,20 @@ Result<> show(Context& context, const Call::Ptr& call) {
 }
 
 Result<> list_pending(Context& context, const Call::Ptr& call) {
-  return list_open(context, call, context.wallet.pending());
+  const wallet::RecordsByTicket& pending = context.wallet.pending();
+  if (!pending.empty()) {
+    // This fails if the oldest may have had its answer before a restart.
+    const wallet::Request& oldest = pending.begin()->second->request();
+    PLEDGER_TRY(context.wallet.find(oldest.operation, oldest.ref));
+  }
+  return list_open(context, call, pending);
 }
 
 }  // namespace
 
 Routes request_routes() {
   return {repeatable(with_query(
-              {"POST", "/v1/requests", Role::enter, retrying<enter>, kMaxJsonBytes, true})),
+              {"POST", "/v1/requests", Role::enter, denying<enter>, kMaxJsonBytes, true})),
           repeatable(with_query({"POST", "/v1/requests/many", Role::enter, enter_many})),
           with_query({"GET", "/v1/requests", Role::view, show}),
           with_query({"GET", "/v1/requests/pending", Role::view, list_pending})};

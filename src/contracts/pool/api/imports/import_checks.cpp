@@ -14,15 +14,14 @@ namespace {
 
 using MaybeState = std::optional<RequestState>;
 
-constexpr std::chrono::seconds kPatienceForQuorum{5};
-
 bool is_a_switch(const sheets::Row& row) { return is_switch(row.request.operation); }
 
 // Takes the rows that concern it in order, each with whatever holds its reference.
 class Checks {
  public:
-  Checks(const Context& context, const sheets::Sheet& sheet)
+  Checks(const Context& context, Call::Ptr call, const sheets::Sheet& sheet)
       : context_(context),
+        call_(std::move(call)),
         engine_(engine_of(context)),
         sheet_(sheet),
         marked_as_entered_(sheet.marked_as_entered),
@@ -43,13 +42,17 @@ class Checks {
     return chosen;
   }
 
+  bool names_payments_or_loans() const {
+    const notes::Member* self = context_.wallet.follower().self();
+    return self != nullptr && self->role == notes::Role::bank &&
+           std::ranges::any_of(sheet_.rows, [this](const sheets::Row& row) {
+             return is_answer(row.request.operation) || is_about_loans(row);
+           });
+  }
+
   void check(const sheets::Row& row, const MaybeState& state) {
     std::string problem = problem_with(row, state);
-    if (problem.empty() && is_about_loans(row)) {
-      const Result<> fits = complete(row, state);
-      if (!fits) problem = fits.error().message;
-      if (!fits && fits.error().code == "catching_up") delay_ = fits;
-    }
+    if (problem.empty() && is_about_loans(row)) problem = problem_in(complete(row, state));
     if (problem.empty() && row.number == previous_.number) problem = problem_with_pair(state);
     if (!problem.empty()) problems_.try_emplace(row.number, std::move(problem));
     if (!state) note_new(row);
@@ -93,7 +96,13 @@ class Checks {
     return std::ranges::binary_search(marked_as_entered_, row.number);
   }
 
-  std::string problem_with(const sheets::Row& row, const MaybeState& state) const {
+  std::string problem_in(Result<> fits) {
+    if (needs_fresh_books(*call_, fits)) fits = check_fresh(context_, *call_);
+    if (!fits && fits.error().code == "catching_up") delay_ = fits;
+    return fits ? "" : fits.error().message;
+  }
+
+  std::string problem_with(const sheets::Row& row, const MaybeState& state) {
     if (!state && is_marked(row)) {
       return fmt::format(
           "the row is marked as entered, but this wallet has no {} with the reference {}. A "
@@ -102,8 +111,7 @@ class Checks {
           to_string(row.request.operation), sheets::in_quotes(row.request.ref));
     }
     if (!is_answer(row.request.operation)) return "";
-    const Result<> fits = check_answer(engine_.book(), to_wallet(row.request));
-    return fits ? "" : fits.error().message;
+    return problem_in(check_answer(engine_.book(), to_wallet(row.request)));
   }
 
   Result<> complete(const sheets::Row& row, const MaybeState& state) {
@@ -162,6 +170,7 @@ class Checks {
   }
 
   const Context& context_;
+  Call::Ptr call_;
   const pool::Engine& engine_;
   const sheets::Sheet& sheet_;
   std::map<uint32_t, pool::LedgerRequest> completed_;
@@ -177,7 +186,7 @@ class Checks {
 
 void check_each_row(Context& context, const Call::Ptr& call, const sheets::Sheet& sheet,
                     absl::AnyInvocable<Result<>(Objections)> done) {
-  const auto checks = std::make_shared<Checks>(context, sheet);
+  const auto checks = std::make_shared<Checks>(context, call, sheet);
   auto walk = [&context, call, checks, rows = checks->rows_of_concern(sheet.rows),
                done = std::move(done)]() mutable {
     imports_of(context).walk(
@@ -190,12 +199,11 @@ void check_each_row(Context& context, const Call::Ptr& call, const sheets::Sheet
           return checks->finish().and_then(std::move(done));
         });
   };
-  if (std::ranges::none_of(sheet.rows, is_a_switch)) return walk();
-  // Another copy of the wallet may have switched the line. If the ledger is out of reach the file
-  // is taken all the same, since a stop is urgent.
-  context.fresh_seal.await(
-      kPatienceForQuorum,
-      [walk = std::move(walk)](const Result<uint64_t>& /*read*/) mutable { walk(); });
+  if (std::ranges::none_of(sheet.rows, is_a_switch) && !checks->names_payments_or_loans())
+    return walk();
+  // Another copy of the wallet may have switched the line or made the loan. If the ledger is out of
+  // reach, a file with no unknown payment or loan is taken all the same, since a stop is urgent.
+  context.fresh_books.await(call, std::move(walk));
 }
 
 }  // namespace

@@ -61,8 +61,9 @@ void count_next(const std::shared_ptr<Showing>& showing) {
     return showing->answer(std::move(showing->views));
   const Import& import = showing->imports[showing->views.size()];
   pool_of(context).import_counts->count(showing->call, import, [&, showing](const auto& counts) {
-    const Result<> known = check_knows_who_wires(context, *showing->call, counts);
-    if (!known && !showing->is_list) return showing->call->send_error(known.error());
+    const Result<> known = check_can_show(context, *showing->call, import, counts);
+    if (!known && !(showing->is_list && context.wallet.ready()))
+      return showing->call->send_error(known.error());
     showing->views.push_back(import_json(context, *showing->call, import, counts));
     if (showing->views.size() == showing->imports.size()) return count_next(showing);
     context.in_next_slice(showing->call, [showing] {
@@ -78,8 +79,13 @@ bool has_acceptances(const Import& import) {
   return std::ranges::count(import.sums, pool::Operation::accept, &sheets::Sum::operation) > 0;
 }
 
-Result<> check_knows_who_wires(const Context& context, const Call& call,
-                               const ImportCounts::Counts& counts) {
+Result<> check_can_show(const Context& context, const Call& call, const Import& import,
+                        const ImportCounts::Counts& counts) {
+  using enum ImportCounts::Kind;
+  if (import.entered_ms <= context.opened_ms &&
+      counts.rows[pending] + counts.rows[awaiting_bank] + counts.rows[accepted_by_bank] > 0) {
+    PLEDGER_TRY(check_caught_up(context));
+  }
   const bool is_unsure = std::ranges::any_of(counts.acceptances, [&](const auto& each) {
     return who_wires(context, call, each.first.first, each.first.second) == Wirer::you_if_fresh;
   });

@@ -14,9 +14,10 @@ void when_payments_are_known(Context& context, const Call::Ptr& call,
                              std::span<const Import> imports, Task task);
 
 bool has_acceptances(const Import& import);
-// Fails with `catching_up` if only fresh books could tell whether the caller wires one of them.
-Result<> check_knows_who_wires(const Context& context, const Call& call,
-                               const ImportCounts::Counts& counts);
+// Fails with `catching_up` if only fresh books could tell whether the caller wires an acceptance,
+// or if the counts could be behind those that the wallet gave before a restart.
+Result<> check_can_show(const Context& context, const Call& call, const Import& import,
+                        const ImportCounts::Counts& counts);
 
 // Gives `answer` an array with a view of each, once their payments are counted. It answers the
 // call, unless the counting fails. A list does without fresh books, and then counts no acceptance

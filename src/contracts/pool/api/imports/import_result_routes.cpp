@@ -40,7 +40,7 @@ Result<> answer_from_rows(Context& context, const Call::Ptr& call, Reader reader
   PLEDGER_TRY(slot);
   const auto shared = std::make_shared<Reader>(std::move(reader));
   const auto read = [&context, call, shared, import = *import, held = *slot](const auto& counts) {
-    if (const Result<> known = check_knows_who_wires(context, *call, counts); !known) {
+    if (const Result<> known = check_can_show(context, *call, import, counts); !known) {
       return call->send_error(known.error());
     }
     imports_of(context).walk(
@@ -50,7 +50,7 @@ Result<> answer_from_rows(Context& context, const Call::Ptr& call, Reader reader
   };
   when_payments_are_known(context, call, {&*import, 1}, [&context, call, import = *import, read] {
     const bool needs_counts =
-        has_acceptances(import) ||
+        !context.wallet.ready() || has_acceptances(import) ||
         std::ranges::any_of(import.sums, pool::is_switch, &sheets::Sum::operation);
     needs_counts ? pool_of(context).import_counts->count(call, import, read)
                  : read(ImportCounts::Counts{});
@@ -280,18 +280,22 @@ Result<> retry(Context& context, const Call::Ptr& call) {
   if (!std::ranges::includes(known, retry.kinds)) {
     return fail("bad_request", "`rows` lists any of refused, rejected, returned and corrected");
   }
+  if (retry.kinds.contains("returned") && !call->has_fresh_books) {
+    return fail("old_books", "the wallet may not have read a return");
+  }
   return answer_from_rows(context, call, std::move(retry));
 }
 
 }  // namespace
 
 Routes import_result_routes() {
-  return {with_query({"GET", "/v1/imports", Role::view, list_imports}),
-          {"GET", "/v1/imports/{id}", Role::view, show_import},
-          with_query({"GET", "/v1/imports/{id}/setbacks", Role::view, list_rows<is_setback>}),
-          with_query({"GET", "/v1/imports/{id}/approvals", Role::view, list_rows<awaits_approval>}),
-          with_query({"GET", "/v1/imports/{id}/result", Role::view, download}),
-          with_query(without_body({"POST", "/v1/imports/{id}/retry", Role::enter, retry}))};
+  return {
+      with_query({"GET", "/v1/imports", Role::view, list_imports}),
+      {"GET", "/v1/imports/{id}", Role::view, show_import},
+      with_query({"GET", "/v1/imports/{id}/setbacks", Role::view, list_rows<is_setback>}),
+      with_query({"GET", "/v1/imports/{id}/approvals", Role::view, list_rows<awaits_approval>}),
+      with_query({"GET", "/v1/imports/{id}/result", Role::view, download}),
+      with_query(without_body({"POST", "/v1/imports/{id}/retry", Role::enter, denying<retry>}))};
 }
 
 }  // namespace pledger::service

@@ -1,0 +1,20 @@
+# ANSWER-6: answers that rested on old books
+
+**Found by** the tester who recorded clients' calls, and the testers of disks, wallets and known issues.
+
+**How it showed.** At a copy that lagged, or after a restart in an outage, `try_again` for a returned payment got 200 `committed` and paid nothing.
+A payment or loan that had committed was said not to exist. Requests that had been answered `committed` were listed as pending, and a returned payment awaited its bank again.
+
+**Cause.** A wallet answers before it saves, and reads seals later than they commit. Three routes had each guarded one case against that.
+
+**Fix.** An error that an unread seal could make wrong is given only on [fresh books](../fresh-books.md). The handler runs once more with those, or the call gets `catching_up`.
+A `try_again` that would be taken for a repeat is such an error. So is a file's row that names an unknown payment, and a retry of a file's returned rows. The three guards are gone.
+Until a restarted wallet has caught up, it shows nothing that it may have shown further along: the pending list with a request in doubt, an earlier file that was unfinished, or a request that can be undone.
+
+**Cost.** Such a call waits for one Confirm. In an outage it gets 503, even if its id was simply mistyped. A restarted wallet now answers `catching_up` about an acceptance, where it said `unknown`.
+
+**Still open.** A wallet that was off while a second copy was made, and that starts in an outage, answers 202 `pending` for a request that the copy has committed (`known/first_copy_takes_back_a_commit`).
+Its disk and its network are exactly those of a party's only wallet, which must take that request, so no rule can tell the two apart. The request still counts once.
+The only cure is that no restarted wallet takes requests in an outage, and the manual promises that they do.
+
+**Tests.** `Denial.*` and `Borrower.*` in `old_books_test.cpp`.
