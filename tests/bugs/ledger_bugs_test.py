@@ -1,29 +1,53 @@
 """Open bugs of validators, and of recovering the ledger."""
 
+import shutil
 import time
 import unittest
 
 from bug_case import main, staged
 from known_bug import known_bug
 from local_cluster import validator_name
-from stage import BANK, FIRM, Party, Stage, need, within
+from stage import FIRM, FIRMS_WALLET, RELAY, Party, Stage, need, within
 
 
 class Bugs(unittest.TestCase):
-    @staged(validators=5)
-    def test_EPOCH_7_a_request_ends_though_its_contract_was_lost(self, stage: Stage) -> None:
+    @staged("--history-notes=100000", "--whole-history-mib=0", validators=9)
+    def test_EPOCH_5_a_wallet_keeps_its_notes_when_the_history_is_gone(self, stage: Stage) -> None:
         stage.start_all()
-        firm = stage.firm
-        firm.commit("draw", "INV-1", "1")
+        bank, firm, every = stage.bank, stage.firm, stage.validators
+        firm.commit("draw", "INV-1", "1000")
+        stage.draw_until_coded(*every)
+        stage.stop(*every[:2])
+        bank.commit("draw", "LOST", "1")
+        firm.catch_up()
+        stage.kill(*every[2:])
+        for part in every[2:]:
+            shutil.rmtree(stage.folder / part / "data")
+        stage.recover(every, "--accept-loss")
+        stage.await_status()
+        need(lambda: firm("showRecovery")["epoch"] == 1, "the wallet to learn of the act")
+        goes_on = within(20, lambda: firm.enter("draw", "INV-2", "5", wait=5)
+                         and firm("showBalances")["drawn"] == "1005.00")
+        with known_bug("EPOCH-5"):
+            self.assertTrue(goes_on, stage.log(FIRMS_WALLET))
+
+    @staged(validators=5)
+    def test_EPOCH_7_a_restarted_relay_learns_of_a_recovery(self, stage: Stage) -> None:
+        stage.start_all()
+        firm, joiner = stage.firm, validator_name(5)
+        firm.commit("draw", "FIRST", "1")
         with stage.lost_in_a_recovery():
-            stage.enact("deploy", "pledge/2")
-            need(lambda: "pledge/2" in firm("showGovernance")["contracts"], "the contract")
-            firm.commit("pledge", "INV-9", "80000", BANK)
-        firm.await_readiness("recovered")
-        firm.command("wallet", "confirm-recovery", "--yes")
-        pledge = firm("showRequest", operation="pledge", ref="INV-9", wait=15)
+            stage.enact("validators", *stage.make_joiners(5))
+            stage.start(joiner)
+            stage.await_status("--ready=validator-05", "--settled")
+            firm.commit("draw", "INV-1", "100")
+            firm.catch_up()
+            stage.stop(RELAY, joiner)
+        stage.start(RELAY)
+        stage.await_status()
+        has_learnt = within(20, lambda: firm("showRecovery")["epoch"] == 1)
         with known_bug("EPOCH-7"):
-            self.assertNotEqual(pledge["status"], "pending")
+            self.assertTrue(has_learnt, stage.log(RELAY))
 
     @staged("--wallets=1", validators=5)
     def test_EPOCH_8_a_restarted_host_knows_who_must_confirm(self, stage: Stage) -> None:

@@ -305,6 +305,13 @@ class Stage:
     def await_status(self, *conditions: str) -> None:
         pledger("status", "--config", self.status_file, f"--wait={PATIENCE_S}", *conditions)
 
+    def draw_until_coded(self, *validators: str) -> None:
+        """Until they have only shards of the first seals."""
+        folders = [self.folder / part / "data" for part in validators]
+        need(lambda: self.bank.commit("draw", f"INV-{time.monotonic_ns()}", "1")
+             and all(any(data.glob("shard-*")) and not any(data.glob("seals-00000000000[12]"))
+                     for data in folders), "coded history")
+
     @contextmanager
     def lost_in_a_recovery(self) -> Iterator[None]:
         """Two of five validators miss the block. The rest are then lost, and the two recover."""
@@ -316,15 +323,20 @@ class Stage:
         yield
         time.sleep(2)
         self.kill(*most)
-        self.start(few[1])
+        self.recover(few)
+
+    def recover(self, validators: Sequence[str], *options: str) -> None:
+        """They have all stopped, and the first drafts the act with these options."""
+        drafter, *others = validators
+        self.start(*others)
+        need(lambda: all(map(self.status_of, others)), "the other validators")
         act, signature, charter = self.new_path(), self.new_path(), self.folder / "charter"
-        need(lambda: self.status_of(few[1]), "the other survivor")
-        pledger("recovery", "draft", "--config", self.config(few[0]), "--status", self.status_file,
-                "--out", act)
+        pledger("recovery", "draft", "--config", self.config(drafter), "--status", self.status_file,
+                "--out", act, *options)
         pledger("recovery", "sign", act, "--charter", charter, "--keys", self.keys_of_founder(0),
                 "--out", signature)
         pledger("recovery", "enact", act, signature, "--charter", charter)
-        self.stop(few[1])
-        for part in few:
+        self.stop(*others)
+        for part in validators:
             pledger("recovery", "install", act, "--config", self.config(part))
-        self.start(*few)
+        self.start(*validators)

@@ -128,10 +128,8 @@ class Bugs(unittest.TestCase):
     @staged("--whole-history-mib=0", "--history-notes=100000", validators=7, exporters=0)
     def test_TOOL_11_the_audit_notices_a_folder_with_no_shards(self, stage: Stage) -> None:
         stage.start_all()
-        bank, data = stage.bank, stage.folder / stage.validators[0] / "data"
-        need(lambda: bank.commit("draw", f"INV-{time.monotonic_ns()}", "1")
-             and any(data.glob("shard-*")) and not any(data.glob("seals-00000000000[12]")),
-             "coded history")
+        data = stage.folder / stage.validators[0] / "data"
+        stage.draw_until_coded(stage.validators[0])
         stage.stop(stage.validators[0])
         for shard in data.glob("shard-*"):
             shard.unlink()

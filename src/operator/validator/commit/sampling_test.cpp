@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/routes.h"
+#include "testing/known_bug.h"
 #include "validator/testing/recovering.h"
 #include "validator/testing/story.h"
 
@@ -83,6 +84,18 @@ TEST_F(TwoOperatorsLie, OneThatStartsWithTheirSealHearsOfTheHaltBeforeItSigns) {
   ASSERT_TRUE(cluster.disk(2).remove(store::kBadProofName));
   cluster.start(2);
   expect_the_sound_ones_to_refuse();
+}
+
+TEST_F(TwoOperatorsLie, OneThatStartsWithTheirSealAndReachesOnlyThemDoesNotSign) {
+  Cluster& cluster = story_.cluster;
+  ASSERT_NO_FATAL_FAILURE(commit_a_forgery());
+  expect_the_sound_ones_to_refuse();
+  for (const ValidatorId id : {0, 1, 2}) cluster.kill(id);
+  ASSERT_TRUE(cluster.disk(2).remove(store::kBadProofName));
+  cluster.start(2);
+  story_.loop.run_for(10s);
+  const pledger::testing::KnownBug mark("PEER-6");
+  EXPECT_LT(story_.status(2).certified, bad_seal_);
 }
 
 TEST_F(TwoOperatorsLie, ThoseThatHaveHaltedHelpToCommitNothing) {
