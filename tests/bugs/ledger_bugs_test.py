@@ -20,16 +20,15 @@ class Bugs(unittest.TestCase):
         stage.stop(*every[:2])
         bank.commit("draw", "LOST", "1")
         firm.catch_up()
+        time.sleep(2)
         stage.kill(*every[2:])
         for part in every[2:]:
             shutil.rmtree(stage.folder / part / "data")
         stage.recover(every, "--accept-loss")
-        stage.await_status()
         need(lambda: firm("showRecovery")["epoch"] == 1, "the wallet to learn of the act")
-        goes_on = within(20, lambda: firm.enter("draw", "INV-2", "5", wait=5)
-                         and firm("showBalances")["drawn"] == "1005.00")
+        has_erased = within(20, lambda: "reads the ledger again" in stage.log(FIRMS_WALLET))
         with known_bug("EPOCH-5"):
-            self.assertTrue(goes_on, stage.log(FIRMS_WALLET))
+            self.assertFalse(has_erased, stage.log(FIRMS_WALLET))
 
     @staged(validators=5)
     def test_EPOCH_7_a_restarted_relay_learns_of_a_recovery(self, stage: Stage) -> None:

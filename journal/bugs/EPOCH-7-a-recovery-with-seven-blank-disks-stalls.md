@@ -1,0 +1,9 @@
+# EPOCH-7: a recovery with seven blank disks of nine may not commit
+
+**Open. Found by** the author of EPOCH-5's test, as one more form of this bug.
+
+**How it showed.** Seven of nine validators with coded history lost their disks, and all nine installed the act. In two of three runs, and in both on release 0.5, the status then said that the cluster cannot commit, and named no cause. It was watched for 30 s, and once for 120 s, after which the seven were still at seal 1. The survivors logged that too few validators give their shards.
+
+**Cause.** It was not traced. The blank validators seem to wait for history that is gone. All nine were stopped for the installation and started together, within seconds of the draft.
+
+**Test.** `bug_EPOCH_5_*` in `tests/bugs` stages it, but does not wait for a commit. `bug_EPOCH_7_*` has another form: a restarted relay never learns of the act.
