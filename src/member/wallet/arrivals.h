@@ -10,15 +10,17 @@
 
 namespace pledger::wallet {
 
+struct TransferSpot {
+  ledger::Position position = 0;
+  uint8_t index = 0;  // Among its transaction's transfers.
+  auto operator<=>(const TransferSpot&) const = default;
+};
+
 // A transfer is known again by its sender, operation, amount and reference, so pass each with its
 // Contract::lasting_ref. Both kinds of call come in the ledger's order, and for whole transactions.
 class Arrivals {
  public:
-  struct Spot {
-    ledger::Position position = 0;
-    uint8_t index = 0;  // Among its transaction's transfers.
-    auto operator<=>(const Spot&) const = default;
-  };
+  using Spot = TransferSpot;
 
   // The code of an error that another member's wallet may yet mend.
   static constexpr const char* kAwaited = "awaited";
