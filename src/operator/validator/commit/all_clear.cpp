@@ -20,9 +20,10 @@ bool AllClear::has_slept() const { return context_.now() - ticked_at_ > kPatienc
 
 bool AllClear::is_given() const { return unheard_.empty() && !has_slept(); }
 
-void AllClear::tick() {
-  if (has_slept() || !ledger::is_majority(context_.reachable_peers().size() + 1, context_.size()))
-    begin();
+void AllClear::tick(bool has_leader) {
+  const bool is_cut_off =
+      !has_leader && !ledger::is_majority(context_.reachable_peers().size() + 1, context_.size());
+  if (has_slept() || is_cut_off) begin();
   ticked_at_ = context_.now();
   if (ticked_at_ >= give_up_at_) unheard_.clear();
   if (ticked_at_ < ping_at_) return;

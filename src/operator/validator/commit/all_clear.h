@@ -16,7 +16,8 @@ class AllClear {
   // All have answered, or have had time to connect and do so.
   bool is_given() const;
   void heard(ValidatorId peer) { unheard_.erase(peer); }
-  void tick();
+  // One that reaches only its leader is not cut off, and its signature may be needed.
+  void tick(bool has_leader);
 
  private:
   void begin();

@@ -135,7 +135,7 @@ void Certifier::ask(std::optional<ValidatorId> peer) {
 }
 
 void Certifier::tick() {
-  all_clear_.tick();
+  all_clear_.tick(leader_().has_value());
   take_stored();
   sign_due();
   if (!is_waiting() || context_.now() < ask_at_) return;

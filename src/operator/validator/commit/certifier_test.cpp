@@ -39,6 +39,17 @@ TEST(Certifier, NobodySignsASealBeforeItIsSynced) {
   story.cluster.set_hanging(slow[1], Cluster::Thread::archive, false);
 }
 
+TEST(Certifier, FollowersThatReachOnlyTheirLeaderSign) {
+  Story story(5);
+  const ValidatorId leader = story.leader();
+  story.cluster.unlink(story.follower(), story.follower(1));
+  for (const ValidatorId id : {story.follower(2), story.follower(3)}) story.cluster.kill(id);
+  story.loop.run_for(5s);
+  ASSERT_TRUE(is_committed(story.call(leader, story.transaction())));
+  story.loop.run_for(3s);
+  EXPECT_TRUE(serves_its_head_certified(story, leader));
+}
+
 TEST(Certifier, ASealWaitsForNoBroadcastOnceItHasCommitted) {
   Policy slow = tiny_policy();
   slow.order.pace_per_voter = 10ms;

@@ -21,7 +21,7 @@ bool is_undeclared(const RecoveryAct& act, const ledger::SealVote& seal) {
 }
 
 // It may have been answered, and even certified, though no disk has saved the certificate.
-bool has_logged_since_draft(const RecoveryAct& act, const Testimony& log) {
+bool has_unseen_request(const RecoveryAct& act, const Testimony& log) {
   const Findings declared = act.declared();
   if (log.blank || log.epoch != ledger::epoch_of(act.link().update.number) ||
       declared.met_bad_proof)
@@ -74,8 +74,8 @@ bool has_taken_effect(const ledger::ValidatorSet& known, const RecoveryAct& act,
   });
 }
 
-// A log that the drafter never saw may end with entries that never committed. Any that commit
-// later reach the logs of the new voters too, unless the act says that those are too few.
+// A log that the drafter never saw may end with entries that never committed. Any that did
+// are in the logs of the new voters too, unless the act says that those are too few.
 Result<> check_not_stale(const ledger::ValidatorSet& known, const RecoveryAct& act,
                          const Testimonies& testimonies) {
   for (const auto& [id, testimony] : testimonies) {
@@ -84,9 +84,11 @@ Result<> check_not_stale(const ledger::ValidatorSet& known, const RecoveryAct& a
       if (is_undeclared(act, one.seal) && may_be_genuine(known, one))
         return stale(act, name, fmt::format("a certificate of seal {}", one.seal.number));
     }
-    if (std::ranges::binary_search(act.link().update.voters, id) &&
-        has_logged_since_draft(act, testimony))
+    if (!has_unseen_request(act, testimony)) continue;
+    if (std::ranges::binary_search(act.link().update.voters, id))
       return stale(act, name, "logged a request since the draft");
+    if (act.declared().could_all_miss_a_commit())
+      return stale(act, name, "logged a request that may have been confirmed");
   }
   return {};
 }

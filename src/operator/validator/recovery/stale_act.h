@@ -19,6 +19,7 @@ bool has_taken_effect(const ledger::ValidatorSet& known, const RecoveryAct& act,
                       const Testimonies& testimonies);
 // Fails with kLossNotAccepted if a witness holds something that the act neither keeps nor declares
 // lost. That is a certified seal, or a request that a new voter has logged since the draft.
+// If the act was drafted from too few logs to hold every commit, any witness's log counts.
 Result<> check_not_stale(const ledger::ValidatorSet& known, const RecoveryAct& act,
                          const Testimonies& testimonies);
 

@@ -96,6 +96,22 @@ TEST_F(AFalseSnapshot, GivesWayToTheCertifiedSealsIfTooFewSoundPeersAreUp) {
   EXPECT_EQ(story.metric(victim, "snapshots_fetched_total"), 0);
 }
 
+// Release 0.5 answers a roll call in this way.
+TEST_F(AFalseSnapshot, PeersThatHaveTheLedgerButWillNotVouchAreNoReasonForARecovery) {
+  cluster.set_network([this](ValidatorId from, ValidatorId to, ByteView bytes) {
+    const Message message = decode_message(bytes).value();
+    const auto* copies = std::get_if<SealCopies>(&message);
+    if (to == victim && copies != nullptr && copies->first == 0)
+      return tell_victim(from, SealCopies{.last = copies->last});
+    // With no chain to check them by, its seals take a long time.
+    return is_a<ChainCopy>(bytes) ? std::nullopt : std::optional<Duration>(1ms);
+  });
+  story.wipe(victim);
+  EXPECT_FALSE(
+      story.loop.run_until([&] { return story.status(victim).needs_recovery.has_value(); }, 20s));
+  EXPECT_TRUE(story.status(victim).catching_up);
+}
+
 TEST_F(AFalseSnapshot, LeavesALaggardItsOwnNullifiers) {
   cluster.cut_off({victim});
   ASSERT_TRUE(story.fill_seals(story.leader(), 2 * ledger::kWindowSeals));

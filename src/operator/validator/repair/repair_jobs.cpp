@@ -120,20 +120,20 @@ void RepairJobs::receive(ValidatorId from, const SealsWanted& wanted) {
                                           .snapshot_end = stored_->snapshot_end()});
   }
   // The disk's certificate will do, though a new epoch has certified nothing yet.
-  const ledger::SealNumber certified = certificates_->newest().value_or(ledger::Certificate{}).seal.number;
+  const ledger::SealNumber certified =
+      certificates_->newest().value_or(ledger::Certificate{}).seal.number;
   const ledger::SealNumber snapshot = stored_->snapshot_seal();
-  seal_server_.serve(
-      from, wanted,
-      {.last = commits_.replay.head().seal.number,
-       .whole_history = catch_up_.has_whole_history(),
-       .coded_through = commits_.replay.head().coded.through,
-       .snapshot_end = offers_snapshot() ? stored_->snapshot_end() : 0,
-       .snapshot_needs = certified <= snapshot ? snapshot + 1 : 0});
+  seal_server_.serve(from, wanted,
+                     {.last = commits_.replay.head().seal.number,
+                      .whole_history = catch_up_.has_whole_history(),
+                      .coded_through = commits_.replay.head().coded.through,
+                      .snapshot_end = offers_snapshot() ? stored_->snapshot_end() : 0,
+                      .snapshot_needs = certified <= snapshot ? snapshot + 1 : 0});
 }
 
 void RepairJobs::receive(ValidatorId from, SealCopies copies) {
   if (copies.first == kHeadWanted.first) {
-    givers_.heard(from, copies.snapshot_end);
+    givers_.heard(from, copies.snapshot_end, copies.last > commits_.replay.head().seal.number);
     return dead_end_.heard(from, copies.last);
   }
   if (copies.last == 0 && copies.seals.empty()) return catch_up_.receive(from, std::move(copies));

@@ -19,7 +19,8 @@ void SnapshotGivers::call_roll() {
   context_.broadcast(kHeadWanted);
 }
 
-void SnapshotGivers::heard(ValidatorId peer, ledger::Position snapshot_end) {
+void SnapshotGivers::heard(ValidatorId peer, ledger::Position snapshot_end, bool is_ahead) {
+  peers_[peer].is_ahead = is_ahead;
   peers_[peer].snapshot_end = snapshot_end;
   peers_[peer].heard_until = context_.now() + kRollCallLasts;
 }
@@ -40,7 +41,7 @@ bool SnapshotGivers::are_too_few() const {
   const size_t without = std::ranges::count_if(peers_, [&](const auto& one) {
     const auto& [id, peer] = one;
     return context_.phase_of(id) == ledger::Phase::voting && peer.snapshot_end == 0 &&
-           context_.now() < peer.heard_until;
+           !peer.is_ahead && context_.now() < peer.heard_until;
   });
   return without > 0 && context_.size() < 1 + without + vouchers_needed(context_);
 }

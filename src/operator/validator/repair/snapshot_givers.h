@@ -15,15 +15,17 @@ class SnapshotGivers {
 
   // Asks the peers how far their snapshots reach, unless it has just done so.
   void call_roll();
-  void heard(ValidatorId peer, ledger::Position snapshot_end);
+  void heard(ValidatorId peer, ledger::Position snapshot_end, bool is_ahead);
   bool is_worth_fetching(ValidatorId giver, ledger::Position snapshot_end) const;
-  // Whether so many voters have lately said that they have none that the rest are too few.
+  // Whether so many voters have lately said that they have none that the rest are too few. One that
+  // is ahead of this validator has not lost the ledger, and so does not count.
   bool are_too_few() const;
   void failed(ValidatorId giver, Duration spent);
 
  private:
   struct Peer {
     ledger::Position snapshot_end = 0;
+    bool is_ahead = false;
     Instant heard_until;  // Its answer counts until then.
     Instant shunned_until;
     Duration shunned_for{};

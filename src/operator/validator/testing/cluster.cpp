@@ -62,7 +62,7 @@ Cluster::~Cluster() {
 
 void Cluster::send(ValidatorId from, ValidatorId to, SharedBytes message) {
   const std::optional<Duration> delay = network_(from, to, *message);
-  if (!delay) return;
+  if (!delay || !reaches(from, to)) return;
   deliver(to, *delay,
           [from, message = std::move(message)](Node& peer) { peer.receive(from, *message); });
 }

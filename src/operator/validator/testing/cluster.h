@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "protocol/call.h"
 #include "testing/virtual_loop.h"
@@ -40,6 +41,8 @@ class Cluster final : public Machines {
   // Messages between these and the rest are lost, with no closed connection to tell.
   void cut_off(const std::vector<ValidatorId>& side);
   void heal();  // Every message then takes a millisecond.
+  // From now on these two have no connection, and know it.
+  void unlink(ValidatorId one, ValidatorId other) { unlinked_.insert(std::minmax(one, other)); }
 
   std::optional<ValidatorId> leader() const;  // The newest, if it is ready.
   // Runs the loop until every validator that is up is ready.
@@ -53,12 +56,15 @@ class Cluster final : public Machines {
   class Host;
 
   void send(ValidatorId from, ValidatorId to, SharedBytes message) override;
-  bool reaches(ValidatorId, ValidatorId to) const override { return is_up(to); }
+  bool reaches(ValidatorId from, ValidatorId to) const override {
+    return is_up(to) && !unlinked_.contains(std::minmax(from, to));
+  }
   void deliver(ValidatorId to, Duration delay, Callback<Node&> event);
 
   pledger::testing::VirtualLoop& loop_;
   ledger::LedgerId ledger_;
   Network network_;
+  std::set<std::pair<ValidatorId, ValidatorId>> unlinked_;
   std::vector<std::unique_ptr<Host>> hosts_;
 };
 

@@ -1,0 +1,42 @@
+#include "validator/recovery/stale_act.h"
+
+#include <gmock/gmock.h>
+
+#include "validator/testing/recovering.h"
+#include "validator/testing/story.h"
+
+namespace pledger::validator::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(AnActFromTooFewLogs, IsRefusedOnceALogWithAnotherRequestHasReturned) {
+  Story story(5);
+  Cluster& cluster = story.cluster;
+  story.loop.run_for(3s);
+  for (const ValidatorId id : {0, 1}) cluster.kill(id);
+  ASSERT_TRUE(story.settle());
+  const ledger::Transaction transaction = story.transaction(story.newest_anchor(2));
+  const protocol::Reply confirmed = story.call(2, transaction);
+  ASSERT_TRUE(is_committed(confirmed));
+  for (const ValidatorId id : {2, 3, 4}) cluster.kill(id);  // None has saved a certificate of it.
+
+  cluster.start(1);
+  const RecoveryAct first = enacted(cluster, draft_at(cluster, 0, {}).value());
+  const Result<> installed = install_at(cluster, 0, first, {1, 2});
+  ASSERT_FALSE(installed);
+  EXPECT_THAT(installed.error().message, ::testing::HasSubstr("validator-2 has logged a request"));
+
+  cluster.start(0);
+  const RecoveryAct second = enacted(cluster, draft_at(cluster, 2, {.epoch = 2}).value());
+  for (const ValidatorId id : {0, 1}) cluster.kill(id);
+  for (const ValidatorId id : {0, 1, 2}) {
+    ASSERT_TRUE(install_at(cluster, id, second, {0, 1, 2}));
+    cluster.start(id);
+  }
+  ASSERT_TRUE(story.settle());
+  EXPECT_EQ(story.call(0, transaction).receipt, confirmed.receipt);
+}
+
+}  // namespace
+}  // namespace pledger::validator::testing
