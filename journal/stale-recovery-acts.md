@@ -11,7 +11,7 @@
 | `install` asks the others for certificates only | A second power cut can lose a certificate that a wallet has seen, since validators save them seconds later |
 | `install` asks for certificates and logs, and a later act can take the place of one that halted the ledger | Chosen |
 
-Only the logs of the new voters count. A returning validator's log often ends with entries that never committed, and counting those would refuse most acts after a power cut under load.
+If the act was drafted from enough logs to hold every commit, only the logs of the new voters count. A returning validator's log often ends with entries that never committed, and counting those would refuse most acts after a power cut under load. With fewer logs, every witness's counts, since it may be the only one with a confirmed request.
 
 **Signing the losses.** Putting the findings into the link would change a record that is in seals, and that every wallet and relay reads. A second signature in the act's file changes nothing in the ledger, so a ledger that 0.5 recovered reads as before. Removing those signatures gains nothing, because the act then accepts no loss at all.
 

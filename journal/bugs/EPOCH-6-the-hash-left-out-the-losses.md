@@ -11,3 +11,5 @@
 **Cost.** The act is at version 2, and a signature that 0.5 wrote must be made again. Whoever shows the drafter a made-up certificate of unknown voters can make it ask for `--accept-loss`.
 
 **Tests.** `AStaleAct.CannotBeMadeToDeclareALossAfterItWasSigned`, `NewEpoch.CountsACertificateFromUnknownVotersAsALoss` and `NewEpoch.BeginsFromAnActInTheFormOfTheLastRelease`.
+
+**The tester of the fix** read it, and installed with this release an act that the real 0.5 had enacted. It found nothing.

@@ -13,3 +13,7 @@
 **Tests.** The four of `AFalseSnapshot` use a real forgery. The three that were written before the fix were seen to fail. The simulator's liar forges sets in the same way, and broke `nullifier_once` without the fix in 1 of 500 seeds among 7 or 8 validators.
 
 **Tests that were wrong.** `BadRuns.OneSoundPeerSparesEveryoneTheShards` and `ASoundPeerThatComesBackEndsTheRemaking` required six validators to take one peer's word with every shard withheld, which is this bug. Each now has a sound majority in place of the one peer, and `OnePeersWordDoesNotStandInForTheShards` covers the old case.
+
+**The tester of the fix** wiped validators of both releases during a rolling upgrade of seven with coded history, killed three blank ones again and again as they started, and damaged the nullifiers of five. All became ready, and the audit passed. But a blank validator took peers of 0.5, which cannot vouch, for blank ones. While the ledger committed, it logged that only a recovery could help. A peer that is ahead no longer counts towards that, and `PeersThatHaveTheLedgerButWillNotVouchAreNoReasonForARecovery` was seen to fail without this.
+
+As second reader, the tester found the two replaced tests of `BadRuns` weaker in one way, which the fix requires: one sound peer no longer spares the rest the shards. Their other checks stand, and the new third test requires that the ledger still goes on in that case.

@@ -18,3 +18,5 @@
 **Left.** A snapshot, a run of seals and the list of updates grow with the ledger, so only the 256 MiB of a fragmented message limits them.
 
 **Tests.** The three of `AGreedyPeer`, and `MeshTest.DropsAFrameThatIsTooLargeToSendAndGoesOn`. The simulator's liar now fills messages to the brim of a frame and asks for all nullifiers at once. All were seen to fail without the fix.
+
+**The tester of the fix** compared the limits with the largest sound batches, acts and appends, and ran validators of 0.5 beside these. It found nothing.

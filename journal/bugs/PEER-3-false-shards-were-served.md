@@ -16,3 +16,5 @@
 **Cost.** The file is under a hundredth of the shard. Coding hashes the content once more, a read hashes what it decodes, and a rebuild hashes the whole content twice where it hashed only its own shard. After the upgrade, each validator fetches an old segment whole the first time that it is read.
 
 **Tests.** The three of `FalseShards`, with two lying holders. Two were seen to fail without the fix, and the one for a rebuilt shard was made stricter afterwards. The simulator's liar now forges blocks too, which broke `one_history` in 5 of its 240 fixed seeds without the fix.
+
+**The tester of the fix** restored a wallet from segments that the real 0.5 had coded, with three of seven validators down, and found nothing. It forged no new kind of shard.

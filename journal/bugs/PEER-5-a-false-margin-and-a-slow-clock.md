@@ -13,3 +13,5 @@
 **Left.** If the third validator died before that entry's seal was certified, only the leader vouches for the date. The slow one must still refuse it, since a lying leader could otherwise end every period. Setting its clock right ends the stall.
 
 **Tests.** `StuckDisk.AFollowerThatCannotSyncOneSealUsesUpTheMargin` and `ASlowClock.LearnsTheDateFromACertifiedSealOnceTheMajorityHasLostAMember`. Both were seen to fail without the fix.
+
+**The tester of the fix** made every sync of seals take 2.5 s at all three validators. The ledger committed as many transactions as 0.5 did, and all were ready afterwards.

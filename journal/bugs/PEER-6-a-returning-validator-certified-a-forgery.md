@@ -15,3 +15,5 @@
 **Left.** A validator that can reach none of the halted ones cannot learn of the halt, and is then no better off than one whose sample missed the proof.
 
 **Tests.** `TwoOperatorsLie.OneThatStartsWithTheirSealHearsOfTheHaltBeforeItSigns`, `TwoOperatorsLie.ThoseThatHaveHaltedHelpToCommitNothing` and `Sampling.ALeaderThatHaltsAloneLeavesTheLeadToAnother`. All three were seen to fail without the fix.
+
+**The tester of the fix** brought the fifth validator back from pauses, from partitions, with an empty disk and in a restart of all. The forgery was never certified then. But the fix had made a new stall. With two of five down and the link between the two followers cut, each took itself for cut off and never signed, where 0.5 went on certifying. A validator that has a leader no longer counts as cut off. `Certifier.FollowersThatReachOnlyTheirLeaderSign` was seen to fail without this.

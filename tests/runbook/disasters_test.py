@@ -77,6 +77,30 @@ class DisastersTest(unittest.TestCase):
             self.await_commits(FIRST_NEW_POSITION)
         self.expect_the_record(drafter)
 
+    def test_one_that_the_act_removes_returns_with_what_only_it_holds(self) -> None:
+        site = self.set_up_six()
+        first, second, holder, *lost = self.validators
+        for machine in (first, second):
+            machine.switch_off()
+        self.draw("ONLY-THERE")
+        for machine in (holder, *lost):
+            machine.switch_off()
+        self.start([first, second])
+        eventually(lambda: "2 of 6 validators answer" in self.status_at(first), "the two")
+        site.enact_a_recovery(first)
+        site.install_the_act([first])
+        self.start([holder])
+        eventually(lambda: "the banks have begun epoch 1"
+                   in holder.run("journalctl -u pledger-validator"), "the halt")
+        with self.assertRaisesRegex(AssertionError, f"draft a new act at {names_of([holder])[0]}"):
+            site.install_the_act([second])
+        self.start([second])
+        eventually(lambda: "2 of 2 validators answer" in self.status_at(first), "the two")
+        site.recover([holder, first, second], "--epoch 2")
+        with self.clerks_at_work():
+            self.await_commits(FIRST_NEW_POSITION)
+        self.expect_the_record(first)
+
     def test_with_a_bound_of_one_that_needs_no_operator(self) -> None:
         self.site.set_up()
         self.assertIn("will need 6 of the 9", self.site.wallet.run(

@@ -54,7 +54,8 @@ class Drafter {
     for (; !opened && opened.error().code == kNeedsRecoveryAct; opened = open())
       setup_.validators = known().as_of(known().last_recovery()->update.number);
     newest_epoch_ = std::max(newest_epoch_, known().epoch());
-    return opened;
+    if (!opened || known().is_member(setup_.self)) return opened;
+    return fail("not_a_validator", "this validator has been removed; draft the act at another");
   }
 
   Result<> check_names() const {

@@ -24,7 +24,8 @@ struct Inquiry {
 // The validator must be stopped. If its seals after the last certificate have a false proof or are
 // not the certified ones, they are set aside. It blocks.
 //
-// A disk that has not installed the newest act drafts one that takes its place.
+// A disk that has not installed the newest act drafts one that takes its place, even if that act
+// removes it.
 Result<RecoveryAct> draft_recovery(store::FileSystem& disk, const Setup& setup,
                                    const proof::Verifier& verifier, const Inquiry& inquiry);
 

@@ -39,17 +39,30 @@ void EpochWatch::tick() {
   }
 }
 
+// Until its epoch has certified a seal, a validator that the act removes may draft another.
+ledger::SharedSet EpochWatch::set_before_unsettled_act() const {
+  const ledger::SharedSet& set = context_.validators();
+  const auto newest = supervisor_.newest_certificate().value_or(ledger::Certificate{});
+  if (newest.seal.electorate.epoch >= set->epoch()) return set;
+  return set->as_of(set->last_recovery()->update.number);
+}
+
 void EpochWatch::testify(ByteView request, HttpRespond respond) {
-  const auto sealed = read_testimony_request(*context_.validators(), context_.self(), request);
+  ledger::SharedSet askers = context_.validators();
+  if (!read_testimony_request(*askers, context_.self(), request))
+    askers = set_before_unsettled_act();
+  const auto sealed = read_testimony_request(*askers, context_.self(), request);
+  const ledger::Epoch epoch = askers->epoch();
   if (!sealed) return respond(testimony_reply(403, without_log()));
   const Status status = supervisor_.status();
-  if (!status.serving) return give_testimony(*sealed, std::move(respond));
+  if (!status.serving) return give_testimony(*sealed, epoch, std::move(respond));
   // A lying leader can keep its followers serving, so only a new certificate shows that all is
   // well.
   supervisor_.replica()->confirm({.wanted_seal = status.seal + 1}, [](const auto&) {});
-  context_.threads.loop.after(kTimeToCertify, [this, sealed = *sealed, seal = status.seal,
+  context_.threads.loop.after(kTimeToCertify, [this, sealed = *sealed, epoch, seal = status.seal,
                                                respond = std::move(respond)]() mutable {
-    if (supervisor_.status().certified <= seal) return give_testimony(sealed, std::move(respond));
+    if (supervisor_.status().certified <= seal)
+      return give_testimony(sealed, epoch, std::move(respond));
     respond(testimony_reply(kStillCommitsStatus, without_log()));
   });
 }
@@ -59,12 +72,15 @@ Testimony EpochWatch::without_log() const {
   return newest ? Testimony{{*newest}} : Testimony{};
 }
 
-void EpochWatch::give_testimony(order::Index sealed, HttpRespond respond) const {
-  context_.threads.log.run([&context = context_, sealed, unsaved = without_log().certificates,
+void EpochWatch::give_testimony(order::Index sealed, ledger::Epoch asker_in,
+                                HttpRespond respond) const {
+  context_.threads.log.run([&context = context_, sealed, asker_in,
+                            unsaved = without_log().certificates,
                             respond = std::move(respond)]() mutable {
     auto testimony = testimony_of(context.disk, context.rules.ledger(), sealed);
     if (!testimony)
       return respond(net::error_reply(500, testimony.error().code, testimony.error().message));
+    if (testimony->epoch > asker_in) *testimony = Testimony{testimony->certificates};
     std::ranges::copy(unsaved, std::back_inserter(testimony->certificates));
     respond(testimony_reply(200, *testimony));
   });

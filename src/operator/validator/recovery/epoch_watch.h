@@ -18,7 +18,9 @@ class EpochWatch {
  private:
   void tick();
   Testimony without_log() const;
-  void give_testimony(order::Index sealed, HttpRespond respond) const;
+  ledger::SharedSet set_before_unsettled_act() const;
+  // A log of a later epoch than `asker_in` is given as blank.
+  void give_testimony(order::Index sealed, ledger::Epoch asker_in, HttpRespond respond) const;
 
   Context& context_;
   const Supervisor& supervisor_;

@@ -38,5 +38,30 @@ TEST(AnActFromTooFewLogs, IsRefusedOnceALogWithAnotherRequestHasReturned) {
   EXPECT_EQ(story.call(0, transaction).receipt, confirmed.receipt);
 }
 
+TEST(AValidatorThatAnActRemoves, GetsOnlyOldLogsAndOnlyUntilTheActTakesEffect) {
+  Story story(3);
+  Cluster& cluster = story.cluster;
+  story.loop.run_for(3s);
+  for (const ValidatorId id : {0, 2}) cluster.kill(id);
+  const RecoveryAct act = enacted(cluster, draft_at(cluster, 0, {}).value());
+  const auto summon = [&](ValidatorId witness) {
+    const crypto::Signer removed(cluster.secrets(2).signer);
+    return story.request(witness,
+                         testimony_request(*story.status(0).validators, removed, witness, 0));
+  };
+  ASSERT_TRUE(install_at(cluster, 0, act));
+  cluster.start(0);
+  story.loop.run_for(3s);
+  for (const ValidatorId id : {0, 1}) ASSERT_EQ(summon(id).status, 200);
+  EXPECT_TRUE(decode_testimony(summon(0).body).value().blank);
+  EXPECT_FALSE(decode_testimony(summon(1).body).value().blank);
+
+  cluster.kill(1);
+  ASSERT_TRUE(install_at(cluster, 1, act));
+  cluster.start(1);
+  ASSERT_TRUE(story.settle());
+  EXPECT_EQ(summon(0).status, 403);
+}
+
 }  // namespace
 }  // namespace pledger::validator::testing

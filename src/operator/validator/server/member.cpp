@@ -47,8 +47,7 @@ Result<order::NodeId> find_self(const Config& config, const Secrets& secrets,
                 "the genesis names no validator with these keys, and those in `join` that answer "
                 "know of no act that admitted one");
   }
-  if (validators->is_member(*self)) return *self;
-  return fail("not_a_validator", "this validator has been removed; only new keys can join again");
+  return *self;
 }
 
 // A machine with several validators is a local cluster, whose relays and wallets need cores too.
@@ -96,6 +95,12 @@ Result<ledger::Genesis> read_genesis(const std::filesystem::path& file) {
 }
 
 Result<Member> load_member(const Config& config, ledger::SharedSet validators) {
+  auto member = load_past_member(config, std::move(validators));
+  if (!member || member->setup.validators->is_member(member->setup.self)) return member;
+  return fail("not_a_validator", "this validator has been removed; only new keys can join again");
+}
+
+Result<Member> load_past_member(const Config& config, ledger::SharedSet validators) {
   auto genesis = read_genesis(config.genesis);
   PLEDGER_TRY(genesis);
   const auto keys = read_keys(config.keys);

@@ -29,5 +29,7 @@ Result<ledger::Genesis> read_genesis(const std::filesystem::path& file);
 // Checks that the genesis, the keys and the addresses belong together, and changes nothing.
 // `validators` counts unless its files have a newer set.
 Result<Member> load_member(const Config& config, ledger::SharedSet validators = nullptr);
+// The same, though the validator may have been removed.
+Result<Member> load_past_member(const Config& config, ledger::SharedSet validators = nullptr);
 
 }  // namespace pledger::validator

@@ -99,7 +99,7 @@ Result<std::vector<net::Address>> founders_addresses(const Setup& setup, const R
 
 Result<RecoveryAct> draft_recovery(const Config& config, std::span<const net::Address> addresses,
                                    Inquiry inquiry) {
-  auto member = load_member(config);
+  auto member = load_past_member(config);
   PLEDGER_TRY(member);
   Setup& setup = member->setup;
   PLEDGER_TRY(discovery::check_count(setup.genesis->charter, addresses));
