@@ -119,6 +119,21 @@ TEST_F(RetriedPair, ItDrawsAfreshBehindAnOpenRequestThatSpendsItsCash) {
   EXPECT_EQ(drawn(), "400.00");
 }
 
+TEST_F(RetriedPair, ARepaymentJustBeforeItsNewDrawTakesNoneOfThatDrawsCash) {
+  have_returned("400");
+  require_approval_above("100");
+  const json both{order("repay", "INV", "400"), order("draw-and-pay", "INV", "400")};
+  enter(both[0]);
+  finance("400");
+  ASSERT_EQ(call("approver", "POST /v1/approvals/approve", {{"requests", both}}).status, 200);
+  ASSERT_EQ(state_of("repay")["receipt"], state_of("pay")["receipt"]);
+  have_returned("400");
+  finance("400");
+  ASSERT_EQ(decide("approver", "approve", both[1]).status, 200);
+  EXPECT_EQ(state_of("pay")["status"], "committed");
+  EXPECT_EQ(drawn(), "400.00");
+}
+
 TEST_F(RetriedPair, APlainPaymentIsJudgedInItsTurnThoughItsClerksDrawIsStillOpen) {
   commit(order("draw", "ALL", "1000"));
   ASSERT_EQ(call("enterer", "POST /v1/requests", order("draw", "INV", "100")).status, 202);

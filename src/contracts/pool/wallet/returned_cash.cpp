@@ -1,5 +1,7 @@
 #include "contracts/pool/wallet/returned_cash.h"
 
+#include <set>
+
 #include "contracts/pool/wallet/judge/rules.h"
 #include "contracts/pool/wallet/upgrade/pairs_upgrade.h"
 
@@ -10,6 +12,8 @@ constexpr std::string_view kReturnedCashTable = "returned_cash.2";       // By n
 constexpr std::string_view kReturnsReadTable = "returned_cash_begun.2";  // It has one row.
 // By reference: the round of the draw that has been counted. Cash that is spent stays spent.
 constexpr std::string_view kCountedDrawsTable = "counted_draws.1";
+// By reference: the position of a transaction that repaid it and then drew it.
+constexpr std::string_view kRepaidFirstTable = "repaid_first.1";
 
 const wallet::Transfer* return_in(const wallet::HistoryLine& line) {
   const auto* got = std::get_if<wallet::Transfer>(&line.what);
@@ -33,6 +37,7 @@ Result<> ReturnedCash::load() {
 
 std::vector<std::string> ReturnedCash::apply(ledger::Position position, Lines lines, Amount cash) {
   std::vector<std::pair<std::string, Amount>> unpaid;  // With what came back.
+  std::set<std::string_view> repaid;
   for (const wallet::HistoryLine& line : lines) {
     if (const auto* back = return_in(line)) unpaid.emplace_back(line.about, back->amount);
     const auto* own = std::get_if<wallet::Decision>(&line.what);
@@ -43,6 +48,9 @@ std::vector<std::string> ReturnedCash::apply(ledger::Position position, Lines li
       if (is_payment) unpaid.emplace_back(request.ref, Amount{});
     } else if (is_payment || request.operation == to_wallet(Operation::repay)) {
       spend(request.ref, request.amount);
+      if (!is_payment) repaid.insert(request.ref);
+    } else if (request.operation == to_wallet(Operation::draw) && repaid.contains(request.ref)) {
+      store_.put(kRepaidFirstTable, encode(request.ref), encode(position));
     }
   }
   while (!kept_.empty() && total_ > cash) spend(kept_.begin()->second.ref, total_ - cash);
@@ -66,7 +74,10 @@ ReturnedCash::Kept ReturnedCash::work_out(const std::string& ref, Amount back,
   if (!draw) return kept;
   Amount owed = kept.drawn = draw->request.amount;
   const auto repayment = last_commit(Operation::repay, ref, position, lines);
-  if (repayment && repayment->position >= draw->position) owed -= repayment->request.amount;
+  if (repayment && repayment->position >= draw->position) {
+    const auto repaid_first = store_.get_as<ledger::Position>(kRepaidFirstTable, encode(ref));
+    if (repaid_first && *repaid_first != draw->position) owed -= repayment->request.amount;
+  }
   kept.amount = std::min(kept.amount, owed);
 
   const auto counted = store_.get_as<uint16_t>(kCountedDrawsTable, encode(ref));
@@ -123,7 +134,7 @@ void ReturnedCash::remember(const Kept& kept) {
 }
 
 Result<> ReturnedCash::erase_saved() {
-  return store_.clear({kReturnedCashTable, kCountedDrawsTable});
+  return store_.clear({kReturnedCashTable, kCountedDrawsTable, kRepaidFirstTable});
 }
 
 }  // namespace pledger::pool
