@@ -15,3 +15,6 @@ And a refusal that a dropped proof has delayed is no longer judged again for gai
 **Cost.** Such a refusal can stand on the ledger just after a grant that would have covered it, as one that had already been sent always could. A colleague can wait behind 64 requests of each busy clerk.
 
 **Tests.** `FullLimit.NoRequestWaitsLong…`, `FullLimit.ABusyClerkAndAFile…` and the model's `judge_sim --grants` all failed on release 0.5. `FullLimit.AQueueOfDraws…` shows what is left, and is expected to fail.
+
+**The tester of the fix** ran 20 requests a second for 40 s, with proofs of half a second, on a loaded machine. At a full limit with a file and a grant each second, the longest wait of a single request was 5.8 s. At a full line with up to one return each second it was 5.1 s.
+`FullLimit.NoRequestWaitsLong` was eased from four grants a second to one before it landed, so it shows only that rate. The faster stream is the part that stays open.

@@ -13,3 +13,5 @@ A file lists a row for approval only if the row is the whole request. A rejectio
 **Cost.** A program that approved a pair by one half now gets 409, and must send the operation as the list shows it.
 
 **Tests.** `Paired.AnApprovalCoversNoMoreAndNoLessThanWasShown` and `Paired.AFileOffersNoRowForApprovalThatIsHalfOfAPair`.
+
+**The tester of the fix** approved the pairs and retries that release 0.5 had held, and found nothing wrong. The older tests now approve a pair by its name and check the same outcomes, so they are as strict as before.

@@ -19,3 +19,5 @@
 **What is left.** A call that comes while an upload is being checked and saved, before its answer, is compared with none of its rows.
 
 **Tests.** All of `RowEndings.*`, which failed on release 0.5. The model now also requires that a file's counts equal its result. It has no corrections, so that check found nothing in 600 histories on release 0.5. No test in the project covers the counts across a recovery.
+
+**The tester of the fix** killed release 0.5 before it had entered all of a file's 60,020 rows, and upgraded. Lookalikes of the last rows were turned down as a single request, a pair, one of many and a file, and every row committed once.

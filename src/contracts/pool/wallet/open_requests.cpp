@@ -5,6 +5,13 @@
 #include "contracts/pool/wallet/pairs.h"
 
 namespace pledger::pool {
+namespace {
+
+bool sets_a_line(Operation operation) {
+  return is_switch(operation) || operation == Operation::terms;
+}
+
+}  // namespace
 
 // It is blocked, as a seat always is.
 judging::Want OpenRequests::want_of(const wallet::RequestRecord& record, wallet::Rank rank,
@@ -64,6 +71,7 @@ void OpenRequests::on_entered(const wallet::RecordView& record) {
   want.is_blocked = awaits_approval || awaits_draw || record->awaits_confirmation();
   if (saved.ruling) want.ruling = from_wallet(*saved.ruling);
   want.admission = saved.admission;
+  if (!record->is_asked_again) want.ticket = saved.ticket;  // A recovery gives it a new one.
   judge_.enter(std::move(want));
   const wallet::RecordView pay = payment_after(*record);
   if (pay && !pay->saved.rank && open_.contains(pay->ticket())) on_entered(pay);
@@ -111,8 +119,10 @@ bool OpenRequests::save_admissions() {
   const auto changes = judge_.take_admissions();
   for (const auto& [rank, admission] : changes) {
     const auto found = ranked_.find(rank);
-    if (found != ranked_.end() && !found->second->is_decided())
-      host_.place(*found->second, rank, admission);
+    if (found == ranked_.end() || found->second->is_decided()) continue;
+    const wallet::RecordView record = found->second;
+    host_.place(*record, rank, admission);
+    if (admission) withdraw_unranked_rivals_of(*record);
   }
   for (const wallet::Rank rank : judge_.take_withdrawn()) {
     const auto found = ranked_.find(rank);
@@ -122,6 +132,29 @@ bool OpenRequests::save_admissions() {
     if (judge_.entry_of(rank).want.is_blocked) on_entered(record);
   }
   return !changes.empty();
+}
+
+// The judge does not know a single request that awaits approval, since that has no rank yet.
+void OpenRequests::withdraw_unranked_rivals_of(const wallet::RequestRecord& later) {
+  const Operation operation = from_wallet(later.request().operation);
+  if (!sets_a_line(operation) || later.saved.ruling || later.is_asked_again) return;
+  const LedgerRequest request = from_wallet(later.request());
+  std::vector<wallet::RecordView> rivals;
+  for (const Operation other : {Operation::resume, Operation::terms}) {
+    const auto end = line_changes_.lower_bound({other, request.to.value(), later.ticket()});
+    for (auto each = line_changes_.lower_bound({other, *request.to, {}}); each != end; ++each) {
+      const wallet::RecordView& earlier = open_.at(std::get<wallet::Ticket>(*each)).record;
+      if (!earlier->saved.rank && !earlier->saved.ruling &&
+          judging::precedence_of(request, from_wallet(earlier->request())) ==
+              judging::Precedence::withdraws_it) {
+        rivals.push_back(earlier);
+      }
+    }
+  }
+  for (const wallet::RecordView& rival : rivals) {
+    host_.rule(*rival, wallet::Outcome::withdrawn);
+    on_entered(rival);
+  }
 }
 
 wallet::RecordView OpenRequests::payment_after(const wallet::RequestRecord& draw) const {
@@ -151,7 +184,7 @@ void OpenRequests::count(const Open& open, int sign) {
   if (open.operation == Operation::accept) {
     accepting_[*open.to] += sign * judging::Cents(open.amount.cents);
     if (accepting_[*open.to] == 0) accepting_.erase(*open.to);
-  } else if (open.operation == Operation::release || is_switch(open.operation)) {
+  } else if (open.operation == Operation::release || sets_a_line(open.operation)) {
     const std::tuple change(open.operation, open.to.value(), open.record->ticket());
     sign > 0 ? void(line_changes_.insert(change)) : void(line_changes_.erase(change));
   }

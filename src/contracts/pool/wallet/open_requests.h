@@ -46,6 +46,7 @@ class OpenRequests {
 
   void list(const wallet::RecordView& record);
   void count(const Open& open, int sign);
+  void withdraw_unranked_rivals_of(const wallet::RequestRecord& later);
   wallet::RecordView payment_after(const wallet::RequestRecord& draw) const;
   wallet::Rank first_rank_of(const wallet::RequestRecord& record);
   bool is_awaited_by_a_row(const wallet::RequestRecord& record) const;

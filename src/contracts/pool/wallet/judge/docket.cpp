@@ -148,12 +148,14 @@ std::vector<Entry*> Docket::rivals_of(const Entry& later, Precedence precedence)
   const Want& want = later.want;
   const std::optional<MemberId> line = line_switched_by(want.request);
   if (!line || want.ruling) return rivals;
-  for (const auto& [key, earlier] : std::ranges::subrange(
-           switches_.lower_bound({*line, {}}), switches_.lower_bound({*line, want.rank}))) {
-    if (earlier->lane != later.lane &&
-        precedence_of(want.request, earlier->want.request) == precedence) {
+  for (const auto& [key, earlier] :
+       std::ranges::subrange(switches_.lower_bound({*line, {}, {}}),
+                             switches_.lower_bound({*line, want.ticket, {}}))) {
+    // No request waits for one of a later rank, or two could wait for each other.
+    const bool counts = earlier->want.rank < want.rank ? earlier->lane != later.lane
+                                                       : precedence != Precedence::waits;
+    if (counts && precedence_of(want.request, earlier->want.request) == precedence)
       rivals.push_back(earlier);
-    }
   }
   return rivals;
 }
@@ -161,7 +163,7 @@ std::vector<Entry*> Docket::rivals_of(const Entry& later, Precedence precedence)
 void Docket::count(Entry& entry, int sign) {
   const Want& want = entry.want;
   if (const auto line = line_switched_by(want.request); line && !want.admission && !want.ruling) {
-    const std::pair key(*line, want.rank);
+    const std::tuple key(*line, want.ticket, want.rank);
     sign > 0 ? void(switches_.emplace(key, &entry)) : void(switches_.erase(key));
   }
   entry.lane->passed_by.clear();

@@ -38,6 +38,8 @@ struct Want {
   std::optional<Outcome> ruling{};  // An outcome that is already fixed. Never `committed`.
   // Set on entry if a transaction from before a restart may have it.
   std::optional<Admission> admission{};
+  // Its place in the order of entry, which an approval does not change, as it may its rank.
+  wallet::Ticket ticket{};
 
   bool is_pair() const { return kind == PayKind::with_draw || kind == PayKind::again; }
   // Its amount and details are then provisional until it is in a job.
@@ -134,7 +136,7 @@ class Docket {
 
   const absl::btree_map<Turn, Entry*>& admitted() const { return admitted_; }
   const absl::btree_map<Rank, Entry*>& singles() const { return singles_; }
-  // The earlier requests of other lanes over which this one has that precedence.
+  // The earlier requests over which this one has that precedence, unless their lane orders the two.
   std::vector<Entry*> rivals_of(const Entry& later, Precedence precedence) const;
   // Of the requests on it that are not blocked.
   size_t waiting() const { return waiting_; }
@@ -162,7 +164,7 @@ class Docket {
   absl::btree_map<Rank, Entry*> singles_;
   absl::btree_map<LaneId, Lane*> with_rows_;
   // Those that switch a line, and have neither a turn nor a ruling.
-  absl::btree_map<std::pair<MemberId, Rank>, Entry*> switches_;
+  absl::btree_map<std::tuple<MemberId, wallet::Ticket, Rank>, Entry*> switches_;
   Turn next_turn_;
   uint64_t arrivals_ = 0;
   uint64_t set_back_through_ = 0;
