@@ -17,3 +17,5 @@ The borrower sees `accepted` between the late acceptance and its cancellation. T
 Before format 3 there is no `cancel`, so the payment stays accepted and `wire.by` is `unknown`.
 
 **Tests.** `OrderToWire.*` in `old_books_test.cpp`. `LineOrder.AnotherCopysAcceptanceThatIsOnItsWayAtAStopLendsNothing` replaces the test that required the loan.
+
+**The promise check** met such a cancellation in a storm, and took it for a request that nobody had entered. It now allows one only once, and only for an acceptance that a stop or a cut overtook.

@@ -569,6 +569,12 @@ def accept_a_payment_that_was_returned(seen: Evidence) -> None:
         append(seen, "check-bank-1", verb, "P7-0")
 
 
+@breaks("payments_are_decided_once")
+def cancel_an_acceptance_that_nothing_overtook(seen: Evidence) -> None:
+    for verb in ["accept", "cancel"]:
+        append(seen, "check-bank-1", verb, "P7-0")
+
+
 @breaks("payments_are_shown_truly")
 def show_a_payment_as_decided_otherwise(seen: Evidence) -> None:
     payment = next(entry["payment"] for entry in history(seen) if "payment" in entry)

@@ -24,7 +24,7 @@ void read_invitations(const std::filesystem::path& folder, ByteView bytes) {
   const auto file = folder / host::kInvitationsFile;
   PLEDGER_CHECK(write_file(file, bytes) && !host::Invitations(config, kSeed).load());
   PLEDGER_CHECK(write_file(file, host::seal(kSeed, bytes)) &&
-                host::read_sealed(file, kSeed) == to_bytes(bytes));
+                host::SealedFile(file, kSeed).load().value() == to_bytes(bytes));
   std::ignore = host::Invitations(config, kSeed).load();
 }
 

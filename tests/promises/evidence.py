@@ -59,7 +59,7 @@ class Entry:
 
     def is_unasked(self) -> bool:
         """Whether it answers a payment, a release or a cut, and so has no clerk's reference."""
-        return self.operation in ANSWERS or self.ref.startswith("cut p")
+        return self.operation in [*ANSWERS, "cancel"] or self.ref.startswith("cut p")
 
 
 def entries_in(views: list[dict[str, Any]]) -> list[Entry]:

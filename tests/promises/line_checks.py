@@ -16,7 +16,19 @@ def answers_of(seen: Evidence, bank: str) -> dict[str, list[Entry]]:
                   and one.status == "committed" and not one.received], lambda one: one.ref)
 
 
+def cancellations_of(seen: Evidence, bank: str) -> dict[str, list[Entry]]:
+    """No clerk of these banks cancels, so each is the wallet's own, of a late acceptance."""
+    return group([one for one in seen.books[bank].entries if one.operation == "cancel"
+                  and one.status == "committed" and not one.received], lambda one: one.ref)
+
+
 def payments_are_decided_once(seen: Evidence) -> Cases:
+    for bank in BANKS:
+        late = lender_of(seen, bank).overtaken & {
+            ref for ref, entries in answers_of(seen, bank).items()
+            if entries[0].operation == "accept"}
+        for ref, entries in cancellations_of(seen, bank).items():
+            yield len(entries) == 1 and ref in late, entries
     answers = {party.name: answers_of(seen, party.name) for party in PARTIES}
     for of_bank in answers.values():
         for entries in of_bank.values():
@@ -38,6 +50,7 @@ def payments_are_shown_truly(seen: Evidence) -> Cases:
     """An entry shows no decision but the bank's, and in the end shows that one."""
     decided = {ref: entries[0].operation + "ed" for bank in BANKS
                for ref, entries in answers_of(seen, bank).items()}
+    cancelled = {ref for bank in BANKS for ref in cancellations_of(seen, bank)}
     reads: list[HistoryRead | EventsRead] = [*seen.record.of(HistoryRead),
                                              *seen.record.of(EventsRead)]
     for read in reads:
@@ -45,6 +58,8 @@ def payments_are_shown_truly(seen: Evidence) -> Cases:
         for view in (view for view in read.entries if "payment" in view):
             status = view["payment"].get("status")
             truth = decided.get(view["payment"]["id"].lower())
+            if view["payment"]["id"].lower() in cancelled and (is_last or status != truth):
+                truth = "returned"
             is_open = status in ["awaiting", "returning"] and not (is_last and truth)
             is_undone = status in ["returning", "returned"] and (
                 view["operation"], view["received"]) == ("pay", False)

@@ -28,6 +28,8 @@ class Lender:
             party.name: Line(party.room + party.drawn) for party in PARTIES if party.bank == bank})
         self.within_line: set[str] = set()  # The payments that were so when they came.
         self.undecided: set[str] = set()
+        self.payers: dict[str, str | None] = {}
+        self.overtaken: set[str] = set()  # Undecided at a stop, or at a cut that left too little.
         self.excess: Counter[int] = Counter()  # Room that it has yet to return, by position.
 
     def apply(self, entry: Entry) -> None:
@@ -43,11 +45,14 @@ class Lender:
             self.excess[entry.position] += entry.amount - kept
         elif entry.operation == "pay":
             self.undecided.add(entry.payment)
+            self.payers[entry.payment] = entry.counterparty
             if entry.amount <= line.available():
                 self.within_line.add(entry.payment)
                 line.awaiting += entry.amount
         elif entry.operation == "accept":  # Another bank took this one's cash.
             line.paid_out -= entry.amount
+        elif entry.operation == "cancel":
+            line.paid_out += entry.amount
 
     def send(self, entry: Entry, line: Line) -> None:
         if entry.operation == "grant":
@@ -58,12 +63,18 @@ class Lender:
             self.undecided.discard(entry.ref)
             line.awaiting -= entry.amount * (entry.ref in self.within_line)
             line.paid_out += entry.amount * (entry.operation == "accept")
+        elif entry.operation == "cancel":
+            line.paid_out -= entry.amount
         elif entry.operation == "return-release":
             self.excess[place_in(entry.ref)[0]] -= entry.amount
         elif entry.operation in ["stop", "resume"]:
             line.stopped = entry.operation == "stop"
         elif entry.operation == "cut":
             line.cut += min(entry.amount, max(line.limit - line.cut, 0))
+        is_short = line.paid_out + line.awaiting + line.cut > line.limit
+        if entry.operation == "stop" or (entry.operation == "cut" and is_short):
+            self.overtaken |= {payment for payment in self.undecided
+                               if self.payers[payment] == entry.counterparty}
 
 
 def line_over_time(bank: str, book: Book, borrower: str,
