@@ -19,8 +19,9 @@
 
 **A test that was wrong.** The simulator's operators used to add `--accept-loss` when an act was refused, and excused the seals that this lost. They now draft again, and no served seal is excused.
 
-**The tester of the fix** followed the runbook under load while the missing machines returned at twelve points, from before the draft to after the last installation. Nothing confirmed was lost. A ledger that the real 0.5 had recovered opened, took back its returning validators, was recovered again and passed the audit. Two other forms of the bug showed on real processes, and are fixed:
+**The tester of the fix** followed the runbook under load while the missing machines returned at twelve points, from before the draft to after the last installation. Nothing confirmed was lost. A ledger that the real 0.5 had recovered opened, took back its returning validators, was recovered again and passed the audit. Three other forms of the bug showed on real processes, and are fixed:
 - Two of five validators drafted the act, and a third then returned with a wired acceptance in its log and no saved certificate of it. `install` dropped it. When an act comes from too few logs to hold every commit, every witness's log now counts. The cost is a second signing, even for a request that never committed. `AnActFromTooFewLogs` was seen to fail without the fix.
 - The refusal named a validator that the act removes. Once that one had heard of the act it could not draft, and the others would not have given it their logs. It can now draft, and gets the logs of its own epoch until the new one has certified a seal. `test_one_that_the_act_removes_returns_with_what_only_it_holds` was seen to fail without the fix.
+- A validator returned with a certified acceptance and still ran 0.5. `install` could not read its answer, and passed over it in silence. It now refuses until that validator is upgraded or stopped, unless the act has taken effect. `AWitnessThatAnswersWithNoTestimony` needs the new function, so only a script on real processes was seen to fail.
 
 As second reader, the tester found the simulator's oracle stricter than before, and the altered tests of `NewEpoch` as strict. The simulator's operators now stop the liar before a second draft, as the runbook has them block it. They install with no witnesses, so the simulator does not test the asking itself.

@@ -74,6 +74,24 @@ bool has_taken_effect(const ledger::ValidatorSet& known, const RecoveryAct& act,
   });
 }
 
+Result<Testimonies> testimonies_in(const ledger::ValidatorSet& known, const RecoveryAct& act,
+                                   const std::map<ValidatorId, net::HttpResponse>& responses) {
+  Testimonies testimonies;
+  for (const auto& [id, response] : responses) {
+    if (auto testimony = decode_testimony(response.body)) testimonies[id] = std::move(*testimony);
+  }
+  if (has_taken_effect(known, act, testimonies)) return testimonies;
+  for (const auto& [id, response] : responses) {
+    if (testimonies.contains(id)) continue;
+    return fail("no_testimony",
+                fmt::format("{} runs but does not say what it holds (HTTP {}), and nothing was "
+                            "changed. Upgrade or mend it, or stop it to give up whatever only it "
+                            "holds. Then install the act again",
+                            known.ever()[id].info.name, response.status));
+  }
+  return testimonies;
+}
+
 // A log that the drafter never saw may end with entries that never committed. Any that did
 // are in the logs of the new voters too, unless the act says that those are too few.
 Result<> check_not_stale(const ledger::ValidatorSet& known, const RecoveryAct& act,

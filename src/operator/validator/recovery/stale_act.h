@@ -17,6 +17,9 @@ ledger::ValidatorIds witnesses_for(const ledger::ValidatorSet& known, const Reco
 // Whether the act's epoch has certified a seal. From then on, no act could keep both histories.
 bool has_taken_effect(const ledger::ValidatorSet& known, const RecoveryAct& act,
                       const Testimonies& testimonies);
+// Until the act has taken effect, it fails if a witness answers with no testimony.
+Result<Testimonies> testimonies_in(const ledger::ValidatorSet& known, const RecoveryAct& act,
+                                   const std::map<ValidatorId, net::HttpResponse>& responses);
 // Fails with kLossNotAccepted if a witness holds something that the act neither keeps nor declares
 // lost. That is a certified seal, or a request that a new voter has logged since the draft.
 // If the act was drafted from too few logs to hold every commit, any witness's log counts.

@@ -38,6 +38,28 @@ TEST(AnActFromTooFewLogs, IsRefusedOnceALogWithAnotherRequestHasReturned) {
   EXPECT_EQ(story.call(0, transaction).receipt, confirmed.receipt);
 }
 
+TEST(AWitnessThatAnswersWithNoTestimony, HoldsUpAnActOnlyUntilItTakesEffect) {
+  Story story(3);
+  Cluster& cluster = story.cluster;
+  story.loop.run_for(3s);
+  for (const ValidatorId id : {0, 2}) cluster.kill(id);
+  const RecoveryAct act = enacted(cluster, draft_at(cluster, 0, {}).value());
+  cluster.kill(1);
+  for (const ValidatorId id : {0, 1}) {
+    ASSERT_TRUE(install_at(cluster, id, act));
+    cluster.start(id);
+  }
+  ASSERT_TRUE(story.settle());
+  const ledger::SharedSet known = story.status(0).validators;
+
+  std::map<ValidatorId, net::HttpResponse> responses{{2, {.status = 403}}};
+  const auto refused = testimonies_in(*known, act, responses);
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error().message, ::testing::HasSubstr("validator-2 runs but"));
+  responses[1] = story.request(1, {.method = "POST", .target = kTestimonyPath});
+  EXPECT_TRUE(testimonies_in(*known, act, responses));
+}
+
 TEST(AValidatorThatAnActRemoves, GetsOnlyOldLogsAndOnlyUntilTheActTakesEffect) {
   Story story(3);
   Cluster& cluster = story.cluster;

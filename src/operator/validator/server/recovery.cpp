@@ -132,13 +132,11 @@ Result<bool> install_recovery(const Config& config, const RecoveryAct& act, bool
   }
   ledger::ValidatorIds witnesses = witnesses_for(*known, act);
   std::erase(witnesses, member->setup.self);
-  Testimonies others;
-  for (const auto& [id, response] :
-       summon(member->setup, *addresses, *known, witnesses, UINT64_MAX)) {
-    if (auto testimony = decode_testimony(response.body)) others[id] = std::move(*testimony);
-  }
+  auto others =
+      testimonies_in(*known, act, summon(member->setup, *addresses, *known, witnesses, UINT64_MAX));
+  PLEDGER_TRY(others);
   PLEDGER_TRY(
-      install_act(**disk, member->setup.self, *known, act, std::move(others), accepts_loss));
+      install_act(**disk, member->setup.self, *known, act, std::move(*others), accepts_loss));
   for (const auto& file : set_files(config)) {
     PLEDGER_TRY(discovery::save_set(*member->setup.validators, file));
   }
