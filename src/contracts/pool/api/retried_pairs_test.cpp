@@ -24,8 +24,10 @@ class RetriedPair : public Story {
         {"ref", "INV"}, {"amount", amount}, {"counterparty", "alder"}, {"try_again", true}};
     return call("enterer", fmt::format("POST /v1/draw-and-pay?wait={}", wait_s), body).json();
   }
-  void have_returned(const std::string& amount) {
-    const std::string id = finance(amount).at("pay").at("payment").at("id");
+  void have_returned(const std::string& amount) { send_back(finance(amount).at("pay")); }
+  void send_back(const json& pay) {
+    const std::string id = pay.at("payment").at("id");
+    const std::string amount = pay.at("amount");
     ledger.commit(consortium::kAlder, {pool::Operation::return_payment, id,
                                        notes::parse_amount(amount).value(), consortium::kMill});
     loop.run_for(5s);
@@ -108,6 +110,14 @@ TEST_F(RetriedPair, ItPaysWithItsDrawsCashAfterARejectionInALaterRound) {
   }
   EXPECT_EQ(state_of("pay")["status"], "committed");
   EXPECT_EQ(drawn(), "50.00");
+}
+
+TEST_F(RetriedPair, ItPaysWithItsDrawsCashThoughAPlainPaymentCameBackBeforeThatDraw) {
+  commit(order("draw", "OTHER", "100"));
+  send_back(enter(order("pay", "INV", "100")).json());
+  have_returned("50");
+  EXPECT_EQ(finance("50")["pay"]["status"], "committed");
+  EXPECT_EQ(drawn(), "150.00");
 }
 
 TEST_F(RetriedPair, ItDrawsAfreshBehindAnOpenRequestThatSpendsItsCash) {

@@ -58,9 +58,13 @@ std::vector<std::string> ReturnedCash::apply(ledger::Position position, Lines li
   std::vector<std::string> refs;
   for (const auto& [ref, back] : unpaid) {
     const Kept kept = work_out(ref, back, position, lines, cash);
-    if (kept.amount <= left_for(judging::number_of(ref))) continue;
-    save(kept);
-    refs.push_back(ref);
+    if (Kept before = kept_for(judging::number_of(ref)); kept.amount > before.amount) {
+      save(kept);
+      refs.push_back(ref);
+    } else if (before.amount > Amount{}) {
+      before.drawn = kept.drawn;  // A plain payment may have come back before there was a draw.
+      save(before);
+    }
   }
   return refs;
 }
