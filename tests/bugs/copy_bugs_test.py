@@ -81,6 +81,7 @@ class Bugs(unittest.TestCase):
             self, stage: Stage) -> None:
         stage.start_all()
         stage.firm.commit("draw", "INV-1", "100")
+        stage.firm.hire("erp", "enter")
         copy = stage.start_firms_copy()
         stage.stop(FIRMS_WALLET)
         rebuilt = stage.start_firms_copy("rebuilt", "init")
@@ -104,6 +105,24 @@ class Bugs(unittest.TestCase):
                         "--config", stage.config("wallets/mill"))
         with known_bug("COPY-7"):
             self.assertEqual(check.returncode, 1, check.stdout)
+
+    @staged()
+    def test_COPY_9_a_wallet_from_a_seed_with_a_past_counts_as_restored(self, stage: Stage) -> None:
+        stage.start_all()
+        stage.firm.commit("draw", "INV-1", "100")
+        stage.start_firms_copy()
+        stage.stop(FIRMS_WALLET)
+        words: list[str] = []
+        while len(words) < 20 and "ready" not in words:
+            name = f"rebuilt-{len(words)}"
+            stage.start(part := stage.make_wallet(name, stage.keys_of_founder(1)))
+            rebuilt = stage.party(name)
+            rebuilt.catch_up()
+            within(5, lambda: rebuilt.readiness() == "restored")
+            words.append(rebuilt.readiness())
+            stage.stop(part)
+        with known_bug("COPY-9"):
+            self.assertNotIn("ready", words)
 
 
 if __name__ == "__main__":
