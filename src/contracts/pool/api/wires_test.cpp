@@ -3,6 +3,7 @@
 
 #include "service/testing/story.h"
 #include "testing/known_bug.h"
+#include "testing/seeded_random.h"
 
 namespace pledger::service::wires_test {
 namespace {
@@ -208,7 +209,13 @@ TEST_F(Wires, ALateOnePassesANewerLoanOnItsWayToTwoOlderOnes) {
   EXPECT_EQ(split_of("LATE"), "2.00 2.00 106.00");
 }
 
-TEST_F(Wires, OneThatAnotherCopysAcceptanceOvertakesPaysThatLoan) {
+// Whether the race is met depends on the wallet's random timers, so they are seeded.
+struct SeededTimers {
+  testing::SeededRandom random{1};
+};
+class RacingWires : SeededTimers, public Wires {};
+
+TEST_F(RacingWires, OneThatAnotherCopysAcceptanceOvertakesPaysThatLoan) {
   lend("A", 20);
   const std::string sooner = ask_for("SOONER", day(5));
   hand_in(wire("W", "10.00"));

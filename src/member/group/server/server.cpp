@@ -137,6 +137,7 @@ class Process final : public service::Server {
   void watch_links() {
     loop_.after(std::chrono::milliseconds(50), [this] { watch_links(); });
     link_watch_->tick(loop_.now());
+    if (replica_->applier().is_damaged()) judge_early_calls();
   }
 
   // The leader's service does the same for itself. So whoever leads next can tell if all three
@@ -189,7 +190,9 @@ class Process final : public service::Server {
         !std::holds_alternative<Taken>(parcel.head)) {
       return forwarder_.receive(from, std::move(parcel));
     }
-    if (request != nullptr && find_leader() != Leader{self_, request->term}) {
+    // If no member's store can be read, nobody takes the lead from this one, which cannot serve.
+    const bool cannot_serve = !tenure_ && replica_->applier().is_damaged();
+    if (request != nullptr && (cannot_serve || find_leader() != Leader{self_, request->term})) {
       return send_parcel(from, {parcel.call, NotTaken{}});
     }
     if (tenure_) return tenure_->take(from, std::move(parcel));
