@@ -16,10 +16,12 @@
 
 **Tests.** All of `RetriedPair.*`, which failed on release 0.5. The model's `judge_sim --invoices` failed in 90 of 100 histories on that release, by each of its new checks.
 
-**The tester of the fix** tried smaller and larger amounts, repeats, files, a stopped line and a restart, and found two more forms. A reference's repayment and its new draw can now share a transaction. The repayment was then counted against that draw, so after the next return a retry drew beside its cash.
+**The tester of the fix** tried smaller and larger amounts, repeats, files, a stopped line and a restart, and found three more forms. A reference's repayment and its new draw can now share a transaction. The repayment was then counted against that draw, so after the next return a retry drew beside its cash.
 The wallet now notes which of the two came first. `RetriedPair.ARepaymentJustBeforeItsNewDrawTakesNoneOfThatDrawsCash` failed without that. The upgrade misses such a transaction of release 0.5 if no reference had cash at the time.
 And a reference's draw was noted only when its cash grew, so a retry drew again if a plain payment had come back before the draw. `RetriedPair.ItPaysWithItsDrawsCashThoughAPlainPaymentCameBackBeforeThatDraw` failed for that.
-The model missed both, since its histories of invoices try each again only once.
+The model had tried each invoice again only once. With a second return and retry, seed 815 of `--invoices` showed the third form, and a real cluster repeated it.
+A retry that drew afresh passed its clerk's earlier repayment of that reference, which then counted against the new draw. A retry now keeps its order on its reference's cash. A repayment of a reference with no cash takes no part in that order, and no run showed a retry passing one.
+Two of the model's checks took any repayment to spend all of a draw. They now allow a smaller retry that the rest covers, as the manual does, and are unchanged for any other.
 `open_retries_test` finishes the retries, pairs, wires and files that release 0.5 left open, and found nothing wrong.
 
 As second reader, the tester found the five tests that expected `no_cash` as strict as before, and the model's checks of `once` and of false refusals stricter.

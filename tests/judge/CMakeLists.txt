@@ -20,5 +20,6 @@ add_test(NAME Judge.AgreesWithTheModelInRetries COMMAND judge_sim 1 200 --retrie
 set_tests_properties(Judge.AgreesWithTheModelInRetries PROPERTIES TIMEOUT 900)
 add_test(NAME Judge.AgreesWithAClerkWhoWaits COMMAND judge_sim 1 100 --invoices)
 set_tests_properties(Judge.AgreesWithAClerkWhoWaits PROPERTIES TIMEOUT 900)
+add_test(NAME Judge.KeepsARetryBehindItsRepayment COMMAND judge_sim 815 1 --invoices)
 add_test(NAME Judge.StarvesNobodyBesideGrants COMMAND judge_sim 1 10 --grants)
 set_tests_properties(Judge.StarvesNobodyBesideGrants PROPERTIES TIMEOUT 900)

@@ -113,7 +113,9 @@ void check_cash_of_retried_pair(const Record& record, const Step& step) {
     if (!event.sending || !event.has_committed() || event.is({pay, order.ref})) continue;
     if (event.deed.operation != repay && event.deed.operation != pay) continue;
     if (back == nullptr || &event < std::max(back, drawing) || &event > step.first) continue;
-    is_spent = is_spent || (event.is({repay, order.ref}) && !is_simultaneous(event)) ||
+    const bool leaves_too_little =
+        event.is({repay, order.ref}) && drawing->deed.amount < event.deed.amount + order.amount;
+    is_spent = is_spent || (leaves_too_little && !is_simultaneous(event)) ||
                cash_after(event) < order.amount;
   }
   Amount left = cash_left_for(record, order.ref, step.first->position);

@@ -141,7 +141,7 @@ class Author {
       }
     }
     const size_t first = script_.acts.size();
-    for (const Order& invoice : invoices) {
+    const auto move_cash_and_retry = [&](const Order& invoice) {
       for (size_t count = dice_.below(5); count > 0; --count) {
         Order moving = small(order(dice_.any_of({draw, repay})));
         if (moving.operation == draw && dice_.one_in(4)) moving = order(draw);
@@ -151,9 +151,16 @@ class Author {
       }
       if (dice_.one_in(6)) suffer<Verb::restart>();
       add(Verb::try_again, {dice_.one_in(4) ? small(invoice) : invoice});
-    }
+    };
+    std::ranges::for_each(invoices, move_cash_and_retry);
     add(Verb::enter, {small(order(dice_.any_of({draw, repay})))});
     script_.acts[first].pause = 5s;
+    for (const Order& invoice : invoices) {
+      add(Verb::receive, {answer(return_payment, invoice)}).pause = 30s;
+      const size_t next = script_.acts.size();
+      move_cash_and_retry(invoice);
+      script_.acts[next].pause = 5s;
+    }
     return std::move(script_);
   }
 

@@ -156,6 +156,8 @@ void try_pair_again(Transcript& books, const LedgerRequest& request, Date due) {
   };
   const Cents enough = std::min(amount, books.glance({was_drawn, number_of(request.ref)}));
   const bool draws = enough == 0 || !books.has({returned_cash, number_of(request.ref)}, enough);
+  // A repayment of its reference that it passed would count against the new draw.
+  books.keep_order_on({returned_cash, number_of(request.ref)});
   draws ? books.redraw() : books.need({undipped}, 1, std::nullopt);
   pay_with(books, draws);
   const auto values = [&books](Counter counter) { return books.glance(counter); };
