@@ -18,3 +18,6 @@ Its disk and its network are exactly those of a party's only wallet, which must 
 The only cure is that no restarted wallet takes requests in an outage, and the manual promises that they do.
 
 **Tests.** `Denial.*` and `Borrower.*` in `old_books_test.cpp`.
+
+**The tester of the fix** found that the wait for fresh books could outlast the caller's token. At an old image, a removed clerk's `try_again` then got a `conflict` that showed a request from after her removal.
+That was seen in a story, and is fixed with [COPY-1](COPY-1-old-credentials-in-an-image.md). As second reader: the older stories of `OrderToWire` keep their setup and their checks.

@@ -24,6 +24,13 @@ Making `wallet restore` require `--beside` or `--replace` would break every scri
 
 **Tests.** `OldImageInAnOutage.*` and `OldImageWithAFile.*` in `outage_test.cpp`, of which the six new ones failed before the fix, and `ImageFromBeforeDeclarations.TakesAStoreThatItNeverMetForItsSuccessor`, which did too.
 
+**The tester of the fix** found another form. A removed clerk asked an image for the statement just before it caught up. The call waited for the ledger, which ended her token, and then showed her the deals from after her removal.
+A call is authorised only when it arrives. So a read that arrives before the wallet has caught up now gets `catching_up` if a restore comes to light meanwhile, and no call that waits across that moment counts as having fresh books.
+A sound caller just sends the call again. `OldImageInAnOutage.ACallThatWaitsWhileItCatchesUpShowsARemovedClerkNothing` failed before that.
+The viewing key and the policy on figures were refused to her. She could download a backup, which only the seed opens.
+
+As second reader, that tester found the altered tests in `put_back_test.cpp` and `outage_test.cpp` as strict as they were. The one about taking over `admin` is stricter, since no token is issued at all.
+
 ## Still open
 
 - **A removal that never reached the ledger.** It is answered 202 with `recorded: false`, and the disk is then put back. The image and the ledger are bit for bit those of a wallet that merely restarted, as [GUARD-14](GUARD-14-image-before-an-unmarked-change.md) shows, so no rule can tell the two apart.

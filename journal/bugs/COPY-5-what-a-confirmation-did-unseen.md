@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Tests.** `PutBack.ConfirmingAWalletThatWasNeverRestoredChangesNothing` and `Unconfirmed.TheConfirmationRestatesWhetherPaybacksRepayUnasked`.
+
+**The tester of the fix** reran both of the row's scripts, which pass, and tried no other form. No older test was altered.

@@ -14,3 +14,6 @@ A likeness that the clerk was asked about at entry is left alone. Wires are now 
 **Cost.** An early entry that truly differs from a forgotten request, or from another copy's, is withdrawn too. Its clerk can try it again.
 
 **Test.** `OldImageInAnOutage.ALookalikeOfWhatItHadForgottenIsWithdrawn`, which failed before the fix. Both of the row's scripts pass.
+
+**The tester of the fix** found that the confirmation looked only at a pair's draw. INV-1042 had been paid from cash, the image took the draw-and-pay `INV 1042`, and the invoice was paid twice.
+It now looks at both halves, as the entry does. `OldImageInAnOutage.SoIsAPairWhosePaymentAloneHasALookalike` failed before that. Rows of a file that are entered only after the confirmation get no second look, and that was not tried.

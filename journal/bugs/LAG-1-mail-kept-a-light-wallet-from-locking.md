@@ -13,3 +13,5 @@
 **Cost.** None. The wallet's own screens show the lock only once its head has reached it, and a request that is entered meanwhile cannot commit.
 
 **Test.** `Readiness.AFloodedLightWalletLocksItselfWithoutWaitingForItsMail`, which failed before the fix.
+
+**The tester of the fix** reran the row's script, which passes, and tried no other form.

@@ -16,3 +16,6 @@ Refusing every second end would have let a mistyped year block all totals for go
 **Cost.** An open proposal of 0.5 that would outlive its time must be proposed again. Acts that have passed read as before.
 
 **Tests.** `Total.ALaterEndIsRefusedUntilTheEnactedOneHasCome`, `Total.AnEndCannotBeEnactedOnceItsTimeHasPassed` and one story of `second_clerk_test.py`. Each failed before the fix, and both of the row's scripts pass.
+
+**The tester of the fix** saw that banks can no longer sign the next end ahead and keep it, so the older script `period_end_lost_when_idle` cannot stage its case. It passes once it proposes the next end after the first has come.
+As second reader: `TestLedger::enact` now goes by the present time, which is stricter.

@@ -17,3 +17,5 @@ For the same reason the operator's `end-approvals` lifts the new rule for a day.
 **Cost.** A party that requires figures and has an approver now needs consents for changes of clerks.
 
 **Tests.** Two stories of `second_clerk_test.py`, which fail on 0.5. Both of the row's scripts pass.
+
+**The tester of the fix** reran the row's scripts and the older ones about consents, which pass, and saw no other way round in the code.

@@ -112,7 +112,7 @@ struct Context {
   DiskWatch disk_watch;
   Backups backups;
   wallet::FreshSeal fresh_seal;
-  FreshBooks fresh_books{loop, wallet, health};
+  FreshBooks fresh_books{loop, wallet, health, restore};
   Approvals approvals;
   Events events;
   const Slots password_slots{64};

@@ -7,7 +7,7 @@ void FreshBooks::await(const Call::Ptr& call, Task done) {
   constexpr size_t kMostRowsAwaited = 15;
   if (call->has_fresh_books || !health_.is_ledger_reachable()) return done();
   const uint64_t id = next_waiter_++;
-  waiters_[id] = {call, std::move(done)};
+  waiters_[id] = {call, std::move(done), restore_.credentials()};
   // A light wallet must first fetch the rows that it knows of, at a fixed pace.
   const Duration fetching =
       time_to_fetch(std::min(wallet_.follower().progress().waiting_rows, kMostRowsAwaited));
@@ -29,7 +29,7 @@ void FreshBooks::ask() {
 void FreshBooks::release_before(uint64_t end) {
   while (!waiters_.empty() && waiters_.begin()->first < end) {
     Waiter waiter = std::move(waiters_.extract(waiters_.begin()).mapped());
-    waiter.call->has_fresh_books = true;
+    waiter.call->has_fresh_books = !waiter.credentials->have_ended;
     waiter.done();
   }
   is_asking_ = false;

@@ -173,6 +173,22 @@ TEST_F(OldImageInAnOutage, ItShowsARemovedClerkNoHistory) {
   EXPECT_EQ(call("both", "GET /v1/history/last-known").code(), "catching_up");
 }
 
+TEST_F(OldImageInAnOutage, ACallThatWaitsWhileItCatchesUpShowsARemovedClerkNothing) {
+  const json guess{
+      {"ref", "FORGOTTEN"}, {"amount", "1"}, {"counterparty", "alder"}, {"try_again", true}};
+  std::vector<std::shared_ptr<Response>> replies;
+  for (stop_ledger(false); !context().wallet.ready() && replies.size() < 20'000;
+       loop.run_for(2ms)) {
+    replies.push_back(begin(request_by("both", "GET /v1/statement", "")));
+    replies.push_back(begin(request_by("both", "POST /v1/draw-and-pay", guess.dump())));
+  }
+  loop.run_for(20s);
+  std::set<unsigned> statuses;
+  for (const auto& reply : replies) statuses.insert(reply->status);
+  EXPECT_THAT(statuses, ::testing::IsSubsetOf({401, 429, 503}));
+  EXPECT_EQ(call("both", "GET /v1/statement").code(), "not_signed_in");
+}
+
 TEST_F(OldImageInAnOutage, TheConfirmationAlsoDecidesOnWhatAwaitsApproval) {
   ASSERT_EQ(call("administrator", "PUT /v1/policy", {{"approval_above", "50"}}).status, 202);
   EXPECT_EQ(enter(draw("REMOVED", "100"), "both").status, 202);
@@ -207,6 +223,16 @@ TEST_F(OldImageInAnOutage, ALookalikeOfWhatItHadForgottenIsWithdrawn) {
   ASSERT_EQ(send(confirmation_of_restore()).status, 200);
   EXPECT_EQ(drawn(), "312.00");
   EXPECT_EQ(shown_draw("FOR%20GOTTEN")["reason"]["code"], "withdrawn");
+}
+
+TEST_F(OldImageInAnOutage, SoIsAPairWhosePaymentAloneHasALookalike) {
+  ledger.commit(consortium::kMill, {pool::Operation::pay, "INV-7", {100}, consortium::kAlder});
+  const json pair{{"ref", "INV 7"}, {"amount", "1"}, {"counterparty", "alder"}};
+  EXPECT_EQ(call("enterer", "POST /v1/draw-and-pay", pair).status, 202);
+  let_the_administrator_in();
+  ASSERT_EQ(send(confirmation_of_restore()).status, 200);
+  EXPECT_EQ(drawn(), "310.00");
+  EXPECT_EQ(shown("/v1/requests?operation=pay&ref=INV%207")["reason"]["code"], "withdrawn");
 }
 
 // The image has saved a file of the removed clerk, and has entered only some of it.

@@ -51,7 +51,12 @@ bool may_still_enter(const Context& context, const std::string& name, uint64_t s
 // Its clerk could not be asked about a request that the store had forgotten. Such a one has no
 // clerk.
 bool may_repeat_a_forgotten_one(const Context& context, const RequestState& state) {
-  const auto others = lookalikes_of(context.wallet, state.request);
+  const wallet::Request& request = state.request;
+  const wallet::RecordView record = context.wallet.find_unsealed(request.operation, request.ref);
+  if (record && record->second && may_repeat_a_forgotten_one(context, record->second->state())) {
+    return true;
+  }
+  const auto others = lookalikes_of(context.wallet, request);
   return !others || std::ranges::any_of(*others, [](const RequestState& other) {
     return other.clerk.empty() || other.clerk == wallet::kUnknownClerk;
   });

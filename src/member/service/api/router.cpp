@@ -5,6 +5,7 @@
 
 #include "service/api/orders.h"
 #include "service/api/routes.h"
+#include "service/api/unless_restored.h"
 
 namespace pledger::service {
 namespace {
@@ -194,6 +195,9 @@ void Router::dispatch(Context& context, net::HttpRequest request,
                       std::unique_ptr<Channel> channel) const {
   if (uses_the_store(request)) {
     channel = unless_damaged(std::move(channel), context.wallet.store(), request.method != "GET");
+    if (request.method == "GET" && !context.wallet.ready()) {
+      channel = unless_restored(std::move(channel), context.restore);
+    }
   }
   const auto call = std::make_shared<Call>(std::move(request), std::move(channel));
   const Route* route = route_of(call->request);

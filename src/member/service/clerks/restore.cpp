@@ -123,6 +123,7 @@ void Restore::begin_restore() {
   for (const std::string& name : staff_.suspend_all_but(kept)) {
     sessions_.end_all_of(name, "the wallet was restored");
   }
+  std::exchange(credentials_, std::make_shared<Credentials>())->have_ended = true;
   provenance_.stage = unconfirmed;
   provenance_.cleared_at = kept.empty() ? 0 : provenance_.succession.issued_at;
   marks_.become_another_store();

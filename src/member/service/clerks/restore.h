@@ -7,6 +7,8 @@
 // never on whether the store was running. journal/declared-succession.md has the reasons.
 #pragma once
 
+#include <atomic>
+
 #include "service/clerks/audit_trail.h"
 #include "service/clerks/provenance.h"
 #include "service/clerks/repair.h"
@@ -53,6 +55,12 @@ class Restore {
   // Whether it is word of a restore that an image has kept, and the operator has given later word.
   bool is_outdated(const Repair& repair) const;
 
+  // Stands for the tokens and sessions that are in force now. Any thread may read it.
+  struct Credentials {
+    std::atomic<bool> have_ended = false;  // By a restore that has come to light since.
+  };
+  std::shared_ptr<const Credentials> credentials() const { return credentials_; }
+
   bool is_only_copy() const;  // As far as it knows.
   bool is_unconfirmed() const { return provenance_.stage != Provenance::Stage::current; }
   // Fails with `restored` while it is unconfirmed.
@@ -76,6 +84,7 @@ class Restore {
   std::filesystem::path data_;
   Workers* in_order_;
   Provenance provenance_;
+  std::shared_ptr<Credentials> credentials_ = std::make_shared<Credentials>();
   std::vector<wallet::StoreId> stores_met_;  // Only while it suspects strangers.
 };
 
