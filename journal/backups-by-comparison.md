@@ -20,4 +20,5 @@ The lag is the age of the oldest such instant, so a hung or missing folder raise
 So removals are recorded, by the sealed seed's bytes. A backup with a seed that is neither the member's nor removed stops that member's backups with an alert, and stays where it is.
 
 **Two hosts.** A random owner's token in the folder would lock the successor out of a spare disk that still had the old token. The time of the rebuild orders them instead.
-The successor writes it when it starts, so `rebuild` itself needs only to read the folder. A rehearsal that runs on the live folder does lock the live host out, which alerts and names the remedy.
+At first the successor wrote it when it started, so a rehearsal locked the live host out. Now it only reads the folder until a member confirms, or its invitations or members change, as a restored wallet [declares itself](declared-succession.md) only at a clerk's change.
+An option for rehearsals would have been forgotten. The cost is that a true successor replaces no damaged backup before then, and raises `backup_failing` if it meets one.

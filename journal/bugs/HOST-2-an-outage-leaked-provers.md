@@ -13,3 +13,6 @@
 **Test.** `test_an_outage_costs_it_none_of_its_provers` in `host_faults_test`, which was seen to fail on 0.5.
 
 **Its script** counts the pending awards as soon as the neighbour's draw has an answer, which used to take the whole minute. That draw now gets the first free core, so the script still sees awards under way. With a wait added, they had all committed two seconds later, and it passed.
+
+**The tester of the fix** agrees that the script is outdated. To pass it, a host would have to hold the neighbour's draw until all the firm's awards were proved, against HOST-5.
+The project's test is stricter: it needs the draw and all 16 awards to commit, and then every prover to be free. The two altered tests in `fair_cores_test.cpp` keep their checks, and only hold handles now.

@@ -15,3 +15,7 @@ The same change lets a host stop while the mount hangs (part of HOST-9), and kee
 **Cost.** A few small reads for each member every few minutes. Each newest backup is read once after it is made, once at each start and once a day. A new disk wakes every member, three at a time, and so does the first start after 0.5.
 
 **Tests.** `host_backups_test`. Its seeded test swaps, empties, unmounts, hangs and damages the folder, and compares a rebuild with the host whenever the lag has ended. It and the five stories were seen to fail on 0.5. The story of the old host fails there before its own point, since the lag is already false.
+
+**The tester of the fix** repaired a bug that it had brought: a rehearsed rebuild on the live folder stopped the live host's backups until the operator removed a file there. A rebuilt host now only reads the folder [until somebody changes it](../backups-by-comparison.md).
+The operator's `reset-admin` in a rehearsal also sent a mark, so a live member with no transaction took itself for restored and made no backups. That was the rest of HOST-9. An undeclared store now sends none, as was already so for a lone wallet's reset.
+The rehearsal in `OtherMachinesTest` was seen to fail without each of the two, and takes the place of HOST-9's expected failure. In the story of the old host a member of the successor now confirms first, and the checks are the same.

@@ -1,6 +1,8 @@
 // `pledger host`: running many members' wallets, and what its operator does for them.
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "cli/member_files.h"
 #include "cli/options.h"
 #include "cli/stop_signal.h"
@@ -63,7 +65,10 @@ Result<> run(const fs::path&, const host::Config& config) {
   const StopSignal stop;
   const auto server = host::Server::start(config);
   PLEDGER_TRY(server);
-  stop.wait();
+  while (!stop.has_come()) {
+    PLEDGER_TRY((*server)->tend());
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  }
   return {};
 }
 

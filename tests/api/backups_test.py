@@ -15,9 +15,7 @@ from promises.program import PLEDGER, run_exiting
 from wallet_case import WalletCase
 
 
-class BackupsTest(WalletCase):
-    exporters = 9
-
+class BackupsCase(WalletCase):
     def setUp(self) -> None:
         super().setUp()
         self.place = self.folder / "elsewhere"
@@ -43,6 +41,67 @@ class BackupsTest(WalletCase):
         for _ in range(count):
             last = self.status()["newest"]
             eventually(lambda: self.status()["newest"] != last, "another backup")
+
+    @contextmanager
+    def on_a_disk_that_drops_writes(self) -> Iterator[Path]:
+        """Gives the file that says which writes, as failing_reads.cpp describes."""
+        self.stop()
+        with serve_failing("wallet", self.folder, "") as wallet:
+            try:
+                eventually(lambda: "serving clerks" in (self.folder / "log").read_text(), "a start")
+                yield self.folder / "failing"
+            finally:
+                wallet.terminate()
+
+
+class OutageTest(BackupsCase):
+    exporters = 2
+
+    def test_a_restart_in_an_outage_stops_no_backups_and_removes_no_earlier_one(self) -> None:
+        self.place.mkdir()
+        self.schedule(200)
+        self.admin("enterRequest", {"operation": "draw", "ref": "before", "amount": "5"}, wait=60)
+        self.await_backups(2)
+        relays = ("--only", "relays/00", "relays/01")
+        self.cluster.run("stop", *relays)
+        self.addCleanup(self.cluster.run, "start", *relays)
+        self.stop()
+        earlier = self.backups()
+        with self.on_a_disk_that_drops_writes():  # It drops none, and awaits no ledger.
+            draw = {"operation": "draw", "ref": "during", "amount": "5"}
+            eventually(lambda: self.admin.refusal("enterRequest", draw)["code"] is None, "a 202")
+            self.await_backups(5)
+        self.assertEqual(self.backups()[:len(earlier)], earlier)
+        self.assertIn(len(self.backups()) - len(earlier), (2, 3))
+
+    def test_an_old_image_that_starts_in_an_outage_never_makes_the_newest(self) -> None:
+        self.place.mkdir()
+        self.schedule(200)
+        self.admin("enterRequest", {"operation": "draw", "ref": "before", "amount": "5"}, wait=60)
+        self.await_backups(2)
+        self.stop()
+        image = shutil.copytree(self.data, self.folder / "image")
+        generation = (self.folder / "data.generation").read_bytes()
+        self.start()
+        self.admin.hire("after-the-image", "enter")
+        self.await_backups(2)
+        self.stop()
+        good = self.backups()
+        relays = ("--only", "relays/00", "relays/01")
+        self.cluster.run("stop", *relays)
+        self.addCleanup(self.cluster.run, "start", *relays)
+        shutil.rmtree(self.data)
+        image.rename(self.data)
+        (self.folder / "data.generation").write_bytes(generation)
+        for _ in range(2):  # A restart must not make it forget its doubt.
+            with self.on_a_disk_that_drops_writes():  # It drops none, and awaits no ledger.
+                eventually(lambda: self.status()["problem"] or self.backups() != good, "a try")
+                self.assertEqual(self.backups(), good)
+                self.assertIn(f"does not know the backup {good[-1].name}", self.status()["problem"])
+
+
+class BackupsTest(BackupsCase):
+    exporters = 8
 
     def test_a_missing_place_is_reported_and_only_the_wallets_own_old_backups_go(self) -> None:
         self.assertIsNone(self.status()["folder"])
@@ -101,23 +160,6 @@ class BackupsTest(WalletCase):
         pledger("wallet", "confirm-restore", "--yes", "--login", self.login)
         eventually(lambda: self.backups()[-1] > saved[-1], "a new backup")
 
-    def test_a_restart_in_an_outage_stops_no_backups_and_removes_no_earlier_one(self) -> None:
-        self.place.mkdir()
-        self.schedule(200)
-        self.admin("enterRequest", {"operation": "draw", "ref": "before", "amount": "5"}, wait=60)
-        self.await_backups(2)
-        relays = ("--only", "relays/00", "relays/01")
-        self.cluster.run("stop", *relays)
-        self.addCleanup(self.cluster.run, "start", *relays)
-        self.stop()
-        earlier = self.backups()
-        with self.on_a_disk_that_drops_writes():  # It drops none, and awaits no ledger.
-            draw = {"operation": "draw", "ref": "during", "amount": "5"}
-            eventually(lambda: self.admin.refusal("enterRequest", draw)["code"] is None, "a 202")
-            self.await_backups(5)
-        self.assertEqual(self.backups()[:len(earlier)], earlier)
-        self.assertIn(len(self.backups()) - len(earlier), (2, 3))
-
     def test_a_seed_that_goes_bad_on_the_wallets_disk_spoils_no_backup(self) -> None:
         self.place.mkdir()
         self.schedule(200)
@@ -161,17 +203,6 @@ class BackupsTest(WalletCase):
             done = pledger("wallet", "check", "--config", old / "wallet.toml", "--backup",
                            old / "data")
             self.assertIn("is whole", done.stdout)
-
-    @contextmanager
-    def on_a_disk_that_drops_writes(self) -> Iterator[Path]:
-        """Gives the file that says which writes, as failing_reads.cpp describes."""
-        self.stop()
-        with serve_failing("wallet", self.folder, "") as wallet:
-            try:
-                eventually(lambda: "serving clerks" in (self.folder / "log").read_text(), "a start")
-                yield self.folder / "failing"
-            finally:
-                wallet.terminate()
 
     def test_a_copy_that_the_place_drops_in_silence_pushes_out_no_sound_backup(self) -> None:
         self.place.mkdir()

@@ -6,7 +6,7 @@ from bug_case import main, staged
 from known_bug import known_bug
 from local_cluster import pledger
 from local_host import order
-from stage import FIRMS_WALLET, RELAY, Stage, attempt, need, within
+from stage import FIRMS_WALLET, RELAY, Stage, attempt, within
 
 
 class Bugs(unittest.TestCase):
@@ -28,36 +28,6 @@ class Bugs(unittest.TestCase):
                                              wait=30)["status"] == "committed")
         with known_bug("COPY-1"):
             self.assertFalse(has_drawn, "the removed clerk's draw committed")
-
-    @staged()
-    def test_COPY_2_an_image_that_restarts_leaves_a_good_backup_last(self, stage: Stage) -> None:
-        place = stage.new_path().parent
-        stage.configure(FIRMS_WALLET, backup_folder=str(place), backup_interval_ms=500)
-        stage.start_all()
-        firm = stage.firm
-
-        def backups() -> list[str]:
-            return sorted(file.parent.name for file in place.glob("2*Z/wallet.db"))
-
-        def await_a_backup() -> None:
-            earlier = backups()
-            need(lambda: set(backups()) - set(earlier), "a backup")
-
-        image = stage.take_image(FIRMS_WALLET)
-        firm.await_readiness("ready")
-        firm.hire("ana", "enter")
-        await_a_backup()
-        stage.kill(FIRMS_WALLET, RELAY)
-        good = backups()
-        stage.put_back(FIRMS_WALLET, image)
-        stage.start(FIRMS_WALLET)
-        await_a_backup()
-        stage.stop(FIRMS_WALLET)
-        stage.start(RELAY, FIRMS_WALLET)
-        firm.await_readiness("restored")
-        within(5, lambda: backups()[-1] == good[-1])
-        with known_bug("COPY-2"):
-            self.assertEqual(backups()[-1], good[-1])
 
     @staged()
     def test_COPY_3_an_image_that_lacks_a_request_of_an_outage_is_noticed(

@@ -15,9 +15,9 @@ from described import Client
 from gate import Gate
 from known_bug import known_bug
 from local_cluster import pledger
-from local_host import LocalHost, call, order, stranger_at
+from local_host import LocalHost, call, stranger_at
 from promises.program import PLEDGER, configure
-from stage import FIRM, PASSWORD, RELAY, Party, Stage, need, within
+from stage import PASSWORD, RELAY, Party, Stage, need, within
 
 
 def add_member(host: LocalHost, founder: int = 1) -> Party:
@@ -114,48 +114,24 @@ class Bugs(unittest.TestCase):
             self.assertTrue(ports[0] & ports[1], f"each has connections of its own: {ports}")
 
     @staged("--wallets=1")
-    def test_HOST_8_enacted_proposals_outlast_the_hosts_mail(self, stage: Stage) -> None:
-        host = stage.start_with_host()
-        firm = add_member(host)
-        keys = stage.new_path()
-        pledger("member", "keys", "--dir", keys, "--name=mill", "--role=exporter")
-        for seals, measure in ((80, ["suspend", FIRM]), (30, ["admit", f"{keys}/member.json"])):
-            for number in range(seals):
-                stage.bank.commit("draw", f"OTHER-{seals}-{number}", "1")
-                time.sleep(0.25)
-            stage.enact(*measure)
-
-        def closed() -> list[str]:
-            firm.catch_up()
-            return [each["description"] for each in firm("listClosedProposals")["proposals"]]
-        need(lambda: len(closed()) == 2, "both acts")
-        before = closed()
-        host.close()
-        for file in host.folder.glob("data/mail.db*"):
+    def test_HOST_8_a_member_that_left_with_a_backup_knows_past_acts(self, stage: Stage) -> None:
+        hosted = add_member(stage.start_with_host())
+        hosted.commit("draw", "BEFORE", "5")
+        stage.enact("end-period")
+        for number in range(4):
+            hosted.commit("draw", f"AFTER-{number}", "7")
+        part = stage.make_wallet("own", stage.keys_of_founder(1), "restore")
+        for file in (stage.folder / part).glob("data/wallet.db*"):
             file.unlink()
-        host.start()
-        after = closed()
+        (stage.folder / part / "data/wallet.db").write_bytes(hosted("downloadBackup"))
+        pledger("wallet", "reset-admin", "--restored", "--config", stage.config(part))
+        stage.start(part)
+        own = stage.confirm_restore("own")
+        own.commit("draw", "MOVED", "1")
+        ends = [[period["seal"] for period in each("listPeriods")["periods"]]
+                for each in (own, stage.bank)]
         with known_bug("HOST-8"):
-            self.assertEqual(after, before)
-
-    @staged("--wallets=1")
-    def test_HOST_9_a_trial_rebuild_disturbs_no_member(self, stage: Stage) -> None:
-        spare = stage.host("spare")
-        live = stage.start_with_host()
-        firm = add_member(live)
-        await_backups(live)
-        for folder in (spare.folder, spare.backups):
-            shutil.rmtree(folder)
-        shutil.copytree(live.backups, spare.backups)
-        shutil.copy(live.home / "passphrase", spare.home)
-        pledger("host", "rebuild", spare.folder, *spare.options)
-        spare.start()
-        spare.operate("reset-admin", "firm-1", "--out", login := stage.new_path())
-        Party(login).catch_up()
-        within(15, lambda: firm.refusal("showBalances")["code"] == "not_signed_in")
-        refusal = firm.refusal("enterRequest", order("INV-1"))
-        with known_bug("HOST-9"):
-            self.assertIsNone(refusal["code"])
+            self.assertEqual(ends[0], ends[1])
 
     @staged("--wallets=1")
     def test_HOST_10_a_wallet_that_wakes_in_an_outage_is_not_ready(self, stage: Stage) -> None:

@@ -233,10 +233,14 @@ class StoriesTest(BackupsCase):
 
     def test_an_old_host_leaves_its_successors_backups_alone(self) -> None:
         member = self.new_member("succeeded")
+        self.new_member("other")
         self.await_no_lag()
         self.host.close()
         with self.rebuilt() as host:
-            eventually(lambda: host.members()["succeeded"]["backup"], "its first look")
+            self.confirm_restore(self.administrator_at(host, "other"))
+            endings = (host.folder / "data/endings.sealed").read_bytes()
+            eventually(lambda: (host.backups / "endings.sealed").read_bytes() == endings,
+                       "it to take the folder over")
         shutil.rmtree(self.host.backups)
         shutil.copytree(self.other_host.backups, self.host.backups)
         before = sorted(self.host.backups.rglob("*"))
@@ -247,6 +251,126 @@ class StoriesTest(BackupsCase):
         self.assertEqual(sorted(self.host.backups.rglob("*")), before)
         (self.host.backups / "endings.sealed").unlink()  # The other was only a trial.
         self.await_no_lag()
+
+
+class OtherMachinesTest(BackupsCase):
+    def test_a_rehearsal_on_the_live_folder_leaves_it_to_the_live_host(self) -> None:
+        member = self.new_member("live")  # With no transaction, any other store's would stop it.
+        self.new_member("leaver")
+        self.await_no_lag()
+        shutil.copy(self.host.home / "passphrase", self.other_host.home)
+        self.other_host.backups.rmdir()
+        self.other_host.backups.symlink_to(self.host.backups)
+        self.rebuild()
+        with closing(self.other_host) as trial:
+            trial.start()
+            look = self.administrator_at(trial, "live")
+            eventually(lambda: look.refusal("showBalances")["code"] is None, "its balances")
+            eventually(lambda: trial.members()["live"]["backup"], "its first look")
+            self.assertEqual((self.host.backups / "endings.sealed").read_bytes(),
+                             (self.host.folder / "data/endings.sealed").read_bytes())
+            trial.await_all_asleep()
+            self.assertEqual(trial.metric("proofs_total"), 0)
+            self.commit(member, "FIRST")
+            member.hire("meanwhile", "enter")
+            self.host.operate("remove", "leaver")
+            self.await_no_lag()
+            eventually(lambda: trial.metric("backup_failing"), "it to miss the leaver's backups")
+            self.assertFalse((self.host.backups / "members/leaver").exists())
+        member.hire("afterwards", "enter")
+        self.await_no_lag()
+
+    def test_an_old_image_that_starts_in_an_outage_never_makes_the_newest(self) -> None:
+        member = self.new_member("imaged")
+        self.commit(member, "FIRST")
+        self.new_member("later")  # So mail.db is saved as far as the first has read.
+        self.await_no_lag()
+        self.host.await_all_asleep()
+        self.host.close()
+        image = shutil.copytree(self.host.folder, self.host.home / "image")
+        self.host.start()
+        member.hire("after-the-image", "enter")
+        self.await_no_lag()
+        self.host.close()
+        place = self.host.backups / "members/imaged"
+        good = sorted(place.glob("2*"))
+        shutil.rmtree(self.host.folder)
+        image.rename(self.host.folder)
+        self.cluster.run("stop", *RELAYS)
+        self.addCleanup(eventually, lambda: self.host.watch("/readyz") == "ready\n", "the host")
+        self.addCleanup(self.cluster.run, "start", *RELAYS)
+        self.host.start(awaits="/livez")
+        eventually(lambda: f"does not know the backup {good[-1].name}" in self.host.log()
+                   or sorted(place.glob("2*")) != good, "a try")
+        self.assertEqual(sorted(place.glob("2*")), good)
+
+
+class DamagedMailTest(BackupsCase):
+    settings = {"backup_interval_ms": 1000, "mail_backup_interval_ms": 1000}
+
+    def test_the_host_mends_it_and_no_member_loses_anything(self) -> None:
+        member = self.new_member("sound")
+        self.commit(member, "FIRST")
+        ana = member.hire("ana", "enter")
+        member.hire("ben", "approve")
+        member("setPolicy", {"approval_above": "100"})
+        held = ana("enterRequest", order("BIG", "5000"))["status"]
+        proposal = self.bank("propose", {"action": "deploy", "contract": "auction/1"})["proposal"]
+        signature = self.bank("sign", {"proposal": proposal})["signature"]
+        self.bank("enact", {"proposal": proposal, "signatures": [signature]})
+        self.commit(member, "SECOND")
+        closed = member("listClosedProposals")
+        mail, backup = self.host.folder / "data/mail.db", self.host.backups / "mail.db"
+
+        def is_mended_from(source: str) -> None:
+            eventually(lambda: f"goes on from {source}" in self.host.log()
+                       and self.host.watch("/readyz") == "ready\n"
+                       and member.refusal("showBalances")["code"] is None, "the mending")
+            self.assertTrue(member("enterRequest", order("FIRST"), wait=60)["repeat"])
+            again = ana("enterRequest", order("BIG", "5000"))
+            self.assertEqual((again["status"], again["repeat"]), (held, True))
+            self.assertEqual(member("listClosedProposals"), closed)
+            self.commit(member, source)
+            self.assertNotIn("store is damaged", self.host.log())
+
+        def damage_every_page() -> None:
+            with open(mail, "r+b") as file:
+                for offset in range(4096 + 500, mail.stat().st_size, 4096):
+                    os.pwrite(file.fileno(), b"junk", offset)
+
+        eventually(backup.exists, "the backup of mail.db")
+        self.host.close()  # So the file has all that its log had.
+        self.host.start()
+        damage_every_page()
+        is_mended_from("that file's backup")
+
+        self.host.close()
+        damage_every_page()
+        os.truncate(backup, 4096)
+        self.host.start()
+        is_mended_from("the ledger's beginning")
+
+
+class LostMailTest(HostCase):
+    def test_members_list_the_same_enacted_proposals_as_before(self) -> None:
+        member = self.new_member("founder")
+        for seals, firm in ((80, "exporter-0029"), (30, "exporter-0030")):
+            for number in range(seals):
+                self.commit(self.bank, f"OTHER-{seals}-{number}")
+                time.sleep(0.25)  # So that a newcomer would have seals to skip.
+            proposal, signature = (self.host.home / f"{firm}.{kind}" for kind in ("json", "sig"))
+            self.govern("propose", "suspend", firm, "--out", proposal)
+            self.govern("sign", proposal, "--out", signature)
+            self.govern("enact", proposal, signature)
+        self.commit(member, "BEFORE")
+        before = member("listClosedProposals")["proposals"]
+        self.assertEqual(len(before), 2)
+        self.host.close()
+        for file in self.host.folder.glob("data/mail.db*"):
+            file.unlink()
+        self.host.start()
+        eventually(lambda: member.refusal("showBalances")["code"] is None, "it to catch up")
+        self.assertEqual(member("listClosedProposals")["proposals"], before)
 
 
 if __name__ == "__main__":

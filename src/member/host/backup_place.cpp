@@ -15,7 +15,7 @@ Result<> make_equal(const fs::path& file, const Bytes& own) {
 }  // namespace
 
 // The place itself is never made, since a missing one is probably a disk that is not mounted.
-Result<> BackupPlace::check_may_write() const {
+Result<bool> BackupPlace::may_write() const {
   if (std::error_code missing; !fs::is_directory(top(), missing))
     return fail("storage", top().string() + " is missing");
   const auto seed = read_if_there(top() / service::kSeedFile);
@@ -25,12 +25,13 @@ Result<> BackupPlace::check_may_write() const {
   // Either file shows whose the place is, so the other may be damaged.
   const std::optional<Bytes> content = *sealed ? unseal(host_seed_, **sealed) : std::nullopt;
   if (!content) {
-    if (seed->value_or(files_.seed) == files_.seed) return {};
+    if (seed->value_or(files_.seed) == files_.seed) return !*seed || !may_be_rehearsal_;
     return fail("storage", top().string() + " has the backups of another host");
   }
   const auto there = decode<Endings>(*content);
   PLEDGER_TRY(there);
-  if (there->rebuilt_ms <= endings_->rebuilt_ms) return {};
+  if (there->rebuilt_ms == endings_->rebuilt_ms) return true;
+  if (there->rebuilt_ms < endings_->rebuilt_ms) return !may_be_rehearsal_;
   return fail("storage",
               "a host that was rebuilt from this one has taken its backup folder over. Stop this "
               "one or, if the other was a trial, stop that and remove " +
@@ -38,7 +39,9 @@ Result<> BackupPlace::check_may_write() const {
 }
 
 Result<BackupPlace::Found> BackupPlace::update_own_files() const {
-  PLEDGER_TRY(check_may_write());
+  const Result<bool> writes = may_write();
+  PLEDGER_TRY(writes);
+  if (!*writes) return Found{.is_left_alone = true};
   std::error_code costs_only_work;
   const Found found{!fs::exists(top() / service::kSeedFile, costs_only_work),
                     fs::exists(top() / kMailFile, costs_only_work)};
@@ -61,12 +64,15 @@ Result<BackupPlace::Found> BackupPlace::update_own_files() const {
 
 Result<BackupPlace::Sighting> BackupPlace::look_for(const Account& account,
                                                     const Sighting& known) const {
-  PLEDGER_TRY(check_may_write());
+  const Result<bool> writes = may_write();
+  PLEDGER_TRY(writes);
   const MemberFolder& folder = account.folder;
-  if (endings_->has_label(account.label)) PLEDGER_TRY(folder.set_aside_backups_of(*endings_));
+  if (*writes && endings_->has_label(account.label))
+    PLEDGER_TRY(folder.set_aside_backups_of(*endings_));
   const auto all = folder.list_backups();
   PLEDGER_TRY(all);
-  if (all->empty()) return make_folders(folder.backups()).map([] { return Sighting(); });
+  if (all->empty() && *writes) PLEDGER_TRY(make_folders(folder.backups()));
+  if (all->empty()) return std::nullopt;
   // It may be the only copy of that seed, as when this host is an old image.
   const auto last = MemberSeed::read(all->front(), host_seed_);
   PLEDGER_TRY(last);

@@ -18,14 +18,17 @@ class BackupPlace {
   struct Found {
     bool was_empty = false;
     bool has_mail = false;
+    bool is_left_alone = false;
   };
 
+  // A host that `may_be_rehearsal` only reads a place that the host before it has written.
   BackupPlace(Config config, const notes::Seed& host_seed, OwnFiles files,
-              std::shared_ptr<const Endings> endings)
+              std::shared_ptr<const Endings> endings, bool may_be_rehearsal)
       : config_(std::move(config)),
         host_seed_(host_seed),
         files_(std::move(files)),
-        endings_(std::move(endings)) {}
+        endings_(std::move(endings)),
+        may_be_rehearsal_(may_be_rehearsal) {}
 
   // Brings the host's own files there up to date, and sets removed members' backups aside.
   Result<Found> update_own_files() const;
@@ -35,12 +38,14 @@ class BackupPlace {
 
  private:
   const std::filesystem::path& top() const { return config_.common.backups.folder; }
-  Result<> check_may_write() const;
+  // Fails if the place is missing, or is a stranger's or a successor's.
+  Result<bool> may_write() const;
 
   Config config_;
   notes::Seed host_seed_;
   OwnFiles files_;
   std::shared_ptr<const Endings> endings_;
+  bool may_be_rehearsal_;
 };
 
 }  // namespace pledger::host

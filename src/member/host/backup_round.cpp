@@ -89,7 +89,8 @@ BackupPlace BackupRound::place() const {
           premises_.materials.seed,
           {premises_.materials.sealed_seed, invitations_.file().sealed(),
            roster_.endings().file().sealed()},
-          roster_.endings().get()};
+          roster_.endings().get(),
+          may_be_rehearsal_};
 }
 
 template <class Work, class Done>
@@ -105,6 +106,7 @@ void BackupRound::in_place(Work work, Done done) {
 Instant BackupRound::due_at(Account& account) const {
   const std::scoped_lock lock(account.mutex);
   if (account.changes == 0) return Instant::max();
+  if (may_be_rehearsal_) return last_round_at_;  // The change may be a confirmation.
   const uint64_t last_ms = account.last_backup_ms.value_or(0);
   const uint64_t now_ms = loop_.unix_time_ms();
   const bool was_clock_set_back = last_ms > now_ms;
@@ -112,9 +114,23 @@ Instant BackupRound::due_at(Account& account) const {
   return last_round_at_ + (was_clock_set_back ? Duration{} : std::max(left, Duration{}));
 }
 
+// If the file stays, the same change ends the rehearsal again.
+void BackupRound::end_rehearsal() {
+  if (!may_be_rehearsal_.exchange(false)) return;
+  spdlog::info("this rebuilt host has been changed, and so takes the backup folder over");
+  std::error_code ignored;
+  fs::remove(premises_.config.common.data / kAsRebuiltFile, ignored);
+}
+
 void BackupRound::go_round() {
   const Instant before = std::exchange(last_round_at_, loop_.now());
   loop_.after(kBetweenRounds, [this] { go_round(); });
+  if (may_be_rehearsal_ &&
+      as_rebuilt_ != digest_of_host(*invitations_.file().sealed(),
+                                    *roster_.endings().file().sealed(),
+                                    roster_.all().size() + roster_.unreadable().size())) {
+    end_rehearsal();
+  }
   update_own_files();
   std::map<Seat, Watch> known = std::exchange(watches_, {});
   queue_.clear();
@@ -144,10 +160,11 @@ void BackupRound::update_own_files() {
                if (is_back || found->was_empty) watch.next_look = watch.retry_at = {};
              }
              own_files_level_at_ = began;
+             is_place_left_alone_ = found->is_left_alone;
              if (!found->has_mail && !has_mail_failed_ && next_mail_backup_ != Instant::max())
                next_mail_backup_ = {};
              begin_some();
-             back_up_mail();
+             if (!is_place_left_alone_) back_up_mail();
            });
 }
 
@@ -158,7 +175,9 @@ void BackupRound::back_up_mail() {
   next_mail_backup_ = Instant::max();
   const auto on_copied = [this](const Result<>& copied) {
     has_mail_failed_ = !copied;
-    if (!copied) spdlog::warn("the backup of mail.db failed: {}", copied.error().message);
+    // The mailroom reports damage, in words that blame no wallet.
+    if (!copied && !premises_.host->mailroom().store().storage()->damage())
+      spdlog::warn("the backup of mail.db failed: {}", copied.error().message);
     const Duration interval = premises_.config.mail_backup_interval;
     next_mail_backup_ = loop_.now() + (copied ? interval : std::min<Duration>(interval, 15min));
   };
@@ -258,9 +277,15 @@ void BackupRound::back_up(const Account::Ptr& account, bool is_place_behind,
   const auto report =
       std::make_shared<Report>(loop_, premises_.stopping.get_token(), std::move(done));
   const auto note = [report](Result<> result) { report->result = std::move(result); };
+  const bool may_write = !is_place_left_alone_;
   Tenant::visit(premises_, *account, [=, this](const Result<Tenant*>& tenant) {
-    tenant ? make_backup(premises_, **tenant, account, is_place_behind, note)
-           : note(fail(tenant.error()));
+    if (!tenant) return note(fail(tenant.error()));
+    if (!(*tenant)->service().context().restore.is_unconfirmed()) {
+      end_rehearsal();
+    } else if (is_place_behind && !may_write) {
+      return note(fail("restored", "a rebuilt host makes none until a member has confirmed"));
+    }
+    make_backup(premises_, **tenant, account, is_place_behind, note);
   });
 }
 

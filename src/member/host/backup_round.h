@@ -39,6 +39,7 @@ class BackupRound {
   template <class Work, class Done>
   void in_place(Work work, Done done);
 
+  void end_rehearsal();  // Thread-safe.
   void go_round();
   void update_own_files();
   void back_up_mail();
@@ -64,6 +65,11 @@ class BackupRound {
   std::optional<Error> own_problem_ = Error();  // Members wait for the first update.
   Instant next_mail_backup_;
   bool has_mail_failed_ = false;
+  // As kAsRebuiltFile has it.
+  const Bytes as_rebuilt_ =
+      read_file(premises_.config.common.data / kAsRebuiltFile).value_or(Bytes());
+  std::atomic<bool> may_be_rehearsal_ = !as_rebuilt_.empty();
+  bool is_place_left_alone_ = false;
 };
 
 }  // namespace pledger::host

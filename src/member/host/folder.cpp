@@ -2,12 +2,17 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
 
 #include "base/clocks.h"
 #include "base/parallel.h"
+#include "crypto/hash.h"
+#include "service/folder/backup_folder.h"
 #include "service/folder/folder.h"
 #include "service/folder/seed_file.h"
+#include "service/folder/unless_it_hangs.h"
 #include "wallet/store/database.h"
+#include "wallet/store/leftover_log.h"
 
 namespace pledger::host {
 namespace {
@@ -79,6 +84,17 @@ Result<Endings> restore_own_files(const Config& config, const service::OpenedSee
   return endings;
 }
 
+Result<> note_as_rebuilt(const fs::path& data) {
+  const auto invitations = read_if_there(data / kInvitationsFile);
+  const auto endings = read_file(data / kEndingsFile);
+  const auto labels = labels_in(data);
+  PLEDGER_TRY(invitations);
+  PLEDGER_TRY(endings);
+  PLEDGER_TRY(labels);
+  return write_file(data / kAsRebuiltFile,
+                    digest_of_host(invitations->value_or(Bytes()), *endings, labels->size()));
+}
+
 Result<std::vector<std::string>> restore_data(const Config& config) {
   const fs::path& backups = config.common.backups.folder;
   service::Config of_backups = config.common;
@@ -104,10 +120,52 @@ Result<std::vector<std::string>> restore_data(const Config& config) {
   } else {
     warnings.emplace_back("mail.db has no whole backup, so the host will read the ledger's past");
   }
+  PLEDGER_TRY(note_as_rebuilt(config.common.data));
   return warnings;
 }
 
+// Not so for a full disk, say, where the file is worth keeping.
+bool is_damage(const Error& error) {
+  return error.code == "wrong_key" || error.message == wallet::damaged_store().message ||
+         error.message == wallet::unreadable_store().message;
+}
+
+// A mount that hangs must not keep the host from starting.
+bool answers_soon(const fs::path& file) {
+  std::stop_source impatient;
+  impatient.request_stop();
+  return service::unless_it_hangs([file] { return read_file(file); }, impatient.get_token())
+      .has_value();
+}
+
 }  // namespace
+
+Bytes digest_of_host(const Bytes& sealed_invitations, const Bytes& sealed_endings,
+                     uint64_t members) {
+  return encode(crypto::hash<Digest<struct HostTag>>("pledger.host.as_rebuilt", sealed_invitations,
+                                                     sealed_endings, members));
+}
+
+Result<> replace_damaged_mail(const Config& config, const notes::Seed& host_seed) {
+  const fs::path mail = config.common.data / kMailFile;
+  const crypto::Key key = key_for("mail", host_seed);
+  const auto check = [&] {
+    const Result<> checked = wallet::check_database(mail, key);
+    return checked || is_damage(checked.error()) ? checked : Result<>();
+  };
+  if (service::passes_in_two_tries(check)) return {};
+  for (const fs::path& file : {wallet::mark_of(mail), wallet::log_of(mail), mail}) {
+    if (std::error_code error; !fs::remove(file, error) && error)
+      return fail("io", fmt::format("cannot remove {}: {}", file.string(), error.message()));
+  }
+  const fs::path& backups = config.common.backups.folder;
+  const bool is_from_backup = !backups.empty() && answers_soon(backups / service::kSeedFile) &&
+                              wallet::check_backup_file(backups / kMailFile, key) &&
+                              copy_back(config, kMailFile);
+  spdlog::warn("mail.db was damaged, so the host goes on from {}. Check its disk",
+               is_from_backup ? "that file's backup" : "the ledger's beginning");
+  return {};
+}
 
 Result<std::vector<std::string>> create_folder(const fs::path& folder, const Config& config,
                                                bool from_backups) {

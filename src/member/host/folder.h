@@ -13,6 +13,15 @@ inline constexpr const char* kMailFile = "mail.db";
 inline constexpr const char* kInvitationsFile = "invitations.sealed";
 inline constexpr const char* kMembersFolder = "members";
 
+// A rebuilt host may be a rehearsal for as long as its data folder has this file, and the file has
+// the digest of the host as it is.
+inline constexpr const char* kAsRebuiltFile = "as-rebuilt";
+Bytes digest_of_host(const Bytes& sealed_invitations, const Bytes& sealed_endings,
+                     uint64_t members);
+
+// If mail.db is damaged, its backup takes its place, or else nothing does. It must not be open.
+Result<> replace_damaged_mail(const Config& config, const notes::Seed& host_seed);
+
 // Makes a host's folder. With `from_backups` it has the members of the backup folder, and returns
 // a warning for each that is not whole. It may be run again until it has succeeded.
 Result<std::vector<std::string>> create_folder(const std::filesystem::path& folder,

@@ -3,6 +3,8 @@
 #include <absl/strings/ascii.h>
 #include <unistd.h>
 
+#include <atomic>
+
 #include "base/attempt.h"
 #include "host/back_office.h"
 #include "host/monitor.h"
@@ -15,14 +17,16 @@
 namespace pledger::host {
 namespace {
 
+using Clock = std::chrono::steady_clock;
+
 const Error kNoWalletHere{"not_found", "no wallet has this address"};
 
-class RunningHost final : public Server {
+class RunningHost {
  public:
   RunningHost(const Config& config, service::Materials materials)
       : premises_(config, std::move(materials)) {}
 
-  ~RunningHost() override {
+  ~RunningHost() {
     monitor_.reset();
     clerks_.reset();
     back_office_.reset();
@@ -67,6 +71,9 @@ class RunningHost final : public Server {
         .map([this](std::unique_ptr<net::HttpServer> server) { monitor_ = std::move(server); });
   }
 
+  std::optional<Error> failure() { return premises_.status().failure; }
+  Clock::time_point last_call_at() const { return last_call_at_; }
+
  private:
   service::Plugins plugins_for(const Account::Ptr& account) {
     service::Plugins plugins = make_plugins_with([this] { return premises_.chronicle(); });
@@ -104,6 +111,7 @@ class RunningHost final : public Server {
   }
 
   void handle(net::HttpRequest request, std::unique_ptr<service::Channel> channel) {
+    last_call_at_ = Clock::now();
     const std::string label = label_in(request).value();
     if (back_office_->takes(label, request))
       return back_office_->handle(label, std::move(request), std::move(channel));
@@ -113,6 +121,7 @@ class RunningHost final : public Server {
     reception_.handle(account, std::move(request), std::move(channel));
   }
 
+  std::atomic<Clock::time_point> last_call_at_;
   Premises premises_;
   Invitations invitations_{premises_.config, premises_.materials.seed};
   Roster roster_{premises_, std::bind_front(&RunningHost::plugins_for, this)};
@@ -124,6 +133,50 @@ class RunningHost final : public Server {
   std::unique_ptr<net::HttpServer> monitor_;
 };
 
+// Every wallet's reading hangs on mail.db, so all of them start again with it.
+class MendingHost final : public Server {
+ public:
+  MendingHost(Config config, service::Materials materials)
+      : config_(std::move(config)), materials_(std::move(materials)) {}
+
+  Result<> start() {
+    const Result<> started = host_.emplace(config_, materials_).start();
+    return !started && is_of_mail(started.error()) ? mend() : started;
+  }
+
+  Result<> tend() override {
+    const std::optional<Error> failure = host_.value().failure();
+    const Clock::time_point now = Clock::now();
+    if (!failure || !is_of_mail(*failure) || now < next_mending_) return {};
+    if (!faulty_since_) faulty_since_ = now;
+    const bool is_lull = now - std::max(*faulty_since_, host_->last_call_at()) >= kLull;
+    if (!is_lull && now - *faulty_since_ < kPatienceForLull) return {};
+    faulty_since_.reset();
+    next_mending_ = now + kBetweenMendings;
+    return mend();
+  }
+
+ private:
+  // Mending cuts open calls off. Most have had their `catching_up` after this long.
+  static constexpr std::chrono::milliseconds kLull{1500};
+  static constexpr std::chrono::seconds kPatienceForLull{10};
+  static constexpr std::chrono::minutes kBetweenMendings{1};
+
+  static bool is_of_mail(const Error& error) { return error.message == fault_of_mail().message; }
+
+  Result<> mend() {
+    host_.reset();
+    PLEDGER_TRY(replace_damaged_mail(config_, materials_.seed));
+    return host_.emplace(config_, materials_).start();
+  }
+
+  const Config config_;
+  const service::Materials materials_;
+  std::optional<RunningHost> host_;
+  std::optional<Clock::time_point> faulty_since_;
+  Clock::time_point next_mending_;
+};
+
 }  // namespace
 
 Result<std::unique_ptr<Server>> Server::start(const Config& config) {
@@ -131,7 +184,7 @@ Result<std::unique_ptr<Server>> Server::start(const Config& config) {
   auto materials = service::read_materials_but_store(config.common);
   PLEDGER_TRY(materials);
   service::begin_process(config.common, *materials);
-  auto host = std::make_unique<RunningHost>(config, std::move(*materials));
+  auto host = std::make_unique<MendingHost>(config, std::move(*materials));
   PLEDGER_TRY(host->start());
   return host;
 }

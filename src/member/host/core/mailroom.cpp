@@ -20,8 +20,7 @@ constexpr Duration kBetweenLooksAtStore = std::chrono::seconds(1);
 Error fault_of_mail() {
   return {"storage",
           "mail.db is damaged or could not be read, and no member's store is at fault. Check the "
-          "disk and restart the host. If this comes again, remove mail.db* while the host is "
-          "stopped, and put its backup there, if there is one"};
+          "disk. The host mends that file by itself, if the disk lets it"};
 }
 
 Mailroom::Mailroom(ReadingPorts ports, Workers& disk, std::shared_ptr<wallet::Storage> storage,
@@ -170,10 +169,12 @@ void Mailroom::read_on() {
     const bool is_contradicted = error.code == wallet::contradiction({}).code;
     is_contradicted&& recovery_ahead() ? on_recovery(is_contradicted) : stop(error);
   };
+  // A stranger skips the past, whose acts the members of a lost store have seen.
+  const bool skips_past = !head_ && members_.empty();
   sorter_.emplace(
       Sorter::Parts{ports_.loop, ports_.workers, client_, ports_.check_acts,
                     search_ ? &*search_ : nullptr,
-                    head_ ? std::nullopt : std::optional(crypto::random<notes::Address>()),
+                    skips_past ? std::optional(crypto::random<notes::Address>()) : std::nullopt,
                     std::bind_front(&Mailroom::on_seal, this), on_error},
       head_);
 }
@@ -203,11 +204,11 @@ void Mailroom::on_seal(const SharedSeal& seal, Parcels parcels) {
 void Mailroom::publish(Parcels newest) {
   const SharedSeal seal = filing_->last();
   if (!seal || !seal->is_certified) return;
+  for (const SharedSeal& heeded : std::exchange(unobserved_, {})) observer_->on_seal(*heeded);
   if (!head_ && seal->header.end < confirmed_.value_or(UINT64_MAX)) return;
   const SharedSeal before = std::exchange(head_, seal);
   Bridge bridge = filing_->write_to(shelves_);
   save_head();
-  for (const SharedSeal& heeded : std::exchange(unobserved_, {})) observer_->on_seal(*heeded);
   for (const auto& [seat, last] : std::exchange(unpublished_, {})) {
     members_.at(seat).last_mail = last;
     const bool is_alone = before->header.number + 1 == seal->header.number;
@@ -320,10 +321,9 @@ void Mailroom::stop(Error error) {
   const bool is_of_mail = store_.storage()->damage().has_value();
   spdlog::error("the host has stopped reading the ledger: {}",
                 (is_of_mail ? fault_of_mail() : error).message);
-  failure_ = is_of_mail
-                 ? Error{"catching_up",
-                         "this wallet is sound, and waits for the host's operator to mend mail.db"}
-                 : std::move(error);
+  failure_ = is_of_mail ? Error{"catching_up",
+                                "this wallet is sound, and waits for the host to mend mail.db"}
+                        : std::move(error);
   sorter_.reset();
   post();
   serve_all();

@@ -1,8 +1,8 @@
 // Reads each seal once for all of a host's members, and keeps their rows until they ask.
 //
 // A member is *enrolled* at some seal, and its mail is kept from there on. If its wallet needs any
-// from before, a Backfill fetches that. An empty store first reads up to the present as a stranger
-// would, and enrols everyone there. So a new host, a lost store and a recovery take one path.
+// from before, a Backfill fetches that. An empty store first reads up to the present with no
+// search, and enrols everyone there. So a new host, a lost store and a recovery take one path.
 #pragma once
 
 #include "host/core/backfill.h"

@@ -15,6 +15,7 @@ constexpr Duration kBetweenScheduleChecks = 500ms;
 constexpr Duration kBeforeRetry = 1min;
 constexpr Duration kLeastPatience = 30s;  // With one try, which otherwise has its interval.
 constexpr const char* kStagingFolder = "backup-under-way";
+constexpr std::string_view kDescentTable = "backup_descent.1";  // It has one row, with no key.
 
 void discard(const fs::path& folder) {
   std::error_code ignored;
@@ -38,7 +39,19 @@ Backups::Backups(Loop& loop, wallet::Wallet& wallet, const Restore& restore, Wor
   watch();
 }
 
+// The copy waits until this is durable, so no crash leaves a backup that the store does not know.
+Result<Descent> Backups::note_in_store(uint64_t time_ms) {
+  const auto saved = wallet_.store().get_as<Descent>(kDescentTable, {});
+  PLEDGER_TRY(saved);
+  Descent descent = saved->value_or(Descent());
+  descent.note(time_ms, wallet_.ready());
+  wallet_.store().put(kDescentTable, {}, encode(descent));
+  return descent;
+}
+
 void Backups::make(const fs::path& folder, Callback<Result<>> done) {
+  // The operator may put it among the scheduled ones. A store that cannot be read fails below.
+  if (const auto time_ms = time_of_backup(folder.filename())) (void)note_in_store(*time_ms);
   auto finish = [this, folder, done = std::move(done)](const Result<>& copied) mutable {
     auto mark = [seed = seed_, folder, copied] {
       Result<> marked = copied.and_then([&] { return finish_backup(folder, seed); });
@@ -67,11 +80,6 @@ std::optional<Duration> Backups::age() const {
 }
 
 void Backups::watch() {
-  if (early_since_ms_ && !working_since_ && (wallet_.ready() || restore_.is_unconfirmed())) {
-    const uint64_t since_ms = *std::exchange(early_since_ms_, std::nullopt);
-    if (restore_.is_unconfirmed())
-      update_after([since_ms](const BackupFolder& place) { return place.set_back(since_ms); });
-  }
   if (is_due()) make_scheduled();
   const Duration patience = std::max<Duration>(schedule().interval, kLeastPatience);
   if (working_since_ && loop_.now() - *working_since_ > patience) {
@@ -97,18 +105,18 @@ bool Backups::is_due() const {
   return !age() || *age() >= schedule().interval || was_clock_set_back;
 }
 
-// Until the wallet has caught up, its store may be an old image. So it removes no earlier backup.
 void Backups::make_scheduled(Callback<const Status&> done) {
   done_ = std::move(done);
   working_since_ = loop_.now();
   const fs::path staging = data_ / kStagingFolder;
   const uint64_t time_ms = loop_.unix_time_ms();
-  if (!wallet_.ready() && !early_since_ms_) early_since_ms_ = time_ms;
-  const uint64_t since_ms = wallet_.ready() ? 0 : *early_since_ms_;
+  const Result<Descent> descent = note_in_store(time_ms);
+  if (!descent) return on_failure(descent.error());
+  const auto if_in_doubt = wallet_.ready() ? std::nullopt : std::optional(*descent);
   make(staging, [=, this](const Result<>& made) {
     if (!made) return on_failure(made.error());
     update_after([=, kept = schedule().kept, stop = setup_.stop](const BackupFolder& place) {
-      return place.add(staging, time_ms, kept, stop, since_ms);
+      return place.add(staging, time_ms, kept, stop, if_in_doubt);
     });
   });
 }

@@ -43,6 +43,7 @@ class Backups {
   std::optional<Duration> age() const;
 
  private:
+  Result<Descent> note_in_store(uint64_t time_ms);
   void watch();
   bool is_due() const;
   void update_after(std::function<Result<>(const BackupFolder&)> work);
@@ -56,7 +57,6 @@ class Backups {
   const std::filesystem::path data_;
   const Setup setup_;
   const Instant opened_at_ = loop_.now();
-  std::optional<uint64_t> early_since_ms_;  // Of the first backup from before it had caught up.
   Status status_;
   Callback<const Status&> done_;
   std::optional<Instant> working_since_;

@@ -142,8 +142,9 @@ void Restore::on_change_by_clerk() {
   on_change_of_access();
 }
 
+// An undeclared store may be a trial, which the live one must not meet. Its declaration will do.
 void Restore::on_change_of_access() {
-  marks_.want();
+  if (provenance_.succession.step != undeclared) marks_.want();
   advance_generation();
 }
 

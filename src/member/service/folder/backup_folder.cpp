@@ -93,6 +93,20 @@ Result<> check_restorable(const Config& config, const fs::path& folder) {
   return check_backups_store(folder, *seed);
 }
 
+void Descent::note(uint64_t time_ms, bool has_caught_up) {
+  constexpr size_t kMostRemembered = 2000;  // More than a day of failed tries.
+  if (has_caught_up) {
+    *this = {time_ms, {}};
+    return;
+  }
+  if (later.size() >= kMostRemembered) later.erase(later.begin());
+  later.push_back(time_ms);
+}
+
+bool Descent::covers(uint64_t time_ms) const {
+  return time_ms <= sure_ms || std::ranges::count(later, time_ms) > 0;
+}
+
 Result<std::vector<std::string>> BackupFolder::own_names() const {
   std::vector<std::string> names;
   std::error_code error;
@@ -135,13 +149,20 @@ Result<std::optional<BackupFolder::Sighting>> BackupFolder::last_if_whole(
 }
 
 Result<> BackupFolder::add(const fs::path& source, uint64_t unix_time_ms, size_t kept,
-                           const std::stop_token& stop, uint64_t since_ms) const {
+                           const std::stop_token& stop,
+                           const std::optional<Descent>& descent) const {
   const auto names = own_names();
   PLEDGER_TRY(names);
   std::vector<uint64_t> others;
   for (const std::string& name : *names) {
     if (name.starts_with(kPartialPrefix)) PLEDGER_TRY(remove_folder(place_ / name));
     if (const auto time = time_of_backup(name)) others.push_back(*time);
+  }
+  if (descent && !others.empty() && !descent->covers(others.back())) {
+    return fail("catching_up",
+                fmt::format("this store does not know the backup {}, and so may be older. It makes "
+                            "none until it has caught up with the ledger",
+                            backup_name(others.back())));
   }
 
   const std::string name = backup_name(unix_time_ms);
@@ -154,20 +175,11 @@ Result<> BackupFolder::add(const fs::path& source, uint64_t unix_time_ms, size_t
     return added;
   }
   PLEDGER_TRY(date_before(place_, others, unix_time_ms));
-  std::erase_if(others, [&](uint64_t time_ms) { return time_ms < since_ms; });
+  if (descent) std::erase_if(others, [&](uint64_t time_ms) { return time_ms <= descent->sure_ms; });
   for (size_t oldest = 0; oldest < others.size() && others.size() - oldest >= kept; ++oldest) {
     PLEDGER_TRY(remove_folder(place_ / backup_name(others[oldest])));
   }
   return {};
-}
-
-Result<> BackupFolder::set_back(uint64_t since_ms) const {
-  auto all = times();
-  PLEDGER_TRY(all);
-  if (all->empty() || all->front() >= since_ms) return {};
-  const uint64_t first_ms = all->front();
-  std::erase_if(*all, [&](uint64_t time_ms) { return time_ms < since_ms; });
-  return date_before(place_, *all, first_ms);
 }
 
 bool BackupFolder::shares_disk_with(const fs::path& data) const {

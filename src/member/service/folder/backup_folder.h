@@ -23,6 +23,15 @@ bool passes_in_two_tries(const std::function<Result<>()>& check);
 // must be whole, open with the passphrase and be this party's, and the wallet must be in no group.
 Result<> check_restorable(const Config& config, const std::filesystem::path& folder);
 
+// What a store knows of the backups that hold nothing which it lacks.
+struct Descent {
+  uint64_t sure_ms = 0;         // Of the last that it began when it had caught up.
+  std::vector<uint64_t> later;  // The times of those that it has begun since.
+
+  void note(uint64_t time_ms, bool has_caught_up);
+  bool covers(uint64_t time_ms) const;
+};
+
 // The place, away from the wallet's disk, to which scheduled backups go. It sees only backups with
 // this wallet's encrypted seed, so it never removes another wallet's. Every call blocks.
 class BackupFolder {
@@ -44,12 +53,11 @@ class BackupFolder {
   Result<std::optional<Sighting>> last_if_whole(const notes::Seed& seed,
                                                 const std::optional<Sighting>& known) const;
   // Copies the backup in `source`, which gets its name only once it is whole. Then it renames any
-  // that are dated later to just before it. Of those from `since_ms` on, it removes the oldest
-  // until `kept` are left.
+  // that are dated later to just before it, and removes the oldest until `kept` are left.
+  // A store that has not caught up may be an old image, and gives its `descent`. It then fails with
+  // `catching_up` unless that covers the last backup, and removes none up to `sure_ms`.
   Result<> add(const std::filesystem::path& source, uint64_t unix_time_ms, size_t kept,
-               const std::stop_token& stop, uint64_t since_ms = 0) const;
-  // Dates those from `since_ms` on before all the others, so that a restore takes them last.
-  Result<> set_back(uint64_t since_ms) const;
+               const std::stop_token& stop, const std::optional<Descent>& descent = {}) const;
   bool shares_disk_with(const std::filesystem::path& data) const;
 
  private:

@@ -52,15 +52,22 @@ TEST_F(BackupFolderTest, TheLastNameIsTheLastMadeThoughTheClockWasOnceAhead) {
   EXPECT_THAT(in_order_of_name, ElementsAre(1, 2, 3));
 }
 
-TEST_F(BackupFolderTest, ThoseOfAStoreThatMayBeOldPushNoneOutAndCanBeSetBack) {
+TEST_F(BackupFolderTest, AStoreThatMayBeOldPushesNoneOutAndFollowsOnlyItsOwn) {
+  Descent descent;
+  descent.note(kNoon, /*has_caught_up=*/true);
   ASSERT_TRUE(folder.add(data, kNoon, 1, {}));
+  Descent of_image = descent;
+  for (const uint64_t time : {kNoon + 10, kNoon + 20}) {
+    descent.note(time, /*has_caught_up=*/false);
+    ASSERT_TRUE(folder.add(data, time, 1, {}, descent));
+  }
   ASSERT_TRUE(write_file(data / kStoreFile, as_bytes("an old image")));
-  for (const uint64_t time : {kNoon + 10, kNoon + 20})
-    ASSERT_TRUE(folder.add(data, time, 1, {}, kNoon + 10));
+  for (const uint64_t time : {kNoon + 30, kNoon + 40}) {
+    of_image.note(time, /*has_caught_up=*/false);
+    EXPECT_FALSE(folder.add(data, time, 1, {}, of_image));
+  }
   EXPECT_THAT(folder.times().value(), ElementsAre(kNoon, kNoon + 20));
-  ASSERT_TRUE(folder.set_back(kNoon + 10));
-  EXPECT_THAT(folder.times().value(), ElementsAre(kNoon - 1, kNoon));
-  EXPECT_TRUE(read_file(place / backup_name(kNoon) / kStoreFile).value() == store);
+  EXPECT_TRUE(read_file(place / backup_name(kNoon + 20) / kStoreFile).value() == store);
 }
 
 TEST_F(BackupFolderTest, ACopyThatFailsOrIsStoppedLeavesNothingAndRemovesNothing) {
