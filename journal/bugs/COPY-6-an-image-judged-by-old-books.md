@@ -16,4 +16,7 @@ A likeness that the clerk was asked about at entry is left alone. Wires are now 
 **Test.** `OldImageInAnOutage.ALookalikeOfWhatItHadForgottenIsWithdrawn`, which failed before the fix. Both of the row's scripts pass.
 
 **The tester of the fix** found that the confirmation looked only at a pair's draw. INV-1042 had been paid from cash, the image took the draw-and-pay `INV 1042`, and the invoice was paid twice.
-It now looks at both halves, as the entry does. `OldImageInAnOutage.SoIsAPairWhosePaymentAloneHasALookalike` failed before that. Rows of a file that are entered only after the confirmation get no second look, and that was not tried.
+It now looks at both halves, as the entry does. `OldImageInAnOutage.SoIsAPairWhosePaymentAloneHasALookalike` failed before that.
+
+The same tester found that the rest of an unfinished file got no second look, so its last row drew a forgotten 50,000 again. Such a row is now turned away in its turn, and the file's result says why. A clerk who means it enters it anew.
+`OldImageWithAFile.ALaterRowThatLooksLikeAForgottenRequestIsTurnedAway` failed before that.

@@ -25,6 +25,13 @@ Result<std::vector<RequestState>> lookalikes_of(const wallet::Wallet& wallet,
   return found;
 }
 
+bool may_repeat_a_forgotten_one(const wallet::Wallet& wallet, const wallet::Request& request) {
+  const auto others = lookalikes_of(wallet, request);
+  return !others || std::ranges::any_of(*others, [](const RequestState& other) {
+    return other.clerk.empty() || other.clerk == wallet::kUnknownClerk;
+  });
+}
+
 Result<> check_unlike_others(const Context& context, const wallet::Request& request) {
   const wallet::Wallet& wallet = context.wallet;
   auto others = lookalikes_of(wallet, request);

@@ -9,6 +9,10 @@ namespace pledger::service {
 Result<std::vector<RequestState>> lookalikes_of(const wallet::Wallet& wallet,
                                                 const wallet::Request& request);
 
+// Its clerk could not be asked about a request that a restored store had forgotten. Such a one has
+// no clerk.
+bool may_repeat_a_forgotten_one(const wallet::Wallet& wallet, const wallet::Request& request);
+
 // Fails with `lookalike` if the request is new, and has one.
 Result<> check_unlike_others(const Context& context, const wallet::Request& request);
 

@@ -275,6 +275,15 @@ TEST_F(OldImageWithAFile, WithdrawingAllTakesTheRestToo) {
   expect_all_to_be_withdrawn();
 }
 
+TEST_F(OldImageWithAFile, ALaterRowThatLooksLikeAForgottenRequestIsTurnedAway) {
+  ledger.commit(consortium::kMill, {pool::Operation::draw, "R 6998", {1}});
+  EXPECT_EQ(drawn(), "310.01");
+  ASSERT_EQ(send(confirmation_of_restore()).status, 200);
+  loop.run_for(2min);
+  EXPECT_EQ(drawn(), "380.00");
+  EXPECT_EQ(shown_draw("R-6999")["status"], "committed");
+}
+
 TEST_F(Outage, AStoreThatKnowsOfItsRestoreStaysClosed) {
   stop_ledger();
   put_back(storage->after_power_cut());

@@ -48,25 +48,18 @@ bool may_still_enter(const Context& context, const std::string& name, uint64_t s
          !context.audit_trail.was_removed_since(name, since_ms);
 }
 
-// Its clerk could not be asked about a request that the store had forgotten. Such a one has no
-// clerk.
-bool may_repeat_a_forgotten_one(const Context& context, const RequestState& state) {
-  const wallet::Request& request = state.request;
-  const wallet::RecordView record = context.wallet.find_unsealed(request.operation, request.ref);
-  if (record && record->second && may_repeat_a_forgotten_one(context, record->second->state())) {
-    return true;
-  }
-  const auto others = lookalikes_of(context.wallet, request);
-  return !others || std::ranges::any_of(*others, [](const RequestState& other) {
-    return other.clerk.empty() || other.clerk == wallet::kUnknownClerk;
-  });
+bool either_half_may_repeat(const wallet::Wallet& wallet, const wallet::Request& request) {
+  const wallet::RecordView record = wallet.find_unsealed(request.operation, request.ref);
+  return may_repeat_a_forgotten_one(wallet, request) ||
+         (record && record->second &&
+          may_repeat_a_forgotten_one(wallet, record->second->request()));
 }
 
 // Whether the clerks and the policy that are now in force would have let it get as far as it has.
 bool would_pass_today(const Context& context, const RequestState& state) {
   if (state.clerk == wallet::kWalletsOwnName || !state.approver.empty()) return true;
   return may_still_enter(context, state.clerk, state.entered_ms) &&
-         !may_repeat_a_forgotten_one(context, state) &&
+         !either_half_may_repeat(context.wallet, state.request) &&
          (state.is_held || !context.approvals.is_needed_for(state.request));
 }
 

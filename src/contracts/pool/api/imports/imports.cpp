@@ -9,6 +9,7 @@
 #include "contracts/pool/api/wiring.h"
 #include "contracts/pool/wallet/engine.h"
 #include "notes/ref.h"
+#include "service/api/lookalikes.h"
 #include "service/api/orders.h"
 #include "wallet/requests/spellings.h"
 
@@ -313,6 +314,24 @@ Result<> Imports::enter_what_fits(Entering& file) {
   }
 }
 
+void Imports::turn_away(const ImportId& id, const sheets::Row& row, const std::string& why) {
+  if (turned_away_.try_emplace({id, row.number}, why).second)
+    tables_.put(ImportTables::TurnedAway{id, row.number, why});
+}
+
+// An old image sought the file's lookalikes in books that lacked some requests.
+void Imports::turn_away_if_forgotten(const Import& import, std::span<const sheets::Row> halves) {
+  if (!context_.audit_trail.was_restored_since(import.entered_ms)) return;
+  for (const sheets::Row& half : halves) {
+    const auto state = look_up(half);
+    if (state && !*state && may_repeat_a_forgotten_one(wallet_, to_wallet(half.request))) {
+      turn_away(import.id, half,
+                "it may repeat a request from before the restore, whose reference differs only in "
+                "spacing or punctuation");
+    }
+  }
+}
+
 // Time or a recovery can spoil a row after any check of its file. A repeat needs no check.
 void Imports::turn_away_if_spoilt(const ImportId& id, const sheets::Row& row, bool try_again) {
   const auto& engine = wallet_.contract<pool::Engine>();
@@ -324,8 +343,7 @@ void Imports::turn_away_if_spoilt(const ImportId& id, const sheets::Row& row, bo
   if (!state) return;
   const bool is_repeat = *state && ending_of(row.request, **state) != Ending::conflict &&
                          !(try_again && engine.may_try_again(**state));
-  if (!is_repeat && turned_away_.try_emplace({id, row.number}, fits.error().message).second)
-    tables_.put(ImportTables::TurnedAway{id, row.number, fits.error().message});
+  if (!is_repeat) turn_away(id, row, fits.error().message);
 }
 
 Result<> Imports::enter_some(Entering& file, size_t most) {
@@ -353,6 +371,7 @@ Result<> Imports::enter_some(Entering& file, size_t most) {
         import.is_retry ? has_moved_on(import, file.entered + index, row) : true;
     PLEDGER_TRY(is_done);
     turn_away_if_spoilt(import.id, row, /*try_again=*/!*is_done);
+    turn_away_if_forgotten(import, std::span(*rows).first(index + 1).last(is_pair ? 2 : 1));
     if (turned_away_.contains({import.id, row.number})) continue;
     wallet::Order& order = ask_for(row);
     order.is_pair = is_pair;

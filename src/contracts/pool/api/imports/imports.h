@@ -107,6 +107,8 @@ class Imports {
   void answer_early(Entering& file);
   Result<> enter_what_fits(Entering& file);
   Result<> enter_some(Entering& file, size_t most);
+  void turn_away(const ImportId& id, const sheets::Row& row, const std::string& why);
+  void turn_away_if_forgotten(const Import& import, std::span<const sheets::Row> halves);
   void turn_away_if_spoilt(const ImportId& id, const sheets::Row& row, bool try_again);
   Result<std::vector<sheets::Row>> open_rows_among(std::vector<sheets::Row>& rows,
                                                    const ImportId& retry, size_t& read) const;
