@@ -15,3 +15,6 @@ The rows that 0.5 saved are made whole again when the store opens. Its pending r
 
 **Tests.** The first six of `Wires` in `wires_test.cpp` fail on 0.5. `loan_sim` holds random histories to a model that does its own splitting. `loans_page_test` tries a wire again in a browser.
 Two tests of `Corrections` expected a wire below an acceptance or a reversal to be turned away. `Wires.ARowIsSplitByTheLoansThatTheRowsAboveItLeave` and `Wires.ColleaguesWiresAndAcceptancesCountInTheLedgersOrder` replace them.
+
+**The tester of the fix** compared some 35 unusual paybacks with 0.5, and read the older tests that changed. The simulator's lenders are stricter, since the wallet's own splitting now runs and nothing falls back to principal. The two deleted `Corrections` tests required refusals that are gone, and `Wires` checks those splits. The changes to `loans_test` and to the random interest test are as strict as before.
+One answer is looser than in 0.5. A wire that names no loan counts as a repeat of one that named its invoice, where it was a conflict. It still takes effect once.

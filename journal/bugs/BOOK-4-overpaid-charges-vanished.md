@@ -15,3 +15,7 @@ The wallet could turn a credit into principal by a payback of its own. That woul
 **Cost.** After a wire of `owed`, principal of the size of the credit stays outstanding, and in the ageing, until the bank reverses the wire that overpaid and books it again. A bank whose own interest is above its terms' now sees a lower `owed`.
 
 **Tests.** `Wires.TheFeeOfACancelledLoanCountsAgainstWhatIsOwed`, `Wires.LateMarginThatIsForgivenCountsAgainstWhatIsOwed` and `Wires.InterestThatComesAfterThePrincipalIsInTheStatementsTotal` fail on 0.5.
+
+**The tester of the fix** found that the credit lasted only until the next wire. A borrower wired the 1,985.00 and then the 1,010.00 that its two loans owed, and was shown 15.00 as owed on the second. The last wire had gone first to the principal that the credit covered.
+A wire now passes over that principal, by naming its loan as a late wire does. `WiresAfterACredit.WhatTheNextLoanOwesSettlesIt` failed before that.
+One name is not enough for a wire that pays two later loans, and a payback of principal alone is not steered. Then the sum is owed again, and the excess stays in `beyond_terms`. `WiresAfterACredit.WhatTheNextTwoLoansOweSettlesThem` marks that as open. A cure needs credits to belong to the line.

@@ -220,7 +220,10 @@ TEST_F(RacingWires, OneThatAnotherCopysAcceptanceOvertakesPaysThatLoan) {
   const std::string sooner = ask_for("SOONER", day(5));
   hand_in(wire("W", "10.00"));
   for (auto& relay : network.relays) relay.feed_delay = 2s;
-  loop.run_for(900ms);
+  loop.run_for(200ms);
+  // Under one anchor the copies may draw the same hint, and the acceptance then defeats the wire.
+  ledger.commit(kMill, {pool::Operation::draw, "NEXT ANCHOR", {1}});
+  loop.run_for(700ms);
   pool::Plan with_no_notes = ledger.plan(kAlder, {pool::Decision{{accept, sooner, {}, kMill}}});
   with_no_notes.inputs.clear();
   with_no_notes.outputs.clear();
@@ -265,6 +268,37 @@ TEST_F(Wires, TheFeeOfACancelledLoanCountsAgainstWhatIsOwed) {
   enter({{"operation", "cancel"}, {"ref", mistake}});
   EXPECT_EQ(loan(real)["owed"], "95.00");
   EXPECT_EQ(loan(real)["beyond_terms"], "1.00");
+}
+
+// Its first loan has 1.00 outstanding, and as much of a credit.
+class WiresAfterACredit : public Wires {
+ protected:
+  WiresAfterACredit() {
+    const std::string id = lend("A", 20);
+    enter(wire("TODAY", "3.00"));
+    enter(wire("LATE", "50.00", on(-20)));
+    enter(wire("REST", "49.00"));
+    loop.run_for(5s);
+    EXPECT_EQ(loan(id)["owed"], "0.00");
+    EXPECT_EQ(loan(id)["outstanding"], "1.00");
+  }
+};
+
+TEST_F(WiresAfterACredit, WhatTheNextLoanOwesSettlesIt) {
+  const std::string next = lend("B", 0);
+  enter(wire("NEXT", "101.00"));
+  EXPECT_EQ(loan(next)["owed"], "0.00");
+  enter(wire("EXCESS", "1.00"));
+  EXPECT_EQ(split_of("EXCESS"), "0.00 0.00 1.00");
+}
+
+TEST_F(WiresAfterACredit, WhatTheNextTwoLoansOweSettlesThem) {
+  lend("B", 0);
+  const std::string last = lend("C", 0);
+  enter(wire("BOTH", "202.00"));
+  ASSERT_EQ(split_of("BOTH"), "2.00 0.00 200.00");
+  const testing::KnownBug bug("BOOK-4");
+  EXPECT_EQ(loan(last)["owed"], "0.00");
 }
 
 TEST_F(Wires, LateMarginThatIsForgivenCountsAgainstWhatIsOwed) {

@@ -102,7 +102,9 @@ class LoanBook {
                absl::FunctionRef<bool(Loan, const LoanStanding&)> visit) const;
   // These, and `complete`, are in loan_completing.cpp.
   struct Shares;
-  Shares shares_of(const Posting& payback, const Draft& draft) const;
+  Completion try_to_complete(const Posting& payback, uint64_t now_ms, const Draft& draft,
+                             bool spares_credits) const;
+  Shares shares_of(const Posting& payback, const Draft& draft, bool spares_credits) const;
   std::optional<Details> steer(Posting payback, const Shares& shares, const Draft& draft) const;
 
   std::optional<Loan> stored(const Account& account, const Place& id) const;

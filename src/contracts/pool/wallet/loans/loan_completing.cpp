@@ -22,6 +22,14 @@ Charge interest_due(const Loan& loan, const LoanStanding& on_its_day) {
   return on_its_day.interest.less(paid);
 }
 
+// Interest that was paid after the day may be for later days, and so gives no credit on it.
+Charge credit_on_the_day(const Loan& loan, const LoanStanding& on_its_day) {
+  const auto is_later = [&](const Instalment& one) {
+    return !one.undone_ms && one.value_date > on_its_day.day;
+  };
+  return std::ranges::any_of(loan.instalments, is_later) ? Charge{} : on_its_day.credit;
+}
+
 }  // namespace
 
 // What a payback would have paid, had it been booked on its day.
@@ -30,26 +38,29 @@ struct LoanBook::Shares {
   Amount left;
   std::vector<std::pair<Place, Amount>> principal;  // By loan, in turn.
   std::set<Date> days;                              // Its day, in those loans' calendars.
-  std::set<Place> too_new;                          // The loans that it passes over.
+  bool passes_over = false;  // A newer loan, or principal that a credit covers.
   LoanTurn reach;
 };
 
-LoanBook::Shares LoanBook::shares_of(const Posting& payback, const Draft& draft) const {
+LoanBook::Shares LoanBook::shares_of(const Posting& payback, const Draft& draft,
+                                     bool spares_credits) const {
   const Details details = unpack_details(payback.details).value();
   Shares shares{.left = payback.amount};
   const auto pay = [&](const Loan& loan, const LoanStanding& owed) {
     if (loan.id != details.loan) shares.reach = LoanTurn::of(owed.due, loan.id);
     if (loan.first_day() > owed.day) {
-      shares.too_new.insert(loan.id);
+      shares.passes_over = true;
       return true;
     }
     const Charge interest = interest_due(loan, owed);
-    if (owed.unpaid() + interest == Charge{}) return true;
+    const Charge credit = spares_credits ? credit_on_the_day(loan, owed) : Charge{};
+    shares.passes_over |= credit != Charge{} && owed.outstanding > Amount{};
+    if (owed.unpaid().less(credit) + interest == Charge{}) return true;
     if (details.wired != Amount{}) {
       shares.total.fees += take_from(shares.left, owed.fee.less(owed.fee_paid));
       shares.total.interest += take_from(shares.left, interest);
     }
-    const Amount principal = take_from(shares.left, Charge::of(owed.outstanding));
+    const Amount principal = take_from(shares.left, Charge::of(owed.outstanding).less(credit));
     shares.total.principal += principal;
     shares.principal.emplace_back(loan.id, principal);
     shares.days.insert(owed.day);
@@ -65,7 +76,7 @@ LoanBook::Shares LoanBook::shares_of(const Posting& payback, const Draft& draft)
 std::optional<Details> LoanBook::steer(Posting payback, const Shares& shares,
                                        const Draft& draft) const {
   Details details = unpack_details(payback.details).value();
-  if (shares.too_new.empty() || shares.principal.empty()) return details;
+  if (!shares.passes_over || shares.principal.empty()) return details;
   const auto last_repaid =
       std::ranges::find_if(shares.principal.rbegin(), std::prev(shares.principal.rend()),
                            [](const auto& share) { return share.second > Amount{}; });
@@ -86,20 +97,31 @@ std::optional<Details> LoanBook::steer(Posting payback, const Shares& shares,
                                                                : std::nullopt;
 }
 
+// A wire that is more than is owed, or that cannot be steered, repays what a credit covers too.
 LoanBook::Completion LoanBook::complete(const Posting& payback, uint64_t now_ms,
                                         const Draft& draft) const {
+  const bool is_wire = unpack_details(payback.details).value().wired != Amount{};
+  const Completion first = try_to_complete(payback, now_ms, draft, /*spares_credits=*/is_wire);
+  if (first.fits || !is_wire) return first;
+  Completion second = try_to_complete(payback, now_ms, draft, /*spares_credits=*/false);
+  second.reach = first.reach;
+  return second;
+}
+
+LoanBook::Completion LoanBook::try_to_complete(const Posting& payback, uint64_t now_ms,
+                                               const Draft& draft, bool spares_credits) const {
   Posting booked = payback;
   Details details = unpack_details(payback.details).value();
-  Shares shares = shares_of(payback, draft);
+  Shares shares = shares_of(payback, draft, spares_credits);
   if (!details.value_date && shares.days.size() == 1) details.value_date = *shares.days.begin();
   // Loans in different time zones each take the day of the seal, for as long as that is the wire's.
   if (!details.value_date && !shares.days.empty()) {
     booked.unix_time_ms = now_ms;
-    const Shares by_now = shares_of(booked, draft);
+    const Shares by_now = shares_of(booked, draft, spares_credits);
     if (by_now.days != shares.days || by_now.total != shares.total) {
       details.value_date = *shares.days.begin();
       booked.details = pack(details);
-      shares = shares_of(booked, draft);
+      shares = shares_of(booked, draft, spares_credits);
     }
   }
   if (shares.left > Amount{}) return {.reach = shares.reach};
