@@ -111,6 +111,11 @@ auto no_such_seal() { return fail("not_found", "the ledger has no such seal"); }
 
 }  // namespace
 
+bool is_in_statements(const wallet::HistoryEntry& entry) {
+  const auto* own = std::get_if<wallet::Decision>(&entry.what);
+  return pool::is_pools(entry) && (own == nullptr || !serial_in(pool::from_wallet(*own)));
+}
+
 Result<const notes::Member*> member_shown_by(const notes::ViewingKey& key,
                                              const wallet::SealView& newest) {
   const notes::Member* member = newest.registry().find(address_of(key));
@@ -173,7 +178,7 @@ Result<FullStatement> make_own_statement(LedgerReader& reader, const OwnHistory&
       query.from_sequence = entry.sequence + 1;
       has_more &= entry.position < head.header.end;
       if (entry.position >= *genesis_end && entry.position < head.header.end &&
-          pool::is_pools(entry))
+          is_in_statements(entry))
         statement.add(entry, entry.position < last.end, head.registry());
     }
   }

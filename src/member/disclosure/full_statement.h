@@ -8,6 +8,9 @@
 
 namespace pledger::disclosure {
 
+// Serials are not, though a copy that was upgraded after another has that one's in its history.
+bool is_in_statements(const wallet::HistoryEntry& entry);
+
 // Fails with `not_a_member` unless the key shows all of a member's history, as of `newest`.
 Result<const notes::Member*> member_shown_by(const notes::ViewingKey& key,
                                              const wallet::SealView& newest);
