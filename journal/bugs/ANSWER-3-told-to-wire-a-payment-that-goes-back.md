@@ -19,3 +19,5 @@ Before format 3 there is no `cancel`, so the payment stays accepted and `wire.by
 **Tests.** `OrderToWire.*` in `old_books_test.cpp`. `LineOrder.AnotherCopysAcceptanceThatIsOnItsWayAtAStopLendsNothing` replaces the test that required the loan.
 
 **The promise check** met such a cancellation in a storm, and took it for a request that nobody had entered. It now allows one only once, and only for an acceptance that a stop or a cut overtook.
+
+**The tester of the fix** killed the copy between its late acceptance and the seal, and also resumed the line before that acceptance arrived. Nobody was told to wire, and each payment went back. The replaced `LineOrder` test no longer checked that the acceptance committed, so it could pass without the race. It does again.

@@ -289,6 +289,7 @@ TEST_F(LineOrder, AnotherCopysAcceptanceThatIsOnItsWayAtAStopLendsNothing) {
   EXPECT_EQ(copy.state_of(accept, acceptance.ref).clerk, "bea");
   EXPECT_EQ(alder.state_of(accept, acceptance.ref).clerk, "");
   EXPECT_EQ(payments_of(alder, true).at(0).status, PaymentStatus::returned);
+  EXPECT_EQ(outcome_of(copy.state_of(accept, acceptance.ref)), committed);
   EXPECT_EQ(line().paid_out, Amount{});
   EXPECT_EQ(world.ledger.restore(kMill).balances.cash, Amount{30'001});
 }

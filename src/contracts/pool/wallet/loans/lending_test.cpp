@@ -98,6 +98,24 @@ TEST_F(Loans, TwoCopiesCannotPayBackMoreThanWasLent) {
   EXPECT_TRUE(alder->pending().empty() && copy->pending().empty());
 }
 
+TEST_F(Loans, ACopyWithAStreamOfPaybacksLetsAnotherCopyHaveItsTurn) {
+  for (const int64_t cents : {2'000, 2'100, 2'200, 2'300}) lend(std::to_string(cents), cents);
+  TestParty copy(world, kAlder);
+  copy.settle();
+  std::vector<SharedTold> early;
+  for (int tick = 0; tick < 200; ++tick) {
+    TestParty& party = tick % 10 == 9 ? copy : alder;
+    const SharedTold told = party.enter(send(pay, "W" + std::to_string(tick), 1, kMill));
+    if (tick < 100) early.push_back(told);
+    world.loop.run_for(200ms);
+  }
+  const auto unanswered = std::ranges::count_if(early, [](auto& told) { return !told->final; });
+  rest();
+  EXPECT_EQ(line().paid_out.cents, 8'400);
+  const testing::KnownBug bug("BOOK-3");
+  EXPECT_EQ(unanswered, 0);
+}
+
 TEST_F(Loans, AReversalDrawsAgainJustWhatWasRepaidWithThatCash) {
   lend("INV", 9'000);
   const auto before = everything();

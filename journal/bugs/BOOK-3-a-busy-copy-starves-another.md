@@ -1,0 +1,12 @@
+# BOOK-3: a busy copy starves another (open)
+
+**Found by** the tester of the fix of BOOK-3. Release 0.5 does the same.
+
+**How it shows.** One copy of a bank's wallet booked ten paybacks a second, and another one a second. After 40 s, none of the second's first 20 had an answer. That was so on different lines too. They commit once the stream stops.
+
+**Cause.** Copies compete for the notes that hold cash, and now for serials. The winner learns of its commit first, so it is also first with the next proof. It never hears of the loser.
+
+**Tried, and not kept.** A copy whose request had kept losing for 4 s sent an empty transaction, and the others then sent nothing for 8 s, doubling up to 32 s. That cured this case. A mark is empty too, and had to be told from it by its salt.
+But in the mixed fault run, where both copies get the same requests, the bank's requests then waited up to 57 s, against 2 s without it. That is the sum of three pauses, so both copies may have given way at once. The cause was not found.
+
+**Test.** `Loans.ACopyWithAStreamOfPaybacksLetsAnotherCopyHaveItsTurn` is expected to fail.
