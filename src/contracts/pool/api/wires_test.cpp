@@ -44,6 +44,14 @@ class Wires : public ::testing::Test, public TestService {
     return id;
   }
 
+  // Once the wallet has sent something, the hint of a transaction by `lend` may clash with that.
+  std::string lend_through_the_wallet(const std::string& ref) {
+    std::string id = ask_for(ref);
+    const json body{{"ids", json::array({id})}};
+    EXPECT_EQ(call("enterer", "POST /v1/payments/accept?wait=30", body).status, 200);
+    return id;
+  }
+
   static json wire(const std::string& ref, const std::string& wired,
                    json details = json::object()) {
     details["wired"] = wired;
@@ -238,7 +246,7 @@ TEST_F(Wires, OneThatIsReversedCanBeBookedAgainBehindALaterOne) {
   enter(wire("LAST", "60.60"));
   ASSERT_EQ(loan(id)["owed"], "0.00");
   enter({{"operation", "reverse"}, {"ref", "SLIP"}});
-  lend("CASH", 0);  // It stands in for the refund.
+  lend_through_the_wallet("CASH");  // It stands in for the refund.
   enter(wire("RIGHT", "42.00", on(-10)));
   EXPECT_EQ(split_of("RIGHT"), "1.00 1.00 40.00");
   EXPECT_EQ(loan(id)["owed"], "0.00");
@@ -285,7 +293,7 @@ class WiresAfterACredit : public Wires {
 };
 
 TEST_F(WiresAfterACredit, WhatTheNextLoanOwesSettlesIt) {
-  const std::string next = lend("B", 0);
+  const std::string next = lend_through_the_wallet("B");
   enter(wire("NEXT", "101.00"));
   EXPECT_EQ(loan(next)["owed"], "0.00");
   enter(wire("EXCESS", "1.00"));
@@ -293,8 +301,8 @@ TEST_F(WiresAfterACredit, WhatTheNextLoanOwesSettlesIt) {
 }
 
 TEST_F(WiresAfterACredit, WhatTheNextTwoLoansOweSettlesThem) {
-  lend("B", 0);
-  const std::string last = lend("C", 0);
+  lend_through_the_wallet("B");
+  const std::string last = lend_through_the_wallet("C");
   enter(wire("BOTH", "202.00"));
   ASSERT_EQ(split_of("BOTH"), "2.00 0.00 200.00");
   const testing::KnownBug bug("BOOK-4");
@@ -314,7 +322,7 @@ TEST_F(Wires, LateMarginThatIsForgivenCountsAgainstWhatIsOwed) {
   EXPECT_EQ(call("viewer", "GET /v1/loans?on=" + to_string(day(300))).json()["loans"][0]["owed"],
             "0.00");
 
-  lend("CASH", 0);  // It stands in for the refund.
+  lend_through_the_wallet("CASH");  // It stands in for the refund.
   enter({{"operation", "reverse"}, {"ref", "W1"}});
   enter(wire("AGAIN", "4.00"));
   EXPECT_EQ(loan(id)["status"], "repaid");
