@@ -22,7 +22,6 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [BOOK-5: a wire that was booked late went by today's loans](bugs/BOOK-5-a-late-wire-was-booked-by-todays-loans.md) | Fixed in part |
 | [CELL-5: rows whose remark said "already paid" were financed with no question](bugs/CELL-5-remarks-were-ignored-unasked.md) | Fixed in part |
 | [COPY-1: an old image let ended credentials act](bugs/COPY-1-old-credentials-in-an-image.md) | Fixed in part |
-| [COPY-2: no backups after a restart in an outage, and two other holes](bugs/COPY-2-a-lone-wallets-backups.md) | Fixed in part |
 | [COPY-3: an image lost a request that awaited approval, and said `ready`](bugs/COPY-3-images-lost-held-requests-unnoticed.md) | Fixed in part |
 | [COPY-7: a backup of another ledger passes its check](bugs/COPY-7-a-backup-of-another-ledger-passes.md) | Open |
 | [COPY-8: an upgraded store gives other outcomes than one from the seed](bugs/COPY-8-upgraded-stores-give-other-outcomes.md) | Open |
@@ -316,6 +315,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [CLIENT-15: balances and units in other words were drawn](bugs/CLIENT-15-balances-and-units-in-other-words.md) | Fixed |
 | [CLIENT-16: ordinary files were refused for a false reason](bugs/CLIENT-16-needless-refusals.md) | Fixed |
 | [CLIENT-17: two forms of a row that were uploaded at one moment were both drawn](bugs/CLIENT-17-two-uploads-at-one-moment.md) | Fixed |
+| [COPY-2: no backups after a restart in an outage, and two other holes](bugs/COPY-2-a-lone-wallets-backups.md) | Fixed |
 | [COPY-5: a confirmation took back orders to wire, and turned `repay-unasked` on unseen](bugs/COPY-5-what-a-confirmation-did-unseen.md) | Fixed |
 | [COPY-6: an image that started in an outage judged by its old books](bugs/COPY-6-an-image-judged-by-old-books.md) | Fixed |
 | [CORE-1: a validator that took a snapshot lost its standing](bugs/CORE-1-a-snapshot-cost-the-standing.md) | Fixed |

@@ -8,7 +8,8 @@
 
 **Cause.** The ledger has one field for the next end, and cannot name a seal that it has passed. Nothing checked either.
 
-**Fix.** `check_open`, through which every proposal, signature and enactment goes, refuses an end that is not before one which is enacted, or that could commit after its time.
+**Fix.** `check_open`, through which every proposal, signature and enactment goes, refuses an end that could commit after its time. `act_of` refuses one that is not before an end which is still to come.
+The first fix refused even to propose that one. The script of an earlier bug showed that banks may sign the next end ahead and keep it, so that stays allowed.
 The proposal expires a millisecond before its time, and the validators already enforce expiry. Two proposals share the version of `period`, so they cannot pass each other.
 
 Refusing every second end would have let a mistyped year block all totals for good. So an earlier end may take a later one's place, and its review says so. That loses nothing, since the later end can be enacted again.

@@ -67,9 +67,8 @@ Result<> check_has_no_rival(const PublicView& view, const Measure& measure) {
   return {};
 }
 
-// The ledger holds one end of a period at a time, and cannot go back to a seal that it has passed.
-// An earlier end may take a later one's place, since that can be enacted again afterwards.
-Result<> check_loses_no_total(const PublicView& view, const Proposal& proposal) {
+// The ledger cannot go back to a seal that it has passed.
+Result<> check_ends_in_time(const PublicView& view, const Proposal& proposal) {
   const EndPeriod* end = std::get_if<EndPeriod>(&proposal.measure);
   if (end == nullptr || end->unix_time_ms == 0) return {};
   if (end->unix_time_ms <= view.unix_time_ms) {
@@ -80,10 +79,7 @@ Result<> check_loses_no_total(const PublicView& view, const Proposal& proposal) 
     return fail("out_of_turn",
                 "this proposal could be enacted after the period's end; propose it again");
   }
-  const auto enacted = ledger::next_period_end(view.fields, view.unix_time_ms);
-  if (!enacted || end->unix_time_ms < *enacted) return {};
-  return fail("too_soon", "a period is to end at " + format_time(*enacted) +
-                              "; propose the next end once that has passed");
+  return {};
 }
 
 Result<> check_none_is_admitted(const PublicView& view, const Measure& measure) {
@@ -144,10 +140,18 @@ bool is_deployed(const ledger::Fields& fields, const ledger::ContractId& contrac
   return fields.contains(ledger::kSystem, ledger::kContractsField, contract);
 }
 
+Result<> check_erases_no_end(const PublicView& view, const Measure& measure) {
+  const EndPeriod* end = std::get_if<EndPeriod>(&measure);
+  const auto enacted = ledger::next_period_end(view.fields, view.unix_time_ms);
+  if (end == nullptr || !enacted || end->unix_time_ms < *enacted) return {};
+  return fail("too_soon", "a period is to end at " + format_time(*enacted) +
+                              "; enact the next end once that has passed");
+}
+
 Result<> check_open(const PublicView& view, const Proposal& proposal) {
   PLEDGER_TRY(check_in_turn(view, proposal));
   PLEDGER_TRY(check_has_no_rival(view, proposal.measure));
-  PLEDGER_TRY(check_loses_no_total(view, proposal));
+  PLEDGER_TRY(check_ends_in_time(view, proposal));
   PLEDGER_TRY(check_none_is_admitted(view, proposal.measure));
   if (changes_members(proposal.measure) &&
       is_from_before_a_lock(proposal.id, view.pool->registry())) {
@@ -175,7 +179,7 @@ Result<Proposal> propose(const PublicView& view, Measure measure, uint64_t expir
   }
   const uint64_t version = version_of(view.fields, measure);
   Proposal proposal{view.pool->scope().ledger, id, std::move(measure), version, expires_unix_ms};
-  PLEDGER_TRY(check_loses_no_total(view, proposal));  // Or a past end would be called expired.
+  PLEDGER_TRY(check_ends_in_time(view, proposal));  // Or a past end would be called expired.
   PLEDGER_TRY(check_open(view, proposal));
   if (std::holds_alternative<Admit>(proposal.measure)) {  // No other measure comes near that size.
     PLEDGER_TRY(motion_of(view, proposal).and_then(std::bind_front(check_fits_an_act, view)));
@@ -235,6 +239,7 @@ Result<ledger::Endorsement> endorse(const PublicView& view, const Proposal& prop
 Result<ledger::Act> act_of(const PublicView& view, const Proposal& proposal,
                            const std::vector<ledger::Endorsement>& endorsements) {
   PLEDGER_TRY(check_open(view, proposal));
+  PLEDGER_TRY(check_erases_no_end(view, proposal.measure));
   Result<ledger::Motion> motion = motion_of(view, proposal);
   PLEDGER_TRY(motion);
   const ledger::RecordId id = ledger::id_of(proposal.ledger, *motion);

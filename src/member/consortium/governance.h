@@ -31,6 +31,9 @@ Result<Proposal> propose(const PublicView& view, Measure measure,
 // what it changes has changed, by an act or a member's own lock, or it has expired by the view's
 // time.
 Result<> check_open(const PublicView& view, const Proposal& proposal);
+// The ledger holds one end of a period at a time. An earlier end may take a later one's place,
+// since that can be enacted again afterwards.
+Result<> check_erases_no_end(const PublicView& view, const Measure& measure);
 
 // Fails with `wrong_ledger`, `out_of_turn`, `no_change`, or the fault in the measure. It ignores a
 // lock since the proposal was made, as banks of earlier releases do, so that their acts are read.

@@ -55,10 +55,13 @@ class Total : public testing::Test {
 
 TEST_F(Total, ALaterEndIsRefusedUntilTheEnactedOneHasCome) {
   ledger.enact(EndPeriod{90 * kDayMs});
-  EXPECT_FALSE(propose(ledger.view(), EndPeriod{180 * kDayMs}));
+  const Proposal later = proposed(EndPeriod{180 * kDayMs});
+  const std::vector signatures{endorse(ledger.view(), later, ledger.key(kAlder)).value(),
+                               endorse(ledger.view(), later, ledger.key(kBirch)).value()};
+  EXPECT_FALSE(act_of(ledger.present_view(), later, signatures));
   ledger.set_time(90 * kDayMs);
   ledger.seal(/*even_if_empty=*/true);
-  EXPECT_TRUE(propose(ledger.present_view(), EndPeriod{180 * kDayMs}));
+  EXPECT_TRUE(act_of(ledger.present_view(), later, signatures));
 }
 
 TEST_F(Total, AnEndCannotBeEnactedOnceItsTimeHasPassed) {

@@ -82,6 +82,8 @@ Result<> post(Context& context, const Call::Ptr& call, const Slots::Slot& turn) 
   return with_present_view(context, call, [=, &context](const PublicView& view) -> Result<> {
     PLEDGER_TRY(context.wallet.follower().check_key());
     PLEDGER_TRY(Reviewer(context).review(view, *proposal));
+    // The last signature enacts a posted proposal, and nothing would enact it later.
+    PLEDGER_TRY(check_erases_no_end(view, proposal->measure));
     return posts_of(view, *proposal, *context.wallet.follower().self()).map([&](const auto& posts) {
       post_for(context, call, posts, turn, answer);
     });

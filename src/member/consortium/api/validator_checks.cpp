@@ -27,7 +27,10 @@ Json with_effect(Json summary, const ledger::Charter& charter, const PublicView&
                  const Measure& measure) {
   if (const auto end = ledger::next_period_end(view.fields, view.unix_time_ms);
       end && std::holds_alternative<EndPeriod>(measure)) {
-    summary["effect"] = "This calls off the end of a period at " + format_time(*end) + ".";
+    const bool is_earlier = std::get<EndPeriod>(measure).unix_time_ms < *end;
+    summary["effect"] =
+        fmt::format("This {} the end of a period at {}.",
+                    is_earlier ? "calls off" : "can be enacted only after", format_time(*end));
   }
   const auto* change = std::get_if<ledger::ValidatorChange>(&measure);
   if (change == nullptr) return summary;
