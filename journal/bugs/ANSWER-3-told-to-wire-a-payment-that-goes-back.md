@@ -21,3 +21,8 @@ Before format 3 there is no `cancel`, so the payment stays accepted and `wire.by
 **The promise check** met such a cancellation in a storm, and took it for a request that nobody had entered. It now allows one only once, and only for an acceptance that a stop or a cut overtook.
 
 **The tester of the fix** killed the copy between its late acceptance and the seal, and also resumed the line before that acceptance arrived. Nobody was told to wire, and each payment went back. The replaced `LineOrder` test no longer checked that the acceptance committed, so it could pass without the race. It does again.
+
+With the marking of late acceptances and the need for fresh books switched off, that test and three of `OrderToWire` failed. The other two passed: one guards against cancelling too much, and one is about a file's count, whose fix was left on.
+
+As second reader, the tester found the judge's model stricter than before. It allows an unasked `cancel` only of a late acceptance, requires one when there is cash, and forbids an order to wire.
+The promise check is as strict as before for all that it judged then. It is weaker than the model on the new case: it allows the cancellation but does not require it, and the change adds no check that nobody was told to wire that payment.
