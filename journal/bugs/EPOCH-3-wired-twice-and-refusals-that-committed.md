@@ -18,3 +18,5 @@
 **Still open.** If the payment was lost too, a store that never read it takes it for a new one when it comes again. The payment itself would have to say that it is asked again, which needs a new ledger format. `NorToWireALostPaymentThatComesAgain` shows it.
 
 **Tests.** `ReplayedRefusal` and `AStoreThatNeverSawTheLostSealsTellsNobodyToWireWhatAwaitedThen`, which were seen to fail without the fix. Only the tester's script shows the bar by name.
+
+**The tester of the fix** reran the scripts of this row, which pass, and tried no other form of it.

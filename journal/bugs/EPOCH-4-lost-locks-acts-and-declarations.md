@@ -11,3 +11,5 @@
 **Cost.** One row for each act at a bank. A lost act now needs a confirmation at every bank that had read it. The wallet does not lock again by itself, so the seed works until its member does. What a store read or declared under 0.5 is not noted.
 
 **Tests.** `ALostActIsListedAtTheBanksAndALostLockAtItsMember` and `ARestoredStoreDeclaresAgainThatItReplacesTheOldOne`, which were seen to fail without the fix. `SaysThatItKeepsAValidatorWhoseRemovalWasEnacted` needs a new field, so only its script was seen to fail.
+
+**The tester of the fix** reran the scripts of this row, which pass, and tried no other form of it.

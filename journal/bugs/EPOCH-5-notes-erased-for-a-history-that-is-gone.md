@@ -19,3 +19,5 @@ None of these was built.
 - A copy of the store would keep the bytes, but a wallet that opened it would erase them again.
 - Going back to the last waypoint helps only a wallet that has had no row since, and only if that waypoint was kept.
 - The cure is to undo the lost seals in place: keep spent notes and each seal's changes to the books for some days, and cut the note tree back to the kept seal, which the act names.
+
+**The tester of the fix** reran the scripts of this row, which pass, and tried no other form of it.

@@ -59,7 +59,12 @@ void Replay::hand_over(const SharedRecord& record) {
   } else if (!saved.admission) {  // Or else it may be on its way.
     const bool follows_a_held_one =
         saved.after && (steps_.contains(*saved.after) || new_requests_.contains(*saved.after));
-    if (holds_new_requests() || follows_a_held_one) return void(new_requests_.insert(saved.ticket));
+    const Request& request = record->request();
+    const bool builds_on_a_step = request.to && unsettled_members_.contains(*request.to) &&
+                                  !saved.ruling &&
+                                  contract_of(request).builds_on_earlier_ones(request);
+    if (holds_new_requests() || follows_a_held_one || builds_on_a_step)
+      return void(new_requests_.insert(saved.ticket));
     withdraw_steps_overruled_by(*record);
   }
   contract_of(record->request()).on_entered(record);
@@ -105,6 +110,11 @@ void Replay::advance() {
     if (steps_.contains(ticket) && !steps_.at(ticket).is_in_wave) passed_over.push_back(ticket);
   }
   order_.insert(order_.begin(), passed_over.begin(), passed_over.end());
+  unsettled_members_.clear();
+  for (const Ticket ticket : passed_over) {
+    const std::optional<MemberId> to = record_of(ticket)->request().to;
+    if (to && steps_.at(ticket).was_sent()) unsettled_members_.insert(*to);
+  }
   if (wave_.empty()) release_new_requests();
   parts_.host.wake();
 
@@ -176,6 +186,7 @@ Replay::Obstacle Replay::obstacle_to(const Step& step, const RequestRecord& reco
         contract.restate(last, pass.is_patient ? step.past.position : 0, arrivals_);
     if (!anew) return anew.error().code == Arrivals::kAwaited ? Obstacle::awaited : Obstacle::unfit;
     last = std::move(*anew);
+    if (step.past.outcome) contract.backdate(last, step.past.unix_time_ms);
     if (!record.second) restated = last;
   }
   const Result<> fit = contract.check(*follower.head(), *follower.self(), last);

@@ -6,7 +6,8 @@
 // The next wave begins once that one is sealed.
 //
 // A step that lacks another member's lost request is passed over until that is back, or until the
-// wallet's patience ends. New requests wait for the waves, but not for such steps.
+// wallet's patience ends. New requests wait for the waves, but for such a step only if they build
+// on it.
 #pragma once
 
 #include <deque>
@@ -38,6 +39,7 @@ class Replay {
     ledger::Position position = kUnsent;
     std::optional<Outcome> outcome{};
     bool followed_its_first = false;  // It was entered apart from the request that it follows.
+    uint64_t unix_time_ms = 0;        // Of the outcome.
   };
 
   explicit Replay(const Parts& parts) : parts_(parts), arrivals_(parts.store) {}
@@ -96,6 +98,7 @@ class Replay {
   std::deque<Ticket> order_;  // It may name steps that are over.
   std::vector<SharedRecord> wave_;
   std::set<Ticket> new_requests_;
+  std::set<MemberId> unsettled_members_;  // A lost request to each was passed over.
   std::optional<uint64_t> patient_until_ms_;
   bool has_started_ = false;
   bool will_look_again_ = false;

@@ -97,7 +97,10 @@ bool TurningBack::claim_open_requests() {
     Replay::Past past;
     if (const RequestState& last = (record->second ? record->second : record)->state();
         last.outcome) {
-      past = {last.position, last.outcome};
+      const SharedSeal& head = parts_.host.follower().head();
+      past = {.position = last.position,
+              .outcome = last.outcome,
+              .unix_time_ms = std::max(last.entered_ms, head ? head->header.unix_time_ms : 0)};
     } else if (parts_.outage.is_in_doubt(*record) &&
                (record->saved.admission || record->drafted_refusal)) {
       past = {Replay::Past::kUnknown, record->drafted_refusal};
@@ -191,7 +194,8 @@ Result<> TurningBack::take_back(std::span<const RequestState> lost) {
     if (!record->first.expired()) continue;
     parts_.replay.add(*record, epoch(),
                       {answer.position, answer.outcome,
-                       committed.contains({parts_.catalogue.followed_by(operation), ref, amount})});
+                       committed.contains({parts_.catalogue.followed_by(operation), ref, amount}),
+                       answer.entered_ms});
   }
   return {};
 }

@@ -18,6 +18,13 @@ LedgerRequest without_parts(LedgerRequest payback, bool is_to_be_split) {
   return payback;
 }
 
+bool is_backdated(const LedgerRequest& asked, const LedgerRequest& held) {
+  std::optional<Details> details = unpack_details(held.details);
+  if (!details || !std::exchange(details->value_date, std::nullopt)) return false;
+  return held.operation == asked.operation && held.to == asked.to && held.amount == asked.amount &&
+         pack(*details) == asked.details;
+}
+
 }  // namespace
 
 bool is_wire(const LedgerRequest& request) { return payback_details(request).wired != Amount{}; }
@@ -36,6 +43,7 @@ LedgerRequest as_wire(LedgerRequest payback) { return without_parts(std::move(pa
 LedgerRequest as_one_sum(LedgerRequest payback) { return without_parts(std::move(payback), false); }
 
 bool may_be_completed_as(const LedgerRequest& asked, const LedgerRequest& held) {
+  if (is_backdated(asked, held)) return true;
   if (!needs_completing(asked) || held.operation != asked.operation || held.to != asked.to)
     return false;
   const LedgerRequest same_form = is_wire(asked) ? as_wire(held) : held;

@@ -19,7 +19,8 @@ Amount whole_sum_of(const LedgerRequest& request);
 LedgerRequest as_wire(LedgerRequest payback);
 LedgerRequest as_one_sum(LedgerRequest payback);
 
-// Whether `held` has all that `asked` states, and beyond that only what completing it may add.
+// Whether `held` has all that `asked` states, and beyond that only what completing it may add, or
+// the value date that an acceptance or a payback gets when it is asked again after a recovery.
 bool may_be_completed_as(const LedgerRequest& asked, const LedgerRequest& held);
 
 }  // namespace pledger::pool

@@ -91,6 +91,8 @@ class Engine final : public wallet::Contract {
                           const std::string& about) const override;
   Result<wallet::Request> restate(const wallet::Request& request, ledger::Position was_at,
                                   const wallet::Arrivals& arrivals) const override;
+  void backdate(wallet::Request& request, uint64_t unix_time_ms) const override;
+  bool builds_on_earlier_ones(const wallet::Request& request) const override;
   Trial begin_trial() const override;
   std::optional<wallet::Operation> setting_changed_by(
       const wallet::Request& request) const override;

@@ -1,5 +1,8 @@
 // What the wallet must know of the pool to ask again for what a recovery has lost.
+#include "contracts/pool/rules/wire.h"
 #include "contracts/pool/wallet/engine.h"
+#include "contracts/pool/wallet/line_rules.h"
+#include "contracts/pool/wallet/state_of.h"
 
 namespace pledger::pool {
 namespace {
@@ -21,6 +24,15 @@ bool awaits_other_side(const LedgerRequest& request, ledger::Position was_at,
   return std::ranges::count(kLineChanges, request.operation) > 0 && awaits(Operation::pay);
 }
 
+// A repayment that passed a return could spend a payback's cash, whose refund would then draw.
+bool awaits_return(const LineBook& book, ledger::Position was_at,
+                   const wallet::Arrivals& arrivals) {
+  return std::ranges::any_of(book.lines(), [&](const auto& line) {
+    return arrivals.awaits(line.first.lender, to_wallet(Operation::return_payment), was_at) ||
+           arrivals.awaits(line.first.lender, to_wallet(Operation::cancel), was_at);
+  });
+}
+
 Result<Place> new_id_of(const Place& payment, const wallet::Arrivals& arrivals) {
   return arrivals.find({payment.position, payment.index}).map([](wallet::Arrivals::Spot spot) {
     return Place{spot.position, spot.index};
@@ -30,11 +42,13 @@ Result<Place> new_id_of(const Place& payment, const wallet::Arrivals& arrivals) 
 }  // namespace
 
 // Another copy's entries name no clerk, so its duties are known by their references.
+// A payment that was sent back must go back again even if the line would take it now, since its
+// payer may have tried another bank. So no return or cancellation is left to the ledger's state.
 bool Engine::is_duty(const wallet::RequestState& state) const {
   const Operation operation = from_wallet(state.request.operation);
   const std::string& ref = state.request.ref;
   if (operation == Operation::refund || operation == Operation::return_release) return true;
-  if (state.clerk == wallet::kWalletsOwnName) return operation != Operation::cancel;
+  if (state.clerk == wallet::kWalletsOwnName) return !is_named_by_its_payment(operation);
   return state.clerk.empty() && ((operation == Operation::repay && payback_of_repayment(ref)) ||
                                  (operation == Operation::draw && payback_of_redraw(ref)) ||
                                  (operation == Operation::release && is_ref_of_due_release(ref)));
@@ -53,6 +67,8 @@ Result<wallet::Request> Engine::restate(const wallet::Request& request, ledger::
   const LedgerRequest asked = from_wallet(request);
   if (awaits_other_side(asked, was_at, arrivals))
     return fail(wallet::Arrivals::kAwaited, "the other side of the line comes first");
+  if (asked.operation == Operation::repay && awaits_return(book(), was_at, arrivals))
+    return fail(wallet::Arrivals::kAwaited, "the returns before it come first");
   wallet::Request anew = request;
   if (is_named_by_its_payment(asked.operation)) {
     const Result<Place> id = new_id_of(parse_place(asked.ref).value(), arrivals);
@@ -75,6 +91,30 @@ Result<wallet::Request> Engine::restate(const wallet::Request& request, ledger::
   }
   anew.details = pack(details);
   return anew;
+}
+
+// With no value date, money counts as moved on the day of its seal.
+void Engine::backdate(wallet::Request& request, uint64_t unix_time_ms) const {
+  const Operation operation = from_wallet(request.operation);
+  const wallet::SealView& head = *host_->follower().head();
+  Details details = unpack_details(request.details).value();
+  if (details.value_date || !check_has_loans(state_of(head)->format())) return;
+  std::optional<LineTerms> terms;
+  if (operation == Operation::accept) {
+    const Payment payment = received_payment(book(), request.ref).value_or(Payment());
+    terms = unpack_details(payment.details).value().terms;
+  } else if (operation == Operation::pay && sealed({judging::Counter::is_bank, *request.to}) == 0) {
+    terms = book().lent_to(*request.to).terms;
+  } else {
+    return;
+  }
+  const UtcOffset offset = terms.value_or(LineTerms()).offset;
+  details.value_date = date_at(unix_time_ms, offset);
+  if (details.value_date < date_at(lending_->now_ms(), offset)) request.details = pack(details);
+}
+
+bool Engine::builds_on_earlier_ones(const wallet::Request& request) const {
+  return is_wire(from_wallet(request));
 }
 
 wallet::Contract::Trial Engine::begin_trial() const {

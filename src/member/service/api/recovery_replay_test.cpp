@@ -175,6 +175,56 @@ TEST_P(Replayed, APaymentDoesNotComeBeforeAStopThatHadEnded) {
   expect_all_back(kept, GetParam());
 }
 
+TEST_P(Replayed, APaymentThatWasOverTheLineIsReturnedAgainThoughAGrantCameAfterIt) {
+  Party birch(consortium::kBirch, bank);
+  birch.enter("grant", "G", {{"amount", "1000"}, {"counterparty", "mill"}});
+  ASSERT_EQ(mill.enter("draw", "INV-1", {{"amount", "1500"}})["status"], "committed");
+  const ledger::SealNumber kept = now();
+  mill.enter("pay", "INV-1", {{"amount", "1500"}, {"counterparty", "alder"}});
+  loop.run_for(60s);
+  ASSERT_EQ(bank.payments("returned").size(), 1U);
+  ASSERT_EQ(to_mill("grant", "G", "1000")["status"], "committed");
+  expect_all_back(kept, GetParam());
+}
+
+TEST_P(Replayed, ARepaymentOfReturnedCashLeavesAPaybacksCashForItsRefund) {
+  draw_and_pay("INV-1");
+  bank.enter("accept", awaiting());
+  to_mill("pay", "WIRE", "3");
+  draw_and_pay("INV-2");
+  const ledger::SealNumber kept = now();
+  bank.enter("return", awaiting());
+  ASSERT_EQ(mill.enter("repay", "INV-2", {{"amount", "4"}})["status"], "committed");
+  ASSERT_EQ(bank.enter("reverse", "WIRE")["status"], "committed");
+  loop.run_for(60s);
+  draw_and_pay("INV-2", /*try_again=*/true);
+  const pool::Balances before = mill.on_ledger();
+  expect_all_back(kept, GetParam());
+  EXPECT_EQ(mill.on_ledger(), before);
+}
+
+TEST_P(Replayed, ALoanAndItsPaybacksKeepTheirDayThoughTheRecoveryTakesDays) {
+  draw_and_pay("INV-1");
+  const std::string id = awaiting();
+  const ledger::SealNumber kept = now();
+  const auto enter_all = [&] {
+    return std::array{
+        bank.enter("accept", id), to_mill("pay", "PLAIN", "1"),
+        bank.enter("pay", "WIRE", {{"counterparty", "mill"}, {"details", {{"wired", "1"}}}})};
+  };
+  enter_all();
+  const json day = bank.get("/v1/loans")["loans"][0].at("value_date");
+  recover(kept);
+  loop.set_clock_error(48h);
+  for (Party* party : {GetParam() ? &bank : &mill, GetParam() ? &mill : &bank}) party->confirm();
+  loop.run_for(30s);
+  for (json repeat : enter_all()) {
+    EXPECT_EQ(repeat["status"], "committed") << repeat;
+    EXPECT_EQ(repeat["details"]["value_date"], day) << repeat;
+  }
+  EXPECT_EQ(mill.get("/v1/loans")["loans"][0]["outstanding"], "2.00");
+}
+
 class Replaying : public ::testing::Test, public Line {};
 
 TEST_F(Replaying, ARetryIsDroppedIfAnotherCopyHasMadeItsFirstTry) {
@@ -264,6 +314,38 @@ TEST_P(Replayed, ALoanKeepsItsTermsItsExtensionAndTheSplitOfItsWire) {
   ASSERT_EQ(bank.enter("pay", "W", with({{"loan", id}, {"wired", "51"}}))["amount"], "50.00");
   expect_all_back(kept, GetParam());
   EXPECT_EQ(bank.get("/v1/loans")["loans"][0]["due"], in_days(60));
+}
+
+TEST_F(Replaying, ANewWireDoesNotPayWhatALostOneHadPaid) {
+  const auto wire = [this](const char* ref, const char* sum) {
+    return bank.enter("pay", ref, {{"counterparty", "mill"}, {"details", {{"wired", sum}}}});
+  };
+  draw_and_pay("INV-1");
+  bank.enter("accept", awaiting());
+  const ledger::SealNumber kept = now();
+  draw_and_pay("INV-2");
+  bank.enter("accept", awaiting());
+  ASSERT_EQ(wire("LOST", "6")["status"], "committed");
+  recover(kept);
+  bank.confirm();
+  EXPECT_EQ(wire("NEW", "3")["status"], "pending");
+  bank.cut_power_and_restart();
+  mill.confirm();
+  loop.run_for(30s);
+  EXPECT_EQ(wire("LOST", "6")["status"], "committed");
+  EXPECT_EQ(wire("NEW", "3")["status"], "refused");
+}
+
+TEST_F(Replaying, ARepeatThatNamesItsLoanByTheOldIdGetsItsAnswer) {
+  const ledger::SealNumber kept = now();
+  draw_and_pay("INV-1");
+  const std::string id = awaiting();
+  bank.enter("accept", id);
+  const json payback{{"counterparty", "mill"}, {"amount", "1"}, {"details", {{"loan", id}}}};
+  ASSERT_EQ(bank.enter("pay", "W", payback)["status"], "committed");
+  expect_all_back(kept, /*is_bank_first=*/true);
+  const testing::KnownBug bug("EPOCH-9");
+  EXPECT_EQ(bank.enter("pay", "W", payback)["status"], "committed");
 }
 
 TEST_F(Replaying, ADrawWaitsADayForItsGrantAndHoldsNothingUp) {

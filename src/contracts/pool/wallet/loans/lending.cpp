@@ -24,6 +24,14 @@ Posting as_next_payback(const LedgerRequest& payback, uint64_t unix_time_ms) {
           .details = payback.details};
 }
 
+// A later try may be open, or in the transaction at hand. A first one there does not count.
+bool was_drawn(const wallet::Host& host, const std::string& ref) {
+  const wallet::RecordView draw =
+      host.find_record(to_wallet(Operation::draw), ref).value_or(nullptr);
+  return draw && draw->state().outcome == wallet::Outcome::committed &&
+         (draw->request().round > 0 || draw != host.find_unsealed(to_wallet(Operation::draw), ref));
+}
+
 }  // namespace
 
 Result<> Lending::load() {
@@ -80,8 +88,9 @@ void Lending::follow_cash(std::span<const wallet::HistoryLine> lines, Amount cas
                                        .find(pay->state().position, repayment.ref)
                                        .value_or(std::nullopt)
                                  : std::nullopt;
-        const bool is_paid_out = payment && payment->status != PaymentStatus::returned;
-        if (!is_paid_out && is_sealed_as_committed(Operation::draw, repayment.ref)) return 0;
+        const bool is_paid_out = payment && payment->status != PaymentStatus::returned &&
+                                 !host_.find_unsealed(to_wallet(Operation::pay), repayment.ref);
+        if (!is_paid_out && was_drawn(host_, repayment.ref)) return 0;
         return repays_from_.value_or(UINT64_MAX);
       });
 }
