@@ -17,6 +17,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [ANSWER-13: behind nginx, a command gives up when the wallet restarts](bugs/ANSWER-13-commands-give-up-behind-nginx.md) | Open |
 | [ANSWER-14: a respelt invoice is sold or pledged twice](bugs/ANSWER-14-a-respelt-invoice-is-sold-or-pledged-twice.md) | Open |
 | [BOOK-2: one wire was booked as `WIRE-88` and as `WIRE 88`](bugs/BOOK-2-a-respelt-wire-was-booked-twice.md) | Fixed in part |
+| [BOOK-3: a busy copy starves another (open)](bugs/BOOK-3-a-busy-copy-starves-another.md) | Fixed in part |
 | [BOOK-3: two copies booked paybacks from the same books](bugs/BOOK-3-two-copies-booked-from-the-same-books.md) | Fixed in part |
 | [BOOK-4: charges that turned out to be overpaid vanished](bugs/BOOK-4-overpaid-charges-vanished.md) | Fixed in part |
 | [BOOK-5: a wire that was booked late went by today's loans](bugs/BOOK-5-a-late-wire-was-booked-by-todays-loans.md) | Fixed in part |
@@ -30,6 +31,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [EPOCH-3: a clerk was told twice to wire, and a refused draw committed](bugs/EPOCH-3-wired-twice-and-refusals-that-committed.md) | Fixed in part |
 | [EPOCH-5: a wallet erased its notes to read a history that was gone](bugs/EPOCH-5-notes-erased-for-a-history-that-is-gone.md) | Fixed in part |
 | [EPOCH-7: a recovery with seven blank disks of nine may not commit](bugs/EPOCH-7-a-recovery-with-seven-blank-disks-stalls.md) | Open |
+| [EPOCH-9: a repeat that names a loan by its old id is told that nothing was entered](bugs/EPOCH-9-a-repeat-names-a-loan-by-its-old-id.md) | Open |
 | [GUARD-6: a replaced key showed later bids and pledges](bugs/GUARD-6-what-a-replaced-key-shows.md) | Fixed under `pledge/2` |
 | [HOST-5: one party used up what a host's members share](bugs/HOST-5-using-up-what-members-share.md) | Fixed in part |
 | [HOST-10: a hosted wallet that wakes in an outage says `ready`](bugs/HOST-10-a-waking-wallet-says-ready-in-an-outage.md) | Open |

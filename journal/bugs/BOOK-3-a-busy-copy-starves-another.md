@@ -10,3 +10,5 @@
 But in the mixed fault run, where both copies get the same requests, the bank's requests then waited up to 57 s, against 2 s without it. That is the sum of three pauses, so both copies may have given way at once. The cause was not found.
 
 **Test.** `Loans.ACopyWithAStreamOfPaybacksLetsAnotherCopyHaveItsTurn` is expected to fail.
+
+The design that was tried and not kept is [a patch](../a-copy-that-gives-way.patch).
