@@ -20,7 +20,8 @@
 The wallet now notes which of the two came first. `RetriedPair.ARepaymentJustBeforeItsNewDrawTakesNoneOfThatDrawsCash` failed without that. The upgrade misses such a transaction of release 0.5 if no reference had cash at the time.
 And a reference's draw was noted only when its cash grew, so a retry drew again if a plain payment had come back before the draw. `RetriedPair.ItPaysWithItsDrawsCashThoughAPlainPaymentCameBackBeforeThatDraw` failed for that.
 The model had tried each invoice again only once. With a second return and retry, seed 815 of `--invoices` showed the third form, and a real cluster repeated it.
-A retry that drew afresh passed its clerk's earlier repayment of that reference, which then counted against the new draw. A retry now keeps its order on its reference's cash. A repayment of a reference with no cash takes no part in that order, and no run showed a retry passing one.
+A retry that drew afresh passed its clerk's earlier repayment of that reference, which then counted against the new draw. A retry now keeps its order on its reference's cash.
+The second tester showed a retry passing the repayment of a reference whose cash was spent, on a real cluster and with seed 7710118. Every repayment now takes part in that order.
 Two of the model's checks took any repayment to spend all of a draw. They now allow a smaller retry that the rest covers, as the manual does, and are unchanged for any other.
 `open_retries_test` finishes the retries, pairs, wires and files that release 0.5 left open, and found nothing wrong.
 

@@ -295,6 +295,7 @@ void pay(Transcript& books, const LedgerRequest& request, PayKind kind) {
 
 void repay(Transcript& books, Cents amount, const std::string& ref) {
   books.take({debt}, amount, Outcome::no_debt);
+  books.keep_order_on({returned_cash, number_of(ref)});  // Even with no cash, no retry may pass it.
   spend_cash(books, amount, ref);
   books.move({room}, amount);
 }
