@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "judge/invoice_cash.h"
+
 namespace pledger::reference {
 namespace {
 
@@ -32,21 +34,20 @@ bool is_refusal_true(const Books& books, const Step& step) {
 }
 
 // Whether `retry` paid once more from a draw that the repayment names, and that came before both.
-// A repayment that leaves enough of the draw for the retry does not count.
+// A repayment that leaves enough of its cash for the retry does not count.
 bool takes_returned_cash(const Record& record, const Step& repayment, const Step& retry) {
   using enum Operation;
   if (!retry.deed.is_pair || retry.deed.draws || retry.outcome != Outcome::committed) return false;
   const std::string& ref = retry.last->ref;
   if (repayment.outcome != Outcome::committed || !repayment.last->is({repay, ref})) return false;
   bool was_paid = false;
-  Amount drawn;
   for (const Event& event : std::span(record.events.data(), retry.last)) {
     if (!event.has_committed()) continue;
     if (event.is({draw, ref}) && &event > repayment.last) return false;
-    if (event.is({draw, ref})) drawn = event.deed.amount;
     was_paid = event.is({pay, ref}) || (was_paid && !event.is({draw, ref}));
   }
-  return was_paid && drawn < repayment.deed.amount + retry.deed.amount;
+  const Amount left = cash_left_for(record, ref, std::min(repayment.last, retry.last)->position);
+  return was_paid && left < repayment.deed.amount + retry.deed.amount;
 }
 
 // Such a retry lacks its own cash, whatever the party has.

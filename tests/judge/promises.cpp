@@ -114,7 +114,8 @@ void check_cash_of_retried_pair(const Record& record, const Step& step) {
     if (event.deed.operation != repay && event.deed.operation != pay) continue;
     if (back == nullptr || &event < std::max(back, drawing) || &event > step.first) continue;
     const bool leaves_too_little =
-        event.is({repay, order.ref}) && drawing->deed.amount < event.deed.amount + order.amount;
+        event.is({repay, order.ref}) &&
+        cash_left_for(record, order.ref, event.position) < event.deed.amount + order.amount;
     is_spent = is_spent || (leaves_too_little && !is_simultaneous(event)) ||
                cash_after(event) < order.amount;
   }
