@@ -59,12 +59,29 @@ function(pledger_part name)
   endif()
 endfunction()
 
+# pledger_python_entry(NAME FILE [ARGUMENT...])
 # Debian's own Python is the one that has Debian's Python packages.
-function(pledger_python_test name)
+function(pledger_python_entry name file)
   add_test(NAME ${name} COMMAND ${PROJECT_SOURCE_DIR}/tests/watch_children
-                                /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/${name}.py -v)
+                                /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/${file} -v ${ARGN})
   set_tests_properties(${name} PROPERTIES TIMEOUT 900 ENVIRONMENT
                        "PLEDGER=${CMAKE_BINARY_DIR}/pledger;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/api:${PROJECT_SOURCE_DIR}/tests")
+endfunction()
+
+function(pledger_python_test name)
+  pledger_python_entry(${name} ${name}.py)
+endfunction()
+
+# pledger_python_cases(FILE CLASS PREFIX PROPERTY VALUE...)
+# Makes each test of the file's only class an entry of its own.
+function(pledger_python_cases file class prefix)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${file})
+  file(STRINGS ${file} definitions REGEX "^    def test_")
+  foreach(definition IN LISTS definitions)
+    string(REGEX REPLACE "^    def test_([A-Za-z0-9_]+).*" "\\1" name "${definition}")
+    pledger_python_entry(${prefix}${name} ${file} ${class}.test_${name})
+    set_tests_properties(${prefix}${name} PROPERTIES ${ARGN})
+  endforeach()
 endfunction()
 
 # Stops the configuration if `target` links, however indirectly, a part whose name matches.

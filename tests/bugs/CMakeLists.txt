@@ -1,16 +1,8 @@
 if(PLEDGER_TESTS)
   # Each test is an entry of its own, so that ctest names those whose bug did not show.
-  file(GLOB files CONFIGURE_DEPENDS *_test.py)
-  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${files})
-  set(tests ${PROJECT_SOURCE_DIR}/tests)
+  file(GLOB files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *_test.py)
   foreach(file IN LISTS files)
-    file(STRINGS ${file} definitions REGEX "^    def test_")
-    foreach(definition IN LISTS definitions)
-      string(REGEX REPLACE "^    def test_([A-Za-z0-9_]+).*" "\\1" name "${definition}")
-      add_test(NAME bug_${name}
-               COMMAND ${tests}/watch_children /usr/bin/python3 -B ${file} -v Bugs.test_${name})
-      set_tests_properties(bug_${name} PROPERTIES TIMEOUT 900 SKIP_RETURN_CODE 77 ENVIRONMENT
-                           "PLEDGER=${CMAKE_BINARY_DIR}/pledger;PYTHONPATH=${tests}/api:${tests}/browser:${tests}")
-    endforeach()
+    pledger_python_cases(${file} Bugs bug_ SKIP_RETURN_CODE 77 ENVIRONMENT_MODIFICATION
+                         PYTHONPATH=path_list_append:${PROJECT_SOURCE_DIR}/tests/browser)
   endforeach()
 endif()
