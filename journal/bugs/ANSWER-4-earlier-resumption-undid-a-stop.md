@@ -22,3 +22,5 @@ The model now holds all of a copy's switches to their order of entry, where it h
 **The tester of the fix** found two more forms, since a single request gets its rank only when it is approved. Approving an old stop or old terms withdrew a file's later resumption or terms, which release 0.5 had not done. And approving an old resumption or old terms still undid a later stop or terms.
 Precedence now goes by the order of entry, and a stop or terms also withdraw the single requests that await approval. A request still waits only for a lower rank. All of `HeldSwitches.*` failed before that.
 As second reader, the tester found the model's check of switches stricter. Its two new excuses are no wider than the new rule.
+
+**What is left** has a test in `tests/bugs/answer_bugs_test.py` that is expected to fail. It kills a wallet that is entering a file, and stops the line after the restart. The file's resumption then opens it again.

@@ -16,7 +16,7 @@
 
 **Cost.** A file that is being entered keeps an entry in memory for each row, and one that has been looked at for each payment. The first look at an old file after the upgrade reads all its rows again.
 
-**What is left.** A call that comes while an upload is being checked and saved, before its answer, is compared with none of its rows.
+**What is left.** A call that comes while an upload is being checked and saved, before its answer, is compared with none of its rows. Its test in `tests/bugs/answer_bugs_test.py` is expected to fail.
 
 **Tests.** All of `RowEndings.*`, which failed on release 0.5. The model now also requires that a file's counts equal its result. It has no corrections, so that check found nothing in 600 histories on release 0.5. No test in the project covers the counts across a recovery.
 

@@ -26,3 +26,8 @@ Answers that 0.5 made up for an inherited profile look like a clerk's, and stay 
 
 Each test failed first.
 As second reader: `Profiles.AnInheritedOneAnswersNothingThatNoClerkSaw` is stricter than the test that it replaced, which expected this bug.
+
+**The tester of the repairs** found that the repair for scattered numbers reopened a part of the bug, which 0.5 has too. It is still open.
+A clerk skips 13 cheques numbered 70001 to 82001. The next file's invoices from 20270001 on are then skipped with no question, so 2 of its 11 rows are entered. With 12 cheques this does not happen.
+The cause is the topic `anywhere` in `Traits::add_doubts`, which covers numbers of every length. Adding the count of digits to that topic may fix it, and has not been tried.
+The test in `tests/bugs/cell_bugs_test.py` is expected to fail.
