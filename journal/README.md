@@ -250,6 +250,8 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [release-checks-for-0.5](release-checks-for-0.5.md) | What the sanitizers, sweeps, fuzzers and clean roots found, and on which commits | Yes |
 | [review-of-the-speed-changes](review-of-the-speed-changes.md) | Pieces, hosted stores and cheaper hashing lose nothing, but a merge showed that a transaction had been full | Yes |
 | [testers-of-0.6](testers-of-0.6.md) | What three testers found at the start of 0.6 | Yes |
+| [checks-and-open-rows-of-0.6](checks-and-open-rows-of-0.6.md) | The checks of 0.6, and the rows that nobody has tried yet | Yes |
+| [cost-of-the-fixes-in-0.6](cost-of-the-fixes-in-0.6.md) | What the fixes of 0.6 cost | Yes |
 
 ## Details behind the manual
 

@@ -1,0 +1,36 @@
+# The checks of 0.6, and the rows that nobody has tried yet
+
+## CHECK-1: tests that are expected to fail
+
+Release 0.5 had no such mark, and several of its tests required the faulty behaviour. A review of the project's records found that.
+[The marks](../docs/developers/testing.md) are back, those tests assert the right behaviour again, and `tests/bugs` has a test for each open row. The README says which remainders of fixed rows still lack one.
+
+A C++ mark fails once its bug is gone, so its test must run alike every time. One of the first did not, and missed its race in 13 runs of 100. Repeat each new one before trusting it.
+A test on real processes can always miss a race, so it counts as skipped then.
+
+## Rows with no attempt yet
+
+| Rank | Rows |
+| --- | --- |
+| 1 | PEER-4 and LAG-2. CHECK-2 is begun: the judge's model has new checks, and loans, profiles, hosts' backups and recoveries have seeded checks. Restores have no new model, and the fuzzers keep no state |
+| 2 | ANSWER-7, ANSWER-8, ANSWER-9, ANSWER-11, BOOK-9, PAGE-3, PAGE-4, HOST-7, LAG-3, LAG-4, LAG-5, LAG-6, LAG-7, COPY-4, TOOL-2, TOOL-3, TOOL-4, CHECK-3, CHECK-4 and CHECK-5. Other fixes cured parts of HOST-6, HOST-8, EPOCH-7 and EPOCH-8 |
+| 3 | ANSWER-10, PAGE-5, CELL-7 and TOOL-5 |
+
+LAG-2 and LAG-3 need one mechanism. Holding a draw for its mail, with no fixed seal for each request, would starve draws as pairs starve now.
+
+## A check that is too loose
+
+`clerks_at_work` in `disasters_test.py` takes any failure that mentions `confirm-recovery` for a refusal. The harness adds the logs' tails to each failure, so a clerk's timeout passes too. That was found by reading, and is not yet changed.
+
+## Leads from the testers of the fixes
+
+None of these has been staged.
+
+- An image takes a removed approver's consent before it catches up. At a group or a host, that consent may outlast the confirmation.
+- With no approval amount and no required figures, an administrator can set the approver aside and turn on `repay-unasked`.
+- The error for a file that is uploaded while an image catches up may name a request from after the clerk's removal.
+- A file's retry may skip rows that ended as `not_entered`.
+- A lost request that is dropped after its day's wait may stop the wallet until someone confirms again. A lost payment's tenor or expiry may be judged on a later day.
+- `recovery install` takes a 403, which carries no log, as testimony.
+- A host's limit on strangers' open calls is shared by all addresses.
+- A late acceptance whose cash is spent at once, one between banks, and one that a recovery loses.
