@@ -18,6 +18,19 @@ A test on real processes can always miss a race, so it counts as skipped then.
 
 LAG-2 and LAG-3 need one mechanism. Holding a draw for its mail, with no fixed seal for each request, would starve draws as pairs starve now.
 
+## The testers' scripts
+
+At 51865a47, 151 of the 207 scripts of this release's rows passed. Each of the others is of a known issue, apart from these:
+
+- HOST-2's script counts a member's awards as soon as its neighbour's draw commits, which no longer takes a minute. It passes with a wait, and a second reader found the project's test stricter.
+- One of BOOK-8's can be staged only before noon UTC.
+- Two of EPOCH-8's wait until nothing is pending, and a lost request now waits for the other member's. They passed before EPOCH-2's fix.
+
+Both of ANSWER-9's pass, but its test still shows the bug in a call of many requests.
+
+Of the 163 scripts of earlier bugs, 159 passed at ed7ffaa0, and one more after the repair of TOOL-1. Two expect no question about an unused column, which [CELL-5](bugs/CELL-5-remarks-were-ignored-unasked.md) now asks.
+The last approves half of a pair, which [ANSWER-2](bugs/ANSWER-2-approval-covered-an-unseen-payment.md) now refuses.
+
 ## A check that is too loose
 
 `clerks_at_work` in `disasters_test.py` takes any failure that mentions `confirm-recovery` for a refusal. The harness adds the logs' tails to each failure, so a clerk's timeout passes too. That was found by reading, and is not yet changed.

@@ -1,6 +1,6 @@
 # ANSWER-7: a held payment takes a later row's cash
 
-**Found by** the tester of the repairs. This form of ANSWER-7 is open, and release 0.5 has it too.
+**Open.** **Found by** the tester of the repairs. Release 0.5 has it too.
 
 **How it shows.** A firm has 110 in cash. Its file has a payment of 70 that awaits approval, and then a draw of 40. At the same moment a second copy pays 70, and its repayment of 60 is refused for lack of cash.
 Once approved, the file's payment commits on the cash of the draw below it. Rows should take effect as they would one by one in the file's order, which would refuse that payment.
