@@ -17,7 +17,6 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [ANSWER-12: busy clerks starved at a full limit](bugs/ANSWER-12-clerks-starved-at-a-full-limit.md) | Fixed in part |
 | [ANSWER-13: behind nginx, a command gives up when the wallet restarts](bugs/ANSWER-13-commands-give-up-behind-nginx.md) | Open |
 | [ANSWER-14: a respelt invoice is sold or pledged twice](bugs/ANSWER-14-a-respelt-invoice-is-sold-or-pledged-twice.md) | Open |
-| [BOOK-2: one wire was booked as `WIRE-88` and as `WIRE 88`](bugs/BOOK-2-a-respelt-wire-was-booked-twice.md) | Fixed in part |
 | [BOOK-3: a busy copy starves another (open)](bugs/BOOK-3-a-busy-copy-starves-another.md) | Open |
 | [BOOK-3: two copies booked paybacks from the same books](bugs/BOOK-3-two-copies-booked-from-the-same-books.md) | Fixed in part |
 | [BOOK-4: charges that turned out to be overpaid vanished](bugs/BOOK-4-overpaid-charges-vanished.md) | Fixed in part |
@@ -296,6 +295,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [ANSWER-2: approving a draw also approved a payment](bugs/ANSWER-2-approval-covered-an-unseen-payment.md) | Fixed |
 | [ANSWER-3: a clerk was told to wire a payment that goes back](bugs/ANSWER-3-told-to-wire-a-payment-that-goes-back.md) | Fixed |
 | [BOOK-1: a wire was split at its entry, and never again](bugs/BOOK-1-a-wire-was-split-at-its-entry.md) | Fixed |
+| [BOOK-2: one wire was booked as `WIRE-88` and as `WIRE 88`](bugs/BOOK-2-a-respelt-wire-was-booked-twice.md) | Fixed |
 | [BOOK-6: a refund took the wrong cash, or none](bugs/BOOK-6-a-refund-took-the-wrong-cash.md) | Fixed |
 | [BOOK-7: between banks, the journals booked each wire twice](bugs/BOOK-7-a-wire-between-banks-was-in-two-journals.md) | Fixed |
 | [BOOK-8: reports on loans were of another day than was asked for](bugs/BOOK-8-reports-were-of-another-day.md) | Fixed |

@@ -11,3 +11,4 @@
 **Cost.** A repeat that leaves out the loan of the first call is now a repeat, and was a conflict. The ledger does not say whether a clerk or the wallet named it.
 
 **Test.** `Wires.ARespeltReferenceIsALookalikeBeforeTheSplitAndAfterIt` fails on 0.5.
+A respelling with stated parts and no value date still passed, until a repair of EPOCH-2 let any repeat leave out its date. `test_BOOK_2_a_respelt_wire_with_stated_parts_is_a_lookalike` failed before that.

@@ -20,8 +20,7 @@ class Bugs(unittest.TestCase):
         again = bank.refusal("enterRequest", {"operation": "pay", "ref": "WIRE 88",
                                               "amount": "3900", "counterparty": FIRM,
                                               "details": {"fees": "100"}})
-        with known_bug("BOOK-2"):
-            self.assertEqual(again["code"], "lookalike")
+        self.assertEqual(again["code"], "lookalike")
 
     @staged()
     def test_BOOK_9_a_borrowers_disclosed_statement_has_its_interest(self, stage: Stage) -> None:
