@@ -21,8 +21,16 @@ def give_up(*_: object) -> None:
 
 def staged(*options: str, **sizes: int) -> Callable[[Callable[[Any, Stage], None]],
                                                     Callable[[Any], None]]:
-    """Gives a test a cluster that is laid out. Any failure outside its mark skips the test."""
+    """Gives a test a cluster that is laid out.
+
+    While the test has a mark, any failure outside it skips the test. Without one it fails.
+    """
     def decorate(test: Callable[[Any, Stage], None]) -> Callable[[Any], None]:
+        @wraps(test)
+        def run_strictly(case: unittest.TestCase) -> None:
+            with ExitStack() as cleanup:
+                test(case, Stage(cleanup, options, **sizes))
+
         @wraps(test)
         def run(case: unittest.TestCase) -> None:
             signal.signal(signal.SIGALRM, give_up)
@@ -38,7 +46,7 @@ def staged(*options: str, **sizes: int) -> Callable[[Callable[[Any, Stage], None
             except Exception:
                 traceback.print_exc()
                 case.skipTest("its case could not be staged, for the reason above")
-        return run
+        return run if "known_bug" in test.__code__.co_names else run_strictly
     return decorate
 
 
