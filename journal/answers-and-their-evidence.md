@@ -12,7 +12,7 @@
 | --- | --- |
 | A title gives no unit | All its words but for names and dates. Where the profile gives the operation, a title of known words counts too, and so does the sheet's name |
 | Any unit, once one was not dollars or a title that said dollars has gone | All the titles, and the exact heading of the amounts |
-| Skip a plain number | Its length and leading digits, unless a file has over twelve such neighbourhoods |
+| Skip a plain number | Its length and leading digits, or, in a file with over twelve such neighbourhoods, its length, its first digit and whether it is in a run |
 | Skip a repeated row | The columns in which it differs from the row above |
 | The order of dates | Their separator, padding and length of year, and the file's separator. A date in any column that rules the order out deletes the answer |
 | Fraction or percent | The exact heading, the number's size, and whether other numbers are plainly percentages |

@@ -27,7 +27,7 @@ Answers that 0.5 made up for an inherited profile look like a clerk's, and stay 
 Each test failed first.
 As second reader: `Profiles.AnInheritedOneAnswersNothingThatNoClerkSaw` is stricter than the test that it replaced, which expected this bug.
 
-**The tester of the repairs** found that the repair for scattered numbers reopened a part of the bug, which 0.5 has too. It is still open.
+**The tester of the repairs** found that the repair for scattered numbers reopened a part of the bug, which 0.5 has too.
 A clerk skips 13 cheques numbered 70001 to 82001. The next file's invoices from 20270001 on are then skipped with no question, so 2 of its 11 rows are entered. With 12 cheques this does not happen.
-The cause is the topic `anywhere` in `Traits::add_doubts`, which covers numbers of every length. Adding the count of digits to that topic may fix it, and has not been tried.
-The test in `tests/bugs/cell_bugs_test.py` is expected to fail.
+That skip covered numbers of every length. It now holds for a region, which is a length and a first digit. Numbers that follow each other are a region apart, since a new series of invoices may begin amid the cheques. A profile so has at most 18 such answers for each length.
+`OddRows.ASkipOfScatteredNumbersSparesOtherLengthsRegionsAndRuns` failed first. Two tests changed with the rule: a skip of 100000 to 400000 no longer answers for 500000, and a profile grows by one answer for each first digit.

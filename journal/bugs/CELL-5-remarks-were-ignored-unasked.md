@@ -14,6 +14,7 @@
 That outdates two scripts, `earlier/public/sound_files_are_refused` and `earlier/reports/memo_of_two_lines_is_refused`. They expect a file with an unused column of remarks to be entered with no question, which is this bug. Their files have no bad row, and are read once the question is confirmed.
 
 **What is left.** Once a clerk has said that the column may be ignored, a later remark in it is caught only if it stands out or has a known word.
+No rule can close that within the issue's terms. `Cloth, already paid, Tea` and `Cloth, carded wool, Tea` differ only in the sense of two words, so a reader with no list of words asks about both or neither. The issue forbids more words, and says that an unchanged layout asks only once.
 
 **Test.** `Profiles.EveryFilledColumnThatIsNotUsedIsAskedAboutOnce` failed with the reader of 0.5. The reader's older tests now confirm this one question, and no other.
 

@@ -1,11 +1,11 @@
 # TOOL-8: running `genesis open` twice gives two geneses under one charter
 
-**Open. Found by** the tester of the operator's tools, on release 0.5.
+**Found by** the tester of the operator's tools, on release 0.5.
 
 **How it showed.** A bank opened one share twice, and the two files gave different geneses with no warning. Founders who compare the first seal do notice. A validator with the other genesis passed `validator check` and `init`, halted, and pointed to a remedy that does not help. Nothing was lost.
 
 **Cause.** An opening is random, and `hold_to_one_share` keeps only the share.
 
-**Fix to try.** Keep the opening in that record, and write the same one again. Have a halt at seal 1 name the genesis file.
+**Fix.** The bank's folder of keys keeps its first opening of each draft, and a later run writes that one again.
 
-**Test.** `bug_TOOL_8_*` in `tests/bugs`, which is expected to fail.
+**Test.** `bug_TOOL_8_*` failed first.

@@ -45,6 +45,13 @@ void print_report(const audit::Report& report, const AuditOptions& options) {
     fmt::print("  filler rows that age this test ledger, with no proofs: {}\n", report.filler_rows);
   }
   for (size_t copy = 0; copy < options.folders.size(); ++copy) {
+    if (const uint64_t lacking = report.shards_lacking_in_copy[copy]; lacking > 0) {
+      fmt::print(
+          "  {} has no sound shard of {} of the {} coded segments. The rest of it agrees, up to "
+          "its last seal: {}\n",
+          options.folders[copy], lacking, report.coded_segments, report.seals_in_copy[copy]);
+      continue;
+    }
     fmt::print("  {} agrees, up to its last seal: {}\n", options.folders[copy],
                report.seals_in_copy[copy]);
   }

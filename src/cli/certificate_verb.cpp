@@ -24,8 +24,13 @@ struct CertificateOptions {
   uint32_t days = 0;
 };
 
-Result<> write_new(const fs::path& file, const net::Identity& identity) {
+Result<> check_is_new(const fs::path& file) {
   if (exists(file)) return fail("exists", file.string() + " exists, and may hold a key in use");
+  return {};
+}
+
+Result<> write_new(const fs::path& file, const net::Identity& identity) {
+  PLEDGER_TRY(check_is_new(file));
   return net::write_identity(file, identity);
 }
 
@@ -33,16 +38,24 @@ Result<> make_authority(const CertificateOptions& options) {
   if (exists(options.public_file) || options.public_file == options.file) {
     return fail("exists", options.public_file.string() + " is taken; choose another name");
   }
-  const net::Identity authority = net::make_authority(options.name);
-  PLEDGER_TRY(write_new(options.file, authority));
-  return write_file(options.public_file, as_bytes(authority.certificate_pem));
+  const fs::path draft = unfinished(options.public_file);
+  const auto earlier = net::read_identity(options.file);
+  if (!earlier || read_text_file(draft) != earlier->certificate_pem) {
+    PLEDGER_TRY(check_is_new(options.file));
+    const net::Identity authority = net::make_authority(options.name);
+    PLEDGER_TRY(write_file(draft, as_bytes(authority.certificate_pem)));
+    PLEDGER_TRY(write_new(options.file, authority));
+  }
+  return rename_durably(draft, options.public_file);
 }
 
 Result<> make_request(const CertificateOptions& options) {
   if (options.request == options.file) return fail("exists", "--out must be another file");
   const net::SigningRequest made = net::make_request();
-  PLEDGER_TRY(write_new(options.file, {"", made.key_pem}));
+  // The key comes last, so that an interrupted run leaves nothing that refuses the next.
+  PLEDGER_TRY(check_is_new(options.file));
   PLEDGER_TRY(write_file(options.request, as_bytes(made.request_pem)));
+  PLEDGER_TRY(write_new(options.file, {"", made.key_pem}));
   fmt::print("Send the office {}, and never {}. Tell it the fingerprint by another channel: {}\n",
              options.request.string(), options.file.string(),
              net::fingerprint_of_request(made.request_pem).value());

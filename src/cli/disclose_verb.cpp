@@ -140,7 +140,9 @@ Result<> print_extract(const Caller& caller, const Result<json>& answer, const c
         }
       }
     }
-    fmt::print("A payment to a bank may have been returned, unless an acceptance names its id.\n");
+    fmt::print(
+        "A payment to a bank may have been returned, and an acceptance may have been cancelled or "
+        "a payback reversed, in a transaction that this extract leaves out.\n");
   });
 }
 

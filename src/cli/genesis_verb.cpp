@@ -115,6 +115,14 @@ Result<> hold_to_one_share(const fs::path& keys, const Founding& founding, notes
   return write_file(record, as_bytes(line), Access::owner_only);
 }
 
+// An opening is random, so a second one would give another genesis under the same charter.
+Result<nlohmann::json> first_opening(const fs::path& keys, const Founding& founding,
+                                     const nlohmann::json& made) {
+  const fs::path kept = keys / ("opening-" + to_hex(founding_intake(founding).nonce));
+  if (exists(kept)) return read_json(kept);
+  return write_json(kept, made).map([&] { return made; });
+}
+
 // The draft's time is that of the first seal, and no later seal can precede it.
 Result<> check_not_in_future(const Founding& founding) {
   constexpr uint64_t kSlackMs = 60'000;
@@ -138,10 +146,12 @@ Result<> open(const OpenOptions& options) {
       open_share(*founding, notes::spending_key(*seed), *share, proof::MockProver());
   PLEDGER_TRY(opening);
   PLEDGER_TRY(hold_to_one_share(options.keys, *founding, *share));
+  const auto first = first_opening(options.keys, *founding, to_document(OpeningFile{*opening}));
+  PLEDGER_TRY(first);
   print_draft(*founding);
   print_check(options.expected);
   fmt::print("Publish {}, which hides your share.\n", options.out.string());
-  return write_json(options.out, to_document(OpeningFile{*opening}));
+  return write_json(options.out, *first);
 }
 
 struct AssembleOptions {

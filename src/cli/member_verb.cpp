@@ -91,24 +91,31 @@ Result<Descriptor> lock_keys_folder(const fs::path& folder) {
 
 Result<> make_keys(const KeysOptions& options) {
   if (const auto earlier = earlier_new_key(options)) return keep_new_seed(options, *earlier);
-  const notes::Seed seed = notes::random_seed();
-  const notes::SpendingKey key = notes::spending_key(seed);
-  const Result<PublicFile> published = public_file_of(options, key);
+  notes::Seed seed = notes::random_seed();
+  Result<PublicFile> published = public_file_of(options, notes::spending_key(seed));
   PLEDGER_TRY(published);
   const Result<Descriptor> held = lock_keys_folder(options.folder);
   PLEDGER_TRY(held);
   const fs::path seed_file = options.folder / kSeedFile;
   const fs::path viewing_file = options.folder / kViewingKeyFile;
-  for (const fs::path& file : {seed_file, viewing_file}) {
-    if (std::error_code ignored; fs::exists(file, ignored)) {
+  const fs::path public_file = options.folder / published->name;
+  if (exists(unfinished(public_file)) && exists(seed_file)) {
+    PLEDGER_TRY(read_seed(seed_file).map([&](const notes::Seed& earlier) { seed = earlier; }));
+    published = public_file_of(options, notes::spending_key(seed));
+    PLEDGER_TRY(published);
+  } else {
+    for (const fs::path& file : {seed_file, viewing_file}) {
+      if (!exists(file)) continue;
       return fail("exists",
                   file.string() + " exists, and is never overwritten; choose another --dir");
     }
   }
+  const notes::ViewingKey viewing_key = notes::viewing_key(notes::spending_key(seed));
+  PLEDGER_TRY(write_json(unfinished(public_file), published->document));
   PLEDGER_TRY(write_file(seed_file, as_bytes(notes::export_seed(seed) + "\n"), Access::owner_only));
-  PLEDGER_TRY(write_file(viewing_file, as_bytes(export_viewing_key(notes::viewing_key(key)) + "\n"),
+  PLEDGER_TRY(write_file(viewing_file, as_bytes(export_viewing_key(viewing_key) + "\n"),
                          Access::owner_only));
-  PLEDGER_TRY(write_json(options.folder / published->name, published->document));
+  PLEDGER_TRY(rename_durably(unfinished(public_file), public_file));
   fmt::print("Publish {}. Keep {} secret and safe: it spends and restores everything.\n",
              (options.folder / published->name).string(), seed_file.string());
   fmt::print(

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
+#include <filesystem>
 #include <fstream>
 
 #include "base/release.h"
@@ -83,6 +84,9 @@ int run_program(int argc, char** argv, const std::function<void(CLI::App&)>& add
       app.parse(argc, argv);
     } catch (const CLI::ParseError& error) {
       return app.exit(error);
+    } catch (const std::filesystem::filesystem_error& error) {
+      fmt::print(stderr, "pledger: {}: {}\n", error.path1().string(), error.code().message());
+      return 1;
     }
     return 0;
   });

@@ -42,6 +42,7 @@ Result<> init(InitOptions options) {
   const auto seed = options.seed_file.empty() ? notes::random_seed() : read_seed(options.seed_file);
   PLEDGER_TRY(seed);
   options.wallet.seed = *seed;
+  options.wallet.is_seed_new = options.seed_file.empty();
   // A new seed has no past that could be later than its credentials.
   if (!options.seed_file.empty()) options.wallet.occasion = options.restore.occasion(config);
   const fs::path folder = options.folder;

@@ -240,7 +240,7 @@ class ExpiredValidatorsTest(unittest.TestCase):
             return subprocess.run([*wrong_clock(400 * 86400), PLEDGER, "cluster", "status",
                                    cluster.folder], capture_output=True, text=True).stdout
         eventually(lambda: all(words in said for said in [status_in_400_days()] for words in (
-            "can commit. 3 of 3 validators answer, and 0 more may fail",
+            "cannot commit. 3 of 3 validators answer, but no relay can connect",
             "its certificate has expired")), "a true status")
 
 

@@ -163,14 +163,6 @@ class Bugs(unittest.TestCase):
         with known_bug("HOST-11"):
             self.assertEqual(host.watch("/readyz"), "ready\n")
 
-    @staged("--wallets=1")
-    def test_CELL_7_an_error_value_in_a_list_of_firms_is_not_invited(self, stage: Stage) -> None:
-        host = stage.start_with_host()
-        Client(host.folder / "operator.toml").refusal("inviteFirms", b"Name\nLoom\n#REF!\n")
-        names = [member["name"] for member in host.members().values()]
-        with known_bug("CELL-7"):
-            self.assertNotIn("#REF!", names)
-
 
 if __name__ == "__main__":
     main()

@@ -1,13 +1,19 @@
-"""Open bugs of certificates, governance and commands."""
+"""Cases of bugs in certificates, governance and commands."""
 
+import itertools
 import json
+import os
+import subprocess
 import time
 import unittest
+from contextlib import closing
+from http.client import HTTPConnection
 
 from bug_case import main, staged
-from known_bug import known_bug
 from local_cluster import pledger
-from stage import BANK, FIRMS_WALLET, RELAY, Stage, attempt, moment, need, within
+from promises.processes import wrong_clock
+from promises.program import PLEDGER
+from stage import BANK, FIRMS_WALLET, RELAY, Stage, attempt, moment, need
 
 
 class Bugs(unittest.TestCase):
@@ -18,14 +24,77 @@ class Bugs(unittest.TestCase):
         pledger("certificate", "issue", new := stage.new_path(), "--name=relay",
                 "--authority", stage.folder / "office.pem")
         new.replace(stage.folder / RELAY / "relay.pem")
-        time.sleep(5)
+        need(lambda: "is not used" in stage.log(RELAY), "the relay to refuse it")
         stage.stop(FIRMS_WALLET)
-        stage.start(FIRMS_WALLET)
-        firm = stage.firm
-        need(firm.readiness, "the wallet to start")
-        within(15, lambda: firm.readiness() == "ready")
-        with known_bug("TOOL-2"):
-            self.assertEqual(firm.readiness(), "ready")
+        stage.start_all()
+
+    @staged()
+    def test_TOOL_2_parts_keep_their_certificates_for_another_authoritys(
+            self, stage: Stage) -> None:
+        stage.start_all()
+        pledger("certificate", "authority", other := stage.new_path(), "--name=other",
+                "--public", stage.new_path())
+        for part, file in ((FIRMS_WALLET, "member.pem"),
+                           (stage.validators[0], "keys/certificate.pem")):
+            pledger("certificate", "issue", new := stage.new_path(), "--name=mill",
+                    "--host=127.0.0.1", "--authority", other)
+            new.replace(stage.folder / part / file)
+            need(lambda: "is not used" in stage.log(part), f"{part} to refuse it")
+        stage.stop(RELAY)
+        stage.start(RELAY)
+        stage.firm.commit("draw", "INV-1", "10")
+
+    @staged()
+    def test_TOOL_2_parts_whose_certificates_expire_say_that_they_cannot_serve(
+            self, stage: Stage) -> None:
+        stage.start_all()
+        keys = stage.folder / stage.validators[0] / "keys"
+        for file, authority in ((keys / "certificate.pem", keys / "authority.pem"),
+                                (stage.folder / RELAY / "relay.pem", stage.folder / "office.pem")):
+            subprocess.run(
+                [*wrong_clock(20 - 397 * 86_400), PLEDGER, "certificate", "renew", file,
+                 "--authority", authority], check=True)
+        need(lambda: "cannot commit" in stage.status(), "the status to say so")
+        self.assertIn("expired certificates", stage.status())
+
+        def relays_health() -> bytes:
+            with closing(HTTPConnection(stage.settings(RELAY)["metrics_listen"])) as link:
+                link.request("GET", "/readyz")
+                return link.getresponse().read()
+        need(lambda: b"has expired" in relays_health(), "the relay to say so")
+
+    @staged()
+    def test_TOOL_3_a_bar_holds_whatever_is_unseen_in_a_name(self, stage: Stage) -> None:
+        pledger("certificate", "issue", new := stage.new_path(), "--name=Loom Ltd ",
+                "--authority", stage.folder / "office.pem")
+        new.replace(stage.folder / FIRMS_WALLET / "member.pem")
+        stage.configure(RELAY, barred=["\ufeffLoom\u00a0Ltd"])
+        stage.start(*stage.validators, RELAY, FIRMS_WALLET)
+        stage.firm.await_readiness("barred")
+
+    @staged()
+    def test_TOOL_5_a_bad_path_or_count_gets_a_message(self, stage: Stage) -> None:
+        (loop := stage.new_path()).symlink_to(loop)
+        done = attempt("certificate", "request", loop / "key", "--out", loop / "request")
+        self.assertEqual(done.returncode, 1)
+        self.assertIn("symbolic links", done.stdout)
+        stage.configure(RELAY, threads=2**32 - 1)
+        self.assertIn("from 0 to 1024",
+                      attempt("relay", "run", "--config", stage.config(RELAY), "--check").stdout)
+
+    @staged("--format=2", banks=3, exporters=0)
+    def test_TOOL_5_a_posted_signature_outlasts_a_new_format(self, stage: Stage) -> None:
+        stage.start_all()
+        freeze = json.loads(stage.propose("freeze").read_text())
+        name = stage.bank("postProposal", {"proposal": freeze})["hash"]
+        stage.bank.command("govern", "approve", name)
+        stage.enact("new-format", "3")
+        second = stage.party("bank-02")
+        for ref in ("INV-1", "INV-2"):  # The format changes at one of the next seals.
+            second.commit("draw", ref, "1")
+        need(lambda: second("showAgenda")["proposals"][0]["signed"], "the signature's renewal")
+        second.command("govern", "approve", name)
+        need(lambda: second("showBalances")["frozen"], "the freeze")
 
     @staged(banks=2, exporters=0)
     def test_TOOL_3_a_locked_bank_loses_its_vote_once_another_has_one(self, stage: Stage) -> None:
@@ -45,8 +114,7 @@ class Bugs(unittest.TestCase):
         stage.party("renewed").catch_up()
         standing = stage.party("renewed")("showGovernance")
         self.assertEqual(standing["locked"], ["bank-02"])
-        with known_bug("TOOL-3"):
-            self.assertEqual(standing["banks"], [BANK])
+        self.assertEqual(standing["banks"], [BANK])
 
     @staged("--wallets=3", exporters=4100)
     def test_TOOL_4_an_exporter_checks_a_statement_among_many_members(self, stage: Stage) -> None:
@@ -58,8 +126,7 @@ class Bugs(unittest.TestCase):
         words = ("disclose", "check-statement", str(statement), f"--viewing-key={key}")
         stage.bank.command(*words)
         check = stage.party("exporter-0002").attempt(*words)
-        with known_bug("TOOL-4"):
-            self.assertEqual(check.returncode, 0, check.stdout)
+        self.assertEqual(check.returncode, 0, check.stdout)
 
     @staged()
     def test_TOOL_5_a_raise_that_cannot_pass_is_not_listed_as_sound(self, stage: Stage) -> None:
@@ -72,18 +139,33 @@ class Bugs(unittest.TestCase):
         bank.catch_up()
         said = bank.attempt("govern", "approve", posted["hash"]).stdout
         sound = [each["hash"] for each in bank("showAgenda")["proposals"] if "problem" not in each]
-        with known_bug("TOOL-5"):
-            self.assertFalse(sound, said)
+        self.assertFalse(sound, said)
 
     @staged()
     def test_TOOL_7_an_interrupted_founding_step_can_be_run_again(self, stage: Stage) -> None:
-        keys = stage.new_path()
-        step = ("member", "keys", f"--dir={keys}", "--name=alder", "--role=bank")
-        pledger(*step)
-        (keys / "member.json").unlink()  # The file that it writes last.
-        said = attempt(*step).stdout
-        with known_bug("TOOL-7"):
-            self.assertTrue((keys / "member.json").exists(), said)
+        if subprocess.run(["strace", "true"], capture_output=True).returncode != 0:
+            self.skipTest("this machine lets no process trace another")
+        like = stage.folder / FIRMS_WALLET
+        steps = {
+            "member.json": "member keys --dir {0} --name=alder --role=bank",
+            "a.crt": "certificate authority {0}/a.pem --public {0}/a.crt --name=office",
+            "a.pem": "certificate request {0}/a.pem --out {0}/a.csr",
+            "wallet.toml": f"wallet init {{0}} --passphrase-file {{0}}/p --charter {like}/charter "
+                           f"--relay 127.0.0.1:1 --relay-authority {like}/office-certificate.pem"}
+        for last, step in steps.items():
+            for renames in itertools.count(1):
+                words = step.format(folder := stage.new_path()).split()
+                cut = f"inject=/^rename:error=ENOSPC:when={renames}"
+                first = subprocess.run(
+                    ["strace", "-o", stage.new_path(), "-e", cut, PLEDGER, *words],
+                    env=os.environ | {"ASAN_OPTIONS": "detect_leaks=0"}, capture_output=True)
+                if first.returncode == 0:
+                    break
+                self.assertIn(b"No space", first.stderr)
+                pledger(*words)
+                self.assertTrue((folder / last).exists(), step)
+            self.assertGreater(renames, 2, step)
+            self.assertEqual(attempt(*words).returncode, 1, step)
 
     @staged(validators=3)
     def test_TOOL_8_opening_a_share_twice_gives_one_genesis(self, stage: Stage) -> None:
@@ -96,8 +178,7 @@ class Bugs(unittest.TestCase):
             attempt("genesis", "open", draft, "--keys", keys, "--share=100", "--out", opening)
             pledger("genesis", "assemble", draft, opening, "--dir", folder)
         geneses = {(folder / "genesis").read_bytes() for folder in (first, second)}
-        with known_bug("TOOL-8"):
-            self.assertEqual(len(geneses), 1)
+        self.assertEqual(len(geneses), 1)
 
     @staged(banks=3, exporters=0)
     def test_TOOL_9_a_stale_signature_does_not_block_a_majority(self, stage: Stage) -> None:
@@ -106,8 +187,7 @@ class Bugs(unittest.TestCase):
         proposal = stage.propose("freeze")
         done = stage.bank.attempt("govern", "enact", proposal, stage.sign(BANK, proposal), stale,
                                   stage.sign("bank-03", proposal))
-        with known_bug("TOOL-9"):
-            self.assertEqual(done.returncode, 0, done.stdout)
+        self.assertEqual(done.returncode, 0, done.stdout)
 
     @staged()
     def test_TOOL_10_an_extract_does_not_vouch_for_a_cancelled_acceptance(
@@ -122,8 +202,7 @@ class Bugs(unittest.TestCase):
         need(lambda: firm("showBalances")["cash"] == "5000.00", "the cash to return")
         firm.command("disclose", "extract", "--until", until, "--out", file := stage.new_path())
         said = bank.command("disclose", "check-extract", file)
-        with known_bug("TOOL-10"):
-            self.assertTrue("unless an acceptance" not in said or "cancel" in said, said)
+        self.assertIn("an acceptance may have been cancelled", said)
 
     @staged("--whole-history-mib=0", "--history-notes=100000", validators=7, exporters=0)
     def test_TOOL_11_the_audit_notices_a_folder_with_no_shards(self, stage: Stage) -> None:
@@ -135,8 +214,7 @@ class Bugs(unittest.TestCase):
             shard.unlink()
         audit = attempt("audit", data, "--genesis", stage.folder / "genesis",
                         "--validator", stage.addresses[1])
-        with known_bug("TOOL-11"):
-            self.assertTrue(audit.returncode != 0 or "shard" in audit.stdout, audit.stdout)
+        self.assertRegex(audit.stdout, r"no sound shard of (\d+) of the \1 coded")
 
 
 if __name__ == "__main__":

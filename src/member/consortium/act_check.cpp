@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "consortium/measures.h"
+#include "consortium/member_keys.h"
 #include "consortium/sums.h"
 #include "ledger/act_times.h"
 
@@ -38,10 +39,15 @@ Result<> rebuild(const PublicView& view, const ledger::Fields& after,
                  const ledger::ActNotice& act) {
   const Result<Proposal> proposal = decode_proposal(act.proposal);
   PLEDGER_TRY(proposal);
-  const auto motion = motion_of(view, *proposal);
+  auto motion = motion_of(view, *proposal);
   PLEDGER_TRY(motion);
   PLEDGER_TRY(check_notices(view, proposal->measure, time_of_act(after, proposal->id).value_or(0)));
   if (ledger::id_of(view.pool->scope().ledger, *motion) == act.id) return {};
+  // Before 0.6 an act lacked that last step.
+  if (end_of_a_locked_vote(view, motion->steps)) {
+    motion->steps.pop_back();
+    if (ledger::id_of(view.pool->scope().ledger, *motion) == act.id) return {};
+  }
   return fail("bad_act",
               fmt::format("it does not do what it says, which is \"{}\"", motion->title));
 }

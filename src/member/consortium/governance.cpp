@@ -94,6 +94,39 @@ Result<> check_none_is_admitted(const PublicView& view, const Measure& measure) 
   return {};
 }
 
+// An opening or a consent is a proof, which holds only in its format and for the members it saw.
+Result<> check_still_holds(const PublicView& view, const ledger::Transaction& proved) {
+  if (proved.statement.format < ledger::format_of(view.fields)) {
+    return fail("out_of_turn",
+                "the ledger's format has changed since an opening or a consent in this proposal "
+                "was made; propose it again");
+  }
+  for (const ledger::Query& query : proved.statement.transcript) {
+    const auto* root = std::get_if<ledger::Contains>(&query);
+    if (root == nullptr || root->field != notes::kRegistriesField ||
+        view.fields.find({pool::contract(), root->field, root->item}) != nullptr) {
+      continue;
+    }
+    return fail("out_of_turn",
+                "a member was locked, suspended or given a new key since an opening or a consent "
+                "in this proposal was made; propose it again");
+  }
+  return {};
+}
+
+Result<> check_proofs_still_hold(const PublicView& view, const Measure& measure) {
+  return std::visit(
+      [&](const auto& one) -> Result<> {
+        if constexpr (requires { one.openings; }) {
+          for (const auto& opening : one.openings) PLEDGER_TRY(check_still_holds(view, opening));
+        } else if constexpr (requires { one.consent->statement; }) {
+          if (one.consent) return check_still_holds(view, *one.consent);
+        }
+        return {};
+      },
+      measure);
+}
+
 Result<> check_in_turn(const PublicView& view, const Proposal& proposal) {
   if (proposal.ledger != view.pool->scope().ledger) {
     return fail("wrong_ledger", "this proposal is for another ledger");
@@ -153,6 +186,7 @@ Result<> check_open(const PublicView& view, const Proposal& proposal) {
   PLEDGER_TRY(check_has_no_rival(view, proposal.measure));
   PLEDGER_TRY(check_ends_in_time(view, proposal));
   PLEDGER_TRY(check_none_is_admitted(view, proposal.measure));
+  PLEDGER_TRY(check_proofs_still_hold(view, proposal.measure));
   if (changes_members(proposal.measure) &&
       is_from_before_a_lock(proposal.id, view.pool->registry())) {
     return fail("out_of_turn",
@@ -191,6 +225,7 @@ Result<ledger::Motion> motion_of(const PublicView& view, const Proposal& proposa
   PLEDGER_TRY(check_in_turn(view, proposal));
   return steps_of(view, proposal.measure, proposal.id).map([&](std::vector<ledger::Step>&& steps) {
     steps.emplace_back(raise_versions(view.fields, proposal.measure));
+    if (auto votes = end_of_a_locked_vote(view, steps)) steps.emplace_back(std::move(*votes));
     return ledger::Motion{proposal.id,
                           describe(proposal.measure, ledger::format_of(view.fields)),
                           std::move(steps),
@@ -247,19 +282,21 @@ Result<ledger::Act> act_of(const PublicView& view, const Proposal& proposal,
   PLEDGER_TRY(check_fits_an_act(view, *motion));
   ledger::Act act{std::move(*motion)};
   std::set<crypto::SignerKey> signers;
+  Result<> all_sound;
   for (const ledger::Endorsement& endorsement : endorsements) {
     const auto governor = std::ranges::find(governors, endorsement.governor, &Governor::key);
     if (governor == governors.end()) {
-      return fail("bad_signature", "a signature is not that of any bank of this ledger");
+      all_sound = fail("bad_signature", "a signature is not that of any bank of this ledger");
+    } else if (!crypto::is_signed_by(endorsement.governor, id, endorsement.signature)) {
+      all_sound = fail("bad_signature", "the signature of " + governor->name +
+                                            " is forged, is for another proposal, or is from "
+                                            "before the last admission or change of format");
+    } else if (signers.insert(endorsement.governor).second) {
+      act.endorsements.push_back(endorsement);
     }
-    if (!crypto::is_signed_by(endorsement.governor, id, endorsement.signature)) {
-      return fail("bad_signature",
-                  "the signature of " + governor->name +
-                      " is forged, is for another proposal, or is from before the last admission");
-    }
-    if (signers.insert(endorsement.governor).second) act.endorsements.push_back(endorsement);
   }
   if (signers.size() * 2 <= governors.size()) {
+    PLEDGER_TRY(all_sound);
     return fail("under_signed",
                 fmt::format("{} of the {} banks signed, and an act needs {}", signers.size(),
                             governors.size(), governors.size() / 2 + 1));

@@ -58,7 +58,8 @@ Result<pool::Unproved> take_up(const PublicView& view, const Proposal& proposal,
 Result<ledger::Endorsement> endorse(const PublicView& view, const Proposal& proposal,
                                     const notes::SpendingKey& key);
 
-// Fails with `bad_signature`, naming the bank, or `under_signed`. The ledger checks again.
+// Unless the sound ones are a majority, it fails with `bad_signature`, naming the bank, or
+// `under_signed`. The ledger checks again.
 Result<ledger::Act> act_of(const PublicView& view, const Proposal& proposal,
                            const std::vector<ledger::Endorsement>& endorsements);
 

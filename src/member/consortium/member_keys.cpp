@@ -102,7 +102,11 @@ Result<pool::Unproved> consent_to(const PublicView& view, const NewKey& change,
 Steps carry_out(const PublicView& view, const Lock& lock, uint64_t act) {
   Result<notes::Member> member = member_named(view, lock.member);
   PLEDGER_TRY(member);
+  const std::vector<Governor> governors = governors_of(view.fields);
   if (find_lock(view, *member) != nullptr) {
+    // An act of an earlier release may have left it a vote beside another bank's.
+    if (governors.size() > 1 && std::ranges::count(governors, lock.member, &Governor::name) > 0)
+      return std::vector<ledger::Step>{governors_without(view, lock.member)};
     return fail("no_change", "the banks have locked " + lock.member + " already");
   }
   member->locked = true;
@@ -111,10 +115,30 @@ Steps carry_out(const PublicView& view, const Lock& lock, uint64_t act) {
   record->transcript.emplace_back(
       ledger::Insert{kLocksField, encode(owner_of(*member)), encode(act)});
   // With no governor left, no act could ever end the lock.
-  if (member->role != notes::Role::bank || governors_of(view.fields).size() == 1) {
+  if (member->role != notes::Role::bank || governors.size() == 1) {
     return std::vector<ledger::Step>{*record};
   }
   return std::vector<ledger::Step>{*record, governors_without(view, lock.member)};
+}
+
+std::optional<ledger::Script> end_of_a_locked_vote(const PublicView& view,
+                                                   std::span<const ledger::Step> steps) {
+  const std::vector<Governor> governors = governors_of(view.fields);
+  if (governors.size() != 1) return std::nullopt;
+  const notes::Member* last = view.pool->registry().find(governors[0].name);
+  if (last == nullptr || find_lock(view, *last) == nullptr) return std::nullopt;
+  ledger::Script votes = governors_without(view, last->name);
+  for (const ledger::Step& step : steps) {
+    const auto* script = std::get_if<ledger::Script>(&step);
+    if (script == nullptr || script->contract != ledger::kSystem) continue;
+    for (const ledger::Query& query : script->transcript) {
+      const auto* vote = std::get_if<ledger::Insert>(&query);
+      if (vote != nullptr && vote->field == ledger::kGovernorsField &&
+          as_text(vote->value) != last->name)
+        votes.transcript.push_back(query);
+    }
+  }
+  return votes.transcript.size() > 1 ? std::optional(votes) : std::nullopt;
 }
 
 Steps carry_out(const PublicView& view, const NewKey& change, uint64_t act) {

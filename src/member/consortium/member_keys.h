@@ -29,4 +29,9 @@ Result<std::vector<ledger::Step>> carry_out(const PublicView& view, const Lock& 
 Result<std::vector<ledger::Step>> carry_out(const PublicView& view, const NewKey& change,
                                             uint64_t act);
 
+// The last bank with a vote keeps it when it is locked. This takes it away, if these steps give
+// another bank one.
+std::optional<ledger::Script> end_of_a_locked_vote(const PublicView& view,
+                                                   std::span<const ledger::Step> steps);
+
 }  // namespace pledger::consortium

@@ -116,5 +116,28 @@ TEST_F(MemberKeys, ALockedBankLosesItsVoteUntilItHasANewKey) {
   EXPECT_EQ(governors_of(ledger.fields()).size(), 3U);
 }
 
+TEST_F(MemberKeys, TheLastVoterLosesItsLockedVoteOnceAnotherBankHasOne) {
+  for (const char* bank : {"cedar", "birch", "alder"})
+    ASSERT_TRUE(force(motion_for(Lock{bank}).value()));
+  ASSERT_TRUE(force(motion_for(with_consent(change_for(kCedar), kCedar)).value()));
+  ASSERT_EQ(governors_of(ledger.fields()).size(), 1U);
+  EXPECT_EQ(governors_of(ledger.fields())[0].name, "cedar");
+}
+
+TEST_F(MemberKeys, AnEarlierReleasesActThatLeftALockedVoteStandsAndASecondLockEndsTheVote) {
+  for (const char* bank : {"cedar", "birch", "alder"})
+    ASSERT_TRUE(force(motion_for(Lock{bank}).value()));
+  ledger::Motion earlier = motion_for(with_consent(change_for(kCedar), kCedar)).value();
+  earlier.steps.pop_back();
+  ASSERT_TRUE(force(earlier));
+  ASSERT_EQ(governors_of(ledger.fields()).size(), 2U);
+  ledger::Act act{motion_for(Lock{"alder"}).value()};
+  for (const notes::SpendingKey& key : {fresh, ledger.key(kAlder)})
+    act.endorsements.push_back(ledger::endorse(ledger.id(), act.motion, governor_of(key)));
+  ASSERT_EQ(ledger.submit(act).value().verdict, ledger::Verdict::committed);
+  ledger.seal();
+  EXPECT_EQ(governors_of(ledger.fields()).size(), 1U);
+}
+
 }  // namespace
 }  // namespace pledger::consortium

@@ -18,6 +18,7 @@
 #include "sheets/csv.h"
 #include "sheets/damage.h"
 #include "sheets/text.h"
+#include "sheets/vocabulary.h"
 #include "sheets/xlsx/workbook.h"
 
 namespace pledger::host {
@@ -165,12 +166,22 @@ Result<Firm> firm_in(const sheets::Record& record, const FirmTable& table) {
     const bool follows_name = index > 0 && columns[index - 1] == &Firm::name;
     if (is_too_wide && follows_name && columns[index] != &Firm::email)
       return fail("bad_rows", sheets::in_quotes(cell) + " may be out of its column" + kCommaHint);
-    if (columns[index] != nullptr) firm.*columns[index] = tidied(cell);
+    if (columns[index] == nullptr) continue;
+    const std::string flaw = flaw_of_cell(index, record.row, record.look(index), sheets::Use::word);
+    if (!flaw.empty()) return fail("bad_rows", flaw);
+    if (const auto damage = sheets::damage_to(cell))
+      return fail("bad_rows", fmt::format("{} {}", sheets::in_quotes(cell), *damage));
+    firm.*columns[index] = tidied(cell);
   }
+  if (firm.email.empty() && firm.label.empty() && sheets::may_be_a_total(sheets::fold(firm.name)))
+    return fail("bad_rows", "it looks like a total: delete it, or give the firm a Label");
   if (!firm.email.empty() && firm.email.find('@') == std::string::npos)
     return fail("bad_rows", sheets::in_quotes(firm.email) + " is no email address" + kCommaHint);
   PLEDGER_TRY(notes::check_new_names({&firm.name, 1}));
   firm.label = firm.label.empty() ? label_for(firm.name) : absl::AsciiStrToLower(firm.label);
+  if (firm.label.empty())
+    return fail("bad_rows",
+                "no address can be spelt from this name; give the firm one in a column Label");
   PLEDGER_TRY(check_label(firm.label));
   return firm;
 }

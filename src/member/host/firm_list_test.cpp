@@ -44,6 +44,9 @@ TEST(FirmList, TakesOffOnlyTheApostropheThatAFileOfLinksPutsOn) {
 TEST(FirmList, RefusesWhatIsNotClear) {
   const std::map<std::string, std::string> lists{
       {"", "no firm"},
+      {"Name\nLoom\n#REF!", "row 3: \"#REF!\" is a spreadsheet's error value"},
+      {"Name\nLoom\nTotal", "row 3: it looks like a total"},
+      {"Name\nក្រុមហ៊ុន", "give the firm one in a column Label"},
       {"Loom\nMill", "row 1: the headings"},
       {"Name,Status\nLoom,rejected", "row 1: the headings"},
       {"Name\nLoom, Ltd", "row 2: a cell has no heading"},

@@ -28,6 +28,7 @@ Result<net::Tls> read_client_tls(const Config& config, const ledger::Charter& ch
   if (!config.relay_certificate.empty()) {
     const auto identity = net::IdentityFile::follow(config.relay_certificate);
     PLEDGER_TRY(identity);
+    identity->file->keep_issuer(*authority);
     options.identity = *identity;
   }
   return net::Tls::make(options);
@@ -96,6 +97,7 @@ Result<Materials> read_materials_but_store(const Config& config) {
   PLEDGER_TRY(feed);
   const auto server_tls =
       net::IdentityFile::follow(config.certificate).and_then([](const auto& identity) {
+        identity.file->keep_serving();
         return net::Tls::make({.identity = identity});
       });
   PLEDGER_TRY(server_tls);

@@ -54,6 +54,13 @@ std::string neighbourhood_of(uint64_t number) {
                      digits.substr(0, std::clamp<size_t>(digits.size(), 4, 6) - 3));
 }
 
+// A wider one. Numbers that follow each other are a series, even amid scattered ones.
+std::string region_of(uint64_t number, const std::multimap<uint64_t, Line*>& all) {
+  const std::string digits = std::to_string(number);
+  return fmt::format("{} {} {}", digits.size(), digits[0],
+                     all.contains(number - 1) || all.contains(number + 1));
+}
+
 }  // namespace
 
 void Traits::note(Facet facet, std::string value, std::string_view cell, Line& line) {
@@ -223,32 +230,34 @@ Doubt Traits::describe(const Trait& trait, bool is_usual, bool is_one_of_many) c
 }
 
 // Numbers grow into other ranges, so a saved skip holds only near those that it was given for.
-// Numbers that lie all over, as those of customers' cheques do, are one neighbourhood.
+// Where numbers lie all over, as those of customers' cheques do, it holds for their regions.
 void Traits::add_doubts(const Peers& peers, const Trait& trait, DoubtId id,
                         std::span<Line* const> lines) {
   const Answers& saved = layout_.known.answers;
   const auto answer = saved.find(topic("trait", peers, trait.facet, trait.value));
   const bool was_skipped = answer != saved.end() && answer->second == kSkip;
-  std::map<std::string, std::vector<Line*>> neighbourhoods;
+  std::multimap<uint64_t, Line*> numbered;
+  std::set<std::string> neighbourhoods;
   for (Line* line : lines) {
     uint64_t number = 0;
     if (trait.facet.first == layout_.reference && absl::SimpleAtoi(line->reference, &number)) {
-      neighbourhoods[neighbourhood_of(number)].push_back(line);
+      numbered.emplace(number, line);
+      neighbourhoods.insert(neighbourhood_of(number));
     } else {
       line->doubts.push_back(id);
     }
   }
-  const Topic anywhere = topic("near", peers, trait.facet, kAnyOther + trait.value);
-  const bool are_scattered =
-      neighbourhoods.size() > kMostTraitsAskedAbout || saved.contains(anywhere);
-  for (const auto& [neighbourhood, neighbours] : neighbourhoods) {
-    Topic near = topic("near", peers, trait.facet, neighbourhood);
-    if (are_scattered && !saved.contains(near)) near = anywhere;
+  const bool are_scattered = neighbourhoods.size() > kMostTraitsAskedAbout;
+  for (const auto& [number, line] : numbered) {
+    Topic near = topic("near", peers, trait.facet, neighbourhood_of(number));
+    const Topic region = topic("region", peers, trait.facet, region_of(number, numbered));
+    if (!saved.contains(near) && (are_scattered || saved.contains(region))) near = region;
     if (answer == saved.end()) doubts_.save_also_as(id, near);
-    const std::string shown = "values like " + in_quotes(neighbours[0]->reference);
-    const auto describe = [&] { return doubt_of_value(layout_, *layout_.reference, shown); };
-    const DoubtId own = was_skipped ? doubts_.raise(near, describe) : id;
-    for (Line* line : neighbours) line->doubts.push_back(own);
+    const std::string& reference = line->reference;
+    const auto describe = [&] {
+      return doubt_of_value(layout_, *layout_.reference, "values like " + in_quotes(reference));
+    };
+    line->doubts.push_back(was_skipped ? doubts_.raise(near, describe) : id);
   }
 }
 

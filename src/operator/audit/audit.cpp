@@ -57,6 +57,7 @@ class Auditor {
     PLEDGER_TRY(proofs_.finish());
     report_.seals = ledger_.head().number;
     report_.digest = ledger_.head_hash();
+    report_.coded_segments = ledger::coded_history_of(ledger_.sealed_fields()).segments;
     return report_;
   }
 
@@ -167,6 +168,10 @@ Result<Report> audit(const ledger::Genesis& genesis, std::span<const Copy> copie
   PLEDGER_TRY(report);
   report->certified = finality->newest();
   report->seals_in_copy = sources->lengths();
+  for (const Copy& copy : copies) {
+    report->shards_lacking_in_copy.push_back(
+        store::count_lacking_shards(*copy.disk, report->coded_segments));
+  }
   return report;
 } catch (const store::NullifiersUnreadable& error) {
   return fail(store::kIoError, error.what());

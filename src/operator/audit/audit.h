@@ -20,6 +20,8 @@ struct Report {
   uint64_t filler_rows = 0;     // Of an aged test ledger. They have no proofs.
   uint64_t carried_aborts = 0;  // An aborted transaction is not stored, so it is not judged again.
   std::vector<ledger::SealNumber> seals_in_copy;
+  uint64_t coded_segments = 0;
+  std::vector<uint64_t> shards_lacking_in_copy;  // Missing or damaged.
 };
 
 using Progress = std::function<void(ledger::SealNumber done, ledger::SealNumber total)>;

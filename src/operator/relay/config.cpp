@@ -45,7 +45,8 @@ config::Settings settings_of(Config& config) {
        "Names of certificates to refuse, such as a stolen one's. Issue its successor under a new "
        "name."},
       {"threads", &config.threads,
-       "How many threads send the feed. A third as many more take calls. 0 is one for each core."}};
+       "How many threads send the feed. A third as many more take calls. 0 is one for each core.",
+       !config::kRequired, config::kMostThreads}};
 }
 
 Result<ledger::SharedSet> load_validators(const Config& config) {

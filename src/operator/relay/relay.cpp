@@ -54,7 +54,7 @@ Relay::Relay(Policy policy, const Ports& ports, ledger::SharedSet validators)
                     mirror_.governors(), std::bind_front(&Relay::on_new_validators, this)) {}
 
 std::optional<net::HttpReply> Relay::screen(const net::HttpRequest& request) const {
-  if (policy_.barred.contains(request.client_name))
+  if (!policy_.barred.empty() && policy_.barred.contains(net::visible_name(request.client_name)))
     return net::error_reply(403, "barred", "ask the office for a new certificate");
   const std::string_view path = request.path();
   if (request.method == "POST" && protocol::parse_call_path(path)) {
@@ -74,7 +74,12 @@ void Relay::handle(net::HttpRequest request, fanout::Reader reader) {
 
 std::optional<net::HttpReply> Relay::health(std::string_view path) const {
   if (path != "/livez" && path != "/readyz") return std::nullopt;
-  if (path == "/livez" || (mirror_.has_started() && roster_.reaches_quorum(ports_.call_loop.now())))
+  if (path == "/livez") return net::HttpReply{};
+  for (const auto& [use, expiry] : policy_.certificates) {
+    if (expiry.has_passed())
+      return net::error_reply(503, "unavailable", "the " + use + "'s certificate has expired");
+  }
+  if (mirror_.has_started() && roster_.reaches_quorum(ports_.call_loop.now()))
     return net::HttpReply{};
   return net::error_reply(503, "unavailable", "this relay reaches no quorum of validators");
 }

@@ -38,6 +38,8 @@ Result<MembersTls> members_tls(const Config& config) {
   const auto authority = read_text_file(config.member_authority);
   PLEDGER_TRY(authority);
   PLEDGER_TRY(net::check_current(*authority, config.member_authority.string()));
+  identity->file->keep_serving();
+  identity->file->keep_issuer(*authority);
   const auto tls = net::Tls::make({.identity = *identity, .roots_pem = {*authority}});
   PLEDGER_TRY(tls);
   return MembersTls{
@@ -47,9 +49,11 @@ Result<MembersTls> members_tls(const Config& config) {
 }
 
 Policy policy_of(const Config& config, const net::Expiries& certificates) {
+  std::set<std::string> barred;
+  for (const std::string& name : config.barred) barred.insert(net::visible_name(name));
   return {.limits = {config.calls_per_second, config.feed_mib_per_second, config.hosts,
                      config.members_in_a_host},
-          .barred = {config.barred.begin(), config.barred.end()},
+          .barred = std::move(barred),
           .feed_mbit = config.feed_mbit,
           .is_feed_only = config.feed_only,
           .configured_validators = config.validators.size(),

@@ -15,34 +15,14 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standing, id, role, term, trusted, ready, ser
                                    coding, may_fail, waiting_for, disk_low, clock_error_ms,
                                    certificate_expiry, problem, phase, change, format_awaits,
                                    commits_are_stuck, release, no_link_to, needs_recovery,
-                                   old_disks, old_disks_wanted)
+                                   old_disks, old_disks_wanted, epoch)
 
 namespace {
 
 constexpr Duration kPatience = std::chrono::seconds(2);
 
-Result<Standing> read_standing(const Result<net::HttpResponse>& response, size_t id) {
-  PLEDGER_TRY(response);
-  try {
-    auto json = nlohmann::json::parse(response->body);
-    for (const char* words : {"needs_recovery", "problem", "change", "release"}) {
-      if (json[words].is_null()) json[words] = "";
-    }
-    // A validator that is not upgraded yet lacks these.
-    json.emplace("commits_are_stuck", false);
-    json.emplace("no_link_to", nlohmann::json::array());
-    auto standing = json.get<Standing>();
-    // It goes on over the connections that it has, but counts in no margin.
-    const auto now = std::chrono::system_clock::to_time_t(std::chrono::system_clock::now());
-    if (standing.problem.empty() && standing.certificate_expiry < now) {
-      standing.problem = "its certificate has expired, so it can make no new connection";
-    }
-    if (standing.id == id) return standing;
-    return fail("wrong_validator",
-                fmt::format("validator {} answers at this address", standing.id));
-  } catch (const nlohmann::json::exception&) {
-    return fail("bad_status", fmt::format("it gave no status (HTTP {})", response->status));
-  }
+bool has_expired(const Standing& standing) {
+  return standing.certificate_expiry < std::time(nullptr);
 }
 
 std::string state_of(const Standing& standing) {
@@ -94,7 +74,8 @@ std::string releases_of(const Survey& survey) {
 
 std::string bound_of(const Survey& survey) {
   const Standing* leader = survey.leader();
-  if (leader == nullptr) return "";
+  // Before 0.5 a validator did not say.
+  if (leader == nullptr || (!leader->release.empty() && leader->release < "0.5")) return "";
   return fmt::format(
       "The bound on old disks is {}{}, so a start after a power cut needs {} validators.\n",
       leader->old_disks,
@@ -111,6 +92,8 @@ size_t count_answering(const Survey& survey) {
 
 bool has_room(const Result<Standing>& one) { return one && one->serving && !one->disk_low; }
 
+bool takes_calls(const Result<Standing>& one) { return has_room(one) && !has_expired(*one); }
+
 std::string verdict(const Survey& survey) {
   const std::string count = fmt::format("{} of {} validators answer", count_answering(survey),
                                         survey.set->members().size());
@@ -119,8 +102,10 @@ std::string verdict(const Survey& survey) {
                        survey.may_fail());
   }
   if (survey.leader() != nullptr) {
-    return fmt::format("The cluster cannot commit. {}, but all their disks are nearly full.",
-                       count);
+    return fmt::format("The cluster cannot commit. {}, but {}.", count,
+                       std::ranges::any_of(survey.validators, has_room)
+                           ? "no relay can connect past their expired certificates"
+                           : "all their disks are nearly full");
   }
   const auto waiting = std::ranges::find_if(
       survey.validators, [](auto& one) { return one && !one->waiting_for.empty(); });
@@ -132,17 +117,47 @@ std::string verdict(const Survey& survey) {
 
 }  // namespace
 
+Result<Standing> read_standing(const Result<net::HttpResponse>& response, size_t id,
+                               uint64_t epoch) {
+  PLEDGER_TRY(response);
+  try {
+    auto json = nlohmann::json::parse(response->body);
+    for (const char* words : {"needs_recovery", "problem", "change", "release"}) {
+      if (json[words].is_null()) json[words] = "";
+    }
+    // A validator that is not upgraded yet lacks these.
+    json.emplace("commits_are_stuck", false);
+    json.emplace("no_link_to", nlohmann::json::array());
+    for (const char* count : {"old_disks", "old_disks_wanted", "epoch"}) json.emplace(count, 0);
+    auto standing = json.get<Standing>();
+    // Relays and wallets have left it, whatever it still commits among its old peers.
+    if (standing.epoch < epoch) {
+      standing.ready = standing.serving = false;
+      standing.problem = "it has not installed the newest recovery act";
+    }
+    // It goes on over the connections that it has, but counts in no margin.
+    if (standing.problem.empty() && has_expired(standing)) {
+      standing.problem = "its certificate has expired, so it can make no new connection";
+    }
+    if (standing.id == id) return standing;
+    return fail("wrong_validator",
+                fmt::format("validator {} answers at this address", standing.id));
+  } catch (const nlohmann::json::exception&) {
+    return fail("bad_status", fmt::format("it gave no status (HTTP {})", response->status));
+  }
+}
+
 const Standing* Survey::leader() const {
   const Standing* latest = nullptr;
   for (const Result<Standing>& one : validators) {
-    if (!one || one->role != "leader") continue;
+    if (!one || one->role != "leader" || one->epoch < set->epoch()) continue;
     if (latest == nullptr || one->term > latest->term) latest = &*one;
   }
   return latest != nullptr && latest->serving && !latest->commits_are_stuck ? latest : nullptr;
 }
 
 bool Survey::can_commit() const {
-  return leader() != nullptr && std::ranges::any_of(validators, has_room);
+  return leader() != nullptr && std::ranges::any_of(validators, takes_calls);
 }
 
 // The leader takes a moment to miss a validator, so one that did not answer us counts as failed.
@@ -155,7 +170,7 @@ uint32_t Survey::may_fail() const {
   });
   if (!can_commit() || trusted < majority) return 0;
   const size_t spare =
-      std::min<size_t>(trusted - majority, std::ranges::count_if(validators, has_room) - 1);
+      std::min<size_t>(trusted - majority, std::ranges::count_if(validators, takes_calls) - 1);
   return std::min(leading->may_fail, static_cast<uint32_t>(spare));
 }
 
@@ -184,7 +199,7 @@ Survey take_survey(const ledger::SharedSet& set, std::span<const net::Address> c
     for (const size_t id : set->members()) {
       clients.emplace_back(net::HttpClient::open(loop, {survey.addresses[id], tls}))
           ->request({.target = "/v1/status"}, kPatience, [&, id](const auto& response) {
-            survey.validators[id] = read_standing(response, id);
+            survey.validators[id] = read_standing(response, id, set->epoch());
             unanswered.count_down();
           });
     }

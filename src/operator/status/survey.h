@@ -5,6 +5,7 @@
 
 #include "ledger/validator_set.h"
 #include "net/address.h"
+#include "net/http_client.h"
 #include "net/tls.h"
 
 namespace pledger::status {
@@ -38,7 +39,12 @@ struct Standing {
   std::string needs_recovery;              // Why nothing commits, if a recovery act is the cure.
   uint32_t old_disks = 0;
   uint32_t old_disks_wanted = 0;  // More, if the smallest set that has voted caps the bound.
+  uint64_t epoch = 0;
 };
+
+// From the answer of the validator with this id, in a ledger that has reached this epoch.
+Result<Standing> read_standing(const Result<net::HttpResponse>& response, size_t id,
+                               uint64_t epoch);
 
 struct Survey {
   ledger::SharedSet set;
@@ -47,7 +53,8 @@ struct Survey {
 
   // The validator that can commit. A deposed one may not know yet, so the latest term counts.
   const Standing* leader() const;
-  // Whether it has such a leader, and a validator with the disk space to take a transaction.
+  // Whether it has such a leader, and a validator with the disk space and the certificate to take a
+  // transaction.
   bool can_commit() const;
   // How many more may fail, or lose their disks, with commits going on and history safe.
   uint32_t may_fail() const;

@@ -35,6 +35,29 @@ TEST(Survey, SilentAndRecoveringValidatorsUseUpTheMargin) {
   EXPECT_EQ(to_json(survey)["can_commit"], true);
 }
 
+Result<Standing> read_back(const nlohmann::json& status, uint64_t epoch) {
+  net::HttpResponse response;
+  response.body = to_bytes(as_bytes(status.dump()));
+  return read_standing(response, 0, epoch);
+}
+
+TEST(Survey, ReadsTheStatusOfAnEarlierRelease) {
+  Survey survey = five_healthy();
+  nlohmann::json status = to_json(survey)["validators"][0];
+  for (const char* field : {"old_disks", "old_disks_wanted", "epoch"}) status.erase(field);
+  status["release"] = "0.4.0";
+  survey.validators[0] = read_back(status, 0);
+  EXPECT_TRUE(survey.can_commit());
+  EXPECT_THAT(to_text(survey), ::testing::Not(HasSubstr("old disks")));
+}
+
+TEST(Survey, ALeaderOfAnEarlierEpochDoesNotCount) {
+  Survey survey = five_healthy();
+  survey.validators[0] = read_back(to_json(survey)["validators"][0], 1);
+  EXPECT_FALSE(survey.can_commit());
+  EXPECT_THAT(to_text(survey), HasSubstr("has not installed"));
+}
+
 TEST(Survey, AValidatorWithAProblemAddsNoMargin) {
   Survey survey = five_healthy();
   survey.validators[3]->problem = "its disk is full, hangs or is very slow";

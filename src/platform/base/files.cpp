@@ -144,6 +144,8 @@ Result<> copy_large_file(const std::filesystem::path& from, const std::filesyste
   return write_file_in_parts(to, next, access);
 }
 
+std::filesystem::path unfinished(std::filesystem::path last) { return last += ".unfinished"; }
+
 Result<> rename_durably(const std::filesystem::path& from, const std::filesystem::path& to) {
   if (::rename(from.c_str(), to.c_str()) != 0) return io_error("write", to);
   return sync_folder_of(to);

@@ -39,6 +39,10 @@ Result<> copy_large_file(const std::filesystem::path& from, const std::filesyste
 // Renames a file or folder within its folder, durably.
 Result<> rename_durably(const std::filesystem::path& from, const std::filesystem::path& to);
 
+// Where a step that makes several files first writes the one that completes them, which it renames
+// at its end. If that draft is there, the other files are an interrupted run's.
+std::filesystem::path unfinished(std::filesystem::path last);
+
 // Makes it durable that a file or folder is at `path`, or that it is gone.
 Result<> sync_folder_of(const std::filesystem::path& path);
 

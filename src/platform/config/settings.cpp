@@ -32,6 +32,7 @@ path resolve(const path& folder, const path& given) {
 struct Assign {
   const toml::node& node;
   const path& folder;
+  uint64_t most = UINT64_MAX;
 
   Result<> operator()(bool* value) const {
     if (!node.is_boolean()) return must_be("true or false");
@@ -41,11 +42,11 @@ struct Assign {
 
   template <std::unsigned_integral Number>
   Result<> operator()(Number* value) const {
-    if (!node.is_integer() || !std::in_range<Number>(node.as_integer()->get())) {
-      return must_be(
-          fmt::format("a whole number from 0 to {}", std::numeric_limits<Number>::max()));
-    }
-    *value = static_cast<Number>(node.as_integer()->get());
+    const auto limit = std::min<uint64_t>(most, std::numeric_limits<Number>::max());
+    const int64_t given = node.is_integer() ? node.as_integer()->get() : -1;
+    if (given < 0 || std::cmp_greater(given, limit))
+      return must_be(fmt::format("a whole number from 0 to {}", limit));
+    *value = static_cast<Number>(given);
     return {};
   }
 
@@ -177,7 +178,7 @@ Result<> read_settings(const path& file, const Settings& settings) {
     const auto setting = std::ranges::find(settings, key.str(), &Setting::key);
     const Result<> assigned = setting == settings.end()
                                   ? fail("bad_config", "there is no such setting")
-                                  : std::visit(Assign{node, folder}, setting->value);
+                                  : std::visit(Assign{node, folder, setting->most}, setting->value);
     if (assigned) continue;
     problems.push_back(fmt::format("{}:{}: {}: {}", file.string(), key.source().begin.line,
                                    key.str(), assigned.error().message));
@@ -199,9 +200,10 @@ Result<> change_setting(std::string_view change, const Settings& settings) {
   }
   const toml::array value =
       std::visit(FromText{std::string(change.substr(equals + 1))}, setting->value);
-  return std::visit(Assign{value.front(), {}}, setting->value).map_error([&](const Error& error) {
-    return Error{error.code, fmt::format("{}: {}", setting->key, error.message)};
-  });
+  return std::visit(Assign{value.front(), {}, setting->most}, setting->value)
+      .map_error([&](const Error& error) {
+        return Error{error.code, fmt::format("{}: {}", setting->key, error.message)};
+      });
 }
 
 std::string format_settings(const Settings& settings) {

@@ -18,6 +18,7 @@
 namespace pledger::config {
 
 inline constexpr bool kRequired = true;
+inline constexpr uint64_t kMostThreads = 1024;
 
 struct Setting {
   std::string_view key;
@@ -28,7 +29,8 @@ struct Setting {
                std::vector<net::Address>*>
       value;
   std::string_view help;
-  bool required = false;  // Otherwise the value stays as it was when the key is absent.
+  bool required = false;       // Otherwise the value stays as it was when the key is absent.
+  uint64_t most = UINT64_MAX;  // For a number.
 };
 using Settings = std::vector<Setting>;
 

@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 #include <openssl/rand.h>
+#include <re2/re2.h>
 
 #include "base/check.h"
 #include "base/files.h"
@@ -166,12 +167,22 @@ Result<Identity> renew(const Identity& authority, const Identity& old) {
   const auto renewed = draft_leaf(
       {.name = common_name_of(before), .operator_name = name_in(before, NID_organizationName)});
   PLEDGER_TRY(renewed);
-  for (const int kind : {NID_ext_key_usage, NID_subject_alt_name}) {
+  for (const int kind : {NID_ext_key_usage, NID_subject_alt_name, NID_issuer_alt_name}) {
     const int index = X509_get_ext_by_NID(before, kind, -1);
     if (index >= 0) X509_add_ext(renewed->certificate(), X509_get_ext(before, index), -1);
   }
   sign(*renewed, *issuer);
   return to_identity(*renewed);
+}
+
+std::string visible_name(std::string name) {
+  static const RE2 kUnseen(R"(\p{Cf}+)");
+  static const RE2 kSpaces(R"([\pZ\p{Cc}]+)");
+  static const RE2 kAtEnds("^ | $");
+  RE2::GlobalReplace(&name, kUnseen, "");
+  RE2::GlobalReplace(&name, kSpaces, " ");
+  RE2::GlobalReplace(&name, kAtEnds, "");
+  return name;
 }
 
 bool names_host(const std::string& certificate_pem, const std::string& host) {

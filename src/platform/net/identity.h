@@ -43,8 +43,11 @@ inline Leaf client_leaf(std::string name) { return {std::move(name), {}, Purpose
 
 Result<Identity> issue(const Identity& authority, const Leaf& leaf);
 
-// A new key and lifetime, with the names, hosts and purpose of `old`.
+// A new key and lifetime, with the names, hosts, purpose and office of `old`.
 Result<Identity> renew(const Identity& authority, const Identity& old);
+
+// A holder's name as a person reads it, with no invisible character or spare space. Bars go by it.
+std::string visible_name(std::string name);
 
 // Whether a client that calls `host` would accept the name in this certificate.
 bool names_host(const std::string& certificate_pem, const std::string& host);

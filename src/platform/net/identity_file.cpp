@@ -32,12 +32,29 @@ Result<ShownIdentity> IdentityFile::follow(const std::filesystem::path& path) {
   return identity;
 }
 
+void IdentityFile::keep(Check check) {
+  const std::scoped_lock lock(checks_mutex_);
+  checks_.push_back(std::move(check));
+}
+
+void IdentityFile::keep_serving() {
+  keep([](const std::string& pem) { return check_can_serve(pem, "it"); });
+}
+
+void IdentityFile::keep_issuer(std::string authority_pem) {
+  keep([authority = std::move(authority_pem)](const std::string& pem) {
+    return check_issuer(pem, authority, "it");
+  });
+}
+
 void IdentityFile::look() {
   const auto pem = read_text_file(path_);
-  if (pem && std::exchange(last_read_, *pem) != *pem) {
+  const bool has_changed = pem && std::exchange(last_read_, *pem) != *pem;
+  // A file that was refused is tried again, since its first day may have come.
+  if (has_changed || (pem && !is_file_in_use_)) {
     const Result<> taken = take(*pem);
     is_file_in_use_ = taken.has_value();
-    if (!taken)
+    if (!taken && has_changed)
       spdlog::warn("{} has changed, and is not used: {}", path_.string(), taken.error().message);
   }
   // Somebody may be halfway through replacing a file that is not in use.
@@ -53,8 +70,15 @@ Result<> IdentityFile::take(const std::string& pem) {
   auto parsed = parse_identity({pem, pem});
   PLEDGER_TRY(parsed);
   const Identity identity = to_identity(*parsed);
-  if (identity.certificate_pem == to_identity(*newest()).certificate_pem) return {};
+  const std::string in_use = to_identity(*newest()).certificate_pem;
+  if (identity.certificate_pem == in_use) return {};
   PLEDGER_TRY(check_current(pem, "it"));
+  if (X509_cmp_current_time(X509_get0_notBefore(parsed->certificate())) > 0)
+    return fail("bad_certificate", "its first day has not come");
+  const std::scoped_lock lock(checks_mutex_);
+  for (const Check& check : checks_) {
+    if (check(in_use)) PLEDGER_TRY(check(identity.certificate_pem));
+  }
   PLEDGER_TRY(Tls::make({.identity = identity}));
   newest_.set(std::move(*parsed));
   expiry_ = expiry_of(pem).value();

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <thread>
 
 #include "base/latest.h"
@@ -19,6 +20,8 @@ class IdentityFile {
   // Gives the same certificate with a later expiry. It blocks.
   using Prolong = std::function<Result<std::string>(const std::string& certificate_pem)>;
 
+  using Check = std::function<Result<>(const std::string& certificate_pem)>;
+
   // As read_identity. A Tls that is made with the result shows the newest on each connection.
   static Result<ShownIdentity> follow(const std::filesystem::path& path);
   explicit IdentityFile(std::filesystem::path path) : path_(std::move(path)) {}
@@ -26,10 +29,15 @@ class IdentityFile {
   // From now on it tries this every hour while the certificate is due, and rewrites the file.
   void renew_by(Prolong prolong) { prolong_.set(std::move(prolong)); }
 
+  // If the certificate in use can serve, or is from this authority, so must any that replaces it.
+  void keep_serving();
+  void keep_issuer(std::string authority_pem);
+
   std::shared_ptr<const ParsedIdentity> newest() const { return newest_.get(); }
   std::chrono::sys_seconds expiry() const { return expiry_; }
 
  private:
+  void keep(Check check);
   void look();
   Result<> take(const std::string& pem);
   Result<> renew(const Prolong& prolong);
@@ -38,6 +46,8 @@ class IdentityFile {
   Latest<ParsedIdentity> newest_;
   std::atomic<std::chrono::sys_seconds> expiry_;
   Latest<Prolong> prolong_;
+  std::mutex checks_mutex_;
+  std::vector<Check> checks_;
   // These are its thread's.
   std::string last_read_;
   bool is_file_in_use_ = true;

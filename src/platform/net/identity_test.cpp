@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/temp_dir.h"
+#include "net/certifying.h"
 #include "net/tls.h"
 
 namespace pledger::net {
@@ -27,6 +28,16 @@ TEST(Identity, RenewingChangesTheKeyAndPutsOffTheExpiry) {
   EXPECT_GT(*expiry_of(renewed.certificate_pem) - *expiry_of(old.certificate_pem),
             std::chrono::days(395));
   EXPECT_EQ(renew(make_authority("office"), old).error().code, "wrong_authority");
+}
+
+TEST(Identity, RenewingKeepsTheOfficesAddress) {
+  const Identity authority = make_authority("office");
+  const SigningRequest request = make_request();
+  const Address office{"office.example", 7600};
+  const Identity old{
+      sign_request(authority, client_leaf("mill"), request.request_pem, office).value(),
+      request.key_pem};
+  EXPECT_EQ(facts_of(renew(authority, old).value().certificate_pem).value().office, office);
 }
 
 TEST(Identity, BadInputGetsAClearError) {

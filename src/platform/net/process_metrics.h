@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <ctime>
 #include <map>
 #include <string>
 
@@ -15,6 +16,7 @@ class Expiry {
   Expiry(std::chrono::sys_seconds fixed = {}) : fixed_(fixed) {}
   explicit Expiry(std::shared_ptr<const IdentityFile> file) : file_(std::move(file)) {}
   int64_t unix_s() const { return (file_ ? file_->expiry() : fixed_).time_since_epoch().count(); }
+  bool has_passed() const { return unix_s() < std::time(nullptr); }
 
  private:
   std::chrono::sys_seconds fixed_;

@@ -1,6 +1,5 @@
 #include "net/renewal_server.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
@@ -29,9 +28,10 @@ HttpReply answer_renewal(const RenewalOptions& options, const HttpRequest& reque
   }
   // A name may be listed as a relay's log shows it.
   const std::string quoted = nlohmann::json(facts->name).dump();
+  const std::array spellings{visible_name(facts->name),
+                             visible_name(quoted.substr(1, quoted.size() - 2))};
   for (const auto line : absl::StrSplit(*barred, '\n')) {
-    const std::string name(absl::StripAsciiWhitespace(line));
-    if (name == facts->name || '"' + name + '"' == quoted)
+    if (std::ranges::count(spellings, visible_name(std::string(line))) > 0)
       return error_reply(403, "barred", "this name is barred");
   }
   spdlog::info("renewed the certificate of {}", quoted);

@@ -178,21 +178,31 @@ TEST(OddRows, AProfileDoesNotGrowWithTheNumbersOfItsFile) {
     references.emplace_back("CN-1");
     return having_said("2=skip", with_references(references)).profiles.at(0).answers.size();
   };
-  EXPECT_EQ(answers_for(400), answers_for(40));
+  EXPECT_EQ(answers_for(400), answers_for(40) + 7);  // One for each further first digit.
 }
 
-TEST(OddRows, ASkipOfScatteredNumbersHoldsForTheirSeries) {
-  const auto beside_invoices = [](Strings references) {
-    for (int row = 0; row < 400; ++row) {
-      references.insert(references.begin(), fmt::format("INV-{}", row));
-    }
-    return with_references(references);
-  };
-  const std::string next = beside_invoices(scattered(500'000, 150));
+std::string beside_invoices(Strings references) {
+  for (int row = 0; row < 400; ++row) {
+    references.insert(references.begin(), fmt::format("INV-{}", row));
+  }
+  return with_references(references);
+}
+
+TEST(OddRows, ASkipOfScatteredNumbersHoldsForTheirRegions) {
+  const std::string next = beside_invoices(scattered(101'000, 150));
   const ReadOptions many = having_said("2=skip", beside_invoices(scattered(100'000, 150)));
   EXPECT_EQ(read(next, many).size(), 400);
   const ReadOptions one = having_said("2=skip", beside_invoices({"100000"}));
-  EXPECT_EQ(failure(next, one).questions.list.size(), 1);
+  EXPECT_EQ(failure(next, one).questions.list.size(), 3);
+}
+
+TEST(OddRows, ASkipOfScatteredNumbersSparesOtherLengthsRegionsAndRuns) {
+  const ReadOptions known = having_said("2=skip", beside_invoices(scattered(100'000, 150)));
+  for (const Strings& invoices : std::vector<Strings>{
+           {"20270001", "20270002"}, {"10000"}, {"700001"}, {"201001", "201002"}}) {
+    EXPECT_EQ(held_back(beside_invoices(invoices), known).size(), invoices.size()) << invoices[0];
+    EXPECT_FALSE(read_sheet(as_bytes(beside_invoices(invoices)), known)) << invoices[0];
+  }
 }
 
 }  // namespace

@@ -2,7 +2,6 @@
 #include "consortium/agenda.h"
 #include "consortium/api/posting.h"
 #include "consortium/api/routes.h"
-#include "consortium/versions.h"
 
 namespace pledger::service {
 namespace {
@@ -117,11 +116,10 @@ Result<> sign(Context& context, const Call::Ptr& call, const Slots::Slot& turn) 
             endorse(view, open->proposal, notes::spending_key(context.setup.seed));
         PLEDGER_TRY(endorsement);
         const auto then = [&context, call, turn, hash = open->hash,
-                           stands = outlasts_admissions(view.fields, open->proposal.measure),
                            motion = motion_of(view, open->proposal).value(),
                            answer =
                                open_json(Reviewer(context), view, *open)](const PublicView& after) {
-          if (stands) standing_votes_of(context).add(hash);
+          standing_votes_of(context).add(hash);
           return enact_if_carried(context, call, after, motion, answer, turn);
         };
         post_for(context, call, {post_of(open->hash, *endorsement)}, turn, then);

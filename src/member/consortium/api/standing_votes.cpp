@@ -4,6 +4,7 @@
 
 #include "consortium/api/posting.h"
 #include "consortium/api/routes.h"
+#include "consortium/versions.h"
 
 namespace pledger::service {
 namespace {
@@ -67,10 +68,18 @@ void StandingVotes::sign_again(const ProposalHash& proposal, const Slots::Slot& 
     return context.wallet.store().erase(kVotesTable, encode(proposal));
   }
   const auto warn = [](const Error& error) {
-    spdlog::warn("cannot renew this bank's signature of an admission: {}", error.message);
+    spdlog::warn("cannot renew this bank's signature of a proposal: {}", error.message);
   };
   const auto endorsement = endorse(view, open->proposal, notes::spending_key(context.setup.seed));
   if (!endorsement) return warn(endorsement.error());
+  // Only an admission's act can have lost a race that another try would win.
+  if (!outlasts_admissions(view.fields, open->proposal.measure) &&
+      std::ranges::count(endorsements_of(view, *open), endorsement->governor,
+                         &ledger::Endorsement::governor) > 0) {
+    return;
+  }
+  if (const auto reviewed = Reviewer(context).review(view, open->proposal); !reviewed)
+    return warn(reviewed.error());
   const auto with_seal = [&context](SealAnswer answer) {
     context.wallet.catch_up(
         context.lifetime.guard([&context, answer = std::move(answer)]() mutable {

@@ -1,5 +1,5 @@
-// An approver's vote for a list of exporters stands when another list is admitted first. That gives
-// its firms other ids, and so calls for another act, which the wallet reviews and signs by itself.
+// An approver's vote stands while its proposal is open. A new format, or another list of exporters
+// that is admitted first, calls for another act, which the wallet reviews and signs by itself.
 #pragma once
 
 #include "consortium/agenda.h"

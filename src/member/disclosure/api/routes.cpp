@@ -125,7 +125,7 @@ Result<> make_anothers_statement(Context& context, const Call::Ptr& call,
                                  const notes::ViewingKey& key, std::optional<uint64_t> seal) {
   const wallet::SealView& head = *context.wallet.follower().head();
   if (seal > head.header.number) return fail("not_found", "the ledger has no such seal");
-  PLEDGER_TRY(disclosure::member_shown_by(key, head));
+  if (!head.registry().is_abridged()) PLEDGER_TRY(disclosure::member_shown_by(key, head));
   return read_ledger(context, call, [call, key, seal](LedgerReader& reader) {
     return disclosure::make_statement(reader, key, seal, sender_to(call, reader.stop_token()))
         .map(std::bind_front(rest_of_statement, call));

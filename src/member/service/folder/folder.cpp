@@ -105,18 +105,25 @@ Result<> create_folder(const fs::path& folder, const NewWallet& wallet) {
   Config config = wallet.config;
   config.data = folder / config.data;
   config.passphrase_file = folder / config.passphrase_file;
-  if (is_there(folder / kConfigFile) || is_there(config.data / kSeedFile)) {
-    return fail("exists", folder.string() + " already holds a wallet: choose another folder");
-  }
+  const fs::path draft = unfinished(folder / kConfigFile);
+  const bool has_seed = is_there(config.data / kSeedFile);
+  const auto taken =
+      fail("exists", folder.string() + " already holds a wallet: choose another folder");
+  if (is_there(folder / kConfigFile) || (has_seed && !is_there(draft))) return taken;
+  const Result<notes::Seed> seed = has_seed ? load_seed(config) : wallet.seed;
+  PLEDGER_TRY(seed);
+  if (!wallet.is_seed_new && notes::export_seed(*seed) != notes::export_seed(wallet.seed))
+    return taken;
   PLEDGER_TRY(make_passphrase_if_absent(config));
   const auto certificates = Certificates::make(wallet.config, wallet.hosts);
   PLEDGER_TRY(certificates);
+  PLEDGER_TRY(write_file(draft, as_bytes(config::to_toml(wallet.config))));
   PLEDGER_TRY(certificates->write(folder, wallet.config));
-  PLEDGER_TRY(save_seed(config, wallet.seed));
-  const auto storage = open_storage(config.data, wallet.seed);
+  PLEDGER_TRY(save_seed(config, *seed));
+  const auto storage = open_storage(config.data, *seed);
   PLEDGER_TRY(storage);
   PLEDGER_TRY(make_administrator(folder, config, **storage, wallet.occasion));
-  return write_file(folder / kConfigFile, as_bytes(config::to_toml(wallet.config)));
+  return rename_durably(draft, folder / kConfigFile);
 }
 
 Result<> reset_administrator(const fs::path& config_file, Repair occasion) {

@@ -22,6 +22,7 @@ struct NewWallet {
   // As for `reset_administrator`. Unless it is a restore, the wallet counts as restored only if it
   // finds that the party has a past.
   Repair occasion{};
+  bool is_seed_new = false;  // Then the one that an interrupted run saved will do as well.
 };
 
 // The clerk `admin`, with every role, a new password and a new token.
@@ -51,7 +52,7 @@ struct Certificates {
 
 Result<> make_passphrase_if_absent(const Config& config);
 
-// Refuses a folder that already holds a wallet.
+// Refuses a folder that already holds a wallet, and finishes one that an interrupted call left.
 Result<> create_folder(const std::filesystem::path& folder, const NewWallet& wallet);
 
 // Gives the clerk `admin` every role, a new password and a new token, in kAdminLoginFile.

@@ -8,6 +8,20 @@
 
 namespace pledger::store {
 
+uint64_t count_lacking_shards(FileSystem& disk, uint64_t segments) {
+  uint64_t lacking = 0;
+  for (SegmentIndex index = 0; index < segments; ++index) {
+    const auto segment = load_segment(disk, index);
+    const auto label = read_label(disk, index);
+    const auto is_sound = [&](const Stripes& stripes) {
+      return read_shard(disk, label_of(*segment, label->holder), stripes).has_value();
+    };
+    lacking +=
+        !segment || !label || !std::ranges::all_of(chunks_of({0, segment->stripes()}), is_sound);
+  }
+  return lacking;
+}
+
 Result<std::vector<ledger::SealFiles>> CodedFolders::read(ledger::SealNumber first, size_t bytes) {
   if (!table_ || first < segment_.plan.first || first > segment_.plan.last) {
     PLEDGER_TRY(open_segment_of(first));

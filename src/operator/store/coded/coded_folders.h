@@ -7,6 +7,9 @@ namespace pledger::store {
 
 inline constexpr const char* kTooFewShards = "too_few_shards";
 
+// Of the first `segments`, how many this folder has no whole and undamaged shard of.
+uint64_t count_lacking_shards(FileSystem& disk, uint64_t segments);
+
 class CodedFolders {
  public:
   // The disks are only read, and must outlive this. Their validators may be running.

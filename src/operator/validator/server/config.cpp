@@ -17,7 +17,8 @@ config::Settings settings_of(Config& config) {
        "The validators' HTTPS addresses, in the order of `peers`, or just a few of them. One that "
        "is not in the genesis asks them who the "
        "validators are, when its disk is empty."},
-      {"cores", &config.cores, "The cores to plan for. With 0, all that the process may use."},
+      {"cores", &config.cores, "The cores to plan for. With 0, all that the process may use.",
+       !config::kRequired, config::kMostThreads},
       {"validators_on_machine", &config.validators_on_machine,
        "Above 1 only in a test cluster. They then share the cores, and batch more slowly."},
       {"disk_reserve_mib", &config.disk_reserve_mib,

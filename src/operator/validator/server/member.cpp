@@ -118,6 +118,8 @@ Result<Member> load_past_member(const Config& config, ledger::SharedSet validato
   }
   PLEDGER_TRY(net::check_current(keys->certificate.certificate_pem,
                                  (config.keys / kCertificateFile).string()));
+  keys->certificate.file->keep_serving();
+  keys->certificate.file->keep_issuer(validators->ever()[*self].info.authority_pem);
   Member member{{std::make_shared<const ledger::Genesis>(std::move(*genesis)), *self, keys->secrets,
                  Policy{.disk_reserve_bytes = config.disk_reserve_mib << 20},
                  net::Expiry(keys->certificate.file), validators},
