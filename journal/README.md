@@ -21,7 +21,6 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [BOOK-3: two copies booked paybacks from the same books](bugs/BOOK-3-two-copies-booked-from-the-same-books.md) | Fixed in part |
 | [BOOK-4: charges that turned out to be overpaid vanished](bugs/BOOK-4-overpaid-charges-vanished.md) | Fixed in part |
 | [BOOK-5: a wire that was booked late went by today's loans](bugs/BOOK-5-a-late-wire-was-booked-by-todays-loans.md) | Fixed in part |
-| [CELL-1: a saved answer outranked the file](bugs/CELL-1-saved-answers-outranked-the-file.md) | Fixed in part |
 | [CELL-5: rows whose remark said "already paid" were financed with no question](bugs/CELL-5-remarks-were-ignored-unasked.md) | Fixed in part |
 | [COPY-1: an old image let ended credentials act](bugs/COPY-1-old-credentials-in-an-image.md) | Fixed in part |
 | [COPY-3: an image lost a request that awaited approval, and said `ready`](bugs/COPY-3-images-lost-held-requests-unnoticed.md) | Fixed in part |
@@ -50,11 +49,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [REC-52: draw-and-pays overshot a line that had shrunk](bugs/REC-52-pairs-overshot-a-line-that-had-shrunk.md) | Fixed, but for a race with what has been sent |
 | [TEST-4: checks that could fail for the wrong reason](bugs/TEST-4-fragile-checks.md) | Fixed in part |
 | [TEST-10: no test held the guard that a group's new leader applies its log before it serves](bugs/TEST-10-a-guard-that-no-test-held.md) | Fixed in part |
-| [TOOL-7: four founding steps cannot be run again after an interruption](bugs/TOOL-7-founding-steps-cannot-be-run-again.md) | Open |
-| [TOOL-8: running `genesis open` twice gives two geneses under one charter](bugs/TOOL-8-a-second-opening-makes-another-genesis.md) | Open |
-| [TOOL-9: a signature of an earlier act blocks a majority](bugs/TOOL-9-a-stale-signature-blocks-a-majority.md) | Open |
-| [TOOL-10: `check-extract` rules out a return that has happened](bugs/TOOL-10-an-extract-vouches-for-a-cancelled-acceptance.md) | Open |
-| [TOOL-11: the audit says that a folder with no shards agrees](bugs/TOOL-11-the-audit-passes-a-folder-with-no-shards.md) | Open |
+| [TOOL-3: a bar missed a name, and a locked bank kept its vote](bugs/TOOL-3-bars-and-locks-that-missed.md) | Fixed in part |
 | [WIRE-16: an acceptance committed after its own wallet's stop was answered](bugs/WIRE-16-acceptance-after-the-stop.md) | Fixed, but for a race with what has been sent |
 
 ## The ledger and its contracts
@@ -300,10 +295,12 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [BOOK-7: between banks, the journals booked each wire twice](bugs/BOOK-7-a-wire-between-banks-was-in-two-journals.md) | Fixed |
 | [BOOK-8: reports on loans were of another day than was asked for](bugs/BOOK-8-reports-were-of-another-day.md) | Fixed |
 | [BUILD-1: a program that had linked could not load](bugs/BUILD-1-a-linked-program-could-not-load.md) | Fixed |
+| [CELL-1: a saved answer outranked the file](bugs/CELL-1-saved-answers-outranked-the-file.md) | Fixed |
 | [CELL-2: loan columns had a second, laxer reader](bugs/CELL-2-loan-columns-had-a-laxer-reader.md) | Fixed |
 | [CELL-3: a result offered half-read rows for upload](bugs/CELL-3-a-result-offered-half-read-rows.md) | Fixed |
 | [CELL-4: an invoice's number as a payback's reference, and document numbers as amounts](bugs/CELL-4-invoice-numbers-and-document-numbers.md) | Fixed |
 | [CELL-6: Enter took other requests than the preview showed](bugs/CELL-6-enter-took-other-rows-than-the-preview.md) | Fixed |
+| [CELL-7: a host invited firms that were struck out](bugs/CELL-7-a-list-of-firms-was-read-laxly.md) | Fixed |
 | [CLIENT-1: a restored wallet said that another copy's clerk wires](bugs/CLIENT-1-no-clerk-after-a-restore.md) | Fixed |
 | [CLIENT-2: the page followed an entry that a restore had lost for good](bugs/CLIENT-2-lost-entries-on-the-page.md) | Fixed |
 | [CLIENT-3: a pair's payment went ahead after its draw had failed](bugs/CLIENT-3-payment-after-a-failed-draw.md) | Fixed |
@@ -606,7 +603,15 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [TEST-11: another test could take a cluster's port just after it was laid out](bugs/TEST-11-a-port-taken-after-the-lay-out.md) | Fixed |
 | [TEST-12: the page's tests could type into a field before its value had come](bugs/TEST-12-typing-into-a-field-that-is-loading.md) | Fixed |
 | [TOOL-1: a second `end-period` erased the first, and a late one opened another total](bugs/TOOL-1-period-ends-that-lost-a-total.md) | Fixed |
+| [TOOL-2: running parts took unsound certificates, and expired ones said that they could serve](bugs/TOOL-2-unsound-certificates-were-taken.md) | Fixed |
+| [TOOL-4: a true statement was called false, and a sound cluster down](bugs/TOOL-4-true-things-were-called-false.md) | Fixed |
+| [TOOL-5: dead proposals stayed listed, and slips aborted commands](bugs/TOOL-5-dead-proposals-and-aborted-commands.md) | Fixed |
 | [TOOL-6: one administrator got round the second clerk](bugs/TOOL-6-one-administrator-got-round-the-second-clerk.md) | Fixed |
+| [TOOL-7: four founding steps cannot be run again after an interruption](bugs/TOOL-7-founding-steps-cannot-be-run-again.md) | Fixed |
+| [TOOL-8: running `genesis open` twice gives two geneses under one charter](bugs/TOOL-8-a-second-opening-makes-another-genesis.md) | Fixed |
+| [TOOL-9: a signature of an earlier act blocks a majority](bugs/TOOL-9-a-stale-signature-blocks-a-majority.md) | Fixed |
+| [TOOL-10: `check-extract` rules out a return that has happened](bugs/TOOL-10-an-extract-vouches-for-a-cancelled-acceptance.md) | Fixed |
+| [TOOL-11: the audit says that a folder with no shards agrees](bugs/TOOL-11-the-audit-passes-a-folder-with-no-shards.md) | Fixed |
 | [TRUST-1: one validator made all others store a seal that it had made up](bugs/TRUST-1-one-validator-made-up-a-seal.md) | Fixed |
 | [TRUST-11: a wallet's list of lost answers is wrong after a recovery behind a partition](bugs/TRUST-11-wrong-losses-after-a-recovery.md) | Fixed |
 | [TRUST-12: two requests were withdrawn with nobody asking](bugs/TRUST-12-withdrawn-with-nobody-asking.md) | Fixed |
