@@ -11,7 +11,6 @@ from contextlib import closing, suppress
 from http.client import HTTPException, HTTPSConnection
 
 from bug_case import main, staged
-from described import Client
 from gate import Gate
 from known_bug import known_bug
 from local_cluster import pledger
