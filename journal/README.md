@@ -17,10 +17,19 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [ANSWER-12: busy clerks starved at a full limit](bugs/ANSWER-12-clerks-starved-at-a-full-limit.md) | Fixed in part |
 | [ANSWER-13: behind nginx, a command gives up when the wallet restarts](bugs/ANSWER-13-commands-give-up-behind-nginx.md) | Open |
 | [ANSWER-14: a respelt invoice is sold or pledged twice](bugs/ANSWER-14-a-respelt-invoice-is-sold-or-pledged-twice.md) | Open |
+| [ANSWER-15: another copy's earlier resumption undoes a later stop](bugs/ANSWER-15-another-copys-resumption-undoes-a-stop.md) | Open |
+| [ANSWER-16: the repeat of a smaller try is a conflict at another copy](bugs/ANSWER-16-a-smaller-try-is-a-conflict-at-a-copy.md) | Open |
+| [ANSWER-17: after a recovery, a later invoice takes the room of one that was wired](bugs/ANSWER-17-a-recovery-refuses-a-wired-invoice.md) | Open |
+| [ANSWER-18: a wire is checked without the requests that its clerk entered before it](bugs/ANSWER-18-checks-at-entry-ignore-earlier-requests.md) | Open |
+| [ANSWER-19: an invoice that is returned twice cannot be tried for more](bugs/ANSWER-19-a-second-return-cannot-be-repaid.md) | Open |
 | [BOOK-3: a busy copy starves another (open)](bugs/BOOK-3-a-busy-copy-starves-another.md) | Open |
 | [BOOK-3: two copies booked paybacks from the same books](bugs/BOOK-3-two-copies-booked-from-the-same-books.md) | Fixed in part |
 | [BOOK-4: charges that turned out to be overpaid vanished](bugs/BOOK-4-overpaid-charges-vanished.md) | Fixed in part |
 | [BOOK-5: a wire that was booked late went by today's loans](bugs/BOOK-5-a-late-wire-was-booked-by-todays-loans.md) | Fixed in part |
+| [BOOK-10: after a recovery, a wire repays another loan](bugs/BOOK-10-a-recovery-moves-a-wire-to-another-loan.md) | Open |
+| [BOOK-11: a wire that came to nothing reads as a payback of principal](bugs/BOOK-11-a-failed-wire-reads-as-principal.md) | Open |
+| [BOOK-12: a wire is taken for the repeat of a payback of principal](bugs/BOOK-12-a-wire-repeats-a-payback-of-principal.md) | Open |
+| [BOOK-13: a late payback's repeat is a conflict without its value date](bugs/BOOK-13-a-late-paybacks-repeat-is-a-conflict.md) | Open |
 | [CELL-5: rows whose remark said "already paid" were financed with no question](bugs/CELL-5-remarks-were-ignored-unasked.md) | Fixed in part |
 | [COPY-1: an old image let ended credentials act](bugs/COPY-1-old-credentials-in-an-image.md) | Fixed in part |
 | [COPY-3: an image lost a request that awaited approval, and said `ready`](bugs/COPY-3-images-lost-held-requests-unnoticed.md) | Fixed in part |
@@ -41,6 +50,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [LAG-10: the feed stops at a change of voters after many removals](bugs/LAG-10-the-feed-stops-after-many-removals.md) | Open |
 | [LAG-11: a wallet that missed a change of voters hangs after one failed write](bugs/LAG-11-a-hang-after-a-failed-scratch-write.md) | Open |
 | [LOAD-4: banks that fell behind together never caught up](bugs/LOAD-4-banks-that-never-caught-up.md) | Fixed in part. A relay without `feed_mbit` must have seen them keep up at that load |
+| [PAGE-6: Try again turns a dated payback of principal into a wire](bugs/PAGE-6-try-again-turns-principal-into-a-wire.md) | Open |
 | [PEER-1: one operator's false snapshot got a second spend certified](bugs/PEER-1-a-false-snapshot-certified-a-second-spend.md) | Fixed in part |
 | [PEER-5: a full follower counted in the margin, and a slow clock stopped a majority](bugs/PEER-5-a-false-margin-and-a-slow-clock.md) | Fixed in part |
 | [PEER-6: a returning validator certified a known forgery, and a halted one went on leading](bugs/PEER-6-a-returning-validator-certified-a-forgery.md) | Fixed in part |

@@ -1,0 +1,188 @@
+"""Open bugs that a check of the clients' record found, in retries, wires and recoveries."""
+
+import time
+import unittest
+from typing import Any
+
+from bug_case import main, staged
+from known_bug import known_bug
+from local_host import call
+from page_bugs_test import sign_in_at_the_bank
+from stage import BANK, FIRM, Party, Stage, day, need
+
+
+def outcome(party: Party, operation: str, ref: str) -> Any:
+    return party("showRequest", operation=operation, ref=ref, wait=60)
+
+
+def lend(stage: Stage) -> str:
+    """INV-7 owes 10,000.00, a fee of 100.00 and as much interest."""
+    stage.start_all()
+    stage.bank.commit("terms", "T-1", "", FIRM, rate="12", fee="1")
+    need(lambda: "terms" in stage.firm("listLines")["borrowed"][0], "the terms")
+    loan = stage.firm.ask_for("INV-7", "10000", details={"due": day(60)})
+    stage.bank.accept(loan, value_date=day(-30))
+    return loan
+
+
+def ask_in_vain(stage: Stage) -> None:
+    """The firm asks for 900.00 under INV-8, and the bank returns it."""
+    payment = stage.firm.ask_for("INV-8", "900", try_again=True)
+    stage.bank.commit("return", payment)
+    need(lambda: outcome(stage.firm, "pay", "INV-8")["payment"]["status"] == "returned",
+         "the return")
+
+
+def confirm_recovery(*parties: Party) -> None:
+    """Each has a few seconds to ask again before the next."""
+    for party in parties:
+        party.await_readiness("recovered")
+        need(lambda: party.attempt("wallet", "confirm-recovery", "--yes").returncode == 0,
+             "the confirmation")
+        time.sleep(4)
+
+
+class Bugs(unittest.TestCase):
+    @staged()
+    def test_ANSWER_15_a_stop_withdraws_another_copys_resumption(self, stage: Stage) -> None:
+        stage.start_all()
+        stage.start(stage.make_wallet("copy", stage.keys_of_founder(0), "restore"))
+        bank, copy = stage.bank, stage.confirm_restore("copy")
+        bank.commit("stop", "S-1", "", FIRM)
+        ann = copy.hire("ann", "enter")
+        copy("setPolicy", {"approval_above": "100"})
+        ann("enterRequest", resume := {"operation": "resume", "ref": "R-1", "counterparty": FIRM})
+        time.sleep(2)
+        bank.commit("stop", "S-2", "", FIRM)
+        need(lambda: outcome(copy, "stop", "S-2"), "the copy to read the stop")
+        call(copy, "POST", "/v1/approvals/approve", {"requests": [resume]})
+        status = outcome(copy, "resume", "R-1")["status"]
+        with known_bug("ANSWER-15"):
+            self.assertEqual(status, "rejected")
+
+    @staged()
+    def test_ANSWER_16_a_copy_repeats_the_answer_to_a_smaller_try(self, stage: Stage) -> None:
+        stage.start_all()
+        ask_in_vain(stage)
+        again = {"ref": "INV-8", "amount": "800", "counterparty": BANK, "try_again": True,
+                 "after_receipt": outcome(stage.firm, "pay", "INV-8")["receipt"]["position"]}
+        self.assertEqual(stage.firm("drawAndPay", again, wait=60)["pay"]["status"], "committed")
+        status = call(stage.start_firms_copy(), "POST", "/v1/draw-and-pay", again)[0]
+        with known_bug("ANSWER-16"):
+            self.assertEqual(status, 200)
+
+    @staged(validators=5)
+    def test_ANSWER_17_a_wired_invoice_commits_again_after_a_recovery(self, stage: Stage) -> None:
+        stage.start_all()
+        bank, firm = stage.bank, stage.firm
+
+        def pay_back(ref: str) -> None:
+            bank.commit("pay", ref, "30000", FIRM)
+            need(lambda: firm("showBalances")["cash"] == "30000.00", "the cash")
+            firm.commit("repay", ref, "30000")
+
+        self.assertEqual(firm("showBalances")["limit"], "1000000.00")
+        bank.accept(firm.ask_for("OLD", "970000"))
+        with stage.lost_in_a_recovery():
+            pay_back("WIRE-1")
+            bank.accept(firm.ask_for("INV-X", "60000"))
+            pay_back("WIRE-2")
+            firm.ask_for("INV-Y", "20000")
+        confirm_recovery(firm, bank)
+        status = outcome(firm, "pay", "INV-X")["status"]
+        with known_bug("ANSWER-17"):
+            self.assertEqual(status, "committed")
+
+    @staged()
+    def test_ANSWER_18_a_wire_may_name_an_invoice_after_a_reversal(self, stage: Stage) -> None:
+        lend(stage)
+        bank = stage.bank
+        bank.commit("draw", "CASH", "50000")
+        bank.commit("pay", "WIRE-1", "", FIRM, wired="10200", invoice="INV-7")
+        bank.catch_up()
+        lines = call(bank, "POST", "/v1/requests/many", {"requests": [
+            {"operation": "reverse", "ref": "WIRE-1"},
+            {"operation": "pay", "ref": "WIRE-2", "counterparty": FIRM,
+             "details": {"wired": "1020", "invoice": "INV-7"}}]})[1]
+        with known_bug("ANSWER-18"):
+            self.assertNotIn(b"not_found", lines)
+
+    @staged()
+    def test_ANSWER_19_a_second_return_can_be_tried_for_more(self, stage: Stage) -> None:
+        stage.start_all()
+        firm = stage.firm
+        for _ in range(2):
+            ask_in_vain(stage)
+            firm("enterRequest", {"operation": "repay", "ref": "INV-8", "amount": "900",
+                                  "try_again": True}, wait=60)
+        more = firm("drawAndPay", {"ref": "INV-8", "amount": "990", "counterparty": BANK,
+                                   "try_again": True}, wait=60)
+        with known_bug("ANSWER-19"):
+            self.assertEqual(more["pay"]["status"], "committed")
+
+    @staged(validators=5)
+    def test_BOOK_10_a_wire_repays_the_same_loan_after_a_recovery(self, stage: Stage) -> None:
+        loan = lend(stage)
+        bank, firm = stage.bank, stage.firm
+        bank.commit("pay", "WIRE-1", "9000", FIRM)
+        due_sooner = firm.ask_for("INV-9", "20000", details={"due": day(30)})
+        with stage.lost_in_a_recovery():
+            bank.commit("reverse", "WIRE-1")
+            need(lambda: outcome(bank, "reverse", "WIRE-1")["reversal"]["status"] == "done",
+                 "the refund")
+            bank.commit("pay", "WIRE-2", "", FIRM, wired="10200")
+            bank.accept(due_sooner)
+            self.assertEqual(bank("showLoan", id=loan)["owed"], "0.00")
+        confirm_recovery(bank, firm)
+        self.assertEqual(outcome(bank, "pay", "WIRE-2")["status"], "committed")
+        with known_bug("BOOK-10"):
+            self.assertEqual(bank("showLoan", id=loan)["owed"], "0.00")
+
+    @staged()
+    def test_BOOK_11_a_refused_wire_reads_as_a_wire(self, stage: Stage) -> None:
+        lend(stage)
+        answer = stage.bank.enter("pay", "WIRE-88", "", FIRM, wired="40000")
+        self.assertEqual(answer["status"], "refused")
+        with known_bug("BOOK-11"):
+            self.assertEqual(answer["details"].get("wired"), "40000.00")
+
+    @staged()
+    def test_BOOK_12_a_wire_conflicts_with_a_payback_of_principal(self, stage: Stage) -> None:
+        lend(stage)
+        stage.bank.commit("pay", "WIRE-88", "4000", FIRM)
+        status = call(stage.bank, "POST", "/v1/requests", {
+            "operation": "pay", "ref": "WIRE-88", "counterparty": FIRM,
+            "details": {"wired": "4000"}})[0]
+        with known_bug("BOOK-12"):
+            self.assertEqual(status, 409)
+
+    @staged()
+    def test_BOOK_13_a_late_payback_may_be_repeated_without_its_date(self, stage: Stage) -> None:
+        lend(stage)
+        bank = stage.bank
+        bank.accept(stage.firm.ask_for("INV-9", "500", details={"due": day(30)}))
+        bank.commit("pay", "WIRE-88", "100", FIRM, value_date=day(-5))
+        status = call(bank, "POST", "/v1/requests", {
+            "operation": "pay", "ref": "WIRE-88", "amount": "100", "counterparty": FIRM})[0]
+        with known_bug("BOOK-13"):
+            self.assertEqual(status, 200)
+
+    @staged()
+    def test_PAGE_6_trying_a_payback_again_keeps_it_principal(self, stage: Stage) -> None:
+        lend(stage)
+        bank = stage.bank
+        refused = bank.enter("pay", "WIRE-88", "12000", FIRM, value_date=day(0))
+        self.assertEqual(refused["status"], "refused")
+        bank.accept(stage.firm.ask_for("INV-9", "5000"))
+        bank.catch_up()
+        page = sign_in_at_the_bank(stage)
+        page.go("History")
+        page.click("Try again WIRE-88")
+        page.agree()
+        need(lambda: outcome(bank, "pay", "WIRE-88")["status"] == "committed", "the second try")
+        with known_bug("PAGE-6"):
+            self.assertEqual(outcome(bank, "pay", "WIRE-88")["amount"], "12000.00")
+
+
+if __name__ == "__main__":
+    main()
