@@ -38,8 +38,7 @@ class Bugs(unittest.TestCase):
         need(lambda: bank("showRequest", operation="resume", ref="R-40000")["status"] != "pending",
              "the resumption's outcome")
         (line,) = (each for each in bank("listLines")["lines"] if FIRM in each.values())
-        with known_bug("ANSWER-4"):
-            self.assertTrue(line["stopped"], line)
+        self.assertTrue(line["stopped"], line)
 
     @staged("--wallets=1")
     def test_ANSWER_5_a_request_is_compared_with_a_file_that_is_being_uploaded(
@@ -57,8 +56,7 @@ class Bugs(unittest.TestCase):
                 if codes == {None}:
                     break
                 delay_s *= 0.7 if single["code"] else 1.6  # It came too late, or too early.
-        with known_bug("ANSWER-5"):
-            self.assertNotEqual(codes, {None}, "both spellings were taken with no question")
+        self.assertNotEqual(codes, {None}, "both spellings were taken with no question")
 
     @staged()
     def test_ANSWER_7_a_later_draw_does_not_take_an_earlier_ones_room(self, stage: Stage) -> None:

@@ -7,6 +7,7 @@
 #include "contracts/pool/api/wiring.h"
 #include "contracts/pool/rules/details_json.h"
 #include "contracts/pool/wallet/line_rules.h"
+#include "service/api/orders.h"
 
 namespace pledger::service {
 
@@ -83,6 +84,10 @@ Result<> PoolPlugin::complete(const Context& context, Input& details, const Retr
   const pool::Operation operation = pool::from_wallet(request.operation);
   if (!has_counterparty(operation)) return {};
   PLEDGER_TRY(complete_about_loans(context, details, retry, request));
+  if (const Result<> in_turn = imports->check_awaits_no_row(request); !in_turn) {
+    const auto known = context.wallet.find(request.operation, request.ref);
+    if (!known || !*known || retry.starts_afresh(context, *known)) return in_turn;
+  }
   if (!answers_a_payment(operation) && operation != pool::Operation::cancel) return {};
   return received_payment(engine_of(context).book(), request.ref).map([&](const auto& payment) {
     if (request.amount == notes::Amount{}) request.amount = payment.amount;

@@ -95,7 +95,7 @@ judging::Cents Engine::sealed(judging::Counter counter) const {
 
 Result<> Engine::open(wallet::Host& host) {
   host_ = &host;
-  open_.emplace(host, judge_, planner_);
+  PLEDGER_TRY(open_.emplace(host, judge_, planner_).uploads().load());
   viewing_key_ = notes::viewing_key(host.key());
   tidy_later();
   PLEDGER_TRY(book_.emplace(host.store()).load());

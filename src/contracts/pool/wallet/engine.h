@@ -46,6 +46,7 @@ class Engine final : public wallet::Contract {
   Standing standing() const;
   // As of the newest seal.
   const LineBook& book() const { return current_book(); }
+  Uploads& uploads() { return open_->uploads(); }
   Lending& lending() { return *lending_; }
   const Lending& lending() const { return *lending_; }
   const LateAcceptances& late_acceptances() const { return *late_acceptances_; }

@@ -56,6 +56,7 @@ wallet::Rank OpenRequests::first_rank_of(const wallet::RequestRecord& record) {
 
 void OpenRequests::on_entered(const wallet::RecordView& record) {
   const wallet::RequestRecord::Saved& saved = record->saved;
+  if (uploads_.is_overruled(*record)) host_.rule(*record, wallet::Outcome::withdrawn);
   const bool awaits_draw = saved.after && !saved.ruling && open_.contains(*saved.after);
   const bool awaits_approval = saved.state.is_held || awaits_held_draw(*record);
   list(record);
@@ -71,7 +72,8 @@ void OpenRequests::on_entered(const wallet::RecordView& record) {
   want.is_blocked = awaits_approval || awaits_draw || record->awaits_confirmation();
   if (saved.ruling) want.ruling = from_wallet(*saved.ruling);
   want.admission = saved.admission;
-  if (!record->is_asked_again) want.ticket = saved.ticket;  // A recovery gives it a new one.
+  // A recovery gives it a new ticket.
+  if (!record->is_asked_again) want.ticket = uploads_.ticket_of(*record);
   judge_.enter(std::move(want));
   const wallet::RecordView pay = payment_after(*record);
   if (pay && !pay->saved.rank && open_.contains(pay->ticket())) on_entered(pay);
@@ -135,13 +137,16 @@ bool OpenRequests::save_admissions() {
 }
 
 // The judge does not know a single request that awaits approval, since that has no rank yet.
+// Nor does it know the rows that the desk has yet to get.
 void OpenRequests::withdraw_unranked_rivals_of(const wallet::RequestRecord& later) {
   const Operation operation = from_wallet(later.request().operation);
   if (!sets_a_line(operation) || later.saved.ruling || later.is_asked_again) return;
+  uploads_.on_admitted(later);
   const LedgerRequest request = from_wallet(later.request());
   std::vector<wallet::RecordView> rivals;
   for (const Operation other : {Operation::resume, Operation::terms}) {
-    const auto end = line_changes_.lower_bound({other, request.to.value(), later.ticket()});
+    const auto end =
+        line_changes_.lower_bound({other, request.to.value(), uploads_.ticket_of(later)});
     for (auto each = line_changes_.lower_bound({other, *request.to, {}}); each != end; ++each) {
       const wallet::RecordView& earlier = open_.at(std::get<wallet::Ticket>(*each)).record;
       if (!earlier->saved.rank && !earlier->saved.ruling &&

@@ -5,6 +5,7 @@
 
 #include "contracts/pool/wallet/codes.h"
 #include "contracts/pool/wallet/plan/planner.h"
+#include "contracts/pool/wallet/uploads.h"
 #include "wallet/contract.h"
 
 namespace pledger::pool {
@@ -16,6 +17,8 @@ class OpenRequests {
  public:
   OpenRequests(wallet::Host& host, judging::Judge& judge, plan::Planner& planner)
       : host_(host), judge_(judge), planner_(planner) {}
+
+  Uploads& uploads() { return uploads_; }
 
   // These three are as in wallet::Contract.
   void on_entered(const wallet::RecordView& record);
@@ -54,6 +57,7 @@ class OpenRequests {
   wallet::Host& host_;
   judging::Judge& judge_;
   plan::Planner& planner_;
+  Uploads uploads_{host_};
   absl::btree_map<wallet::Ticket, Open> open_;
 
   // These follow from it.

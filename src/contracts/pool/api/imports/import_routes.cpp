@@ -24,6 +24,7 @@ struct Upload {
   bool forgets_profiles = false;
   std::string previewed;  // The reading that the caller was shown, if it says.
   std::string reading;    // That of this call: its requests, and the rows that it leaves out.
+  std::shared_ptr<const Imports::Offered> offered;  // Null in a preview.
   Slots::Slot turn;
 };
 
@@ -218,7 +219,9 @@ Result<> with_upload(Context& context, const Call::Ptr& call) {
     const ImportId id = id_of(sheet->rows);
     const bool is_sound = sheet->left_out.empty() &&
                           check_figures(sheet->rows, terms.figures, terms.requires_figures);
-    return Upload{name, std::move(*sheet), id, is_sound, terms.asks_again, previewed};
+    const auto offered = kEnters ? std::make_shared<Imports::Offered>(sheet->rows) : nullptr;
+    if (offered) offered->index.add(offered->rows, 0);
+    return Upload{name, std::move(*sheet), id, is_sound, terms.asks_again, previewed, "", offered};
   };
   const auto go_on = [&context, call, terms = *terms](std::optional<Upload> read) -> Result<> {
     if (!read) return {};
@@ -226,6 +229,7 @@ Result<> with_upload(Context& context, const Call::Ptr& call) {
     PLEDGER_TRY(slot);
     const auto upload = std::make_shared<Upload>(std::move(*read));
     const auto check = [=, &context, held = *slot] {
+      if (kEnters) imports_of(context).announce(upload->offered);
       check_against_wallet(
           context, call, upload->sheet, [=, &context, still_held = held](Objections found) {
             if (upload->is_sound && found.bad_rows.empty() && found.completed.empty()) {
@@ -319,7 +323,7 @@ Result<> begin(Context& context, const Call::Ptr& call, Upload upload) {
   begin_once(context, call, {upload.id, upload.name, call->clerk.name, entered_ms, sheet.sums},
              std::move(sheet.rows),
              {sheet.encoding.empty(), std::move(sheet.left_out), sheet.detail_names},
-             std::move(upload.turn));
+             std::make_shared<std::pair<Slots::Slot, Slots::Slot>>(upload.turn, upload.offered));
   return {};
 }
 

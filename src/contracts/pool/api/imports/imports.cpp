@@ -33,11 +33,15 @@ Result<std::vector<sheets::Row>> whole_slice(const Imports::Rows& rows, size_t f
 
 size_t spelling_of(const std::string& ref) { return absl::HashOf(notes::letters_and_digits(ref)); }
 
-void add_spellings(Imports::BySpelling& all, std::span<const sheets::Row> rows, size_t index) {
-  for (const sheets::Row& row : rows) all.emplace(spelling_of(row.request.ref), index++);
-}
-
 }  // namespace
+
+void Imports::Index::add(std::span<const sheets::Row> rows, size_t first) {
+  for (const sheets::Row& row : rows) {
+    if (const auto line = pool::judging::line_switched_by(row.request))
+      last_switches[{row.request.operation, *line}] = first;
+    by_spelling.emplace(spelling_of(row.request.ref), first++);
+  }
+}
 
 Result<> Imports::load() {
   PLEDGER_TRY(upgrade_imports(wallet_.store()));
@@ -56,9 +60,9 @@ Result<> Imports::load() {
     for (size_t first = *entered; first < import.requests(); first += ImportTables::kSliceRows) {
       const auto rows = tables_.slice(import.id, first);
       PLEDGER_TRY(rows);
-      add_spellings(file.by_spelling, *rows, first);
+      file.index.add(*rows, first);
     }
-    answered_.push_back(import.id);
+    join_queue(file);
     wallet_.when_ready(lifetime_.guard([this, id = import.id] { enter_later(id); }));
   }
   return {};
@@ -103,7 +107,7 @@ void Imports::save_some(std::unique_ptr<Saving> saving) {
   const auto rest = std::span(saving->rows).subspan(saving->saved);
   const auto some = rest.first(std::min(rest.size(), kRowsSavedAtOnce));
   tables_.put_rows(saving->import.id, some, saving->saved);
-  add_spellings(saving->by_spelling, some, saving->saved);
+  saving->index.add(some, saving->saved);
   saving->saved += some.size();
   if (some.size() == rest.size()) return end_saving(*saving);
   wallet_.store().in_next_slice(lifetime_.guard(
@@ -118,26 +122,28 @@ void Imports::end_saving(Saving& saving) {
     tables_.put(saving.import);
     tables_.put_source(id, saving.source);
     if (saving.import.is_retry) retries_[file_of(id)] = id;
-    entering_[id] = {.import = saving.import, .by_spelling = std::move(saving.by_spelling)};
+    entering_[id] = {.import = saving.import, .index = std::move(saving.index)};
+    join_queue(entering_[id]);
     size_t& rows = entering_[id].rows.emplace(saving.rows.size());
     for (size_t at = 0; at < saving.rows.size(); ++at)
       rows -= sheets::begins_pair(saving.rows, at) ? 1 : 0;
     enter_later(id);
   }
   const auto file = entering_.find(id);
-  if (file == entering_.end() || !wallet_.is_open() || (!wallet_.ready() && !answered_.empty()))
+  if (file == entering_.end() || !wallet_.is_open() || (!wallet_.ready() && queue_.size() > 1))
     return saving.done(std::move(earlier));
   file->second.waiting.emplace_back(std::bind_front(std::move(saving.done), std::move(earlier)));
 }
 
-void Imports::answer_early(Entering& file) {
-  if (std::ranges::count(answered_, file.import.id) == 0) answered_.push_back(file.import.id);
-  // A stop that is entered after the answer must rank after these rows.
-  const auto switches_a_line = [](const sheets::Sum& sum) {
-    return is_switch(sum.operation) || sum.operation == pool::Operation::terms;
-  };
-  if (std::ranges::any_of(file.import.sums, switches_a_line)) return;
-  for (Task& task : std::exchange(file.waiting, {})) task();
+void Imports::join_queue(const Entering& file) {
+  queue_.push_back(file.import.id);
+  if (!file.index.last_switches.empty())
+    wallet_.contract<pool::Engine>().uploads().expect(file_of(file.import.id));
+}
+
+void Imports::announce(const std::shared_ptr<const Offered>& upload) {
+  std::erase_if(announced_, [](const auto& each) { return each.expired(); });
+  announced_.push_back(upload);
 }
 
 std::optional<Imports::Progress> Imports::progress(const ImportId& id) const {
@@ -153,18 +159,47 @@ std::vector<ImportId> Imports::being_entered() const {
 
 Result<std::vector<wallet::Request>> Imports::unentered_like(const wallet::Request& request) const {
   std::vector<wallet::Request> found;
+  const auto candidates_in = [&](const Index& index) {
+    const auto [begin, end] = index.by_spelling.equal_range(spelling_of(request.ref));
+    return std::views::values(std::ranges::subrange(begin, end));
+  };
+  const auto add_if_alike = [&](const pool::LedgerRequest& row) {
+    if (wallet::are_spelt_alike(notes::plain_ref(request.ref), notes::plain_ref(row.ref)))
+      found.push_back(to_wallet(row));
+  };
+  for (const auto& each : announced_) {
+    const std::shared_ptr<const Offered> upload = each.lock();
+    if (!upload) continue;
+    for (const uint32_t at : candidates_in(upload->index)) add_if_alike(upload->rows[at].request);
+  }
+  // Their details are not complete until they have been checked, so any may turn out the same.
+  for (wallet::Request& row : found) row.details = request.details;
   for (const auto& [id, file] : entering_) {
-    const auto [begin, end] = file.by_spelling.equal_range(spelling_of(request.ref));
-    for (const auto& [spelling, index] : std::ranges::subrange(begin, end)) {
-      if (index < file.entered) continue;
-      const auto rows = tables_.slice(id, index);
+    for (const uint32_t at : candidates_in(file.index)) {
+      if (at < file.entered) continue;
+      const auto rows = tables_.slice(id, at);
       PLEDGER_TRY(rows);
-      const pool::LedgerRequest& row = rows->at(0).request;
-      if (wallet::are_spelt_alike(notes::plain_ref(request.ref), notes::plain_ref(row.ref)))
-        found.push_back(to_wallet(row));
+      add_if_alike(rows->at(0).request);
     }
   }
+  std::erase_if(found, [&](const auto& row) { return row.operation != request.operation; });
   return found;
+}
+
+// The judge lets a request wait only for one that reached the desk first.
+Result<> Imports::check_awaits_no_row(const wallet::Request& request) const {
+  using enum pool::Operation;
+  const pool::Operation operation = pool::from_wallet(request.operation);
+  if ((operation != resume && operation != extend) || !request.to) return {};
+  for (const auto& [id, file] : entering_) {
+    const auto& switches = file.index.last_switches;
+    const auto last = switches.find({operation == resume ? stop : extend, *request.to});
+    if (last == switches.end() || last->second < file.entered) continue;
+    return fail("busy",
+                "an earlier file that changes this line is still being entered: try again in a "
+                "moment");
+  }
+  return {};
 }
 
 Result<std::vector<Import>> Imports::newest(size_t limit,
@@ -286,8 +321,10 @@ bool Imports::is_held_as_its_own(const Import& import, const WholeRow& row) cons
 void Imports::enter_later(const ImportId& id, Duration delay) {
   auto enter = lifetime_.guard([this, id] {
     Entering& file = entering_.at(id);
-    const Entering& first = answered_.empty() ? file : entering_.at(answered_.front());
-    if (first.entered >= kMostEnteredBeforeAnswer) answer_early(file);
+    const Entering& first = entering_.at(queue_.front());
+    if (first.entered >= kMostEnteredBeforeAnswer) {
+      for (Task& task : std::exchange(file.waiting, {})) task();
+    }
     const bool is_its_turn = &first == &file;
     if (!is_its_turn && !is_held_up_) return enter_later(id, kBetweenLooks);
     // Every error here passes: the wallet is catching up, is full, or waits for disk space.
@@ -297,7 +334,8 @@ void Imports::enter_later(const ImportId& id, Duration delay) {
     std::vector<Task> waiting = std::exchange(file.waiting, {});
     if (is_whole) {
       entering_.erase(id);
-      std::erase(answered_, id);
+      queue_.pop_front();
+      wallet_.contract<pool::Engine>().uploads().on_whole(file_of(id));
     } else {
       enter_later(id, kAfterError);
     }

@@ -41,22 +41,39 @@ class Imports {
       : context_(context), loop_(context.loop), wallet_(context.wallet), tables_(wallet_.store()) {}
   Result<> load();
 
-  // The indexes of a file's rows, by a hash of the letters and digits of their references.
-  using BySpelling = absl::btree_multimap<size_t, uint32_t>;
+  // Where a file has the rows that a new request must be held against.
+  struct Index {
+    // By a hash of the letters and digits of their references.
+    absl::btree_multimap<size_t, uint32_t> by_spelling;
+    std::map<std::pair<pool::Operation, notes::MemberId>, uint32_t> last_switches;
+
+    void add(std::span<const sheets::Row> rows, size_t first);
+  };
+  // The rows of an upload that is not saved yet.
+  struct Offered {
+    std::vector<sheets::Row> rows;
+    Index index{};
+  };
+  // Call it before the rows are compared with the wallet's requests. Later requests are then
+  // compared with them, for as long as the caller keeps them.
+  void announce(const std::shared_ptr<const Offered>& upload);
+
   struct Saving {
     Import import;
     std::vector<sheets::Row> rows;
     Source source;
     Callback<Result<std::optional<Import>>> done;
     size_t saved = 0;
-    BySpelling by_spelling{};
+    Index index{};
   };
   // Saves and enters the rows, unless an import has its id already. `done` gets that one.
   void begin_once(Saving saving);
   // The files that are saved, and of which the desk lacks some rows.
   std::vector<ImportId> being_entered() const;
-  // Their rows that the desk lacks, and whose references are spelt like this request's.
+  // The saved or announced rows that the desk lacks, and that are spelt like this request.
   Result<std::vector<wallet::Request>> unentered_like(const wallet::Request& request) const;
+  // Fails with `busy` if a new request would have to wait for a saved row that the desk lacks.
+  Result<> check_awaits_no_row(const wallet::Request& request) const;
   struct Progress {
     size_t requests_entered = 0;
     size_t rows = 0;  // Of the whole file, where a draw-and-pay is one.
@@ -97,14 +114,14 @@ class Imports {
     std::vector<Task>
         waiting{};  // Each runs once all is entered, or the wallet can take no more now.
     std::optional<size_t> rows{};
-    BySpelling by_spelling{};
+    Index index{};
   };
 
   Result<bool> needs_saving(const Saving& saving) const;
   void save_some(std::unique_ptr<Saving> saving);
   void end_saving(Saving& saving);
   void enter_later(const ImportId& id, Duration delay = {});
-  void answer_early(Entering& file);
+  void join_queue(const Entering& file);
   Result<> enter_what_fits(Entering& file);
   Result<> enter_some(Entering& file, size_t most);
   void turn_away(const ImportId& id, const sheets::Row& row, const std::string& why);
@@ -124,8 +141,8 @@ class Imports {
   ImportTables tables_;
   std::map<ImportId, size_t> saving_;  // The number of rows of each.
   std::map<ImportId, Entering> entering_;
-  // Those whose upload was answered before they were whole, or before the start. They go first.
-  std::deque<ImportId> answered_;
+  std::deque<ImportId> queue_;  // The same files, in the order in which they were saved.
+  std::vector<std::weak_ptr<const Offered>> announced_;
   std::map<wallet::FileId, ImportId> retries_;
   std::map<std::pair<ImportId, uint32_t>, std::string> turned_away_;  // As in ImportTables.
   bool is_held_up_ = false;  // The desk refused the last slice.

@@ -1,0 +1,63 @@
+#include "contracts/pool/wallet/uploads.h"
+
+#include "contracts/pool/wallet/judge/rules.h"
+
+namespace pledger::pool {
+namespace {
+
+constexpr std::string_view kUploadsTable = "switching_files.1";  // By file.
+
+}  // namespace
+
+Result<> Uploads::load() {
+  return host_.store().list_as<Upload>(kUploadsTable).map([this](const auto& saved) {
+    for (const Upload& upload : saved) all_[upload.file] = upload;
+  });
+}
+
+// After a restart tickets go on from the open requests, which may all be older than the file.
+void Uploads::expect(wallet::FileId file) {
+  const wallet::Ticket now{host_.take_rank().value};
+  Upload& upload = all_.try_emplace(file, Upload{file, now}).first->second;
+  upload.ticket = std::min(upload.ticket, now);
+  expected_.push_back(file);
+  save(upload);
+}
+
+void Uploads::on_whole(wallet::FileId file) {
+  if (std::erase(expected_, file) == 0) return;
+  all_.at(file).last_words.clear();
+  save(all_.at(file));
+}
+
+wallet::Ticket Uploads::ticket_of(const wallet::RequestRecord& record) const {
+  const auto upload = all_.find(record.saved.file);
+  return upload != all_.end() ? upload->second.ticket : record.ticket();
+}
+
+void Uploads::on_admitted(const wallet::RequestRecord& record) {
+  const LastWord word{from_wallet(record.request().operation), record.request().to.value()};
+  for (const wallet::FileId file : expected_) {
+    Upload& upload = all_.at(file);
+    if (upload.ticket >= ticket_of(record) || std::ranges::count(upload.last_words, word) > 0)
+      continue;
+    upload.last_words.push_back(word);
+    save(upload);
+  }
+}
+
+bool Uploads::is_overruled(const wallet::RequestRecord& row) const {
+  const auto upload = all_.find(row.saved.file);
+  if (upload == all_.end() || row.saved.ruling || row.saved.admission) return false;
+  return std::ranges::any_of(upload->second.last_words, [&](const LastWord& word) {
+    return word.borrower == row.request().to &&
+           judging::precedence_of({.operation = word.operation}, from_wallet(row.request())) ==
+               judging::Precedence::withdraws_it;
+  });
+}
+
+void Uploads::save(const Upload& upload) {
+  host_.store().put(kUploadsTable, encode(upload.file), encode(upload));
+}
+
+}  // namespace pledger::pool

@@ -1,0 +1,46 @@
+// A file's switches of lines count as entered when the file was saved, though a full or restarted
+// wallet may take long to give their rows to the desk. This keeps that place for them.
+#pragma once
+
+#include <map>
+
+#include "contracts/pool/wallet/codes.h"
+#include "wallet/contract.h"
+
+namespace pledger::pool {
+
+class Uploads {
+ public:
+  explicit Uploads(wallet::Host& host) : host_(host) {}
+  Result<> load();
+
+  // For a saved file that switches a line. Call it again at each start, until the file is whole.
+  void expect(wallet::FileId file);
+  void on_whole(wallet::FileId file);
+
+  // Its place in the order of entry.
+  wallet::Ticket ticket_of(const wallet::RequestRecord& record) const;
+  // For a stop or terms, which then has the last word over the rows that are still to come.
+  void on_admitted(const wallet::RequestRecord& record);
+  bool is_overruled(const wallet::RequestRecord& row) const;
+
+ private:
+  struct LastWord {
+    Operation operation{};
+    MemberId borrower = 0;
+    bool operator==(const LastWord&) const = default;
+  };
+  struct Upload {
+    wallet::FileId file;
+    wallet::Ticket ticket;
+    std::vector<LastWord> last_words{};
+  };
+
+  void save(const Upload& upload);
+
+  wallet::Host& host_;
+  std::map<wallet::FileId, Upload> all_;
+  std::vector<wallet::FileId> expected_;
+};
+
+}  // namespace pledger::pool
