@@ -28,8 +28,30 @@ Each is the longest wait in seconds from `planning_bench`, on virtual time, in o
 
 Over five minutes the last design had 9.5 s and 16.2 s. The test of this traffic has one grant a second. With four it had 11 to 12 s, against its limit of 10.
 
+## Grants that each cover a draw
+
+A grant stays unspent for a turnaround. If each gets a transaction at once, the ledger always has room for a waiting draw.
+So a second try starts only if its refusals are true of the newest seal, less what it takes itself, or if no transaction in flight would make them so.
+
+These are the longest waits in seconds, in one run of two minutes of the planner's rehearsal. "Equal" is 25 draws a second, each as large as a grant. "Mixed" is the traffic above.
+
+| Grants a second | Equal, before | **Equal, waiting** | Equal, looser rule | Mixed, before | **Mixed, waiting** | Mixed, looser rule |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 32 | 5 | 3 | 6 | 7 | 6 |
+| 2 | 112 | 5 | 4 | 10 | 11 | 10 |
+| 3.3 | 105 | 6 | 3 | 14 | 15 | 13 |
+| 5 | 98 | 98 | 3 | 18 | 15 | 14 |
+| 10 | 74 | 74 | 3 | 18 | 19 | 15 |
+| 20 | 26 | 26 | 3 | 35 | 34 | 15 |
+
+Waiting only from the third try on gave 9 to 10 s in place of 5 to 6.
+
 ## What is left
 
-With 20 such grants a second the wait reached 89 s in five minutes. Grants that come faster than a wallet can spend them leave room on the ledger at every moment.
-If that room covers a draw, no refusal of it is ever true, and a queue of such draws can only be served as the grants come. We saw just that in the model, with three grants a second that each covered one waiting draw.
-Ending that wait would take refusing a draw that the ledger has covered ever since its entry.
+A transaction spends six notes, so from about five such grants a second it cannot take all that a turnaround brings. The draws then commit in their order as the grants come, and their queue can grow.
+
+No planner can end this at every rate while a refusal must be true of the ledger, less what its own transaction takes. With `g` grants a second and a turnaround of `L` seconds, at least `g × L` are unspent at every moment.
+A transaction that refuses a draw must therefore commit that many others, and it holds 64 requests. Merging the notes first doubles `L`, so it could help only up to about 14 grants a second, and would end at most 25 requests a second. That was not built.
+
+[The looser rule](refusals-beside-grants-looser.patch) ends the wait at every rate, and is less code. It also counts what the earlier transactions take, so its refusals are still those of running the requests one by one in real time.
+But it refuses draws that the balance on the ledger has covered ever since their entry, which the manual promises never to do. A weaker promise is no fix, so it was not chosen.

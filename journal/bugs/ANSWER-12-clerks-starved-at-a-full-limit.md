@@ -14,7 +14,11 @@ And a refusal that a dropped proof has delayed is no longer judged again for gai
 
 **Cost.** Such a refusal can stand on the ledger just after a grant that would have covered it, as one that had already been sent always could. A colleague can wait behind 64 requests of each busy clerk.
 
-**Tests.** `FullLimit.NoRequestWaitsLong…`, `FullLimit.ABusyClerkAndAFile…` and the model's `judge_sim --grants` all failed on release 0.5. `FullLimit.AQueueOfDraws…` shows what is left, and is expected to fail.
+**Tests.** `FullLimit.NoRequestWaitsLong…`, `FullLimit.ABusyClerkAndAFile…` and the model's `judge_sim --grants` all failed on release 0.5.
 
 **The tester of the fix** ran 20 requests a second for 40 s, with proofs of half a second, on a loaded machine. At a full limit with a file and a grant each second, the longest wait of a single request was 5.8 s. At a full line with up to one return each second it was 5.1 s.
-`FullLimit.NoRequestWaitsLong` was eased from four grants a second to one before it landed, so it shows only that rate. The faster stream is the part that stays open.
+`FullLimit.NoRequestWaitsLong` was eased from four grants a second to one before it landed, so it shows only that rate.
+
+**Large grants.** Draws still piled up without bound beside one grant a second, if each grant covered a draw. Each grant got a transaction at once, so another was always unspent and no refusal was true.
+A second try now waits for the seals of the transactions that its refusals rest on, and then spends all the new grants itself (`Judge::is_too_soon`). That can cost the requests in it one turnaround.
+`FullLimit.AQueueOfDraws…` and `FullLimit.DrawsDoNotPileUpBesideGrants…` show it. What is left is more than six such grants in a turnaround, which has a test that is expected to fail. [The design](../refusals-beside-grants.md#what-is-left) says why.

@@ -9,7 +9,6 @@ A file's stop could also wait for a clerk's later stop, which waited for the fil
 
 **Fix.** The docket lists each line's waiting switches by rank, and `precedence_of` says what a later one does about an earlier one of another clerk or file.
 A stop withdraws a resumption, and terms withdraw terms, as they are admitted. A resumption waits for a stop, and an extension for one of the same loan. Every wait is for a lower rank, so there is no cycle.
-The upload of a very long file is answered before its last rows have ranks. One that switches a line now waits for them, unless the wallet can take no more rows for the moment. In that case a later stop can still rank first.
 
 **Not chosen.** Letting a stop wait for the resumption would put it behind a whole file. Withdrawing an earlier stop would leave the payments that it should have returned.
 A table of each line's newest switch was not needed, since the withdrawal is saved with the admission.
@@ -23,4 +22,16 @@ The model now holds all of a copy's switches to their order of entry, where it h
 Precedence now goes by the order of entry, and a stop or terms also withdraw the single requests that await approval. A request still waits only for a lower rank. All of `HeldSwitches.*` failed before that.
 As second reader, the tester found the model's check of switches stricter. Its two new excuses are no wider than the new rule.
 
-**What is left** has a test in `tests/bugs/answer_bugs_test.py` that is expected to fail. It kills a wallet that is entering a file, and stops the line after the restart. The file's resumption then opens it again.
+## A file that is not entered whole
+
+**How it showed.** A row got its place in the order of entry only when it reached the desk. In a full or restarted wallet that can be long after the upload, so a file's resumption opened a line that a clerk had stopped meanwhile. A file's stop likewise undid a later resumption.
+The first fix delayed the upload's answer, which helped in neither case. It is gone.
+
+**Fix.** `Uploads` saves one ticket for all of a file's switches when the file is saved. It also notes each later stop or terms that is admitted before the file is whole, and a row that they overrule is withdrawn as it enters.
+Files enter strictly in the order in which they were saved. A resumption or an extension that would have to wait for a row that the desk lacks gets 503 `busy`, which clients try again.
+
+**Not chosen.** Taking that resumption and letting it wait would make it wait for a later rank, which can close a cycle. Entering a file's switches ahead of its other rows would have needed room that a full wallet lacks.
+
+**Cost.** One small row in the store for each file that switches a line, and that `busy`.
+
+**Tests.** `UnenteredRows.ALaterStopWithdraws…` and `UnenteredRows.AResumptionIsNotTaken…` failed without the fix. They replace a test on real processes that depended on the moment of a kill, and that passed with the fix too.

@@ -16,7 +16,9 @@
 
 **Cost.** A file that is being entered keeps an entry in memory for each row, and one that has been looked at for each payment. The first look at an old file after the upgrade reads all its rows again.
 
-**What is left.** A call that comes while an upload is being checked and saved, before its answer, is compared with none of its rows. Its test in `tests/bugs/answer_bugs_test.py` is expected to fail.
+**A call during the upload** was compared with none of the file's rows, and the file had already been compared with the desk. An upload now announces its rows just before that comparison, so each request is seen from one side or the other.
+The cost is a copy of the rows until the upload is answered, and a clerk may be asked about a row of a file that is then refused.
+`UnenteredRows.OfARequestAndAnUpload…` enters the request at every step of an upload, and failed without this. It replaces a test on real processes that hunted for the moment, and that passed with the fix too.
 
 **Tests.** All of `RowEndings.*`, which failed on release 0.5. The model now also requires that a file's counts equal its result. It has no corrections, so that check found nothing in 600 histories on release 0.5. No test in the project covers the counts across a recovery.
 

@@ -2,7 +2,6 @@
 
 import time
 import unittest
-from concurrent.futures import ThreadPoolExecutor
 
 from bug_case import main, staged
 from known_bug import known_bug
@@ -17,47 +16,7 @@ http { access_log off; client_body_temp_path .; proxy_temp_path .; fastcgi_temp_
       proxy_http_version 1.1; proxy_read_timeout 10m; } } }"""
 
 
-def file_of(*rows: str) -> bytes:
-    return "\n".join(["Reference,Operation,Amount,Counterparty", *rows, ""]).encode()
-
-
 class Bugs(unittest.TestCase):
-    @staged()
-    def test_ANSWER_4_a_stop_outranks_a_files_resumption_across_a_restart(
-            self, stage: Stage) -> None:
-        stage.start_all()
-        bank = stage.bank
-        bank.commit("stop", "FIRST", "", FIRM)
-        draws = (f"R-{number},draw,1.00," for number in range(10_000, 40_000))
-        with ThreadPoolExecutor() as pool:
-            pool.submit(bank, "beginImport", file_of(*draws, f"R-40000,resume,,{FIRM}"))
-            need(lambda: bank("showRequest", operation="draw", ref="R-10000"), "the first row")
-            stage.kill(BANKS_WALLET)  # The file is saved, but not yet entered whole.
-        stage.start(BANKS_WALLET)
-        need(lambda: bank.commit("stop", "LAST", "", FIRM), "the stop")
-        need(lambda: bank("showRequest", operation="resume", ref="R-40000")["status"] != "pending",
-             "the resumption's outcome")
-        (line,) = (each for each in bank("listLines")["lines"] if FIRM in each.values())
-        self.assertTrue(line["stopped"], line)
-
-    @staged("--wallets=1")
-    def test_ANSWER_5_a_request_is_compared_with_a_file_that_is_being_uploaded(
-            self, stage: Stage) -> None:
-        host = stage.start_with_host(member_pending=2, linger_ms=120_000)  # Few rows are proved.
-        firm, delay_s = host.add("firm", host.seed_of_founder(1)), 0.1
-        with ThreadPoolExecutor() as pool:
-            for series in "ABCDEFGHIJKL":
-                rows = (f"INV{series}-{number},draw,1.00," for number in range(10_000, 30_000))
-                upload = pool.submit(firm.refusal, "beginImport", file_of(*rows))
-                time.sleep(delay_s)
-                single = firm.refusal("enterRequest", {
-                    "operation": "draw", "ref": f"INV{series} 10000", "amount": "1"}, wait=60)
-                codes = {single["code"], upload.result()["code"]}
-                if codes == {None}:
-                    break
-                delay_s *= 0.7 if single["code"] else 1.6  # It came too late, or too early.
-        self.assertNotEqual(codes, {None}, "both spellings were taken with no question")
-
     @staged()
     def test_ANSWER_7_a_later_draw_does_not_take_an_earlier_ones_room(self, stage: Stage) -> None:
         stage.configure(FIRMS_WALLET, proving_ms=1000)

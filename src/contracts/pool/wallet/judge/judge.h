@@ -42,6 +42,8 @@ class Judge {
   Run begin(std::span<const JobId> without = {});
   // Whether it could not be sent before some job in flight has committed.
   bool must_wait(const Run& run) const;
+  // Whether gains could drop it once more, unless it waits for the seals of the jobs in flight.
+  bool is_too_soon(const Run& run) const;
   // Admits the run. The jobs that it began without must have been forgotten. Ids must rise.
   // `inputs` is the sum of the notes that it spends.
   void start(JobId id, Run run, const Sums& inputs);

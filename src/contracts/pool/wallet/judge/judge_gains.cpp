@@ -27,6 +27,16 @@ void Judge::on_books_changed() {
   }
 }
 
+// If each gain got a job at once, one would always be unspent, and no refusal would ever be true.
+bool Judge::is_too_soon(const Run& run) const {
+  const auto rests_on_other_jobs = [this](const Stake& stake) {
+    const Cents sealed = sealed_(stake.counter);
+    return may_lack_a_gain(stake) && sealed - stake.taken >= stake.least_lacked &&
+           outlook(stake.counter).expected < sealed;
+  };
+  return run.is_second_try_ && std::ranges::any_of(run.stakes(), rests_on_other_jobs);
+}
+
 Cents Judge::expected_before(JobId id, Counter counter) const {
   Cents value = sealed_(counter);
   for (const auto& [other_id, other] : jobs_) {

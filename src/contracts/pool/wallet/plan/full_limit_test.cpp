@@ -29,7 +29,6 @@ TEST(FullLimit, NoRequestWaitsLongBesideAStreamOfGrants) {
   }
 }
 
-// Some grant is always unspent, so no refusal is ever true, and the draws go only as grants come.
 TEST(FullLimit, AQueueOfDrawsEndsSoonThoughEachGrantOfAStreamCoversOne) {
   Party party;
   party.open_room(10, 1);
@@ -39,8 +38,32 @@ TEST(FullLimit, AQueueOfDrawsEndsSoonThoughEachGrantOfAStreamCoversOne) {
     party.loop.run_for(300ms);
   }
   ASSERT_TRUE(party.settle());
-  const testing::KnownBug known("ANSWER-12");
   EXPECT_LT(party.longest_wait() / 1.0s, 10);
+}
+
+// Of 25 draws a second for a minute, where each grant covers one.
+Duration longest_wait_beside_grants(Duration between_grants) {
+  Party party;
+  party.open_room(10, 1);
+  for (Duration now{}; now < 60s; now += 20ms) {
+    if (now % 40ms == 0ms) party.enter(Operation::draw, 10, {.lane = {uint64_t(now / 40ms % 20)}});
+    if (now % between_grants == 0ms) party.rehearsal.receive({.room = {10}});
+    party.loop.run_for(20ms);
+  }
+  EXPECT_TRUE(party.settle());
+  return party.longest_wait();
+}
+
+TEST(FullLimit, DrawsDoNotPileUpBesideGrantsThatEachCoverOne) {
+  for (const Duration pause : {1000ms, 500ms, 300ms})
+    EXPECT_LT(longest_wait_beside_grants(pause) / 1.0s, 10) << pause.count();
+}
+
+// Some grant is then always unspent, so no refusal is true, and the draws go only as grants come.
+TEST(FullLimit, DrawsDoNotPileUpBesideMoreGrantsThanATransactionCanSpend) {
+  const Duration longest = longest_wait_beside_grants(100ms);
+  const testing::KnownBug known("ANSWER-12");
+  EXPECT_LT(longest / 1.0s, 10);
 }
 
 // The colleagues fill every transaction, and never fall behind themselves.

@@ -171,7 +171,7 @@ std::optional<Choice> Planner::choose_once(const Capacity& capacity, size_t core
   is_unfinished_ = choice.run.is_unfinished();
   if (auto both = supersede(choice, young, capacity, cores)) return both;
   if (!choice.job && choice.lacks_cash) choice.job = till_.merge_of_reserve();
-  if (!choice.job) return std::nullopt;
+  if (!choice.job || judge_.is_too_soon(choice.run)) return std::nullopt;
   // Where commits are slow, more jobs in a chain would only be thinner ones.
   const size_t most_held_back = choice.job->is_full ? cores : 2;
   if (held_back_.size() >= most_held_back && judge_.must_wait(choice.run)) return std::nullopt;
