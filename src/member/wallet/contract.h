@@ -53,7 +53,8 @@ class Host {
   virtual bool ready() const = 0;
   // Whether the validators are pushing back, so that work which can wait should.
   virtual bool is_ledger_busy() const = 0;
-  // Whether rows for the member are being fetched, so that a refusal had better wait for them.
+  // Whether the head is behind the tip. A proof that must wait for the head is then dropped, and
+  // should not be made again before it could be sent.
   virtual bool awaits_mail() const = 0;
   // How many proofs may run at once.
   virtual size_t cores() const = 0;
@@ -118,10 +119,8 @@ class Contract {
   // pair, the other half is a request of its own now, with the same ticket and place.
   virtual void on_settled(const RequestRecord& record) = 0;
 
-  // Whether it can draft on a seal before which others have sent it rows that it has yet to read.
-  virtual bool drafts_ahead_of_mail() const { return false; }
   // Called whenever a proof can start. Every transaction of the member's up to `head` has been
-  // read, or is one of the drafts.
+  // read, or is one of the drafts. Other members' rows may be unread: see RequestRecord::mail_end.
   virtual std::optional<Draft> next(const SealView& head) = 0;
   // The same, for a contract that may replace `young` drafts. The newest is first.
   virtual std::optional<Draft> next_or_replace(const SealView& head,

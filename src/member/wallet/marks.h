@@ -74,7 +74,6 @@ class Marks final : public Contract {
   void read_again(const Finding& finding) override;
   void on_entered(const RecordView&) override {}
   void on_settled(const RequestRecord&) override {}
-  bool drafts_ahead_of_mail() const override { return true; }
   std::optional<Draft> next(const SealView& head) override;
   bool has_duties() const override {
     return saved_.recorded < std::max(saved_.wanted, wanted_for_held_);

@@ -59,19 +59,33 @@ void SimpleContract::on_entered(const RecordView& record) {
   }
 }
 
+void SimpleContract::on_settled(const RequestRecord& record) {
+  waiting_.erase(record.ticket());
+  is_confirmed_.erase(record.ticket());
+}
+
 Outcome SimpleContract::judge(const SealView& head, const RequestRecord& record) const {
   if (record.saved.ruling) return *record.saved.ruling;
   return refusal(head, *host_->follower().self(), record.request()).value_or(Outcome::committed);
 }
 
+bool SimpleContract::may_draft(const SealView& head, const RequestRecord& record) const {
+  if (!host_->awaits_mail()) return true;
+  if (host_->follower().head()->header.end < record.mail_end) return false;
+  const auto asked = is_confirmed_.find(record.ticket());
+  return asked == is_confirmed_.end() || asked->second || judge(head, record) == Outcome::committed;
+}
+
 std::optional<Draft> SimpleContract::next(const SealView& head) {
   if (waiting_.empty() || (is_serial(head) && !started_.empty())) return std::nullopt;
+  if (!may_draft(head, *waiting_.begin()->second)) return std::nullopt;
   const RecordView record = waiting_.extract(waiting_.begin()).mapped();
   const Outcome outcome = judge(head, *record);
   const Draft::Id id = next_draft_++;
   started_[id] = {record, outcome};
-  host_->confirm(lifetime_.guard([this, id] {
-    if (started_.contains(id)) started_.at(id).is_confirmed = true;
+  is_confirmed_.emplace(record->ticket(), false);
+  host_->confirm(lifetime_.guard([this, ticket = record->ticket()] {
+    if (is_confirmed_.contains(ticket)) is_confirmed_[ticket] = true;
     host_->wake();
   }));
   const HintTurn turn = host_->take_turn(receiver_of(head, record->request()));
@@ -107,10 +121,10 @@ Result<Built> SimpleContract::build_with_outcome(const SealView& head, const Rec
 // A refusal's transcript says nothing of its reason, so the ledger cannot check it. The wallet
 // does, on a seal that is no older than the request.
 Review SimpleContract::review(Draft::Id draft) {
-  const auto& [record, outcome, is_confirmed] = started_.at(draft);
+  const auto& [record, outcome] = started_.at(draft);
   if (outcome == Outcome::committed) return Review::send;
-  if (!is_confirmed) return Review::wait;
-  return judge(*host_->follower().head(), *record) == outcome ? Review::send : Review::drop;
+  if (!is_confirmed_.at(record->ticket())) return Review::wait;
+  return judge(*host_->follower().tip(), *record) == outcome ? Review::send : Review::drop;
 }
 
 void SimpleContract::on_dropped(Draft::Id draft) {

@@ -14,7 +14,7 @@ class SimpleContract : public Contract {
   Result<> check(const SealView& head, const notes::Member& self,
                  const Request& request) const final;
   void on_entered(const RecordView& record) final;
-  void on_settled(const RequestRecord& record) final { waiting_.erase(record.ticket()); }
+  void on_settled(const RequestRecord& record) final;
   std::optional<Draft> next(const SealView& head) final;
   Review review(Draft::Id draft) final;
   void on_dropped(Draft::Id draft) final;
@@ -63,11 +63,11 @@ class SimpleContract : public Contract {
   struct Started {
     RecordView record;
     Outcome outcome{};
-    bool is_confirmed = false;  // The wallet has read all that had committed when it began.
   };
 
   std::optional<std::vector<HistoryLine>> read_as(const ledger::ContractId& relation,
                                                   const SealView& seal, const Finding& finding);
+  bool may_draft(const SealView& head, const RequestRecord& record) const;
   Outcome judge(const SealView& head, const RequestRecord& record) const;
   Result<Built> build_with_outcome(const SealView& head, const RecordView& record, Outcome outcome,
                                    const HintTurn& turn) const;
@@ -76,6 +76,8 @@ class SimpleContract : public Contract {
   notes::ViewingKey viewing_key_;
   std::map<Ticket, RecordView> waiting_;
   std::map<Draft::Id, Started> started_;
+  // For each request that has been drafted: whether the wallet has read all that had committed then.
+  std::map<Ticket, bool> is_confirmed_;
   Draft::Id next_draft_ = 1;
   Lifetime lifetime_;
 };

@@ -381,6 +381,7 @@ class RunningWallet final : public Wallet, Host {
     if (marks_ != nullptr && record->state().is_held && !record->is_from_earlier_run) {
       marks_->want_for_held();
     }
+    outbox_->on_entered(*record);
     replay_.hand_over(record);
     outbox_->wake();
     const bool is_first_try =

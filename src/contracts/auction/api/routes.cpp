@@ -70,10 +70,16 @@ void reply_with_listing(const Context& context, Call& call, const wallet::Reques
   call.reply(listing_json(context, auction::find_listing(fields, id_of(lot)).value()));
 }
 
-void answer_move(Context& context, const Call::Ptr& call, const wallet::Answer& answer) {
+void answer_move(Context& context, const Call::Ptr& call, Instant until, const wallet::Answer& answer) {
   const wallet::RequestState& state = answer.state;
   if (answer.is_conflict() || !state.outcome) return reply_with_answer(context, *call, answer);
   if (answer.is_committed() || state.outcome == auction::kMadeBefore) {
+    if (context.wallet.follower().progress().reached <= state.position &&
+        does_mail_outlast(context, std::max(until - context.loop.now(), Duration{}))) {
+      return call->send_error({"catching_up",
+                               "the move is made, and shows once the rows before it are fetched; "
+                               "send the call again"});
+    }
     return context.wallet.follower().when_reached(
         state.position + 1, context.lifetime.guard([&context, call, move = state.request] {
           reply_with_listing(context, *call, move);
@@ -95,18 +101,26 @@ Result<> play(Context& context, const Call::Ptr& call, Input& body, MakeMove mak
   Input query = query_of(*call);
   const Duration patience = query.has("wait") ? read_wait(query) : kPatience;
   PLEDGER_TRY(query.check());
-  return with_fresh_seal(context, call, [=, &context](const SealView& head) -> Result<> {
+  const Instant until = context.loop.now() + patience;
+  const auto enter = [=, &context](const SealView& head) -> Result<> {
     const Result<wallet::Request> move = make_move(head);
     PLEDGER_TRY(move);
     const auto earlier = find_answer(context, name_of(*move));
     PLEDGER_TRY(earlier);
     const bool try_again = retry.is_asked && retry.starts_afresh(context, *earlier);
     Result<> entered = enter_and_wait(context, *call, *move, try_again, patience,
-                                      std::bind_front(answer_move, std::ref(context), call));
+                                      std::bind_front(answer_move, std::ref(context), call, until));
     if (entered || entered.error().code != "no_change") return entered;
     reply_with_listing(context, *call, *move);
     return {};
-  });
+  };
+  // A request waits for the mail by itself. Only an error must not rest on old books.
+  const wallet::Follower& follower = context.wallet.follower();
+  if (context.wallet.ready() && follower.progress().waiting_rows > 0) {
+    if (enter(*follower.head())) return {};
+    if (does_mail_outlast(context, patience)) PLEDGER_TRY(check_fresh(context, *call));
+  }
+  return with_fresh_seal(context, call, enter);
 }
 
 // An award goes to the bank's present key, so a wallet with an earlier one would say that it lost.

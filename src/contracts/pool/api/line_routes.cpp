@@ -117,7 +117,10 @@ Result<> enter_pair(Context& context, const Call::Ptr& call, const DrawAndPay& a
     send_pair(context, *call, {wallet::Novelty::repeat, **draw}, std::nullopt);
     return {};
   }
-  if (const auto why = is_new_pay ? why_not_taken(engine, asked.pay) : std::nullopt) {
+  // Unread mail may widen the line. If the call cannot wait for that, the judge decides.
+  const bool is_checked =
+      is_new_pay && (call->has_fresh_books || !does_mail_outlast(context, asked.wait));
+  if (const auto why = is_checked ? why_not_taken(engine, asked.pay) : std::nullopt) {
     return fail("over_line", *why);
   }
   return enter_and_wait(

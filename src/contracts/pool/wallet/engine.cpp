@@ -96,6 +96,7 @@ judging::Cents Engine::sealed(judging::Counter counter) const {
 Result<> Engine::open(wallet::Host& host) {
   host_ = &host;
   PLEDGER_TRY(open_.emplace(host, judge_, planner_).uploads().load());
+  planner_.set_mail(mail_.emplace(host, judge_, *open_));
   viewing_key_ = notes::viewing_key(host.key());
   tidy_later();
   PLEDGER_TRY(book_.emplace(host.store()).load());
@@ -123,7 +124,10 @@ Result<> Engine::check(const wallet::SealView& head, const notes::Member& self,
   return is_answer(from_wallet(request.operation)) ? check_answer(book(), request) : Result<>();
 }
 
-void Engine::on_entered(const wallet::RecordView& record) { open_->on_entered(record); }
+void Engine::on_entered(const wallet::RecordView& record) {
+  open_->on_entered(record);
+  mail_->on_entered(*record);
+}
 
 void Engine::on_settled(const wallet::RequestRecord& record) {
   if (record.saved.rank) completing_->on_settled(*record.saved.rank);

@@ -14,6 +14,7 @@
 #include "contracts/pool/wallet/pairs.h"
 #include "contracts/pool/wallet/plan/planner.h"
 #include "contracts/pool/wallet/returned_cash.h"
+#include "contracts/pool/wallet/unread_mail.h"
 #include "wallet/wallet.h"
 
 namespace pledger::pool {
@@ -99,7 +100,6 @@ class Engine final : public wallet::Contract {
       const wallet::Request& request) const override;
   std::optional<ledger::Position> position_answered(const wallet::Request& request) const override;
   bool has_duties() const override;
-  bool drafts_ahead_of_mail() const override;
   std::optional<wallet::Draft> next(const wallet::SealView& head) override {
     return next_or_replace(head, {});
   }
@@ -145,6 +145,7 @@ class Engine final : public wallet::Contract {
   mutable judging::Judge judge_{std::bind_front(&Engine::sealed, this)};
   plan::Planner planner_;
   std::optional<OpenRequests> open_;
+  std::optional<UnreadMail> mail_;
   std::optional<Completing> completing_;
   State::Ptr judged_under_;
   bool were_loans_behind_ = false;

@@ -12,19 +12,17 @@ using plan::Job;
 using plan::Piece;
 using wallet::Review;
 
-// The judge goes by the head's terms, and a proof by the tip's.
-bool Engine::drafts_ahead_of_mail() const {
-  const wallet::Follower& follower = host_->follower();
-  return state_of(*follower.head())->terms() == state_of(*follower.tip())->terms();
-}
-
 std::optional<wallet::Draft> Engine::next_or_replace(const wallet::SealView& head,
                                                      std::span<const wallet::Draft::Id> young) {
+  // The judge goes by the head's terms, and a proof by the tip's.
+  if (host_->awaits_mail() &&
+      state_of(*host_->follower().head())->terms() != state_of(head)->terms()) {
+    return std::nullopt;
+  }
   if (std::exchange(judged_under_, state_of(head)) != state_of(head)) judge_.on_books_changed();
   if (std::exchange(were_loans_behind_, lending_->are_loans_behind())) judge_.on_books_changed();
   planner_.set_anchor(head.anchor());
   planner_.set_reserve(book().reserve().cash);
-  planner_.hold_refusals(host_->awaits_mail());
   std::vector<plan::JobId> young_jobs;
   for (const wallet::Draft::Id draft : young) young_jobs.push_back({draft});
 

@@ -194,6 +194,11 @@ Result<> deny_only_on_fresh_books(Context& context, const Call::Ptr& call,
   return {};
 }
 
+bool does_mail_outlast(const Context& context, Duration wait) {
+  constexpr std::chrono::seconds kGrace{2};
+  return time_to_fetch(context.wallet.follower().progress().waiting_rows) > wait + kGrace;
+}
+
 Result<wallet::SharedSeal> current_seal(const Context& context) {
   if (context.wallet.is_open()) return context.wallet.follower().head();
   return fail(why_behind(context));

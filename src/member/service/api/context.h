@@ -147,6 +147,9 @@ Result<> denying(Context& context, const Call::Ptr& call) {
                                   [&context, call] { return kHandler(context, call); });
 }
 
+// Whether a light wallet needs clearly longer than `wait` to fetch the rows that it knows of.
+bool does_mail_outlast(const Context& context, Duration wait);
+
 // The newest seal. Fails likewise until the wallet is open.
 Result<wallet::SharedSeal> current_seal(const Context& context);
 

@@ -112,9 +112,16 @@ std::optional<ledger::Position> Slots::due_errand() {
   }
   if (!first.empty()) return any_of(first);
   if (others.empty()) return std::nullopt;
-  if (others.front() > last_of_batch_)
-    last_of_batch_ = others[std::min(others.size(), kLargestBatch) - 1];
-  others.erase(std::ranges::upper_bound(others, last_of_batch_), others.end());
+  if (others.front() > last_of_batch_) {
+    if (others.front() < needed_end_)
+      others.erase(std::ranges::lower_bound(others, needed_end_), others.end());
+    last_of_batch_before_ =
+        std::exchange(last_of_batch_, others[std::min(others.size(), kLargestBatch) - 1]);
+  }
+  // The last fetches of a batch may fail once the next has begun.
+  const ledger::Position last =
+      others.front() <= last_of_batch_before_ ? last_of_batch_before_ : last_of_batch_;
+  others.erase(std::ranges::upper_bound(others, last), others.end());
   return any_of(others);
 }
 

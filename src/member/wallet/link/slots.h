@@ -29,6 +29,9 @@ class Slots {
   // For a wallet that has just started, and so may lack some of its own transactions.
   void hurry();
   void want(ledger::Position position, bool goes_first);
+  // The next batch leaves out the rows from `end` on. Only the last call counts, or frequent
+  // requests would have the rows fetched in order.
+  void need_before(ledger::Position end) { needed_end_ = end; }
   void forget(ledger::Position first, ledger::Position end);
 
   // The oldest position that validators say they serve. One of them cannot raise it.
@@ -74,6 +77,8 @@ class Slots {
   std::optional<ledger::Position> end_at_last_slot_;
   std::map<ledger::Position, Errand> errands_;
   ledger::Position last_of_batch_ = 0;
+  ledger::Position last_of_batch_before_ = 0;
+  ledger::Position needed_end_ = 0;
   std::map<uint32_t, Failures> failures_;  // By validator.
   std::vector<Silences> silences_;         // By route.
   Hearsay<ledger::Position> served_from_;

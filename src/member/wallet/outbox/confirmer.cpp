@@ -27,6 +27,7 @@ std::optional<protocol::Confirm> Confirmer::next() {
 }
 
 Duration Confirmer::on_answer(const protocol::Reply& reply) {
+  follower_.need_mail_before(reply.receipt.position);
   for (Task& task : std::exchange(asked_for_, {}))
     follower_.when_reached(reply.receipt.position, std::move(task));
   // Most pauses end with no call wanted, so only a wanted one sets a timer.

@@ -84,17 +84,16 @@ void Outbox::on_tip() {
   if (was_unsettled_ || !attempts_.empty()) wake();
 }
 
-// Refusals wait only for the rows that were known when the wait began, or a flood would starve
-// them.
-void Outbox::note_mail() {
-  was_unsettled_ = !is_settled();
-  if (!awaited_seal_) awaited_seal_ = parts_.follower.tip()->header.number;
-  if (*awaited_seal_ <= parts_.follower.head()->header.number || is_settled())
-    awaited_seal_.reset();
+// A hint does not say whether its row is a cut, so every request waits for the rows that are known.
+void Outbox::on_entered(RequestRecord& record) {
+  if (!awaits_mail()) return;
+  record.mail_end = parts_.follower.tip()->header.end;
+  if (record.second) record.second->mail_end = record.mail_end;
+  parts_.follower.need_mail_before(record.mail_end);
 }
 
 void Outbox::dispatch() {
-  note_mail();
+  was_unsettled_ = awaits_mail();
   for (const Id id : std::exchange(in_review_, {})) review(attempts_.at(id));
   tend_parked();
   Loop& loop = parts_.ports.loop;
@@ -123,7 +122,6 @@ bool Outbox::start_next() {
   is_drafting_ = true;
   for (size_t asked = 0; asked < parts_.contracts.size() && !draft; ++asked) {
     Contract& contract = *parts_.contracts[next_contract_++ % parts_.contracts.size()];
-    if (!is_settled() && !contract.drafts_ahead_of_mail()) continue;
     draft = contract.next_or_replace(head, young_drafts(contract));
     if (draft) begin(contract, *draft, head, core);
   }
@@ -271,9 +269,17 @@ void Outbox::review(Attempt& attempt) {
       return drop(attempt.id);
     case Review::wait:
       // Held until the mail is in, it would name an older root than others, and so show the mail.
-      if (!is_settled()) return drop(attempt.id);
+      if (awaits_mail() && !follows_one_under_way(attempt)) return drop(attempt.id);
       in_review_.insert(attempt.id);
   }
+}
+
+// It may then wait only for that one's receipt, which no mail delays.
+bool Outbox::follows_one_under_way(const Attempt& attempt) const {
+  return std::any_of(attempts_.begin(), attempts_.find(attempt.id), [](const auto& earlier) {
+    const Stage stage = earlier.second.stage;
+    return stage == Stage::building || stage == Stage::proving || stage == Stage::sent;
+  });
 }
 
 void Outbox::send(Attempt& attempt) {

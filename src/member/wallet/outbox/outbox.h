@@ -43,7 +43,9 @@ class Outbox {
   void wake();
   // See FollowerPorts::on_tip.
   void on_tip();
-  bool awaits_mail() const { return awaited_seal_.has_value(); }
+  // Fixes the mail that the request waits for.
+  void on_entered(RequestRecord& record);
+  bool awaits_mail() const { return parts_.follower.head() != parts_.follower.tip(); }
   bool is_ledger_busy() const { return pacer_.is_busy(conditions()); }
   void confirm(Task task);
   HintTurn take_turn(std::optional<MemberId> counterparty);
@@ -93,8 +95,6 @@ class Outbox {
   auto with_attempt(Id id, Step step);
 
   Pacer::Conditions conditions() const;
-  bool is_settled() const { return parts_.follower.head() == parts_.follower.tip(); }
-  void note_mail();
   void dispatch();
   bool start_next();
   void tend_parked();
@@ -105,6 +105,7 @@ class Outbox {
   void prove(Attempt& attempt, Built built, Proving::Core core);
   void free_prover(Proving::Core core);
   void review(Attempt& attempt);
+  bool follows_one_under_way(const Attempt& attempt) const;
   void send(Attempt& attempt);
   void on_reply(Attempt& attempt, const protocol::Reply& reply);
   void on_path(Attempt& attempt, ledger::Position position,
@@ -138,7 +139,6 @@ class Outbox {
   bool is_resuming_ = false;  // Until the first dispatch, if requests were pending at the start.
   bool will_dispatch_ = false;
   bool was_unsettled_ = false;  // At the last dispatch.
-  std::optional<ledger::SealNumber> awaited_seal_;
   ledger::Position committed_end_ = 0;
   std::optional<Error> fault_;
   Alarm alarm_{parts_.ports.loop, [this] { dispatch(); }};

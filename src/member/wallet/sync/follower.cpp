@@ -42,6 +42,7 @@ class FeedFollower final : public Follower {
 
   const SharedSeal& tip() const override { return applier_.tip(); }
   bool may_name_tip() const override { return source_->may_name_tip(); }
+  void need_mail_before(ledger::Position end) override { source_->need_mail_before(end); }
   void on_placed(const FoundRow& row) override { source_->on_placed(row); }
   std::map<notes::MemberId, size_t> waiting_rows_by_sender() const override {
     return source_->waiting_rows_by_sender();

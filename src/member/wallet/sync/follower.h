@@ -115,6 +115,8 @@ class Follower {
   virtual bool may_name_tip() const { return true; }
   // A validator says where one of the listeners' transactions is. That may spare a slot.
   virtual void on_placed(const FoundRow& /*row*/) {}
+  // A request waits for the rows before `end`. See Slots::need_before.
+  virtual void need_mail_before(ledger::Position /*end*/) {}
   virtual std::map<notes::MemberId, size_t> waiting_rows_by_sender() const { return {}; }
 
   // Starts keeping the path of a finding in the seal at hand. Only from `on_seal`.

@@ -33,10 +33,12 @@ void FreshSeal::poll(std::list<Wait>::iterator wait) {
     return loop_.after(kPollGap, lifetime_.guard([this, wait] { poll(wait); }));
   }
   Callback<Result<uint64_t>> done = std::move(wait->done);
+  const bool awaits_mail = wait->wanted != 0 && follower_.progress().waiting_rows > 0;
   waits_.erase(wait);
   // Each seal is dated at least a millisecond after the one before.
   if (has_come) return done(head->header.unix_time_ms + 1);
-  done(fail("catching_up", "the ledger is out of reach; try again"));
+  done(fail("catching_up", awaits_mail ? "rows for this party wait to be fetched; try again"
+                                       : "the ledger is out of reach; try again"));
 }
 
 }  // namespace pledger::wallet

@@ -40,6 +40,7 @@ class LightSource final : public SealSource {
     has_caught_up_ = true;
     present().on_caught_up();
   }
+  void need_mail_before(ledger::Position end) override { present().need_mail_before(end); }
   void on_placed(const FoundRow& row) override { present().on_placed(row); }
   bool may_name_tip() const override { return present().may_name_tip(); }
   void add_to(Progress& progress) const override { present().add_to(progress); }

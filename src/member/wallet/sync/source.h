@@ -41,6 +41,7 @@ class SealSource {
   // As Follower's, for a source that reads ahead of the applier.
   virtual bool may_name_tip() const { return true; }
   virtual void on_placed(const FoundRow& /*row*/) {}
+  virtual void need_mail_before(ledger::Position /*end*/) {}
   virtual std::map<notes::MemberId, size_t> waiting_rows_by_sender() const { return {}; }
 };
 

@@ -15,6 +15,7 @@ class SummarySource final : public SealSource {
 
   void start() override;
   void stop() override { is_stopped_ = true; }
+  void need_mail_before(ledger::Position end) override { slots_.need_before(end); }
   void on_placed(const FoundRow& row) override;
   bool may_name_tip() const override { return unsettled_.may_name_tip(); }
   void add_to(Progress& progress) const override;

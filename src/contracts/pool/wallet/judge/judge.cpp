@@ -157,6 +157,16 @@ void Judge::on_confirmed(JobId id) {
   fix_lacks();
 }
 
+void Judge::on_known_through(uint64_t arrival) {
+  docket_.on_known_through(arrival);
+  fix_lacks();
+}
+
+void Judge::confirm_if_known(JobId id) {
+  if (const auto found = jobs_.find(id); found != jobs_.end())
+    found->second.is_confirmed |= found->second.last_arrival <= docket_.known_through();
+}
+
 // A later job that has been sent cannot be called back, so it counts as an earlier one.
 Review Judge::review(JobId id, Stake stake) const {
   stake.bounds.ceiling += gains_after(id, stake);

@@ -163,7 +163,7 @@ LoanBook::Completion Lending::complete(const wallet::RequestState& payback,
 void Lending::set_repays_unasked(bool does) {
   if (does == repays_unasked()) return;
   if (does) {
-    repays_from_ = host_.follower().head()->header.end;
+    repays_from_ = host_.follower().tip()->header.end;  // Unread mail came before the choice.
     host_.store().put(kRepaysFromTable, {}, encode(*repays_from_));
   } else {
     repays_from_.reset();

@@ -66,27 +66,44 @@ void Planner::fail(JobId id) {
   if (jobs_.contains(id)) failed_.push_back(id);
 }
 
-Review Planner::review(JobId id) {
+Review Planner::judged(JobId id) {
+  if (is_mail_unread()) judge_.confirm_if_known(id);
   Review review = judge_.review(id);
   if (review == Review::send && completer_ != nullptr)
     review = completer_->review(jobs_.at(id), jobs_);
+  return review;
+}
+
+Review Planner::review(JobId id) {
+  const Review review = judged(id);
   review == Review::wait ? void(held_back_.insert(id)) : void(held_back_.erase(id));
   if (review == Review::send) judge_.on_sent(id);
   if (review == Review::drop) forget(id);
   return review;
 }
 
-std::optional<Job> Planner::next(const notes::Registry& registry, size_t cores,
-                                 std::span<const JobId> young) {
-  while (!failed_.empty()) {
-    const JobId id = failed_.front();
-    failed_.pop_front();
+// While mail is unread, a proof that had to wait would only be dropped again.
+std::optional<Job> Planner::failed_job() {
+  for (auto next = failed_.begin(); next != failed_.end();) {
+    const JobId id = *next;
+    if (is_mail_unread() && judged(id) == Review::wait) {
+      ++next;
+      continue;
+    }
+    failed_.erase(next);
     if (judge_.review(id) != Review::drop) {
       jobs_.at(id).anchor = anchor_.seal;
       return jobs_.at(id);
     }
     forget(id);
+    next = failed_.begin();  // Those that waited for it are lost too.
   }
+  return std::nullopt;
+}
+
+std::optional<Job> Planner::next(const notes::Registry& registry, size_t cores,
+                                 std::span<const JobId> young) {
+  if (std::optional<Job> again = failed_job()) return again;
   has_stuck_ = is_unfinished_ = false;
   full_jobs_left_ = requests_stuck_ = 0;
   if (judge_.docket().waiting() == 0) return std::nullopt;
@@ -232,7 +249,7 @@ Choice Planner::compose(const Capacity& capacity, size_t cores, std::span<const 
   const std::vector<MemberId> out_of_reach = out_of_hints(without);
   const auto is_ordinary = [&](const Run::Offer& offer) {
     if (std::ranges::count(out_of_reach, offer.want->request.to) > 0) return false;
-    if (holds_refusals_ && offer.outcome != Outcome::committed) return false;
+    if (mail_ != nullptr && mail_->holds_up(offer.want->rank)) return false;
     return !commits(offer, Operation::return_payment) && note_for(offer) == nullptr;
   };
   Choice choice =

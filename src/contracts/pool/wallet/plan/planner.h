@@ -41,13 +41,24 @@ class Completer {
   virtual Review review(const Job& job, const Jobs& in_flight) = 0;
 };
 
+// The rows that a light wallet knows of, and has yet to read.
+class Mail {
+ public:
+  virtual ~Mail() = default;
+
+  virtual bool is_unread() const = 0;
+  // Whether some came before this request. Any of them may be a grant for it, or a cut.
+  virtual bool holds_up(Rank rank) const = 0;
+};
+
 // It tells the judge of each job's start and end.
 class Planner {
  public:
   explicit Planner(judging::Judge& judge, size_t most_requests = kMaxRequestsPerTx)
       : judge_(judge), most_requests_(most_requests) {}
 
-  // It must outlive the planner's use.
+  // These must outlive the planner's use.
+  void set_mail(const Mail& mail) { mail_ = &mail; }
   void set_completer(Completer& completer) { completer_ = &completer; }
 
   // What a seal holds. A job whose transaction it is must be finished first. Any other job that
@@ -58,8 +69,6 @@ class Planner {
   void settle(Rank rank);
   // The cash that only the returns of payments may spend.
   void set_reserve(Amount cash) { reserved_cash_ = cash; }
-  // Meanwhile no refusal goes into a job. What may cover the request is about to be read.
-  void hold_refusals(bool holds) { holds_refusals_ = holds; }
   // What the next jobs are proved against.
   void set_anchor(const ledger::Footing& anchor) { anchor_ = anchor; }
   // Idle merges leave notes for so many jobs at once. Keep the figure across restarts.
@@ -89,6 +98,9 @@ class Planner {
   void fail(JobId id);
 
  private:
+  bool is_mail_unread() const { return mail_ != nullptr && mail_->is_unread(); }
+  Review judged(JobId id);
+  std::optional<Job> failed_job();
   size_t full_jobs_waiting() const;
   std::vector<MemberId> out_of_hints(std::span<const JobId> without) const;
   bool is_set_aside(const Piece& piece) const;
@@ -109,6 +121,7 @@ class Planner {
 
   judging::Judge& judge_;
   Completer* completer_ = nullptr;
+  const Mail* mail_ = nullptr;
   size_t most_requests_;
   ledger::Footing anchor_;
   Till till_;
@@ -125,7 +138,6 @@ class Planner {
   std::optional<uint64_t> calls_until_chosen_;  // Of `tidy`.
   bool has_stuck_ = false;                      // The last call of `next` lacked notes.
   bool is_unfinished_ = false;
-  bool holds_refusals_ = false;
   bool has_just_merged_ = false;
   bool has_just_given_back_ = false;
   bool is_merging_ = false;  // `tidy` has begun, and has more to do.
