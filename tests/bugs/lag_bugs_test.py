@@ -1,4 +1,4 @@
-"""Open bugs of light wallets, relays and provers that fall behind."""
+"""Bugs of light wallets, relays and provers that fall behind."""
 
 import os
 import sys
@@ -17,13 +17,19 @@ def start_light(stage: Stage) -> None:
     stage.firm.await_light()
 
 
-def keep_mail_waiting(stage: Stage, seconds: int) -> None:
-    """About a dozen rows wait throughout, which take a light wallet some eight seconds."""
-    bank, firm, end = stage.bank, stage.firm, time.monotonic() + seconds
-    while time.monotonic() < end:
-        if firm.metric("waiting_rows") < 12:
-            bank.send_rows(1)
-        time.sleep(0.1)
+def send_last_row(stage: Stage, operation: str, amount: str) -> None:
+    """The light wallet then has the row's hint, which comes from the same relay as the bank's."""
+    stage.bank.commit(operation, "LAST", amount, FIRM)
+    stage.bank.catch_up()
+    time.sleep(5)
+
+
+def keep_mail_waiting(stage: Stage) -> bool:
+    """Sends rows unless a dozen wait, and says whether they do."""
+    is_enough = stage.firm.metric("waiting_rows") >= 12
+    if not is_enough:
+        stage.bank.send_rows(3)
+    return is_enough
 
 
 class Bugs(unittest.TestCase):
@@ -31,11 +37,9 @@ class Bugs(unittest.TestCase):
     def test_LAG_2_a_light_wallet_does_not_draw_on_a_limit_that_was_cut(self, stage: Stage) -> None:
         start_light(stage)
         stage.bank.send_rows(50)
-        stage.bank.commit("cut", "CUT-ALL", "1000050", FIRM)
-        time.sleep(8)
-        draw = stage.firm.enter("draw", "INV-1", "100000")
-        with known_bug("LAG-2"):
-            self.assertNotEqual(draw["status"], "committed")
+        send_last_row(stage, "cut", "1000050")
+        need(lambda: stage.firm.enter("draw", "INV-1", "100000")["status"] != "pending", "the draw")
+        self.assertEqual(stage.firm.enter("draw", "INV-1", "100000")["status"], "refused")
 
     @staged("--light")
     def test_LAG_3_a_pledge_waits_only_for_the_mail_before_it(self, stage: Stage) -> None:
@@ -43,12 +47,20 @@ class Bugs(unittest.TestCase):
         firm = stage.firm
         stage.enact("deploy", "pledge/2")
         need(lambda: "pledge/2" in firm("showGovernance")["contracts"], "the contract")
-        keep_mail_waiting(stage, 3)
-        firm.enter("pledge", "INV-9", "80000", BANK, wait=0)
-        keep_mail_waiting(stage, 30)
-        pledge = firm("showRequest", operation="pledge", ref="INV-9")
-        with known_bug("LAG-3"):
-            self.assertEqual(pledge["status"], "committed")
+        need(lambda: keep_mail_waiting(stage), "a backlog")
+        need(lambda: keep_mail_waiting(stage)
+             and firm.enter("pledge", "INV-9", "80000", BANK, wait=0)["status"] == "committed",
+             "the pledge")
+
+    @staged("--light")
+    def test_LAG_3_a_pair_behind_mail_is_proved_at_most_twice(self, stage: Stage) -> None:
+        start_light(stage)
+        firm = stage.firm
+        need(lambda: keep_mail_waiting(stage), "a backlog")
+        pair = {"ref": "INV-2", "amount": "10", "counterparty": BANK}
+        need(lambda: keep_mail_waiting(stage)
+             and firm("drawAndPay", pair, wait=0)["pay"]["status"] == "committed", "the pair")
+        self.assertLessEqual(firm.metric("proofs_again_total"), 1)
 
     @staged()
     def test_LAG_4_a_wallet_on_a_busy_core_slows_down_in_proportion(self, stage: Stage) -> None:
@@ -116,10 +128,20 @@ class Bugs(unittest.TestCase):
         stage.enact("deploy", "auction/1")
         need(lambda: "auction/1" in firm("showGovernance")["contracts"], "the contract")
         stage.bank.send_rows(60)
-        began = time.monotonic()
+        rows = firm.metric("waiting_rows")
         firm.refusal("sell", {"invoice": "INV-9", "face_value": "5", "max_bids": 1}, wait=1)
-        with known_bug("LAG-8"):
-            self.assertLess(time.monotonic() - began, 12)
+        self.assertGreater(firm.metric("waiting_rows"), rows - 16, "the call waited for the mail")
+        need(lambda: firm("listAuctions")["auctions"], "the listing")
+
+    @staged("--light")
+    def test_LAG_8_a_pair_that_needs_an_unread_grant_is_entered(self, stage: Stage) -> None:
+        start_light(stage)
+        stage.bank.send_rows(60)
+        send_last_row(stage, "grant", "500")
+        pair = {"ref": "INV-7", "amount": "1000500", "counterparty": BANK}
+        self.assertIn(stage.firm("drawAndPay", pair, wait=1)["status"], ("pending", "final"))
+        need(lambda: stage.firm("drawAndPay", pair, wait=1)["pay"]["status"] == "committed",
+             "the payment")
 
     @staged("--light")
     def test_LAG_9_repaying_unasked_leaves_an_earlier_payback_alone(self, stage: Stage) -> None:
@@ -128,13 +150,11 @@ class Bugs(unittest.TestCase):
         bank.accept(firm.ask_for("INV-7", "10000"))
         firm.catch_up()
         bank.send_rows(40)
-        bank.commit("pay", "WIRE-88", "4000", FIRM)
-        time.sleep(3)
+        send_last_row(stage, "pay", "4000")
         firm("setLoanPolicy", {"repay_unasked": True})
         need(lambda: firm("listPaybacks")["paybacks"], "the mail")
         has_repaid = within(12, lambda: firm("showHistory", operation="repay")["entries"])
-        with known_bug("LAG-9"):
-            self.assertFalse(has_repaid, "it repaid a payback from before the choice")
+        self.assertFalse(has_repaid, "it repaid a payback from before the choice")
 
     @staged(validators=3)
     def test_LAG_10_the_feed_goes_on_at_a_change_after_many_removals(self, stage: Stage) -> None:

@@ -76,7 +76,8 @@ class SimpleContract : public Contract {
   notes::ViewingKey viewing_key_;
   std::map<Ticket, RecordView> waiting_;
   std::map<Draft::Id, Started> started_;
-  // For each request that has been drafted: whether the wallet has read all that had committed then.
+  // For each request that has been drafted: whether the wallet has read all that had committed
+  // then.
   std::map<Ticket, bool> is_confirmed_;
   Draft::Id next_draft_ = 1;
   Lifetime lifetime_;

@@ -70,7 +70,8 @@ void reply_with_listing(const Context& context, Call& call, const wallet::Reques
   call.reply(listing_json(context, auction::find_listing(fields, id_of(lot)).value()));
 }
 
-void answer_move(Context& context, const Call::Ptr& call, Instant until, const wallet::Answer& answer) {
+void answer_move(Context& context, const Call::Ptr& call, Instant until,
+                 const wallet::Answer& answer) {
   const wallet::RequestState& state = answer.state;
   if (answer.is_conflict() || !state.outcome) return reply_with_answer(context, *call, answer);
   if (answer.is_committed() || state.outcome == auction::kMadeBefore) {

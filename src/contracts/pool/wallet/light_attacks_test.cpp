@@ -58,8 +58,16 @@ TEST_F(LightAttack, AFloodAndWithheldFetchesChangeNoRootsAgeNoSlotAndNoRequest) 
     keep_granting(kMill, 15s);
     ASSERT_LT(mill->follower().head()->header.number + 10, ledger.seals().size());
     network.envelopes.clear();
-    const ledger::SealNumber newest = ledger.seals().size();
+    const uint64_t proofs = mill->counters().proofs;
     const SharedTold told = mill.enter(draw(withholds ? "B" : "A", 100));
+    lie_in_fetches(nullptr);
+    for (int rows = 0; !loop.run_until([&] { return mill->counters().proofs > proofs; }, 250ms);) {
+      ASSERT_LT(++rows, 1000);
+      grant(kMill);
+    }
+    const ledger::SealNumber newest = mill->follower().tip()->header.number;
+    ASSERT_GE(newest + 1, ledger.seals().size());  // One may be on its way.
+    ASSERT_LT(mill->follower().head()->header.number + 10, newest);
     keep_granting(kMill, 3s);
     EXPECT_EQ(told->outcome(), Outcome::committed);
     EXPECT_EQ(statements_sent().at(0).anchor.seal, newest);

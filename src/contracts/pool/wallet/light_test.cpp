@@ -59,14 +59,15 @@ TEST_F(LightWallet, ADrawJustAfterItsGrantWaitsForItAndIsProvedOnce) {
   EXPECT_EQ(mill->counters().proofs_again, 0U);
 }
 
-TEST_F(LightWallet, InAFloodCoveredRequestsGoOnAndARefusalStillComes) {
+TEST_F(LightWallet, InAFloodACoveredRequestWaitsForNoLaterRowAndARefusalStillComes) {
   keep_granting(kMill, 3s);
+  const int64_t rows = waiting_rows();
   const SharedTold covered = mill.enter(draw("COVERED", 100));
-  const SharedTold uncovered = mill.enter(draw("TOO MUCH", 1'000'000, "ben"));
-  keep_granting(kMill, 2s);
+  keep_granting(kMill, rows * wallet::Slots::kLongestGap + 2s);
   ASSERT_GT(waiting_rows(), 0U);
   EXPECT_EQ(covered->outcome(), Outcome::committed);
-  EXPECT_LT(covered->wait, 1100ms);
+  const SharedTold uncovered = mill.enter(draw("TOO MUCH", 1'000'000, "ben"));
+  keep_granting(kMill, 2s);
   EXPECT_FALSE(uncovered->final);
   mill.settle();
   EXPECT_EQ(uncovered->outcome(), Outcome::no_room);
@@ -163,7 +164,14 @@ TEST_F(LightWallet, InAFloodOnlyActsThatConcernItHoldProofsBack) {
     return told;
   };
   const auto name_of = [&](MemberId id) { return ledger.state()->registry().find(id)->name; };
-  EXPECT_LT(after_a_flood(consortium::SetSuspended{name_of(consortium::kPress)}, "A").wait, 2s);
+  for (int count = 0; count < 2; ++count) grant(kMill);
+  loop.run_for(100ms);
+  const SharedTold behind_two_rows = mill.enter(draw("A", 1));
+  for (int count = 0; count < 20; ++count) grant(kMill);
+  ledger.enact(consortium::SetSuspended{name_of(consortium::kPress)});
+  catch_up(mill);
+  EXPECT_EQ(behind_two_rows->outcome(), Outcome::committed);
+  EXPECT_LT(behind_two_rows->wait, 2 * wallet::Slots::kLongestGap + 2s);
   EXPECT_EQ(after_a_flood(consortium::SetFrozen{true}, "B").outcome(), Outcome::frozen);
   ledger.enact(consortium::SetFrozen{false});
   EXPECT_EQ(after_a_flood(consortium::SetSuspended{name_of(kMill)}, "D").outcome(),
