@@ -109,6 +109,11 @@ void when_aftermath_is_known(Context& context, const RequestState& state, bool i
   if (operation == Operation::release || is_correction(operation) ||
       engine_of(context).is_payment_to_a_bank(state)) {
     // The request is final whether or not its seal comes in time, and the caller must hear so.
+    constexpr std::chrono::seconds kPatienceForMail{3};
+    if (context.wallet.follower().progress().reached <= state.position &&
+        does_mail_outlast(context, kPatienceForMail)) {
+      return done(Result<>());
+    }
     return context.wallet.when_current(
         [done = std::move(done)](const Result<>&) mutable { done(Result<>()); });
   }

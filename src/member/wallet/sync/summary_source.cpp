@@ -9,6 +9,7 @@ namespace {
 
 // A fetched row is used after a random pause of up to this. Otherwise whatever had waited for it,
 // such as a draw for its grant, would follow the slot by a fixed time that a relay could measure.
+// It shrinks with the gap between slots, so that it always covers the same share of that.
 constexpr Duration kLongestPauseAfterFetch = std::chrono::milliseconds(400);
 // A false receipt may name a position that the ledger never reaches.
 constexpr size_t kMostPlaced = 256;
@@ -89,13 +90,13 @@ void SummarySource::on_row(ledger::Position position, const protocol::Fetched& f
                     fetched.row->detail, fetched.siblings});
     if (parts_.applier.is_from_elsewhere(feed_->certified(), rows.back())) ++rows_from_elsewhere_;
   }
-  pauses_[position] =
-      parts_.ports.loop.start_timer(Duration(crypto::random_below(kLongestPauseAfterFetch.count())),
-                                    [this, position, rows = std::move(rows)]() mutable {
-                                      const auto own_timer = pauses_.extract(position);
-                                      unsettled_.fill(position, std::move(rows));
-                                      settle();
-                                    });
+  const Duration pause(crypto::random_below(kLongestPauseAfterFetch.count()));
+  pauses_[position] = parts_.ports.loop.start_timer(
+      pause / slots_.speedup(), [this, position, rows = std::move(rows)]() mutable {
+        const auto own_timer = pauses_.extract(position);
+        unsettled_.fill(position, std::move(rows));
+        settle();
+      });
 }
 
 void SummarySource::settle() {
