@@ -45,8 +45,6 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [HOST-5: one party used up what a host's members share](bugs/HOST-5-using-up-what-members-share.md) | Fixed in part |
 | [HOST-10: a hosted wallet that wakes in an outage says `ready`](bugs/HOST-10-a-waking-wallet-says-ready-in-an-outage.md) | Open |
 | [HOST-11: dead connections lock a host out of its relays](bugs/HOST-11-dead-connections-lock-a-host-out.md) | Open |
-| [LAG-8: a light wallet behind mail ignores `wait`](bugs/LAG-8-a-light-wallet-ignores-wait.md) | Open |
-| [LAG-9: a light wallet repays a payback from before `repay-unasked on`](bugs/LAG-9-an-earlier-payback-is-repaid-unasked.md) | Open |
 | [LAG-10: the feed stops at a change of voters after many removals](bugs/LAG-10-the-feed-stops-after-many-removals.md) | Open |
 | [LAG-11: a wallet that missed a change of voters hangs after one failed write](bugs/LAG-11-a-hang-after-a-failed-scratch-write.md) | Open |
 | [LAG-13: one false Confirm hangs a starting wallet](bugs/LAG-13-one-false-confirm-hangs-a-wallet.md) | Open |
@@ -190,6 +188,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [short-of-cores](short-of-cores.md) | A slow wallet blames no server for its own delay, and a slow host holds requests back before their proofs | Yes |
 | [renewing-certificates](renewing-certificates.md) | The office signs requests, and prolongs a certificate for whoever shows it | Yes |
 | [light-wallets](light-wallets.md) | A light wallet is a queue in front of the same applier | Yes |
+| [what-a-request-waits-for](what-a-request-waits-for.md) | A light wallet's request waits for the mail that came before it | Yes |
 | [how-fast-slots-go](how-fast-slots-go.md) | A light wallet fetches faster after an absence, and on a ledger that is busy for its size | Yes |
 | [joining-by-a-link](joining-by-a-link.md) | Joining by a link, and certificates that renew themselves | Yes |
 | [wallet-group](wallet-group.md) | Three machines replicate the store's writes, and a takeover is a restart | Yes |
@@ -383,6 +382,9 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [HOST-3: a host reported backups that were not there](bugs/HOST-3-backups-that-were-not-there.md) | Fixed |
 | [HOST-4: a host called sound stores damaged](bugs/HOST-4-sound-stores-were-called-damaged.md) | Fixed |
 | [LAG-1: steady mail kept a light wallet from locking itself](bugs/LAG-1-mail-kept-a-light-wallet-from-locking.md) | Fixed |
+| [LAG-2: a light wallet drew on a limit that had been cut](bugs/LAG-2-a-light-wallet-drew-on-a-cut-limit.md) | Fixed |
+| [LAG-8: a light wallet behind mail ignores `wait`](bugs/LAG-8-a-light-wallet-ignores-wait.md) | Fixed |
+| [LAG-9: a light wallet repays a payback from before `repay-unasked on`](bugs/LAG-9-an-earlier-payback-is-repaid-unasked.md) | Fixed |
 | [LAG-12: a group's leader whose store could not be read held calls without end](bugs/LAG-12-a-leader-with-an-unreadable-store-held-calls.md) | Fixed |
 | [LOAD-3: other programs could starve a validator's verifiers](bugs/LOAD-3-starved-verifiers.md) | Fixed |
 | [LOSS-1: a wallet acknowledged requests while every sync failed](bugs/LOSS-1-failed-syncs.md) | Fixed |
