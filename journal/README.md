@@ -36,15 +36,18 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [COPY-7: a backup of another ledger passes its check](bugs/COPY-7-a-backup-of-another-ledger-passes.md) | Open |
 | [COPY-8: an upgraded store gives other outcomes than one from the seed](bugs/COPY-8-upgraded-stores-give-other-outcomes.md) | Open |
 | [COPY-9: a wallet from a seed with a past may not count as restored](bugs/COPY-9-a-rebuilt-wallet-may-not-count-as-restored.md) | Open |
+| [COPY-10: one backup by hand lets an old image remove the good backups](bugs/COPY-10-a-backup-by-hand-lets-an-image-in.md) | Open |
 | [EPOCH-1: a stale act halted a working ledger and dropped certified seals](bugs/EPOCH-1-a-stale-act-dropped-certified-seals.md) | Fixed in part |
 | [EPOCH-3: a clerk was told twice to wire, and a refused draw committed](bugs/EPOCH-3-wired-twice-and-refusals-that-committed.md) | Fixed in part |
 | [EPOCH-5: a wallet erased its notes to read a history that was gone](bugs/EPOCH-5-notes-erased-for-a-history-that-is-gone.md) | Fixed in part |
 | [EPOCH-7: a recovery with seven blank disks of nine may not commit](bugs/EPOCH-7-a-recovery-with-seven-blank-disks-stalls.md) | Open |
 | [EPOCH-9: a repeat that names a loan by its old id is told that nothing was entered](bugs/EPOCH-9-a-repeat-names-a-loan-by-its-old-id.md) | Open |
+| [EPOCH-10: a lost loan is judged by a later day](bugs/EPOCH-10-a-lost-loan-is-judged-by-a-later-day.md) | Open |
 | [GUARD-6: a replaced key showed later bids and pledges](bugs/GUARD-6-what-a-replaced-key-shows.md) | Fixed under `pledge/2` |
 | [HOST-5: one party used up what a host's members share](bugs/HOST-5-using-up-what-members-share.md) | Fixed in part |
 | [HOST-10: a hosted wallet that wakes in an outage says `ready`](bugs/HOST-10-a-waking-wallet-says-ready-in-an-outage.md) | Open |
 | [HOST-11: dead connections lock a host out of its relays](bugs/HOST-11-dead-connections-lock-a-host-out.md) | Open |
+| [HOST-12: an old image of a host rewrites the list of members in its backups](bugs/HOST-12-an-old-image-rewrites-the-members-in-the-backups.md) | Open |
 | [LAG-10: the feed stops at a change of voters after many removals](bugs/LAG-10-the-feed-stops-after-many-removals.md) | Open |
 | [LAG-11: a wallet that missed a change of voters hangs after one failed write](bugs/LAG-11-a-hang-after-a-failed-scratch-write.md) | Open |
 | [LAG-13: one false Confirm hangs a starting wallet](bugs/LAG-13-one-false-confirm-hangs-a-wallet.md) | Open |
@@ -63,6 +66,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [TEST-4: checks that could fail for the wrong reason](bugs/TEST-4-fragile-checks.md) | Fixed in part |
 | [TEST-10: no test held the guard that a group's new leader applies its log before it serves](bugs/TEST-10-a-guard-that-no-test-held.md) | Fixed in part |
 | [TOOL-3: a bar missed a name, and a locked bank kept its vote](bugs/TOOL-3-bars-and-locks-that-missed.md) | Fixed in part |
+| [TOOL-12: this release's command cannot confirm a restore at a wallet of 0.5](bugs/TOOL-12-a-new-command-cannot-confirm-an-old-wallets-restore.md) | Open |
 | [WIRE-16: an acceptance committed after its own wallet's stop was answered](bugs/WIRE-16-acceptance-after-the-stop.md) | Fixed, but for a race with what has been sent |
 
 ## The ledger and its contracts
