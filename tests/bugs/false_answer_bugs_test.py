@@ -82,6 +82,32 @@ class Bugs(unittest.TestCase):
         with known_bug("PEER-8"):
             self.assertEqual([step.stdout for step in steps if step.returncode != 0], [])
 
+    @staged(validators=6)
+    def test_PEER_9_one_false_log_drops_nothing_that_sound_disks_hold(self, stage: Stage) -> None:
+        stage.start_all()
+        stage.await_status("--may-fail=2")
+        drafter, *_, liar = survivors = stage.validators[:4]
+        for index in range(3):  # The last then waits for its seal.
+            stage.firm.commit("draw", f"INV-{index}", "1")
+            stage.firm.catch_up()
+        term = stage.status_of(drafter)["term"]
+        stage.firm.commit("draw", "LAST", "1000")
+        time.sleep(0.03)
+        stage.kill(*stage.validators)
+        # Its entries do nothing, and the last is of a term that never was.
+        entries = b"".join(struct.pack("<QB", one, 0) for one in [term] * 999 + [term + 99])
+        log = struct.pack("<BI?IQQI", 2, 0, False, 0, 0, 0, 1000) + entries + number(0, 4)
+        front = false_front(stage, liar, lambda path, _, forward: (
+            Reply(200, body=log) if path == "/v1/testimony" else forward()))
+        stage.status_file.write_text(
+            stage.status_file.read_text().replace(stage.addresses[3], front))
+        time.sleep(1)
+        stage.recover(survivors)
+        need(lambda: stage.firm("showRecovery")["epoch"] == 1, "the wallet to learn of the act")
+        stage.firm.await_readiness("ready", "recovered")
+        with known_bug("PEER-9"):
+            self.assertEqual(stage.firm.readiness(), "ready", stage.firm("showRecovery"))
+
     @staged(validators=3)
     def test_LAG_13_a_wallet_gets_over_one_false_confirm(self, stage: Stage) -> None:
         liar, may_lie = stage.validators[0], threading.Event()
