@@ -510,7 +510,7 @@ paths:
                       properties:
                         time: *time
                         entry: {enum: [grant, release, payment, payout, return, payback, stop, resume, cut, write-off,
-                                       terms, extension, reversal, cancellation, write-back, refund, set-off]}
+                                       terms, extension, reversal, cancellation, write-back, refund, set-off, credit]}
                         ref: &text-or-null {type: [string, "null"]}
                         id: {type: [string, "null"], description: Of the payment or the payback.}
                         amount: {$ref: "#/components/schemas/Amount"}

@@ -100,7 +100,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [pieces-for-a-rush](pieces-for-a-rush.md) | Change is cut into equal pieces, so one turnaround supplies every core, and a backlog starts at once | Yes |
 | [many-requests-in-a-call](many-requests-in-a-call.md) | One call enters up to 1,000 requests, and streams a line for each answer | Yes |
 | [spending-unsealed-change](spending-unsealed-change.md) | Not built: no design is both private and honest on a mock prover | Yes |
-| [wires-in-their-turn](wires-in-their-turn.md) | Wires are split in their turn | Yes |
+| [wires-in-their-turn](wires-in-their-turn.md) | Wires are split in their turn | Yes, but acceptances now take serials, and a late payback may be booked by a new rule |
 
 ## Governance
 

@@ -6,14 +6,16 @@
 
 **Cause.** Each copy checked the line alone, and their transactions conflicted only if they happened to share a note.
 
-**Fix.** Each transaction with a payback, a reversal, a cancellation or an extension takes its line's next *serial*, which is a request key. Only one of two commits, and the other copy judges again. See [the decision](../wires-in-their-turn.md).
+**Fix.** Each transaction with an acceptance, a payback, a reversal, a cancellation or an extension takes its line's next *serial*, which is a request key. Only one of two commits, and the other copy judges again. See [the decision](../wires-in-their-turn.md).
 
-**Cost.** One of a transaction's 64 keys. Such transactions on one line are sent one commit after another, whoever entered them. A copy may wait for as long as the other has a stream of them on that line.
+**Cost.** One of a transaction's 64 keys. Such transactions on one line are sent one commit after another, whoever entered them.
 A copy of 0.5 takes no serial, and shows each of the other's as a withdrawn `return-release`.
 
-**Left.** Acceptances take no serial. If one copy accepts a loan that is next to be paid just as another's wire is sent, the wire is split without that loan. No charge is taken twice, and the line is not overpaid.
+**Acceptances** took no serial at first, so one could overtake another copy's wire, which was then split without that loan. The fear was that each serial would wait for a seal, since only a seal confirms an acceptance.
+The next serial now goes on the acceptance's receipt, as it does on a payback's. The clerk's answer still waits for the seal. One run of `bench/one-machine paybacks` before and one after, on a loaded machine, had a p99 of 1.66 s and 1.27 s, so no cost showed.
+A serial only for an acceptance that jumps the queue of loans was reasoned through. It misses a loan that the accepting copy has not read yet.
 
-**Test.** `Loans.TwoCopiesCannotPayBackMoreThanWasLent` fails on 0.5. `loan_sim` races two copies' wires and corrections.
+**Test.** `Loans.TwoCopiesCannotPayBackMoreThanWasLent` fails on 0.5. `loan_sim` races two copies' acceptances, wires and corrections.
 
 **The tester of the fix** ran streams of wires, reversals and acceptances at two copies, and with kills at a group and at a light wallet. Both sides, and a borrower on 0.5, agreed to the cent with a sum of what was wired. A busy copy [starves the other](BOOK-3-a-busy-copy-starves-another.md).
 
@@ -21,4 +23,4 @@ Serials also reached disclosed statements. A copy that was upgraded after anothe
 Release 0.5 still takes them for requests. So it calls a newer bank's true statement false, and a statement that a copy on 0.5 makes beside a newer copy fails at a newer reader. Listing serials in statements would cure both, but would put a meaningless entry beside every payback for good. Extracts and receipts check in both directions.
 The late copy also counts serials from zero, so its first payback waited 16 s for that key to expire.
 
-The test that marks what is left failed 39 runs in 250, when the two copies drew the same hint. It now gives them different anchors.
+`Wires.OneThatAnotherCopysAcceptanceOvertakesPaysThatLoan` first built the acceptance by hand, with no serial, so no wallet could have passed it. It now has a real second copy.

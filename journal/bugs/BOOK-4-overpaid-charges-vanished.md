@@ -10,12 +10,17 @@
 All of this is worked out when a report is read. So past periods are put right, nothing stored changes, and no principal moves.
 
 **Not chosen.** A bank may reckon interest or fees itself, and the ledger cannot tell those from an overpayment. So there is no credit for a kind of charge that the terms do not have.
-The wallet could turn a credit into principal by a payback of its own. That would move cash with no clerk, for old history too, and a later reversal would have to undo it. Refusing a cancellation over paid charges would have mended one case of three.
+Refusing a cancellation over paid charges would have mended one case of three.
 
-**Cost.** After a wire of `owed`, principal of the size of the credit stays outstanding, and in the ageing, until the bank reverses the wire that overpaid and books it again. A bank whose own interest is above its terms' now sees a lower `owed`.
+**Cost.** A bank whose own interest is above its terms' now sees a lower `owed`.
 
 **Tests.** `Wires.TheFeeOfACancelledLoanCountsAgainstWhatIsOwed`, `Wires.LateMarginThatIsForgivenCountsAgainstWhatIsOwed` and `Wires.InterestThatComesAfterThePrincipalIsInTheStatementsTotal` fail on 0.5.
 
 **The tester of the fix** found that the credit lasted only until the next wire. A borrower wired the 1,985.00 and then the 1,010.00 that its two loans owed, and was shown 15.00 as owed on the second. The last wire had gone first to the principal that the credit covered.
 A wire now passes over that principal, by naming its loan as a late wire does. `WiresAfterACredit.WhatTheNextLoanOwesSettlesIt` failed before that.
-One name is not enough for a wire that pays two later loans, and a payback of principal alone is not steered. Then the sum is owed again, and the excess stays in `beyond_terms`. `WiresAfterACredit.WhatTheNextTwoLoansOweSettlesThem` marks that as open. A cure needs credits to belong to the line.
+One name was not enough for a wire that pays two later loans, and principal of the size of the credit stayed outstanding for good.
+
+**The second fix.** A wire can now [say that it passes over credits](BOOK-5-a-late-wire-was-booked-by-todays-loans.md). And once a credit covers all that its loan owes, the bank's wallet settles the loan by a payback of its own, which the books take out of the charges paid. Only a payback can do that, since principal is cash in the pool.
+It is judged in its turn, so it is refused if the credit has gone. If a later correction takes the credit away, the wallet reverses it.
+Spending every credit at once, on any loan of the line, was not chosen: a bank whose own interest is a cent above the terms' would then have its last payback refused. Adding the credit to the next wire needs a charge below zero, which the ledger's format cannot hold.
+It costs a transaction for each such loan, and waits while the bank lacks the cash. The tests are `WiresAfterACredit.*`.

@@ -9,6 +9,8 @@
 **Fix.** `LoanBook::complete` passes over the loans that came after the day, and names a loan so that the books do so too. Later wires count first against what accrued later. An undated wire takes its day from the loans that it pays. If their calendars differ it states none, and each takes the day of the seal.
 The rules that book a payback are unchanged, so history stays, and a borrower on 0.5 agrees.
 
-**Left.** A payback can name one loan. One that must pass over a newer loan before two older ones gets `no_debt`, with the advice to book one for each loan. Doing better needs a new ledger format.
+**The second fix.** A payback can name one loan, so one that had to pass over a newer loan before two older ones got `no_debt`. Its details can now say what it passes over, and the books then take each loan by the same function as the split did.
+That is packed in two bits of the loan's id that no id uses, so the ledger's format and its relation stay. It is used only where no name gives the same books, since a borrower on 0.5 takes such a payback for a plain one. That line is booked again at its upgrade, from the time of its last entry on.
+One payback for each loan in one transaction would have suited 0.5, but an exporter's box holds only a few. The tests are `Wires.ALateOnePassesANewerLoanOnItsWayToTwoOlderOnes` and `LoanBookUpgrade.BooksAgainWhatAnOlderReleaseTookForAPlainPayback`.
 
 **Tests.** `Wires.OneThatIsBookedLatePassesOverTheLoansThatCameAfterItsDay`, `Wires.OneThatIsReversedCanBeBookedAgainBehindALaterOne` and `Wires.WhatLoansOweSettlesThemWhateverTheirTimeZones` fail on 0.5.

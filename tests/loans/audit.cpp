@@ -15,33 +15,56 @@ void insist(bool holds, std::string_view promise, const json& shown) {
   if (!holds) throw std::runtime_error(fmt::format("{}: {}", promise, shown.dump()));
 }
 
+void audit_credit(const json& entry, LineModel& line, Counts& counts) {
+  if (entry["status"] != "committed") return;
+  const Payback credit{
+      .ref = entry["ref"],
+      .loan = entry["details"]["loan"],
+      .parts = {.principal = cents(entry["amount"])},
+      .credit = std::string(entry["ref"]).starts_with("FEE") ? &Parts::fees : &Parts::interest};
+  const Loan& loan = line.loan(credit.loan);
+  insist(loan.is_covered() && credit.parts.principal <= -(loan.unpaid(1).*credit.credit),
+         "a credit is spent only as far as it is there, and only to settle its loan", entry);
+  line.book(credit);
+  ++counts["credits that settled a loan"];
+}
+
 void audit_payback(const History& history, const json& entry, LineModel& line, Counts& counts) {
-  const auto& [asked, is_wire] = history.paybacks.at(entry["ref"]);
-  const LineModel::Split split = line.split(asked, is_wire);
+  if (!history.paybacks.contains(entry["ref"])) return audit_credit(entry, line, counts);
+  const Payback& asked = history.paybacks.at(entry["ref"]);
+  const LineModel::Split split = line.split(asked);
   if (entry["status"] != "committed") {
-    if (entry["status"] != "refused" || entry["reason"]["code"] != "no_debt" || !split.parts)
-      return;
-    const bool needs_two_names =
-        split.passes_a_loan && (split.outstanding.size() > 1 || !asked.loan.empty());
-    insist(needs_two_names, "a payback that fits is not refused", entry);
-    ++counts["late paybacks that one name cannot steer"];
+    insist(entry["status"] != "refused" || entry["reason"]["code"] != "no_debt" || !split.parts,
+           "a payback that fits is not refused", entry);
     return;
   }
   const json details = entry.value("details", json::object());
-  Payback booked{asked.ref,
-                 asked.day,
-                 details.value("loan", ""),
-                 {cents(details.value("fees", "")), cents(details.value("interest", "")),
-                  cents(entry["amount"])}};
-  if (!booked.day && details.contains("value_date"))
-    booked.day = history.day_of(details["value_date"]);
-  insist(split.parts == booked.parts, "a wire is split as if it were booked alone", entry);
-  line.book(booked);
-  for (const auto& [id, outstanding] : split.outstanding) {
-    insist(line.loan(id).unpaid(0).principal == outstanding,
-           "a payback goes to the loans of its day", entry);
-  }
-  if (split.passes_a_loan) ++counts["late paybacks that passed a loan"];
+  Payback by_its_day = asked;
+  by_its_day.goes_by_its_day = true;
+  by_its_day.parts = {cents(details.value("fees", "")), cents(details.value("interest", "")),
+                      cents(entry["amount"])};
+  if (details.contains("value_date"))
+    by_its_day.day = asked.day.value_or(history.day_of(details["value_date"]));
+  insist(split.parts == by_its_day.parts, "a wire is split as if it were booked alone", entry);
+
+  const auto paid_after = [&](const Payback& payback) {
+    LineModel after = line;
+    after.book(payback);
+    std::map<std::string, Parts> paid;
+    for (const Loan& loan : after.loans()) paid[loan.id] = loan.paid();
+    return paid;
+  };
+  const auto paid = paid_after(by_its_day);
+  for (const auto& [id, share] : split.shares)
+    insist(paid.at(id) == line.loan(id).paid() + share, "a payback goes to the loans of its day",
+           entry);
+  // The ledger has it in this form if that comes to the same, which tells after a correction.
+  Payback plain = by_its_day;
+  plain.goes_by_its_day = false;
+  plain.loan = details.value("loan", "");
+  const bool is_plain = paid_after(plain) == paid;
+  line.book(is_plain ? plain : by_its_day);
+  if (!is_plain) ++counts["paybacks that no name can steer"];
 }
 
 void audit_entry(const History& history, const json& entry, LineModel& line, Counts& counts) {
@@ -106,6 +129,11 @@ void audit(History& history, Counts& counts) {
   LineModel line;
   for (const json& entry : entries) {
     if (entry["received"] == false) audit_entry(history, entry, line, counts);
+  }
+  const json balances = history.bank.call("viewer", "GET /v1/balances").json();
+  for (const Loan& loan : line.loans()) {
+    insist(!loan.is_covered() || cents(balances.at("cash")) < loan.unpaid(0).principal,
+           "a loan that owes nothing has nothing outstanding, if the bank has the cash", loan.id);
   }
   for (TestService* office : {&history.bank, &history.copy, &history.mill})
     audit_reports(*office, office != &history.mill, line);

@@ -42,7 +42,11 @@ History::History(uint64_t seed) : random_(seed) {
   mill.call("administrator", "PUT /v1/loan-policy", {{"repay_unasked", roll(2) == 0}});
   set_terms();
   for (int round = 0; round < 3; ++round) play_round();
-  bank.loop.run_for(1s);
+  // A wallet looks for its duties every few seconds, and one can lead to another.
+  const auto entries = [this] {
+    return bank.call("viewer", "GET /v1/history?limit=1").json()["entries"];
+  };
+  for (json last; std::exchange(last, entries()) != entries(); rest()) bank.loop.run_for(8s);
 }
 
 std::string History::date(int day) const {
@@ -54,21 +58,18 @@ int History::day_of(const json& date) const {
          pool::date_at(bank.loop.unix_time_ms(), {});
 }
 
-// Nothing orders one copy's acceptance and another's wire, so a round with new loans has one copy.
 void History::play_round() {
   if (roll(3) == 0) set_terms();
   std::vector<std::string> undecided(payments.empty() ? 2 : roll(3));
   for (std::string& id : undecided) id = ask_for_a_loan();
   rest();
-  TestService& first = roll(2) == 0 ? bank : copy;
-  TestService& other = &first == &bank ? copy : bank;
-  TestService& second = undecided.empty() ? other : first;
   for (int steps = 2 + roll(7); steps > 0 || !undecided.empty(); --steps) {
+    TestService& office = roll(2) == 0 ? bank : copy;
     if (undecided.empty() || roll(3) == 0) {
-      act(roll(2) == 0 ? first : second);
+      act(office);
     } else {
       const Loan& loan = payments.at(undecided.back());
-      enter(first, order_for_mill("accept", loan.id, {{"value_date", date(loan.value_date)}}));
+      enter(office, order_for_mill("accept", loan.id, {{"value_date", date(loan.value_date)}}));
       undecided.pop_back();
     }
     if (roll(2) == 0) bank.loop.run_for(std::chrono::milliseconds(roll(1'500)));
@@ -104,24 +105,36 @@ std::string History::ask_for_a_loan() {
 }
 
 json History::new_payback() {
-  Asked asked{{.ref = fresh_ref(),
-               .parts = {.principal = 1 + roll(std::array{200, 3'000, 3'000, 15'000}.at(roll(4)))}},
-              roll(5) > 0};
-  Payback& payback = asked.payback;
+  Payback payback{
+      .ref = fresh_ref(),
+      .parts = {.principal = 1 + roll(std::array{200, 3'000, 3'000, 15'000}.at(roll(4)))},
+      .is_wire = roll(5) > 0};
   json order = order_for_mill("pay", payback.ref, json::object());
-  (asked.is_wire ? order["details"]["wired"] : order["amount"]) = money(payback.parts.principal);
+  (payback.is_wire ? order["details"]["wired"] : order["amount"]) = money(payback.parts.principal);
   if (roll(3) == 0) order["details"]["value_date"] = date(payback.day.emplace(-roll(20)));
   if (roll(4) == 0) order["details"]["loan"] = payback.loan = any_of(payments).first;
-  paybacks[payback.ref] = asked;
+  paybacks[payback.ref] = payback;
   return orders_[payback.ref] = order;
+}
+
+// It is for the first few loans in their turn, and may be out of date by its own.
+json History::wire_of_what_is_owed(TestService& office) {
+  const std::string first_few =
+      fmt::format("GET /v1/loans?member=mill&status=open&limit={}", 1 + roll(3));
+  Payback wire{.ref = fresh_ref(), .is_wire = true};
+  for (const json& loan : office.call("viewer", first_few).json().value("loans", json::array()))
+    wire.parts.principal += notes::parse_amount(loan["owed"].get<std::string>()).value().cents;
+  paybacks[wire.ref] = wire;
+  return order_for_mill("pay", wire.ref, {{"wired", money(wire.parts.principal)}});
 }
 
 void History::upload_wires(TestService& office) {
   std::string file = "ref,type,amount,to\n";
   for (int rows = 1 + roll(9); rows > 0; --rows) {
     const Payback wire{.ref = fresh_ref(),
-                       .parts = {.principal = 1 + roll(roll(5) == 0 ? 20'000 : 500)}};
-    paybacks[wire.ref] = {wire, true};
+                       .parts = {.principal = 1 + roll(roll(5) == 0 ? 20'000 : 500)},
+                       .is_wire = true};
+    paybacks[wire.ref] = wire;
     file += fmt::format("{},pay-wired,{},mill\n", wire.ref, money(wire.parts.principal));
   }
   const json begun =
@@ -130,7 +143,8 @@ void History::upload_wires(TestService& office) {
 }
 
 void History::act(TestService& office) {
-  const int kind = orders_.empty() ? 0 : roll(16);
+  const int kind = orders_.empty() ? 0 : roll(19);
+  if (kind >= 16) return enter(office, wire_of_what_is_owed(office));
   if (kind < 6) return enter(office, new_payback());
   if (kind < 8) return upload_wires(office);
   if (kind < 10) return enter(office, {{"operation", "reverse"}, {"ref", any_of(paybacks).first}});

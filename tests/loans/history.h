@@ -13,11 +13,6 @@ using service::TestService;
 
 class History {
  public:
-  struct Asked {
-    Payback payback;
-    bool is_wire = false;
-  };
-
   // It returns once all the wallets are at rest.
   explicit History(uint64_t seed);
 
@@ -28,7 +23,7 @@ class History {
   TestService mill{consortium::kMill, bank};
   // What the clerks said.
   std::map<std::string, Loan> payments;
-  std::map<std::string, Asked> paybacks;
+  std::map<std::string, Payback> paybacks;
 
  private:
   int roll(int sides) { return int(random_() % sides); }
@@ -40,6 +35,7 @@ class History {
   void set_terms();
   std::string ask_for_a_loan();
   json new_payback();
+  json wire_of_what_is_owed(TestService& office);
   void upload_wires(TestService& office);
   void act(TestService& office);
   void enter(TestService& office, const json& order);

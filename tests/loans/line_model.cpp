@@ -15,6 +15,10 @@ int64_t take(int64_t& left, int64_t most) {
   return taken;
 }
 
+bool came_after(const Loan& loan, int day) {
+  return std::min(loan.value_date, loan.terms.today) > day;
+}
+
 int64_t fee_of(const Loan& loan) { return (loan.amount * loan.terms.fee + 50) / 100; }
 
 int64_t day_by_day(const Loan& loan, int end) {
@@ -40,10 +44,30 @@ Parts Loan::paid(int through_day) const {
   return sum;
 }
 
-int64_t Loan::interest_before(int day) const {
+int Loan::last_day() const {
   int last = value_date;
   for (const auto& instalment : instalments) last = std::max(last, instalment.first);
-  const int64_t by_then = day_by_day(*this, std::min(last, day));
+  return last;
+}
+
+bool Loan::is_covered() const {
+  return paid().principal < amount && balance(*this, day_by_day(*this, last_day())) <= 0;
+}
+
+Parts Loan::due_on(int day, bool is_wire) const {
+  int last = day;
+  for (const auto& [later, parts] : instalments)
+    last = parts.interest != 0 ? std::max(last, later) : last;
+  Parts due = unpaid(last);
+  due.interest = std::min(due.interest, interest_before(day) - paid(day).interest);
+  int64_t credit = above_zero(-due.interest) + (terms.fee > 0 ? above_zero(-due.fees) : 0);
+  if (!is_wire || last_day() > day) credit = 0;
+  for (int64_t* part : {&due.principal, &due.interest, &due.fees}) *part -= take(credit, *part);
+  return due;
+}
+
+int64_t Loan::interest_before(int day) const {
+  const int64_t by_then = day_by_day(*this, std::min(last_day(), day));
   return balance(*this, by_then) <= 0 ? by_then : day_by_day(*this, day);
 }
 
@@ -93,54 +117,56 @@ std::vector<Loan*> LineModel::in_turn(const std::string& named) {
   return turn;
 }
 
-// Charges go at most one open loan further than the principal, and what is left to the first loan.
 void LineModel::allot(const Payback& payback) {
   Parts left = payback.parts;
-  const std::vector<Loan*> turn = in_turn(payback.loan);
-  for (Loan* loan : turn) {
-    const int day = payback.day.value_or(loan->terms.today);
-    const Parts unpaid = loan->unpaid(day);
-    const bool is_last = payback.parts.principal > 0 && left.principal == 0 && unpaid.principal > 0;
-    loan->instalments.push_back(
-        {day,
-         {take(left.fees, unpaid.fees), take(left.interest, unpaid.interest),
-          take(left.principal, unpaid.principal)}});
-    if (loan != turn.front() && loan->instalments.back().second == Parts{})
-      loan->instalments.pop_back();
-    if (is_last) break;
-  }
-  surplus_ += std::exchange(left.principal, 0);
-  if (turn.empty()) return;
-  auto& of_first = turn.front()->instalments;
-  of_first.back().second = of_first.back().second + left;
-  if (of_first.back().second == Parts{}) of_first.pop_back();
+  if (payback.goes_by_its_day && payback.is_wire) allot(payback, Reach::owed_on_its_day, left);
+  if (payback.goes_by_its_day) allot(payback, Reach::out_on_its_day, left);
+  allot(payback, Reach::all, left);
+  surplus_ += left.principal;
 }
 
-LineModel::Split LineModel::split(const Payback& asked, bool is_wire) {
+// Charges go at most one open loan further than the principal, and what is left to the first loan.
+void LineModel::allot(const Payback& payback, Reach reach, Parts& left) {
+  std::vector<std::pair<Loan*, Parts>> shares;
+  for (Loan* loan : in_turn(payback.loan)) {
+    const int day = payback.day.value_or(loan->terms.today);
+    if (reach != Reach::all && came_after(*loan, day)) continue;
+    const Parts due = reach == Reach::all ? loan->unpaid(day)
+                                          : loan->due_on(day, reach == Reach::owed_on_its_day);
+    const bool is_last = payback.parts.principal > 0 && left.principal == 0 && due.principal > 0;
+    shares.push_back({loan,
+                      {take(left.fees, due.fees), take(left.interest, due.interest),
+                       take(left.principal, due.principal)}});
+    if (is_last) break;
+  }
+  for (auto [loan, parts] : shares) {
+    parts = parts + Parts{std::exchange(left.fees, 0), std::exchange(left.interest, 0)};
+    int day = payback.day.value_or(loan->terms.today);
+    if (payback.credit != nullptr) {
+      parts.*payback.credit = -parts.principal;
+      day = loan->last_day();
+    }
+    if (parts != Parts{}) loan->instalments.emplace_back(day, parts);
+  }
+}
+
+LineModel::Split LineModel::split(const Payback& asked) {
   Split split;
-  Parts parts;
   int64_t left = asked.parts.principal;
   for (const Loan* loan : in_turn(asked.loan)) {
-    if (left == 0) break;
     const int day = asked.day.value_or(loan->terms.today);
-    if (std::min(loan->value_date, loan->terms.today) > day) {
-      split.passes_a_loan = true;
-      continue;
-    }
-    int last = day;
-    for (const auto& [later, paid] : loan->instalments)
-      last = paid.interest > 0 ? std::max(last, later) : last;
-    const Parts unpaid = loan->unpaid(last);
-    if (is_wire) {
-      parts.fees += take(left, unpaid.fees);
-      parts.interest += take(
-          left, std::min(unpaid.interest, loan->interest_before(day) - loan->paid(day).interest));
-    }
-    const int64_t principal = take(left, unpaid.principal);
-    parts.principal += principal;
-    split.outstanding.emplace_back(loan->id, unpaid.principal - principal);
+    if (came_after(*loan, day)) continue;
+    Parts due = loan->due_on(day, asked.is_wire);
+    if (!asked.is_wire) due = {.principal = due.principal};
+    split.shares.push_back(
+        {loan->id, {take(left, due.fees), take(left, due.interest), take(left, due.principal)}});
   }
-  if (left == 0) split.parts = parts;
+  Parts sum;
+  for (auto& [id, share] : split.shares) {
+    share.principal += take(left, loan(id).unpaid(0).principal - share.principal);
+    sum = sum + share;
+  }
+  if (left == 0) split.parts = sum;
   return split;
 }
 
@@ -151,7 +177,10 @@ const Loan& LineModel::loan(const std::string& id) const {
 Parts LineModel::received() const {
   Parts sum;
   for (const Event& event : events_) {
-    if (const auto* payback = std::get_if<Payback>(&event)) sum = sum + payback->parts;
+    const auto* payback = std::get_if<Payback>(&event);
+    if (payback == nullptr) continue;
+    sum = sum + payback->parts;
+    if (payback->credit != nullptr) sum.*payback->credit -= payback->parts.principal;
   }
   return sum;
 }

@@ -42,6 +42,11 @@ struct Loan {
   int64_t interest_before(int day) const;
   Parts unpaid(int day) const;
   int64_t owed() const;
+  // What a payback of that day would have found unpaid. A wire does not pay what a credit covers.
+  Parts due_on(int day, bool is_wire) const;
+  int last_day() const;
+  bool is_covered()
+      const;  // A credit is as large as all that is left, and some of that is principal.
 };
 
 struct Payback {
@@ -49,6 +54,9 @@ struct Payback {
   std::optional<int> day;
   std::string loan;  // The one that it names, if any.
   Parts parts;       // A wire that is not split has its sum as principal.
+  bool is_wire = false;
+  bool goes_by_its_day = false;
+  int64_t Parts::* credit = nullptr;  // The charge that pays for it, if nobody wired it.
 };
 
 struct Extension {
@@ -64,12 +72,10 @@ class LineModel {
   void undo(const std::string& loan_or_payback);
 
   struct Split {
-    std::optional<Parts> parts;  // None if the loans of its day owe less.
-    bool passes_a_loan = false;
-    std::vector<std::pair<std::string, int64_t>>
-        outstanding;  // On those that it reaches, afterwards.
+    std::optional<Parts> parts;                         // None if the loans of its day owe less.
+    std::vector<std::pair<std::string, Parts>> shares;  // By loan.
   };
-  Split split(const Payback& asked, bool is_wire);
+  Split split(const Payback& asked);
 
   const std::vector<Loan>& loans() const { return loans_; }
   const Loan& loan(const std::string& id) const;
@@ -77,7 +83,10 @@ class LineModel {
 
  private:
   void apply(const Event& event);
+  enum class Reach : uint8_t { owed_on_its_day, out_on_its_day, all };
+
   void allot(const Payback& payback);
+  void allot(const Payback& payback, Reach reach, Parts& left);
   std::vector<Loan*> in_turn(const std::string& named);
 
   std::vector<Event> events_;

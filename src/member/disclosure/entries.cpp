@@ -15,6 +15,14 @@ Result<pool::Outcome> parse_outcome(const std::string& text) {
   return fail("bad_document", "no request has this outcome");
 }
 
+constexpr std::array<std::string_view, 3> kPassings{"nothing", "newer-loans", "credits-too"};
+
+Result<pool::Passing> parse_passing(const std::string& text) {
+  const auto* found = std::find(kPassings.begin() + 1, kPassings.end(), text);
+  if (found != kPassings.end()) return pool::Passing(found - kPassings.begin());
+  return fail("bad_document", "no payback passes over that");
+}
+
 }  // namespace
 
 std::optional<pool::Effects> read_effects(const wallet::SealView& seal,
@@ -50,12 +58,18 @@ pool::Decision decision_in(Reader& in, const notes::Registry& registry) {
 }
 
 void add_details(Json& entry, ByteView details) {
-  if (!details.empty()) entry["details"] = details_json(pool::unpack_details(details).value());
+  if (details.empty()) return;
+  const pool::Details unpacked = pool::unpack_details(details).value();
+  entry["details"] = details_json(unpacked);
+  if (unpacked.passing != pool::Passing::nothing)
+    entry["details"]["passes"] = kPassings.at(size_t(unpacked.passing));
 }
 
 Bytes details_of_entry(Reader& in) {
   Reader stated(in.object("details"), "bad_document");
-  const Bytes details = pack(pool::details_in(stated));
+  pool::Details unpacked = pool::details_in(stated);
+  if (stated.has("passes")) unpacked.passing = stated.parsed("passes", parse_passing);
+  const Bytes details = pack(unpacked);
   const Result<> is_sound = stated.check().and_then([&]() -> Result<> {
     if (pool::unpack_details(details)) return {};
     return fail("bad_document", "one is out of range");

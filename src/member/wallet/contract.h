@@ -133,6 +133,8 @@ class Contract {
   virtual bool has_duties() const { return false; }
   // Whether a draft that has been proved may be sent.
   virtual Review review(Draft::Id /*draft*/) { return Review::send; }
+  // The draft has a receipt, which counts only once its seal is certified.
+  virtual void on_claimed(Draft::Id /*draft*/) {}
   // The draft has its receipt. Its seal is still to come.
   virtual void on_committed(Draft::Id /*draft*/) {}
   // The draft can never commit, so its requests and notes are free again.

@@ -55,8 +55,10 @@ class LineStatement final : public PeriodReport {
     line_ = posting.after;
     const bool is_set_off = posting.change_of_paid_out() != notes::Amount{} &&
                             posting.change_of_loans() == notes::Amount{};
+    const bool is_credit = posting.kind == Posting::payback && credit_spent_by(posting);
+    const std::string_view entry = is_credit ? "credit" : to_string(posting.kind);
     const json view{{"time", time_text(posting.unix_time_ms)},
-                    {"entry", is_set_off ? "set-off" : to_string(posting.kind)},
+                    {"entry", is_set_off ? "set-off" : entry},
                     {"ref", posting.ref.empty() ? json() : json(posting.ref)},
                     {"id", posting.id ? json(to_string(*posting.id)) : json()},
                     {"amount", to_string(posting.amount)},

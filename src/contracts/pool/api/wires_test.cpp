@@ -2,8 +2,6 @@
 #include <fmt/format.h>
 
 #include "service/testing/story.h"
-#include "testing/known_bug.h"
-#include "testing/seeded_random.h"
 
 namespace pledger::service::wires_test {
 namespace {
@@ -209,35 +207,35 @@ TEST_F(Wires, ALateOneNeedNotPassALoanThatTheWireBeforeItSettles) {
 }
 
 TEST_F(Wires, ALateOnePassesANewerLoanOnItsWayToTwoOlderOnes) {
-  lend("A", 20);
-  lend("B", 20);
-  lend("NEW", 0, day(5));
+  const std::string first = lend("A", 20);
+  const std::string second = lend("B", 20);
+  const std::string newer = lend("NEW", 0, day(5));
   enter(wire("LATE", "110.00", on(-10)));
-  const testing::KnownBug bug("BOOK-5");
   EXPECT_EQ(split_of("LATE"), "2.00 2.00 106.00");
+  EXPECT_EQ(loan(first)["owed"], "0.00");
+  EXPECT_EQ(loan(second)["owed"], "94.94");
+  EXPECT_EQ(loan(newer)["owed"], "101.00");
+  EXPECT_EQ(enter(wire("LATE", "110.00", on(-10))).json()["repeat"], true);
 }
 
-// Whether the race is met depends on the wallet's random timers, so they are seeded.
-struct SeededTimers {
-  testing::SeededRandom random{1};
-};
-class RacingWires : SeededTimers, public Wires {};
-
-TEST_F(RacingWires, OneThatAnotherCopysAcceptanceOvertakesPaysThatLoan) {
+TEST_F(Wires, OneThatAnotherCopysAcceptanceOvertakesPaysThatLoan) {
   lend("A", 20);
+  TestService copy(kAlder, *this);
+  ASSERT_TRUE(Provenance{.has_place = true}.save(*copy.storage));
+  copy.cut_power_and_restart();
+  copy.wait_until_ready();
   const std::string sooner = ask_for("SOONER", day(5));
-  hand_in(wire("W", "10.00"));
-  for (auto& relay : network.relays) relay.feed_delay = 2s;
-  loop.run_for(200ms);
+  loop.run_for(15s);
+  network.commit_time = 900ms;
+  const json acceptance{{"operation", "accept"}, {"ref", sooner}};
+  ASSERT_EQ(copy.call("enterer", "POST /v1/requests?wait=0", acceptance).status, 202);
+  loop.run_for(100ms);
   // Under one anchor the copies may draw the same hint, and the acceptance then defeats the wire.
   ledger.commit(kMill, {pool::Operation::draw, "NEXT ANCHOR", {1}});
-  loop.run_for(700ms);
-  pool::Plan with_no_notes = ledger.plan(kAlder, {pool::Decision{{accept, sooner, {}, kMill}}});
-  with_no_notes.inputs.clear();
-  with_no_notes.outputs.clear();
-  ASSERT_TRUE(ledger.submit(ledger.prove(kAlder, with_no_notes).value()));
-  const testing::KnownBug bug("BOOK-3");
+  loop.run_for(100ms);
+  hand_in(wire("W", "10.00"));
   EXPECT_EQ(split_of("W"), "1.00 0.00 9.00");
+  EXPECT_EQ(loan(sooner)["owed"], "91.00");
 }
 
 TEST_F(Wires, OneThatIsReversedCanBeBookedAgainBehindALaterOne) {
@@ -278,35 +276,78 @@ TEST_F(Wires, TheFeeOfACancelledLoanCountsAgainstWhatIsOwed) {
   EXPECT_EQ(loan(real)["beyond_terms"], "1.00");
 }
 
-// Its first loan has 1.00 outstanding, and as much of a credit.
+// Its first loan has 50.00 outstanding, and a credit of 1.00.
 class WiresAfterACredit : public Wires {
  protected:
   WiresAfterACredit() {
-    const std::string id = lend("A", 20);
     enter(wire("TODAY", "3.00"));
     enter(wire("LATE", "50.00", on(-20)));
-    enter(wire("REST", "49.00"));
-    loop.run_for(5s);
-    EXPECT_EQ(loan(id)["owed"], "0.00");
-    EXPECT_EQ(loan(id)["outstanding"], "1.00");
+    EXPECT_EQ(loan(first)["owed"], "49.00");
   }
+
+  json outstanding_at_rest() {
+    loop.run_for(30s);
+    return call("viewer", "GET /v1/ageing").json()["totals"]["outstanding"];
+  }
+
+  const std::string first = lend("A", 20);
 };
+
+TEST_F(WiresAfterACredit, WhatTheLoanOwesSettlesIt) {
+  enter(wire("REST", "49.00"));
+  EXPECT_EQ(outstanding_at_rest(), "0.00");
+  EXPECT_EQ(loan(first)["status"], "repaid");
+  EXPECT_EQ(loan(first)["beyond_terms"], "0.00");
+  json statement = call("viewer", "GET /v1/lines/statement?member=mill").json();
+  EXPECT_EQ(statement["paid"], statement["charged"]);
+  EXPECT_EQ(statement["closing"]["paid_out"], "0.00");
+  EXPECT_EQ(statement["entries"].back()["entry"], "credit");
+  const std::string journal = call("viewer", "GET /v1/journal").text;
+  EXPECT_THAT(journal, ::testing::HasSubstr(R"(#1","interest receivable","1.00","")"));
+  EXPECT_THAT(journal, ::testing::Not(::testing::HasSubstr(R"(#1","bank")")));
+}
 
 TEST_F(WiresAfterACredit, WhatTheNextLoanOwesSettlesIt) {
   const std::string next = lend_through_the_wallet("B");
-  enter(wire("NEXT", "101.00"));
+  upload("REST,pay-wired,49.00,mill\nNEXT,pay-wired,101.00,mill\n");
+  EXPECT_EQ(outstanding_at_rest(), "0.00");
   EXPECT_EQ(loan(next)["owed"], "0.00");
-  enter(wire("EXCESS", "1.00"));
-  EXPECT_EQ(split_of("EXCESS"), "0.00 0.00 1.00");
 }
 
 TEST_F(WiresAfterACredit, WhatTheNextTwoLoansOweSettlesThem) {
   lend_through_the_wallet("B");
   const std::string last = lend_through_the_wallet("C");
-  enter(wire("BOTH", "202.00"));
+  upload("REST,pay-wired,49.00,mill\nBOTH,pay-wired,202.00,mill\n");
   ASSERT_EQ(split_of("BOTH"), "2.00 0.00 200.00");
-  const testing::KnownBug bug("BOOK-4");
   EXPECT_EQ(loan(last)["owed"], "0.00");
+  EXPECT_EQ(outstanding_at_rest(), "0.00");
+}
+
+TEST_F(WiresAfterACredit, ALittleMoreThanThreeLoansOweSettlesThemAndIsShown) {
+  lend_through_the_wallet("B");
+  lend_through_the_wallet("C");
+  enter(wire("ALL", "251.40"));
+  EXPECT_EQ(outstanding_at_rest(), "0.00");
+  EXPECT_EQ(loan(first)["beyond_terms"], "0.40");
+}
+
+TEST_F(WiresAfterACredit, OneThatACorrectionTakesAwayIsOwedAsPrincipalAgain) {
+  enter(wire("REST", "49.00"));
+  ASSERT_EQ(outstanding_at_rest(), "0.00");
+  enter({{"operation", "reverse"}, {"ref", "TODAY"}});
+  EXPECT_EQ(outstanding_at_rest(), "1.00");
+  EXPECT_EQ(loan(first)["interest_paid"], "0.00");
+  EXPECT_EQ(loan(first)["owed"], "3.00");
+}
+
+TEST_F(WiresAfterACredit, NoClerkCanSpendOneThatSettlesNothing) {
+  const json answer = enter({{"operation", "pay"},
+                             {"ref", "INTEREST CREDIT " + first + " #1"},
+                             {"amount", "50.00"},
+                             {"counterparty", "mill"},
+                             {"details", {{"loan", first}}}})
+                          .json();
+  EXPECT_EQ(answer.value("/reason/code"_json_pointer, ""), "no_debt") << answer;
 }
 
 TEST_F(Wires, LateMarginThatIsForgivenCountsAgainstWhatIsOwed) {
@@ -325,6 +366,7 @@ TEST_F(Wires, LateMarginThatIsForgivenCountsAgainstWhatIsOwed) {
   lend_through_the_wallet("CASH");  // It stands in for the refund.
   enter({{"operation", "reverse"}, {"ref", "W1"}});
   enter(wire("AGAIN", "4.00"));
+  loop.run_for(30s);
   EXPECT_EQ(loan(id)["status"], "repaid");
   EXPECT_EQ(loan(id)["beyond_terms"], "0.00");
 }

@@ -27,6 +27,26 @@ void pack_place(notes::Packer& out, const Place& place) {
 
 Place unpack_place(notes::Unpacker& in) { return {in.number(kLastPackedPosition), in.byte()}; }
 
+constexpr uint8_t kPassingShift = 6;
+constexpr uint8_t kLastIndex = (1U << kPassingShift) - 1;
+static_assert(ledger::kRequestKeysPerTx <= kLastIndex + 1);
+constexpr Place kNoLoan{0, kLastIndex};  // A ledger's first record has no notes to pay with.
+
+void pack_loan(notes::Packer& out, const Details& details) {
+  const auto [position, index] = details.loan.value_or(kNoLoan);
+  pack_place(out, {position, uint8_t(index | uint8_t(details.passing) << kPassingShift)});
+}
+
+// Any bytes that release 0.5 could read must still unpack, and pack to the same bytes.
+void unpack_loan(notes::Unpacker& in, Details& details) {
+  details.loan = unpack_place(in);
+  const auto passing = Passing(details.loan->index >> kPassingShift);
+  if (passing == Passing::nothing || passing > Passing::credits_too) return;
+  details.passing = passing;
+  details.loan->index &= kLastIndex;
+  if (details.loan == kNoLoan) details.loan.reset();
+}
+
 void pack_line_terms(notes::Packer& out, const LineTerms& terms) {
   out.number(terms.rate.millionths);
   out.byte(uint8_t(terms.basis));
@@ -52,9 +72,10 @@ LineTerms unpack_line_terms(notes::Unpacker& in) {
 uint8_t Details::fields() const {
   const auto flag = [](bool is_set, Field field) { return is_set ? unsigned{field} : 0U; };
   return uint8_t(flag(due.has_value(), has_due) | flag(value_date.has_value(), has_value_date) |
-                 flag(loan.has_value(), has_loan) | flag(payback.has_value(), has_payback) |
-                 flag(interest.cents != 0, has_interest) | flag(fees.cents != 0, has_fees) |
-                 flag(terms.has_value(), has_terms) | flag(wired.cents != 0, has_wired));
+                 flag(loan || passing != Passing::nothing, has_loan) |
+                 flag(payback.has_value(), has_payback) | flag(interest.cents != 0, has_interest) |
+                 flag(fees.cents != 0, has_fees) | flag(terms.has_value(), has_terms) |
+                 flag(wired.cents != 0, has_wired));
 }
 
 Bytes pack(const Details& details) {
@@ -63,7 +84,7 @@ Bytes pack(const Details& details) {
   out.byte(details.fields());
   if (details.due) pack_date(out, *details.due);
   if (details.value_date) pack_date(out, *details.value_date);
-  if (details.loan) pack_place(out, *details.loan);
+  if ((details.fields() & Details::has_loan) != 0) pack_loan(out, details);
   if (details.payback) pack_place(out, *details.payback);
   if (details.interest.cents != 0) out.number(uint64_t(details.interest.cents));
   if (details.fees.cents != 0) out.number(uint64_t(details.fees.cents));
@@ -79,7 +100,7 @@ Details read_details(notes::Unpacker& in) {
   Details details;
   if (has(Details::has_due)) details.due = unpack_date(in);
   if (has(Details::has_value_date)) details.value_date = unpack_date(in);
-  if (has(Details::has_loan)) details.loan = unpack_place(in);
+  if (has(Details::has_loan)) unpack_loan(in, details);
   if (has(Details::has_payback)) details.payback = unpack_place(in);
   if (has(Details::has_interest)) details.interest = charge();
   if (has(Details::has_fees)) details.fees = charge();

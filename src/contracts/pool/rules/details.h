@@ -13,6 +13,13 @@ namespace pledger::pool {
 inline constexpr notes::Amount kMaxCharge{9'999'999'999'999'999};
 inline constexpr size_t kMaxDetailsBytes = 27;
 
+// What a payback passes over on its way through the loans.
+enum class Passing : uint8_t {
+  nothing,
+  newer_loans,  // Those that came after its day.
+  credits_too,  // And whatever a loan's credit covers.
+};
+
 struct Details {
   std::optional<Date> due;
   std::optional<Date> value_date;  // When the real money moved.
@@ -24,6 +31,9 @@ struct Details {
   std::optional<LineTerms> terms;
   // The whole sum of a wire that has yet to be split. The ledger never has it: see wire.h.
   notes::Amount wired;
+  // The bank's wallet sets it. It is packed in the two top bits of the loan's index, which no id
+  // uses. So the ledger needs no new format, and to release 0.5 the payback names no known loan.
+  Passing passing{};
   bool operator==(const Details&) const = default;
 
   enum Field : uint8_t {

@@ -34,7 +34,7 @@ Result<DayCount> parse_day_count(const std::string& text) {
 }
 
 // All later code takes it for granted that a request's details unpack.
-bool can_be_packed(const Details& details) { return unpack_details(pack(details)).has_value(); }
+bool can_be_packed(const Details& details) { return unpack_details(pack(details)) == details; }
 
 Result<Place> parse_id(const std::string& text) {
   const std::optional<Place> place = parse_place(absl::AsciiStrToUpper(text));

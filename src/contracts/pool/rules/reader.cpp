@@ -17,8 +17,11 @@ std::optional<Effects> read_own(const State& state, const notes::ViewingKey& key
   std::optional<OwnMemo> memo = own ? unpack_own_memo(row.format, *own) : std::nullopt;
   if (!memo) return std::nullopt;
   Effects effects{std::move(own->record.spent), std::move(own->kept), std::move(memo->decisions)};
-  if (!effects.decisions.empty()) effects.serial = serial_in(effects.decisions.back());
-  if (effects.serial) effects.decisions.pop_back();
+  if (!effects.decisions.empty()) {
+    effects.serial = serial_in(effects.decisions.back());
+    effects.knock = knock_in(effects.decisions.back());
+  }
+  if (effects.serial || effects.knock) effects.decisions.pop_back();
   if (memo->opening) {
     effects.opened_lines = std::move(memo->lines);
     for (const notes::HeldNote& held : effects.notes) effects.opened += balances_of(held.note);

@@ -35,6 +35,7 @@ struct Effects {
   Balances opened;  // What a genesis, or a raise of the capacity, gave the member.
   std::vector<OpeningLine> opened_lines{};
   std::optional<Serial> serial{};
+  std::optional<Knock> knock{};
   bool operator==(const Effects&) const = default;
 };
 

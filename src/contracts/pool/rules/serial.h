@@ -20,4 +20,14 @@ struct Serial {
 Decision decision_for(const Serial& serial);
 std::optional<Serial> serial_in(const Decision& decision);
 
+// A copy that keeps losing asks the others to give way. It is written as a serial is.
+struct Knock {
+  MemberId borrower = 0;  // Every such request needs a counterparty, who is not told.
+  uint32_t name = 0;
+  uint8_t seconds = 0;  // With none, it withdraws the knock of that name.
+  bool operator==(const Knock&) const = default;
+};
+Decision decision_of_knock(const Knock& knock);
+std::optional<Knock> knock_in(const Decision& decision);
+
 }  // namespace pledger::pool

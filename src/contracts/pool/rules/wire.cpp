@@ -1,5 +1,7 @@
 #include "contracts/pool/rules/wire.h"
 
+#include "contracts/pool/rules/credit.h"
+
 namespace pledger::pool {
 namespace {
 
@@ -30,7 +32,7 @@ bool is_backdated(const LedgerRequest& asked, const LedgerRequest& held) {
 bool is_wire(const LedgerRequest& request) { return payback_details(request).wired != Amount{}; }
 
 bool needs_completing(const LedgerRequest& request) {
-  return is_wire(request) || payback_details(request).value_date;
+  return is_wire(request) || payback_details(request).value_date || spends_a_credit(request);
 }
 
 Amount whole_sum_of(const LedgerRequest& request) {
@@ -51,6 +53,7 @@ bool may_be_completed_as(const LedgerRequest& asked, const LedgerRequest& held) 
   Details stated = payback_details(asked);
   if (!stated.value_date) stated.value_date = completed.value_date;
   if (!stated.loan) stated.loan = completed.loan;
+  stated.passing = completed.passing;
   return asked.amount == same_form.amount && stated == completed;
 }
 

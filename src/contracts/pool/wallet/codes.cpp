@@ -37,8 +37,7 @@ wallet::Vocabulary make_vocabulary() {
              "The amount is more than is left of the line's limit.");
   refusal_of(Operation::pay, Outcome::no_debt,
              "A payback cannot exceed what is paid out on the line, less the paybacks under way "
-             "and any loan that came after its value date. Where such a loan is due sooner, book "
-             "one payback for each loan.");
+             "and any loan that came after its value date.");
   refusal_of(Operation::pay, Outcome::no_room,
              "The amount is more than the unused limit, or than the bank's line would take. "
              "A line takes nothing beyond its tenor or its expiry.");

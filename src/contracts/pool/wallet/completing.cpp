@@ -15,19 +15,9 @@ bool Completing::amend(const Job& job, const plan::Jobs& in_flight) {
   return !amendments.empty();
 }
 
-// A busy line always has an acceptance under way, but seldom of a loan that is the next to be paid.
-// So acceptances take no serial, and keep their order only with the paybacks that reach them.
 Review Completing::review(const Job& job, const plan::Jobs& in_flight) {
-  if (reaches_.empty()) return Review::send;
-  const Items ahead = ahead_of(job, in_flight);
-  for (const Job::Item& earlier : ahead) {
-    const auto must_follow = [&](const Job::Item& own) {
-      return reaches(own, earlier) || reaches(earlier, own);
-    };
-    if (!open_.at(earlier.rank)->state().outcome && std::ranges::any_of(job.items, must_follow))
-      return Review::wait;
-  }
-  return work_out(job, ahead).empty() ? Review::send : Review::drop;
+  return !job.serial || work_out(job, ahead_of(job, in_flight)).empty() ? Review::send
+                                                                        : Review::drop;
 }
 
 LedgerRequest Completing::request_of(const Job::Item& item) const {
@@ -38,14 +28,12 @@ LedgerRequest Completing::request_of(const Job::Item& item) const {
 }
 
 Completing::Items Completing::ahead_of(const Job& job, const plan::Jobs& in_flight) const {
-  const auto line_of = [](const Job& one) {
-    return one.serial ? one.serial->borrower : one.receiver;
-  };
   Items ahead;
-  if (!line_of(job)) return ahead;
   for (const auto& [id, other] : in_flight) {
     if (id == job.id) break;
-    if (line_of(other) != line_of(job) || std::ranges::count(job.replaces, id) > 0) continue;
+    if (!other.serial || other.serial->borrower != job.serial.value().borrower ||
+        std::ranges::count(job.replaces, id) > 0)
+      continue;
     std::ranges::copy_if(other.items, std::back_inserter(ahead), [this](const Job::Item& item) {
       return !judge_.entry_of(item.rank).is_doomed;
     });
@@ -68,8 +56,7 @@ std::vector<Completing::Amendment> Completing::work_out(const Job& job, const It
     Amendment right{item.rank, want.request, want.kind};
     if (is_in_turn(item)) {
       const wallet::RequestState& asked = open_.at(item.rank)->state();
-      const auto [fits, principal, details, reach] = lending_.complete(asked, draft);
-      reaches_[item.rank] = reach;
+      const auto [fits, principal, details] = lending_.complete(asked, draft);
       right = {item.rank, provisional_form_of(asked), fits ? PayKind::in_turn : PayKind::unfit};
       if (fits) {
         right.request.amount = principal;
@@ -82,14 +69,6 @@ std::vector<Completing::Amendment> Completing::work_out(const Job& job, const It
       amendments.push_back(std::move(right));
   }
   return amendments;
-}
-
-bool Completing::reaches(const Job::Item& payback, const Job::Item& acceptance) const {
-  const auto reach = reaches_.find(payback.rank);
-  if (reach == reaches_.end() || acceptance.outcome != Outcome::committed) return false;
-  const std::optional<LoanTurn> turn = lending_.turn_of(want_of(acceptance).request);
-  return turn && (*turn < reach->second || turn->id() == reach->second.id() ||
-                  turn->id() == unpack_details(want_of(payback).request.details).value().loan);
 }
 
 }  // namespace pledger::pool

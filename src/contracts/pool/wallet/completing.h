@@ -3,7 +3,7 @@
 // The judge first has such a payback in a provisional form. When the planner has chosen a job, its
 // paybacks are worked out from the sealed loans and the jobs in flight. If one comes out otherwise,
 // the judge gets that form, and the planner chooses again. They are worked out once more before the
-// job is sent. From then on its Serial keeps any other payback or correction from coming first.
+// job is sent. From then on its Serial keeps all else that books loans from coming first.
 #pragma once
 
 #include "contracts/pool/wallet/loans/lending.h"
@@ -18,7 +18,6 @@ class Completing final : public plan::Completer {
 
   bool amend(const plan::Job& job, const plan::Jobs& in_flight) override;
   wallet::Review review(const plan::Job& job, const plan::Jobs& in_flight) override;
-  void on_settled(wallet::Rank rank) { reaches_.erase(rank); }
 
   // What the ledger is to get for a request that is in a job. For a draw-and-pay, that is its draw.
   LedgerRequest request_of(const plan::Job::Item& item) const;
@@ -37,13 +36,10 @@ class Completing final : public plan::Completer {
   // What the jobs that go before this one have for its line, in their order.
   Items ahead_of(const plan::Job& job, const plan::Jobs& in_flight) const;
   std::vector<Amendment> work_out(const plan::Job& job, const Items& ahead);
-  // Whether the loan of that acceptance would change what the payback pays.
-  bool reaches(const plan::Job::Item& payback, const plan::Job::Item& acceptance) const;
 
   judging::Judge& judge_;
   const OpenRequests& open_;
   const Lending& lending_;
-  absl::btree_map<wallet::Rank, LoanTurn> reaches_;  // As they were last worked out.
 };
 
 }  // namespace pledger::pool

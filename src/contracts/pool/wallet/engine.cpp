@@ -97,6 +97,7 @@ Result<> Engine::open(wallet::Host& host) {
   host_ = &host;
   PLEDGER_TRY(open_.emplace(host, judge_, planner_).uploads().load());
   planner_.set_mail(mail_.emplace(host, judge_, *open_));
+  giving_way_.emplace(host, planner_.in_flight());
   viewing_key_ = notes::viewing_key(host.key());
   tidy_later();
   PLEDGER_TRY(book_.emplace(host.store()).load());
@@ -130,7 +131,7 @@ void Engine::on_entered(const wallet::RecordView& record) {
 }
 
 void Engine::on_settled(const wallet::RequestRecord& record) {
-  if (record.saved.rank) completing_->on_settled(*record.saved.rank);
+  if (record.saved.rank) giving_way_->on_settled(*record.saved.rank);
   open_->on_settled(record);
 }
 

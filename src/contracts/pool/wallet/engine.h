@@ -9,6 +9,7 @@
 #include "contracts/pool/wallet/completing.h"
 #include "contracts/pool/wallet/holdings.h"
 #include "contracts/pool/wallet/late_acceptances.h"
+#include "contracts/pool/wallet/loans/giving_way.h"
 #include "contracts/pool/wallet/loans/lending.h"
 #include "contracts/pool/wallet/open_requests.h"
 #include "contracts/pool/wallet/pairs.h"
@@ -107,6 +108,7 @@ class Engine final : public wallet::Contract {
                                                std::span<const wallet::Draft::Id> young) override;
   double backlog() const override { return planner_.backlog(); }
   wallet::Review review(wallet::Draft::Id draft) override;
+  void on_claimed(wallet::Draft::Id draft) override { judge_.on_claimed({draft}); }
   void on_committed(wallet::Draft::Id draft) override { judge_.on_committed({draft}); }
   void on_dropped(wallet::Draft::Id draft) override;
   std::optional<std::vector<wallet::HistoryLine>> read(
@@ -147,6 +149,7 @@ class Engine final : public wallet::Contract {
   std::optional<OpenRequests> open_;
   std::optional<UnreadMail> mail_;
   std::optional<Completing> completing_;
+  std::optional<GivingWay> giving_way_;
   State::Ptr judged_under_;
   bool were_loans_behind_ = false;
   bool will_go_on_ = false;

@@ -23,13 +23,16 @@ std::optional<wallet::Draft> Engine::next_or_replace(const wallet::SealView& hea
   if (std::exchange(were_loans_behind_, lending_->are_loans_behind())) judge_.on_books_changed();
   planner_.set_anchor(head.anchor());
   planner_.set_reserve(book().reserve().cash);
+  planner_.give_way(giving_way_->is_giving_way());
   std::vector<plan::JobId> young_jobs;
   for (const wallet::Draft::Id draft : young) young_jobs.push_back({draft});
 
   const notes::KeyNumber key_number = host_->follower().self()->key_number();
   std::optional<Job> job = planner_.renew(holdings_->under_keys_before(key_number));
+  if (!job) job = planner_.knock(giving_way_->take_knock());
   const size_t notes_kept = plan::notes_for_a_rush(planner_.most_busy_cores());
   if (!job) job = planner_.next(head.registry(), host_->cores(), young_jobs);
+  if (!job) job = planner_.knock(giving_way_->take_withdrawal());
   if (plan::notes_for_a_rush(planner_.most_busy_cores()) != notes_kept) {
     host_->store().put(kBusyCoresTable, {0}, encode(planner_.most_busy_cores()));
   }
@@ -72,6 +75,7 @@ wallet::Draft Engine::draft_of(const Job& job, const wallet::SealView& head) {
     draft.items.push_back({record->second, to_wallet(outcome)});
   }
   if (job.serial) plan.decisions.push_back(decision_for(*job.serial));
+  if (job.knock) plan.decisions.push_back(decision_of_knock(*job.knock));
   const auto addressed =
       std::ranges::find_if(plan.decisions, [](const Decision& one) { return is_addressed(one); });
   draft.turn =

@@ -49,15 +49,16 @@ bool Engine::is_duty(const wallet::RequestState& state) const {
   const std::string& ref = state.request.ref;
   if (operation == Operation::refund || operation == Operation::return_release) return true;
   if (state.clerk == wallet::kWalletsOwnName) return !is_named_by_its_payment(operation);
-  return state.clerk.empty() && ((operation == Operation::repay && payback_of_repayment(ref)) ||
-                                 (operation == Operation::draw && payback_of_redraw(ref)) ||
-                                 (operation == Operation::release && is_ref_of_due_release(ref)));
+  return state.clerk.empty() &&
+         (is_ref_of_credit(ref) || (operation == Operation::repay && payback_of_repayment(ref)) ||
+          (operation == Operation::draw && payback_of_redraw(ref)) ||
+          (operation == Operation::release && is_ref_of_due_release(ref)));
 }
 
 std::string Engine::lasting_ref(const wallet::Transfer& transfer, const std::string& about) const {
   const Operation operation = from_wallet(transfer.operation);
   const bool has_id = is_named_by_its_payment(operation) || operation == Operation::refund ||
-                      operation == Operation::return_release ||
+                      operation == Operation::return_release || is_ref_of_credit(transfer.ref) ||
                       (operation == Operation::release && is_ref_of_due_release(transfer.ref));
   return has_id ? about : transfer.ref;
 }

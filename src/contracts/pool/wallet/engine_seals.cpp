@@ -18,6 +18,7 @@ std::optional<std::vector<wallet::HistoryLine>> Engine::read(
           : read_itemised(*state_of(seal), *finding.key, self, finding.sender, *finding.scan,
                           finding.detail);
   if (!effects) return std::nullopt;
+  if (finding.sender == self) giving_way_->on_read(*effects, draft.has_value());
   const std::vector sent_earlier =
       draft ? std::vector<wallet::Rank>() : sent_before_restart(seal, finding, *effects);
   const auto rulings = draft ? judge_.refuse_those_passed_by(plan::JobId{*draft})

@@ -357,6 +357,8 @@ void Outbox::on_commit(Attempt& attempt, ledger::Position position) {
 void Outbox::await_certified_seal(Attempt& attempt, ledger::Position claimed) {
   time_commit(attempt);
   attempt.stage = Stage::claimed;
+  attempt.contract->on_claimed(attempt.draft);
+  if (!in_review_.empty()) wake();
   parts_.follower.when_reached(claimed + 1,
                                with_attempt(attempt.id, std::bind_front(&Outbox::send, this)));
 }

@@ -177,7 +177,8 @@ Review Judge::review(JobId id, Stake stake) const {
   for (const auto& [other_id, other] : jobs_) {
     const Stake* theirs = other.stakes.find(stake.counter);
     if (theirs == nullptr || (other_id >= id && other.stage == Job::unsent)) continue;
-    if (other.stage == Job::committed) {
+    if (other.stage == Job::committed ||
+        (other.is_claimed && stake.counter.kind == Counter::serial)) {
       sure += theirs->change();
       unsealed_takes += std::max<Cents>(0, -theirs->change());
       // A receipt gives the outcomes, and only a seal shows what a line took.
@@ -215,7 +216,9 @@ void Judge::on_sent(JobId id) {
 
 void Judge::on_failed(JobId id) {
   const auto found = jobs_.find(id);
-  if (found != jobs_.end() && found->second.stage == Job::sent) found->second.stage = Job::unsent;
+  if (found == jobs_.end() || found->second.stage != Job::sent) return;
+  found->second.stage = Job::unsent;
+  found->second.is_claimed = false;
 }
 
 void Judge::on_committed(JobId id) {

@@ -63,6 +63,8 @@ class Judge {
   Review review(JobId id) const;
   void on_sent(JobId id);
   void on_failed(JobId id);  // It keeps its place, and is unsent again.
+  // It has a receipt that only a seal can confirm. The next serial need not wait for that.
+  void on_claimed(JobId id) { jobs_.at(id).is_claimed = true; }
   void on_committed(JobId id);
   // The wallet has read a row that is no job's, which the jobs that have left could not heed.
   void on_surprise(bool is_members_own);
@@ -101,6 +103,7 @@ class Judge {
     bool needs_confirming = false;
     bool is_confirmed = false;
     bool is_surprised = false;
+    bool is_claimed = false;  // Since it was last sent.
     Stage stage = unsent;
     uint64_t last_arrival = 0;  // Among its requests.
     bool is_second_try = false;

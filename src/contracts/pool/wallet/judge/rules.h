@@ -58,10 +58,11 @@ bool books_loans(const LedgerRequest& request, Values values);
 // Two of these leave the same loans in either order. Between banks an acceptance may be set off.
 bool only_opens_a_loan(const LedgerRequest& request, Values values);
 
-// Whether its transaction takes the line's next Serial.
-inline bool needs_serial(const LedgerRequest& request, Values values) {
-  return request.operation != Operation::accept && books_loans(request, values) &&
-         values({Counter::is_bank, request.to.value()}) == 0;
+// Whether its transaction takes the line's next Serial. No loan is the cause of a refused
+// acceptance.
+inline bool needs_serial(const LedgerRequest& request, Outcome outcome, Values values) {
+  if (request.operation == Operation::accept && outcome != Outcome::committed) return false;
+  return books_loans(request, values) && values({Counter::is_bank, request.to.value()}) == 0;
 }
 
 // The borrower, if the last such request on a line decides how it stands.

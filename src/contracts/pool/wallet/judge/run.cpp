@@ -236,8 +236,9 @@ class Run::Pass {
     // With a request that is newer than the books, a second try would not be safe from gains.
     const bool is_too_new = run_.is_second_try_ && entry.arrival > run_.docket_->known_through();
     if (entry.is_doomed || is_too_soon || is_too_new) return Reply::skip;
-    const bool is_serial = !entry.want.ruling &&
-                           needs_serial(entry.want.request, std::bind_front(&Pass::in_turn, this));
+    const bool is_serial =
+        !entry.want.ruling &&
+        needs_serial(entry.want.request, *verdict.outcome, std::bind_front(&Pass::in_turn, this));
     const Reply reply = planner_({&entry.want, *verdict.outcome, entry.is_row,
                                   had_better_wait(entry, verdict), is_serial, verdict.redraws});
     has_stopped_ = reply == Reply::stop;

@@ -20,6 +20,7 @@ Posting as_next_payback(const LedgerRequest& payback, uint64_t unix_time_ms) {
   return {.account = {true, payback.to.value()},
           .step = {UINT64_MAX},
           .unix_time_ms = unix_time_ms,
+          .ref = payback.ref,
           .amount = payback.amount,
           .details = payback.details};
 }
@@ -38,6 +39,7 @@ Result<> Lending::load() {
   PLEDGER_TRY(loans_.load());
   PLEDGER_TRY(payback_cash_.load(std::bind_front(&Lending::bank_of, this)));
   PLEDGER_TRY(upgrade_.load(lines_));
+  PLEDGER_TRY(loans_.upgrade(/*has_loans=*/upgrade_.is_done()));
   const auto serials = host_.store().list_as<Serial>(kSerialsTable);
   PLEDGER_TRY(serials);
   for (const auto& [borrower, number] : *serials) last_serials_[borrower] = number;
@@ -129,12 +131,6 @@ const Payment* Lending::payment_of(const LedgerRequest& acceptance) const {
   return found != undecided.end() ? &found->second : nullptr;
 }
 
-std::optional<LoanTurn> Lending::turn_of(const LedgerRequest& acceptance) const {
-  const Payment* payment = payment_of(acceptance);
-  if (payment == nullptr) return std::nullopt;
-  return LoanTurn::of(unpack_details(payment->details).value().due, payment->place);
-}
-
 void Lending::expect(const LedgerRequest& request, LoanBook::Draft& draft) const {
   if (request.operation == Operation::pay) {
     loans_.allot(as_next_payback(request, now_ms()), now_ms(), draft);
@@ -173,6 +169,7 @@ void Lending::set_repays_unasked(bool does) {
 
 void Lending::add_unasked(std::vector<wallet::Request>& requests, Balances free,
                           size_t most) const {
+  add_credits(requests, free.cash, most);
   PaybackCash::Shares earmarked;
   for (const auto& [payback, reversal] : lines_.reversals()) {
     if (!reversal.is_refunded && !lines_.account_of(reversal.line).is_lent) {
@@ -192,6 +189,24 @@ void Lending::add_unasked(std::vector<wallet::Request>& requests, Balances free,
     }
     free += change_for_sender(Operation::repay, amount);
     requests.push_back({to_wallet(Operation::repay), std::move(ref), amount});
+  }
+}
+
+void Lending::add_credits(std::vector<wallet::Request>& requests, Amount& cash, size_t most) const {
+  for (const auto& [id, due] : loans_.due_credits().all()) {
+    if (requests.size() >= most) return;
+    const auto [kind, amount] = due.settlement;
+    if (!loans_of({true, due.borrower})) continue;
+    if (!due.ref_to_reverse.empty()) {
+      requests.push_back(to_wallet(LedgerRequest{Operation::reverse, due.ref_to_reverse, amount,
+                                                 due.borrower, 0, pack({.payback = id})}));
+    } else if (amount <= cash) {
+      unsigned attempt = 1;
+      while (is_sealed_as_committed(Operation::pay, ref_of_credit(kind, id, attempt))) ++attempt;
+      cash -= amount;
+      requests.push_back(to_wallet(LedgerRequest{Operation::pay, ref_of_credit(kind, id, attempt),
+                                                 amount, due.borrower, 0, pack({.loan = id})}));
+    }
   }
 }
 

@@ -1,5 +1,5 @@
 // The engine's one door to loans. It keeps the lines and the loan book in step, says which requests
-// about loans may be entered, and which a borrower's wallet makes without a clerk.
+// about loans may be entered, and which a wallet makes without a clerk.
 #pragma once
 
 #include "contracts/pool/wallet/loans/payback_cash.h"
@@ -31,8 +31,6 @@ class Lending {
   // Adds a request to an exporter that is to commit, and is in no seal. It is no correction of
   // loans.
   void expect(const LedgerRequest& request, LoanBook::Draft& draft) const;
-  // The turn of the loan that this acceptance would make, if its payment is undecided.
-  std::optional<LoanTurn> turn_of(const LedgerRequest& acceptance) const;
   // As LoanBook::complete. The line's loans must be at hand.
   LoanBook::Completion complete(const wallet::RequestState& payback,
                                 const LoanBook::Draft& draft) const;
@@ -48,8 +46,8 @@ class Lending {
   // Turn it on unless a program repays. See journal/loans.md.
   bool repays_unasked() const { return repays_from_.has_value(); }
   void set_repays_unasked(bool does);
-  // Adds refunds, the draws that they need, and repayments, up to `most` in all. `free` covers
-  // them.
+  // Adds a borrower's refunds, the draws that they need, and its repayments, or a bank's paybacks
+  // of credits and their reversals, up to `most` in all. `free` covers them.
   void add_unasked(std::vector<wallet::Request>& requests, Balances free, size_t most) const;
   // Whether one of those must get that outcome.
   bool is_to_be_withdrawn(const wallet::Request& unasked) const;
@@ -57,6 +55,7 @@ class Lending {
   bool awaits_an_act() const;
 
  private:
+  void add_credits(std::vector<wallet::Request>& requests, Amount& cash, size_t most) const;
   bool may_draw() const;
   const Payment* payment_of(const LedgerRequest& acceptance) const;
   bool close_repayment(const LineBook::Reversal& reversal,

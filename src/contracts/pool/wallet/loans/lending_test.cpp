@@ -112,7 +112,6 @@ TEST_F(Loans, ACopyWithAStreamOfPaybacksLetsAnotherCopyHaveItsTurn) {
   const auto unanswered = std::ranges::count_if(early, [](auto& told) { return !told->final; });
   rest();
   EXPECT_EQ(line().paid_out.cents, 8'400);
-  const testing::KnownBug bug("BOOK-3");
   EXPECT_EQ(unanswered, 0);
 }
 

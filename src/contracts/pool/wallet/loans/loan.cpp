@@ -3,19 +3,59 @@
 namespace pledger::pool {
 namespace {
 
+Charge fee_credit_of(const LoanStanding& loan, const LineTerms& terms) {
+  return terms.fee != Rate{} ? loan.fee_paid.less(loan.fee) : Charge{};
+}
+
 Charge credit_of(const LoanStanding& loan, const LineTerms& terms) {
   const bool has_interest = terms.rate != Rate{} || terms.late_margin != Rate{};
   return (has_interest ? loan.interest_paid.less(loan.interest) : Charge{}) +
-         (terms.fee != Rate{} ? loan.fee_paid.less(loan.fee) : Charge{});
+         fee_credit_of(loan, terms);
+}
+
+// Later wires paid first for what accrued after the day, and only the rest for what had by then.
+Charge interest_due(const Loan& loan, const LoanStanding& on_its_day, const Place& step) {
+  Date last = on_its_day.day;
+  Charge paid_later;
+  for (const Instalment& one : loan.instalments) {
+    if (one.undone_ms || one.value_date <= on_its_day.day || one.paid.interest == Amount{})
+      continue;
+    last = std::max(last, one.value_date);
+    paid_later += Charge::of(one.paid.interest);
+  }
+  const Viewpoint then{.unix_time_ms = late_on(last, loan.offset()), .extended_before = step};
+  const Charge accrued_later = standing_of(loan, then).value().interest - on_its_day.interest;
+  const Charge paid = on_its_day.interest_paid - paid_later + paid_later.less(accrued_later);
+  return on_its_day.interest.less(paid);
 }
 
 }  // namespace
 
+std::optional<CreditKind> credit_spent_by(const Posting& payback) {
+  return payback.is_between_banks ? std::nullopt : credit_spent_by(payback.ref, payback.details);
+}
+
+Parts parts_of_credit(CreditKind kind, Amount principal) {
+  Parts parts{.principal = principal};
+  (kind == CreditKind::fee ? parts.fees : parts.interest) = -principal;
+  return parts;
+}
+
 Parts parts_paid_by(const Posting& payback) {
   if (payback.kind != Posting::payback && payback.kind != Posting::reversal) return {};
+  if (const auto credit = credit_spent_by(payback))
+    return parts_of_credit(*credit, -payback.change_of_paid_out());
   const Details details = unpack_details(payback.details).value();
   if (payback.kind == Posting::payback) return {details.fees, details.interest, payback.amount};
   return {-details.fees, -details.interest, -payback.amount};
+}
+
+Date Loan::last_paid_on() const {
+  Date last = value_date;
+  for (const Instalment& one : instalments) {
+    if (!one.undone_ms) last = std::max(last, one.value_date);
+  }
+  return last;
 }
 
 std::string_view to_string(LoanStatus status) {
@@ -74,6 +114,31 @@ std::optional<LoanStanding> standing_of(const Loan& loan, const Viewpoint& viewp
   now.days_overdue = days_overdue(now.due, now.day);
   now.status = now.days_overdue > 0 ? LoanStatus::overdue : LoanStatus::open;
   return now;
+}
+
+std::optional<Payable> payable_on(const Loan& loan, const LoanStanding& on_its_day,
+                                  const Place& step, Passing passing) {
+  Payable due{on_its_day.fee.less(on_its_day.fee_paid),
+              on_its_day.interest.less(on_its_day.interest_paid),
+              Charge::of(on_its_day.outstanding)};
+  if (passing == Passing::nothing) return due;
+  if (loan.first_day() > on_its_day.day) return std::nullopt;
+  // Interest that was paid after the day may be for later days, and so gives no credit on it.
+  if (loan.last_paid_on() > std::max(on_its_day.day, loan.value_date)) {
+    due.interest = interest_due(loan, on_its_day, step);
+  } else if (passing == Passing::credits_too) {
+    Charge credit = on_its_day.credit;
+    for (Charge* part : {&due.principal, &due.interest, &due.fee})
+      credit = credit.less(std::exchange(*part, part->less(credit)));
+  }
+  return due;
+}
+
+std::optional<Settlement> settlement_of(const Loan& loan, const LoanStanding& last) {
+  if (last.outstanding == Amount{} || last.owed() != Charge{}) return std::nullopt;
+  const Charge of_fee = fee_credit_of(last, loan.terms.value());
+  if (of_fee != Charge{}) return Settlement{CreditKind::fee, of_fee.up_to(last.outstanding)};
+  return Settlement{CreditKind::interest, last.outstanding};
 }
 
 }  // namespace pledger::pool

@@ -2,6 +2,7 @@
 // report of a past time comes out the same after any correction.
 #pragma once
 
+#include "contracts/pool/rules/credit.h"
 #include "contracts/pool/wallet/loans/interest.h"
 #include "contracts/pool/wallet/postings.h"
 
@@ -15,6 +16,10 @@ struct Parts {
   bool operator==(const Parts&) const = default;
 };
 
+// For a payback or its reversal.
+std::optional<CreditKind> credit_spent_by(const Posting& payback);
+// Nothing is wired, so the charge is as far below zero as the principal is above it.
+Parts parts_of_credit(CreditKind kind, Amount principal);
 // A reversal's are below zero, and any posting but those two has none.
 Parts parts_paid_by(const Posting& payback);
 
@@ -57,6 +62,7 @@ struct Loan {
   UtcOffset offset() const { return terms ? terms->offset : UtcOffset{}; }
   // The first day on which it can be paid back.
   Date first_day() const { return std::min(value_date, date_at(booked_ms, offset())); }
+  Date last_paid_on() const;
 };
 
 struct Viewpoint {
@@ -102,6 +108,30 @@ struct LoanStanding {
 
 // Nothing if there was no such loan yet.
 std::optional<LoanStanding> standing_of(const Loan& loan, const Viewpoint& viewpoint);
+
+// With every instalment, and the extensions before that step.
+inline LoanStanding final_standing(const Loan& loan, const Place& step = {UINT64_MAX}) {
+  return standing_of(loan, {.on = kLastDate, .extended_before = step}).value_or(LoanStanding{});
+}
+
+// The most of each part that a payback takes off a loan.
+struct Payable {
+  Charge fee;
+  Charge interest;
+  Charge principal;
+  bool operator==(const Payable&) const = default;
+};
+// Nothing if the payback passes over the whole loan.
+std::optional<Payable> payable_on(const Loan& loan, const LoanStanding& on_its_day,
+                                  const Place& step, Passing passing);
+
+// The next payback that is due on a loan whose credit covers all that is outstanding.
+struct Settlement {
+  CreditKind kind{};
+  Amount principal;
+  bool operator==(const Settlement&) const = default;
+};
+std::optional<Settlement> settlement_of(const Loan& loan, const LoanStanding& last);
 
 inline int days_overdue(std::optional<Date> due, Date day) {
   return due ? std::max(0, day - *due) : 0;

@@ -16,10 +16,6 @@ Bytes charged_key(const Account& account, const LoanTurn& turn) {
   return key;
 }
 
-LoanStanding final_standing(const Loan& loan, const Place& step = {UINT64_MAX}) {
-  return standing_of(loan, {.on = kLastDate, .extended_before = step}).value_or(LoanStanding{});
-}
-
 bool owes_only_charges(const LoanStanding& standing) {
   return standing.outstanding == Amount{} && standing.unpaid() != Charge{};
 }
@@ -68,13 +64,14 @@ wallet::KeyRange LoanBook::labelled(const Bytes& label, wallet::KeyRange keys) {
 }
 
 Result<> LoanBook::load() {
+  PLEDGER_TRY(credits_.load());
   return open_.load().and_then([this] { return load_backlogs(); });
 }
 
 Result<> LoanBook::erase_saved() {
   backlogs_.clear();
   PLEDGER_TRY(open_.erase_saved());
-  return store_.clear({kTable, kChargedTable, kIndexTable, kBacklogsTable});
+  return store_.clear({kTable, kChargedTable, kIndexTable, kBacklogsTable, DueCredits::kTable});
 }
 
 Result<std::optional<Loan>> LoanBook::find(const Account& account, const Place& id) const {
@@ -84,6 +81,12 @@ Result<std::optional<Loan>> LoanBook::find(const Account& account, const Place& 
 // After a read that fails the store saves nothing more.
 std::optional<Loan> LoanBook::stored(const Account& account, const Place& id) const {
   return find(account, id).value_or(std::nullopt);
+}
+
+std::optional<Loan> LoanBook::drafted(const Account& account, const Place& id,
+                                      const Draft& draft) const {
+  const auto changed = draft.changes.find(id);
+  return changed != draft.changes.end() ? changed->second.after : stored(account, id);
 }
 
 Result<std::optional<Loan>> LoanBook::find_unsettled(const Account& account,
@@ -111,6 +114,10 @@ void LoanBook::book(Posting posting, Amount paid_out_before, uint64_t now_ms) {
            [&](Loan& loan) { add_extension(loan, posting); });
   } else if (posting.kind == Posting::payback) {
     Draft draft;
+    const std::optional<CreditKind> credit = credit_spent_by(posting);
+    if (credit && posting.account.is_lent && !has_its_credit(posting, draft))
+      credits_.put(
+          {posting.id.value(), posting.account.other, {*credit, posting.amount}, posting.ref});
     allot(posting, now_ms, draft);
     posting.loans.clear();
     for (const auto& [id, change] : draft.changes) {
@@ -134,19 +141,37 @@ void LoanBook::pay_out(const Posting& payout) {
   label(loan, label_of(loan.ref));
 }
 
-// Each part goes through the loans by itself. Charges follow the principal as far as a wire's
-// would, and any that no loan owes stay with the first, since a bank may reckon interest in its own
-// way.
+bool LoanBook::has_its_credit(const Posting& payback, const Draft& draft) const {
+  const Place id = unpack_details(payback.details).value().loan.value();
+  const std::optional<Loan> loan = drafted(payback.account, id, draft);
+  return loan && settlement_of(*loan, final_standing(*loan, payback.step)) ==
+                     Settlement{credit_spent_by(payback).value(), payback.amount};
+}
+
+// Principal that is left over goes to what the payback has passed, so that a line's loans always
+// add up to what it has paid out.
 void LoanBook::allot(const Posting& payback, uint64_t now_ms, Draft& draft) const {
   const Details details = unpack_details(payback.details).value();
   Parts left{details.fees, details.interest, payback.amount};
+  for (const Passing passing : {Passing::credits_too, Passing::newer_loans, Passing::nothing}) {
+    if (passing <= details.passing && left != Parts{})
+      allot_once(payback, passing, left, now_ms, draft);
+  }
+}
+
+// Each part goes through the loans by itself. Charges follow the principal as far as a wire's
+// would, and any that no loan owes stay with the first, since a bank may reckon interest in its own
+// way.
+void LoanBook::allot_once(const Posting& payback, Passing passing, Parts& left, uint64_t now_ms,
+                          Draft& draft) const {
   std::vector<std::pair<Loan, Instalment>> shares;
   const auto pay = [&](Loan loan, const LoanStanding& owed) {
+    const std::optional<Payable> due = payable_on(loan, owed, payback.step, passing);
+    if (!due) return true;
     const bool is_past_principal =
-        payback.amount > Amount{} && left.principal == Amount{} && owed.outstanding > Amount{};
-    const Parts paid{take_from(left.fees, owed.fee.less(owed.fee_paid)),
-                     take_from(left.interest, owed.interest.less(owed.interest_paid)),
-                     take_from(left.principal, Charge::of(owed.outstanding))};
+        payback.amount > Amount{} && left.principal == Amount{} && due->principal != Charge{};
+    const Parts paid{take_from(left.fees, due->fee), take_from(left.interest, due->interest),
+                     take_from(left.principal, due->principal)};
     if (shares.empty() || paid != Parts{}) {
       shares.emplace_back(std::move(loan),
                           Instalment{payback.step, payback.ref, owed.day, paid, now_ms});
@@ -154,10 +179,15 @@ void LoanBook::allot(const Posting& payback, uint64_t now_ms, Draft& draft) cons
     return left != Parts{} && !is_past_principal;
   };
   in_turn(payback, left.fees + left.interest > Amount{}, draft, pay);
+  const std::optional<CreditKind> credit = credit_spent_by(payback);
   for (auto& [loan, instalment] : shares) {
     instalment.paid.fees += std::exchange(left.fees, {});
     instalment.paid.interest += std::exchange(left.interest, {});
     if (instalment.paid == Parts{}) continue;
+    if (credit) {
+      instalment.paid = parts_of_credit(*credit, instalment.paid.principal);
+      instalment.value_date = loan.last_paid_on();
+    }
     add_instalment(draft.changes.try_emplace(loan.id, Change{loan, loan}).first->second.after,
                    std::move(instalment));
   }
@@ -168,11 +198,9 @@ void LoanBook::in_turn(const Posting& payback, bool pays_charges, const Draft& d
   const Details details = unpack_details(payback.details).value();
   const auto goes_on_after = [&](const Place& id) {
     if (payback.step.position < id.position) return true;
-    const auto changed = draft.changes.find(id);
-    auto loan =
-        changed != draft.changes.end() ? changed->second.after : stored(payback.account, id);
+    auto loan = drafted(payback.account, id, draft);
     if (!loan || loan->cancelled_ms || payback.step < loan->step) return true;
-    if (changed != draft.changes.end() && id != details.loan) {
+    if (draft.changes.contains(id) && id != details.loan) {
       // The lists still have a loan that the draft has paid off.
       const LoanStanding last = final_standing(*loan);
       if (last.outstanding == Amount{} && !(pays_charges && owes_only_charges(last))) return true;
@@ -241,10 +269,17 @@ void LoanBook::save(const Loan& loan, const Booking& at) {
   const LoanStanding standing = final_standing(loan, at.step);
   if (standing.status >= LoanStatus::repaid) label(loan, label_of(standing.status));
   PLEDGER_CHECK(standing.outstanding >= Amount{});
+  list_credit(loan, standing);
   if (standing.outstanding > Amount{}) open_.add(loan, standing, at.now_ms);
   if (!owes_only_charges(standing)) return;
   const LoanTurn turn = LoanTurn::of(standing.due, loan.id);
   store_.put(kChargedTable, charged_key(loan.account, turn), encode(turn));
+}
+
+void LoanBook::list_credit(const Loan& loan, const LoanStanding& last) {
+  if (!loan.account.is_lent) return;
+  const std::optional<Settlement> due = settlement_of(loan, last);
+  due ? credits_.put({loan.id, loan.account.other, *due, ""}) : credits_.erase(loan.id);
 }
 
 void LoanBook::label(const Loan& loan, const Bytes& label) {

@@ -2,6 +2,7 @@
 // sides have the same, and the seed restores them.
 #pragma once
 
+#include "contracts/pool/wallet/loans/due_credits.h"
 #include "contracts/pool/wallet/loans/open_loans.h"
 
 namespace pledger::pool {
@@ -31,9 +32,12 @@ class LoanBook {
   static Bytes label_of(const std::string& ref) { return encode(LoanStatus::open, ref); }
   static wallet::KeyRange labelled(const Bytes& label, wallet::KeyRange keys);
 
+  static constexpr std::string_view kUpgradedTable = "loans_upgraded.1";  // One row, with no key.
+
   struct Change {
     Loan before;
     Loan after;
+    bool operator==(const Change&) const = default;
   };
   // Changes to one line that are not saved.
   struct Draft {
@@ -43,9 +47,15 @@ class LoanBook {
 
   // A slice of a correction does as much as reading `effort_at_once` postings.
   explicit LoanBook(wallet::Store& store, size_t effort_at_once = 8 * Slicer::kRows)
-      : store_(store), postings_(store), open_(store), effort_at_once_(effort_at_once) {}
+      : store_(store),
+        postings_(store),
+        open_(store),
+        credits_(store),
+        effort_at_once_(effort_at_once) {}
 
   Result<> load();
+  // Call it after `load`. It reads the whole of a book that release 0.5 wrote, once.
+  Result<> upgrade(bool has_loans);
   Result<> erase_saved();
   // Takes each account's postings in their order, once they have been put in the store.
   void apply(Posting posting);
@@ -55,6 +65,7 @@ class LoanBook {
   bool is_mending(const Account& account) const { return backlogs_.contains(account); }
 
   const OpenLoans& open() const { return open_; }
+  const DueCredits& due_credits() const { return credits_; }
   Result<std::optional<Loan>> find(const Account& account, const Place& id) const;
   // The loan with this reference on which anything is still owed.
   Result<std::optional<Loan>> find_unsettled(const Account& account, const std::string& ref) const;
@@ -67,9 +78,8 @@ class LoanBook {
     bool fits = false;  // If not, it has no principal and no details.
     Amount principal;
     Details details;
-    LoanTurn reach;  // One more loan could change all this only if its turn came before this one.
   };
-  Completion complete(const Posting& payback, uint64_t now_ms, const Draft& draft) const;
+  Completion complete(Posting payback, uint64_t now_ms, const Draft& draft) const;
 
  private:
   static constexpr std::string_view kBacklogsTable = "loan_backlogs.1";  // By account.
@@ -97,27 +107,34 @@ class LoanBook {
   void pay_out(const Posting& payout);
   // All that a correction may have to do again.
   void book(Posting posting, Amount paid_out_before, uint64_t now_ms);
+  void allot_once(const Posting& payback, Passing passing, Parts& left, uint64_t now_ms,
+                  Draft& draft) const;
+  // Whether it is just what settles its loan at this step.
+  bool has_its_credit(const Posting& payback, const Draft& draft) const;
   // Visits the loans that a payback may pay, for as long as `visit` returns true.
   void in_turn(const Posting& payback, bool pays_charges, const Draft& draft,
                absl::FunctionRef<bool(Loan, const LoanStanding&)> visit) const;
   // These, and `complete`, are in loan_completing.cpp.
   struct Shares;
-  Completion try_to_complete(const Posting& payback, uint64_t now_ms, const Draft& draft,
-                             bool spares_credits) const;
-  Shares shares_of(const Posting& payback, const Draft& draft, bool spares_credits) const;
-  std::optional<Details> steer(Posting payback, const Shares& shares, const Draft& draft) const;
+  Shares shares_of(const Posting& payback, const Draft& draft) const;
+  Details in_plainest_form(Posting payback, const Shares& shares, const Draft& draft) const;
+  // This, and `upgrade`, are in upgrade/loan_book_upgrade.cpp.
+  Result<> book_again(const Account& account, ledger::Position first);
 
   std::optional<Loan> stored(const Account& account, const Place& id) const;
+  std::optional<Loan> drafted(const Account& account, const Place& id, const Draft& draft) const;
   // The loan is listed as it stood at `at`, and will be as it stands at `next`.
   void revise(const Account& account, const Place& id, const Booking& at, const Place& next,
               absl::FunctionRef<void(Loan&)> edit);
   void unlist(const Loan& loan, const Booking& at);
   void save(const Loan& loan, const Booking& at);
+  void list_credit(const Loan& loan, const LoanStanding& last);
   void label(const Loan& loan, const Bytes& label);
 
   wallet::Store& store_;
   Postings postings_;
   OpenLoans open_;
+  DueCredits credits_;
   size_t effort_at_once_;
   uint64_t loans_saved_ = 0;
   std::map<Account, Backlog> backlogs_;

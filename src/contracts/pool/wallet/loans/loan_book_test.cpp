@@ -400,5 +400,29 @@ TEST(LoanBook, ASpellThatEndsWhileAPastDayIsReadCountsOnce) {
   EXPECT_EQ(count, 50);
 }
 
+// To release 0.5, a payback that passes over loans is a plain one.
+TEST(LoanBookUpgrade, BooksAgainWhatAnOlderReleaseTookForAPlainPayback) {
+  Books books;
+  books.lend("A", 100);
+  books.lend("B", 100);
+  const Date its_day{uint16_t(books.day)};
+  books.lend("NEW", 100, {.due = Date{50}});
+  const Place late = books.by_bank(pay, "LATE", 150, {.value_date = its_day});
+  books.by_bank(pay, "NEXT", 10);
+  ASSERT_THAT(books.outstanding(), ElementsAre(40, 100, 0));
+
+  for (Side* side : {&books.bank, &books.theirs}) {
+    const Account account = side == &books.bank ? Account{true, kMill} : Account{false, kAlder};
+    Postings postings(side->store);
+    Posting payback = postings.find_payback(account, late.position, "LATE").value().value();
+    payback.details = pack({.value_date = its_day, .passing = Passing::newer_loans});
+    postings.put(payback);
+    ASSERT_TRUE(side->loans->upgrade(/*has_loans=*/true));
+  }
+  books.by_bank(pay, "MEANWHILE", 1);
+  for (Side* side : {&books.bank, &books.theirs}) side->rest();
+  EXPECT_THAT(books.outstanding(), ElementsAre(0, 50, 89));
+}
+
 }  // namespace
 }  // namespace pledger::pool::loan_book_test

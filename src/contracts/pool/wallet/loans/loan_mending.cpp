@@ -83,6 +83,7 @@ void LoanBook::turn_back(Backlog& backlog, const Posting& posting) {
                   [](Loan&) {});
   }
   if (!mending.passes_over(posting)) mending.paid_out -= posting.change_of_paid_out();
+  if (posting.kind == Posting::payback && posting.id) credits_.erase(*posting.id);
   const bool is_cancelled =
       posting.kind == Posting::payout && posting.id == mending.mistakes.front();
   const auto undo = [&](Loan& loan) {
@@ -115,6 +116,11 @@ void LoanBook::go_forward(Backlog& backlog, Posting posting) {
   } else if (!mending.passes_over(posting)) {
     book(std::move(posting), std::exchange(mending.paid_out, mending.paid_out + change),
          mending.now_ms);
+  }
+  // That of `book_again` has no posting of its own.
+  if (backlog.mending && backlog.mending->mistakes.front().index == UINT8_MAX &&
+      backlog.next == backlog.mending->correction) {
+    backlog.mending.reset();
   }
 }
 

@@ -57,6 +57,7 @@ struct Job {
   std::optional<MemberId> receiver{};  // Of its note for another member.
   ledger::SealNumber anchor = 0;
   std::optional<Serial> serial{};
+  std::optional<Knock> knock{};  // Such a job has nothing else.
 };
 
 }  // namespace pledger::pool::plan

@@ -250,6 +250,7 @@ Choice Planner::compose(const Capacity& capacity, size_t cores, std::span<const 
   const auto is_ordinary = [&](const Run::Offer& offer) {
     if (std::ranges::count(out_of_reach, offer.want->request.to) > 0) return false;
     if (mail_ != nullptr && mail_->holds_up(offer.want->rank)) return false;
+    if (gives_way_ && (offer.needs_serial || offer.change().losses() != Sums{})) return false;
     return !commits(offer, Operation::return_payment) && note_for(offer) == nullptr;
   };
   Choice choice =
@@ -344,6 +345,10 @@ std::optional<Job> Planner::renew(std::span<const Piece> pieces) {
     job.inputs.push_back(piece);
   }
   return job.inputs.empty() ? std::nullopt : std::optional(start({judge_.begin(), std::move(job)}));
+}
+
+std::optional<Job> Planner::knock(std::optional<Knock> knock) {
+  return knock ? std::optional(start({judge_.begin(), Job{.knock = knock}})) : std::nullopt;
 }
 
 Job Planner::start(Choice choice) {

@@ -69,6 +69,8 @@ class Planner {
   void settle(Rank rank);
   // The cash that only the returns of payments may spend.
   void set_reserve(Amount cash) { reserved_cash_ = cash; }
+  // Meanwhile no request goes into a job if it needs a serial or a note. Another copy has its turn.
+  void give_way(bool gives) { gives_way_ = gives; }
   // What the next jobs are proved against.
   void set_anchor(const ledger::Footing& anchor) { anchor_ = anchor; }
   // Idle merges leave notes for so many jobs at once. Keep the figure across restarts.
@@ -90,6 +92,8 @@ class Planner {
   std::optional<Job> tidy(uint64_t dice);
   // A job that only turns some of these notes into new ones, if any is free.
   std::optional<Job> renew(std::span<const Piece> pieces);
+  std::optional<Job> knock(std::optional<Knock> knock);
+  const Jobs& in_flight() const { return jobs_; }
 
   // As Judge::review. After `send` the job counts as sent, and after `drop` it is forgotten.
   Review review(JobId id);
@@ -138,6 +142,7 @@ class Planner {
   std::optional<uint64_t> calls_until_chosen_;  // Of `tidy`.
   bool has_stuck_ = false;                      // The last call of `next` lacked notes.
   bool is_unfinished_ = false;
+  bool gives_way_ = false;
   bool has_just_merged_ = false;
   bool has_just_given_back_ = false;
   bool is_merging_ = false;  // `tidy` has begun, and has more to do.

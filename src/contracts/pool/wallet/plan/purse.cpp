@@ -25,22 +25,6 @@ bool look_like_halves(const Want& one, const Want& other) {
           could_be_halves(other.request, one.request));
 }
 
-// Only a seal confirms an acceptance, and the line's next serial would have to wait that long.
-// Within a lane it must do so anyway.
-bool would_slow_serials(std::span<const Run::Offer> taken, const Run::Offer& offer) {
-  const auto accepts = [](const Run::Offer& one) {
-    return one.want->request.operation == Operation::accept;
-  };
-  if (!offer.needs_serial && !accepts(offer)) return false;
-  bool is_mixed = false;
-  for (const Run::Offer& other : taken) {
-    if (offer.needs_serial ? !accepts(other) : !other.needs_serial) continue;
-    if (other.want->lane == offer.want->lane) return false;
-    is_mixed = true;
-  }
-  return is_mixed;
-}
-
 }  // namespace
 
 Purse::Purse(const Capacity& capacity, const Stock& free, bool is_thrifty)
@@ -60,7 +44,7 @@ Purse::Purse(const Capacity& capacity, Pieces inputs)
 
 bool Purse::has_space_for(const Run::Offer& offer) const {
   Batch space = space_;
-  return !is_full() && add_to(space, offer, has_serial_) && !would_slow_serials(offers_, offer) &&
+  return !is_full() && add_to(space, offer, has_serial_) &&
          std::ranges::none_of(offers_, [&](const Run::Offer& other) {
            return look_like_halves(*other.want, *offer.want);
          });

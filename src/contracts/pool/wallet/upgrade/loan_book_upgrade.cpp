@@ -1,0 +1,60 @@
+// Release 0.5 listed no credits. If it ran beside a newer bank, it also booked as plain paybacks
+// those that pass over a loan or spend a credit. Their lines are booked again from the first one.
+#include "contracts/pool/wallet/loans/loan_book.h"
+
+namespace pledger::pool {
+namespace {
+
+template <class Value>
+Result<> visit_rows(const wallet::Store& store, std::string_view table, wallet::KeyRange rest,
+                    absl::FunctionRef<void(const Value&)> visit) {
+  for (;;) {
+    const auto rows = store.range(table, rest, 4'096);
+    const auto page = rows.and_then(wallet::values_in<Value>);
+    PLEDGER_TRY(page);
+    if (page->empty()) return {};
+    for (const Value& value : *page) visit(value);
+    rest.pass(rows->back().key);
+  }
+}
+
+}  // namespace
+
+Result<> LoanBook::upgrade(bool has_loans) {
+  const auto is_upgraded = store_.get_as<uint8_t>(kUpgradedTable, {});
+  PLEDGER_TRY(is_upgraded);
+  if (*is_upgraded) return {};
+  std::map<Account, Place> misread;
+  const auto find_misread = [&](const Posting& one) {
+    if (one.kind == Posting::payback &&
+        (credit_spent_by(one) || unpack_details(one.details).value().passing != Passing::nothing))
+      misread.try_emplace(one.account, one.step);
+  };
+  const auto list = [this](const Loan& loan) { list_credit(loan, final_standing(loan)); };
+  if (has_loans) {
+    PLEDGER_TRY(visit_rows<Loan>(store_, kTable, keys_of(/*is_lent=*/true, {}), list));
+    PLEDGER_TRY(visit_rows<Posting>(store_, Postings::kTable, {.end = {0xFF}}, find_misread));
+  }
+  for (const auto& [account, first] : misread) PLEDGER_TRY(book_again(account, first.position));
+  store_.put(kUpgradedTable, {}, encode(uint8_t{1}));
+  return {};
+}
+
+// It is a correction that comes after the line's last posting, of a mistake that no posting is.
+Result<> LoanBook::book_again(const Account& account, ledger::Position first) {
+  for (auto earlier = backlogs_.extract(account); earlier;) {
+    const Result<bool> is_done = work_on(earlier.mapped());
+    PLEDGER_TRY(is_done);
+    if (*is_done) break;
+  }
+  wallet::KeyRange keys = keys_of(account.is_lent, account.other);
+  keys.is_backward = true;
+  return postings_.read(keys, 1).map([&](const std::vector<Posting>& newest) {
+    const Posting& last = newest.at(0);
+    const Place end = step_after(last.step);
+    put_off({account, end, end,
+             Mending{end, last.unix_time_ms, {}, last.after.paid_out, {{first, UINT8_MAX}}}});
+  });
+}
+
+}  // namespace pledger::pool
