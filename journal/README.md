@@ -22,10 +22,6 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [ANSWER-17: after a recovery, a later invoice takes the room of one that was wired](bugs/ANSWER-17-a-recovery-refuses-a-wired-invoice.md) | Open |
 | [ANSWER-18: a wire is checked without the requests that its clerk entered before it](bugs/ANSWER-18-checks-at-entry-ignore-earlier-requests.md) | Open |
 | [ANSWER-19: an invoice that is returned twice cannot be tried for more](bugs/ANSWER-19-a-second-return-cannot-be-repaid.md) | Open |
-| [BOOK-3: a busy copy starves another (open)](bugs/BOOK-3-a-busy-copy-starves-another.md) | Open |
-| [BOOK-3: two copies booked paybacks from the same books](bugs/BOOK-3-two-copies-booked-from-the-same-books.md) | Fixed in part |
-| [BOOK-4: charges that turned out to be overpaid vanished](bugs/BOOK-4-overpaid-charges-vanished.md) | Fixed in part |
-| [BOOK-5: a wire that was booked late went by today's loans](bugs/BOOK-5-a-late-wire-was-booked-by-todays-loans.md) | Fixed in part |
 | [BOOK-10: after a recovery, a wire repays another loan](bugs/BOOK-10-a-recovery-moves-a-wire-to-another-loan.md) | Open |
 | [BOOK-11: a wire that came to nothing reads as a payback of principal](bugs/BOOK-11-a-failed-wire-reads-as-principal.md) | Open |
 | [BOOK-12: a wire is taken for the repeat of a payback of principal](bugs/BOOK-12-a-wire-repeats-a-payback-of-principal.md) | Open |
@@ -310,6 +306,10 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [ANSWER-3: a clerk was told to wire a payment that goes back](bugs/ANSWER-3-told-to-wire-a-payment-that-goes-back.md) | Fixed |
 | [BOOK-1: a wire was split at its entry, and never again](bugs/BOOK-1-a-wire-was-split-at-its-entry.md) | Fixed |
 | [BOOK-2: one wire was booked as `WIRE-88` and as `WIRE 88`](bugs/BOOK-2-a-respelt-wire-was-booked-twice.md) | Fixed |
+| [BOOK-3: two copies booked paybacks from the same books](bugs/BOOK-3-two-copies-booked-from-the-same-books.md) | Fixed |
+| [BOOK-3: a busy copy starves another](bugs/BOOK-3-a-busy-copy-starves-another.md) | Fixed |
+| [BOOK-4: charges that turned out to be overpaid vanished](bugs/BOOK-4-overpaid-charges-vanished.md) | Fixed |
+| [BOOK-5: a wire that was booked late went by today's loans](bugs/BOOK-5-a-late-wire-was-booked-by-todays-loans.md) | Fixed |
 | [BOOK-6: a refund took the wrong cash, or none](bugs/BOOK-6-a-refund-took-the-wrong-cash.md) | Fixed |
 | [BOOK-7: between banks, the journals booked each wire twice](bugs/BOOK-7-a-wire-between-banks-was-in-two-journals.md) | Fixed |
 | [BOOK-8: reports on loans were of another day than was asked for](bugs/BOOK-8-reports-were-of-another-day.md) | Fixed |
