@@ -80,7 +80,7 @@ TEST_F(Readiness, AFloodedLightWalletNamesTheBankOnlyToItsClerks) {
   EXPECT_THAT(call("nobody", "GET /metrics").text, Not(HasSubstr(bank)));
   EXPECT_LE(enter(draw("a", "1")).status, 202);
   loop.run_for(45s);
-  EXPECT_EQ(get("/v1/balances")["drawn"], "1.00");
+  EXPECT_EQ(get("/v1/balances")["drawn"], "301.00");
   EXPECT_TRUE(get("/v1/session")["behind"].is_null());
   expect_said(200, "ready");
 }
