@@ -79,17 +79,21 @@ class Bugs(unittest.TestCase):
         stage.stop(*away)
         stage.enact("validators", *stage.make_joiners(3, 4))
         stage.start(validator_name(3), validator_name(4))
-        stage.await_status("--ready=validator-04", "--settled")
+        within(30, lambda: "start or remove validator-00" in stage.status())
+        if not stage.status_of(validator_name(4))["ready"]:
+            stage.start(founders[0])
+            stage.await_status("--ready=validator-04", "--settled")
+            stage.stop(founders[0])
         stage.firm.commit("draw", "INV-1", "1000000")
         stage.kill(*stage.processes)
         for part, image in images.items():
             stage.put_back(part, image)
         stage.start(*images, *away)
-        within(30, lambda: copy.readiness() == "ready")
-        is_spent_again = within(
-            10, lambda: copy.enter("draw", "INV-2", "1000000", wait=10)["status"] == "committed")
-        with known_bug("PEER-4"):
-            self.assertFalse(is_spent_again, f"{FIRM} drew its whole limit twice")
+        if not within(15, lambda: copy.readiness() == "ready"):
+            stage.start(validator_name(3), validator_name(4))
+            copy.await_readiness("ready")
+        self.assertEqual(copy.enter("draw", "INV-2", "1000000")["status"], "refused",
+                         f"{FIRM} drew its whole limit twice")
 
     @staged(validators=3)
     def test_PEER_7_joiners_with_no_room_do_not_replace_sound_validators(

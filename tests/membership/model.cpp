@@ -41,8 +41,10 @@ class Steps {
 
   void take_all() const {
     for (size_t id = 0; id < nodes_; ++id) {
-      restart(id);
-      campaign(id);
+      if (!bounds_.has_late_faults || has_changed()) {
+        restart(id);
+        campaign(id);
+      }
       if (!now_.nodes[id].leads) continue;
       change_voters(id);
       change_bound(id);
@@ -54,6 +56,7 @@ class Steps {
 
  private:
   const Entry& at(Log log) const { return now_.entries[log]; }
+  bool has_changed() const { return at(now_.committed).phase == 2 * (bounds_.sets.size() - 1); }
 
   bool holds(Log log, Log entry) const {
     while (at(log).index > at(entry).index) log = at(log).parent;
@@ -89,8 +92,9 @@ class Steps {
     const auto is_minority = [&](Nodes set) {
       return 2 * std::popcount(unsigned{old} & set) < std::popcount(set);
     };
-    return bounds_.counts_old_disks_in_last_set ? is_minority(bounds_.sets.back())
-                                                : std::ranges::all_of(bounds_.sets, is_minority);
+    return bounds_.counts_old_disks_in_last_set && has_changed()
+               ? is_minority(bounds_.sets.back())
+               : std::ranges::all_of(bounds_.sets, is_minority);
   }
 
   static size_t count_old_disks(const State& state) {
@@ -152,12 +156,33 @@ class Steps {
     if (append(next, id, at(log).phase, 0) || next.has_lost_a_commit) visit_(next);
   }
 
+  bool has_enough_witnesses(const Node& leader) const {
+    Log first = leader.commit;
+    const uint8_t phase = at(first).phase;
+    while (at(at(first).parent).phase == phase && at(at(first).parent).term == leader.term)
+      first = at(first).parent;
+    const Nodes before = bounds_.sets[phase / 2];
+    const Nodes after = bounds_.sets[phase / 2 + 1];
+    int witnesses = 0;
+    for (size_t one = 0; one < nodes_; ++one) {
+      const Ack& ack = leader.acks[one];
+      const bool has_it = ack.standing == Standing::trusted && ack.to > at(first).index;
+      witnesses += has(before, one) && (has_it || !has(after, one));
+    }
+    const auto borne_by = [&](Nodes set) {
+      return std::min<int>((std::popcount(set) - 1) / 2, at(leader.log).old_disks);
+    };
+    return witnesses == std::popcount(before) ||
+           witnesses > std::popcount(before) / 2 + borne_by(after) - borne_by(before);
+  }
+
   void change_voters(size_t id) const {
     const Node& leader = now_.nodes[id];
     const uint8_t phase = at(leader.log).phase;
     const bool is_settled =
         at(leader.commit).term == leader.term && at(leader.commit).phase == phase;
     if (!is_settled || phase == 2 * (bounds_.sets.size() - 1)) return;
+    if (phase % 2 == 1 && !bounds_.ends_change_at_commit && !has_enough_witnesses(leader)) return;
     State next = now_;
     if (append(next, id, phase + (bounds_.changes_in_one_entry ? 2 : 1), 0)) visit_(next);
   }

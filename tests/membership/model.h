@@ -26,8 +26,13 @@ struct Bounds {
   unsigned restarts = 0;
   unsigned entries = 0;  // That are ever appended, on all branches together.
   bool changes_in_one_entry = false;
-  // By default, old disks are a minority of every set. With this, only of the last.
+  // By default, old disks are a minority of every set. With this, only of the last, once that
+  // has committed.
   bool counts_old_disks_in_last_set = false;
+  // By default a change to a set that bears k more old disks ends once k more than a majority of
+  // the old voters have logged it. With this, as soon as it has committed.
+  bool ends_change_at_commit = false;
+  bool has_late_faults = false;  // Nobody restarts or campaigns until the last set has committed.
   // The bound on old disks, and the one that a leader may log in its place. Each is capped at the
   // largest minority.
   uint8_t old_disks = kMaxNodes;

@@ -72,7 +72,11 @@ int main(int argc, char** argv) {
   app.add_flag("--one-entry", bounds.changes_in_one_entry,
                "Change as Raft does, with no joint step");
   app.add_flag("--any-image", bounds.counts_old_disks_in_last_set,
-               "Old disks need be a minority only of the last set");
+               "Old disks need be a minority only of the last set, once it has committed");
+  app.add_flag("--no-witnesses", bounds.ends_change_at_commit,
+               "End a change once it has committed, whichever old voters have missed it");
+  app.add_flag("--late-faults", bounds.has_late_faults,
+               "No fault until the last set has committed");
   app.add_option("--old-disks", bounds.old_disks, "The bound, besides the blank ones");
   app.add_option("--then", bounds.later_old_disks, "A leader may change the bound to this");
   app.add_flag("--hasty", bounds.raises_at_commit, "Rely on a higher bound once it has committed");

@@ -21,11 +21,22 @@ Result<> check_bound(uint16_t old_disks, size_t voters) {
 }
 
 OldDisks old_disks_of(const ValidatorSet& set, const Fields& fields) {
-  OldDisks old_disks{.cap = largest_minority(set.fewest_voters())};
-  for (uint64_t number = count_changes(fields); number > 0 && !old_disks.chosen; --number) {
-    const Bytes* bytes = fields.find({kSystem, kValidatorChangesField, encode(number - 1)});
-    if (const auto change = decode<ValidatorChange>(*bytes)) old_disks.chosen = bound_in(*change);
+  return old_disks_of(set.voters().size(), set.fewest_voters(), fields);
+}
+
+OldDisks old_disks_of(size_t voters, size_t fewest, const Fields& fields) {
+  OldDisks old_disks;
+  uint16_t lowest = largest_minority(fewest);
+  for (uint64_t number = 0, count = count_changes(fields); number < count; ++number) {
+    const Bytes* bytes = fields.find({kSystem, kValidatorChangesField, encode(number)});
+    const auto change = decode<ValidatorChange>(*bytes);
+    if (const auto bound = change ? bound_in(*change) : std::nullopt) {
+      old_disks.chosen = bound;
+      lowest = std::min(lowest, *bound);
+    }
   }
+  old_disks.cap =
+      std::min<uint16_t>(largest_minority(voters), needed_for_cold_start(fewest, lowest) - 1);
   return old_disks;
 }
 

@@ -10,8 +10,8 @@ constexpr uint16_t largest_minority(size_t voters) { return (voters - 1) / 2; }
 
 struct OldDisks {
   std::optional<uint16_t> chosen;  // By the founders or an act. Without one, the bound is the cap.
-  // The largest minority of the smallest set that has voted in this epoch. More disks than that,
-  // put back to the time of that set, could be a quorum of it.
+  // The largest minority, or less if so many disks, put back to the time of the smallest set that
+  // has voted in this epoch, could be a quorum of that set by themselves.
   uint16_t cap = 0;
   bool operator==(const OldDisks&) const = default;
 
@@ -30,6 +30,8 @@ constexpr size_t needed_for_cold_start(size_t voters, uint16_t bound) {
 
 // `set` must be that of `fields`.
 OldDisks old_disks_of(const ValidatorSet& set, const Fields& fields);
+// The same for so many voters, if the smallest set of the epoch had `fewest`.
+OldDisks old_disks_of(size_t voters, size_t fewest, const Fields& fields);
 
 // The bound is ordered as a change of the validators that adds none, and removes a name that none
 // has. Wallets make every act again and stop at a kind that they do not know, so in format 2 it

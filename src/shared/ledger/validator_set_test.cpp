@@ -73,12 +73,15 @@ TEST_F(Validators, TheBoundOnOldDisksIsTheLastOneOrderedAndChangesNoValidator) {
 }
 
 TEST_F(Validators, TheSmallestSetThatHasVotedCapsTheBoundOnOldDisks) {
-  enact({{newcomer(), newcomer()}});
+  enact({{newcomer(), newcomer(), newcomer(), newcomer()}});
   while (const auto update = next({{0, 1, 2}})) ASSERT_TRUE(takes(signed_by(*update, {1, 2})));
-  enact(change_of_bound(2));
+  enact(change_of_bound(3));
   const OldDisks old_disks = old_disks_of(*set_, fields_.current());
-  EXPECT_EQ(old_disks.wanted(set_->voters().size()), 2);
-  EXPECT_EQ(old_disks.bound(), 1);
+  EXPECT_EQ(old_disks.wanted(set_->voters().size()), 3);
+  EXPECT_EQ(old_disks.bound(), 2) << "three old disks could be the three founders";
+  enact(change_of_bound(0));
+  enact(change_of_bound(3));
+  EXPECT_EQ(old_disks_of(*set_, fields_.current()).bound(), 1) << "under 0, two were a quorum";
 }
 
 TEST_F(Validators, AReplacementIsAdmittedThenVotesAndThenTheLeaverIsDropped) {

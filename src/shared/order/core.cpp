@@ -355,6 +355,15 @@ bool Core::change_voters(const NodeIds& next, Instant now) {
   return parts_->leader && parts_->leader->change_voters(next, now);
 }
 
+NodeIds Core::awaited_witnesses(const NodeIds& next, NodeId old_disks, Instant now) const {
+  return parts_->leader ? parts_->leader->awaited_witnesses(next, old_disks, now) : NodeIds{};
+}
+
+void Core::set_dismissed(NodeIds dismissed) {
+  PLEDGER_CHECK(is_sorted_set(dismissed));
+  parts_->local.dismissed = std::move(dismissed);
+}
+
 void Core::hurry(NodeId voter, Index index) {
   if (parts_->leader) parts_->leader->hurry(voter, index);
 }

@@ -93,6 +93,11 @@ class Core {
   // It does nothing and returns false while another change is under way, or until every joiner and
   // a majority of `next` are trusted and keep up. Nothing is asked of a voter that leaves.
   bool change_voters(const NodeIds& next, Instant now);
+  // On a leader: the absent voters, if a change to `next` can neither start nor end without some of
+  // them. See `witnesses_needed`.
+  NodeIds awaited_witnesses(const NodeIds& next, NodeId old_disks, Instant now) const;
+  // The voters that a later change is to remove, so that no change waits for them as witnesses.
+  void set_dismissed(NodeIds dismissed);
   // On a leader: logs the bound on old disks, if it is a new one.
   void set_old_disks(NodeId count);
   // On a leader: `voter` has clients waiting on this entry, so it hears of the commit at once

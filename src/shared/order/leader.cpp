@@ -76,8 +76,23 @@ bool Leader::change_voters(const NodeIds& next, Instant now) {
       std::ranges::all_of(next, [&](NodeId id) { return present.has(id) || is_ready(id); });
   const Membership after{next};
   if (!joiners_are_ready || !JointQuorum(after, {}).margin(is_ready)) return false;
+  if (!awaited_witnesses(next, local_.old_disks(), now).empty()) return false;
   append(Membership{present.voters, next});
   return true;
+}
+
+// A witness needs an entry of this term too, or it could prefer an old disk's uncommitted entry.
+NodeIds Leader::awaited_witnesses(const NodeIds& next, NodeId old_disks, Instant now) const {
+  const NodeIds& voters = local_.log.membership().voters;
+  const Index needed = std::max(first_index_, local_.log.membership_index());
+  NodeIds absent = voters;
+  std::erase_if(absent, [&](NodeId id) {
+    return !std::ranges::binary_search(next, id) ||
+           std::ranges::binary_search(local_.dismissed, id) ||
+           (is_dependable(id, now) && peers_.at(id).matched >= needed);
+  });
+  const size_t witnesses = voters.size() - absent.size();
+  return witnesses < witnesses_needed(voters.size(), next.size(), old_disks) ? absent : NodeIds{};
 }
 
 Point Leader::append(Payload payload) {
@@ -154,8 +169,10 @@ bool Leader::advance(Instant now) {
   if (local_.last_read > local_.confirmed_read.through) ask_read(own, local_.last_read);
 
   advance_commit();
-  if (local_.log.membership().is_joint() && has_committed_membership()) {
-    append(Membership{local_.log.membership().next});
+  if (const Membership& joint = local_.log.membership();
+      joint.is_joint() && has_committed_membership() &&
+      awaited_witnesses(joint.next, local_.old_disks(), now).empty()) {
+    append(Membership{joint.next});
   }
   confirm_reads();
   // Before counting contact again: after a pause, acknowledgements that waited would look fresh.

@@ -15,6 +15,7 @@ class Leader {
 
   std::optional<Point> propose(Command command);
   bool change_voters(const NodeIds& next, Instant now);
+  NodeIds awaited_witnesses(const NodeIds& next, NodeId old_disks, Instant now) const;
   void set_old_disks(NodeId count);
   void hurry(NodeId voter, Index index);
   void on_mandate_wanted(NodeId id);

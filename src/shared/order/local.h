@@ -93,6 +93,7 @@ struct Local {
   std::optional<Instant> current_at;
   std::optional<NodeId> may_fail;  // As in Append, by the leader's last count.
   NodeIds learners;
+  NodeIds dismissed;              // See Core::set_dismissed.
   uint64_t unix_time_ms = 0;      // This node's own clock.
   uint64_t majority_time_ms = 0;  // As the leader last worked it out.
   std::vector<Outgoing> outbox;

@@ -89,8 +89,20 @@ TEST(Membership, GoingFromFourToThreeLosesNothingToOneOldDisk) {
   EXPECT_TRUE(cluster.commits_on({a, c, d}));
 }
 
-// The founders are A, B and C. They become five while C is cut off, and commit. Then A and B, a
-// minority of the five, lose their disks, and can reach only C.
+TEST(Membership, GrowthWaitsForAnAbsentFounderUntilItIsDismissed) {
+  Running cluster({.voters = 3}, 1, {}, 2);
+  const NodeId absent = (*cluster.leader() + 1) % 3;
+  cluster.crash(absent);
+  cluster.run_for(1s);
+  EXPECT_FALSE(change(cluster, cluster.all()));
+  cluster.touch(*cluster.leader()).set_dismissed({absent});
+  ASSERT_TRUE(change(cluster, cluster.all()));
+  EXPECT_TRUE(has_changed_to(cluster, cluster.all()));
+}
+
+// The founders are A, B and C. C is cut off just as they begin to become five, and is let back only
+// if the change waits for it. The five commit without C. Then A and B, a minority of the five, lose
+// their disks, and can reach only C.
 class GrownFromThreeToFive : public ::testing::Test {
  protected:
   void SetUp() override {
@@ -100,7 +112,12 @@ class GrownFromThreeToFive : public ::testing::Test {
     for (const NodeId id : cluster.all_but({c, 3, 4})) images[id] = cluster.node(id).disk;
     cluster.isolate({c});
     ASSERT_TRUE(change(cluster, cluster.all()));
-    ASSERT_TRUE(has_changed_to(cluster, cluster.all()));
+    ASSERT_TRUE(cluster.commits_on(cluster.all_but({c})));
+    if (!has_changed_to(cluster, cluster.all())) {
+      cluster.heal();
+      ASSERT_TRUE(has_changed_to(cluster, cluster.all()));
+      cluster.isolate({c});
+    }
     ASSERT_TRUE(cluster.commits_on(cluster.all_but({c})));
     cluster.heal();
     cluster.isolate({3, 4});
@@ -110,11 +127,13 @@ class GrownFromThreeToFive : public ::testing::Test {
   std::map<NodeId, Disk> images;
 };
 
-// This is the limit that the promise states: the two are no minority of the set that they name.
-TEST_F(GrownFromThreeToFive, TwoImagesFromBeforeTheChangeLoseACommit) {
+TEST_F(GrownFromThreeToFive, TwoImagesFromBeforeTheChangeLoseNothing) {
   for (const auto& [id, image] : images) cluster.restart(id, image);
-  cluster.run_for(5s);
-  EXPECT_THAT(cluster.promises().broken(), ::testing::Contains("a commit is never reversed"));
+  EXPECT_FALSE(cluster.commits_on(range(0, 3)));
+  ASSERT_THAT(cluster.promises().broken(), ::testing::IsEmpty());
+  cluster.heal();
+  EXPECT_TRUE(cluster.commits_on(cluster.all(), 10s));
+  EXPECT_THAT(cluster.promises().broken(), ::testing::IsEmpty());
 }
 
 TEST_F(GrownFromThreeToFive, TwoWipedDisksLoseNothing) {

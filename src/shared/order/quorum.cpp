@@ -37,6 +37,12 @@ uint64_t Quorum::highest_supported(std::span<Support> supports) const {
   return 0;
 }
 
+size_t witnesses_needed(size_t old_voters, size_t new_voters, size_t old_disks) {
+  const Quorum before{old_voters, old_disks};
+  const size_t most = Quorum{std::max(old_voters, new_voters), old_disks}.doubtful({});
+  return std::min(old_voters, before.majority() + most - before.doubtful({}));
+}
+
 JointQuorum::JointQuorum(const Membership& membership, NodeId old_disks) {
   for (const NodeIds* voters : {&membership.voters, &membership.next}) {
     if (!voters->empty()) sets_.push_back({voters, {voters->size(), old_disks}});

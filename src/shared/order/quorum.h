@@ -42,6 +42,10 @@ struct Quorum {
   uint64_t highest_supported(std::span<Support> supports) const;
 };
 
+// How many of the old voters must have logged a change before it ends. With fewer, those that
+// missed it could be a quorum of the old set, together with as many old disks as the new set bears.
+size_t witnesses_needed(size_t old_voters, size_t new_voters, size_t old_disks);
+
 // The test for a membership. During a change it must pass in both sets. Nodes that are in neither
 // count for nothing.
 class JointQuorum {

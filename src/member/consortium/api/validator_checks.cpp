@@ -38,15 +38,14 @@ Json with_effect(Json summary, const ledger::Charter& charter, const PublicView&
   const size_t voters_before = wanted.ids().size();
   PLEDGER_CHECK(wanted.apply(*change));
   const size_t voters = wanted.ids().size();
+  const ledger::SharedSet set = advanced(ledger::ValidatorSet::of_founders(charter), view.fields);
+  const uint16_t before = old_disks_of(*set, view.fields).bound();
   ledger::OldDisks old_disks =
-      old_disks_of(*advanced(ledger::ValidatorSet::of_founders(charter), view.fields), view.fields);
-  const uint16_t before = old_disks.bound();
+      old_disks_of(voters, std::min({set->fewest_voters(), voters_before, voters}), view.fields);
   if (bound_in(*change)) old_disks.chosen = bound_in(*change);
-  old_disks.cap =
-      std::min(old_disks.cap, ledger::largest_minority(std::min(voters_before, voters)));
   const uint16_t bound = old_disks.bound();
   const bool is_capped = bound < old_disks.wanted(voters) || (!bound_in(*change) && bound < before);
-  if (!is_capped && !bound_in(*change)) return summary;
+  if (!is_capped && !bound_in(*change) && bound == before) return summary;
   summary["effect"] = fmt::format(
       "{} {}, so a start after a power cut will need {} of the {} validators.",
       is_capped ? "The smallest set of validators that has voted will cap the bound on old disks at"

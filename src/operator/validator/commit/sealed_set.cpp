@@ -31,6 +31,9 @@ SharedSealedSet read_sealed_set(const ledger::Charter& charter, const ledger::Fi
   if (sealed.call_off && sealed.next && sealed.next->voters != sealed.set->voters()) {
     sealed.next.reset();
   }
+  const size_t next_voters = (sealed.next ? sealed.next->voters : sealed.set->voters()).size();
+  sealed.next_old_disks =
+      old_disks_of(next_voters, std::min(next_voters, sealed.set->fewest_voters()), fields).bound();
   return std::make_shared<const SealedSet>(std::move(sealed));
 }
 

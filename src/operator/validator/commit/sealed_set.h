@@ -14,6 +14,7 @@ struct SealedSet {
   size_t changes = 0;                           // That the governors have ordered.
   std::optional<ledger::FieldChange> call_off;  // That the last of them is waiting for.
   ledger::OldDisks old_disks;
+  uint16_t next_old_disks = 0;  // The bound once `next` is recorded.
   ledger::ValidatorIds wanted;  // The voters once those changes have ended.
 
   bool is_changing() const {

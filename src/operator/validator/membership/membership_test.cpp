@@ -4,6 +4,7 @@
 #include "protocol/envelope.h"
 #include "protocol/routes.h"
 #include "store/names.h"
+#include "testing/known_bug.h"
 #include "validator/testing/coded_story.h"
 
 namespace pledger::validator::testing {
@@ -93,11 +94,10 @@ enum class Taken : uint8_t { before_the_act, after_the_admission, before_the_vot
 constexpr std::array kAllTimes{Taken::before_the_act, Taken::after_the_admission,
                                Taken::before_the_voters_change};
 
-// Three founders become five while founder 0 is away, and images are taken of the other two disks.
-// The five then commit a spend. The ledger's bound on old disks is one.
+// Three founders become five, and images are taken of their disks. The five then commit a spend
+// while founder 0 is away. The ledger's bound on old disks is two.
 struct Grown {
   Grown(Taken taken, bool founder_0_stops) {
-    founder_0_stops ? cluster.kill(0) : cluster.cut_off({0});
     story.loop.run_for(2s);
     take_images_if(taken == Taken::before_the_act);
     const std::vector<ValidatorId> joiners = changes.order(2, {});
@@ -111,6 +111,8 @@ struct Grown {
     take_images_if(taken == Taken::before_the_voters_change);
     story.loop.run_for(5s);
     EXPECT_EQ(cluster.status(3).order.membership, order::Membership::of_founders(5));
+    founder_0_stops ? cluster.kill(0) : cluster.cut_off({0});
+    story.loop.run_for(2s);
     first = story.call(3, spend);
     EXPECT_TRUE(is_committed(first));
     story.loop.run_for(10ms);
@@ -118,7 +120,7 @@ struct Grown {
   }
 
   void take_images_if(bool is_time) {
-    if (is_time) images = {{1, cluster.disk(1)}, {2, cluster.disk(2)}};
+    if (is_time) images = {{0, cluster.disk(0)}, {1, cluster.disk(1)}, {2, cluster.disk(2)}};
   }
 
   // Stops all but founder 0, and starts that one and these founders, on their images.
@@ -126,8 +128,8 @@ struct Grown {
     for (const ValidatorId id : {1, 2, 3, 4}) cluster.kill(id);
     cluster.heal();
     for (const ValidatorId id : founders) cluster.disk(id) = images.at(id);
-    if (!cluster.is_up(0)) cluster.start(0);
     changes.start(founders);
+    if (!cluster.is_up(0)) cluster.start(0);
     story.loop.run_for(10s);
   }
 
@@ -158,20 +160,81 @@ TEST(OldDisksAcrossAChange, OneReversesNothingHoweverLongTheJoinersAreAway) {
       grown.cluster.start(2);
       grown.story.loop.run_for(10s);
       EXPECT_FALSE(grown.cluster.newest_leader());
-      EXPECT_EQ(grown.cluster.status(2).order.must_start, 1);
-      grown.cluster.start(3);
+      EXPECT_EQ(grown.cluster.status(2).order.must_start, 2);
+      grown.changes.start({3, 4});
       grown.expect_the_spend_everywhere();
     }
   }
 }
 
-TEST(OldDisksAcrossAChange, TwoReverseNothingIfEitherKnowsOfAnUpdateThatItsLogLacks) {
+TEST(OldDisksAcrossAChange, TwoReverseNothingHoweverLongTheJoinersAreAway) {
+  for (const Taken taken : kAllTimes) {
+    for (const bool founder_0_stops : {true, false}) {
+      SCOPED_TRACE(::testing::Message() << int(taken) << " " << founder_0_stops);
+      Grown grown(taken, founder_0_stops);
+      grown.put_back({1, 2});
+      EXPECT_FALSE(grown.cluster.newest_leader());
+      grown.changes.start({3, 4});
+      grown.expect_the_spend_everywhere();
+    }
+  }
+}
+
+TEST(ChangingValidators, GrowthWaitsUntilAnAbsentFounderIsStartedOrRemoved) {
+  for (const bool is_removed : {false, true}) {
+    for (const bool dies_midway : {false, true}) {
+      SCOPED_TRACE(::testing::Message() << is_removed << " " << dies_midway);
+      Story story(3);
+      Changes changes(story);
+      const ValidatorId leader = story.leader();
+      const ValidatorId absent = story.follower();
+      const auto membership = [&] { return story.status(leader).order.membership; };
+      changes.start(changes.order(2, {}));
+      ASSERT_TRUE(
+          story.loop.run_until([&] { return !dies_midway || membership().is_joint(); }, 10s));
+      story.cluster.kill(absent);
+      story.loop.run_for(10s);
+      EXPECT_TRUE(story.fill_seals(leader, 20));
+      EXPECT_THAT(membership().voters, ElementsAre(0, 1, 2));
+      EXPECT_THAT(story.status(leader).change.value_or(""),
+                  HasSubstr("start or remove validator-" + std::to_string(absent)));
+
+      order::NodeIds voters = story.cluster.all();
+      if (is_removed) {
+        changes.order(0, {absent});
+        std::erase(voters, absent);
+      } else {
+        story.cluster.disk(absent) = {};
+        story.cluster.start(absent);
+      }
+      EXPECT_TRUE(changes.end_with(voters));
+    }
+  }
+}
+
+// They are a minority of the seven, and just as they were at a time when they had to commit.
+TEST(OldDisksAcrossAChange, AllThreeFoundersOfSevenCommitNothing) {
+  Story story(3);
+  Cluster& cluster = story.cluster;
+  Changes changes(story);
+  const std::array images{cluster.disk(0), cluster.disk(1), cluster.disk(2)};
+  changes.start(changes.order(4, {}));
+  ASSERT_TRUE(changes.end_with(cluster.all()));
+  for (const ValidatorId id : cluster.all()) cluster.kill(id);
+  for (const ValidatorId id : {0, 1, 2}) cluster.disk(id) = images.at(id);
+  changes.start({0, 1, 2});
+  story.loop.run_for(5s);
+  const pledger::testing::KnownBug mark("PEER-4");
+  EXPECT_FALSE(is_committed(story.call(0, story.transaction())));
+}
+
+TEST(OldDisksAcrossAChange, ThreeReverseNothingIfOneKnowsOfAnUpdateThatItsLogLacks) {
   for (const Taken taken : {Taken::before_the_act, Taken::after_the_admission}) {
     for (const ValidatorId knower : {1, 2}) {
       SCOPED_TRACE(::testing::Message() << int(taken) << " " << knower);
       Grown grown(taken, true);
       grown.cluster.keep_known_set(knower);
-      grown.put_back({1, 2});
+      grown.put_back({0, 1, 2});
       EXPECT_FALSE(grown.cluster.newest_leader());
       EXPECT_THAT(grown.cluster.status(0).problem.value_or(""), HasSubstr("lacks a change"));
       grown.changes.start({3, 4});
@@ -181,7 +244,7 @@ TEST(OldDisksAcrossAChange, TwoReverseNothingIfEitherKnowsOfAnUpdateThatItsLogLa
 }
 
 // The founders are then just as they were at a time when they had to commit.
-TEST(OldDisksAcrossAChange, TwoMayMakeASecondHistoryAndThenEachSideKeepsItsOwn) {
+TEST(OldDisksAcrossAChange, ThreeMayMakeASecondHistoryAndThenEachSideKeepsItsOwn) {
   for (const Taken taken : kAllTimes) {
     for (const size_t rival_seals : {0, 1, 12}) {
       SCOPED_TRACE(::testing::Message() << int(taken) << " " << rival_seals);
@@ -189,7 +252,7 @@ TEST(OldDisksAcrossAChange, TwoMayMakeASecondHistoryAndThenEachSideKeepsItsOwn) 
       Cluster& cluster = grown.cluster;
       grown.story.loop.run_for(1s);
       ASSERT_TRUE(grown.story.fill_seals(3, 20));
-      grown.put_back({1, 2});
+      grown.put_back({0, 1, 2});
       ASSERT_TRUE(cluster.leader() && grown.story.fill_seals(0, rival_seals));
       const auto seals_of = [&](ValidatorId id) {
         store::MemoryFileSystem copy = cluster.disk(id);
@@ -207,6 +270,11 @@ TEST(OldDisksAcrossAChange, TwoMayMakeASecondHistoryAndThenEachSideKeepsItsOwn) 
       grown.story.loop.run_for(20s);
       for (const ValidatorId id : cluster.all()) {
         EXPECT_THAT(seals_of(id), ::testing::IsSupersetOf(before[id])) << id;
+      }
+      // Founders with no seal of their own may take the joiners' history.
+      if (rival_seals == 0 && cluster.status(3).serving) {
+        grown.expect_the_spend_everywhere();
+        continue;
       }
       for (const ValidatorId id : {3, 4}) EXPECT_FALSE(cluster.status(id).serving);
     }
@@ -280,7 +348,7 @@ TEST(ChangingValidators, OneThatMissedAWholeChangeAndManySealsMakesAQuorumWithTh
   story.cluster.cut_off({0});
   story.loop.run_for(3s);
   ASSERT_TRUE(story.fill_seals(1, 20));
-  changes.start(changes.order(2, {}));
+  changes.start(changes.order(2, {2}));
   story.loop.run_for(10s);
   ASSERT_TRUE(story.fill_seals(3, 20));
 
@@ -435,13 +503,11 @@ TEST(ChangingValidators, OneThatMissedAnUpdateKeepsItsStandingThoughItIsSavingAT
   EXPECT_TRUE(story.settle(5s));
 }
 
-// Two old disks are beyond the bound. While the joiners are away, the founders are just as they
+// Three old disks are beyond the bound. While the joiners are away, the founders are just as they
 // were before the change.
 class FoundersOnOldDisks : public ::testing::Test {
  protected:
   void SetUp() override {
-    cluster.kill(0);
-    ASSERT_TRUE(story.settle());
     changes.start(changes.order(2, {}));
     ASSERT_TRUE(changes.end_with({0, 1, 2, 3, 4}));
     ASSERT_TRUE(story.fill_seals(1, 1));
@@ -450,8 +516,8 @@ class FoundersOnOldDisks : public ::testing::Test {
     ASSERT_TRUE(story.fill_seals(1, 1));  // That seal is then on the disks, and not only in logs.
     last_position = cluster.status(1).position;
     for (const ValidatorId id : {3, 4}) cluster.keep_known_set(id);
-    for (const ValidatorId id : {1, 2, 3, 4}) cluster.kill(id);
-    for (const ValidatorId id : {1, 2}) cluster.disk(id) = images[id - 1];
+    for (const ValidatorId id : cluster.all()) cluster.kill(id);
+    for (const ValidatorId id : {0, 1, 2}) cluster.disk(id) = images[id];
     changes.start({0, 1, 2});
     story.loop.run_for(5s);
     ASSERT_TRUE(is_committed(story.call(0, story.transaction())));
@@ -460,7 +526,8 @@ class FoundersOnOldDisks : public ::testing::Test {
   Story story{3};
   Cluster& cluster = story.cluster;
   Changes changes{story};
-  const std::array<store::MemoryFileSystem, 2> images{cluster.disk(1), cluster.disk(2)};
+  const std::array<store::MemoryFileSystem, 3> images{cluster.disk(0), cluster.disk(1),
+                                                      cluster.disk(2)};
   Status truth;
   ledger::Position last_position = 0;
 };
@@ -496,7 +563,7 @@ TEST_F(FoundersOnOldDisks, GiveNoSealToARelayThatHasSeenTheChange) {
   }
 
   for (const ValidatorId id : {0, 1, 2}) cluster.kill(id);
-  for (const ValidatorId id : {1, 2}) cluster.disk(id) = images[id - 1];
+  for (const ValidatorId id : {1, 2}) cluster.disk(id) = images[id];
   cluster.disk(0) = {};
   changes.start(cluster.all());
   ASSERT_TRUE(changes.end_with({0, 1, 2, 3, 4}));
@@ -521,7 +588,7 @@ TEST_F(FoundersOnOldDisks, ComeBackToTheTrueLedgerOnceTheirOwnSealsAreGone) {
   story.loop.run_for(30s);
   for (const ValidatorId id : {0, 1, 2}) cluster.kill(id);
   cluster.disk(0) = cluster.disk(1) = {};
-  cluster.disk(2) = images[1];
+  cluster.disk(2) = images[2];
   changes.start({0, 1, 2});
   ASSERT_TRUE(changes.end_with({0, 1, 2, 3, 4}));
   EXPECT_EQ(cluster.status(0).position, last_position);

@@ -36,6 +36,10 @@ void Reconfiguration::tick() {
 void Reconfiguration::follow_head() {
   if (std::exchange(sealed_, head_.validators) == head_.validators) return;
   context_.adopt(sealed_->set);
+  order::NodeIds dismissed;
+  std::ranges::set_difference(sealed_->set->members(), sealed_->wanted,
+                              std::back_inserter(dismissed));
+  ordering_.tell().set_dismissed(std::move(dismissed));
   signatures_.clear();
   report_at_ = {};
   next_hash_.reset();
@@ -130,6 +134,15 @@ std::optional<std::string> Reconfiguration::objection_to(const order::NodeIds& v
   }
   if (!ledger::is_majority(answering, voters.size())) {
     return fmt::format("only {} of the new set of {} answer", answering, voters.size());
+  }
+  std::vector<std::string_view> awaited;
+  for (const ValidatorId id :
+       ordering_.core().awaited_witnesses(voters, sealed_->next_old_disks, context_.now())) {
+    awaited.push_back(set.ever()[id].info.name);
+  }
+  if (!awaited.empty()) {
+    return fmt::format("more of the old voters must log it, so start or remove {}",
+                       fmt::join(awaited, ", "));
   }
   if (operators.size() < context_.rules.signers_needed()) {
     return "too few operators of the new set answer to sign batches";
