@@ -11,7 +11,7 @@ Five bugs came of trying ([LOSS-8](bugs/LOSS-8-images-from-before-a-change.md), 
 State the model: at most `r` old disks, where `r` is in the ledger and is never above the largest minority of any set that has voted. Plain joint consensus is then safe, with no timing.
 That deleted the 4.25 s of listening after a start, the reports of voters, the counts of updates on a leader's messages, the dropping of doubtful entries and the restart after a missed update.
 
-The price is that three founders who grew to five bear one old disk. With two, and the joiners up, the listening used to save the ledger. Now only the file beside the keys, or a joiner that connects first, does.
+The price was that three founders who grew to five bore one old disk, until [a change waited for its witnesses](bugs/PEER-4-two-old-disks-of-five-reversed-a-draw.md). With two, and the joiners up, the listening used to save the ledger. Now only the file beside the keys, or a joiner that connects first, does.
 Otherwise the two sides keep their histories and wait for their operators.
 
 ## Where the core gets the number

@@ -15,4 +15,6 @@ If the act was drafted from enough logs to hold every commit, only the logs of t
 
 **Signing the losses.** Putting the findings into the link would change a record that is in seals, and that every wallet and relay reads. A second signature in the act's file changes nothing in the ledger, so a ledger that 0.5 recovered reads as before. Removing those signatures gains nothing, because the act then accepts no loss at all.
 
-**Left.** Enough operators may all install an act and leave their validators stopped, while the rest are numerous enough to resume. Both histories can then be certified. The runbook starts each validator in the command that installs the act, which fences the rest at once.
+**Between the installation and the start.** Enough operators may all install an act and leave their validators stopped, while the rest resume. So each start asks the witnesses again, until the epoch has certified a seal. A validator whose act is stale does not start. One that started and only kept silent would tell peers and relays of the act, and so halt a working ledger. Having `install` fence the others would miss those that are down just then.
+
+A validator that answers neither question is out of reach, and the runbook says that a recovery loses what only such disks hold.

@@ -20,4 +20,4 @@
 - Validators that make their nullifiers again used to stop as soon as one peer had finished. One peer's word is no longer enough, so they would have lost their work. They now stop when half have finished.
 - After the loss of seven disks of nine, too few can vouch and too few hold shards, so a recovery never resumed. The act now sets the number, as the banks have signed how many logs survived. That holds only until the validator has reached the act's epoch. Survivors also had to offer their snapshot on the strength of the act's certificate, since the new epoch has none yet. And the blank ones, which stay out of consensus until they have some of the ledger, now name the recovery as the cure themselves.
 
-**Left.** A set that a validator took under 0.5 is not checked again. Replacing that machine's disk gets it a checked one.
+**Sets from before 0.6.** Vouching once more at each validator would not do for those, since one liar and its three victims are half of seven. Nor does a disk show whether it ever took a snapshot. So each validator adds up the seals' nullifiers under a salt of its own, and compares that with its set. That takes nobody's word, and needs no peer to have been upgraded.

@@ -25,3 +25,7 @@
 - A validator returned with a certified acceptance and still ran 0.5. `install` could not read its answer, and passed over it in silence. It now refuses until that validator is upgraded or stopped, unless the act has taken effect. `AWitnessThatAnswersWithNoTestimony` needs the new function, so only a script on real processes was seen to fail.
 
 As second reader, the tester found the simulator's oracle stricter than before, and the altered tests of `NewEpoch` as strict. The simulator's operators now stop the liar before a second draft, as the runbook has them block it. They install with no witnesses, so the simulator does not test the asking itself.
+
+**The second fix.** Two of six could install an act of their own and stay stopped while the other four resumed. Once started, they certified a second history. A validator now repeats the installation's questions at each start until its epoch has a certificate, and does not start on a stale act. Such a start takes up to five seconds longer if machines drop packets. `test_a_quorum_installs_the_act_and_stays_stopped_while_the_rest_go_on` shows it. `test_two_return_between_an_installation_and_its_start` used to expect that the start halts the ledger and needs a second act. It now requires that the ledger goes on.
+
+On the way, a test met another stall. A validator that had saved a rival's certificate halted on it again after `install --accept-loss` had set its seals aside. That file now goes with them.

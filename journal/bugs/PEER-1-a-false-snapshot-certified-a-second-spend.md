@@ -17,3 +17,5 @@
 **The tester of the fix** wiped validators of both releases during a rolling upgrade of seven with coded history, killed three blank ones again and again as they started, and damaged the nullifiers of five. All became ready, and the audit passed. But a blank validator took peers of 0.5, which cannot vouch, for blank ones. While the ledger committed, it logged that only a recovery could help. A peer that is ahead no longer counts towards that, and `PeersThatHaveTheLedgerButWillNotVouchAreNoReasonForARecovery` was seen to fail without this.
 
 As second reader, the tester found the two replaced tests of `BadRuns` weaker in one way, which the fix requires: one sound peer no longer spares the rest the shards. Their other checks stand, and the new third test requires that the ledger still goes on in that case.
+
+**The second fix.** A set that a validator had taken under 0.5 was never checked, and such victims could vouch for it to a new machine. Each validator now checks any set that may have come from a peer against the seals, in the background, and gives it up if they differ. That is done once after the upgrade if history is coded, and after each snapshot. It reads all history at 16 MiB a second, and keeps its sum, so a later check reads only later seals. The validator serves meanwhile, as it did under 0.5, since to wait would stop every validator for as long. `AFalseSnapshot.ThatAnEarlierReleaseTookIsGivenUp` and `IsGivenUpThoughAMajorityHoldsItAndVouchesForItToABlankDisk` show it.

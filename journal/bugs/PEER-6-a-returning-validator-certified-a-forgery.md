@@ -12,7 +12,9 @@
 
 **Cost.** While any voter is down, a validator that returns signs nothing for two seconds. That delays certificates only if they need its signature.
 
-**Left.** A validator that can reach none of the halted ones cannot learn of the halt, and is then no better off than one whose sample missed the proof.
+**The second fix.** A validator that reached none of the halted ones took their silence for an all-clear, and signed. It now verifies every proof of the uncertified seals, up to the end of the log as it was once the validator was back in a quorum. That costs nothing while the others certify without it. Otherwise the first certificate waits 2 ms of a core for each such proof, on half of the verifiers. `OneThatStartsWithTheirSealAndReachesOnlyThemDoesNotSign` and `OneThatSleptThroughItAndWhoseSampleMissesItDoesNotSign` show it.
+
+A validator that was never away still goes by its sample, which is the README's limit for several lying operators. Verifying everything whenever any voter is silent would take four cores of each validator at the peak, for one that is down of 60.
 
 **Tests.** `TwoOperatorsLie.OneThatStartsWithTheirSealHearsOfTheHaltBeforeItSigns`, `TwoOperatorsLie.ThoseThatHaveHaltedHelpToCommitNothing` and `Sampling.ALeaderThatHaltsAloneLeavesTheLeadToAnother`. All three were seen to fail without the fix.
 

@@ -121,22 +121,21 @@ class ChangingValidatorsTest(unittest.TestCase):
         founders, joiners = ([validator_name(one) for one in ids] for ids in ((0, 1, 2), (3, 4)))
         self.cluster.run("stop", "--only", *founders)
         folders = [self.cluster.folder / name for name in founders]
-        for folder in folders[1:]:
+        for folder in folders:
             shutil.copytree(folder / "data", folder / "image")
         self.cluster.run("start", "--only", *founders)
-        self.cluster.run("stop", "--only", founders[0])
         for _ in joiners:
             self.cluster.run("add-validator")
         receipt = ask(self.cluster, CLERK, "draw", "KEPT-1", "1.00")["receipt"]
 
         self.cluster.run("stop")
-        for folder in folders[1:]:
+        for folder in folders:
             shutil.rmtree(folder / "data")
             (folder / "image").rename(folder / "data")
         with ThreadPoolExecutor(1) as pool:
             starting = pool.submit(self.cluster.run, "start", "--only", *founders)
             eventually(lambda: starting.done() or all(
-                "will not lead" in (folder / "log").read_text() for folder in folders[1:]),
+                "will not lead" in (folder / "log").read_text() for folder in folders),
                 "the founders to start")
             self.assertFalse(starting.done())
             self.cluster.run("start", "--only", *joiners)

@@ -58,24 +58,46 @@ class DisastersTest(unittest.TestCase):
 
     def test_two_return_between_an_installation_and_its_start(self) -> None:
         site = self.set_up_six()
-        drafter, other = self.validators[:2]
+        drafter = self.validators[0]
         with self.clerks_at_work():
             self.cut_the_power()
             self.await_the_cure(drafter, "1 more validators must start")
             site.enact_a_recovery(drafter, "--returning", *names_of(self.validators[-2:]))
-            drafter.run(Machine.blocks["Installing the act", 0].replace(
-                "systemctl start pledger-validator", "true"))
+            self.install_without_starting(drafter)
             self.start(self.validators[-2:])
             self.await_commits()
-        self.start([drafter])
-        eventually(lambda: "pledger recovery install" in self.status_at(other), "the halt")
-        with self.assertRaisesRegex(AssertionError, "draft a new act at .* with --epoch 2"):
-            site.install_the_act([other])
-        said = site.recover([other, drafter, *self.validators[2:]], "--epoch 2")
-        self.assertIn("Nothing confirmed is lost", said)
+            self.expect_no_start(drafter)
+            drafter.follow("An act that is out of date")
+            self.await_commits()
+        self.assertLess(max(self.record.values()), FIRST_NEW_POSITION)
+        self.expect_the_record(drafter)
+
+    def test_a_quorum_installs_the_act_and_stays_stopped_while_the_rest_go_on(self) -> None:
+        site = self.set_up_six()
+        site.wallet.run("pledger govern propose old-disks 1 --out proposal.json "
+                        "--login /var/lib/pledger/wallet/admin.toml")
+        site.enact_the_proposal()
+        few, most = self.validators[:2], self.validators[2:]
+        eventually(lambda: "old disks is 1," in self.status_at(few[0]), "the bound")
+        self.draw("BEFORE")
+        for machine in most:
+            machine.switch_off()
+        eventually(lambda: "2 of 6 validators answer" in self.status_at(few[0]), "the two")
+        site.enact_a_recovery(few[0])
+        few[1].receive(few[0].home / "recovery.act")
+        for machine in few:
+            self.install_without_starting(machine)
+        self.start(most)
+        self.draw("SINCE")
+        self.draw("LATER")
+        for machine in most[2:]:
+            machine.switch_off()
+        for machine in few:
+            self.expect_no_start(machine)
+        site.recover([*most[:2], *few], "--epoch 2 --returning", *names_of(few))
         with self.clerks_at_work():
             self.await_commits(FIRST_NEW_POSITION)
-        self.expect_the_record(drafter)
+        self.expect_the_record(few[0])
 
     def test_one_that_the_act_removes_returns_with_what_only_it_holds(self) -> None:
         site = self.set_up_six()
@@ -193,6 +215,15 @@ class DisastersTest(unittest.TestCase):
         self.validators = self.site.validators
         self.site.set_up()
         return self.site
+
+    def install_without_starting(self, machine: Machine) -> None:
+        machine.run(Machine.blocks["Installing the act", 0].replace(
+            "systemctl start pledger-validator", "true"))
+
+    def expect_no_start(self, machine: Machine) -> None:
+        self.start([machine])
+        eventually(lambda: "out of date, so it will not start"
+                   in machine.run("journalctl -u pledger-validator"), "the refusal")
 
     def make_slips(self, drafter: Machine, other: Machine) -> None:
         """None of them starts an epoch, though one of the two banks signs a first draft."""

@@ -24,6 +24,11 @@ Result<> set_checkpoint_aside(FileSystem& disk) {
   return disk.rename(kCheckpointName, name);
 }
 
+Result<> remove_checkpoints(FileSystem& disk) {
+  PLEDGER_TRY(remove_all(disk, kKeptCheckpointPrefix));
+  return remove_all(disk, kCheckpointName);
+}
+
 Result<NullifierCheckpoint> load_kept_checkpoint(FileSystem& disk, uint64_t number) {
   const std::string name = numbered_name(kKeptCheckpointPrefix, number);
   auto kept = NullifierCheckpoint::load(disk, name);

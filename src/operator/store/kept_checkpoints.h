@@ -12,6 +12,8 @@ namespace pledger::store {
 // disk. Any that fails after it came from a peer that has a newer one, or from seals that are still
 // here, and is removed.
 Result<> set_checkpoint_aside(FileSystem& disk);
+// Removes the one in use and the one that is kept, for good.
+Result<> remove_checkpoints(FileSystem& disk);
 
 // Fails with kDamaged if a run that it lists was missing when it was set aside.
 Result<NullifierCheckpoint> load_kept_checkpoint(FileSystem& disk, uint64_t number);

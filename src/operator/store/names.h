@@ -10,6 +10,7 @@ namespace pledger::store {
 inline constexpr const char* kIdentityName = "identity";
 inline constexpr const char* kCheckpointName = "checkpoint";
 inline constexpr const char* kSuspectRunsName = "suspect-runs";
+inline constexpr const char* kSpentAuditName = "nullifier-check";
 inline constexpr const char* kSnapshotName = "snapshot";
 inline constexpr const char* kAddressName = "address";
 inline constexpr const char* kCertificateName = "certificate";
@@ -43,9 +44,9 @@ inline constexpr size_t kNumberDigits = 12;
 
 // Whether a file is one of the above, and so not one that the operator keeps in the folder.
 inline bool is_stores_name(std::string_view name) {
-  constexpr std::array kNames{kIdentityName, kCheckpointName, kSuspectRunsName,
-                              kSnapshotName, kAddressName,    kCertificateName,
-                              kRivalsName,   kEpochName,      kBadProofName};
+  constexpr std::array kNames{kIdentityName, kCheckpointName,  kSuspectRunsName, kSnapshotName,
+                              kAddressName,  kCertificateName, kRivalsName,      kEpochName,
+                              kBadProofName, kSpentAuditName};
   constexpr std::array kPrefixes{kLogPrefix,        kNewestLogPrefix,    kSetAsidePrefix,
                                  kSparePrefix,      kSealsPrefix,        kIndexPrefix,
                                  kRepairPrefix,     kRunPrefix,          kKeptCheckpointPrefix,

@@ -31,14 +31,15 @@ void add_salted(ledger::SpentHash& sum, const HashKey& key, ByteView packed,
                 const SpentSalt& salt) {
   std::vector<PackedEntry> entries;
   unpack_into(entries, key, packed);
-  for (const PackedEntry& entry : entries) {
-    ledger::ShortNullifier salted = entry.nullifier();
-    for (size_t at = 0; at < salted.bytes.size(); ++at) salted.bytes[at] ^= salt.bytes[at];
-    sum.add(salted, entry.spend());
-  }
+  for (const PackedEntry& entry : entries) sum.add(salted(entry.nullifier(), salt), entry.spend());
 }
 
 }  // namespace
+
+ledger::ShortNullifier salted(ledger::ShortNullifier nullifier, const SpentSalt& salt) {
+  for (size_t at = 0; at < salt.bytes.size(); ++at) nullifier.bytes[at] ^= salt.bytes[at];
+  return nullifier;
+}
 
 uint32_t nullifier_portion_count(uint64_t entries, size_t portion_bytes) {
   return uint32_t{1} << (2 * depth_for(entries, portion_bytes / kUsualEntryBytes));

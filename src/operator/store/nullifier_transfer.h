@@ -20,6 +20,7 @@ Result<Bytes> read_portion(FileSystem& disk, const HashKey& key, const RunTree::
 // A forger can choose entries that give any SpentHash. It cannot if their hashes are salted with
 // bytes that are drawn afterwards.
 using SpentSalt = Blob<ledger::ShortNullifier::kSize, struct SpentSaltTag>;
+ledger::ShortNullifier salted(ledger::ShortNullifier nullifier, const SpentSalt& salt);
 // Of a portion that this disk has given.
 ledger::SpentHash salted_sum_of(ByteView portion, const SpentSalt& salt);
 

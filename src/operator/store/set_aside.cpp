@@ -96,6 +96,10 @@ Result<> set_log_aside(FileSystem& disk, const std::string& prefix) {
   return remove_all(disk, kSparePrefix);
 }
 
+Result<> set_rivals_aside(FileSystem& disk, const std::string& prefix) {
+  return Shelf(disk, prefix).move_all(kRivalsName);
+}
+
 Result<> set_seals_aside(FileSystem& disk, const std::string& prefix, ledger::SealNumber last) {
   const Shelf shelf(disk, prefix);
   PLEDGER_TRY(shelve_certificates(disk, shelf, last));

@@ -14,5 +14,7 @@ Result<> set_log_aside(FileSystem& disk, const std::string& prefix);
 // The seals after `last`, and whatever was made from them. If that includes the checkpoint, the
 // validator makes it again as after damage.
 Result<> set_seals_aside(FileSystem& disk, const std::string& prefix, ledger::SealNumber last);
+// Once the seals that it contradicts have been set aside, so that it halts nothing.
+Result<> set_rivals_aside(FileSystem& disk, const std::string& prefix);
 
 }  // namespace pledger::store

@@ -63,6 +63,7 @@ class StoredLedger {
   bool overloaded() const;
 
   // These may be called from any thread.
+  ledger::SealNumber saved_seal() const { return saved_seal_; }  // Of the checkpoint on the disk.
   // No restart needs the seals up to this one, and nor does a peer that takes the snapshot.
   ledger::SealNumber unneeded_through() const {
     return replaces_kept_ != 0

@@ -214,6 +214,7 @@ void Replica::tick() {
   commits_.certifier.set_has_readers(feed_.has_readers());
   commits_.tick(now);
   old_seals_.tick();
+  if (is_current() && old_seals_.status().holds_all_shards) repairs_.spent_auditor().tick();
   reconfiguration_.tick();
 }
 

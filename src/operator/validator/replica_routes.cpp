@@ -19,7 +19,7 @@ void Replica::receive(ValidatorId from, Message message) {
           },
           [&](const Pong& pong) {
             batches_.signer_choice.receive(from, pong);
-            commits_.certifier.receive(from, pong);
+            commits_.all_clear.heard(from);
           },
           // Even while it wants none for itself, since the origin counts on it to pass this on.
           [&](SignedBody& body) { batches_.courier.receive(from, std::move(body)); },

@@ -67,6 +67,7 @@ Result<> open_certificates(store::FileSystem& disk, const ledger::Charter& chart
   // If this file is damaged, the peers' certificates will halt the validator again.
   const auto rivals = store::read_whole(disk, store::kRivalsName).and_then(ledger::decode_rivals);
   if (rivals) storage.rivals = *rivals;
+  storage.spent_audit = store::SpentAudit::load(disk, *storage.ledger);
   storage.bad_proof = BadProofs::load(disk);
   return survivors_for(disk, ledger.head().number).map([&](auto count) {
     storage.survivors = count;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "store/certificate_store.h"
+#include "store/spent_audit.h"
 #include "validator/commit/logged_bodies.h"
 #include "validator/commit/own_chain.h"
 #include "validator/setup.h"
@@ -22,6 +23,7 @@ struct Storage {
   ledger::SharedSet validators;     // As of that head.
   ledger::SharedSet epoch;          // A set of the epoch that the log is of.
   std::optional<size_t> survivors;  // See survivors_for.
+  store::SpentAudit spent_audit;
   std::optional<BadProofFound> bad_proof;
   std::optional<ledger::Rivals> rivals;  // On which the validator has halted.
 

@@ -4,6 +4,7 @@
 
 #include "ledger/system_fields.h"
 #include "store/checked_file.h"
+#include "store/kept_checkpoints.h"
 
 namespace pledger::validator {
 namespace {
@@ -223,6 +224,10 @@ void Supervisor::remade(const Result<>& ended) {
 void Supervisor::restart(const Error& error) {
   if (error.code == kDiverged) return halt(error);
   error.code == kLogMustClose || !context_.is_in_epoch() ? close_log_too() : close();
+  if (error.code == kFalseNullifiers) {
+    // If this fails, the check is still due, and finds them again.
+    after_writes([&disk = context_.disk] { std::ignore = store::remove_checkpoints(disk); });
+  }
   // Starting again would only meet these again.
   if (error.code == ledger::kNeedsUpgrade || error.code == kNeedsRecoveryAct) {
     close_log_too();

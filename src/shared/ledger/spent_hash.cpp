@@ -30,4 +30,10 @@ void SpentHash::add(const ShortNullifier& nullifier, const Spend& spend) {
   ++count;
 }
 
+SpentHash& SpentHash::operator+=(const SpentHash& other) {
+  for (size_t lane = 0; lane < sum.size(); ++lane) sum[lane] += other.sum[lane];
+  count += other.count;
+  return *this;
+}
+
 }  // namespace pledger::ledger

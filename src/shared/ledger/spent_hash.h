@@ -31,6 +31,7 @@ struct SpentHash {
   bool operator==(const SpentHash&) const = default;
 
   void add(const ShortNullifier& nullifier, const Spend& spend);
+  SpentHash& operator+=(const SpentHash& other);
 };
 
 }  // namespace pledger::ledger

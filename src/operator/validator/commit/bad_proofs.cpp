@@ -11,32 +11,34 @@ constexpr uint8_t kBadProofVersion = 1;
 constexpr Duration kUnheardAfterFalseWord = 10s;
 constexpr Duration kBadProofTellGap = 1s;
 
-struct SealChecked {
-  ledger::SealHeader header;
-  std::optional<size_t> bad_row;
-  bool is_unreadable = false;
-};
+}  // namespace
 
-SealChecked check_proof_in(const Context& context, const store::Archive& archive,
-                           const BadProofFound& found) {
-  const auto seal = archive.read(found.seal).and_then(ledger::read_seal);
+// No validator attested the genesis, or the filler of a test ledger.
+Result<std::optional<BadRow>> find_bad_proof(const Context& context, const store::Archive& archive,
+                                             ledger::SealNumber number,
+                                             const std::optional<ledger::RecordId>& only) {
+  const auto header = archive.header(number);
+  if (header && header->closed_at.index == 0) return std::nullopt;
+  const auto seal = archive.read(number).and_then(ledger::read_seal);
   const auto records = seal.and_then(ledger::records_of);
-  if (!records) return {.is_unreadable = found.seal >= archive.first()};
+  PLEDGER_TRY(records);
   size_t row = 0;
   for (const ledger::Record& record : *records) {
     for (const ledger::Transaction* transaction : ledger::transactions_of(record)) {
-      if (ledger::id_of(transaction->statement) == found.transaction &&
-          !context.verifier.verify(context.rules.ledger(), *transaction)) {
-        return {seal->header, row};
-      }
+      const ledger::RecordId id = ledger::id_of(transaction->statement);
+      if (only.value_or(id) == id && !context.verifier.verify(context.rules.ledger(), *transaction))
+        return BadRow{seal->header, row, id};
       ++row;
     }
     row += std::holds_alternative<ledger::Act>(record);
   }
-  return {};
+  return std::nullopt;
 }
 
-}  // namespace
+ledger::SealNumber kept_by_recovery(const ledger::ValidatorSet& set) {
+  const ledger::SignedUpdate* link = set.last_recovery();
+  return link == nullptr ? 0 : link->recovery.value().terms.kept.number;
+}
 
 BadProofs::BadProofs(Context& context, std::shared_ptr<const store::Archive> archive,
                      const Head& head, const std::optional<BadProofFound>& saved,
@@ -83,10 +85,8 @@ void BadProofs::found(const BadProofFound& found) {
   receive(context_.self(), found);
 }
 
-// What a recovery has kept, the banks have decided on.
 void BadProofs::receive(ValidatorId from, const BadProofFound& found) {
-  const ledger::SignedUpdate* link = context_.validators()->last_recovery();
-  if (link != nullptr && found.seal <= link->recovery.value().terms.kept.number) return;
+  if (found.seal <= kept_by_recovery(*context_.validators())) return;
   if (proven_ || context_.now() < unheard_until_[from]) return;
   unchecked_.try_emplace(from, found);
   on_hold_(held_from());
@@ -100,29 +100,29 @@ void BadProofs::check_next() {
   offload(
       context_.threads.verifiers, context_.threads.loop,
       [&context = context_, archive = archive_, found = next->second] {
-        return check_proof_in(context, *archive, found);
+        return find_bad_proof(context, *archive, found.seal, found.transaction);
       },
-      lifetime_.guard([this, from = next->first](const SealChecked& seal) {
+      lifetime_.guard([this, from = next->first,
+                       seal = next->second.seal](const Result<std::optional<BadRow>>& bad) {
         // A read error must not lift this validator's own halt.
-        if (seal.is_unreadable && from == context_.self()) {
+        if (!bad && seal >= archive_->first() && from == context_.self()) {
           return context_.threads.loop.after(kBadProofTellGap, lifetime_.guard([this] {
             is_checking_ = false;
             check_next();
           }));
         }
-        checked(from, seal.header, seal.bad_row);
+        checked(from, bad.value_or(std::nullopt));
       }));
 }
 
-void BadProofs::checked(ValidatorId from, const ledger::SealHeader& seal,
-                        std::optional<size_t> bad_row) {
+void BadProofs::checked(ValidatorId from, const std::optional<BadRow>& bad) {
   is_checking_ = false;
   const BadProofFound found = unchecked_.extract(from).mapped();
-  if (bad_row) {
+  if (bad) {
     proven_ = found;
     offload(
         context_.threads.seals, context_.threads.loop,
-        [&disk = context_.disk, found, seal, row = *bad_row] {
+        [&disk = context_.disk, found, seal = bad->seal, row = bad->row] {
           // Without this file, the peers tell it again after a restart.
           std::ignore = store::save_checked(disk, store::kBadProofName, kBadProofVersion, found);
           return store::attesters_of(disk, seal, row);

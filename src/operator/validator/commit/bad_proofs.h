@@ -6,6 +6,20 @@
 
 namespace pledger::validator {
 
+struct BadRow {
+  ledger::SealHeader seal;
+  size_t row = 0;
+  ledger::RecordId transaction;
+};
+
+// Verifies that seal's proofs, or only that transaction's, and gives the first that is bad. It
+// blocks, and fails if the seal cannot be read.
+Result<std::optional<BadRow>> find_bad_proof(const Context& context, const store::Archive& archive,
+                                             ledger::SealNumber number,
+                                             const std::optional<ledger::RecordId>& only = {});
+// The banks have decided on the seals up to this one.
+ledger::SealNumber kept_by_recovery(const ledger::ValidatorSet& set);
+
 // Keeps who attested each batch, and deals with word of a bad proof. It takes nobody's word, but
 // verifies that transaction as its own seal has it, and signs nothing from there on meanwhile.
 // If the proof is bad, that lasts over restarts until a recovery, and it keeps telling the others.
@@ -31,7 +45,7 @@ class BadProofs {
  private:
   ledger::SealNumber held_from() const;
   void check_next();
-  void checked(ValidatorId from, const ledger::SealHeader& seal, std::optional<size_t> bad_row);
+  void checked(ValidatorId from, const std::optional<BadRow>& bad);
   void report(const std::vector<ValidatorId>& attesters);
 
   Context& context_;

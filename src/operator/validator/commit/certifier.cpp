@@ -32,10 +32,11 @@ std::vector<ValidatorId> liars_behind(const ledger::ValidatorSet& set,
 }  // namespace
 
 Certifier::Certifier(Context& context, std::shared_ptr<store::CertificateStore> certificates,
-                     OwnChain own, KnownLeader leader, Events events)
+                     OwnChain own, const AllClear& all_clear, KnownLeader leader, Events events)
     : context_(context),
       certificates_(std::move(certificates)),
       own_(std::move(own)),
+      all_clear_(all_clear),
       leader_(std::move(leader)),
       events_(std::move(events)),
       stored_(certificates_->newest()),
@@ -81,8 +82,8 @@ void Certifier::synced(ledger::SealNumber through) {
 std::optional<SealSigned> Certifier::sign(ledger::SealNumber number) const {
   const ledger::ValidatorSet& set = *context_.validators();
   const std::optional<ledger::SealVote> vote = own_.vote_for(number);
-  if (!vote || number > synced_ || number >= refused_from_ || stored_ || !all_clear_.is_given() ||
-      vote->electorate.epoch < electorate_of(set).epoch ||
+  if (!vote || number > synced_ || number >= refused_from_ || stored_ ||
+      !all_clear_.covers(number) || vote->electorate.epoch < electorate_of(set).epoch ||
       !std::ranges::binary_search(voters_in(set, vote->electorate), context_.self())) {
     return std::nullopt;
   }
@@ -135,7 +136,6 @@ void Certifier::ask(std::optional<ValidatorId> peer) {
 }
 
 void Certifier::tick() {
-  all_clear_.tick(leader_().has_value());
   take_stored();
   sign_due();
   if (!is_waiting() || context_.now() < ask_at_) return;

@@ -23,7 +23,7 @@ class Certifier {
   };
 
   Certifier(Context& context, std::shared_ptr<store::CertificateStore> certificates, OwnChain own,
-            KnownLeader leader, Events events);
+            const AllClear& all_clear, KnownLeader leader, Events events);
 
   ledger::SealNumber certified() const { return held_.number; }
   // Whether it has no certificate, or none for so long that the log should grow no further.
@@ -40,7 +40,6 @@ class Certifier {
   void receive(ValidatorId from, const SealSigned& signature);
   void receive(ValidatorId from, ledger::Certificate certificate);
   void receive(ValidatorId from, const CertificateWanted& wanted);
-  void receive(ValidatorId from, const Pong&) { all_clear_.heard(from); }
   void tick();
 
  private:
@@ -60,10 +59,10 @@ class Certifier {
   Context& context_;
   std::shared_ptr<store::CertificateStore> certificates_;
   OwnChain own_;
+  const AllClear& all_clear_;
   KnownLeader leader_;
   Events events_;
   Tally tally_;
-  AllClear all_clear_{context_};
   // The disk's newest, until the ledger reaches it. A damaged seal can leave the ledger short of
   // it.
   std::optional<ledger::Certificate> stored_;

@@ -37,7 +37,9 @@ CommitJobs::CommitJobs(Context& context, Storage& storage, Ordering& lasting, Ba
       held_results(replay.head(), cross_check, std::move(events.released)),
       upkeep(context, storage.ledger, storage.certificates, ordering,
              {.synced = std::bind_front(&Certifier::synced, &certifier), .fault = std::ref(fault)}),
-      certifier(context, storage.certificates, std::move(storage.own_chain),
+      all_clear(context, ordering.core(), storage.archive(), replay.head(),
+                std::bind_front(&BadProofs::found, &bad_proofs)),
+      certifier(context, storage.certificates, std::move(storage.own_chain), all_clear,
                 [this] { return ordering.core().leader(); },
                 {.certified =
                      [this, publish = std::move(events.certified)](
@@ -82,6 +84,7 @@ void CommitJobs::tick(Instant now) {
   clock_check.tick(ordering.core().majority_time_ms(now));
   leader_watch.tick();
   sealing.tick();
+  all_clear.tick(certifier.certified());
   certifier.tick();
   upkeep.tick();
   bad_proofs.tick();

@@ -51,6 +51,7 @@ struct CommitJobs {
   LeaderWatch leader_watch;
   HeldResults held_results;
   Upkeep upkeep;
+  AllClear all_clear;
   Certifier certifier;
   BadProofs bad_proofs;
   Sampling sampling;

@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "protocol/routes.h"
-#include "testing/known_bug.h"
 #include "validator/testing/recovering.h"
 #include "validator/testing/story.h"
 
@@ -11,15 +10,17 @@ namespace {
 using namespace std::chrono_literals;
 using ::testing::HasSubstr;
 
+std::optional<Duration> pair_the_liars(ValidatorId from, ValidatorId to, ByteView bytes) {
+  const bool is_lost = from == 4 && to != 3 && (is_a<CheckRequest>(bytes) || is_a<Ping>(bytes));
+  return is_lost ? std::nullopt : std::optional(1ms);
+}
+
 // Validators 3 and 4 of five pass any proof, and sign each other's batches.
 class TwoOperatorsLie : public ::testing::Test {
  protected:
   void SetUp() override {
     for (const ValidatorId id : {3, 4}) story_.restart_with(id, credulous_);
-    story_.cluster.set_network([](ValidatorId from, ValidatorId to, ByteView bytes) {
-      const bool is_lost = from == 4 && to != 3 && (is_a<CheckRequest>(bytes) || is_a<Ping>(bytes));
-      return is_lost ? std::nullopt : std::optional(1ms);
-    });
+    story_.cluster.set_network(pair_the_liars);
     story_.loop.run_for(3s);
   }
 
@@ -94,8 +95,30 @@ TEST_F(TwoOperatorsLie, OneThatStartsWithTheirSealAndReachesOnlyThemDoesNotSign)
   ASSERT_TRUE(cluster.disk(2).remove(store::kBadProofName));
   cluster.start(2);
   story_.loop.run_for(10s);
-  const pledger::testing::KnownBug mark("PEER-6");
-  EXPECT_LT(story_.status(2).certified, bad_seal_);
+  for (const ValidatorId id : {2, 3, 4}) EXPECT_LT(story_.status(id).certified, bad_seal_);
+  EXPECT_TRUE(story_.status(2).has_bad_proof);
+}
+
+// It gets the seal only after its return, from a quorum that it makes with the liars.
+TEST_F(TwoOperatorsLie, OneThatSleptThroughItAndWhoseSampleMissesItDoesNotSign) {
+  Cluster& cluster = story_.cluster;
+  cluster.policy().cores_for_sampling = 1e-9;
+  cluster.kill(2);
+  cluster.start(2);
+  ASSERT_TRUE(story_.settle() && story_.fill_seals(0, 1));
+  cluster.pause(2);
+  cluster.set_network([](ValidatorId from, ValidatorId to, ByteView bytes) {
+    return to == 2 ? std::nullopt : pair_the_liars(from, to, bytes);
+  });
+  story_.loop.run_for(3s);
+  ASSERT_NO_FATAL_FAILURE(commit_a_forgery(0));
+  story_.loop.run_for(1s);
+  for (const ValidatorId id : {0, 1}) cluster.kill(id);
+  cluster.heal();
+  cluster.resume(2);
+  story_.loop.run_for(10s);
+  for (const ValidatorId id : {2, 3, 4}) EXPECT_LT(story_.status(id).certified, bad_seal_);
+  EXPECT_TRUE(story_.status(2).has_bad_proof);
 }
 
 TEST_F(TwoOperatorsLie, ThoseThatHaveHaltedHelpToCommitNothing) {

@@ -86,7 +86,8 @@ Result<> drop_seals_short_of_act(store::FileSystem& disk, const ledger::Recovery
   const auto last = store::Archive::open(disk).map([](const auto& own) { return own->last(); });
   PLEDGER_TRY(last);
   if (*last >= terms.certificate.seal.number) return {};
-  return store::set_seals_aside(disk, shelf_of(terms), 0);
+  PLEDGER_TRY(store::set_seals_aside(disk, shelf_of(terms), 0));
+  return store::set_rivals_aside(disk, shelf_of(terms));
 }
 
 // Number 0 is for none.
@@ -142,6 +143,15 @@ Result<ledger::Epoch> epoch_of_disk(store::FileSystem& disk) {
   PLEDGER_TRY(own);
   return newest_certified(disk).map(
       [&](const ledger::SealVote& certified) { return epoch_shown_by(*own, certified); });
+}
+
+// A disk that entered the epoch without the act has no signatures of its findings.
+std::optional<RecoveryAct> unsettled_act(store::FileSystem& disk) {
+  std::optional<RecoveryAct> act = load_act(disk).value_or(std::nullopt);
+  if (!act || act->signatures.empty()) return std::nullopt;
+  const auto certified = newest_certified(disk);
+  if (certified && certified->electorate.epoch >= act->terms().epoch) return std::nullopt;
+  return act;
 }
 
 Result<> install_act(store::FileSystem& disk, ValidatorId self, const ledger::ValidatorSet& known,

@@ -23,6 +23,9 @@ Result<> install_act(store::FileSystem& disk, ValidatorId self, const ledger::Va
 // The epoch that its log is of.
 Result<ledger::Epoch> epoch_of_disk(store::FileSystem& disk);
 
+// The act that was installed, unless the disk has a certificate of its epoch or cannot be read.
+std::optional<RecoveryAct> unsettled_act(store::FileSystem& disk);
+
 // Before the disk is opened. Gives a set of the epoch that the disk is in. A blank
 // disk that holds nothing which a recovery may have left out enters the epoch of `known`.
 Result<ledger::SharedSet> enter_epoch(store::FileSystem& disk, const ledger::Charter& charter,

@@ -711,7 +711,9 @@ TEST(NewEpoch, OneThatLagsOnASideThatTheDrafterNeverSawSaysWhatToDoAndThenGoesOn
   story.cluster.kill(2);
   story.cluster.disk(2) = lagging;
   for (const ValidatorId id : story.cluster.all()) disaster.install(id, act);
-  for (int tries = 0; tries < 2; ++tries) {
+  // Only some halts save the rival's certificate, which must not halt it again afterwards.
+  for (int tries = 0; tries < 2 || !story.saved_rivals(2); ++tries) {
+    ASSERT_LT(tries, 100);
     story.loop.run_for(5s);
     EXPECT_THAT(story.status(2).problem.value_or(""), HasSubstr("again with --accept-loss"));
     disaster.install(2, act);

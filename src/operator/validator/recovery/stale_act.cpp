@@ -37,15 +37,28 @@ bool has_unseen_request(const RecoveryAct& act, const Testimony& log) {
   });
 }
 
-tl::unexpected<Error> stale(const RecoveryAct& act, const std::string& name,
-                            const std::string& what) {
-  return fail(
-      kLossNotAccepted,
-      fmt::format("the act is out of date, and nothing was changed: {0} has {1}, which the act "
-                  "neither keeps nor declares lost. Start this validator again. If the ledger "
-                  "then commits, it needs no recovery. Otherwise draft a new act at {0}, "
-                  "with --epoch {2}",
-                  name, what, act.terms().epoch + 1));
+struct Unkept {
+  std::string holder;
+  std::string what;
+};
+
+// A log that the drafter never saw may end with entries that never committed. Any that did
+// are in the logs of the new voters too, unless the act says that those are too few.
+std::optional<Unkept> find_unkept(const ledger::ValidatorSet& known, const RecoveryAct& act,
+                                  const Testimonies& testimonies) {
+  for (const auto& [id, testimony] : testimonies) {
+    const std::string& name = known.ever()[id].info.name;
+    for (const ledger::Certificate& one : testimony.certificates) {
+      if (is_undeclared(act, one.seal) && may_be_genuine(known, one))
+        return Unkept{name, fmt::format("a certificate of seal {}", one.seal.number)};
+    }
+    if (!has_unseen_request(act, testimony)) continue;
+    if (std::ranges::binary_search(act.link().update.voters, id))
+      return Unkept{name, "logged a request since the draft"};
+    if (act.declared().could_all_miss_a_commit())
+      return Unkept{name, "logged a request that may have been confirmed"};
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -86,29 +99,36 @@ Result<Testimonies> testimonies_in(const ledger::ValidatorSet& known, const Reco
     return fail("no_testimony",
                 fmt::format("{} runs but does not say what it holds (HTTP {}), and nothing was "
                             "changed. Upgrade or mend it, or stop it to give up whatever only it "
-                            "holds. Then install the act again",
+                            "holds. Then try again",
                             known.ever()[id].info.name, response.status));
   }
   return testimonies;
 }
 
-// A log that the drafter never saw may end with entries that never committed. Any that did
-// are in the logs of the new voters too, unless the act says that those are too few.
 Result<> check_not_stale(const ledger::ValidatorSet& known, const RecoveryAct& act,
                          const Testimonies& testimonies) {
-  for (const auto& [id, testimony] : testimonies) {
-    const std::string& name = known.ever()[id].info.name;
-    for (const ledger::Certificate& one : testimony.certificates) {
-      if (is_undeclared(act, one.seal) && may_be_genuine(known, one))
-        return stale(act, name, fmt::format("a certificate of seal {}", one.seal.number));
-    }
-    if (!has_unseen_request(act, testimony)) continue;
-    if (std::ranges::binary_search(act.link().update.voters, id))
-      return stale(act, name, "logged a request since the draft");
-    if (act.declared().could_all_miss_a_commit())
-      return stale(act, name, "logged a request that may have been confirmed");
-  }
-  return {};
+  const std::optional<Unkept> unkept = find_unkept(known, act, testimonies);
+  if (!unkept) return {};
+  return fail(
+      kLossNotAccepted,
+      fmt::format("the act is out of date, and nothing was changed: {0} has {1}, which the act "
+                  "neither keeps nor declares lost. Start this validator again. If the ledger "
+                  "then commits, it needs no recovery. Otherwise draft a new act at {0}, "
+                  "with --epoch {2}",
+                  unkept->holder, unkept->what, act.terms().epoch + 1));
+}
+
+Result<> check_still_not_stale(const ledger::ValidatorSet& known, const RecoveryAct& act,
+                               const Testimonies& testimonies) {
+  const std::optional<Unkept> unkept = find_unkept(known, act, testimonies);
+  if (!unkept || has_taken_effect(known, act, testimonies)) return {};
+  return fail(
+      kLossNotAccepted,
+      fmt::format("the act that this validator has installed is out of date, so it will not start: "
+                  "{0} has {1}, which the act neither keeps nor declares lost. If the ledger "
+                  "commits, follow the runbook's \"An act that is out of date\". Otherwise draft a "
+                  "new act at {0}, with --epoch {2} and this validator as --returning",
+                  unkept->holder, unkept->what, act.terms().epoch + 1));
 }
 
 }  // namespace pledger::validator

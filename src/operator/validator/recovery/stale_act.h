@@ -25,5 +25,8 @@ Result<Testimonies> testimonies_in(const ledger::ValidatorSet& known, const Reco
 // If the act was drafted from too few logs to hold every commit, any witness's log counts.
 Result<> check_not_stale(const ledger::ValidatorSet& known, const RecoveryAct& act,
                          const Testimonies& testimonies);
+// The same for a validator that has installed the act and is about to start.
+Result<> check_still_not_stale(const ledger::ValidatorSet& known, const RecoveryAct& act,
+                               const Testimonies& testimonies);
 
 }  // namespace pledger::validator

@@ -1,7 +1,9 @@
 // Givers of a snapshot whose false nullifiers have the count and the sum that the ledger recorded.
 #include <gtest/gtest.h>
 
+#include "store/names.h"
 #include "store/snapshot.h"
+#include "store/spent_audit.h"
 #include "validator/testing/coded_story.h"
 #include "validator/testing/false_nullifiers.h"
 
@@ -57,6 +59,19 @@ class AFalseSnapshot : public ::testing::Test {
     return true;
   }
 
+  // Leaves the disk as release 0.5 did once it had taken the false set.
+  void plant_the_false_set(ValidatorId id) {
+    cluster.kill(id);
+    store::MemoryFileSystem& disk = cluster.disk(id);
+    const ledger::Checkpoint checkpoint = store::load_snapshot(disk).value().checkpoint;
+    auto import = store::NullifierImport::begin(disk, checkpoint.spent, 1).value();
+    ASSERT_TRUE(import.add(forged->portion({end, 1})));
+    ASSERT_TRUE(import.finish(store::StoredLedger::state_of(cluster.ledger(), checkpoint)));
+    ASSERT_TRUE(store::remove_all(disk, store::kSpentAuditName));
+    ASSERT_TRUE(FalseNullifiers::are_on(disk));
+    ++lies;
+  }
+
   void expect_the_true_set() {
     ASSERT_TRUE(story.settle_coding());
     EXPECT_GT(lies, 0);
@@ -80,6 +95,40 @@ TEST_F(AFalseSnapshot, IsNotTakenFromOneLiar) {
   let_lie({story.follower(1)});
   story.wipe(victim);
   expect_the_true_set();
+}
+
+TEST_F(AFalseSnapshot, ThatAnEarlierReleaseTookIsGivenUp) {
+  ASSERT_NO_FATAL_FAILURE(plant_the_false_set(victim));
+  cluster.start(victim);
+  story.loop.run_for(5s);
+  expect_the_true_set();
+}
+
+TEST_F(AFalseSnapshot, IsGivenUpThoughAMajorityHoldsItAndVouchesForItToABlankDisk) {
+  const std::array holders{story.follower(1), story.follower(2), story.follower(3),
+                           story.follower(4)};
+  for (const ValidatorId id : holders) ASSERT_NO_FATAL_FAILURE(plant_the_false_set(id));
+  for (const ValidatorId id : holders) cluster.start(id);
+  story.wipe(victim);
+  story.loop.run_for(30s);
+  expect_the_true_set();
+  for (const ValidatorId id : holders) EXPECT_FALSE(FalseNullifiers::are_on(cluster.disk(id)));
+}
+
+TEST_F(AFalseSnapshot, IsLookedForOnceAndATrueSetIsKept) {
+  const auto is_due = [&] {
+    store::MemoryFileSystem copy = cluster.disk(victim);
+    const auto stored = store::StoredLedger::open(
+        copy, cluster.ledger(), {}, ledger::filler_rule_of(cluster.genesis().charter));
+    return store::SpentAudit::load(copy, *stored.value()).due_through > 0;
+  };
+  cluster.kill(victim);
+  ASSERT_TRUE(store::remove_all(cluster.disk(victim), store::kSpentAuditName));
+  ASSERT_TRUE(is_due());
+  cluster.start(victim);
+  story.loop.run_for(5s);
+  EXPECT_FALSE(is_due());
+  EXPECT_EQ(story.metric(victim, "restarts_total"), 0);
 }
 
 TEST_F(AFalseSnapshot, IsNotTakenThoughTheLargestMinorityVouchesForIt) {

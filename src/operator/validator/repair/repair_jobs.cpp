@@ -36,6 +36,7 @@ RepairJobs::RepairJobs(Context& context, const Storage& storage, const CatchUp::
           },
           fragment_sender_),
       snapshot_server_(context, storage.ledger, fragment_sender_),
+      spent_auditor_(context, storage.ledger, storage.spent_audit, read, events_.fault),
       seal_repair_(
           context, storage.archive(),
           [&head = commits.replay.head()] {

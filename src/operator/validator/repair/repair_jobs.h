@@ -7,6 +7,7 @@
 #include "validator/repair/seal_server.h"
 #include "validator/repair/snapshot_givers.h"
 #include "validator/repair/snapshot_server.h"
+#include "validator/repair/spent_auditor.h"
 
 namespace pledger::validator {
 
@@ -41,6 +42,7 @@ class RepairJobs {
   const CatchUp& catch_up() const { return catch_up_; }
   CatchUp& catch_up() { return catch_up_; }
   SnapshotServer& snapshot_server() { return snapshot_server_; }
+  SpentAuditor& spent_auditor() { return spent_auditor_; }
 
  private:
   bool offers_snapshot() const;
@@ -70,6 +72,7 @@ class RepairJobs {
   FragmentJoiner joiner_;
   SealServer seal_server_;
   SnapshotServer snapshot_server_;
+  SpentAuditor spent_auditor_;
   SealRepair seal_repair_;
   DeadEnd dead_end_;
   Lifetime lifetime_;

@@ -58,8 +58,7 @@ void SpentCheck::receive(ValidatorId from, const SpentSum& reply) {
   Witness& witness = found->second;
   if (witness.asked.erase(reply.wanted.spent.portion) == 0) return;
   witness.heard_at = context_.now();
-  witness.sum.count += reply.sum.count;
-  std::ranges::transform(witness.sum.sum, reply.sum.sum, witness.sum.sum.begin(), std::plus());
+  witness.sum += reply.sum;
   ask_more(from, witness);
   if (witness.asked.empty() && witness.next_to_ask == own_.wanted.spent.portions) {
     vouchers_ += witness.sum == own_.sum;

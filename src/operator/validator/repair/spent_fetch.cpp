@@ -20,6 +20,7 @@ SpentFetch::SpentFetch(Context& context, ValidatorId peer, const ledger::Checkpo
                        Callback<const Result<>&> on_progress)
     : context_(context),
       peer_(peer),
+      seal_(checkpoint.header.number),
       end_(checkpoint.header.end),
       expected_(checkpoint.spent),
       portions_(store::nullifier_portion_count(expected_.count,
@@ -102,7 +103,9 @@ void SpentFetch::add_up(Callback<Result<SpentSum>> done) {
 void SpentFetch::finish(Bytes state, Callback<Result<>> done) {
   offload(
       context_.threads.replay, context_.threads.loop,
-      [import = import_, state = std::move(state)]() mutable {
+      [&disk = context_.disk, seal = seal_, import = import_,
+       state = std::move(state)]() mutable -> Result<> {
+        PLEDGER_TRY(store::SpentAudit::require(disk, seal));
         return import->value().finish(std::move(state));
       },
       lifetime_.guard(std::move(done)));

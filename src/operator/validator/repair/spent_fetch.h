@@ -33,6 +33,7 @@ class SpentFetch {
 
   Context& context_;
   const ValidatorId peer_;
+  const ledger::SealNumber seal_;
   const ledger::Position end_;
   const ledger::SpentHash expected_;
   const uint32_t portions_;

@@ -95,6 +95,14 @@ Result<std::vector<net::Address>> founders_addresses(const Setup& setup, const R
       "the other validators must be asked first; give `join` an HTTPS address for each of `peers`");
 }
 
+Result<Testimonies> ask_about(const RecoveryAct& act, const Setup& setup,
+                              std::span<const net::Address> addresses,
+                              const ledger::ValidatorSet& known) {
+  ledger::ValidatorIds witnesses = witnesses_for(known, act);
+  std::erase(witnesses, setup.self);
+  return testimonies_in(known, act, summon(setup, addresses, known, witnesses, UINT64_MAX));
+}
+
 }  // namespace
 
 Result<RecoveryAct> draft_recovery(const Config& config, std::span<const net::Address> addresses,
@@ -130,10 +138,7 @@ Result<bool> install_recovery(const Config& config, const RecoveryAct& act, bool
   if (known->epoch() > act.terms().epoch) {
     return fail("other_act", "the banks have signed a later recovery act; install that one");
   }
-  ledger::ValidatorIds witnesses = witnesses_for(*known, act);
-  std::erase(witnesses, member->setup.self);
-  auto others =
-      testimonies_in(*known, act, summon(member->setup, *addresses, *known, witnesses, UINT64_MAX));
+  auto others = ask_about(act, member->setup, *addresses, *known);
   PLEDGER_TRY(others);
   PLEDGER_TRY(
       install_act(**disk, member->setup.self, *known, act, std::move(*others), accepts_loss));
@@ -144,6 +149,16 @@ Result<bool> install_recovery(const Config& config, const RecoveryAct& act, bool
       .map([&](const Storage& storage) {
         return storage.ledger->ledger().head().number > act.terms().kept.number;
       });
+}
+
+Result<> check_installed_act(const Setup& setup, store::FileSystem& disk) {
+  const std::optional<RecoveryAct> act = unsettled_act(disk);
+  if (!act || setup.validators->epoch() > act->terms().epoch) return {};
+  const ledger::SharedSet known = advanced(setup.validators, act->updates);
+  return founders_addresses(setup, *act)
+      .and_then([&](const auto& addresses) { return ask_about(*act, setup, addresses, *known); })
+      .and_then(
+          [&](const Testimonies& others) { return check_still_not_stale(*known, *act, others); });
 }
 
 }  // namespace pledger::validator

@@ -14,4 +14,8 @@ Result<RecoveryAct> draft_recovery(const Config& config, std::span<const net::Ad
 // Gives whether the disk has the ledger, or must fetch it once the validator runs.
 Result<bool> install_recovery(const Config& config, const RecoveryAct& act, bool accepts_loss);
 
+// Before each start, since the rest may have gone on while this validator was stopped. Until the
+// act on its disk has taken effect, it asks the others again, and fails if the act is stale.
+Result<> check_installed_act(const Setup& setup, store::FileSystem& disk);
+
 }  // namespace pledger::validator

@@ -13,6 +13,7 @@
 #include "store/wary_disk.h"
 #include "validator/node.h"
 #include "validator/server/member.h"
+#include "validator/server/recovery.h"
 #include "validator/server/wire.h"
 #include "validator/storage.h"
 
@@ -190,6 +191,7 @@ Result<std::unique_ptr<Server>> Server::start(const Config& config) {
       identity.error().code != store::kUnreadable) {
     return fail(identity.error());
   }
+  PLEDGER_TRY(check_installed_act(member->setup, wary));
   note_address(**disk, config.client_listen);
 
   auto server = std::make_unique<RunningServer>(std::move(*disk), config, *member);

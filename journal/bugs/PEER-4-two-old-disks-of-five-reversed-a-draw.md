@@ -1,0 +1,27 @@
+# PEER-4: two old disks of five reversed a draw
+
+**Found by** the tester of the known bugs.
+
+**How it showed.** Three founders became five while one founder was down. The other two were later put back from images from before the change. The three elected a leader as the old set, and a draw of the whole limit committed a second time.
+
+**Cause.** A voter that has missed a change is as ignorant as an old disk, but no bound counted it. We had capped the bound at one for that reason, which narrowed the promise.
+
+**Fix.** A change to a set that bears `k` more old disks neither starts nor ends until `k` more than a majority of the old voters keep up and have logged it. Any quorum of the old set then has one that remembers. Consensus stays among both sets meanwhile, so the wait outlasts its leader. It does not wait for a voter that the banks have removed, even by a later act. The cap is now one less than a cold start of the smallest earlier set needs, which is two for three founders and four for five.
+
+**Cost.** Growth from three or four to five waits for a founder that is down, until it is started, replaced or removed. Commits go on. A removal or a replacement waits for nobody new. Five that grew from three now need all five after a power cut, as five founders do, unless the banks choose a lower bound.
+
+**What no fix can close.** Once the founders that could start the old set are a minority, as three are of seven, all of them can be put back. With the joiners away, every running machine is then byte for byte as it was after a power cut before the change, when it had to commit. A rule that stops them now would have stopped them then. Only something outside those disks can tell: the file beside the keys, a joiner, or a relay or wallet that has seen the change. Each of those already stops them.
+
+| Search of the model, with `--any-image` | Result |
+| --- | --- |
+| `ABC ABCDE --restarts 2 --entries 2 --no-witnesses`, the old rule | A commit is lost |
+| The same with the new rule | None is, in 26.8 million states |
+| `ABCD ABCDE --restarts 2 --entries 3 --late-faults` | None, in 8.1 million |
+| `ABC ABCDE --restarts 3 --entries 4 --late-faults` | None in the first 100 million, where the search was stopped |
+| `A ABC`, where the only founder is a minority | A commit is lost |
+
+4,500 storms of the core among three to five voters made 8,678 changes, and broke nothing.
+
+**Tests.** `GrownFromThreeToFive.TwoImagesFromBeforeTheChangeLoseNothing`, `ChangingValidators.GrowthWaitsUntilAnAbsentFounderIsStartedOrRemoved`, and `bug_PEER_4_*` on real processes. `OldDisksAcrossAChange.AllThreeFoundersOfSevenCommitNothing` shows what is left, and is expected to fail.
+
+**Tests that changed.** Several staged their case by growing to five without a founder, which now waits. Those about disks beyond the bound put back all three founders in place of two. In one of them, founders with no seal of their own may take the joiners' history, and the spend must then stand everywhere. The founder that misses a whole change now misses one from three to four.
