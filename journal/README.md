@@ -33,7 +33,6 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [COPY-8: an upgraded store gives other outcomes than one from the seed](bugs/COPY-8-upgraded-stores-give-other-outcomes.md) | Open |
 | [COPY-9: a wallet from a seed with a past may not count as restored](bugs/COPY-9-a-rebuilt-wallet-may-not-count-as-restored.md) | Open |
 | [COPY-10: one backup by hand lets an old image remove the good backups](bugs/COPY-10-a-backup-by-hand-lets-an-image-in.md) | Open |
-| [EPOCH-1: a stale act halted a working ledger and dropped certified seals](bugs/EPOCH-1-a-stale-act-dropped-certified-seals.md) | Fixed in part |
 | [EPOCH-3: a clerk was told twice to wire, and a refused draw committed](bugs/EPOCH-3-wired-twice-and-refusals-that-committed.md) | Fixed in part |
 | [EPOCH-5: a wallet erased its notes to read a history that was gone](bugs/EPOCH-5-notes-erased-for-a-history-that-is-gone.md) | Fixed in part |
 | [EPOCH-7: a recovery with seven blank disks of nine may not commit](bugs/EPOCH-7-a-recovery-with-seven-blank-disks-stalls.md) | Open |
@@ -52,9 +51,8 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [LAG-16: the relays' nearest validator can keep a bank from catching up](bugs/LAG-16-the-nearest-validator-keeps-a-bank-behind.md) | Open |
 | [LOAD-4: banks that fell behind together never caught up](bugs/LOAD-4-banks-that-never-caught-up.md) | Fixed in part. A relay without `feed_mbit` must have seen them keep up at that load |
 | [PAGE-6: Try again turns a dated payback of principal into a wire](bugs/PAGE-6-try-again-turns-principal-into-a-wire.md) | Open |
-| [PEER-1: one operator's false snapshot got a second spend certified](bugs/PEER-1-a-false-snapshot-certified-a-second-spend.md) | Fixed in part |
+| [PEER-4: two old disks of five reversed a draw](bugs/PEER-4-two-old-disks-of-five-reversed-a-draw.md) | Fixed in part |
 | [PEER-5: a full follower counted in the margin, and a slow clock stopped a majority](bugs/PEER-5-a-false-margin-and-a-slow-clock.md) | Fixed in part |
-| [PEER-6: a returning validator certified a known forgery, and a halted one went on leading](bugs/PEER-6-a-returning-validator-certified-a-forgery.md) | Fixed in part |
 | [PEER-7: joiners that cannot serve replace sound validators](bugs/PEER-7-unfit-joiners-replace-sound-validators.md) | Open |
 | [PEER-8: a recovery believes a certificate that nobody signed](bugs/PEER-8-a-recovery-believes-an-unsigned-certificate.md) | Open |
 | [PEER-9: one false log makes a recovery drop a commit, and say that nothing is lost](bugs/PEER-9-one-false-log-drops-a-commit.md) | Open |
@@ -354,6 +352,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [DISK-4: read errors on the nullifiers that lasted over two minutes ended a coded ledger](bugs/DISK-4-long-read-errors-on-nullifiers.md) | Fixed |
 | [DISK-5: read errors that lasted over two minutes emptied the newest index everywhere](bugs/DISK-5-long-read-errors-on-an-index.md) | Fixed |
 | [DISK-6: the warnings of a wallet's store missed its log](bugs/DISK-6-the-stores-warnings-missed-the-log.md) | Fixed |
+| [EPOCH-1: a stale act halted a working ledger and dropped certified seals](bugs/EPOCH-1-a-stale-act-dropped-certified-seals.md) | Fixed |
 | [EPOCH-2: lost requests were asked again as a heap](bugs/EPOCH-2-lost-requests-came-back-as-a-heap.md) | Fixed |
 | [EPOCH-4: lost locks, acts and declarations were listed nowhere](bugs/EPOCH-4-lost-locks-acts-and-declarations.md) | Fixed |
 | [EPOCH-6: the banks' hash left out the losses, and a draft passed over a certificate](bugs/EPOCH-6-the-hash-left-out-the-losses.md) | Fixed |
@@ -497,8 +496,10 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [OPS-66: a scheduled backup removed the copy that the runbook's block was making](bugs/OPS-66-a-scheduled-backup-removed-the-operators-copy.md) | Fixed |
 | [PAGE-1: an order to wire outlived its cancellation](bugs/PAGE-1-an-order-to-wire-outlived-its-cancellation.md) | Fixed |
 | [PAGE-2: Try again did something other than it showed](bugs/PAGE-2-try-again-did-other-than-it-showed.md) | Fixed |
+| [PEER-1: one operator's false snapshot got a second spend certified](bugs/PEER-1-a-false-snapshot-certified-a-second-spend.md) | Fixed |
 | [PEER-2: one request from a follower aborted every other validator](bugs/PEER-2-one-request-aborted-every-peer.md) | Fixed |
 | [PEER-3: one holder's false shards made sound validators serve false seals](bugs/PEER-3-false-shards-were-served.md) | Fixed |
+| [PEER-6: a returning validator certified a known forgery, and a halted one went on leading](bugs/PEER-6-a-returning-validator-certified-a-forgery.md) | Fixed |
 | [POOL-1: a draw-and-pay that was tried again at once was judged by the failed try](bugs/POOL-1-new-try-judged-as-the-old.md) | Fixed |
 | [POOL-2: a later request took the cash of a draw-and-pay](bugs/POOL-2-later-request-takes-the-cash.md) | Fixed |
 | [POOL-3: a corrected result split a draw-and-pay, and the wallet refused its own result](bugs/POOL-3-result-splits-a-pair.md) | Fixed |
