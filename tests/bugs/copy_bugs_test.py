@@ -6,7 +6,7 @@ from bug_case import main, staged
 from known_bug import known_bug
 from local_cluster import pledger
 from local_host import order
-from stage import FIRMS_WALLET, RELAY, Stage, attempt, within
+from stage import FIRMS_WALLET, RELAY, Stage, attempt, need, within
 
 
 class Bugs(unittest.TestCase):
@@ -55,12 +55,10 @@ class Bugs(unittest.TestCase):
         copy = stage.start_firms_copy()
         stage.stop(FIRMS_WALLET)
         rebuilt = stage.start_firms_copy("rebuilt", "init")
-        if within(10, lambda: copy.readiness() == "restored"):
-            stage.reset_and_confirm("copy")
-        within(5, lambda: rebuilt.readiness() == "restored")
-        refusal = rebuilt.refusal("enterRequest", order("INV-2"))
-        with known_bug("COPY-4"):
-            self.assertIsNone(refusal["code"])
+        copy.await_readiness("restored")
+        stage.reset_and_confirm("copy").commit("draw", "INV-2", "1")
+        need(lambda: rebuilt("showRequest", operation="draw", ref="INV-2"), "the copy's draw")
+        self.assertEqual(rebuilt.readiness(), "ready")
 
     @staged(exporters=0)
     def test_COPY_7_a_backup_of_another_ledger_fails_its_check(self, stage: Stage) -> None:
@@ -82,17 +80,12 @@ class Bugs(unittest.TestCase):
         stage.firm.commit("draw", "INV-1", "100")
         stage.start_firms_copy()
         stage.stop(FIRMS_WALLET)
-        words: list[str] = []
-        while len(words) < 20 and "ready" not in words:
-            name = f"rebuilt-{len(words)}"
-            stage.start(part := stage.make_wallet(name, stage.keys_of_founder(1)))
-            rebuilt = stage.party(name)
+        for number in range(20):
+            stage.start(part := stage.make_wallet(f"rebuilt-{number}", stage.keys_of_founder(1)))
+            rebuilt = stage.party(f"rebuilt-{number}")
             rebuilt.catch_up()
-            within(5, lambda: rebuilt.readiness() == "restored")
-            words.append(rebuilt.readiness())
+            self.assertEqual(rebuilt.refusal("enterRequest", order("INV-2"))["code"], "restored")
             stage.stop(part)
-        with known_bug("COPY-9"):
-            self.assertNotIn("ready", words)
 
 
 if __name__ == "__main__":

@@ -51,6 +51,7 @@ class RunningWallet final : public Wallet, Host {
         observers_(std::move(observers)),
         check_may_act_(options.check_may_act),
         is_only_copy_(options.is_only_copy),
+        may_send_(options.may_send),
         store_(ports_.loop, ports_.disk, ports_.storage, ports_.replication),
         client_(ports_.loop, ports_.transport, std::move(ledger), &ports_.scanning),
         contracts_(std::move(contracts)),
@@ -121,7 +122,7 @@ class RunningWallet final : public Wallet, Host {
     if (is_closing_ || !store_.is_all_saved() || !outbox_->is_empty()) return false;
     if (follower_->failure() || reader_.fault()) return true;
     if (!is_ready_ || !follower_->has_applied_head()) return false;
-    if (!follower_->check_key() || !losses_.check_confirmed()) return true;
+    if (!follower_->check_key() || !losses_.check_confirmed() || is_withheld_) return true;
     return book_.pending().empty() && std::ranges::none_of(contracts_, &Contract::has_duties);
   }
 
@@ -264,7 +265,7 @@ class RunningWallet final : public Wallet, Host {
   bool is_ledger_busy() const override { return outbox_->is_ledger_busy(); }
   bool awaits_mail() const override { return outbox_->awaits_mail(); }
   size_t cores() const override { return ports_.proving.slots(); }
-  void wake() override { outbox_->wake(); }
+  void wake() override { is_withheld_&& is_ready_ ? start_sending() : outbox_->wake(); }
   void confirm(Task task) override { outbox_->confirm(std::move(task)); }
   void rule(const RequestRecord& record, Outcome outcome) override {
     const SharedRecord own = book_.find_unsealed(record.request());
@@ -309,6 +310,8 @@ class RunningWallet final : public Wallet, Host {
   }
 
   void start_sending() {
+    is_withheld_ = !may_send_();
+    if (is_withheld_) return;
     replay_.start();
     outbox_->start();
   }
@@ -395,10 +398,10 @@ class RunningWallet final : public Wallet, Host {
   void announce(SharedRecord record) {
     ++(record->state().outcome == Outcome::committed ? counters_.committed : counters_.refused);
     if (catalogue_.clerk_acts_on(record->request().operation)) save_certificate();
-    if (record->waiters.empty() && !observers_.on_outcome && !record->was_beaten) return;
+    if (record->was_beaten && observers_.on_other_store) observers_.on_other_store();
+    if (record->waiters.empty() && !observers_.on_outcome) return;
     ports_.loop.post(lifetime_.guard([this, record = std::move(record)] {
       for (auto& [id, waiter] : std::exchange(record->waiters, {})) waiter();
-      if (record->was_beaten && observers_.on_other_store) observers_.on_other_store();
       if (observers_.on_outcome) observers_.on_outcome(record->state());
     }));
   }
@@ -408,6 +411,7 @@ class RunningWallet final : public Wallet, Host {
   Observers observers_;
   std::function<Result<>()> check_may_act_;
   std::function<bool()> is_only_copy_;
+  std::function<bool()> may_send_;
   Counters counters_;
   Store store_;
   Client client_;
@@ -430,6 +434,7 @@ class RunningWallet final : public Wallet, Host {
   bool is_ready_ = false;
   bool has_waited_for_quorum_ = false;
   bool is_closing_ = false;
+  bool is_withheld_ = false;  // Only `may_send_` keeps it from sending.
   ledger::SealVote saved_certificate_;
   std::vector<Task> awaiting_ready_;
   Lifetime lifetime_;

@@ -43,6 +43,8 @@ struct Options {
   std::function<Result<>()> check_may_act = [] { return Result<>{}; };
   // If not, it opens only once it has caught up, since the other may have answered any request.
   std::function<bool()> is_only_copy = [] { return true; };
+  // Asked until it first holds, whenever a contract has something to send.
+  std::function<bool()> may_send = [] { return true; };
   // Light takes a twentieth of the bytes. It is not the default, since a relay's operator and a
   // validator's who collude learn more of it. Choose it for a small exporter on a slow line. See
   // journal/light-wallets.md.
@@ -77,7 +79,8 @@ struct Observers {
   std::function<void(const HistoryEntry&)> on_history;
   // A transaction took `making` from its start until it was first sent, and then `committing`.
   std::function<void(Duration making, Duration committing)> on_commit;
-  // A request got its outcome from a transaction that this store, as it stands, did not make.
+  // A request got its outcome from a transaction that this store, as it stands, did not make. It
+  // runs while the seal is being read, and so in the ledger's order.
   std::function<void()> on_other_store;
   // This store made a transaction, and has forgotten its requests, so it was put back. It runs
   // while the seal is being read, so its writes are atomic with it. It needs Marks among the

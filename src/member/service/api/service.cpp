@@ -17,6 +17,7 @@ Result<> Service::start(Setup setup, wallet::Ports ports) {
       {.max_pending = setup.max_pending,
        .check_may_act = [this] { return context_->restore.check_confirmed(); },
        .is_only_copy = [this] { return context_->restore.is_only_copy(); },
+       .may_send = [this] { return !context_->restore.is_on_trial(); },
        .feed = setup.feed},
       {.on_outcome = [this](const wallet::RequestState& state) { on_outcome(state); },
        .on_hold_ended =
@@ -28,7 +29,7 @@ Result<> Service::start(Setup setup, wallet::Ports ports) {
              for (const auto& plugin : plugins_.all()) plugin->on_tried_again(state);
            },
        .on_history = [this](const wallet::HistoryEntry&) { context_->events.on_history(); },
-       .on_other_store = [this] { context_->restore.on_other_store(); },
+       .on_other_store = [this] { context_->restore.on_others_request(); },
        .on_forgotten =
            [this](ledger::Position at) { context_->restore.on_forgotten_request(at); }});
   PLEDGER_TRY(wallet);

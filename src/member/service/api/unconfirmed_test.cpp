@@ -93,11 +93,12 @@ TEST_F(Unconfirmed, AFileWaitsForTheConfirmationAndThenFollowsThePolicyOfThatDay
   const auto backup = storage->after_power_cut();  // It is saved, and not yet entered whole.
   set_validators(Validator::up);
   restore(backup);
+  EXPECT_EQ(drawn(), "300.00");
+  ASSERT_EQ(call("admin", "PUT /v1/policy", {{"approval_above", "0.01"}}).status, 200);
   loop.run_for(2min);
   const std::string before = drawn();
   ASSERT_NE(before, "440.00");
 
-  ASSERT_EQ(call("admin", "PUT /v1/policy", {{"approval_above", "0.01"}}).status, 200);
   confirm();
   loop.run_for(1min);
   EXPECT_EQ(drawn(), before);

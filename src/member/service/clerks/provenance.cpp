@@ -12,7 +12,11 @@ constexpr uint8_t kFileVersion = 1;
 const Bytes kProvenanceKey = {0};
 const Bytes kSuccessionKey = {1};  // Stores of release 0.4 and earlier lack this row and the next.
 const Bytes kClearedAtKey = {2};
-const Bytes kSuspectsKey = {3};  // Those of release 0.5 lack this one too.
+const Bytes kSuspectsKey = {3};  // Those of release 0.5 lack this one and the next too.
+const Bytes kBeginningKey = {4};
+
+// All that such a store finds while it first catches up counts as the party's past.
+constexpr ledger::Position kUndated = UINT64_MAX;
 
 struct FirstRow {
   uint64_t generation = 0;
@@ -24,6 +28,23 @@ struct FirstRow {
 Bytes first_row_of(const Provenance& whole) {
   return encode(
       FirstRow{whole.generation, whole.stage, whole.has_new_administrator, whole.has_place});
+}
+
+struct Beginning {
+  std::optional<ledger::Position> from_seed_at{};
+  bool is_on_trial = false;
+};
+
+Bytes beginning_of(const Provenance& whole) {
+  return encode(Beginning{whole.from_seed_at, whole.is_on_trial});
+}
+
+// A store of release 0.5 that has run, and has found no past, knows that it is the first copy.
+Beginning implied_beginning(const FirstRow& first, const Succession& succession) {
+  const bool has_run = first.generation > 1 || !first.has_new_administrator;
+  const bool is_first = has_run && succession.step == Succession::Step::settled;
+  if (first.has_place || succession.is_inherited || is_first) return {};
+  return {.from_seed_at = succession.issued_at};
 }
 
 template <class Row>
@@ -47,11 +68,19 @@ Result<Provenance> provenance_in(auto& store) {
   PLEDGER_TRY(declared);
   const auto suspects = row_or(store, kSuspectsKey, first->has_place && !*declared);
   PLEDGER_TRY(suspects);
-  return row_or(store, kSuccessionKey, implied).map([&](const Succession& succession) {
-    return Provenance{first->generation, first->stage, first->has_new_administrator,
-                      first->has_place,  succession,   *cleared_at,
-                      *suspects};
-  });
+  const auto succession = row_or(store, kSuccessionKey, implied);
+  PLEDGER_TRY(succession);
+  const auto beginning = row_or(store, kBeginningKey, implied_beginning(*first, *succession));
+  PLEDGER_TRY(beginning);
+  return Provenance{first->generation,
+                    first->stage,
+                    first->has_new_administrator,
+                    first->has_place,
+                    *succession,
+                    *cleared_at,
+                    *suspects,
+                    beginning->from_seed_at,
+                    beginning->is_on_trial};
 }
 
 std::filesystem::path generation_file(const std::filesystem::path& data) {
@@ -75,7 +104,8 @@ Result<> Provenance::save(wallet::Storage& storage) const {
                                              {{kProvenanceKey, first_row_of(*this)},
                                               {kSuccessionKey, encode(succession)},
                                               {kClearedAtKey, encode(cleared_at)},
-                                              {kSuspectsKey, encode(suspects_strangers)}}}}});
+                                              {kSuspectsKey, encode(suspects_strangers)},
+                                              {kBeginningKey, beginning_of(*this)}}}}});
 }
 
 void Provenance::save(wallet::Store& store) const {
@@ -83,6 +113,11 @@ void Provenance::save(wallet::Store& store) const {
   store.put(kProvenanceTable, kSuccessionKey, encode(succession));
   store.put(kProvenanceTable, kClearedAtKey, encode(cleared_at));
   store.put(kProvenanceTable, kSuspectsKey, encode(suspects_strangers));
+  store.put(kProvenanceTable, kBeginningKey, beginning_of(*this));
+}
+
+void Provenance::note_new_store(const Repair& repair) {
+  from_seed_at = repair.issued_at.value_or(kUndated);
 }
 
 void Provenance::note(const Repair& repair) {
@@ -95,6 +130,7 @@ void Provenance::note(const Repair& repair) {
   if (!repair.new_copy) return;
   succession.copy = *repair.new_copy;
   has_place = succession.is_new_copy = true;
+  from_seed_at.reset();
 }
 
 Result<> check_generation_is_readable(const std::filesystem::path& data) {

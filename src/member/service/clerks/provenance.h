@@ -50,6 +50,11 @@ struct Provenance {
   // It is one of several copies from before stores declared themselves, and has not caught up since
   // its upgrade. So any store that it had not met by then may be its successor.
   bool suspects_strangers = false;
+  // For a store that was made from the seed, and does not know which copy it is: the party's past
+  // is what lies before this position. Such a store replaces all the others.
+  std::optional<ledger::Position> from_seed_at{};
+  // It was put back, and nobody has said that it is more than a trial. So it sends nothing.
+  bool is_on_trial = false;
 
   // A store with no record has the default one.
   static Result<Provenance> load(wallet::Storage& storage);
@@ -61,6 +66,8 @@ struct Provenance {
     stage = Stage::put_back;
     has_new_administrator = false;
   }
+  // For a new store's first repair.
+  void note_new_store(const Repair& repair);
   // For a repair that gives `admin` credentials.
   void note(const Repair& repair);
 };

@@ -20,7 +20,7 @@ Result<> Restore::load() {
   const auto loaded = Provenance::load(store_);
   PLEDGER_TRY(loaded);
   provenance_ = *loaded;
-  if (provenance_.suspects_strangers) {
+  if (provenance_.succession.is_inherited) {
     auto met = store_.list_as<wallet::StoreId>("other_stores.1");  // Release 0.4 wrote it.
     PLEDGER_TRY(met);
     stores_met_ = std::move(*met);
@@ -40,13 +40,7 @@ Result<> Restore::load() {
 }
 
 void Restore::on_mark(const wallet::Marks::Seen& mark) {
-  if (!mark.is_own) {
-    if (provenance_.suspects_strangers && !is_unconfirmed() &&
-        std::ranges::count(stores_met_, mark.store) == 0) {
-      on_stale(mark.position, "a store of this party that this one has never met");
-    }
-    return mark.replaces ? on_declared_by_another(mark.position, *mark.replaces) : on_other_store();
-  }
+  if (!mark.is_own) return on_others_mark(mark);
   if (mark.is_forgotten || (mark.replaces && provenance_.succession.step == undeclared)) {
     return on_stale(mark.position, "a mark of this wallet that its store does not know of");
   }
@@ -56,10 +50,23 @@ void Restore::on_mark(const wallet::Marks::Seen& mark) {
     return;
   }
   provenance_.has_place = true;
+  provenance_.from_seed_at.reset();
   provenance_.succession.is_new_copy = false;
   if (mark.replaces == CopyId::all) provenance_.succession.has_met_other_copy = false;
   set_step(settled);
   provenance_.save(store_);
+}
+
+void Restore::on_others_mark(const wallet::Marks::Seen& mark) {
+  const bool is_stranger = std::ranges::count(stores_met_, mark.store) == 0;
+  const bool is_suspect =
+      provenance_.suspects_strangers || (!provenance_.has_place && !mark.replaces);
+  if (mark.position < provenance_.from_seed_at) {
+    on_unknown_past();
+  } else if (is_stranger && is_suspect && provenance_.succession.step == settled) {
+    on_stale(mark.position, "a store of this party that this one has never met");
+  }
+  if (mark.replaces) on_declared_by_another(mark.position, *mark.replaces);
 }
 
 void Restore::on_declared_by_another(ledger::Position position, CopyId copy) {
@@ -70,13 +77,17 @@ void Restore::on_declared_by_another(ledger::Position position, CopyId copy) {
     provenance_.save(store_);
     return on_past_read();
   }
-  if (copy == CopyId::all) own.copy = CopyId::first;
   own.is_new_copy = false;
   on_stale(position, "that a restored store has replaced this one");
 }
 
+// A store that release 0.4 saw beside another knows a successor by its mark, which comes first.
+void Restore::on_others_request() {
+  if (stores_met_.empty()) on_unknown_past();
+}
+
 // Only a declaration or a mark of this store can have ended the operator's credentials.
-void Restore::on_other_store() {
+void Restore::on_unknown_past() {
   if (provenance_.has_place || provenance_.succession.step != settled) return;
   on_sign("a past of this party that the wallet's store does not know of");
 }
@@ -92,7 +103,14 @@ void Restore::on_past_read() {
 }
 
 void Restore::on_caught_up() {
-  if (!std::exchange(provenance_.suspects_strangers, false)) return;
+  bool has_learnt = std::exchange(provenance_.suspects_strangers, false);
+  if (provenance_.succession.step == settled) {
+    has_learnt |= std::exchange(provenance_.from_seed_at, std::nullopt).has_value();
+    // Any successor from now on declares itself.
+    if (provenance_.succession.is_inherited)
+      has_learnt |= !std::exchange(provenance_.has_place, true);
+  }
+  if (!has_learnt) return;
   provenance_.save(store_);
   store_.when_durable([] {});
 }
@@ -124,6 +142,7 @@ void Restore::begin_restore() {
     sessions_.end_all_of(name, "the wallet was restored");
   }
   std::exchange(credentials_, std::make_shared<Credentials>())->have_ended = true;
+  provenance_.is_on_trial |= provenance_.stage == put_back;
   provenance_.stage = unconfirmed;
   provenance_.cleared_at = kept.empty() ? 0 : provenance_.succession.issued_at;
   marks_.become_another_store();
@@ -133,7 +152,8 @@ void Restore::begin_restore() {
 void Restore::set_step(Succession::Step step) {
   PLEDGER_CHECK(step != undeclared || is_unconfirmed());
   provenance_.succession.step = step;
-  const CopyId replaced = provenance_.has_place ? provenance_.succession.copy : CopyId::all;
+  provenance_.is_on_trial &= step == undeclared;
+  const CopyId replaced = provenance_.from_seed_at ? CopyId::all : provenance_.succession.copy;
   marks_.declare(step == declaring ? std::optional(replaced) : std::nullopt);
 }
 
@@ -168,6 +188,7 @@ Result<> Restore::reset_administrator(wallet::Storage& storage, const Repair& re
   const auto has_clerks = Staff::has_any(storage);
   PLEDGER_TRY(provenance);
   PLEDGER_TRY(has_clerks);
+  if (!*has_clerks) provenance->note_new_store(repair);
   provenance->note(repair);
   ++provenance->generation;
   if (!*has_clerks) {

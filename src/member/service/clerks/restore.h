@@ -4,7 +4,7 @@
 //
 // The ledger shows a store that it is stale in two ways: by a transaction of its own that it lacks,
 // and by another store's declaration that replaces it. Both depend only on the ledger's order, and
-// never on whether the store was running. journal/declared-succession.md has the reasons.
+// never on whether the store was running. journal/which-copy-replaces-which.md has the rule.
 #pragma once
 
 #include <atomic>
@@ -33,8 +33,8 @@ class Restore {
   // The staff must be loaded. If the store was put back, this ends their credentials.
   Result<> load();
 
-  // The ledger holds a request or a plain mark under the party's key that another store made.
-  void on_other_store();
+  // The ledger holds a request under the party's key that another store made.
+  void on_others_request();
   // It holds a request that this store made, and has forgotten.
   void on_forgotten_request(ledger::Position position) {
     on_stale(position, "a request of this wallet that its store does not know of");
@@ -63,6 +63,7 @@ class Restore {
 
   bool is_only_copy() const;  // As far as it knows.
   bool is_unconfirmed() const { return provenance_.stage != Provenance::Stage::current; }
+  bool is_on_trial() const { return provenance_.is_on_trial; }
   // Fails with `restored` while it is unconfirmed.
   Result<> check_confirmed() const;
   // Clerks get their passwords back. Tokens stay ended. It is a change of access.
@@ -70,7 +71,9 @@ class Restore {
 
  private:
   void on_mark(const wallet::Marks::Seen& mark);
+  void on_others_mark(const wallet::Marks::Seen& mark);
   void on_declared_by_another(ledger::Position position, wallet::CopyId copy);
+  void on_unknown_past();
   void on_stale(ledger::Position position, std::string_view sign);
   void on_sign(std::string_view sign);
   void begin_restore();
@@ -85,7 +88,7 @@ class Restore {
   Workers* in_order_;
   Provenance provenance_;
   std::shared_ptr<Credentials> credentials_ = std::make_shared<Credentials>();
-  std::vector<wallet::StoreId> stores_met_;  // Only while it suspects strangers.
+  std::vector<wallet::StoreId> stores_met_;  // Under release 0.4.
 };
 
 }  // namespace pledger::service
