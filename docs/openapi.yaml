@@ -389,7 +389,7 @@ paths:
       operationId: showLastKnown
       x-role: view
       summary: The history as of the wallet's last seal, which needs no ledger. The newest entry has the balances.
-      description: Until a restarted wallet has caught up, only `admin` gets it.
+      description: A wallet that has restarted must first catch up.
       parameters: *history-search
       responses:
         "200":

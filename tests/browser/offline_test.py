@@ -9,7 +9,8 @@ from local_cluster import pledger, validator_name
 # While `offline` is set, no call gets through. If it is a word, the connection returns just after a
 # call with that word has failed. With `loseAnswer`, the next entry reaches the wallet and gets its
 # final answer, which is then lost. With `isUnsealed`, the wallet answers as it does when the ledger
-# went out of reach between a commit of its own and that commit's seal.
+# went out of reach between a commit of its own and that commit's seal. `lacksBalances` does so for
+# the balances.
 NETWORK = """
     const direct = window.fetch;
     window.fetch = async (target, request = {}) => {
@@ -17,7 +18,8 @@ NETWORK = """
         if (`${target} ${request.body}`.includes(window.offline)) window.offline = false;
         throw new TypeError("offline");
       }
-      if (window.isUnsealed && /^.v1.(history|payments)/.test(target)) {
+      if (window.isUnsealed && /^.v1.(history|payments)/.test(target) ||
+          window.lacksBalances && target.startsWith("/v1/balances")) {
         return Response.json({ error: { code: "catching_up", message: "lags" } }, { status: 503 });
       }
       if (request.method !== "POST" || !window.loseAnswer) return direct(target, request);
@@ -155,6 +157,11 @@ class OfflineTest(ClerkCase):
         page.go("Governance")
         page.expect("out of date. The ledger is out of reach", ".banner.sticky")
         page.look("no-quorum")
+        self.set_network("lacksBalances", True)
+        page.go("Overview")
+        page.expect("Last known, as of", "#last-known")
+        page.expect("Limit", "#last-known")
+        self.set_network("lacksBalances", False)
 
         self.cluster.run("stop", "--only=wallets/bank-01")
         with self.cluster.wallet_run_by_hand(self.cluster.login_file(self.party).parent):
@@ -163,8 +170,7 @@ class OfflineTest(ClerkCase):
             page.go("Overview")
             page.expect("quorum", ".banner.sticky")
             self.assertNotIn("0 requests pending", page.text())
-            page.expect("Last known, as of", "#last-known")
-            page.expect("Limit", "#last-known")
+            self.assertNotIn("Last known", page.text())
             page.look("restarted-without-quorum")
 
 

@@ -169,17 +169,17 @@ class SeededTest(BackupsCase):
 
 
 class StoriesTest(BackupsCase):
-    def test_a_host_that_restarts_in_an_outage_backs_up_what_it_takes(self) -> None:
+    def test_a_host_that_restarts_in_an_outage_backs_up_what_it_took(self) -> None:
         member = self.new_member("cut-off")
         self.commit(member, "BEFORE")
         self.new_member("later")  # So mail.db is saved as far as the first has read.
         self.host.await_all_asleep()
         self.cluster.run("stop", *RELAYS)
         try:
-            self.host.close()
-            self.host.start(awaits="/livez")
             eventually(lambda: member.refusal("enterRequest", order("DURING"))["code"] is None,
                        "a 202")
+            self.host.kill()
+            self.host.start(awaits="/livez")
             self.await_no_lag()
             self.host.kill()
             self.addCleanup(self.host.start)

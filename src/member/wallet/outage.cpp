@@ -67,12 +67,6 @@ bool Outage::is_in_doubt(const RequestRecord& record) const {
   return !record.state().outcome && !record.state().is_held && record.ticket() <= last_in_doubt_;
 }
 
-void Outage::on_early_entry(const RequestRecord& record) {
-  if (first_early_ && *first_early_ <= record.ticket()) return;
-  first_early_ = record.ticket();
-  store_.put(kEarlyTable, {}, encode(*first_early_));
-}
-
 Book::ByTicket Outage::early_entries() const {
   Book::ByTicket early;
   if (!first_early_) return early;

@@ -1,9 +1,12 @@
-// What a wallet saves so that it can restart, and serve, while the ledger is stopped.
+// What a wallet saves about the requests that an outage leaves open.
 //
-// Answers are given before they are on disk, so after a crash any pending request may have had one.
-// Showing it as pending, or balances without it, would take that answer back. A wallet that gets no
-// answers therefore saves which requests that can still be true of, and takes the note back before
-// it hears any more. While the ledger runs it writes nothing.
+// Answers are given before they are on disk, so after a crash any pending request may have had one,
+// which a recovery could then lose. A wallet that gets no answers therefore saves which requests
+// that can still be true of, and takes the note back before it hears any more. While the ledger
+// runs it writes nothing.
+//
+// Release 0.5 also took requests before it had caught up. The store of such an *early entry* may be
+// an old image, and its clerk one who had been removed.
 #pragma once
 
 #include "wallet/requests/book.h"
@@ -32,9 +35,6 @@ class Outage {
   // Whether an earlier run may have given this request an outcome that the store lacks.
   bool is_in_doubt(const RequestRecord& record) const;
 
-  // A request was entered before the wallet caught up, so its store may be an old image, and the
-  // clerk one who has since been removed.
-  void on_early_entry(const RequestRecord& record);
   const Book::ByTicket& unconfirmed_entries();
   // Those that do not stand are withdrawn in the administrator's name.
   void confirm_early_entries(const Stands& stands, const std::string& administrator);

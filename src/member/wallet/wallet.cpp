@@ -15,15 +15,8 @@ namespace {
 
 constexpr Duration kPatienceForSeal = std::chrono::seconds(2);
 constexpr size_t kMostSlotsAwaited = 15;  // Besides, for the rows before a light wallet's own.
-constexpr Duration kPatienceForQuorum = std::chrono::seconds(2);  // Longer than an election.
 
 constexpr std::string_view kCertificateTable = "certificate.1";  // It has one row, with no key.
-
-tl::unexpected<Error> in_doubt() {
-  return fail("catching_up",
-              "the wallet stopped with requests under way, and only the ledger can say what became "
-              "of them; try again once a quorum of validators answers");
-}
 
 std::optional<RequestState> state_if_any(const SharedRecord& record) {
   return record ? std::optional(record->state()) : std::nullopt;
@@ -113,11 +106,6 @@ class RunningWallet final : public Wallet, Host {
   }
 
   bool ready() const override { return is_ready_; }
-  bool is_open() const override {
-    return is_ready_ || (has_waited_for_quorum_ && !is_closing_ && follower_->was_level() &&
-                         !turning_back_.is_rereading() && follower_->self() != nullptr &&
-                         check_may_act_() && is_only_copy_());
-  }
   bool is_at_rest() const override {
     if (is_closing_ || !store_.is_all_saved() || !outbox_->is_empty()) return false;
     if (follower_->failure() || reader_.fault()) return true;
@@ -136,7 +124,7 @@ class RunningWallet final : public Wallet, Host {
 
   Result<> enter(Order order, Replies replies) override {
     PLEDGER_TRY(check_can_enter());
-    PLEDGER_TRY(check_can_show(order.operation, order.ref));
+    PLEDGER_TRY(check_can_show());
     return desk_.enter(std::move(order), std::move(replies));
   }
   Result<> check_room_for(std::vector<Order> orders) const override {
@@ -148,31 +136,31 @@ class RunningWallet final : public Wallet, Host {
     return desk_.enter_file(std::move(orders), std::move(saved), std::move(final), file);
   }
   Result<> approve(std::span<const Request> requests, const std::string& approver) override {
-    PLEDGER_TRY(check_can_decide());
+    PLEDGER_TRY(check_can_enter());
     return desk_.approve(requests, approver);
   }
   Result<> decline(std::span<const Request> requests, Outcome outcome,
                    const std::string& clerk) override {
-    PLEDGER_TRY(check_can_decide());
+    PLEDGER_TRY(check_can_enter());
     return desk_.decline(requests, outcome, clerk);
   }
 
   Result<std::optional<RequestState>> find(Operation operation,
                                            std::string_view ref) const override {
-    PLEDGER_TRY(check_can_show(operation, ref));
+    PLEDGER_TRY(check_can_show());
     return notes::normalise_ref(ref)
         .and_then([&](const std::string& normal) { return book_.find(operation, normal); })
         .map(state_if_any);
   }
   Result<std::optional<RequestState>> find_last_try(Operation operation,
                                                     const std::string& ref) const override {
-    PLEDGER_TRY(check_can_show(operation, ref));
+    PLEDGER_TRY(check_can_show());
     return book_.find_last_try(operation, ref).map(state_if_any);
   }
 
   Result<std::optional<RequestState>> find_last_of(Operation operation,
                                                    std::string_view ref) const override {
-    PLEDGER_TRY(check_can_show(operation, ref));
+    PLEDGER_TRY(check_can_show());
     return notes::normalise_ref(ref).and_then(
         [&](const std::string& normal) { return book_.find_last_of(operation, normal); });
   }
@@ -182,7 +170,7 @@ class RunningWallet final : public Wallet, Host {
   }
   Result<> when_final(const Request& request, Duration patience,
                       Callback<const Answer&> done) override {
-    PLEDGER_TRY(check_can_show(request.operation, request.ref));
+    PLEDGER_TRY(check_can_show());
     return desk_.when_final(request, patience, std::move(done));
   }
   const Book::ByTicket& held() const override { return book_.held(); }
@@ -217,7 +205,7 @@ class RunningWallet final : public Wallet, Host {
   void more_history(HistoryQuery query, Callback<Result<std::vector<HistoryEntry>>> done) override {
     store_.history(std::move(query),
                    [this, done = std::move(done)](Result<std::vector<HistoryRow>> rows) mutable {
-                     done(is_open() ? rows.and_then(from_rows) : catching_up());
+                     done(is_ready_ ? rows.and_then(from_rows) : catching_up());
                    });
   }
 
@@ -340,7 +328,6 @@ class RunningWallet final : public Wallet, Host {
   void on_stall() {
     save_certificate();
     outage_.on_stall();
-    has_waited_for_quorum_ |= client_.longest_wait() >= kPatienceForQuorum;
   }
 
   void on_starting_over() {
@@ -357,22 +344,11 @@ class RunningWallet final : public Wallet, Host {
   Result<> check_can_enter() const {
     if (follower_->failure()) return fail(*follower_->failure());
     if (reader_.fault()) return fail(*reader_.fault());
-    if (!is_open()) return catching_up();
+    if (!is_ready_) return catching_up();
     return follower_->check_key();
   }
 
-  Result<> check_can_decide() const {
-    PLEDGER_TRY(check_can_enter());
-    return is_ready_ ? Result<>() : catching_up();
-  }
-
-  Result<> check_can_show(Operation operation, std::string_view ref) const {
-    if (is_ready_) return {};
-    if (!is_open()) return catching_up();
-    const auto record = notes::normalise_ref(ref).and_then(
-        [&](const std::string& normal) { return book_.find(operation, normal); });
-    return record && *record && outage_.is_in_doubt(**record) ? in_doubt() : Result<>();
-  }
+  Result<> check_can_show() const { return is_ready_ ? Result<>() : catching_up(); }
 
   Result<> check(const Request& request) const {
     if (!catalogue_.knows(request.operation)) return fail("bad_operation", "no such operation");
@@ -380,7 +356,6 @@ class RunningWallet final : public Wallet, Host {
   }
 
   void on_entered(const SharedRecord& record) {
-    if (!is_ready_ && !record->is_from_earlier_run) outage_.on_early_entry(*record);
     if (marks_ != nullptr && record->state().is_held && !record->is_from_earlier_run) {
       marks_->want_for_held();
     }
@@ -432,7 +407,6 @@ class RunningWallet final : public Wallet, Host {
   std::unique_ptr<Follower> follower_;
   std::optional<Outbox> outbox_;
   bool is_ready_ = false;
-  bool has_waited_for_quorum_ = false;
   bool is_closing_ = false;
   bool is_withheld_ = false;  // Only `may_send_` keeps it from sending.
   ledger::SealVote saved_certificate_;

@@ -41,7 +41,7 @@ struct Options {
       250'000;  // Single ones. As many may await approval, and twice as many be rows.
   // While it fails, no request is made, approved or declined. Repeats are still answered.
   std::function<Result<>()> check_may_act = [] { return Result<>{}; };
-  // If not, it opens only once it has caught up, since the other may have answered any request.
+  // If not, another copy may have seen what a recovery lost.
   std::function<bool()> is_only_copy = [] { return true; };
   // Asked until it first holds, whenever a contract has something to send.
   std::function<bool()> may_send = [] { return true; };
@@ -112,12 +112,9 @@ class Wallet {
   virtual ~Wallet() = default;
 
   // Whether it has caught up with a position that a quorum confirmed since it opened. Until then
-  // it sends nothing, and its store may be an old image.
+  // its store may be an old image, and another copy may have answered any request. So it sends
+  // nothing, and what returns a Result fails with `catching_up`.
   virtual bool ready() const = 0;
-  // Whether it takes requests and shows what it knows: it is ready, or has restarted while the
-  // ledger is stopped. Otherwise what returns a Result fails with `catching_up`. Until it is ready,
-  // so does whatever could show less than it once confirmed.
-  virtual bool is_open() const = 0;
   // Whether closing it would lose and delay nothing, until a clerk or a row for it comes.
   virtual bool is_at_rest() const = 0;
   virtual void when_ready(Task task) = 0;

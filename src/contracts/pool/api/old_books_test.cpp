@@ -1,6 +1,5 @@
 // Answers that books which lag would get wrong. The test ledger acts as the party's other copy.
 #include "service/testing/story.h"
-#include "testing/known_bug.h"
 
 namespace pledger::service::old_books_test {
 namespace {
@@ -188,7 +187,6 @@ class Borrower : public OldBooks {
     for (auto& relay : network.relays) relay.refuses = true;
     cut_power_and_restart();
     loop.run_for(4s);
-    ASSERT_TRUE(context().wallet.is_open());
   }
 
   json order{{"ref", "INV"}, {"amount", "1"}, {"counterparty", "alder"}};
@@ -250,8 +248,7 @@ TEST_F(Borrower, IsNotToldPendingOfWhatACopyUnknownToItHasCommitted) {
   ledger.commit(kMill, {pool::Operation::draw, "ELSEWHERE", {100}});
   restart_in_an_outage();
   const Response answer = call("enterer", "POST /v1/requests", service::draw("ELSEWHERE", "1"));
-  const pledger::testing::KnownBug known("ANSWER-6");
-  EXPECT_NE(answer.status, 202);
+  EXPECT_EQ(answer.code(), "catching_up");
 }
 
 }  // namespace

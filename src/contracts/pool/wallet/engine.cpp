@@ -18,7 +18,7 @@ Amount in_range(judging::Cents cents) {
 }  // namespace
 
 Result<Standing> standing_of(const wallet::Wallet& wallet) {
-  if (wallet.is_open()) return wallet.contract<Engine>().standing();
+  if (wallet.ready()) return wallet.contract<Engine>().standing();
   return fail("catching_up", "the wallet is catching up with the ledger; try again in a moment");
 }
 

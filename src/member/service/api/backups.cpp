@@ -92,7 +92,8 @@ void Backups::watch() {
 }
 
 bool Backups::has_waited_enough() const {
-  return wallet_.is_open() ||
+  constexpr Duration kPatienceForQuorum = 2s;  // Longer than an election.
+  return wallet_.ready() || wallet_.client().longest_wait() >= kPatienceForQuorum ||
          loop_.now() - opened_at_ >= std::max<Duration>(schedule().interval, kLeastPatience);
 }
 

@@ -200,7 +200,7 @@ bool does_mail_outlast(const Context& context, Duration wait) {
 }
 
 Result<wallet::SharedSeal> current_seal(const Context& context) {
-  if (context.wallet.is_open()) return context.wallet.follower().head();
+  if (context.wallet.ready()) return context.wallet.follower().head();
   return fail(why_behind(context));
 }
 

@@ -81,7 +81,8 @@ std::optional<std::string> Health::lag() const {
 }
 
 bool Health::is_ledger_reachable() const {
-  if (wallet_.is_open() && !wallet_.ready()) return wallet_.client().longest_wait() < kPatience / 2;
+  if (!wallet_.ready() && wallet_.follower().progress().confirmed == 0)
+    return wallet_.client().longest_wait() < kPatience / 2;
   return !is_probing_ || loop_.now() - probed_at_ < kPatience;
 }
 

@@ -171,8 +171,6 @@ Result<> show_history(Context& context, const Call::Ptr& call) {
   PLEDGER_TRY(slot);
   Reading reading{context, call, *search, std::move(query), limit, *slot};
   if (kFreshness == Freshness::last_known) {
-    // In an old image, any clerk may be one who was removed. `admin` is the operator's account.
-    if (call->clerk.name != kFirstAdministrator) PLEDGER_TRY(check_caught_up(context));
     const auto head = current_seal(context);
     PLEDGER_TRY(head);
     const ledger::SealHeader& seal = (*head)->header;

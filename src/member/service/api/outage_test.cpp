@@ -18,43 +18,62 @@ class Outage : public Story {
   }
 };
 
-TEST_F(Outage, ARestartedWalletTakesRequestsAndAnswersAboutOldOnes) {
+TEST_F(Outage, ARestartedWalletKeepsWhatItTookAndTakesNoMoreUntilItHasCaughtUp) {
   ASSERT_EQ(enter(draw("BEFORE", "10")).status, 200);
   loop.run_for(1s);
   stop_ledger();
   ASSERT_EQ(enter(draw("DURING", "20")).status, 202);
-
-  for (const std::string ref : {"AFTER ONE", "AFTER TWO"}) {
-    restart();
-    EXPECT_EQ(enter(draw(ref, "1")).status, 202);
-    EXPECT_EQ(ask_after("BEFORE").json()["status"], "committed");
-    EXPECT_EQ(enter(draw("BEFORE", "10")).json()["repeat"], true);
-    EXPECT_EQ(ask_after("DURING").json()["status"], "pending");
-    EXPECT_EQ(get("/v1/balances")["error"]["code"], "catching_up");
-    EXPECT_EQ(get("/v1/history")["error"]["code"], "catching_up");
-    EXPECT_EQ(call("", "GET /readyz").status, 503);
-  }
-  EXPECT_EQ(upload("ROW,draw,4\n").json()["pending"], 1);
+  restart();
+  EXPECT_EQ(enter(draw("AFTER", "1")).code(), "catching_up");
+  EXPECT_EQ(upload("ROW,draw,4\n").code(), "catching_up");
+  EXPECT_THAT(ask_after("DURING").text, ::testing::HasSubstr("the ledger is out of reach"));
+  EXPECT_EQ(call("", "GET /readyz").status, 503);
   stop_ledger(false);
-  EXPECT_EQ(drawn(), "336.00");
+  EXPECT_EQ(drawn(), "330.00");
+  EXPECT_EQ(enter(draw("AFTER", "1")).status, 200);
 }
 
-TEST_F(Outage, ARestartedWalletShowsWhatItLastKnewAsThatAndNothingElse) {
+TEST_F(Outage, ARunningWalletShowsWhatItLastKnewAsThatAndNothingElse) {
   ASSERT_EQ(enter(draw("BEFORE", "10")).status, 200);
   loop.run_for(2s);
   const json history = get("/v1/history")["entries"];
   const ledger::SealHeader last = ledger.seals().back().header;
-  ASSERT_TRUE(Staff::install(*storage, {"admin", {Role::view}, "", hash_token("admin")}));
   stop_ledger();
-  restart();
-  ledger.seal(true);
+  loop.run_for(10s);
 
-  const json known = call("admin", "GET /v1/history/last-known").json();
+  const json known = get("/v1/history/last-known");
   EXPECT_EQ(known["as_of"], (json{{"seal", last.number}, {"time", time_text(last.unix_time_ms)}}));
   EXPECT_EQ(known["entries"], history);
   EXPECT_EQ(known["entries"][0]["balances"]["drawn"], "310.00");
   EXPECT_FALSE(known.contains("for_you"));
-  EXPECT_EQ(get("/v1/balances")["error"]["code"], "catching_up");
+}
+
+TEST_F(Outage, NoRouteOfAnImageShowsARequestToAnEndedToken) {
+  require_approval_above("50");
+  ASSERT_EQ(enter(draw("SECRET-DONE", "10")).status, 200);
+  ASSERT_EQ(enter(draw("SECRET-HELD", "100")).status, 202);
+  loop.run_for(5s);
+  stop_ledger();
+  loop.run_for(5s);
+  ASSERT_EQ(enter(draw("SECRET-OPEN", "1")).status, 202);
+  const std::string file = upload("SECRET-ROW,draw,4\n").json().at("id");
+  const auto image = storage->after_power_cut();
+  stop_ledger(false);
+  loop.run_for(10s);
+  ASSERT_EQ(call("administrator", "DELETE /v1/clerks/almighty").status, 200);
+
+  stop_ledger();
+  storage = image;
+  restart();
+  std::vector<std::string> targets{"/v1/requests?operation=draw&ref=SECRET-DONE",
+                                   "/v1/imports/" + file + "/result"};
+  for (const Route& route : routes()) targets.push_back(route.path);
+  for (const std::string& target : targets) {
+    const auto reply = begin(request_by("almighty", "GET " + target));
+    loop.run_for(1s);
+    EXPECT_THAT(reply->text, Not(::testing::HasSubstr("SECRET"))) << target;
+  }
+  EXPECT_EQ(enter(draw("SECRET-DONE", "1"), "almighty").code(), "catching_up");
 }
 
 TEST_F(Outage, NoAnswerIsTakenBackWheneverTheLedgerAndTheWalletStop) {
@@ -90,14 +109,50 @@ class OldImageInAnOutage : public Outage {
  protected:
   void SetUp() override {
     loop.run_for(2s);
-    const auto image = storage->after_power_cut();
+    outdate_and_start(storage->after_power_cut());
+  }
+  void outdate_and_start(std::shared_ptr<wallet::MemoryStorage> image) {
     ASSERT_EQ(enter(draw("FORGOTTEN", "10")).status, 200);
     ASSERT_EQ(call("administrator", "DELETE /v1/clerks/both").status, 200);
     stop_ledger();
-    storage = image;
+    storage = std::move(image);
     restart();
   }
+};
+
+// Under release 0.5 such an image took requests. Here a wallet that is cut off takes them, and its
+// store is then written as that release left it.
+class OldImageWithEarlyEntries : public OldImageInAnOutage {
+ protected:
+  void SetUp() override {
+    ASSERT_EQ(call("administrator", "DELETE /v1/clerks/nobody").status, 200);
+    loop.run_for(2s);
+    live_ = storage->after_power_cut();
+    stop_ledger();
+    loop.run_for(5s);
+  }
+  void upgrade() {
+    struct Row {
+      wallet::RequestRecord::Saved first;
+      std::optional<RequestState> second;
+    };
+    const auto image = storage->after_power_cut();
+    wallet::WriteBatch batch{.tables = {{"outage.early", {{Bytes(), encode(wallet::Ticket{})}}}}};
+    const auto rows = image->list("pending", {}).value();
+    for (const wallet::Row& row : rows) {
+      Row unsent = decode<Row>(row.value).value();
+      unsent.first.admission.reset();
+      batch.tables["pending"][row.key] = encode(unsent);
+    }
+    ASSERT_TRUE(image->apply_and_sync(batch));
+    storage = live_;
+    cut_power_and_restart();
+    stop_ledger(false);
+    wait_until_ready();
+    outdate_and_start(image);
+  }
   void let_the_administrator_in() {
+    upgrade();
     stop_ledger(false);
     EXPECT_EQ(drawn(), "310.00");
     put_back(storage->after_power_cut());
@@ -107,10 +162,12 @@ class OldImageInAnOutage : public Outage {
   json shown_draw(const std::string& ref) {
     return shown("/v1/requests?operation=draw&ref=" + ref);
   }
+
+ private:
+  std::shared_ptr<wallet::MemoryStorage> live_;
 };
 
-TEST_F(OldImageInAnOutage, WhatItTookWaitsForTheConfirmationAndIsThenCarriedOut) {
-  EXPECT_EQ(ask_after("FORGOTTEN").code(), "catching_up");
+TEST_F(OldImageWithEarlyEntries, WhatItTookWaitsForTheConfirmationAndIsThenCarriedOut) {
   EXPECT_EQ(enter(draw("FORGOTTEN", "10")).status, 202);
   EXPECT_EQ(enter(draw("SOUND", "100")).status, 202);
   EXPECT_EQ(upload("FIRST,draw,4\nSECOND,repay,2\n").status, 202);
@@ -124,7 +181,7 @@ TEST_F(OldImageInAnOutage, WhatItTookWaitsForTheConfirmationAndIsThenCarriedOut)
   EXPECT_EQ(shown("/v1/restore/requests")["count"], 0);
 }
 
-TEST_F(OldImageInAnOutage, TheConfirmedClerksAndPolicyDecideWhichEntriesStand) {
+TEST_F(OldImageWithEarlyEntries, TheConfirmedClerksAndPolicyDecideWhichEntriesStand) {
   EXPECT_EQ(enter(draw("REMOVED", "1"), "both").status, 202);
   EXPECT_EQ(enter(draw("LARGE", "100")).status, 202);
   EXPECT_EQ(enter(draw("SOUND", "20")).status, 202);
@@ -140,7 +197,7 @@ TEST_F(OldImageInAnOutage, TheConfirmedClerksAndPolicyDecideWhichEntriesStand) {
   }
 }
 
-TEST_F(OldImageInAnOutage, TheAdministratorCanWithdrawAllThatItTook) {
+TEST_F(OldImageWithEarlyEntries, TheAdministratorCanWithdrawAllThatItTook) {
   EXPECT_EQ(enter(draw("BY-A-STOLEN-TOKEN", "100")).status, 202);
   let_the_administrator_in();
   json stated = json::parse(confirmation_of_restore().body);
@@ -189,7 +246,7 @@ TEST_F(OldImageInAnOutage, ACallThatWaitsWhileItCatchesUpShowsARemovedClerkNothi
   EXPECT_EQ(call("both", "GET /v1/statement").code(), "not_signed_in");
 }
 
-TEST_F(OldImageInAnOutage, TheConfirmationAlsoDecidesOnWhatAwaitsApproval) {
+TEST_F(OldImageWithEarlyEntries, TheConfirmationAlsoDecidesOnWhatAwaitsApproval) {
   ASSERT_EQ(call("administrator", "PUT /v1/policy", {{"approval_above", "50"}}).status, 202);
   EXPECT_EQ(enter(draw("REMOVED", "100"), "both").status, 202);
   EXPECT_EQ(enter(draw("SOUND", "200")).status, 202);
@@ -204,7 +261,7 @@ TEST_F(OldImageInAnOutage, TheConfirmationAlsoDecidesOnWhatAwaitsApproval) {
   EXPECT_EQ(shown_draw("REMOVED")["reason"]["code"], "withdrawn");
 }
 
-TEST_F(OldImageInAnOutage, ANamesakeDoesNotVouchForARemovedClerksEntry) {
+TEST_F(OldImageWithEarlyEntries, ANamesakeDoesNotVouchForARemovedClerksEntry) {
   EXPECT_EQ(enter(draw("REMOVED", "1"), "both").status, 202);
   let_the_administrator_in();
   ASSERT_EQ(call("admin", "DELETE /v1/clerks/both").status, 200);
@@ -213,7 +270,7 @@ TEST_F(OldImageInAnOutage, ANamesakeDoesNotVouchForARemovedClerksEntry) {
   EXPECT_EQ(drawn(), "310.00");
 }
 
-TEST_F(OldImageInAnOutage, ALookalikeOfWhatItHadForgottenIsWithdrawn) {
+TEST_F(OldImageWithEarlyEntries, ALookalikeOfWhatItHadForgottenIsWithdrawn) {
   EXPECT_EQ(enter(draw("FOR GOTTEN", "10")).status, 202);
   EXPECT_EQ(enter(draw("NEW-1", "1")).status, 202);
   json meant = draw("NEW 1", "1");
@@ -225,7 +282,7 @@ TEST_F(OldImageInAnOutage, ALookalikeOfWhatItHadForgottenIsWithdrawn) {
   EXPECT_EQ(shown_draw("FOR%20GOTTEN")["reason"]["code"], "withdrawn");
 }
 
-TEST_F(OldImageInAnOutage, SoIsAPairWhosePaymentAloneHasALookalike) {
+TEST_F(OldImageWithEarlyEntries, SoIsAPairWhosePaymentAloneHasALookalike) {
   ledger.commit(consortium::kMill, {pool::Operation::pay, "INV-7", {100}, consortium::kAlder});
   const json pair{{"ref", "INV 7"}, {"amount", "1"}, {"counterparty", "alder"}};
   EXPECT_EQ(call("enterer", "POST /v1/draw-and-pay", pair).status, 202);
@@ -236,15 +293,16 @@ TEST_F(OldImageInAnOutage, SoIsAPairWhosePaymentAloneHasALookalike) {
 }
 
 // The image has saved a file of the removed clerk, and has entered only some of it.
-class OldImageWithAFile : public OldImageInAnOutage {
+class OldImageWithAFile : public OldImageWithEarlyEntries {
  protected:
   void SetUp() override {
-    OldImageInAnOutage::SetUp();
+    OldImageWithEarlyEntries::SetUp();
     std::string file = "reference,operation,amount\n";
     for (int row = 0; row < kRows; ++row) file += "R-" + std::to_string(row) + ",draw,0.01\n";
     const auto reply = begin(request_by("both", "POST /v1/imports?name=long.csv", file));
     const auto is_saved = [&] { return !storage->list("imports.2", {})->empty(); };
     ASSERT_TRUE(loop.run_until(is_saved, 10s));
+    upgrade();
     put_back(storage->after_power_cut());
     stop_ledger(false);
     wait_until_ready();

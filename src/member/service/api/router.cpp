@@ -79,16 +79,18 @@ Result<> check_can_show(Context& context, const net::HttpRequest& request) {
 
 // Until it has caught up, a wallet cannot tell whether its store was put back, and so whether the
 // caller is still a clerk. Only its own housekeeping goes on, so that a clerk can always be
-// removed. So does the entry of requests, which wait for a confirmation if it was put back.
+// removed, and so that the banks can draft a recovery.
 Result<> check_knows_caller(const Context& context, const Route& route) {
-  constexpr std::array kHousekeeping{"/v1/clerks", "/v1/policy", "/v1/consents", "/v1/backups"};
+  constexpr std::array kHousekeeping{"/v1/clerks", "/v1/policy", "/v1/consents", "/v1/backups",
+                                     "/v1/audit-trail"};
   const auto is_route = [&](const char* path) { return route.path.starts_with(path); };
-  if (route.method == "GET" || !std::holds_alternative<Role>(route.need) ||
-      std::ranges::any_of(kHousekeeping, is_route)) {
+  // A stream begins at once, and has no entry until the wallet has caught up.
+  const bool may_be_read = is_route("/v1/recovery") || is_route("/v1/events");
+  if (!std::holds_alternative<Role>(route.need) || std::ranges::any_of(kHousekeeping, is_route) ||
+      (route.method == "GET" && may_be_read)) {
     return {};
   }
-  const bool only_enters = std::get<Role>(route.need) == Role::enter && !is_route("/v1/governance");
-  return only_enters && context.wallet.is_open() ? Result<>() : check_caught_up(context);
+  return check_caught_up(context);
 }
 
 // A call that changes something would hang on a full disk, and must not act for the party while a

@@ -130,8 +130,7 @@ void Imports::end_saving(Saving& saving) {
     enter_later(id);
   }
   const auto file = entering_.find(id);
-  if (file == entering_.end() || !wallet_.is_open() || (!wallet_.ready() && queue_.size() > 1))
-    return saving.done(std::move(earlier));
+  if (file == entering_.end() || !wallet_.ready()) return saving.done(std::move(earlier));
   file->second.waiting.emplace_back(std::bind_front(std::move(saving.done), std::move(earlier)));
 }
 
