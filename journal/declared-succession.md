@@ -1,5 +1,7 @@
 # A restored store declares whose place it takes
 
+[The rule as it stands](which-copy-replaces-which.md) mends several edges of this design.
+
 ## The problem
 
 A store that read another store's transaction had to decide whether that store was its successor or a second copy. It went by whether it had been running when the transaction committed, and by which stores it had met before.

@@ -1,5 +1,7 @@
 # Restarting while the ledger is stopped
 
+Release 0.6 gave this up, and [catches up first](which-copy-replaces-which.md#catching-up-first). The note stays, since a recovery needs it.
+
 ## The problem
 
 A running wallet takes requests during an outage. One that restarted refused them, and every question, because it was not ready until a quorum had confirmed a position.

@@ -13,9 +13,9 @@ Until a restarted wallet has caught up, it shows nothing that it may have shown 
 
 **Cost.** Such a call waits for one Confirm. In an outage it gets 503, even if its id was simply mistyped. A restarted wallet now answers `catching_up` about an acceptance, where it said `unknown`.
 
-**Still open.** A wallet that was off while a second copy was made, and that starts in an outage, answers 202 `pending` for a request that the copy has committed (`known/first_copy_takes_back_a_commit`).
-Its disk and its network are exactly those of a party's only wallet, which must take that request, so no rule can tell the two apart. The request still counts once.
-The only cure is that no restarted wallet takes requests in an outage, and the manual promises that they do.
+**The second fix.** A wallet that was off while a second copy was made, and that started in an outage, still answered 202 `pending` for a request that the copy had committed.
+Its disk and its network are exactly those of a party's only wallet. So now [no wallet takes or shows a request before it has caught up](../which-copy-replaces-which.md#catching-up-first), which also replaces the cases above.
+That costs every restarted wallet its service for the rest of an outage. `Borrower.IsNotToldPendingOfWhatACopyUnknownToItHasCommitted` was expected to fail, and now passes.
 
 **Tests.** `Denial.*` and `Borrower.*` in `old_books_test.cpp`.
 

@@ -31,9 +31,16 @@ The viewing key and the policy on figures were refused to her. She could downloa
 
 As second reader, that tester found the altered tests in `put_back_test.cpp` and `outage_test.cpp` as strict as they were. The one about taking over `admin` is stricter, since no token is issued at all.
 
+## The second fix
+
+In an outage, an ended token could still read an image's open requests, and an ended `admin` its history. Now [no wallet takes or shows a request before it has caught up](../which-copy-replaces-which.md#catching-up-first).
+`Outage.NoRouteOfAnImageShowsARequestToAnEndedToken` tries every route. The stories of early entries keep their checks, on a store that is written as 0.5 left it.
+
+[The model](../which-copy-replaces-which.md#the-model) found that the image of an unused wallet kept its `admin` after a rebuild. An unknown store's mark now ends credentials that are older than it.
+
+A plain `wallet restore` makes a second copy, though its help spoke of a rebuild, so a lost wallet's images kept their clerks. At a terminal it now needs `--beside` or `--replace`, and the manual names both. A script still gets a second copy, as the manual promised.
+
 ## Still open
 
-- **A removal that never reached the ledger.** It is answered 202 with `recorded: false`, and the disk is then put back. The image and the ledger are bit for bit those of a wallet that merely restarted, as [GUARD-14](GUARD-14-image-before-an-unmarked-change.md) shows, so no rule can tell the two apart.
-  Refusing removals in an outage would keep the clerk in for certain. Treating every start as a restore would end every token at each restart.
-- **A lost wallet that is rebuilt by a plain `wallet restore`** is a second copy, and does not replace its own images. This belongs with COPY-4's rule, which needs its model first.
-- **Reading in an outage.** At an image that has not caught up, an ended token can still list open requests, and ask about a reference that it knows. Ended credentials of `admin` still get `last-known`.
+**A removal that never reached the ledger.** It is answered 202 with `recorded: false`, and the disk is then put back. [No rule can tell that from a restart](../which-copy-replaces-which.md#what-no-rule-can-do).
+Refusing removals in an outage would keep the clerk in for certain. Nor can any rule tell that a wallet beside which a script made a copy was in fact lost.

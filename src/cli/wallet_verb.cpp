@@ -1,5 +1,6 @@
 // `pledger wallet`: the verbs that work on a wallet's folder.
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include "cli/member_files.h"
 #include "cli/options.h"
@@ -76,11 +77,20 @@ void add_init(CLI::App& wallet, const char* name, const char* help, bool is_rest
   verb.add_option("--listen", options->listen, "Where to serve clerks")->capture_default_str();
   verb.add_option("--host", options->wallet.hosts, "Each name by which clerks reach it");
   if (is_restore) {
-    verb.add_flag(
-        "--beside,!--replace", options->restore.is_beside,
-        "Run beside the party's other wallets, which is the default, or end their tokens");
+    verb.add_flag("--beside,!--replace", options->restore.is_beside,
+                  "Run beside the party's other wallets, which is the default in a script, or end "
+                  "their tokens");
   }
-  on_run(verb, [options] { return init(*options); });
+  on_run(verb, [options, &verb]() -> Result<> {
+    // Only the operator knows whether the other wallet is lost. Scripts have always meant a copy.
+    if (options->restore.is_restore && verb.count("--beside") == 0 &&
+        ::isatty(STDOUT_FILENO) != 0) {
+      return fail("bad_request",
+                  "give --replace to take the place of a lost wallet, so that no image of it lets "
+                  "its clerks in, or --beside to make a further copy");
+    }
+    return init(*options);
+  });
 }
 
 Result<> check_wallet(const fs::path& file) {
@@ -169,8 +179,8 @@ void add_wallet_verb(CLI::App& app, BeforeWallet before_wallet) {
   CLI::App& wallet = *app.add_subcommand("wallet", "Run a party's wallet, or call it as a clerk");
   wallet.require_subcommand(1);
   add_init(wallet, "init", "Make a wallet's folder", false);
-  add_init(wallet, "restore", "Make a folder that rebuilds a wallet from its seed and the ledger",
-           true);
+  add_init(wallet, "restore",
+           "Make a further copy of a wallet, or replace a lost one, from its seed", true);
   auto only_check = std::make_shared<bool>();
   add_configured(wallet, "run", "Serve the party's clerks",
                  [only_check, before_wallet = std::move(before_wallet)](const fs::path& file) {

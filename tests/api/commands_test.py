@@ -1,9 +1,11 @@
 """`pledger wallet` and `pledger import`, as a clerk and an operator type them."""
 
 import json
+import os
 import shlex
 import shutil
 import ssl
+import subprocess
 import tempfile
 import unittest
 from contextlib import closing
@@ -12,7 +14,24 @@ from pathlib import Path
 from threading import Thread
 
 from local_cluster import LocalCluster, pledger, running_cluster
+from promises.program import PLEDGER
 from taps import Taps
+
+
+class TerminalTest(unittest.TestCase):
+    def test_a_person_must_say_whether_a_wallet_from_the_seed_replaces_another(self) -> None:
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        pledger("member", "keys", "--dir", folder / "keys", "--name=mill", "--role=exporter")
+        for end in (terminal := os.openpty()):
+            self.addCleanup(os.close, end)
+        for choice in ([], ["--beside"], ["--replace"]):
+            said = subprocess.run(
+                [PLEDGER, "wallet", "restore", folder / "wallet", *choice, "--relay=localhost:1",
+                 "--seed-file", folder / "absent", "--passphrase-file", folder / "passphrase",
+                 *(f"--{name}={folder}/keys/seed"
+                   for name in ("charter", "relay-authority", "relay-certificate"))],
+                stdout=terminal[1], stderr=subprocess.PIPE, text=True).stderr
+            self.assertIn("absent" if choice else "give --replace", said)
 
 
 class PreviewTest(unittest.TestCase):
