@@ -12,7 +12,6 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | --- | --- |
 | [ANSWER-4: an earlier resumption undid a later stop](bugs/ANSWER-4-earlier-resumption-undid-a-stop.md) | Fixed |
 | [ANSWER-5: a file's rows were half known to the desk](bugs/ANSWER-5-rows-half-known-to-the-desk.md) | Fixed |
-| [ANSWER-6: answers that rested on old books](bugs/ANSWER-6-answers-from-old-books.md) | Fixed in part |
 | [ANSWER-7: a held payment takes a later row's cash](bugs/ANSWER-7-a-held-payment-takes-a-later-rows-cash.md) | Open |
 | [ANSWER-12: busy clerks starved at a full limit](bugs/ANSWER-12-clerks-starved-at-a-full-limit.md) | Fixed in part |
 | [ANSWER-13: behind nginx, a command gives up when the wallet restarts](bugs/ANSWER-13-commands-give-up-behind-nginx.md) | Open |
@@ -29,9 +28,9 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [CELL-5: rows whose remark said "already paid" were financed with no question](bugs/CELL-5-remarks-were-ignored-unasked.md) | Fixed in part |
 | [COPY-1: an old image let ended credentials act](bugs/COPY-1-old-credentials-in-an-image.md) | Fixed in part |
 | [COPY-3: an image lost a request that awaited approval, and said `ready`](bugs/COPY-3-images-lost-held-requests-unnoticed.md) | Fixed in part |
+| [COPY-4: sound copies ended each other's tokens](bugs/COPY-4-sound-copies-ended-each-others-tokens.md) | Fixed in part |
 | [COPY-7: a backup of another ledger passes its check](bugs/COPY-7-a-backup-of-another-ledger-passes.md) | Open |
 | [COPY-8: an upgraded store gives other outcomes than one from the seed](bugs/COPY-8-upgraded-stores-give-other-outcomes.md) | Open |
-| [COPY-9: a wallet from a seed with a past may not count as restored](bugs/COPY-9-a-rebuilt-wallet-may-not-count-as-restored.md) | Open |
 | [COPY-10: one backup by hand lets an old image remove the good backups](bugs/COPY-10-a-backup-by-hand-lets-an-image-in.md) | Open |
 | [EPOCH-3: a clerk was told twice to wire, and a refused draw committed](bugs/EPOCH-3-wired-twice-and-refusals-that-committed.md) | Fixed in part |
 | [EPOCH-5: a wallet erased its notes to read a history that was gone](bugs/EPOCH-5-notes-erased-for-a-history-that-is-gone.md) | Fixed in part |
@@ -161,7 +160,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [no-private-retrieval](no-private-retrieval.md) | Every wallet reads the whole scan feed, with no private retrieval | Yes |
 | [tls-channel](tls-channel.md) | One class drives OpenSSL for the mesh and for HTTP | Yes |
 | [certificates-at-readers](certificates-at-readers.md) | Every reply of the feed carries its certificate. Banks check all of it, and exporters two signatures | Yes |
-| [restarting-in-an-outage](restarting-in-an-outage.md) | A wallet notes when answers stop, so that it can restart and serve without taking one back | Yes |
+| [restarting-in-an-outage](restarting-in-an-outage.md) | A wallet notes when answers stop, so that it can restart and serve without taking one back | No. which-copy-replaces-which has it catch up first |
 | [turning-back](turning-back.md) | After a recovery a wallet reads the kept seals again, and asks for its lost requests again once confirmed | Yes |
 
 ## Wallets
@@ -199,6 +198,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [guarding-the-store](guarding-the-store.md) | Put a guard under SQLite, which remembers failed syncs and checks pages, and read its log first | Yes |
 | [a-damaged-disk-is-one-crash](a-damaged-disk-is-one-crash.md) | A damaged inode stops its node until `fsck`, and a sync's read-back is never off in silence | Yes |
 | [declared-succession](declared-succession.md) | A restored store declares whose place it takes, and the ledger dates the operator's credentials | Yes |
+| [which-copy-replaces-which](which-copy-replaces-which.md) | Six lines say when a store is outdated, and a model checks them. A restarted wallet catches up first | Yes |
 | [one-judge](one-judge.md) | One pure judge admits every request with its amounts in escrow, and the planner only packs notes | Yes |
 | [pairs-and-files-whole](pairs-and-files-whole.md) | A draw-and-pay is one record, and a file is entered whole | Yes |
 | [containing-mistakes](containing-mistakes.md) | A hosted wallet's mistake closes only that wallet | Yes |
@@ -334,9 +334,11 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [CLIENT-15: balances and units in other words were drawn](bugs/CLIENT-15-balances-and-units-in-other-words.md) | Fixed |
 | [CLIENT-16: ordinary files were refused for a false reason](bugs/CLIENT-16-needless-refusals.md) | Fixed |
 | [CLIENT-17: two forms of a row that were uploaded at one moment were both drawn](bugs/CLIENT-17-two-uploads-at-one-moment.md) | Fixed |
+| [ANSWER-6: answers that rested on old books](bugs/ANSWER-6-answers-from-old-books.md) | Fixed |
 | [COPY-2: no backups after a restart in an outage, and two other holes](bugs/COPY-2-a-lone-wallets-backups.md) | Fixed |
 | [COPY-5: a confirmation took back orders to wire, and turned `repay-unasked` on unseen](bugs/COPY-5-what-a-confirmation-did-unseen.md) | Fixed |
 | [COPY-6: an image that started in an outage judged by its old books](bugs/COPY-6-an-image-judged-by-old-books.md) | Fixed |
+| [COPY-9: a wallet from a seed with a past may not count as restored](bugs/COPY-9-a-rebuilt-wallet-may-not-count-as-restored.md) | Fixed |
 | [CORE-1: a validator that took a snapshot lost its standing](bugs/CORE-1-a-snapshot-cost-the-standing.md) | Fixed |
 | [CORE-2: an expired proposal was enacted across an election](bugs/CORE-2-expired-act-at-an-election.md) | Fixed |
 | [CORE-3: a damaged inode kept a validator from starting](bugs/CORE-3-a-damaged-inode.md) | Fixed: a damaged disk is one crash |
