@@ -71,8 +71,8 @@ class Bugs(unittest.TestCase):
         if by_hand.returncode == 0:
             shutil.move(by_hand.stdout.strip(), place)
         within(20, lambda: not good.exists())
-        with known_bug("COPY-10"):
-            self.assertTrue(good.exists(), "the newest good backup was removed")
+        self.assertEqual(max(place.glob("2*")), good)
+        self.assertIn("does not know the backup", by_hand.stdout)
 
     @staged("--wallets=1", exporters=3)
     def test_HOST_12_an_old_image_leaves_the_members_in_the_backups_alone(
@@ -93,14 +93,13 @@ class Bugs(unittest.TestCase):
         host.close()
         stage.put_back("hosts/host/host", image)
         host.start(awaits="/livez")
-        time.sleep(8)
+        await_no_lag(host)
+        self.assertEqual(sorted(host.members()), before)
         host.close()
         shutil.rmtree(host.folder)
         pledger("host", "rebuild", host.folder, *host.options)
         host.start()
-        after = sorted(host.members())
-        with known_bug("HOST-12"):
-            self.assertEqual(after, before)
+        self.assertEqual(sorted(host.members()), before)
 
 
 if __name__ == "__main__":

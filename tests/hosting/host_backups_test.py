@@ -21,12 +21,6 @@ RELAYS = ("--only", "relays/00", "relays/01")
 class BackupsCase(HostCase):
     settings = {"backup_interval_ms": 1000}
 
-    def await_no_lag(self) -> None:
-        """Until the host says that the folder has all that has happened so far."""
-        since = time.monotonic()
-        eventually(lambda: time.monotonic() - since > self.host.metric("backup_lag_seconds"),
-                   "the lag to end")
-
     def rebuild(self, exits: int = 0) -> str:
         shutil.rmtree(self.other_host.folder, ignore_errors=True)
         return pledger("host", "rebuild", self.other_host.folder, *self.other_host.options,

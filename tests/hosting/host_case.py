@@ -1,6 +1,7 @@
 """A cluster whose bank and first exporter run their own wallets, and a host for other exporters."""
 
 import itertools
+import time
 import unittest
 from collections.abc import Iterator
 from contextlib import closing
@@ -47,6 +48,12 @@ class HostCase(unittest.TestCase):
     def commit(self, client: Client, ref: str, amount: str = "1", **more: str) -> None:
         self.assertEqual(client("enterRequest", order(ref, amount, **more), wait=60)["status"],
                          "committed")
+
+    def await_no_lag(self) -> None:
+        """Until the host says that the folder has all that has happened so far."""
+        since = time.monotonic()
+        eventually(lambda: time.monotonic() - since > self.host.metric("backup_lag_seconds"),
+                   "the lag to end")
 
     def govern(self, *words: str | Path) -> str:
         return pledger("govern", *words, "--login", self.bank.login_file).stdout

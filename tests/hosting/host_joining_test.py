@@ -157,5 +157,55 @@ class LostMidwayTest(JoiningCase):
             self.commit(member, "INV-1")
 
 
+class OldImageTest(JoiningCase):
+    settings = {"backup_interval_ms": 1000}
+
+    def take_image(self) -> None:
+        self.host.close()
+        shutil.copytree(self.host.folder, self.host.home / "image")
+        self.host.start()
+
+    def put_image_back(self) -> None:
+        self.await_no_lag()
+        self.host.close()
+        shutil.rmtree(self.host.folder)
+        (self.host.home / "image").rename(self.host.folder)
+
+    def test_it_learns_from_the_backups_which_links_were_made_used_and_revoked(self) -> None:
+        used, revoked, stolen = self.invite("Used", "Revoked", "Stolen")
+        self.open_link(stolen)
+        self.take_image()
+        self.host.operate("confirm", "used", self.prove(self.open_link(used)))
+        for label in ("revoked", "stolen"):
+            self.host.operate("revoke", label)
+        later = self.invite("Later", "Stolen")
+        self.put_image_back()
+        self.host.start()
+        self.await_no_lag()
+        self.assertEqual([self.accept(firm["Label"], firm["Link"])[0]
+                          for firm in (used, revoked, stolen, *later)], [403, 404, 404, 200, 200])
+        self.assertEqual(self.host.members()["used"]["stage"], "confirmed")
+
+    def test_what_it_did_while_the_backups_were_away_is_merged_with_them(self) -> None:
+        twice, = self.invite("Twice")
+        self.take_image()
+        self.host.operate("confirm", "twice", self.prove(self.open_link(twice)))
+        self.open_link(self.invite("Before")[0])
+        self.put_image_back()
+        away = self.host.backups.rename(self.host.home / "away")
+        self.host.start()
+        self.open_link(self.invite("Meanwhile")[0])
+        self.open_link(twice)
+        away.rename(self.host.backups)
+        eventually(lambda: self.host.members().get("before", {}).get("stage") == "opened", "it")
+        self.assertEqual(self.host.members()["twice"]["stage"], "opened")
+        rival = (self.host.folder / "data/members/twice/data/seed.sealed").read_bytes()
+        self.host.operate("revoke", "twice")
+        self.await_no_lag()
+        self.assertLessEqual({"before", "meanwhile", "twice"}, set(self.host.members()))
+        self.assertNotEqual(
+            (self.host.folder / "data/members/twice/data/seed.sealed").read_bytes(), rival)
+
+
 if __name__ == "__main__":
     unittest.main()

@@ -43,8 +43,8 @@ Result<BackupPlace::Found> BackupPlace::update_own_files() const {
   PLEDGER_TRY(writes);
   if (!*writes) return Found{.is_left_alone = true};
   std::error_code costs_only_work;
-  const Found found{!fs::exists(top() / service::kSeedFile, costs_only_work),
-                    fs::exists(top() / kMailFile, costs_only_work)};
+  Found found{!fs::exists(top() / service::kSeedFile, costs_only_work),
+              fs::exists(top() / kMailFile, costs_only_work)};
   // Before the seed, so that a rebuild from a half-filled place names each member that it lacks.
   if (found.was_empty) {
     const auto labels = labels_in(config_.common.data);
@@ -52,14 +52,86 @@ Result<BackupPlace::Found> BackupPlace::update_own_files() const {
     for (const std::string& label : *labels)
       PLEDGER_TRY(make_folders(top() / kMembersFolder / label));
   }
+  News& news = found.news;
+  PLEDGER_TRY(unknown_removals().map([&](auto all) { news.removals = std::move(all); }));
+  if (!news.removals.empty()) return found;  // All else is judged by them.
+  // A place with no endings is from before ended links were recorded, or was a trial's.
+  if (fs::exists(top() / kEndingsFile, costs_only_work) || costs_only_work)
+    PLEDGER_TRY(unknown_invitations().map([&](auto all) { news.invitations = std::move(all); }));
+  if (!news.invitations) PLEDGER_TRY(make_equal(top() / kInvitationsFile, *files_.invitations));
   PLEDGER_TRY(make_equal(top() / kEndingsFile, *files_.endings));
-  PLEDGER_TRY(make_equal(top() / kInvitationsFile, *files_.invitations));
   PLEDGER_TRY(make_equal(top() / service::kSeedFile, files_.seed));
-  for (const Endings::Wallet& removed : endings_->removed) {
-    const MemberFolder folder(config_, host_seed_, removed.label);
-    if (!folder.exists()) PLEDGER_TRY(folder.set_backups_aside());
-  }
+  PLEDGER_TRY(sort_out_absent_members().map([&](auto all) { news.members = std::move(all); }));
   return found;
+}
+
+Result<std::optional<Bytes>> BackupPlace::read_if_other(const char* name, const Bytes& own) const {
+  return read_if_there(top() / name).map([&](const std::optional<Bytes>& sealed) {
+    return sealed && *sealed != own ? unseal(host_seed_, *sealed) : std::nullopt;
+  });
+}
+
+Result<std::vector<Endings::Wallet>> BackupPlace::unknown_removals() const {
+  const auto content = read_if_other(kEndingsFile, *files_.endings);
+  PLEDGER_TRY(content);
+  Result<Endings> there = *content ? decode<Endings>(**content) : Endings();
+  PLEDGER_TRY(there);
+  std::erase_if(there->removed, [this](const Endings::Wallet& wallet) {
+    return std::ranges::count(endings_->removed, wallet) > 0;
+  });
+  return std::move(there->removed);
+}
+
+Result<std::optional<InvitationList>> BackupPlace::unknown_invitations() const {
+  const auto content = read_if_other(kInvitationsFile, *files_.invitations);
+  PLEDGER_TRY(content);
+  if (!*content) return std::nullopt;
+  const std::optional<Bytes> own_content = unseal(host_seed_, *files_.invitations);
+  const auto own = own_content ? InvitationList::parse(*own_content) : InvitationList();
+  auto there = InvitationList::parse(**content);
+  PLEDGER_TRY(own);
+  PLEDGER_TRY(there);
+  // An image may have let a link be used again, and that wallet has proved nothing.
+  for (auto& [label, theirs] : there->by_label) {
+    const auto known = own->by_label.find(label);
+    if (!theirs.has_proved_sheet || (known != own->by_label.end() && known->second == theirs))
+      continue;
+    const Result<bool> has_rival = has_rival_of(label);
+    PLEDGER_TRY(has_rival);
+    if (*has_rival) theirs.has_proved_sheet = theirs.is_confirmed = false;
+  }
+  InvitationList merged = *own;
+  merged.merge(*there);
+  return merged == *own ? std::nullopt : std::optional(std::move(*there));
+}
+
+Result<bool> BackupPlace::has_rival_of(const std::string& label) const {
+  const MemberFolder folder(config_, host_seed_, label);
+  const auto own = MemberSeed::read(folder.data(), host_seed_);
+  PLEDGER_TRY(own);
+  if (!*own) return false;
+  PLEDGER_TRY(make_equal(top() / service::kSeedFile, files_.seed));  // Or no backup is listed.
+  return folder.wallet_in_backups(*endings_).map(
+      [&](const std::optional<Bytes>& sealed) { return sealed != (*own)->sealed; });
+}
+
+Result<std::vector<std::string>> BackupPlace::sort_out_absent_members() const {
+  const auto there = labels_in(top());
+  const auto own = labels_in(config_.common.data);
+  PLEDGER_TRY(there);
+  PLEDGER_TRY(own);
+  std::vector<std::string> lacking;
+  for (const std::string& label : *there) {
+    if (std::ranges::binary_search(*own, label)) continue;
+    const MemberFolder folder(config_, host_seed_, label);
+    // One that cannot be read must not stop the others' backups.
+    if (const auto wallet = folder.wallet_in_backups(*endings_); !wallet || *wallet) {
+      lacking.push_back(label);
+    } else if (endings_->has_label(label) && !folder.exists()) {
+      PLEDGER_TRY(folder.set_backups_aside());
+    }
+  }
+  return lacking;
 }
 
 Result<BackupPlace::Sighting> BackupPlace::look_for(const Account& account,

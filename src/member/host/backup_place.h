@@ -3,6 +3,7 @@
 #pragma once
 
 #include "host/account.h"
+#include "host/invitations.h"
 
 namespace pledger::host {
 
@@ -15,10 +16,19 @@ class BackupPlace {
     std::shared_ptr<const Bytes> invitations;
     std::shared_ptr<const Bytes> endings;
   };
+  // What the place has and the host lacks, as when the host's disk is an old image.
+  struct News {
+    std::vector<Endings::Wallet> removals;
+    std::optional<InvitationList> invitations;
+    std::vector<std::string> members;
+
+    bool empty() const { return removals.empty() && !invitations && members.empty(); }
+  };
   struct Found {
     bool was_empty = false;
     bool has_mail = false;
     bool is_left_alone = false;
+    News news{};
   };
 
   // A host that `may_be_rehearsal` only reads a place that the host before it has written.
@@ -30,7 +40,8 @@ class BackupPlace {
         endings_(std::move(endings)),
         may_be_rehearsal_(may_be_rehearsal) {}
 
-  // Brings the host's own files there up to date, and sets removed members' backups aside.
+  // Brings the host's own files there up to date, and sets removed members' backups aside. It
+  // writes over no file that has news.
   Result<Found> update_own_files() const;
   // The backup that a rebuild would try first, if that is the member's and whole. Unless this
   // fails, the place is ready for another.
@@ -40,6 +51,13 @@ class BackupPlace {
   const std::filesystem::path& top() const { return config_.common.backups.folder; }
   // Fails if the place is missing, or is a stranger's or a successor's.
   Result<bool> may_write() const;
+  // The content of the place's copy of a file, unless that is missing, damaged or equal to `own`.
+  Result<std::optional<Bytes>> read_if_other(const char* name, const Bytes& own) const;
+  Result<std::vector<Endings::Wallet>> unknown_removals() const;
+  Result<std::optional<InvitationList>> unknown_invitations() const;
+  Result<bool> has_rival_of(const std::string& label) const;
+  // Of the labels that only the place has, sets the removed ones aside and returns the others.
+  Result<std::vector<std::string>> sort_out_absent_members() const;
 
   Config config_;
   notes::Seed host_seed_;

@@ -15,6 +15,7 @@ constexpr Duration kBetweenRounds = 2s;
 constexpr Duration kBetweenLooksForEachMember = 30ms;
 constexpr Duration kBeforeBackupRetry = 1min;
 constexpr Duration kPatienceForPlace = 30s;
+constexpr Duration kPatienceAtStart = 5s;
 constexpr size_t kBackupsAtOnce = 3;
 
 Duration age_of(uint64_t time_ms, uint64_t now_ms) {
@@ -65,7 +66,15 @@ void make_backup(Premises& premises, Tenant& tenant, const Account::Ptr& account
 }  // namespace
 
 void BackupRound::start() {
-  if (!schedule_.folder.empty()) loop_.post([this] { go_round(); });
+  if (schedule_.folder.empty()) return;
+  const std::future<void> looked = first_look_.value().get_future();
+  loop_.post([this] { go_round(); });
+  looked.wait_for(kPatienceAtStart);
+}
+
+void BackupRound::stop() {
+  is_stopping_ = true;
+  taking_in_.stop();
 }
 
 BackupRound::Status BackupRound::status() {
@@ -74,8 +83,8 @@ BackupRound::Status BackupRound::status() {
   premises_.reading.call([&] {
     const Instant now = loop_.now();
     const bool hangs = now - updating_own_files_since_.value_or(now) > kPatienceForPlace;
-    status = {now - own_files_level_at_,
-              hangs || has_mail_failed_ || (own_problem_ && !own_problem_->code.empty())};
+    status = {now - own_files_level_at_, hangs || has_mail_failed_ || news_problem_ ||
+                                             (own_problem_ && !own_problem_->code.empty())};
     for (const auto& [seat, watch] : watches_) {
       status.lag = std::max(status.lag, now - watch.level_at);
       status.is_failing |= watch.has_failed;
@@ -146,26 +155,58 @@ void BackupRound::go_round() {
 void BackupRound::update_own_files() {
   if (updating_own_files_since_) return;
   updating_own_files_since_ = last_round_at_;
-  in_place([place = place()] { return place.update_own_files(); },
-           [this](const Result<BackupPlace::Found>& found) {
-             const Instant began = *std::exchange(updating_own_files_since_, std::nullopt);
-             if (!found) {
-               if (!own_problem_ || own_problem_->message != found.error().message)
-                 spdlog::warn("no backup can be made: {}", found.error().message);
-               own_problem_ = found.error();
-               return;
-             }
-             const bool is_back = std::exchange(own_problem_, std::nullopt).has_value();
-             for (auto& [seat, watch] : watches_) {
-               if (is_back || found->was_empty) watch.next_look = watch.retry_at = {};
-             }
-             own_files_level_at_ = began;
-             is_place_left_alone_ = found->is_left_alone;
-             if (!found->has_mail && !has_mail_failed_ && next_mail_backup_ != Instant::max())
-               next_mail_backup_ = {};
-             begin_some();
-             if (!is_place_left_alone_) back_up_mail();
-           });
+  look_at_own_files(true);
+}
+
+void BackupRound::look_at_own_files(bool may_look_again) {
+  const auto on_found = [=, this](const Result<BackupPlace::Found>& found) {
+    if (found && found->news.empty()) news_problem_.reset();
+    if (!found || found->news.empty()) return on_own_files(found);
+    offload(
+        taking_in_, loop_,
+        [this, news = found->news] { return attempt_to_answer([&] { return take_in(news); }); },
+        [=, this](const Result<>& taken) {
+          if (!taken && (!news_problem_ || news_problem_->message != taken.error().message))
+            spdlog::warn("the host lacks what its backups have: {}", taken.error().message);
+          news_problem_ = taken ? std::nullopt : std::optional(taken.error());
+          const bool has_more = may_look_again && !found->news.removals.empty();
+          has_more ? look_at_own_files(false) : on_own_files(found);
+        });
+  };
+  in_place([place = place()] { return place.update_own_files(); }, on_found);
+}
+
+Result<> BackupRound::take_in(const BackupPlace::News& news) {
+  for (const Endings::Wallet& wallet : news.removals) PLEDGER_TRY(roster_.repeat_removal(wallet));
+  if (news.invitations) PLEDGER_TRY(invitations_.merge(*news.invitations));
+  Result<> all;
+  for (const std::string& label : news.members) {
+    if (is_stopping_) break;
+    if (const Result<> back = roster_.bring_back(label); !back)
+      all = fail(back.error().code, label + " is not restored: " + back.error().message);
+  }
+  return all;
+}
+
+void BackupRound::on_own_files(const Result<BackupPlace::Found>& found) {
+  const Instant began = std::exchange(updating_own_files_since_, std::nullopt).value();
+  if (auto first = std::exchange(first_look_, std::nullopt)) first->set_value();
+  if (!found) {
+    if (!own_problem_ || own_problem_->message != found.error().message)
+      spdlog::warn("no backup can be made: {}", found.error().message);
+    own_problem_ = found.error();
+    return;
+  }
+  const bool is_back = std::exchange(own_problem_, std::nullopt).has_value();
+  for (auto& [seat, watch] : watches_) {
+    if (is_back || found->was_empty) watch.next_look = watch.retry_at = {};
+  }
+  if (found->news.empty()) own_files_level_at_ = began;
+  is_place_left_alone_ = found->is_left_alone;
+  if (!found->has_mail && !has_mail_failed_ && next_mail_backup_ != Instant::max())
+    next_mail_backup_ = {};
+  begin_some();
+  if (!is_place_left_alone_) back_up_mail();
 }
 
 void BackupRound::back_up_mail() {

@@ -2,6 +2,8 @@
 // whose clerks have changed nothing is not woken, since all else comes back from the ledger.
 #pragma once
 
+#include <future>
+
 #include "host/backup_place.h"
 #include "host/invitations.h"
 #include "host/roster.h"
@@ -16,10 +18,12 @@ class BackupRound {
     bool is_failing = false;
   };
 
-  BackupRound(Premises& premises, const Roster& roster, const Invitations& invitations)
+  BackupRound(Premises& premises, Roster& roster, Invitations& invitations)
       : premises_(premises), roster_(roster), invitations_(invitations) {}
 
+  // Waits a moment for the folder's news, so that an old image seldom serves what has ended.
   void start();
+  void stop();      // Before the premises do.
   Status status();  // Thread-safe.
 
  private:
@@ -42,6 +46,9 @@ class BackupRound {
   void end_rehearsal();  // Thread-safe.
   void go_round();
   void update_own_files();
+  void look_at_own_files(bool may_look_again);
+  Result<> take_in(const BackupPlace::News& news);  // Blocks.
+  void on_own_files(const Result<BackupPlace::Found>& found);
   void back_up_mail();
   void begin_some();
   void look_for(Watch& watch);
@@ -52,8 +59,8 @@ class BackupRound {
   Instant due_at(Account& account) const;
 
   Premises& premises_;
-  const Roster& roster_;
-  const Invitations& invitations_;
+  Roster& roster_;
+  Invitations& invitations_;
   Loop& loop_ = premises_.reading;
   const service::BackupSchedule& schedule_ = premises_.config.common.backups;
   Instant last_round_at_ = loop_.now();
@@ -70,6 +77,10 @@ class BackupRound {
       read_file(premises_.config.common.data / kAsRebuiltFile).value_or(Bytes());
   std::atomic<bool> may_be_rehearsal_ = !as_rebuilt_.empty();
   bool is_place_left_alone_ = false;
+  std::optional<std::promise<void>> first_look_{std::in_place};
+  std::optional<Error> news_problem_;
+  std::atomic<bool> is_stopping_ = false;
+  Ration taking_in_{premises_.backing_up, 1};
 };
 
 }  // namespace pledger::host

@@ -12,6 +12,12 @@ bool Endings::has_wallet(const Bytes& sealed_seed) const {
   return !sealed_seed.empty() && std::ranges::count(removed, sealed_seed, &Wallet::sealed_seed) > 0;
 }
 
+bool Endings::has_unnamed_wallet(const std::string& label, uint64_t backup_ms) const {
+  return std::ranges::any_of(removed, [&](const Wallet& wallet) {
+    return wallet.label == label && wallet.sealed_seed.empty() && backup_ms <= wallet.removed_ms;
+  });
+}
+
 Result<> SavedEndings::load() {
   const auto content = file_.load();
   PLEDGER_TRY(content);

@@ -12,6 +12,8 @@ struct Endings {
   struct Wallet {
     std::string label;
     Bytes sealed_seed;  // Empty if it could not be read.
+    uint64_t removed_ms = 0;
+    bool operator==(const Wallet&) const = default;
   };
 
   // When this host was rebuilt, or 0. That ended every host of its seed with an earlier time.
@@ -20,6 +22,8 @@ struct Endings {
 
   bool has_label(const std::string& label) const;
   bool has_wallet(const Bytes& sealed_seed) const;
+  // Whether a wallet whose seed could not be read may have made this label's backup of that time.
+  bool has_unnamed_wallet(const std::string& label, uint64_t backup_ms) const;
 };
 
 // Thread-safe.

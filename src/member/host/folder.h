@@ -68,6 +68,8 @@ class MemberFolder {
 
   // Whoever's they are, and the last first.
   Result<std::vector<std::filesystem::path>> list_backups() const;
+  // The sealed seed in the last backup that is no removed wallet's.
+  Result<std::optional<Bytes>> wallet_in_backups(const Endings& endings) const;
   Result<> set_backups_aside() const;
   Result<> set_aside_backups_of(const Endings& endings) const;
 

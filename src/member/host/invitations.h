@@ -15,6 +15,19 @@ struct Invitation {
   // A link has been used once the firm has a wallet.
   bool has_proved_sheet = false;
   bool is_confirmed = false;
+  bool operator==(const Invitation&) const = default;
+};
+
+// A link only moves forward, and at last ends. So two copies of any age can be merged.
+struct InvitationList {
+  std::map<std::string, Invitation> by_label;
+  std::set<std::string> ended_links;
+
+  static Result<InvitationList> parse(ByteView content);
+  Bytes to_bytes() const;
+  // Of two links for one label, this keeps its own.
+  void merge(const InvitationList& other);
+  bool operator==(const InvitationList&) const = default;
 };
 
 // Thread-safe.
@@ -26,16 +39,20 @@ class Invitations {
       : file_(config.common.data / kInvitationsFile, host_seed) {}
 
   Result<> load();
-  std::shared_ptr<const ByLabel> all() const { return all_.get(); }
+  std::shared_ptr<const InvitationList> list() const { return list_.get(); }
+  std::shared_ptr<const ByLabel> all() const;
   std::optional<Invitation> find(const std::string& label) const;
   // Blocks until the change is durable. After an error nothing has changed.
   Result<> change(const std::function<Result<>(ByLabel&)>& change);
+  Result<> merge(const InvitationList& other);  // Likewise.
   const SealedFile& file() const { return file_; }
 
  private:
+  Result<> save(InvitationList changed);
+
   SealedFile file_;
   std::mutex changing_;
-  Latest<ByLabel> all_{ByLabel()};
+  Latest<InvitationList> list_{InvitationList()};
 };
 
 }  // namespace pledger::host

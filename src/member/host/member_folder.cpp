@@ -175,6 +175,19 @@ Result<std::vector<fs::path>> MemberFolder::list_backups() const {
   return folders;
 }
 
+Result<std::optional<Bytes>> MemberFolder::wallet_in_backups(const Endings& endings) const {
+  const auto all = list_backups();
+  PLEDGER_TRY(all);
+  for (const fs::path& backup : *all) {
+    const uint64_t time_ms = service::time_of_backup(backup.filename()).value();
+    if (endings.has_unnamed_wallet(backups_.filename(), time_ms)) continue;
+    const auto its = MemberSeed::read(backup, host_seed_);
+    PLEDGER_TRY(its);
+    if (*its && !endings.has_wallet((*its)->sealed)) return (*its)->sealed;
+  }
+  return std::nullopt;
+}
+
 Result<> MemberFolder::set_backups_aside() const { return move_aside(backups_); }
 
 Result<> MemberFolder::set_aside_backups_of(const Endings& endings) const {

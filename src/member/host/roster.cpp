@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "base/clocks.h"
 #include "crypto/random.h"
 
 namespace pledger::host {
@@ -31,6 +32,13 @@ Result<> Roster::load() {
 
 MemberFolder Roster::folder_of(const std::string& label) const {
   return {premises_.config, premises_.materials.seed, label};
+}
+
+std::unique_lock<std::mutex> Roster::turn_of(const std::string& label) {
+  std::unique_lock lock(mutex_);
+  std::mutex& turn = turns_[label];
+  lock.unlock();
+  return std::unique_lock(turn);
 }
 
 Result<> Roster::claim(const notes::Seed& seed) {
@@ -97,6 +105,7 @@ Result<Account::Ptr> Roster::add(const std::string& label, const notes::Seed& se
   const notes::Member* member = (*head)->registry().find(address_from(seed));
   if (member != nullptr && member->role == notes::Role::bank)
     return fail("not_allowed", "this is a bank's seed, and a host holds no bank's wallet");
+  const auto turn = turn_of(label);
   PLEDGER_TRY(claim(seed));
   const service::Repair first{.administrator = administrator,
                               .is_restore = !store.empty(),
@@ -117,6 +126,23 @@ void Roster::shut(const Account& account, Error why) {
 
 Result<bool> Roster::restore(const std::string& label) {
   PLEDGER_TRY(check_label(label));
+  const auto turn = turn_of(label);
+  return restore_in_turn(label);
+}
+
+Result<> Roster::bring_back(const std::string& label) {
+  const auto turn = turn_of(label);
+  const MemberFolder folder = folder_of(label);
+  if (folder.exists() || find(label)) return {};
+  const auto wallet = folder.wallet_in_backups(*endings_.get());
+  PLEDGER_TRY(wallet);
+  if (!*wallet) return {};
+  PLEDGER_TRY(restore_in_turn(label));
+  spdlog::warn("member {}: only the backup folder had it, so it has been restored", label);
+  return {};
+}
+
+Result<bool> Roster::restore_in_turn(const std::string& label) {
   const Account::Ptr account = find(label);
   const MemberFolder folder = folder_of(label);
   std::optional<MemberSeed> seed;
@@ -142,11 +168,34 @@ Result<bool> Roster::restore(const std::string& label) {
 
 // It counts once it is recorded. The backup round sets the backups aside, whenever it meets them.
 Result<> Roster::remove(const std::string& label) {
+  const auto turn = turn_of(label);
   const Account::Ptr account = find(label);
   if (!account && !is_unreadable(label)) return fail(kNoSuchMember);
   PLEDGER_TRY(endings_.change([&](Endings& endings) {
-    endings.removed.push_back({label, account ? account->sealed_seed : Bytes()});
+    endings.removed.push_back({label, account ? account->sealed_seed : Bytes(), wall_clock_ms()});
   }));
+  return unseat(label);
+}
+
+Result<> Roster::repeat_removal(const Endings::Wallet& wallet) {
+  const std::string& label = wallet.label;
+  const auto turn = turn_of(label);
+  const Account::Ptr account = find(label);
+  bool is_here = account && account->sealed_seed == wallet.sealed_seed;
+  if (account && wallet.sealed_seed.empty())
+    is_here = account->folder.last_backup_ms().value_or(UINT64_MAX) <= wallet.removed_ms;
+  PLEDGER_TRY(endings_.change([&](Endings& endings) {
+    endings.removed.push_back(wallet);
+    if (is_here && wallet.sealed_seed.empty())
+      endings.removed.push_back({label, account->sealed_seed, wallet.removed_ms});
+  }));
+  if (!is_here) return {};
+  spdlog::warn("member {}: the backup folder shows that it was removed", label);
+  return unseat(label);
+}
+
+Result<> Roster::unseat(const std::string& label) {
+  const Account::Ptr account = find(label);
   if (account) {
     shut(*account, kNoSuchMember);
     premises_.host->forget(account->seat);
@@ -161,6 +210,7 @@ Result<> Roster::remove(const std::string& label) {
 }
 
 Result<> Roster::restart(const std::string& label) {
+  const auto turn = turn_of(label);
   const Account::Ptr account = find(label);
   if (!account) return is_unreadable(label) ? seat(label) : fail(kNoSuchMember);
   shut(*account, {"catching_up", "the host is restarting this wallet"});

@@ -23,7 +23,7 @@ class Roster {
   bool is_unreadable(const std::string& label) const { return unreadable().contains(label); }
   const SavedEndings& endings() const { return endings_; }
 
-  // The rest block, and those about one label must come one at a time.
+  // The rest block.
   // See MemberFolder for the first three.
   Result<Account::Ptr> add(const std::string& label, const notes::Seed& seed,
                            const service::Clerk& administrator,
@@ -31,12 +31,18 @@ class Roster {
   Result<bool> restore(const std::string& label);
   Result<> remove(const std::string& label);
   Result<> restart(const std::string& label);
+  // These two take in what the backup folder knows, and do nothing if the host knows better.
+  Result<> repeat_removal(const Endings::Wallet& wallet);
+  Result<> bring_back(const std::string& label);
   // Dates the repair, and answers as service::Service::repair does.
   void repair(const std::string& label, service::Repair repair,
               std::unique_ptr<service::Channel> channel);
 
  private:
   MemberFolder folder_of(const std::string& label) const;
+  std::unique_lock<std::mutex> turn_of(const std::string& label);
+  Result<bool> restore_in_turn(const std::string& label);
+  Result<> unseat(const std::string& label);
   Result<> seat(const std::string& label);
   Result<> claim(const notes::Seed& seed);
   void release(const notes::Seed& seed);
@@ -46,6 +52,7 @@ class Roster {
   Premises& premises_;
   const MakePlugins make_plugins_;
   SavedEndings endings_{premises_.config.common.data, premises_.materials.seed};
+  std::map<std::string, std::mutex> turns_;
   mutable std::shared_mutex mutex_;
   std::map<std::string, Account::Ptr, std::less<>> accounts_;
   std::map<std::string, Error> unreadable_;

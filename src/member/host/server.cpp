@@ -30,6 +30,7 @@ class RunningHost {
     monitor_.reset();
     clerks_.reset();
     back_office_.reset();
+    backups_.stop();
     premises_.stop();
     premises_.host.reset();
   }

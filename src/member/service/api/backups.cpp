@@ -49,9 +49,21 @@ Result<Descent> Backups::note_in_store(uint64_t time_ms) {
   return descent;
 }
 
+// A restore takes the last name, which must not be that of an old image.
+Result<> Backups::check_may_be_newest() const {
+  if (!status_.newest_ms) return {};
+  const auto saved = wallet_.store().get_as<Descent>(kDescentTable, {});
+  PLEDGER_TRY(saved);
+  Result<> known = saved->value_or(Descent()).check_covers(*status_.newest_ms);
+  return known || !wallet_.ready() ? known : restore_.check_confirmed();
+}
+
 void Backups::make(const fs::path& folder, Callback<Result<>> done) {
   // The operator may put it among the scheduled ones. A store that cannot be read fails below.
-  if (const auto time_ms = time_of_backup(folder.filename())) (void)note_in_store(*time_ms);
+  if (const auto time_ms = time_of_backup(folder.filename())) {
+    if (Result<> may = check_may_be_newest(); !may) return done(std::move(may));
+    (void)note_in_store(*time_ms);
+  }
   auto finish = [this, folder, done = std::move(done)](const Result<>& copied) mutable {
     auto mark = [seed = seed_, folder, copied] {
       Result<> marked = copied.and_then([&] { return finish_backup(folder, seed); });

@@ -44,6 +44,7 @@ class Backups {
 
  private:
   Result<Descent> note_in_store(uint64_t time_ms);
+  Result<> check_may_be_newest() const;
   void watch();
   bool is_due() const;
   void update_after(std::function<Result<>(const BackupFolder&)> work);

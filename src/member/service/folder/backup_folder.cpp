@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/file_errors.h"
 #include "base/files.h"
@@ -103,8 +104,12 @@ void Descent::note(uint64_t time_ms, bool has_caught_up) {
   later.push_back(time_ms);
 }
 
-bool Descent::covers(uint64_t time_ms) const {
-  return time_ms <= sure_ms || std::ranges::count(later, time_ms) > 0;
+Result<> Descent::check_covers(uint64_t time_ms) const {
+  if (time_ms <= sure_ms || std::ranges::count(later, time_ms) > 0) return {};
+  return fail("catching_up",
+              fmt::format("this store does not know the backup {}, and so may be older. It makes "
+                          "none until it has caught up with the ledger",
+                          backup_name(time_ms)));
 }
 
 Result<std::vector<std::string>> BackupFolder::own_names() const {
@@ -158,11 +163,9 @@ Result<> BackupFolder::add(const fs::path& source, uint64_t unix_time_ms, size_t
     if (name.starts_with(kPartialPrefix)) PLEDGER_TRY(remove_folder(place_ / name));
     if (const auto time = time_of_backup(name)) others.push_back(*time);
   }
-  if (descent && !others.empty() && !descent->covers(others.back())) {
-    return fail("catching_up",
-                fmt::format("this store does not know the backup {}, and so may be older. It makes "
-                            "none until it has caught up with the ledger",
-                            backup_name(others.back())));
+  if (descent) {
+    for (const uint64_t time_ms : std::views::reverse(others))
+      PLEDGER_TRY(descent->check_covers(time_ms));
   }
 
   const std::string name = backup_name(unix_time_ms);

@@ -29,7 +29,8 @@ struct Descent {
   std::vector<uint64_t> later;  // The times of those that it has begun since.
 
   void note(uint64_t time_ms, bool has_caught_up);
-  bool covers(uint64_t time_ms) const;
+  // Fails with `catching_up` if the backup of this time may hold more than the store.
+  Result<> check_covers(uint64_t time_ms) const;
 };
 
 // The place, away from the wallet's disk, to which scheduled backups go. It sees only backups with
@@ -55,7 +56,7 @@ class BackupFolder {
   // Copies the backup in `source`, which gets its name only once it is whole. Then it renames any
   // that are dated later to just before it, and removes the oldest until `kept` are left.
   // A store that has not caught up may be an old image, and gives its `descent`. It then fails with
-  // `catching_up` unless that covers the last backup, and removes none up to `sure_ms`.
+  // `catching_up` unless that covers every backup, and removes none up to `sure_ms`.
   Result<> add(const std::filesystem::path& source, uint64_t unix_time_ms, size_t kept,
                const std::stop_token& stop, const std::optional<Descent>& descent = {}) const;
   bool shares_disk_with(const std::filesystem::path& data) const;

@@ -70,6 +70,13 @@ TEST_F(BackupFolderTest, AStoreThatMayBeOldPushesNoneOutAndFollowsOnlyItsOwn) {
   EXPECT_TRUE(read_file(place / backup_name(kNoon + 20) / kStoreFile).value() == store);
 }
 
+TEST_F(BackupFolderTest, AnImagesOwnBackupDoesNotHideTheOnesThatItLacks) {
+  Descent of_image{kNoon, {kNoon + 20, kNoon + 30}};
+  for (const uint64_t time : {kNoon + 10, kNoon + 20}) ASSERT_TRUE(folder.add(data, time, 2, {}));
+  EXPECT_FALSE(folder.add(data, kNoon + 30, 2, {}, of_image));
+  EXPECT_THAT(folder.times().value(), ElementsAre(kNoon + 10, kNoon + 20));
+}
+
 TEST_F(BackupFolderTest, ACopyThatFailsOrIsStoppedLeavesNothingAndRemovesNothing) {
   ASSERT_TRUE(folder.add(data, kNoon, 1, {}));
   std::stop_source stopping;
