@@ -1,9 +1,13 @@
 # COPY-10: one backup by hand lets an old image remove the good backups
 
-**Open.** Found by the tester of the operator's tools.
+**Found by** the tester of the operator's tools.
 
-**How it shows.** An old image of a wallet starts in an outage, and rightly makes no scheduled backup. The operator makes one by hand, as the runbook describes, and the command gives no warning. A restore would now take the image. The scheduled backups then resume, and remove the good ones from after the image, which alone have its later clerks, audit trail and open requests.
+**How it showed.** An old image of a wallet starts in an outage, and rightly makes no scheduled backup. The operator makes one by hand, as the runbook describes, and the command gives no warning. A restore would now take the image. The scheduled backups then resume, and remove the good ones from after the image, which alone have its later clerks, audit trail and open requests.
 
 **Cause.** `back_up` in `operator_routes.cpp` does not ask whether the store may be old, and `Backups::make` records that backup in the store's `Descent`. `BackupFolder::add` checks only that the store knows the folder's last backup. It then removes the oldest of all that are later than `sure_ms`, including those that the store does not know.
 
-**Test.** `test_COPY_10_an_images_backup_by_hand_pushes_no_good_one_out` is expected to fail.
+**Fix.** A backup by hand is refused while the folder's newest is unknown to a store that has not caught up, or whose restore awaits confirmation. And a store that has not caught up adds a backup only if it knows every one in the folder.
+
+**Cost.** Such a wallet can make no backup by hand until it has caught up and is confirmed.
+
+**Tests.** `bug_COPY_10_*`, and `BackupFolderTest.AnImagesOwnBackupDoesNotHideTheOnesThatItLacks`.

@@ -1,8 +1,8 @@
 # HOST-12: an old image of a host rewrites the list of members in its backups
 
-**Open.** Found by the tester of the operator's tools.
+**Found by** the tester of the operator's tools.
 
-**How it shows.** A host's machine is put back from an image. It says `ready`, with no lag and no failing backup, though it lacks the members that joined since. Within seconds it has also changed the backup folder, so that a rebuild no longer mends it:
+**How it showed.** A host's machine is put back from an image. It says `ready`, with no lag and no failing backup, though it lacks the members that joined since. Within seconds it has also changed the backup folder, so that a rebuild no longer mends it:
 
 - A member that was removed since the image is served and backed up again.
 - The invitations since the image are gone.
@@ -10,4 +10,14 @@
 
 **Cause.** `BackupPlace::may_write` compares only `rebuilt_ms`, which an image shares with the host that it was made of. `update_own_files` then writes the image's `endings.sealed` and `invitations.sealed` over the newer ones, and sets backups aside by their label alone.
 
-**Test.** `test_HOST_12_an_old_image_leaves_the_members_in_the_backups_alone` is expected to fail.
+**Fix.** The host merges the folder's knowledge into its own before it writes there, in every round.
+
+- Removals only accumulate, so it repeats each that it lacks.
+- A link only moves forward, and at last ends. `invitations.sealed` now keeps the ended links, so two copies of any age can be merged. A wallet that is not the one in the backups gains no stage by that, since an image may have let a link be used twice.
+- A wallet that has backups, was never removed and is not on the host's disk is restored. Backups are set aside only if none of them is such a wallet's. A member that was removed with an unreadable seed is known by its label and the time.
+
+**Not built.** A counter in both places would detect an image, but could then only stop the backups until a rebuild, which makes every firm confirm a restore. It also fails if the image makes enough changes while the folder is away.
+
+**Cost.** A start waits up to five seconds for the first look. Each round lists the members of both folders. An ended link takes about 70 bytes for good. While the folder is out of reach, an image cannot know what it lacks.
+
+**Tests.** `bug_HOST_12_*`, and `OldImageTest` in `host_joining_test`.
