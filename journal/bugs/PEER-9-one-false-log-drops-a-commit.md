@@ -1,11 +1,21 @@
 # PEER-9: one false log makes a recovery drop a commit, and say that nothing is lost
 
-**Open. Found by** the tester of the core, before release 0.6.
+**Found by** the tester of the core, before release 0.6.
 
 **How it showed.** All six validators were killed just after a draw had committed, and before its seal. Four came back. A proxy before one of them gave the drafter a made-up log of entries that do nothing, the last in a term that never was. The act said that nothing confirmed is lost unless two disks are old, and all four installed it with no warning. The wallet then listed the draw as lost. With the true log it was kept. A liar may reverse what is not certified, but the runbook says that a recovery loses a request only if every disk that held it is gone or out of reach.
 
-**Cause.** `Drafter::replay_best_log` takes the log with the highest last term, and asks for no signed votes for that term. `count_logs` and `has_unseen_request` compare only indexes and terms, so the three sound logs seem to be prefixes of the false one.
+**Cause.** The drafter took the log with the highest last term, and compared logs only by indexes and terms. So the three sound logs seemed to be prefixes of the false one. It also fetched the chosen log a second time without comparing it, and did not check bodies against their ids.
 
-**Fix to try.** Ask for the votes of a log's last term. Compare the contents of entries, and declare any that a witness holds and the act does not keep.
+**Fix.** Logs are compared by their entries. Where the highest log differs from another, and no more operators hold its side, one of two things happens:
+- It gives way if its side has only consensus's own entries, or if more operators hold another entry of the same term.
+- Otherwise it is kept, but the act names its validator, says that requests may be lost, and needs `--accept-loss`. `--without` keeps the other side.
 
-**Test.** `bug_PEER_9_*` in `tests/bugs`, which is expected to fail.
+The second copy must agree with the first, and each body must have its id. A missing body now names the witness, where it used to pass for a bad proof.
+
+**Why the second case is left to people.** One log of a later term against three is just what the drafter sees if that validator committed with the two that are away, and with one whose disk is now old. No rule can tell that from a lie.
+
+**Not chosen.** Asking for the signed votes of the last term. They are public, so a liar can put other entries under a true term. In an outage it can also get new ones, since a majority votes even when it is no quorum.
+
+**Cost.** After a change of leader at the moment of a disaster, few survivors can disagree honestly, and the draft then needs `--accept-loss`.
+
+**Tests.** The first six of `AFalseWitness` were seen to fail without the fix. `bug_PEER_9_*` has real processes.

@@ -62,8 +62,9 @@ class Bugs(unittest.TestCase):
     def test_PEER_8_a_recovery_ignores_a_certificate_that_nobody_signed(self, stage: Stage) -> None:
         stage.start_all()
         stage.firm.commit("draw", "INV-1", "1")
-        time.sleep(2)
         drafter, sound, liar = stage.validators[:3]
+        stage.await_status("--may-fail=2")
+        need((stage.folder / drafter / "data/certificate").exists, "a saved certificate")
         stage.kill(*stage.validators)
         stage.start(sound, liar)
         need(lambda: stage.status_of(sound) and stage.status_of(liar), "the witnesses")
@@ -79,14 +80,14 @@ class Bugs(unittest.TestCase):
         (stage.folder / liar / "data/certificate").write_bytes(
             with_checksum(struct.pack("<BIQQ64xI", 1, 0, 7, 1_000_000, 0)))
         steps = [attempt(*draft, stage.new_path()), attempt("recovery", "install", act, config)]
-        with known_bug("PEER-8"):
-            self.assertEqual([step.stdout for step in steps if step.returncode != 0], [])
+        self.assertEqual([step.stdout for step in steps if step.returncode != 0], [])
 
     @staged(validators=6)
     def test_PEER_9_one_false_log_drops_nothing_that_sound_disks_hold(self, stage: Stage) -> None:
         stage.start_all()
         stage.await_status("--may-fail=2")
         drafter, *_, liar = survivors = stage.validators[:4]
+        need((stage.folder / drafter / "data/certificate").exists, "a saved certificate")
         for index in range(3):  # The last then waits for its seal.
             stage.firm.commit("draw", f"INV-{index}", "1")
             stage.firm.catch_up()
@@ -105,8 +106,7 @@ class Bugs(unittest.TestCase):
         stage.recover(survivors)
         need(lambda: stage.firm("showRecovery")["epoch"] == 1, "the wallet to learn of the act")
         stage.firm.await_readiness("ready", "recovered")
-        with known_bug("PEER-9"):
-            self.assertEqual(stage.firm.readiness(), "ready", stage.firm("showRecovery"))
+        self.assertEqual(stage.firm.readiness(), "ready", stage.firm("showRecovery"))
 
     @staged(validators=3)
     def test_LAG_13_a_wallet_gets_over_one_false_confirm(self, stage: Stage) -> None:

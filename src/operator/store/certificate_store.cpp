@@ -132,6 +132,34 @@ std::optional<Certificate> CertificateStore::newest_within(ledger::SealNumber fi
   return found;
 }
 
+std::vector<Certificate> CertificateStore::handovers() const {
+  std::unique_lock lock(mutex_);
+  const std::vector<uint64_t> files = files_;
+  lock.unlock();
+  std::vector<Certificate> found;
+  if (!files.empty()) add_handovers(files, found);
+  const ledger::Electorate present = newest().value_or(Certificate{}).seal.electorate;
+  std::erase_if(found, [&](const Certificate& one) { return one.seal.electorate == present; });
+  return found;
+}
+
+// `found` has the last certificate so far of each set. Voters seldom change, so few files are read.
+void CertificateStore::add_handovers(std::span<const uint64_t> files,
+                                     std::vector<Certificate>& found) const {
+  const auto has_same_voters = [&](const Certificate& one) {
+    return !found.empty() && found.back().seal.electorate == one.seal.electorate;
+  };
+  const std::vector<Certificate> last = kept_in(files.back());
+  if (files.size() > 1 && (last.empty() || !has_same_voters(last.back()))) {
+    add_handovers(files.first(files.size() / 2), found);
+    return add_handovers(files.subspan(files.size() / 2), found);
+  }
+  for (const Certificate& one : last) {
+    if (has_same_voters(one)) found.pop_back();
+    found.push_back(one);
+  }
+}
+
 Result<> CertificateStore::keep(const std::vector<Certificate>& certificates) {
   for (auto next = certificates.begin(); next != certificates.end();) {
     const uint64_t file = file_for(certified_by(*next));

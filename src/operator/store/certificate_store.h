@@ -34,6 +34,9 @@ class CertificateStore {
   std::optional<ledger::Certificate> by_voters_of(ledger::SealNumber number) const;
   std::optional<ledger::Certificate> newest_within(ledger::SealNumber first,
                                                    ledger::SealNumber last) const;
+  // The last that it has of each set of voters but the newest. One who knows only an earlier set
+  // can check that set's.
+  std::vector<ledger::Certificate> handovers() const;
 
   // Makes what has been added durable, and gives what the newest certifies. Number 0 is for none.
   Result<ledger::SealVote> save();
@@ -42,6 +45,8 @@ class CertificateStore {
   explicit CertificateStore(FileSystem& disk) : disk_(disk) {}
   std::vector<ledger::Certificate> kept_in(uint64_t file) const;
   std::optional<uint64_t> file_from(uint64_t file) const;
+  void add_handovers(std::span<const uint64_t> files,
+                     std::vector<ledger::Certificate>& found) const;
   Result<> keep(const std::vector<ledger::Certificate>& certificates);
 
   FileSystem& disk_;

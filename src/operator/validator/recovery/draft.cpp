@@ -6,6 +6,7 @@
 #include "store/coded/catalogue.h"
 #include "store/set_aside.h"
 #include "validator/commit/replay.h"
+#include "validator/recovery/log_choice.h"
 #include "validator/recovery/log_tail.h"
 #include "validator/recovery/stale_act.h"
 #include "validator/storage.h"
@@ -92,24 +93,32 @@ class Drafter {
     PLEDGER_TRY(testimonies);
     testimonies_ = std::move(*testimonies);
 
-    std::vector<ledger::Certificate> shown = inquiry_.shown;
+    for (const ledger::Certificate& one : inquiry_.shown) {
+      if (consider(one, std::nullopt) || one.seal.electorate.since <= known().version()) continue;
+      return fail("draft_elsewhere",
+                  fmt::format("a relay or wallet shows a certificate of seal {} by validators that "
+                              "this one does not know. Draft the act at one that knows them, or "
+                              "leave that relay or wallet out",
+                              one.seal.number));
+    }
     for (auto& [id, testimony] : testimonies_) {
-      std::ranges::copy(testimony.certificates, std::back_inserter(shown));
+      for (const ledger::Certificate& one : testimony.certificates) consider(one, id);
       testimony.blank |= testimony.epoch != known().epoch();
       if (!testimony.blank)
         findings_.newest_entry =
             std::max(findings_.newest_entry, testimony.last(), order::is_behind);
     }
-    for (ledger::Certificate& one : shown) {
-      if (std::ranges::count(certificates_, one.seal, &ledger::Certificate::seal) > 0) continue;
-      if (check_past_certificate(known(), one)) {
-        certificates_.push_back(std::move(one));
-      } else if (may_be_genuine(known(), one)) {
-        of_other_histories_.push_back(std::move(one));
-      }
-    }
     std::ranges::sort(certificates_, store::is_newer, &ledger::Certificate::seal);
     return {};
+  }
+
+  // Says whether it counts.
+  bool consider(const ledger::Certificate& one, std::optional<ValidatorId> witness) {
+    if (std::ranges::count(certificates_, one.seal, &ledger::Certificate::seal) > 0) return true;
+    const bool is_of_known_history = check_past_certificate(known(), one).has_value();
+    if (!is_of_known_history && !may_be_genuine(known(), one, witness)) return false;
+    (is_of_known_history ? certificates_ : of_other_histories_).push_back(one);
+    return true;
   }
 
   bool is_kept(const ledger::Certificate& certificate) const {
@@ -151,33 +160,33 @@ class Drafter {
     return open();
   }
 
-  // A committed entry is in the log that consensus would elect, if it is in any.
   Result<> replay_best_log() {
     const order::Point head = point_of(ledger().head());
-    const Testimony* best = nullptr;
-    ValidatorId holder = setup_.self;
-    for (const auto& [id, log] : testimonies_) {
-      if (log.blank || (log.base.index <= head.index && !log.passes_through(head))) continue;
-      if (best == nullptr || order::is_behind(best->last(), log.last()) ||
-          (best->last() == log.last() && log.base.index < best->base.index)) {
-        best = &log;
-        holder = id;
-      }
-    }
+    const LogChoice choice = choose_log(known(), testimonies_, head);
+    const ValidatorId holder = choice.holder.value_or(setup_.self);
+    const Testimony* best = choice.holder ? &testimonies_.at(holder) : nullptr;
     if (best != nullptr && best->base.index > head.index) {
-      return fail(
-          "draft_elsewhere",
-          fmt::format("this validator is too far behind; draft the act at {}", name_of(holder)));
+      return fail("draft_elsewhere",
+                  fmt::format("this validator is too far behind; draft the act at {0}. If its log "
+                              "is a lie, add --without {0}",
+                              name_of(holder)));
     }
+    if (!choice.opponents.empty()) findings_.disputed = name_of(holder);
     count_logs(best, head);
     if (best == nullptr) return {};
     auto whole = ask({holder}, head.index);
     PLEDGER_TRY(whole);
     Testimony& log = (*whole)[holder];
-    if (!log.passes_through(head) || order::is_behind(log.last(), best->last())) {
-      return fail("no_testimony", name_of(holder) + " has not given its whole log; try again");
+    const bool is_same = log.passes_through(head) && log.passes_through(best->last()) &&
+                         !first_difference(log, *best, head.index);
+    const Result<bool> is_whole = is_same ? replay_log_tail(setup_, verifier_, storage_.ledger, log)
+                                          : fail(kLogIsNotWhole, "it has changed");
+    if (!is_whole && is_whole.error().code == kLogIsNotWhole) {
+      return fail("no_testimony",
+                  fmt::format("{0} has not given its whole log, since {1}. Try again, or add "
+                              "--without {0}",
+                              name_of(holder), is_whole.error().message));
     }
-    const auto is_whole = replay_log_tail(setup_, verifier_, storage_.ledger, log);
     PLEDGER_TRY(is_whole);
     findings_.met_bad_proof |= !*is_whole;
     return have_others_gone_on() ? keep_only_committed(std::move(log), head.index) : Result<>();
@@ -205,9 +214,10 @@ class Drafter {
       if (log.blank || known().phase_of(id) != ledger::Phase::voting) continue;
       ++findings_.logs;
       const order::Point last = log.last();
-      findings_.other_logs += best != nullptr && last.index >= best->base.index
-                                  ? !best->passes_through(last)
-                                  : order::is_behind(head, last);
+      findings_.other_logs +=
+          best != nullptr && last.index >= best->base.index
+              ? !best->passes_through(last) || first_difference(*best, log, head.index).has_value()
+              : order::is_behind(head, last);
     }
   }
 

@@ -39,21 +39,23 @@ Result<bool> replay_log_tail(const Setup& setup, const proof::Verifier& verifier
   const Context context(
       setup, {{idle, idle, none, none, none, none, none, none, none}, none, no_disk, verifier});
   std::map<BodyId, SharedBody> bodies;
-  for (const auto& [id, body] : log.bodies) bodies[id] = body;
-  const auto is_sound = [&](const order::Entry& entry) {
-    const auto* command = std::get_if<order::Command>(&entry.payload);
-    return (command == nullptr || decode_command(command->bytes)) &&
-           std::ranges::all_of(bodies_of(command_of(entry.payload)), [&](const BodyId& id) {
-             return bodies.contains(id) && is_sound_body(context, *bodies[id]);
-           });
-  };
+  for (const auto& [id, body] : log.bodies) {
+    if (id == id_of(context.rules.hash_of(body->batch), body->attestations)) bodies[id] = body;
+  }
 
   ledger::Ledger& ledger = stored->ledger();
   order::Point last = point_of(ledger.head());
   PLEDGER_CHECK(log.passes_through(last));
   std::vector<CommittedEntry> entries;
-  for (const order::Entry& entry : std::span(log.entries).subspan(last.index - log.base.index)) {
-    if (!is_sound(entry)) break;
+  for (const order::Entry& entry : log.entries_from(last.index + 1)) {
+    const auto* command = std::get_if<order::Command>(&entry.payload);
+    if (command != nullptr && !decode_command(command->bytes))
+      return fail(kLogIsNotWhole, "an entry cannot be read");
+    const std::vector<BodyId> ids = bodies_of(command_of(entry.payload));
+    if (!std::ranges::all_of(ids, [&](const BodyId& id) { return bodies.contains(id); }))
+      return fail(kLogIsNotWhole, "a batch is missing");
+    const auto is_sound = [&](const BodyId& id) { return is_sound_body(context, *bodies[id]); };
+    if (!std::ranges::all_of(ids, is_sound)) break;
     last = {last.index + 1, entry.term};
     entries.push_back(entry_to_replay(
         last, entry.payload, [&](const BodyId& id) { return CommittedBody{id, bodies[id]}; }));

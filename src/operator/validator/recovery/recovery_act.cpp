@@ -83,7 +83,13 @@ std::string words_for_losses(const Findings& found) {
         "AN ENACTED CHANGE OF VALIDATORS LAPSES: the banks must order the change again for {}.\n",
         fmt::join(found.lapsed, ", "));
   }
-  if (found.other_logs > 0) {
+  if (found.disputed) {
+    text += fmt::format(
+        "REQUESTS MAY BE LOST: the log of {0} is kept, and drops requests that as many other "
+        "operators hold. None of those was confirmed, unless it lies. If you distrust it, draft "
+        "again with --without {0}.\n",
+        *found.disputed);
+  } else if (found.other_logs > 0) {
     text += fmt::format(
         "{} of the logs had entries that are not kept. Unless a leader lied, none of "
         "those was confirmed.\n",

@@ -20,10 +20,12 @@ struct Findings {
   std::vector<std::string> addresses;  // At which it asked the founders, by id.
   ledger::SealNumber undecodable = 0;  // The newest seal with too few shards left, or 0.
   std::vector<std::string> lapsed;     // The validators whose ordered removal or addition it ends.
+  // The validator whose log is kept, though as many other operators hold requests that it drops.
+  std::optional<std::string> disputed;
 
   bool could_all_miss_a_commit() const { return logs <= (voters - 1) / 2; }
   bool is_loss_certain() const { return unkept != 0 || met_bad_proof; }
-  bool loses_anything() const { return is_loss_certain() || undecodable != 0; }
+  bool loses_anything() const { return is_loss_certain() || undecodable != 0 || disputed; }
 };
 
 struct RecoveryAct {

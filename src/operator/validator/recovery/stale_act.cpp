@@ -31,9 +31,7 @@ bool has_unseen_request(const RecoveryAct& act, const Testimony& log) {
       std::max(declared.newest_entry, {kept_index - 1, kept_term}, order::is_behind);
   order::Index index = log.base.index;
   return std::ranges::any_of(log.entries, [&](const order::Entry& entry) {
-    const auto* command = std::get_if<order::Command>(&entry.payload);
-    return order::is_behind(seen, {++index, entry.term}) && command != nullptr &&
-           !bodies_of(decode_command(command->bytes).value_or(Command{})).empty();
+    return order::is_behind(seen, {++index, entry.term}) && has_requests(entry);
   });
 }
 
@@ -49,7 +47,7 @@ std::optional<Unkept> find_unkept(const ledger::ValidatorSet& known, const Recov
   for (const auto& [id, testimony] : testimonies) {
     const std::string& name = known.ever()[id].info.name;
     for (const ledger::Certificate& one : testimony.certificates) {
-      if (is_undeclared(act, one.seal) && may_be_genuine(known, one))
+      if (is_undeclared(act, one.seal) && may_be_genuine(known, one, id))
         return Unkept{name, fmt::format("a certificate of seal {}", one.seal.number)};
     }
     if (!has_unseen_request(act, testimony)) continue;
@@ -63,10 +61,20 @@ std::optional<Unkept> find_unkept(const ledger::ValidatorSet& known, const Recov
 
 }  // namespace
 
-bool may_be_genuine(const ledger::ValidatorSet& known, const ledger::Certificate& certificate) {
-  const Result<> holds =
+bool may_be_genuine(const ledger::ValidatorSet& known, const ledger::Certificate& certificate,
+                    std::optional<ValidatorId> witness) {
+  const Result<> checked =
       check_past_certificate(*known.as_of(certificate.seal.electorate.since), certificate);
-  return holds || holds.error().code == ledger::kLaterVoters;
+  if (checked || checked.error().code != ledger::kLaterVoters) return checked.has_value();
+  const auto is_run_by_witness = [&](const ledger::Joiner& one) {
+    return witness && one.info.operator_name == known.ever()[*witness].info.operator_name;
+  };
+  const bool has_one_operator = std::ranges::all_of(known.ever(), is_run_by_witness);
+  return std::ranges::any_of(certificate.signatures, [&](const ledger::VoterSignature& one) {
+    return one.signer < known.ever().size() &&
+           (has_one_operator || !is_run_by_witness(known.ever()[one.signer])) &&
+           holds(known, certificate.seal, one);
+  });
 }
 
 ledger::ValidatorIds witnesses_for(const ledger::ValidatorSet& known, const RecoveryAct& act) {

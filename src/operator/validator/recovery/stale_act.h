@@ -9,8 +9,10 @@ namespace pledger::validator {
 inline constexpr const char* kLossNotAccepted = "loss_not_accepted";
 
 // Whether the voters of its own time signed it, whatever a recovery has left out since. One from
-// voters that `known` never had may be of seals that changed them, and so passes too.
-bool may_be_genuine(const ledger::ValidatorSet& known, const ledger::Certificate& certificate);
+// voters that `known` never had may be of seals that changed them. It passes if it has a known
+// validator's signature that the witness's operator, if any, could not have made.
+bool may_be_genuine(const ledger::ValidatorSet& known, const ledger::Certificate& certificate,
+                    std::optional<ValidatorId> witness);
 
 // In these, `known` is the set that follows the act, or a later one.
 ledger::ValidatorIds witnesses_for(const ledger::ValidatorSet& known, const RecoveryAct& act);

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "ledger/sample.h"
 #include "validator/testing/recovering.h"
 #include "validator/testing/story.h"
 
@@ -36,6 +37,37 @@ TEST(AnActFromTooFewLogs, IsRefusedOnceALogWithAnotherRequestHasReturned) {
   }
   ASSERT_TRUE(story.settle());
   EXPECT_EQ(story.call(0, transaction).receipt, confirmed.receipt);
+}
+
+// No key that the act knows has signed the witness's newest certificate.
+TEST(AnActFromBeforeAChangeOfAllValidators, IsRefusedOnTheOldVotersLastCertificate) {
+  Story story(3);
+  Cluster& cluster = story.cluster;
+  story.loop.run_for(3s);
+  cluster.kill(0);
+  const RecoveryAct act = enacted(cluster, draft_at(cluster, 0, {}).value());
+  ASSERT_TRUE(story.settle());
+  ledger::ValidatorChange change{.remove = {"validator-0", "validator-1", "validator-2"}};
+  for (const ValidatorId id : {3, 4, 5}) {
+    const auto [info, secrets] = make_validator(id);
+    cluster.add_joiner(secrets);
+    change.add.push_back({info, info.name + ":1", info.name + ":2"});
+  }
+  ledger::Act order{{.sequence = 1, .steps = {script_of(change, {})}}};
+  for (const uint32_t bank : {0, 1}) {
+    order.endorsements.push_back(
+        endorse(cluster.ledger(), order.motion, ledger::sample::governor(bank)));
+  }
+  ASSERT_TRUE(is_committed(story.call(1, order)));
+  story.loop.run_for(1s);
+  for (const ValidatorId id : {3, 4, 5}) cluster.start(id);
+  story.loop.run_for(10s);
+  ASSERT_TRUE(story.fill_seals(3, 20));
+
+  const ledger::SharedSet known =
+      check_enacted(cluster.genesis().charter, act, proof::MockVerifier(proof::CpuCost{})).value();
+  const Testimony shown{testimony_of(cluster.disk(3), cluster.ledger(), 0).value().certificates};
+  EXPECT_FALSE(check_not_stale(*known, act, {{1, shown}}));
 }
 
 TEST(AWitnessThatAnswersWithNoTestimony, HoldsUpAnActOnlyUntilItTakesEffect) {

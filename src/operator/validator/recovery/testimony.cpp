@@ -52,6 +52,17 @@ bool Testimony::passes_through(order::Point point) const {
                            entries[point.index - base.index - 1].term == point.term);
 }
 
+std::span<const order::Entry> Testimony::entries_from(order::Index index) const {
+  const order::Index skipped = index > base.index ? index - base.index - 1 : 0;
+  return std::span(entries).subspan(std::min<size_t>(skipped, entries.size()));
+}
+
+bool has_requests(const order::Entry& entry) {
+  const auto* command = std::get_if<order::Command>(&entry.payload);
+  return command != nullptr &&
+         !bodies_of(decode_command(command->bytes).value_or(Command{})).empty();
+}
+
 net::HttpRequest testimony_request(const ledger::ValidatorSet& set, const crypto::Signer& drafter,
                                    ledger::ValidatorId witness, order::Index sealed) {
   const Summons summons{drafter.key(), sealed, drafter.sign(hash_of_summons(set, witness))};
@@ -92,6 +103,7 @@ Result<Testimony> testimony_of(store::FileSystem& disk, const ledger::LedgerId& 
     }
   }
   if (const auto newest = (*certificates)->newest()) testimony.certificates.push_back(*newest);
+  std::ranges::copy((*certificates)->handovers(), std::back_inserter(testimony.certificates));
   if (const auto rivals =
           store::read_whole(disk, store::kRivalsName).and_then(ledger::decode_rivals)) {
     testimony.certificates.push_back(rivals->other.certificate);

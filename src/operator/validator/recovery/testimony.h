@@ -24,8 +24,11 @@ struct Testimony {
   order::Point last() const;
   // Whether the log has that entry, or starts just after it.
   bool passes_through(order::Point point) const;
+  std::span<const order::Entry> entries_from(order::Index index) const;
 };
 using Testimonies = std::map<ledger::ValidatorId, Testimony>;
+
+bool has_requests(const order::Entry& entry);
 
 net::HttpRequest testimony_request(const ledger::ValidatorSet& set, const crypto::Signer& drafter,
                                    ledger::ValidatorId witness, order::Index sealed);
