@@ -111,6 +111,8 @@ class DisastersTest(unittest.TestCase):
         eventually(lambda: "2 of 6 validators answer" in self.status_at(first), "the two")
         site.enact_a_recovery(first)
         site.install_the_act([first])
+        eventually(lambda: "the banks have begun epoch 1"
+                   in second.run("journalctl -u pledger-validator"), "the first to start")
         self.start([holder])
         eventually(lambda: "the banks have begun epoch 1"
                    in holder.run("journalctl -u pledger-validator"), "the halt")
