@@ -600,6 +600,23 @@ paths:
                     type: array
                     items: {required: [due, time], properties: {due: {$ref: "#/components/schemas/Date"}, time: *time}}
         default: *error
+  /v1/unpaid-charges:
+    get:
+      operationId: listUnpaidCharges
+      x-role: view
+      summary: The first few loans whose principal is repaid, but that still owe interest or a fee.
+      parameters: [*side, *line-member]
+      responses:
+        "200":
+          description: They are as they stand now. `/v1/loans` has them all among the `repaid`.
+          content:
+            application/json:
+              schema:
+                required: [loans, more]
+                properties:
+                  loans: {type: array, items: {$ref: "#/components/schemas/Loan"}}
+                  more: {type: boolean}
+        default: *error
   /v1/ageing:
     get:
       operationId: showAgeing
@@ -794,6 +811,8 @@ paths:
                         ref: {type: [string, "null"]}
                         amount: {$ref: "#/components/schemas/Amount"}
                         time: {type: string}
+                        details: {type: object, description: Any `interest` and `fees` that were wired beside the amount.}
+                        reversal: {enum: [pending, done]}
                       additionalProperties: false
         default: *error
   /v1/payments/{id}:
@@ -2786,7 +2805,7 @@ components:
         due: {$ref: "#/components/schemas/Date", description: If it has one. Accepting the payment agrees to it.}
         reason: {enum: *objections, description: "Why it goes back, unless a clerk simply returned it."}
         decided_at: *text-or-null
-        decided_by: {type: [string, "null"], description: "At the bank, the clerk who accepted or returned it, if known."}
+        decided_by: {type: [string, "null"], description: "At the bank, the clerk who accepted, returned or cancelled it, if known."}
         clerk_in_doubt: {type: boolean, description: "The clerk of its acceptance was removed or is unknown, so nobody is told to wire it."}
         answer:
           description: The bank's own acceptance or return, while that is pending or awaits approval.

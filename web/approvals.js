@@ -1,6 +1,6 @@
 // Requests that wait for a second clerk.
-import { get, keepFresh, sendDecision, unlessCatchingUp } from "./api.js";
-import { answersPayment, column, contentOf, describe, hasAmount, refOf } from "./columns.js";
+import { get, keepFresh, sendDecision } from "./api.js";
+import { column, contentOf, describe, hasAmount, particulars, refOf, wholeSum } from "./columns.js";
 import { consentsCard } from "./consents.js";
 import { ask } from "./dialog.js";
 import {
@@ -21,6 +21,7 @@ import { count, money, totalOf } from "./format.js";
 import { outcomesCard } from "./outcomes.js";
 import { asWhole } from "./pairs.js";
 import { selection } from "./selection.js";
+import { addSubjects } from "./subjects.js";
 
 const pageSize = 200;
 const maxAtOnce = 1000;
@@ -41,7 +42,8 @@ export function policyText({ approval_above: above }) {
 
 // Each operation is added up apart, since draws plus repayments mean nothing.
 function summarise(requests) {
-  const worth = (same) => (hasAmount(same[0]) ? ` for ${totalOf(same)}` : "");
+  const sums = (same) => same.map((request) => ({ amount: wholeSum(request) }));
+  const worth = (same) => (hasAmount(same[0]) ? ` for ${totalOf(sums(same))}` : "");
   const [first] = requests;
   if (requests.length === 1) return `${describe(first)} ${refOf(first)}${worth(requests)}`;
   const sumOf = (operation) => {
@@ -64,22 +66,6 @@ const clerkColumn = {
     request.payment?.clerk_in_doubt && h("div", { class: "notice" }, doubt),
   ],
 };
-
-// A bank's answer names its payment only by an id, and the approver needs the payer's reference.
-// While the ledger is out of reach the id may have to do.
-async function addPayments(requests, known) {
-  let isCurrent = true;
-  for (const request of requests.filter(answersPayment)) {
-    const id = request.ref;
-    const key = `${id} ${request.entered_at}`;
-    if (!known.has(key) && isCurrent) {
-      const payment = await unlessCatchingUp(get(`/v1/payments/${id}`));
-      if (payment) known.set(key, { id, ref: payment.ref, clerk_in_doubt: payment.clerk_in_doubt });
-      else isCurrent = false;
-    }
-    request.payment = known.get(key);
-  }
-}
 
 // A row that a colleague had entered first is that colleague's request, and is decided apart.
 function waitingIn(upload) {
@@ -165,7 +151,12 @@ export function approvalsScreen(session, signal) {
     files.refresh();
   };
   const decide = (verb, requests) =>
-    ask(`${verb}: ${summarise(requests)}?`, verb, () => send(verb, requests));
+    ask(
+      `${verb}: ${summarise(requests)}?`,
+      verb,
+      () => send(verb, requests),
+      requests.length === 1 && particulars(requests[0]),
+    );
   const action = (request) => (verb) =>
     button(verb, () => decide(verb, [request]), {
       class: verb === "Approve" && "primary",
@@ -231,10 +222,10 @@ export function approvalsScreen(session, signal) {
     return readPage();
   };
   const files = filesCard(signal, verbsFor, decide);
-  const payments = new Map();
+  const subjects = new Map();
   const refresh = keepFresh(signal, async () => {
     const waiting = await readPage();
-    await addPayments(waiting.requests, payments);
+    await addSubjects(waiting.requests, subjects);
     list.update({ policy: await get("/v1/policy"), ...waiting });
   });
   keepFresh(signal, outcomes.follow);

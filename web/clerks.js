@@ -98,7 +98,8 @@ function staffCard(signal) {
         passwordForm(clerk, (done) => show(panel, done)),
       ),
     ),
-    button("New API token", () => newToken(clerk)),
+    // The second click of a double click would end the token that the first one made.
+    button("New API token", ({ detail: clicks }) => clicks < 2 && newToken(clerk)),
     clerk.has_token &&
       button("Revoke token", () => revokeToken(clerk), {
         "aria-label": `Revoke the token of ${clerk.name}`,

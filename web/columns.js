@@ -1,6 +1,6 @@
 // The words, columns and figures that screens share.
 import { h } from "./dom.js";
-import { capitalise, money, when } from "./format.js";
+import { capitalise, hasPassed, money, sumOf, when } from "./format.js";
 import { standingOf } from "./standing.js";
 
 // What comes before the counterparty's name: in the party's own request, and in one that it received.
@@ -34,9 +34,22 @@ export function describe(request) {
   return `${request.received ? received : own} ${request.counterparty}`;
 }
 
-export function particulars({ details }) {
+// A payback's amount is only its principal, and a clerk knows it by all that was wired.
+export function wholeSum({ amount, details }) {
+  const charges = [details?.interest, details?.fees].filter((charge) => charge);
+  return charges.length === 0 ? amount : sumOf([amount, ...charges]);
+}
+
+export function particulars(request) {
+  const { amount, details, subject } = request;
   const each = ([name, value]) => `${capitalise(name)}: ${value ?? "none"}`;
-  return details && h("div", { class: "detail" }, Object.entries(details).map(each).join(", "));
+  const all = { ...details, ...(amount && wholeSum(request) !== amount && { principal: amount }) };
+  const isLate = details?.due && hasPassed(details.due, request.entered_at ?? request.time);
+  return [
+    details && h("div", { class: "detail" }, Object.entries(all).map(each).join(", ")),
+    isLate && h("div", { class: "notice" }, "Its due date had already passed."),
+    subject && h("div", { class: "detail" }, subject),
+  ];
 }
 
 export function status(request) {
@@ -72,7 +85,7 @@ export const column = {
     cell: (row) => [describe(row), particulars(row)],
   },
   ref: { title: "Reference", class: "ref", cell: reference },
-  amount: moneyColumn("Amount", (row) => hasAmount(row) && row.amount),
+  amount: moneyColumn("Amount", (row) => hasAmount(row) && wholeSum(row)),
   status: { title: "Status", cell: status },
   clerk: { title: "Entered by", cell: clerks },
 };

@@ -1,7 +1,7 @@
 // What a clerk entered on this page, each followed to its final answer. A list outlasts changes
 // of screen, and rests while its clerk is signed out.
 import { isSignedInAs, pause, withQuery } from "./api.js";
-import { column, describe, hasAmount, particulars, status } from "./columns.js";
+import { column, describe, hasAmount, particulars, status, wholeSum } from "./columns.js";
 import { deliver, readAgain } from "./delivery.js";
 import { ask } from "./dialog.js";
 import { button, h, show } from "./dom.js";
@@ -32,14 +32,14 @@ function paymentLink({ payment, ref }) {
 }
 
 function explainConflict(holder) {
-  const what = `${describe(holder)} ${money(holder.amount)}`;
+  const what = `${describe(holder)} ${money(wholeSum(holder))}`;
   return canBeRetried(holder)
     ? `Under this reference, ${what} was ${holder.undone ? "undone" : holder.status} earlier.`
     : `This reference is taken: ${what}.`;
 }
 
 function draw(line, request, remark, action) {
-  const amount = parseAmount(request.details?.wired ?? request.amount);
+  const amount = parseAmount(request.details?.wired ?? wholeSum(request));
   const ref = column.ref.cell({ ref: request.ref });
   const needsALook = hasFailed(request) || request.repeat;
   line.classList.toggle("failed", hasFailed(request));

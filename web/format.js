@@ -9,9 +9,13 @@ export function cents(amount) {
   return BigInt(amount.replace(".", ""));
 }
 
+export function sumOf(amounts) {
+  const sum = amounts.reduce((before, amount) => before + cents(amount), 0n);
+  return `${sum / 100n}.${String(sum % 100n).padStart(2, "0")}`;
+}
+
 export function totalOf(requests) {
-  const sum = requests.reduce((before, { amount }) => before + cents(amount), 0n);
-  return money(`${sum / 100n}.${String(sum % 100n).padStart(2, "0")}`);
+  return money(sumOf(requests.map(({ amount }) => amount)));
 }
 
 const amountShape = /^(\d*|[1-9]\d{0,2}(?:(?:,\d{3})+|(?: \d{3})+|(?:['’]\d{3})+))(?:\.(\d\d?)?)?$/;
@@ -63,6 +67,15 @@ export function sentence(message) {
 
 export function capitalise(word) {
   return word.charAt(0).toUpperCase() + word.slice(1).replace(/[_-]/g, " ");
+}
+
+// A mistyped year would make a loan overdue from its first day.
+export function hasPassed(day, time = Date.now()) {
+  return new Date(`${day}T24:00-12:00`) < new Date(time);
+}
+
+export function dueWords(due, time) {
+  return `Due ${due}${hasPassed(due, time) ? ", which has already passed" : ""}`;
 }
 
 export function ifPast(time) {

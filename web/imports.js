@@ -8,6 +8,7 @@ import { retryButton, statusColumn } from "./retry.js";
 
 const uploadsAtOnce = 20;
 const setbacksAtOnce = 200;
+const mostRowsPolled = 5000;
 // Each count of an upload, with its badge's class and words.
 const counts = [
   ["committed", "committed", "committed"],
@@ -100,6 +101,12 @@ async function readUploads(pages) {
   return uploads;
 }
 
+// A row stays in conflict once another try of its reference has committed, and then has no retry.
+async function addMayCorrect(upload) {
+  const { rows } = await get(`/v1/imports/${upload.id}/setbacks`, { limit: setbacksAtOnce });
+  upload.has_corrected = rows.length === setbacksAtOnce || rows.some((row) => row.may_try_again);
+}
+
 export function importsCard(signal) {
   const problem = problemBox();
   const setbacks = setbacksPanel(problem);
@@ -117,7 +124,10 @@ export function importsCard(signal) {
     return [
       setbacksIn(upload) > 0 && link("See why", () => setbacks.open(upload)),
       Object.entries(retries).map(
-        ([kind, name]) => upload[name] > 0 && link(`Retry ${kind} rows`, () => retry(upload, kind)),
+        ([kind, name]) =>
+          upload[name] > 0 &&
+          (kind !== "corrected" || upload.has_corrected !== false) &&
+          link(`Retry ${kind} rows`, () => retry(upload, kind)),
       ),
       link("Download result", () =>
         problem.attempt(() => download(`/v1/imports/${upload.id}/result`)),
@@ -145,6 +155,8 @@ export function importsCard(signal) {
   );
   const refresh = keepFresh(signal, async () => {
     const uploads = await readUploads(pages);
+    const short = uploads.filter(({ conflicts, rows }) => conflicts > 0 && rows <= mostRowsPolled);
+    for (const upload of short) await addMayCorrect(upload);
     list.update({ uploads, hasMore: uploads.length === pages * uploadsAtOnce });
     await setbacks.follow(uploads);
   });

@@ -1,5 +1,5 @@
 // A party's lines: those that a bank lends, and those that the party has at banks.
-import { download, keepFresh, withQuery } from "./api.js";
+import { download, get, keepFresh, withQuery } from "./api.js";
 import { describe, figures, hasAmount, moneyColumn, tile } from "./columns.js";
 import { ask } from "./dialog.js";
 import {
@@ -20,6 +20,7 @@ import { enteredBy } from "./entered.js";
 import { filterForm, reportReader } from "./filters.js";
 import { capitalise, count, ifPast, money, periodOf, requireAmount } from "./format.js";
 import { askForTerms } from "./loan_dialogs.js";
+import { drawReach } from "./overview.js";
 
 const pageSize = 50;
 const lentAmounts = [
@@ -205,12 +206,12 @@ export function linesScreen(session, signal) {
     ...actionColumn((line) => (line.stopped ? [] : ["draw-and-pay"])),
   ];
   const borrowed = live(
-    (lines) =>
+    ({ borrowed: lines = [], error }) =>
       (!isBank || lines.length > 0) &&
-      card("Borrowed", table(borrowedColumns(lines), lines, "No bank has granted a line.")),
+      card("Borrowed", table(borrowedColumns(lines), lines, error ?? "No bank has granted a line.")),
     { id: "borrowed" },
   );
-  const totals = live(drawTotals);
+  const totals = live((sums) => sums && drawTotals(sums));
   const save = () =>
     problem.attempt(() =>
       download(withQuery("/v1/lines", { until: lent.query().until, format: "csv" })),
@@ -220,12 +221,14 @@ export function linesScreen(session, signal) {
   const refresh = keepFresh(signal, async () => {
     const book = await readLines(lent.query);
     lent.update(book);
-    if (book.error) return;
-    totals.update(book.totals);
-    borrowed.update(book.borrowed);
+    totals.update(book.totals ?? null);
+    borrowed.update({ borrowed: book.borrowed, error: book.error });
   });
+  const reach = live(drawReach, { role: "status" });
+  keepFresh(signal, async () => reach.update((await get("/v1/balances")).ledger_reachable));
   entered.onAnswer = refresh;
   return [
+    reach.element,
     isBank && totals.element,
     h("section", { class: "card answers" }, entered.element),
     lent.element,

@@ -17,7 +17,7 @@ import {
   table,
 } from "./dom.js";
 import { enteredBy } from "./entered.js";
-import { filterForm, memberField, reportReader } from "./filters.js";
+import { filterForm, getUnlessMistyped, memberField, reportReader } from "./filters.js";
 import { capitalise, count, ifPast, money, periodOf, when } from "./format.js";
 import { askForExtension, askForPayback, undoButton } from "./loan_dialogs.js";
 
@@ -25,7 +25,11 @@ const pageSize = 50;
 const shownLines = 10;
 const amountColumn = (name) => moneyColumn(capitalise(name), (row) => row[name]);
 
-function standing({ status, days_overdue: days }) {
+function standing({ status, days_overdue: days, owed }) {
+  if (status === "repaid" && owed !== "0.00") {
+    const badge = h("span", { class: "badge awaiting" }, "Owes charges");
+    return [badge, h("span", { class: "detail" }, `of ${money(owed)}`)];
+  }
   const kind = { open: "awaiting", repaid: "accepted" }[status] ?? status;
   return [
     h("span", { class: `badge ${kind}` }, capitalise(status)),
@@ -108,7 +112,7 @@ function filterFields({ party }) {
   const choices = (...names) => names.map((name) => [name, capitalise(name)]);
   const isBank = party?.role === "bank";
   return [
-    field("Whole reference", input("ref", { type: "search" })),
+    field("Whole reference, or id", input("ref", { type: "search" })),
     memberField(isBank ? "Member" : "Bank", "member", party),
     field("Status", select("status", choices("open", "overdue", "repaid", "cancelled", "any"))),
     field("Overdue by", select("age", [["", "Any"], ...ages])),
@@ -143,24 +147,38 @@ export function loansScreen(session, signal) {
   const charts = live((ageing) => ageing.totals && drawCharts(ageing), { class: "stack", id: "charts" });
   const lines = live((ageing) => ageing.totals && drawLines(ageing), { id: "ageing" });
   const list = live(
-    ({ loans = [], next_after: next, mayCorrect, error, isFirst }) => [
+    ({ loans = [], next_after: next, mayCorrect, error, isFirst, unpaid }) => [
       table(loanColumns(mayCorrect, problem), loans, error ?? "No loan matches."),
       !isFirst && button("First", () => turnTo()),
       next && button("Next", () => turnTo(next)),
+      unpaid?.loans?.length > 0 && [
+        h("h3", {}, "Repaid but for interest or fees"),
+        table(loanColumns(mayCorrect, problem), unpaid.loans),
+        unpaid.more && hint("There are more. Choose a member, or the status Repaid."),
+      ],
     ],
     { id: "loans" },
   );
-  const [readAgeing, readLoans] = ["/v1/ageing", "/v1/loans"].map(reportReader);
+  const reports = ["/v1/ageing", "/v1/loans", "/v1/unpaid-charges"];
+  const [readAgeing, readLoans, readUnpaid] = reports.map(reportReader);
   let mustShowList = location.hash.includes("?");
   const refresh = keepFresh(signal, async () => {
-    const { side, member, day } = filters.values();
-    const [ageing, page] = await Promise.all([
+    const { side, member, day, status, ...narrower } = filters.values();
+    const isAllOpen = status === "open" && !day && !Object.values(narrower).some((value) => value);
+    const readPage = (ref) => readLoans(() => ({ ...queries().listed, ref, limit: pageSize, after }));
+    let [ageing, page, unpaid] = await Promise.all([
       readAgeing(() => ({ ...queries().whole, limit: shownLines })),
-      readLoans(() => ({ ...queries().listed, limit: pageSize, after })),
+      readPage(narrower.ref),
+      isAllOpen && readUnpaid(() => ({ side, member })),
     ]);
+    if (page.loans?.length === 0 && /^P\d+-\d+$/.test(narrower.ref)) {
+      const { ref } = await getUnlessMistyped(`/v1/loans/${narrower.ref}`);
+      const alike = ref ? await readPage(ref) : page;
+      page = { ...alike, loans: alike.loans?.filter(({ id }) => id === narrower.ref) };
+    }
     for (const part of [charts, lines]) part.update({ ...ageing, kept: { side, member, day } });
     const mayCorrect = side === "lent" && !day && session.roles.includes("enter");
-    list.update({ ...page, mayCorrect, isFirst: !after });
+    list.update({ ...page, mayCorrect, isFirst: !after, unpaid });
     if (mustShowList) filters.element.scrollIntoView({ block: "center" });
     mustShowList = false;
   });

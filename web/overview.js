@@ -38,7 +38,7 @@ function drawLatest(requests) {
   return table([time, operation, ref, amount, statusColumn, clerk], requests, "Nothing yet.");
 }
 
-function drawReach(isReachable) {
+export function drawReach(isReachable) {
   return (
     isReachable === false &&
     h(

@@ -19,7 +19,7 @@ import {
   valuesIn,
 } from "./dom.js";
 import { anyOf, filterForm, getUnlessMistyped, memberField } from "./filters.js";
-import { capitalise, count, money, totalOf, when } from "./format.js";
+import { capitalise, count, dueWords, hasPassed, money, totalOf, when } from "./format.js";
 import { undoButton } from "./loan_dialogs.js";
 import { outcomesCard } from "./outcomes.js";
 import { pagedList } from "./pages.js";
@@ -55,7 +55,7 @@ function standing(payment) {
     answer &&
     `${answer.operation === "accept" ? "Acceptance" : "Return"} ${answer.status.replace("_", " ")}`;
   const by = answer?.entered_by ?? clerk;
-  const due = payment.due && `Due ${payment.due}`;
+  const due = payment.due && dueWords(payment.due, payment.time);
   const remarks = [due, reasons[reason], underWay, by && `by ${by}`, decided && when(decided)];
   return [
     h("span", { class: `badge ${status}` }, capitalise(status)),
@@ -147,7 +147,10 @@ export function paymentsScreen(session, signal) {
         const warning = decision === "accept" && payments.some(isFromBank) && hint(betweenBanks);
         const day = decision === "accept" && dayField("Day of the wire, if not today", "value_date");
         const act = () => send(decision, payments, day && valuesIn(day));
-        ask(question, verb, act, hint(effects[decision]), warning, day);
+        const late = payments.filter(({ due }) => day && due && hasPassed(due)).length;
+        const overdue =
+          late > 0 && h("p", { class: "notice" }, `${count(late, "loan")} would be overdue at once.`);
+        ask(question, verb, act, hint(effects[decision]), warning, overdue, day);
       };
       return button(`${verb} ${which}`.trim(), onclick, { "aria-label": `${verb} ${name}` });
     });

@@ -77,7 +77,8 @@ function drawNovelty({ entered_before: before, conflicts, new: fresh }) {
     { class: "notice" },
     `${count(before)} entered before, ${count(fresh)} new`,
     conflicts > 0 && `, ${count(conflicts)} in conflict with an earlier entry`,
-    ". The totals are those of the new rows, and only they are entered.",
+    ". The totals are those of the new rows, and only they are entered. ",
+    "The expected figures are those of the whole file.",
   );
 }
 

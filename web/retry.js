@@ -18,14 +18,13 @@ import { canBeRetried } from "./standing.js";
 // The frame replaces it with one that enters the order and shows its answer.
 export const retryHooks = { enter(_order) {} };
 
-// A wire that came to nothing is on the ledger as one dated sum, so the clerk says which it was.
 function paybackFields({ wired, interest, fees, value_date: day, loan }) {
   if (!(wired || interest || fees || day)) return undefined;
   const meaning = select("meaning", [
     ["wired", "The whole wire, which the wallet splits"],
     ["principal", "Principal, beside the interest and fees"],
   ]);
-  meaning.value = interest || fees ? "principal" : "wired";
+  meaning.value = wired ? "wired" : "principal";
   const charge = (label, name, value) => field(label, input(name, { inputmode: "decimal", value }));
   const charges = [charge("Interest", "interest", interest), charge("Fees", "fees", fees)];
   const always = [field("The amount is", meaning), dayField("Value date", "value_date", day)];

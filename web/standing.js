@@ -40,6 +40,7 @@ export function hasFailed(request) {
 // Another copy's entries name no clerk, but the references of these requests give them away.
 function wasUnasked({ entered_by: clerk, operation, ref }) {
   if (clerk === "(wallet)" || ["refund", "return-release"].includes(operation)) return true;
+  if (/^(INTEREST|FEE) CREDIT P\d+-\d+ #/.test(ref)) return true;
   return operation === "repay" && /^PAYBACK P\d+-\d+$/.test(ref);
 }
 
@@ -65,7 +66,7 @@ function detailOf({ operation, undone, reason, receipt, payment, tried_again: wa
   if (operation === "draw-and-pay" && reason?.code === "no_room") {
     return (
       "The amount is more than the unused limit, or than the bank's line would take. " +
-      "A line takes nothing beyond its tenor or its expiry."
+      "A line takes nothing beyond its tenor or its expiry, or while it is stopped."
     );
   }
   const setback = undone?.message ?? reason?.message;

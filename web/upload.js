@@ -16,7 +16,11 @@ export function uploadScreen(session, signal) {
   const imports = importsCard(signal);
   const result = h("div", { id: "preview", "aria-live": "polite" });
   const problem = problemBox();
-  const settings = readingSettings(() => preview());
+  const settings = readingSettings(({ target }) => {
+    // An empty setting would leave the remembered one in force.
+    if (file && target.name === "operation" && !target.value) file.answers = { profile: "new" };
+    preview();
+  });
   // The figures are checked only once the questions are answered.
   const figures = expectedFigures(() => result.querySelector("#questions") || preview(file?.agreed));
   const sending = new Set();
@@ -30,6 +34,8 @@ export function uploadScreen(session, signal) {
         if (isOutdated(error.details) && file?.content === content) show(result, previewAgain());
         throw error;
       });
+      imports.refresh();
+      if (file?.content !== content) return; // The next file has been chosen meanwhile.
       file = undefined;
       figures.element.reset();
       const wiring = upload.acceptances ? " Your own result says which rows you wire." : "";
@@ -37,7 +43,6 @@ export function uploadScreen(session, signal) {
         ? ["notice", `was entered before, by ${upload.entered_by}, and counts once.${wiring}`]
         : ["said", "is entered, and its outcome is below. You may leave this page."];
       show(result, h("p", { class: kind }, `${query.name} ${words}`));
-      imports.refresh();
     });
   // The second click of a double click would be a repeat of the first.
   const enter = async (query, content) => {
@@ -91,6 +96,10 @@ export function uploadScreen(session, signal) {
     return [
       drawReadError(details, () => preview({ ...agreed, bad_rows: "leave_out" })),
       isOutdated(details) && previewAgain(),
+      details.code === "no_rows" && [
+        hint("Answers that were saved for these headings may have skipped its rows."),
+        button("Change the saved answers", askAgain),
+      ],
     ];
   };
   const preview = async (agreed = {}) => {

@@ -1,11 +1,11 @@
 # BOOK-11: a wire that came to nothing reads as a payback of principal
 
-**Open. Found by** the tester of the clients and their record, before release 0.6.
+**Found by** the tester of the clients and their record, before release 0.6.
 
 **How it showed.** A wire of 4,000.00 was rejected. Its answer then had that amount, a value date that nobody gave, and no `details.wired`. Sending that content with `try_again` booked 4,000.00 of principal, in place of 3,800.00 with 200.00 of fee and interest. The changelog tells programs to expect `details.wired` on a wire that has not committed.
 
 **Cause.** `Completing::request_of` puts a failed wire on the ledger through `as_one_sum`, and `Book::decide` copies those details over the ones that were entered.
 
-**Fix to try.** Keep the entered details of a failed wire, and mark it on the ledger so that the seed restores them.
+**Fix.** The ledger has a failed wire as its clerk entered it, with the sign that it passes over credits in place of `wired`. Only wires have that sign, so every copy reads it back as the wire. Receipts and statements show the ledger's form. It costs at most two bytes.
 
-**Test.** `bug_BOOK_11_*` in `tests/bugs`, which is expected to fail.
+**Test.** `bug_BOOK_11_*` and `Wires.OneThatCameToNothingStaysAWireAtEveryCopy`.

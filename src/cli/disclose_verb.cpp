@@ -86,8 +86,15 @@ Result<> check_statement(const Caller& caller, const DiscloseOptions& options) {
   const auto remade =
       fetch_statement(caller, options.viewing_key, given->head["seal"].get<uint64_t>());
   PLEDGER_TRY(remade);
-  PLEDGER_TRY(disclosure::compare_statements(*given, *remade));
-  return print_summary(caller, summary_of(*remade), "The statement is true, and has");
+  const auto match = disclosure::compare_statements(*given, *remade);
+  PLEDGER_TRY(match);
+  if (*match == disclosure::Match::whole)
+    return print_summary(caller, summary_of(*remade), "The statement is true, and has");
+  auto summary = summary_of(*remade);
+  summary["lacks_details"] = true;
+  return print_summary(caller, summary,
+                       "The statement is true, but lacks the rates, charges and dates of what the "
+                       "member received, as those before release 0.6 do. It has");
 }
 
 // What follows an entry's reference. The ledger has no amount for an acceptance or a return, whose

@@ -81,6 +81,7 @@ class ApiTest(unittest.TestCase):
             bank(answer, {"ids": [payment]}, wait=60)
         self.assertEqual(bank("showPayment", id=payment)["status"], "returned")
         self.assertEqual(bank("listLines")["totals"]["paid_out"], "5.00")
+        bank("listUnpaidCharges")
         loan = bank("showLoan", id=bank("listLoans")["loans"][0]["id"])
         bank("showLineStatement", member=loan["member"])
 

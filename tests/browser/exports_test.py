@@ -144,6 +144,17 @@ class ExportsTest(ClerkCase):
         page.expect("Enter 2 requests", "#preview")
         self.assertEqual(self.balances()["drawn"], "13.00")
 
+    def test_a_saved_answer_that_skips_every_row_can_be_changed(self) -> None:
+        self.start_as("exporter-0008")
+        top = "Ref,Type,Amount,Status\n"
+        old = self.write("old.csv", top + "G,draw,1,Open\nH,draw,2,Held\n")
+        self.command("import", old, *self.confirmation(old), "--answers", "1=enter,2=skip")
+        self.page.go("Upload")
+        self.page.choose_file(self.write("new.csv", top + "J,draw,3,Held\n"))
+        self.page.expect("saved for these headings", "#preview")
+        self.page.click("Change the saved answers")
+        self.page.expect("Held", "#questions")
+
     def test_answers_outlast_a_figure_or_a_setting_that_is_typed_after_them(self) -> None:
         page = self.page
         self.start_as("exporter-0008")

@@ -51,7 +51,7 @@ class LoansPageTest(ClerkCase):
         self.page.click("Pay back <B>INV-1")
         self.page.fill("dialog", ref="W-1", wired="4,054.17")
         self.agree_to("10,054.17")
-        self.expect_answer(r"Interest: 54.17.*\$4,000.00.*Committed")
+        self.expect_answer(r"Interest: 54.17.*Principal: 4000.00.*\$4,054.17.*Committed")
         self.page.expect(r"<B>INV-1[^<]*\$10,000.00\s+\$6,000.00\s+\$54.17", "#loans")
         self.page.click("Details <B>INV-1")
         self.page.expect(r"W-1\s+\$4,000.00\s+\$54.17", "dialog")
@@ -70,7 +70,7 @@ class LoansPageTest(ClerkCase):
         self.page.click("Try again W-SLIP")
         self.page.fill("dialog", amount="300.00")
         self.agree_to("The whole wire")
-        self.expect_answer(r"Fees: 10.00.*\$290.00.*Committed")
+        self.expect_answer(r"Fees: 10.00.*Principal: 290.00.*\$300.00.*Committed")
 
     def test_charts_lead_to_their_loans(self) -> None:
         line = Line(self.cluster, 2)

@@ -3,7 +3,6 @@
 import unittest
 
 from bug_case import main, staged
-from known_bug import known_bug
 from stage import FIRM, Stage, need
 
 
@@ -35,8 +34,7 @@ class Bugs(unittest.TestCase):
         key, file = stage.new_path(), stage.new_path()
         firm.command("disclose", "key", "--out", key)
         bank.command("disclose", "statement", "--viewing-key", key, "--out", file)
-        with known_bug("BOOK-9"):
-            self.assertEqual([each for each in values if f'"{each}"' in file.read_text()], values)
+        self.assertEqual([each for each in values if f'"{each}"' in file.read_text()], values)
 
 
 if __name__ == "__main__":

@@ -35,8 +35,7 @@ class Bugs(unittest.TestCase):
         page = sign_in_at_the_bank(stage)
         page.go("Payments")
         page.expect("acceptance was cancelled", "#payments")
-        with known_bug("PAGE-3"):
-            self.assertIn("ruth", page.text("#payments"))
+        self.assertIn("ruth", page.text("#payments"))
 
     @staged(exporters=0)
     def test_PAGE_4_a_firm_can_read_its_fingerprint_for_the_banks(self, stage: Stage) -> None:
@@ -69,8 +68,22 @@ class Bugs(unittest.TestCase):
         page = sign_in_at_the_bank(stage)
         page.go("Loans")
         page.expect("OTHER", "#loans")
+        self.assertIn("OWES-FEE", page.text("#loans"))
+
+    @staged()
+    def test_PAGE_5_a_removed_clerks_waiting_draw_is_flagged(self, stage: Stage) -> None:
+        stage.start_all()
+        bank = stage.bank
+        ruth = bank.hire("ruth", "enter")
+        bank.hire("ana", "approve")
+        bank("setPolicy", {"approval_above": "100"})
+        ruth("enterRequest", {"operation": "draw", "ref": "ORPHAN", "amount": "200"})
+        bank("removeClerk", name="ruth")
+        page = sign_in_at_the_bank(stage)
+        page.go("Approvals")
+        page.expect("ORPHAN", "#approvals")
         with known_bug("PAGE-5"):
-            self.assertIn("OWES-FEE", page.text("#loans"))
+            self.assertIn("was removed", page.text("#approvals"))
 
 
 if __name__ == "__main__":

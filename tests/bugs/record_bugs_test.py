@@ -143,8 +143,7 @@ class Bugs(unittest.TestCase):
         lend(stage)
         answer = stage.bank.enter("pay", "WIRE-88", "", FIRM, wired="40000")
         self.assertEqual(answer["status"], "refused")
-        with known_bug("BOOK-11"):
-            self.assertEqual(answer["details"].get("wired"), "40000.00")
+        self.assertEqual(answer["details"].get("wired"), "40000.00")
 
     @staged()
     def test_BOOK_12_a_wire_conflicts_with_a_payback_of_principal(self, stage: Stage) -> None:
@@ -153,8 +152,7 @@ class Bugs(unittest.TestCase):
         status = call(stage.bank, "POST", "/v1/requests", {
             "operation": "pay", "ref": "WIRE-88", "counterparty": FIRM,
             "details": {"wired": "4000"}})[0]
-        with known_bug("BOOK-12"):
-            self.assertEqual(status, 409)
+        self.assertEqual(status, 409)
 
     @staged()
     def test_BOOK_13_a_late_payback_may_be_repeated_without_its_date(self, stage: Stage) -> None:
@@ -164,8 +162,7 @@ class Bugs(unittest.TestCase):
         bank.commit("pay", "WIRE-88", "100", FIRM, value_date=day(-5))
         status = call(bank, "POST", "/v1/requests", {
             "operation": "pay", "ref": "WIRE-88", "amount": "100", "counterparty": FIRM})[0]
-        with known_bug("BOOK-13"):
-            self.assertEqual(status, 200)
+        self.assertEqual(status, 200)
 
     @staged()
     def test_PAGE_6_trying_a_payback_again_keeps_it_principal(self, stage: Stage) -> None:
@@ -180,8 +177,7 @@ class Bugs(unittest.TestCase):
         page.click("Try again WIRE-88")
         page.agree()
         need(lambda: outcome(bank, "pay", "WIRE-88")["status"] == "committed", "the second try")
-        with known_bug("PAGE-6"):
-            self.assertEqual(outcome(bank, "pay", "WIRE-88")["amount"], "12000.00")
+        self.assertEqual(outcome(bank, "pay", "WIRE-88")["amount"], "12000.00")
 
 
 if __name__ == "__main__":

@@ -62,7 +62,9 @@ void audit_payback(const History& history, const json& entry, LineModel& line, C
   Payback plain = by_its_day;
   plain.goes_by_its_day = false;
   plain.loan = details.value("loan", "");
-  const bool is_plain = paid_after(plain) == paid;
+  const bool is_plain =
+      (!asked.is_wire || plain.day || plain.parts.sum() > plain.parts.principal) &&
+      paid_after(plain) == paid;
   line.book(is_plain ? plain : by_its_day);
   if (!is_plain) ++counts["paybacks that no name can steer"];
 }

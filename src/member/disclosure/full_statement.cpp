@@ -17,6 +17,7 @@ Json transfer_json(const wallet::Transfer& transfer, const notes::Registry& regi
               {"amount", to_string(has_amount(operation) ? transfer.amount : notes::Amount{})},
               {"from", registry.members().at(transfer.from).name}};
   if (!transfer.ref.empty()) fields["ref"] = transfer.ref;
+  add_details(fields, transfer.details);
   return fields;
 }
 

@@ -21,11 +21,22 @@ std::vector<absl::string_view> lines_of(const FullStatement& statement) {
   return lines;
 }
 
+// Before release 0.6, an entry that the member had received had no details.
+std::string as_in_release_05(absl::string_view line) {
+  Json entry = Json::parse(line);
+  if (entry.contains("from")) entry.erase("details");
+  return entry.dump();
+}
+
 // Both were written by `add_entry`, so equal entries have equal text.
-Result<> compare_entries(const FullStatement& given_statement,
-                         const FullStatement& remade_statement) {
+Result<Match> compare_entries(const FullStatement& given_statement,
+                              const FullStatement& remade_statement) {
   const auto given = lines_of(given_statement);
   const auto remade = lines_of(remade_statement);
+  const auto is_old = [](absl::string_view own, absl::string_view whole) {
+    return own == as_in_release_05(whole);
+  };
+  if (given != remade && std::ranges::equal(given, remade, is_old)) return Match::lacks_details;
   for (size_t i = 0; i < remade.size(); ++i) {
     if (i >= given.size() || given[i] != remade[i]) {
       return differs(fmt::format("entry {} should be {}", i + 1, std::string(remade[i])));
@@ -33,7 +44,7 @@ Result<> compare_entries(const FullStatement& given_statement,
   }
   if (given.size() > remade.size())
     return differs(fmt::format("it should end after {} entries", remade.size()));
-  return {};
+  return Match::whole;
 }
 
 // Moves the objects in `entries`, which are at this depth, out of the tree and into `statement`.
@@ -88,16 +99,17 @@ Result<FullStatement> read_statement_answer(std::string_view text) {
   return with_head(std::move(statement), std::move(answer["statement"]));
 }
 
-Result<> compare_statements(const FullStatement& given, const FullStatement& remade) {
+Result<Match> compare_statements(const FullStatement& given, const FullStatement& remade) {
+  Result<Match> match = compare_entries(given, remade);
   for (const char* key : {"ledger", "member", "entries", "closing", "seal", "seal_hash", "time"}) {
     if (key == std::string_view("entries")) {
-      PLEDGER_TRY(compare_entries(given, remade));
+      PLEDGER_TRY(match);
     } else if (!given.head.contains(key) || given.head[key] != remade.head.at(key)) {
       return differs(fmt::format("\"{}\" should be {}", key, remade.head.at(key).dump()));
     }
   }
   if (given.head.size() != remade.head.size()) return differs("something was added to it");
-  return {};
+  return match;
 }
 
 }  // namespace pledger::disclosure

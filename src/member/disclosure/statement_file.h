@@ -30,7 +30,9 @@ struct FullStatement {
 Result<FullStatement> read_statement(std::string_view text);
 Result<FullStatement> read_statement_answer(std::string_view text);
 
+// A true statement from before release 0.6 lacks the details of all that its member received.
+enum class Match : uint8_t { whole, lacks_details };
 // Fails with `false_statement`, naming the first difference from the one that was made again.
-Result<> compare_statements(const FullStatement& given, const FullStatement& remade);
+Result<Match> compare_statements(const FullStatement& given, const FullStatement& remade);
 
 }  // namespace pledger::disclosure

@@ -47,6 +47,22 @@ TEST(FullStatement, AChangedOrSmuggledEntryIsFound) {
   EXPECT_FALSE(read_statement(smuggled.dump()));
 }
 
+TEST(FullStatement, MayLackTheDetailsOfAllThatWasReceivedButNotOfSome) {
+  const auto with_details_in = [](int entries) {
+    FullStatement statement{long_statement().head};
+    for (int number = 0; number < 2; ++number) {
+      Json entry{{"from", "alder"}};
+      if (number < entries) entry["details"] = {{"interest", "1.00"}};
+      statement.add_entry(entry);
+    }
+    return statement;
+  };
+  EXPECT_EQ(compare_statements(with_details_in(2), with_details_in(2)).value(), Match::whole);
+  EXPECT_EQ(compare_statements(with_details_in(0), with_details_in(2)).value(),
+            Match::lacks_details);
+  EXPECT_FALSE(compare_statements(with_details_in(1), with_details_in(2)));
+}
+
 TEST(FullStatement, PaddingBesideTheEntriesOrInOneIsRefused) {
   const std::string padding = absl::StrJoin(std::vector<std::string>(20'000, "[]"), ",");
   const std::string whole = text_of(long_statement());

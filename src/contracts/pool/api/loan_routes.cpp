@@ -220,6 +220,29 @@ Result<> show_loan(Context& context, const Call::Ptr& call) {
   });
 }
 
+Result<> list_unpaid_charges(Context& context, const Call::Ptr& call) {
+  static constexpr size_t kMostListed = 20;
+  return with_book(context, call, [&context, call](const pool::LineBook&) {
+    return at_moment(context, call, {}, [&context, call](const BookMoment&) -> Result<> {
+      Input in = query_of(*call);
+      const Result<Accounts> accounts = read_accounts(context, in);
+      const auto book = engine_of(context).lending().loans();
+      PLEDGER_TRY(accounts);
+      PLEDGER_TRY(book);
+      const auto turns = (*book)->owing_only_charges(accounts->keys(), kMostListed + 1);
+      PLEDGER_TRY(turns);
+      json loans = json::array();
+      for (const pool::LoanTurn& turn : *turns | std::views::take(kMostListed)) {
+        const Result<Loan> loan = loan_named(context, to_string(turn.id()));
+        PLEDGER_TRY(loan);
+        loans.push_back(whole_loan_json(engine_of(context), *loan));
+      }
+      call->reply(json{{"loans", loans}, {"more", turns->size() > kMostListed}});
+      return {};
+    });
+  });
+}
+
 Result<> show_loan_policy(Context& context, const Call::Ptr& call) {
   context.reply_when_durable(call,
                              {{"repay_unasked", engine_of(context).lending().repays_unasked()}});
@@ -249,6 +272,7 @@ Result<> set_loan_policy(Context& context, const Call::Ptr& call) {
 Routes loan_routes() {
   return {with_query({"GET", "/v1/loans", Role::view, list_loans}),
           {"GET", "/v1/loans/{id}", Role::view, show_loan},
+          with_query({"GET", "/v1/unpaid-charges", Role::view, list_unpaid_charges}),
           {"GET", "/v1/loan-policy", AnyClerk{}, show_loan_policy},
           {"PUT", "/v1/loan-policy", Role::administer, set_loan_policy}};
 }

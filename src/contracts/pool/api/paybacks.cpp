@@ -37,6 +37,11 @@ Result<std::optional<json>> payback_in(const Context& context, const PaybackQuer
             {"ref", ref.empty() ? json() : json(ref)},
             {"amount", to_string(own != nullptr ? own->request.amount : got->amount)},
             {"time", time_text(entry.unix_time_ms)}};
+  const pool::Details details =
+      pool::unpack_details(own != nullptr ? own->request.details : got->details).value();
+  if (details.interest != notes::Amount{})
+    view["details"]["interest"] = to_string(details.interest);
+  if (details.fees != notes::Amount{}) view["details"]["fees"] = to_string(details.fees);
   const auto& reversals = engine_of(context).book().reversals();
   for (const auto& [id, reversal] : std::ranges::subrange(
            reversals.lower_bound({entry.position}), reversals.lower_bound({entry.position + 1}))) {

@@ -18,7 +18,7 @@ json deciders_of(const Context& context, const std::vector<Payment>& payments) {
   for (const Payment& payment : payments) {
     if (!payment.is_received || payment.is_open()) continue;
     const std::string id = to_string(payment.place);
-    const auto answer = context.wallet.find(to_wallet(pool::Operation::accept), id);
+    const auto answer = context.wallet.find(decider_of(payment), id);
     if (answer && *answer && !(*answer)->clerk.empty()) clerks[id] = (*answer)->clerk;
   }
   return clerks;

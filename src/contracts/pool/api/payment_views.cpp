@@ -33,10 +33,11 @@ json payment_json(const Context& context, const Payment& payment) {
             {"decided_by", nullptr},
             {"clerk_in_doubt", false},
             {"answer", nullptr}};
+  if (payment.cancelled_ms) view["decided_at"] = time_text(*payment.cancelled_ms);
   if (const auto due = pool::unpack_details(payment.details).value().due)
     view["due"] = to_string(*due);
   if (!payment.is_received) return view;
-  const auto answer = context.wallet.find(to_wallet(pool::Operation::accept), id);
+  const auto answer = context.wallet.find(decider_of(payment), id);
   if (!answer || !*answer) return view;
   const RequestState& state = **answer;
   if (payment.is_open() && !state.outcome) view["answer"] = context.views().state(state);

@@ -23,4 +23,9 @@ nlohmann::json payment_json(const Context& context, const pool::Payment& payment
 // The index of payments and the history are read from the disk.
 Result<> once_saved(Context& context, const Call::Ptr& call, std::function<Result<>()> answer);
 
+// The operation of the bank's request that has the last word on a payment.
+inline wallet::Operation decider_of(const pool::Payment& payment) {
+  return to_wallet(payment.cancelled_ms ? pool::Operation::cancel : pool::Operation::accept);
+}
+
 }  // namespace pledger::service

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "service/testing/story.h"
+#include "testing/known_bug.h"
 
 namespace pledger::service::wires_test {
 namespace {
@@ -178,6 +179,33 @@ TEST_F(Wires, ARespeltReferenceIsALookalikeBeforeTheSplitAndAfterIt) {
   ASSERT_EQ(split_of("WIRE-88"), "1.00 2.00 7.00");
   EXPECT_EQ(enter(wire("WIRE88", "10.00")).code(), "lookalike");
   EXPECT_EQ(enter(wire("WIRE/88", "10.01")).status, 200);
+}
+
+TEST_F(Wires, OneThatCameToNothingStaysAWireAtEveryCopy) {
+  const std::string id = lend("A", 20);
+  TestService other(kAlder, *this);
+  ASSERT_TRUE(Provenance{.has_place = true}.save(*other.storage));
+  other.cut_power_and_restart();
+  other.wait_until_ready();
+  const json order = wire("W", "500.00", {{"loan", id}});
+  EXPECT_EQ(enter(order).json()["details"], order["details"]);
+  ASSERT_EQ(split_of("W"), "no_debt");
+  for (TestService* copy : {static_cast<TestService*>(this), &other}) {
+    EXPECT_EQ(copy->call("viewer", "GET /v1/requests?operation=pay&ref=W").json()["details"],
+              order["details"]);
+  }
+}
+
+TEST_F(Wires, OneIsNoRepeatOfAPaybackOfPrincipal) {
+  lend("A", 20);
+  json principal{{"operation", "pay"}, {"ref", "W-1"}, {"amount", "9.00"}, {"counterparty", "mill"}};
+  enter(principal);
+  EXPECT_EQ(enter(wire("W-1", "9.00")).code(), "conflict");
+  EXPECT_EQ(enter(wire("W 1", "9.00")).code(), "lookalike");
+  principal.update({{"ref", "DATED"}, {"details", on(-1)}});
+  ASSERT_EQ(enter(principal).status, 200);
+  const testing::KnownBug bug("BOOK-12");
+  EXPECT_EQ(enter(wire("DATED", "9.00", on(-1))).status, 409);
 }
 
 TEST_F(Wires, OneThatIsBookedLatePassesOverTheLoansThatCameAfterItsDay) {

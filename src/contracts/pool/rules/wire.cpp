@@ -23,8 +23,16 @@ LedgerRequest without_parts(LedgerRequest payback, bool is_to_be_split) {
 bool is_backdated(const LedgerRequest& asked, const LedgerRequest& held) {
   std::optional<Details> details = unpack_details(held.details);
   if (!details || !std::exchange(details->value_date, std::nullopt)) return false;
+  details->passing = Passing::nothing;
+  if (!payback_details(asked).loan) details->loan.reset();
   return held.operation == asked.operation && held.to == asked.to && held.amount == asked.amount &&
          pack(*details) == asked.details;
+}
+
+// A wire that has been split has a charge, a value date, or at least something that it passes.
+bool may_have_been_wired(const LedgerRequest& held) {
+  const Details details = payback_details(held);
+  return details != Details{.loan = details.loan};
 }
 
 }  // namespace
@@ -44,10 +52,29 @@ LedgerRequest as_wire(LedgerRequest payback) { return without_parts(std::move(pa
 
 LedgerRequest as_one_sum(LedgerRequest payback) { return without_parts(std::move(payback), false); }
 
+Decision as_on_the_ledger(Decision decision) {
+  if (!is_wire(decision.request)) return decision;
+  Details details = payback_details(decision.request);
+  details.wired = {};
+  details.passing = Passing::credits_too;
+  decision.request.details = pack(details);
+  return decision;
+}
+
+Decision as_entered(Decision decision) {
+  if (decision.outcome != Outcome::committed &&
+      payback_details(decision.request).passing == Passing::credits_too) {
+    const Decision wire{as_wire(decision.request), decision.outcome};
+    if (as_on_the_ledger(wire) == decision) return wire;
+  }
+  return decision;
+}
+
 bool may_be_completed_as(const LedgerRequest& asked, const LedgerRequest& held) {
   if (is_backdated(asked, held)) return true;
   if (!needs_completing(asked) || held.operation != asked.operation || held.to != asked.to)
     return false;
+  if (is_wire(asked) && !may_have_been_wired(held)) return false;
   const LedgerRequest same_form = is_wire(asked) ? as_wire(held) : held;
   const Details completed = payback_details(same_form);
   Details stated = payback_details(asked);

@@ -1,5 +1,5 @@
 // A wire is a payback of which the clerk gave only the whole sum, as its amount and as
-// Details::wired. Its request keeps that form until it has an outcome. The ledger has only parts.
+// Details::wired. Its request keeps that form unless it commits. The ledger has only parts.
 #pragma once
 
 #include "contracts/pool/rules/request.h"
@@ -16,9 +16,14 @@ bool needs_completing(const LedgerRequest& request);
 // The amount, with any interest and fees.
 Amount whole_sum_of(const LedgerRequest& request);
 
-// These take a payback, in any form. The ledger has the second for a wire that did not commit.
+// These take a payback, in any form.
 LedgerRequest as_wire(LedgerRequest payback);
 LedgerRequest as_one_sum(LedgerRequest payback);
+
+// A wire that came to nothing has no parts. The ledger has it as one sum that passes over credits,
+// as only wires do, and a wallet reads that back as the wire.
+Decision as_on_the_ledger(Decision decision);
+Decision as_entered(Decision decision);
 
 // Whether `held` has all that `asked` states, and beyond that only what completing it may add, or
 // the value date that an acceptance or a payback gets when it is asked again after a recovery.

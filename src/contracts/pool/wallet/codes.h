@@ -2,6 +2,7 @@
 #pragma once
 
 #include "contracts/pool/rules/reader.h"
+#include "contracts/pool/rules/wire.h"
 #include "wallet/history/history.h"
 #include "wallet/requests/catalogue.h"
 
@@ -26,7 +27,7 @@ inline wallet::Request to_wallet(const LedgerRequest& request) {
           request.details};
 }
 inline wallet::Decision to_wallet(const Decision& decision) {
-  return {to_wallet(decision.request), to_wallet(decision.outcome)};
+  return {to_wallet(as_entered(decision).request), to_wallet(decision.outcome)};
 }
 
 constexpr bool is_pools(wallet::Operation operation) {
@@ -46,7 +47,7 @@ inline LedgerRequest from_wallet(const wallet::Request& request) {
   return {operation, request.ref, amount, request.to, request.round, request.details};
 }
 inline Decision from_wallet(const wallet::Decision& decision) {
-  return {from_wallet(decision.request), from_wallet(decision.outcome)};
+  return as_on_the_ledger({from_wallet(decision.request), from_wallet(decision.outcome)});
 }
 
 // A transaction's lines of history. Both halves of a draw-and-pay have its outcome there.

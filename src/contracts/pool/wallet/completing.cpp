@@ -24,7 +24,7 @@ LedgerRequest Completing::request_of(const Job::Item& item) const {
   LedgerRequest asked = from_wallet(open_.at(item.rank)->request());
   if (!needs_completing(asked)) return asked;
   if (item.outcome == Outcome::committed) return want_of(item).request;
-  return is_wire(asked) ? as_one_sum(want_of(item).request) : asked;
+  return as_on_the_ledger({std::move(asked), item.outcome}).request;
 }
 
 Completing::Items Completing::ahead_of(const Job& job, const plan::Jobs& in_flight) const {

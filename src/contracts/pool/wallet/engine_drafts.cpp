@@ -68,7 +68,7 @@ wallet::Draft Engine::draft_of(const Job& job, const wallet::SealView& head) {
          outcome});
     draft.items.push_back({record, to_wallet(outcome)});
     const LedgerRequest& booked = plan.decisions.back().request;
-    if (booked.details != record->request().details)
+    if (outcome == Outcome::committed && booked.details != record->request().details)
       draft.items.back().completed = to_wallet(booked);
     if (!record->second) continue;
     plan.decisions.push_back({from_wallet(record->second->request()), outcome_of_payment(outcome)});

@@ -7,7 +7,8 @@ namespace {
 
 bool ask_the_same(const wallet::Wallet& wallet, const wallet::Request& one,
                   const wallet::Request& other) {
-  return wallet.catalogue().same_content(one, other) || wallet.catalogue().same_content(other, one);
+  return wallet.catalogue().same_content(one, other) ||
+         wallet.catalogue().same_content(other, one) || wallet.catalogue().may_be_one(one, other);
 }
 
 }  // namespace

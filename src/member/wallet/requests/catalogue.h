@@ -38,6 +38,8 @@ struct Vocabulary {
   std::vector<ledger::ContractId> earlier_ids = {};
   // A contract that completes a request in its turn must know it again in its completed form.
   bool (*same_content)(const Request& asked, const Request& held) = wallet::same_content;
+  // Whether two with other content may still be one piece of business, entered in two ways.
+  bool (*may_be_one)(const Request& one, const Request& other) = wallet::same_content;
 };
 
 // Immutable, so any thread may use it. The vocabularies must outlive it.
@@ -69,6 +71,9 @@ class Catalogue {
   bool same_content(const Request& asked, const Request& held) const {
     return knows(asked.operation) ? contract_of(asked.operation).same_content(asked, held)
                                   : wallet::same_content(asked, held);
+  }
+  bool may_be_one(const Request& one, const Request& other) const {
+    return knows(one.operation) && contract_of(one.operation).may_be_one(one, other);
   }
   // The same, of one round under one reference.
   bool same_request(const Request& asked, const Request& held) const {

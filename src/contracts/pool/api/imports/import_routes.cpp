@@ -262,6 +262,11 @@ struct Forecast {
   size_t need_approval = 0;
   json first_rows = json::array();
 
+  bool has_standing_draw(const std::string& ref) const {
+    const auto draw = context.wallet.find(to_wallet(pool::Operation::draw), ref);
+    return draw && *draw && status_of(**draw) <= Status::committed;
+  }
+
   bool visit(const WholeRow& whole) {
     const auto& [row, is_pair, state, why_turned_away] = whole;
     if (first_rows.size() < kPreviewRows) first_rows.push_back(row_json(context, whole, "new"));
@@ -270,7 +275,8 @@ struct Forecast {
       return true;
     }
     ++new_rows;
-    if (is_pair) add_to(new_sums, {pool::Operation::draw, row.request.ref, row.request.amount});
+    if (is_pair && !has_standing_draw(row.request.ref))
+      add_to(new_sums, {pool::Operation::draw, row.request.ref, row.request.amount});
     add_to(new_sums, row.request);
     need_approval +=
         needs_approval(engine_of(context).stake(to_wallet(row.request)), approval_above) ? 1 : 0;

@@ -101,6 +101,11 @@ Result<std::optional<Loan>> LoanBook::find_unsettled(const Account& account,
   return std::nullopt;
 }
 
+Result<std::vector<LoanTurn>> LoanBook::owing_only_charges(const wallet::KeyRange& accounts,
+                                                           size_t most) const {
+  return store_.range(kChargedTable, accounts, most).and_then(wallet::values_in<LoanTurn>);
+}
+
 // What a line is below zero is set off against its next loans.
 void LoanBook::book(Posting posting, Amount paid_out_before, uint64_t now_ms) {
   const Booking at{posting.step, now_ms};
@@ -227,7 +232,7 @@ void LoanBook::in_turn(const Posting& payback, bool pays_charges, const Draft& d
   const auto [is_lent, other] = payback.account;
   wallet::KeyRange rest = keys_of(is_lent, other);
   const auto next_charged = [&]() -> std::optional<LoanTurn> {
-    const auto turns = store_.range(kChargedTable, rest, 1).and_then(wallet::values_in<LoanTurn>);
+    const auto turns = owing_only_charges(rest, 1);
     if (!turns || turns->empty()) return std::nullopt;
     rest.pass(charged_key(payback.account, turns->front()));
     return turns->front();

@@ -2,6 +2,8 @@
 // sides have the same, and the seed restores them.
 #pragma once
 
+#include <set>
+
 #include "contracts/pool/wallet/loans/due_credits.h"
 #include "contracts/pool/wallet/loans/open_loans.h"
 
@@ -69,6 +71,9 @@ class LoanBook {
   Result<std::optional<Loan>> find(const Account& account, const Place& id) const;
   // The loan with this reference on which anything is still owed.
   Result<std::optional<Loan>> find_unsettled(const Account& account, const std::string& ref) const;
+  // The first of those that owe only interest or a fee, on one line or on all of one side.
+  Result<std::vector<LoanTurn>> owing_only_charges(const wallet::KeyRange& accounts,
+                                                   size_t most) const;
   void allot(const Posting& payback, uint64_t now_ms, Draft& draft) const;
   static void expect(const Posting& payout, Draft& draft);
 

@@ -45,6 +45,8 @@ Details LoanBook::in_plainest_form(Posting payback, const Shares& shares,
   const Details passing = unpack_details(payback.details).value();
   Details plain = passing;
   plain.passing = Passing::nothing;
+  // With no date and no charge, nothing else would show that it was a wire.
+  if (plain == Details{.loan = plain.loan}) return passing;
   if (!shares.passes_over) return plain;
   const auto books_after = [&](const Details& details) {
     Draft after = draft;
