@@ -22,9 +22,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [ANSWER-18: a wire is checked without the requests that its clerk entered before it](bugs/ANSWER-18-checks-at-entry-ignore-earlier-requests.md) | Open |
 | [ANSWER-19: an invoice that is returned twice cannot be tried for more](bugs/ANSWER-19-a-second-return-cannot-be-repaid.md) | Open |
 | [BOOK-10: after a recovery, a wire repays another loan](bugs/BOOK-10-a-recovery-moves-a-wire-to-another-loan.md) | Open |
-| [BOOK-11: a wire that came to nothing reads as a payback of principal](bugs/BOOK-11-a-failed-wire-reads-as-principal.md) | Open |
-| [BOOK-12: a wire is taken for the repeat of a payback of principal](bugs/BOOK-12-a-wire-repeats-a-payback-of-principal.md) | Open |
-| [BOOK-13: a late payback's repeat is a conflict without its value date](bugs/BOOK-13-a-late-paybacks-repeat-is-a-conflict.md) | Open |
+| [BOOK-12: a wire is taken for the repeat of a payback of principal](bugs/BOOK-12-a-wire-repeats-a-payback-of-principal.md) | Fixed in part |
 | [CELL-5: rows whose remark said "already paid" were financed with no question](bugs/CELL-5-remarks-were-ignored-unasked.md) | Fixed in part |
 | [COPY-1: an old image let ended credentials act](bugs/COPY-1-old-credentials-in-an-image.md) | Fixed in part |
 | [COPY-3: an image lost a request that awaited approval, and said `ready`](bugs/COPY-3-images-lost-held-requests-unnoticed.md) | Fixed in part |
@@ -47,7 +45,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [LAG-15: a handshake shows the length of a member's name](bugs/LAG-15-a-handshake-shows-the-length-of-a-name.md) | Open |
 | [LAG-16: the relays' nearest validator can keep a bank from catching up](bugs/LAG-16-the-nearest-validator-keeps-a-bank-behind.md) | Open |
 | [LOAD-4: banks that fell behind together never caught up](bugs/LOAD-4-banks-that-never-caught-up.md) | Fixed in part. A relay without `feed_mbit` must have seen them keep up at that load |
-| [PAGE-6: Try again turns a dated payback of principal into a wire](bugs/PAGE-6-try-again-turns-principal-into-a-wire.md) | Open |
+| [PAGE-5: smaller faults of the page](bugs/PAGE-5-smaller-faults-of-the-page.md) | Fixed in part |
 | [PEER-4: two old disks of five reversed a draw](bugs/PEER-4-two-old-disks-of-five-reversed-a-draw.md) | Fixed in part |
 | [PEER-5: a full follower counted in the margin, and a slow clock stopped a majority](bugs/PEER-5-a-false-margin-and-a-slow-clock.md) | Fixed in part |
 | [PEER-7: joiners that cannot serve replace sound validators](bugs/PEER-7-unfit-joiners-replace-sound-validators.md) | Open |
@@ -307,6 +305,9 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [BOOK-6: a refund took the wrong cash, or none](bugs/BOOK-6-a-refund-took-the-wrong-cash.md) | Fixed |
 | [BOOK-7: between banks, the journals booked each wire twice](bugs/BOOK-7-a-wire-between-banks-was-in-two-journals.md) | Fixed |
 | [BOOK-8: reports on loans were of another day than was asked for](bugs/BOOK-8-reports-were-of-another-day.md) | Fixed |
+| [BOOK-9: a borrower's disclosed statement lacked its rates and charges](bugs/BOOK-9-a-statement-lacked-what-was-received.md) | Fixed |
+| [BOOK-11: a wire that came to nothing reads as a payback of principal](bugs/BOOK-11-a-failed-wire-reads-as-principal.md) | Fixed |
+| [BOOK-13: a late payback's repeat is a conflict without its value date](bugs/BOOK-13-a-late-paybacks-repeat-is-a-conflict.md) | Fixed |
 | [BUILD-1: a program that had linked could not load](bugs/BUILD-1-a-linked-program-could-not-load.md) | Fixed |
 | [CELL-1: a saved answer outranked the file](bugs/CELL-1-saved-answers-outranked-the-file.md) | Fixed |
 | [CELL-2: loan columns had a second, laxer reader](bugs/CELL-2-loan-columns-had-a-laxer-reader.md) | Fixed |
@@ -496,6 +497,8 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [OPS-66: a scheduled backup removed the copy that the runbook's block was making](bugs/OPS-66-a-scheduled-backup-removed-the-operators-copy.md) | Fixed |
 | [PAGE-1: an order to wire outlived its cancellation](bugs/PAGE-1-an-order-to-wire-outlived-its-cancellation.md) | Fixed |
 | [PAGE-2: Try again did something other than it showed](bugs/PAGE-2-try-again-did-other-than-it-showed.md) | Fixed |
+| [PAGE-3: an approver did not see all that she approved](bugs/PAGE-3-an-approver-did-not-see-all.md) | Fixed |
+| [PAGE-6: Try again turns a dated payback of principal into a wire](bugs/PAGE-6-try-again-turns-principal-into-a-wire.md) | Fixed |
 | [PEER-1: one operator's false snapshot got a second spend certified](bugs/PEER-1-a-false-snapshot-certified-a-second-spend.md) | Fixed |
 | [PEER-2: one request from a follower aborted every other validator](bugs/PEER-2-one-request-aborted-every-peer.md) | Fixed |
 | [PEER-3: one holder's false shards made sound validators serve false seals](bugs/PEER-3-false-shards-were-served.md) | Fixed |
