@@ -19,11 +19,12 @@ bool add_to(Batch& space, const Run::Offer& offer, bool has_serial) {
 }
 
 // Side by side, they would be read as a draw-and-pay.
-bool look_like_halves(const Want& one, const Want& other) {
-  return !one.is_pair() && !other.is_pair() &&
-         (could_be_halves(one.request, other.request) ||
-          could_be_halves(other.request, one.request));
+bool look_like_halves(const Run::Offer& draw, const Run::Offer& pay) {
+  return !draw.want->is_pair() && !pay.want->is_pair() &&
+         could_be_halves(draw.want->request, pay.want->request);
 }
+
+bool is_draw(const Run::Offer& offer) { return offer.want->request.operation == Operation::draw; }
 
 }  // namespace
 
@@ -45,9 +46,26 @@ Purse::Purse(const Capacity& capacity, Pieces inputs)
 bool Purse::has_space_for(const Run::Offer& offer) const {
   Batch space = space_;
   return !is_full() && add_to(space, offer, has_serial_) &&
-         std::ranges::none_of(offers_, [&](const Run::Offer& other) {
-           return look_like_halves(*other.want, *offer.want);
-         });
+         !would_be_read_as_a_pair(offer);
+}
+
+// A payment may join its draw once another request would stand between the draws and it.
+bool Purse::would_be_read_as_a_pair(const Run::Offer& offer) const {
+  return std::ranges::any_of(offers_, [&](const Run::Offer& earlier) {
+    return look_like_halves(offer, earlier) ||
+           (look_like_halves(earlier, offer) && std::ranges::all_of(offers_, is_draw));
+  });
+}
+
+Purse::Needs Purse::needs_with(const Run::Offer& offer) const {
+  const bool joins_its_draw = std::ranges::any_of(
+      offers_, [&](const Run::Offer& earlier) { return look_like_halves(earlier, offer); });
+  Needs needs = needs_;
+  for (Need& need : needs) {
+    need.add(offer);
+    need.is_ruled_out |= joins_its_draw && need.first_operation != Operation::draw;
+  }
+  return needs;
 }
 
 void Purse::Need::add(const Run::Offer& offer) {
@@ -60,17 +78,15 @@ void Purse::Need::add(const Run::Offer& offer) {
 void Purse::add(const Run::Offer& offer) {
   PLEDGER_CHECK(add_to(space_, offer, has_serial_));
   has_serial_ |= offer.needs_serial;
+  needs_ = needs_with(offer);
   offers_.push_back(offer);
-  for (Need& need : needs_) need.add(offer);
   if (offer.outcome != Outcome::committed) return;
   change_ += offer.change();
   largest_ = largest_.max(offer.change().losses());
 }
 
 bool Purse::add_if_covered(const Run::Offer& offer, const Pieces& claimed) {
-  Needs needs = needs_;
-  for (Need& need : needs) need.add(offer);
-  if (!cover(needs, claimed)) return false;
+  if (!cover(needs_with(offer), claimed)) return false;
   add(offer);
   return true;
 }
@@ -79,6 +95,7 @@ bool Purse::cover(const Needs& needs, Pieces claimed) {
   std::erase_if(claimed, [&](const Piece& note) { return std::ranges::count(inputs_, note) > 0; });
   std::optional<Pieces> best;
   for (const Need& need : needs) {
+    if (need.is_ruled_out) continue;
     std::optional<Pieces> inputs = inputs_;
     if ((sum_of(inputs_) - need.all()).is_short()) {
       inputs = free_ != nullptr ? free_->cover(need.all(), claimed) : std::nullopt;

@@ -53,12 +53,15 @@ class Purse {
     std::optional<Operation> first_operation;
     Stretch first{};
     Stretch rest{};
+    bool is_ruled_out = false;
 
     void add(const Run::Offer& offer);
     Sums all() const { return first.need.max(rest.need - first.change); }
   };
   using Needs = std::array<Need, 3>;  // The best first.
 
+  bool would_be_read_as_a_pair(const Run::Offer& offer) const;
+  Needs needs_with(const Run::Offer& offer) const;
   bool cover(const Needs& needs, Pieces claimed);
 
   Batch space_;
