@@ -40,8 +40,7 @@ class Bugs(unittest.TestCase):
             outcomes.append([firm.enter("draw", ref, "1000")["status"] for ref in refs])
             if outcomes[-1] != ["committed", "refused"]:
                 break
-        with known_bug("ANSWER-7"):
-            self.assertNotIn(["refused", "committed"], outcomes)
+        self.assertNotIn(["refused", "committed"], outcomes)
 
     @staged()
     def test_ANSWER_9_draws_and_payments_that_share_references_share_transactions(
@@ -56,8 +55,7 @@ class Bugs(unittest.TestCase):
         firm.catch_up()
         entries = firm("showHistory", operation="pay")["entries"]
         self.assertEqual(len(entries), invoices)
-        with known_bug("ANSWER-9"):
-            self.assertLess(len({entry["receipt"]["position"] for entry in entries}), invoices / 2)
+        self.assertLess(len({entry["receipt"]["position"] for entry in entries}), invoices / 2)
 
     @staged()
     def test_ANSWER_11_a_locked_wallet_answers_the_repeat_of_a_commit(self, stage: Stage) -> None:

@@ -147,8 +147,15 @@ bool are_opposite_switches(const Entry& one, const Entry& other) {
 }
 
 // Whether it is a resumption, and a stop of its line was entered or approved while it was open.
+// At another copy, the stop must have committed while it was open.
 bool is_overruled(const Record& record, const Step& step) {
-  return step.deed.operation == resume &&
+  if (step.deed.operation != resume) return false;
+  const auto is_anothers_stop = [&](const Event& event) {
+    return event.sending && event.sending->copy != step.entry->copy && event.has_committed() &&
+           event.deed.operation == stop && event.deed.other == step.deed.other &&
+           event.at > step.entry->entered;
+  };
+  return std::ranges::any_of(events_before(record, *step.first), is_anothers_stop) ||
          std::ranges::any_of(record.entries, [&](const Entry& other) {
            return are_opposite_switches(*step.entry, other) &&
                   other.started > step.entry->entered && other.started < step.ended;
@@ -211,6 +218,20 @@ void check_order_of_switches(const Record& record, const Step& step) {
     const Event* ending = record.ending(earlier.attempts.at(0));
     require(!came_first || !ending->has_committed() || ending < step.first, "order", step,
             "it came too soon");
+  }
+}
+
+// A copy that has read another's stop sends no resumption that was entered before that stop was.
+void check_switches_across_copies(const std::vector<Step>& steps, const Step& step) {
+  if (step.deed.operation != resume || step.outcome != Outcome::committed) return;
+  for (const Step& other : steps) {
+    if (other.entry == nullptr || other.deed.operation != stop ||
+        other.outcome != Outcome::committed || other.deed.other != step.deed.other) {
+      continue;
+    }
+    require(other.entry->entered <= step.entry->entered ||
+                other.first->position >= step.first->sending->read,
+            "order", step, "it undid a later stop");
   }
 }
 
@@ -279,6 +300,30 @@ bool is_far_from_any_limit(const Books& books, const std::set<const Entry*>& ent
   });
 }
 
+// Whether one of them adds to a balance that an earlier one takes, while another copy is at work.
+// That copy may be spending the whole balance, so no limit is far.
+bool may_live_off_a_later_one(const Record& record, const std::set<const Entry*>& entries) {
+  const auto is_anothers = [copy = (*entries.begin())->copy](const Event& event) {
+    return event.sending && event.sending->copy != copy;
+  };
+  const auto change_by = [](const Order& order) {
+    const pool::Balances change =
+        change_for_sender(order.operation, {1}) + change_for_sender(draw, {order.is_pair ? 1 : 0});
+    return std::array{change.room.cents, change.drawn.cents, change.cash.cents};
+  };
+  const auto feeds_an_earlier_one = [&](const Entry* later) {
+    return std::ranges::any_of(later->follows, [&](size_t index) {
+      const Entry& earlier = record.entries[index];
+      return entries.contains(&earlier) &&
+             !std::ranges::equal(
+                 change_by(earlier.order), change_by(later->order),
+                 [](int64_t first, int64_t then) { return first >= 0 || then <= 0; });
+    });
+  };
+  return std::ranges::any_of(record.events, is_anothers) &&
+         std::ranges::any_of(entries, feeds_an_earlier_one);
+}
+
 void check_wait(const Record& record, const Entry& entry) {
   const auto is_held = [](const Entry* each) { return !each->started && !each->was_rejected; };
   const auto awaits_its_draw = [&](const Entry* each) {
@@ -296,7 +341,7 @@ void check_wait(const Record& record, const Entry& entry) {
   for (const Event& event : record.events) {
     if (refs.insert(event.ref).second) books.cash -= cash_left_for(record, event.ref, UINT64_MAX);
   }
-  if (is_far_from_any_limit(books, open)) {
+  if (is_far_from_any_limit(books, open) && !may_live_off_a_later_one(record, open)) {
     throw Broken{"no_hang",
                  to_string(entry.order) + " waits for an approval that it does not need"};
   }
@@ -351,6 +396,7 @@ void check_outcomes(const Record& record) {
     if (step.deed.is_pair) check_cash_of_retried_pair(record, step);
     check_bounds(record, step);
     check_order_of_switches(record, step);
+    check_switches_across_copies(steps, step);
   }
   check_sightings(record, steps);
   check_draws_stand(record);

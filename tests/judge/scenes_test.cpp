@@ -214,6 +214,98 @@ TEST_F(ReturnedPair, EndsAsInOneWalletIfAnotherCopyRepaysWhileItIsOnItsWay) {
   EXPECT_TRUE(has_own_cash || !payment.has_committed());
 }
 
+TEST_F(Scene, AnotherCopysStopWithdrawsAResumptionThatAwaitsApprovalOrTheFeed) {
+  for (const bool is_held : {false, true}) {
+    script.acts.clear();
+    script.approval_above = is_held ? std::optional(Amount{1}) : std::nullopt;
+    add(Verb::blind).span = is_held ? 1ms : 8s;
+    add(Verb::receive, {{pay, "NEWS", {1'000}, kMill}});
+    add(Verb::enter, {{resume, "EARLIER", {}, kMill}}, 1s);
+    add(Verb::enter, {{stop, "LATER", {}, kMill}}, 1s).copy = 1;
+    add(Verb::approve, {{stop, "LATER", {}, kMill}}).copy = 1;
+    add(Verb::approve, {{resume, "EARLIER", {}, kMill}}, 4s);
+    play_it();
+    EXPECT_EQ(last(resume, "EARLIER").outcome, withdrawn) << is_held;
+  }
+}
+
+TEST_F(Scene, AResumptionLiftsAnEarlierStopThatItsCopyHadNotRead) {
+  add(Verb::blind).span = 5s;
+  add(Verb::enter, {{stop, "EARLIER", {}, kMill}}).copy = 1;
+  add(Verb::enter, {{resume, "LATER", {}, kMill}}, 1100ms);
+  play_it();
+  EXPECT_FALSE(record.books.lent[kMill].is_stopped);
+}
+
+TEST_F(Scene, AResumptionThatIsOnItsWayDoesNotUndoAnotherCopysStop) {
+  add(Verb::jam).span = 5s;
+  add(Verb::enter, {{resume, "EARLIER", {}, kMill}});
+  add(Verb::enter, {{stop, "LATER", {}, kMill}}, 2s).copy = 1;
+  play_it();
+  const pledger::testing::KnownBug mark("ANSWER-15");
+  EXPECT_TRUE(record.books.lent[kMill].is_stopped);
+}
+
+// Two grants leave room for two draws. Another copy draws while both are on their way.
+class TwoDraws : public Scene {
+ protected:
+  // Whether, for some seed, the later commits and the earlier is refused.
+  bool can_swap(int other_requests) {
+    script.party = kMill;
+    play_it();
+    add(Verb::enter, {{draw, "ALL", record.opening.room}});
+    for (const char* ref : {"ONE", "TWO"}) add(Verb::receive, {{grant, ref, {1'000}, kAlder}}, 2s);
+    add(Verb::jam, {}, 1s).span = 4s;
+    std::vector<Order> first{{draw, "EARLIER", {1'000}}};
+    for (int64_t number = 1; number <= other_requests; ++number)
+      first.push_back({pay, "P" + std::to_string(number), {1}, kAlder});
+    add(Verb::enter, first);
+    add(Verb::enter, {pair("LATER", 1'000, kAlder)}, 400ms);
+    add(Verb::enter, {{draw, "ELSEWHERE", {1'000}}}, 400ms).copy = 1;
+    for (script.seed = 0; script.seed < 8; ++script.seed) {
+      play_it();
+      if (last(draw, "LATER").has_committed() && !last(draw, "EARLIER").has_committed())
+        return true;
+    }
+    return false;
+  }
+};
+
+TEST_F(TwoDraws, GetTheOutcomesOfTheirOrder) { EXPECT_FALSE(can_swap(0)); }
+
+TEST_F(TwoDraws, OfABusyProgramGetTheOutcomesOfTheirOrder) {
+  const bool are_swapped = can_swap(64);
+  const pledger::testing::KnownBug mark("ANSWER-7");
+  EXPECT_FALSE(are_swapped);
+}
+
+TEST_F(Scene, AHeldPaymentDoesNotLiveOffTheDrawBelowItWhenAnotherCopySpendsItsCash) {
+  script.party = kMill;
+  script.approval_above = {1'000};
+  play_it();
+  const Order rival{pay, "RIVAL", record.opening.cash + Amount{2'000}, kAlder};
+  add(Verb::enter, {{draw, "ONE", {1'000}}, {draw, "TWO", {1'000}}}).copy = 1;
+  add(Verb::enter, {rival}, 3s).copy = 1;
+  add(Verb::approve, {rival}).copy = 1;
+  const Order held{pay, "AZ7", {2'000}, kAlder};
+  add(Verb::upload, {held, {draw, "BZ7", {1'000}}, {draw, "CZ7", {1'000}}});
+  add(Verb::approve, {held}, 5s);
+  play_it();
+  EXPECT_EQ(last(pay, held.ref).outcome, no_cash);
+}
+
+TEST_F(Scene, DrawsShareTransactionsWithThePaymentsOfTheirReferences) {
+  script.party = kMill;
+  std::vector<Order> orders;
+  for (int number = 10; number < 30; ++number) {
+    orders.push_back({draw, "I" + std::to_string(number), {10}});
+    orders.push_back({pay, "I" + std::to_string(number), {10}, kAlder});
+  }
+  add(Verb::enter, orders);
+  play_it();
+  EXPECT_LT(last(pay, "I29").position - last(draw, "I10").position, 5);
+}
+
 TEST_F(Scene, AnAcceptanceThatIsSetOffLeavesNothingToWriteOff) {
   add(Verb::enter, {pair("OURS", 3'000, kBirch)});
   add(Verb::receive, {{accept, "OURS", {}, kBirch}}, 3s);

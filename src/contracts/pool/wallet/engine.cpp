@@ -108,6 +108,7 @@ Result<> Engine::open(wallet::Host& host) {
     PLEDGER_TRY(
         read_old_dealings(host.store()).map([&](auto read) { old_dealings_ = std::move(read); }));
   }
+  PLEDGER_TRY(other_copies_.emplace(host).load());
   PLEDGER_TRY(returned_cash_.emplace(host).load());
   const auto busy_cores = host.store().get_as<uint32_t>(kBusyCoresTable, {0});
   PLEDGER_TRY(busy_cores);

@@ -12,6 +12,7 @@
 #include "contracts/pool/wallet/loans/giving_way.h"
 #include "contracts/pool/wallet/loans/lending.h"
 #include "contracts/pool/wallet/open_requests.h"
+#include "contracts/pool/wallet/other_copies.h"
 #include "contracts/pool/wallet/pairs.h"
 #include "contracts/pool/wallet/plan/planner.h"
 #include "contracts/pool/wallet/returned_cash.h"
@@ -124,6 +125,7 @@ class Engine final : public wallet::Contract {
   std::vector<wallet::Rank> sent_before_restart(const wallet::SealView& seal,
                                                 const wallet::Finding& finding,
                                                 const Effects& effects) const;
+  void heed_other_store(std::span<const Decision> decisions, uint64_t sealed_ms);
   void remember_pairs(std::span<const Decision> decisions);
   void note_corrections(std::span<const wallet::HistoryLine> lines);
   void move_notes(ledger::Position position, const Effects& effects);
@@ -142,6 +144,7 @@ class Engine final : public wallet::Contract {
   std::vector<std::string> corrected_refs_;
   mutable std::optional<Lending> lending_;
   std::optional<LateAcceptances> late_acceptances_;
+  std::optional<OtherCopies> other_copies_;
 
   // A look at the judge may move its cursors.
   mutable judging::Judge judge_{std::bind_front(&Engine::sealed, this)};

@@ -21,6 +21,7 @@ std::optional<wallet::Draft> Engine::next_or_replace(const wallet::SealView& hea
   }
   if (std::exchange(judged_under_, state_of(head)) != state_of(head)) judge_.on_books_changed();
   if (std::exchange(were_loans_behind_, lending_->are_loans_behind())) judge_.on_books_changed();
+  judge_.set_has_other_copies(other_copies_->are_at_work(head.header.unix_time_ms));
   planner_.set_anchor(head.anchor());
   planner_.set_reserve(book().reserve().cash);
   planner_.give_way(giving_way_->is_giving_way());

@@ -28,6 +28,8 @@ std::optional<std::vector<wallet::HistoryLine>> Engine::read(
     if (!record->is_decided()) host_->rule(*record, to_wallet(outcome));
   }
   draft ? planner_.finish({*draft}) : judge_.on_surprise(finding.sender == self);
+  if (!draft && sent_earlier.empty())
+    heed_other_store(effects->decisions, seal.header.unix_time_ms);
   remember_pairs(effects->decisions);
   if (effects->serial) lending_->on_taken(*effects->serial);
 
@@ -72,6 +74,18 @@ std::vector<wallet::Rank> Engine::sent_before_restart(const wallet::SealView& se
                         finding.scan->delivery.salt, seal.header.number, records);
   if (origin.authorship != wallet::Authorship::own) ranks.clear();
   return ranks;
+}
+
+// A wallet that reads the ledger again, as after a recovery, has the answers already.
+void Engine::heed_other_store(std::span<const Decision> decisions, uint64_t sealed_ms) {
+  if (decisions.empty()) return;
+  const wallet::Request first = to_wallet(decisions.front().request);
+  const auto known = host_->find_record(first.operation, first.ref).value_or(nullptr);
+  if (known && known->state().outcome && known->request().round >= first.round) return;
+  other_copies_->on_transaction(sealed_ms);
+  for (const auto& [request, outcome] : decisions) {
+    if (outcome == Outcome::committed) open_->on_committed_elsewhere(request, sealed_ms);
+  }
 }
 
 void Engine::remember_pairs(std::span<const Decision> decisions) {

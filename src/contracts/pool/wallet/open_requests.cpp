@@ -73,7 +73,7 @@ void OpenRequests::on_entered(const wallet::RecordView& record) {
   if (saved.ruling) want.ruling = from_wallet(*saved.ruling);
   want.admission = saved.admission;
   // A recovery gives it a new ticket.
-  if (!record->is_asked_again) want.ticket = uploads_.ticket_of(*record);
+  if (!record->is_asked_again) want.ticket = uploads_.entry_of(*record).ticket;
   judge_.enter(std::move(want));
   const wallet::RecordView pay = payment_after(*record);
   if (pay && !pay->saved.rank && open_.contains(pay->ticket())) on_entered(pay);
@@ -141,25 +141,49 @@ bool OpenRequests::save_admissions() {
 void OpenRequests::withdraw_unranked_rivals_of(const wallet::RequestRecord& later) {
   const Operation operation = from_wallet(later.request().operation);
   if (!sets_a_line(operation) || later.saved.ruling || later.is_asked_again) return;
-  uploads_.on_admitted(later);
   const LedgerRequest request = from_wallet(later.request());
+  const EntryTime came{uploads_.entry_of(later).ticket};
+  uploads_.overrule(request, came);
+  for (const wallet::RecordView& rival : overruled_by(request, came)) {
+    if (!rival->saved.rank) withdraw(rival);
+  }
+}
+
+// The ledger does not say when it was entered. But its proof took longer than its seal did, so
+// this moment is after its entry, and before its clerk can have had the answer.
+void OpenRequests::on_committed_elsewhere(const LedgerRequest& request, uint64_t sealed_ms) {
+  constexpr uint64_t kBeforeSealMs = 500;
+  if (!sets_a_line(request.operation)) return;
+  EntryTime came{.unix_time_ms = sealed_ms - kBeforeSealMs};
+  if (const auto twin = host_.find_unsealed(to_wallet(request.operation), request.ref))
+    came.ticket = uploads_.entry_of(*twin).ticket;
+  uploads_.overrule(request, came);
+  for (const wallet::RecordView& rival : overruled_by(request, came)) withdraw(rival);
+  save_admissions();
+}
+
+std::vector<wallet::RecordView> OpenRequests::overruled_by(const LedgerRequest& request,
+                                                           const EntryTime& came) const {
   std::vector<wallet::RecordView> rivals;
   for (const Operation other : {Operation::resume, Operation::terms}) {
-    const auto end =
-        line_changes_.lower_bound({other, request.to.value(), uploads_.ticket_of(later)});
+    const auto end = line_changes_.lower_bound({other, request.to.value() + 1, {}});
     for (auto each = line_changes_.lower_bound({other, *request.to, {}}); each != end; ++each) {
       const wallet::RecordView& earlier = open_.at(std::get<wallet::Ticket>(*each)).record;
-      if (!earlier->saved.rank && !earlier->saved.ruling &&
+      if (!earlier->saved.ruling && !earlier->is_decided() &&
+          came.is_after(uploads_.entry_of(*earlier)) &&
           judging::precedence_of(request, from_wallet(earlier->request())) ==
               judging::Precedence::withdraws_it) {
         rivals.push_back(earlier);
       }
     }
   }
-  for (const wallet::RecordView& rival : rivals) {
-    host_.rule(*rival, wallet::Outcome::withdrawn);
-    on_entered(rival);
-  }
+  return rivals;
+}
+
+void OpenRequests::withdraw(const wallet::RecordView& record) {
+  if (record->saved.rank) return judge_.withdraw(*record->saved.rank);
+  host_.rule(*record, wallet::Outcome::withdrawn);
+  on_entered(record);
 }
 
 wallet::RecordView OpenRequests::payment_after(const wallet::RequestRecord& draw) const {

@@ -17,9 +17,9 @@ Result<> Uploads::load() {
 
 // After a restart tickets go on from the open requests, which may all be older than the file.
 void Uploads::expect(wallet::FileId file) {
-  const wallet::Ticket now{host_.take_rank().value};
+  const EntryTime now{{host_.take_rank().value}, host_.loop().unix_time_ms()};
   Upload& upload = all_.try_emplace(file, Upload{file, now}).first->second;
-  upload.ticket = std::min(upload.ticket, now);
+  upload.saved.ticket = std::min(upload.saved.ticket, now.ticket);
   expected_.push_back(file);
   save(upload);
 }
@@ -30,17 +30,17 @@ void Uploads::on_whole(wallet::FileId file) {
   save(all_.at(file));
 }
 
-wallet::Ticket Uploads::ticket_of(const wallet::RequestRecord& record) const {
+EntryTime Uploads::entry_of(const wallet::RequestRecord& record) const {
   const auto upload = all_.find(record.saved.file);
-  return upload != all_.end() ? upload->second.ticket : record.ticket();
+  return upload != all_.end() ? upload->second.saved
+                              : EntryTime{record.ticket(), record.state().entered_ms};
 }
 
-void Uploads::on_admitted(const wallet::RequestRecord& record) {
-  const LastWord word{from_wallet(record.request().operation), record.request().to.value()};
+void Uploads::overrule(const LedgerRequest& request, const EntryTime& came) {
+  const LastWord word{request.operation, request.to.value()};
   for (const wallet::FileId file : expected_) {
     Upload& upload = all_.at(file);
-    if (upload.ticket >= ticket_of(record) || std::ranges::count(upload.last_words, word) > 0)
-      continue;
+    if (!came.is_after(upload.saved) || std::ranges::count(upload.last_words, word) > 0) continue;
     upload.last_words.push_back(word);
     save(upload);
   }

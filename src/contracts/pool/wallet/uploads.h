@@ -9,6 +9,16 @@
 
 namespace pledger::pool {
 
+// When a request came, as far as this store's tickets and the clock tell.
+struct EntryTime {
+  wallet::Ticket ticket{UINT64_MAX};
+  uint64_t unix_time_ms = UINT64_MAX;
+
+  bool is_after(const EntryTime& other) const {
+    return other.ticket < ticket && other.unix_time_ms < unix_time_ms;
+  }
+};
+
 class Uploads {
  public:
   explicit Uploads(wallet::Host& host) : host_(host) {}
@@ -19,9 +29,9 @@ class Uploads {
   void on_whole(wallet::FileId file);
 
   // Its place in the order of entry.
-  wallet::Ticket ticket_of(const wallet::RequestRecord& record) const;
+  EntryTime entry_of(const wallet::RequestRecord& record) const;
   // For a stop or terms, which then has the last word over the rows that are still to come.
-  void on_admitted(const wallet::RequestRecord& record);
+  void overrule(const LedgerRequest& request, const EntryTime& came);
   bool is_overruled(const wallet::RequestRecord& row) const;
 
  private:
@@ -32,7 +42,7 @@ class Uploads {
   };
   struct Upload {
     wallet::FileId file;
-    wallet::Ticket ticket;
+    EntryTime saved;
     std::vector<LastWord> last_words{};
   };
 

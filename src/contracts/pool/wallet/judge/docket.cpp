@@ -25,6 +25,7 @@ void Docket::add(Want want) {
   if (entry.is_resumed) next_turn_ = std::max(next_turn_, entry.want.admission->turn.next());
   ++lane.entries;
   lane.undecided.emplace_hint(lane.undecided.end(), rank, &entry);
+  lane.most_undecided = std::max(lane.most_undecided, lane.undecided.size());
   lane.newest = std::max(lane.newest, rank);
   put_on(entry);
 }
@@ -111,6 +112,13 @@ void Docket::bring_forward(bool has_singles) {
     }
   }
 }
+
+bool Docket::packs_in_turn(const Lane& lane) const {
+  constexpr size_t kMostProofsInTurn = 8;
+  return has_other_copies_ ? sends_in_turn(lane) : lane.most_undecided <= kMostProofsInTurn;
+}
+
+bool Docket::sends_in_turn(const Lane& lane) { return lane.most_undecided <= kMaxRequestsPerTx; }
 
 void Docket::on_change() {
   for (const auto& [id, lane] : with_rows_) lane->cursor.is_stale = true;

@@ -82,6 +82,7 @@ struct Lane {
   absl::btree_map<Rank, Entry*> rows;             // Those that are not admitted.
   absl::btree_map<Rank, const Entry*> undecided;  // All that have no receipt.
   size_t entries = 0;
+  size_t most_undecided = 0;   // Since it was last empty.
   size_t waiting_singles = 0;  // In no job.
   Rank newest;
   JobId last_served;
@@ -128,6 +129,14 @@ class Docket {
   void bring_forward(bool has_singles);
   uint64_t arrivals() const { return arrivals_; }
 
+  // A cut, a freeze or another copy can fail any transaction. So where two requests of a lane vie
+  // for a balance, the later is packed and sent only behind the earlier. A busy lane gives up the
+  // first and then the second, or it would fall ever further behind. See journal/lanes-in-turn.md.
+  bool packs_in_turn(const Lane& lane) const;
+  static bool sends_in_turn(const Lane& lane);
+  bool has_other_copies() const { return has_other_copies_; }
+  void set_has_other_copies(bool has) { has_other_copies_ = has; }
+
   // The counters have changed, or a request has gone.
   void on_change();
   // The lanes that have rows, the one that was served longest ago first. One whose cursor is stale
@@ -165,6 +174,7 @@ class Docket {
   absl::btree_map<LaneId, Lane*> with_rows_;
   // Those that switch a line, and have neither a turn nor a ruling.
   absl::btree_map<std::tuple<MemberId, wallet::Ticket, Rank>, Entry*> switches_;
+  bool has_other_copies_ = false;
   Turn next_turn_;
   uint64_t arrivals_ = 0;
   uint64_t set_back_through_ = 0;

@@ -124,10 +124,8 @@ void Judge::start(JobId id, Run run, const Sums& inputs) {
   }
   for (const auto& [entry, is_early, result] : run.admitted_) {
     if (!entry->want.admission) continue;
-    for (Entry* rival : docket_.rivals_of(*entry, Precedence::withdraws_it)) {
-      rule(*rival, Outcome::withdrawn);
-      withdrawn_.push_back(rival->want.rank);
-    }
+    for (Entry* rival : docket_.rivals_of(*entry, Precedence::withdraws_it))
+      withdraw(rival->want.rank);
   }
   job.needs_confirming = job.needs_confirming || nets_in_a_lane(job, inputs);
   count(job, 1);
@@ -138,6 +136,11 @@ void Judge::start(JobId id, Run run, const Sums& inputs) {
   unconfirmed_[id] = docket_.arrivals();
   fix_lacks();
   docket_.bring_forward(!std::ranges::all_of(job.entries, &Entry::is_row));
+}
+
+void Judge::withdraw(Rank rank) {
+  rule(*docket_.find(rank), Outcome::withdrawn);
+  withdrawn_.push_back(rank);
 }
 
 void Judge::count(const Job& job, int sign) {

@@ -26,6 +26,7 @@ class Judge {
   Judge& operator=(const Judge&) = delete;
 
   void on_books_changed();
+  void set_has_other_copies(bool has);  // As far as the wallet knows.
   // Both need a request that is in no job, or unknown.
   void enter(Want want);
   void erase(Rank rank);
@@ -49,6 +50,8 @@ class Judge {
   void start(JobId id, Run run, const Sums& inputs);
   // Save these before the job is sent, and after a restart give each as its Want::admission.
   auto take_admissions() { return docket_.take_admissions(); }
+  // Another copy's stop or terms has the last word over it. If it has been sent, it may yet commit.
+  void withdraw(Rank rank);
   // The stops and terms that were just admitted have the last word over these. Save each as
   // withdrawn, and enter it again if it was blocked.
   std::vector<Rank> take_withdrawn() { return std::exchange(withdrawn_, {}); }
@@ -128,7 +131,11 @@ class Judge {
   static bool nets_in_a_lane(const Job& job, Sums inputs);
   Rulings left_short_by(std::span<Entry* const> passing) const;
   Review review_as_passed(const Job& job) const;
-  bool follows_in_a_lane(const Job& job, const Entry* first) const;
+  bool must_follow(const Job& job, const Entry* first) const;
+  static bool vies_with(const Job& job, const Entry* first);
+  bool follows_in_a_lane(const Job& job, const Entry* first) const {
+    return vies_with(job, first) || must_follow(job, first);
+  }
   Review review_in_lanes(JobId id) const;
   // Those on the docket, in turn, and then those of the jobs that may commit.
   std::vector<Entry*> all_admitted() const;

@@ -4,6 +4,14 @@
 #include "contracts/pool/wallet/judge/judge.h"
 
 namespace pledger::pool::judging {
+namespace {
+
+bool commits_after(const Entry& later, const Entry& first) {
+  return later.is_from(*first.lane, first.want.rank) && later.turn() > first.turn() &&
+         outcome_in(later.result) == Outcome::committed;
+}
+
+}  // namespace
 
 bool Judge::passes_in_a_lane(const Job& job) {
   return std::ranges::any_of(job.entries, [](const Entry* entry) {
@@ -38,8 +46,33 @@ std::vector<Entry*> Judge::all_admitted() const {
   return all;
 }
 
+void Judge::set_has_other_copies(bool has) {
+  if (has != docket_.has_other_copies()) docket_.on_change();
+  docket_.set_has_other_copies(has);
+}
+
+// Whether it has a later request of that lane which moves a balance or a line that `first` takes.
+bool Judge::vies_with(const Job& job, const Entry* first) {
+  const Want& want = first->want;
+  const Lane& lane = *first->lane;
+  if (want.ruling || !Docket::sends_in_turn(lane) || !lane.undecided.contains(want.rank))
+    return false;
+  const auto line_taken_by = [](const LedgerRequest& request) {
+    const bool takes =
+        request.operation == Operation::pay || request.operation == Operation::release;
+    return takes ? request.to : std::nullopt;
+  };
+  const std::optional<MemberId> line = line_taken_by(want.request);
+  return std::ranges::any_of(job.entries, [&](const Entry* entry) {
+    if (!commits_after(*entry, *first)) return false;
+    const Sums moved = entry->change().gains() + entry->change().losses();
+    return moved.min(first->change().losses()) != Sums{} ||
+           (line && line == line_taken_by(entry->want.request));
+  });
+}
+
 // No counter shows these two orders.
-bool Judge::follows_in_a_lane(const Job& job, const Entry* first) const {
+bool Judge::must_follow(const Job& job, const Entry* first) const {
   const Want& want = first->want;
   const bool bars_gifts = want.bars_later_gifts(sealed_);
   const bool books = !want.ruling && books_loans(want.request, sealed_);
@@ -47,8 +80,7 @@ bool Judge::follows_in_a_lane(const Job& job, const Entry* first) const {
   const bool opens = only_opens_a_loan(want.request, sealed_);
   return std::ranges::any_of(job.entries, [&](const Entry* entry) {
     const Want& later = entry->want;
-    return entry->is_from(*first->lane, want.rank) && entry->turn() > first->turn() &&
-           outcome_in(entry->result) == Outcome::committed &&
+    return commits_after(*entry, *first) &&
            ((bars_gifts && entry->change().gains().min(first->change().losses()) != Sums{}) ||
             (books && later.request.to == want.request.to && books_loans(later.request, sealed_) &&
              !(opens && only_opens_a_loan(later.request, sealed_))));
@@ -61,8 +93,9 @@ Review Judge::review_in_lanes(JobId id) const {
   Review worst = Review::send;
   for (const Entry* first : all_admitted()) {
     if (first->job == id || !follows_in_a_lane(job, first)) continue;
-    if (!first->job || first->job > id || first->is_doomed) return Review::drop;
-    worst = Review::wait;
+    const bool is_ahead = first->job && first->job < id && !first->is_doomed;
+    if (!is_ahead && must_follow(job, first)) return Review::drop;
+    if (is_ahead) worst = Review::wait;
   }
   return worst;
 }

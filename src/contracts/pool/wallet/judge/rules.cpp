@@ -326,9 +326,10 @@ void apply_rule(Transcript& books, const LedgerRequest& request, PayKind kind) {
       return;  // It spends the released note, which is in no counter.
     case Operation::stop:
       books.move({unstopped, other}, -1);
-      [[fallthrough]];
+      return books.keep_order_on({unstopped, other});
     case Operation::resume:
     case Operation::terms:
+      books.confirm();  // Another copy may have had a later word.
       return books.keep_order_on({unstopped, other});
     case Operation::extend:
       books.move({steady, other}, -1);

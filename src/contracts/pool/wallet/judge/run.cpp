@@ -14,6 +14,10 @@ constexpr size_t kMostCursorSteps = 2048;
 // A wire keeps its turn among all that books loans on its line, whoever entered that.
 constexpr const Lane* kAnyLane = nullptr;
 
+bool is_spendable(Counter counter) {
+  return counter.kind <= Counter::cash || counter.kind == Counter::available;
+}
+
 bool has_passed(const Entry& entry) {
   return entry.want.admission && entry.want.admission->only_as;
 }
@@ -78,7 +82,8 @@ class Run::Pass {
   };
   struct Behind {
     Escrow parked;
-    Cents keep = -kFar;  // As in Escrow, for the lane's admitted requests.
+    Cents keep = -kFar;        // As in Escrow, for the lane's admitted requests.
+    bool is_vied_for = false;  // By one of those, so no later one may go and move it.
   };
   struct Bookings {
     bool only_open = true;
@@ -136,6 +141,9 @@ class Run::Pass {
   bool may_pass_parked(const Entry& entry, const Stake& stake) {
     const Escrow parked = behind(entry, stake.counter).parked;
     if (parked == Escrow{}) return true;
+    // Another copy may be spending all that the parked ones count on, so they would live off this.
+    const bool feeds_them = is_spendable(stake.counter) && stake.given > 0 && parked.takes > 0;
+    if (feeds_them && run_.docket_->has_other_copies()) return false;
     const Bounds bounds = stake.ahead_of(parked);
     const Outlook outlook = now(stake.counter);
     const Escrow& admitted = passed(stake.counter).escrow;
@@ -184,7 +192,8 @@ class Run::Pass {
 
   // Anyone may add to what a colleague's admitted request takes from.
   Bounds bounds_for_going(const Entry& entry, const Stake& stake) {
-    const auto [parked, keep] = behind(entry, stake.counter);
+    const auto [parked, keep, is_vied_for] = behind(entry, stake.counter);
+    if (is_vied_for && stake.change() != 0) return {kFar, -kFar};
     Escrow earlier = passed(stake.counter).escrow;
     if (stake.taken == 0) earlier.keep = keep;
     earlier += parked;
@@ -295,8 +304,9 @@ class Run::Pass {
       all.change += stake.change();
       all.escrow += stake.escrow;
       if (stake.escrow.takes == 0) continue;
-      Cents& keep = behind_[{entry.lane, stake.counter}].keep;
-      keep = bars_gifts ? kFar : std::max(keep, stake.escrow.keep);
+      Behind& lane = behind_[{entry.lane, stake.counter}];
+      lane.keep = bars_gifts ? kFar : std::max(lane.keep, stake.escrow.keep);
+      lane.is_vied_for |= is_spendable(stake.counter) && run_.docket_->packs_in_turn(*entry.lane);
     }
   }
 

@@ -45,8 +45,7 @@ Purse::Purse(const Capacity& capacity, Pieces inputs)
 
 bool Purse::has_space_for(const Run::Offer& offer) const {
   Batch space = space_;
-  return !is_full() && add_to(space, offer, has_serial_) &&
-         !would_be_read_as_a_pair(offer);
+  return !is_full() && add_to(space, offer, has_serial_) && !would_be_read_as_a_pair(offer);
 }
 
 // A payment may join its draw once another request would stand between the draws and it.
