@@ -1,13 +1,15 @@
-# ANSWER-7: a held payment takes a later row's cash
+# ANSWER-7: a later request took an earlier one's balance, or paid for it
 
-**Open.** **Found by** the tester of the repairs. Release 0.5 has it too.
+**Found by** the tester of the known issues, and the second form by the tester of the repairs. Release 0.5 has both.
 
-**How it shows.** A firm has 110 in cash. Its file has a payment of 70 that awaits approval, and then a draw of 40. At the same moment a second copy pays 70, and its repayment of 60 is refused for lack of cash.
-Once approved, the file's payment commits on the cash of the draw below it. Rows should take effect as they would one by one in the file's order, which would refuse that payment.
-It is a race, which the tester saw in one of three runs.
+**How it showed.** A clerk entered two equal draws, and a second copy drew so much that only one still fitted. The later committed, and the earlier got `no_room`.
+In the second form a file had a payment that awaited approval, and then a draw. A second copy spent the cash meanwhile, and the payment committed on the cash of the draw below it.
 
-**Likely cause.** The draw may pass the held payment because the wallet has enough cash for that payment without it. But the other copy is already spending that cash, and the draw commits all the same.
+**Cause.** A request could pass an earlier one of its clerk or file whenever the wallet's books covered both. Another copy's transaction, a cut or a freeze can undo that after the later one has left.
 
-**Fix.** None has been tried.
+**Fix.** Two requests of a lane that vie for a balance or a line go in one transaction, or else the later is sent once the earlier has committed. Beside another copy, a row that adds to a balance also waits for a held row above it that takes from it.
+[Lanes in turn](../lanes-in-turn.md) has the design and its cost.
 
-**Test.** This form has none. Three more runs of the tester's case did not show it. Nor did about twenty tries that held back each copy's traffic and released it in either order.
+**What is left.** A busy lane still lets requests pass, and a wallet knows of another copy only once it has read a request of it. `TwoDraws.OfABusyProgram…` is expected to fail.
+
+**Tests.** `bug_ANSWER_7_*` and `judge_sim 8900810` failed before the fix. `TwoDraws.GetTheOutcomesOfTheirOrder` and `Scene.AHeldPaymentDoesNotLiveOff…` stage the two forms.

@@ -57,8 +57,7 @@ class Bugs(unittest.TestCase):
         need(lambda: outcome(copy, "stop", "S-2"), "the copy to read the stop")
         call(copy, "POST", "/v1/approvals/approve", {"requests": [resume]})
         status = outcome(copy, "resume", "R-1")["status"]
-        with known_bug("ANSWER-15"):
-            self.assertEqual(status, "rejected")
+        self.assertEqual(status, "rejected")
 
     @staged()
     def test_ANSWER_16_a_copy_repeats_the_answer_to_a_smaller_try(self, stage: Stage) -> None:

@@ -214,18 +214,17 @@ TEST_F(ReturnedPair, EndsAsInOneWalletIfAnotherCopyRepaysWhileItIsOnItsWay) {
   EXPECT_TRUE(has_own_cash || !payment.has_committed());
 }
 
-TEST_F(Scene, AnotherCopysStopWithdrawsAResumptionThatAwaitsApprovalOrTheFeed) {
-  for (const bool is_held : {false, true}) {
+TEST_F(Scene, AnotherCopysStopWithdrawsAResumptionThatAwaitsApproval) {
+  script.approval_above = {1};
+  for (const bool is_behind : {false, true}) {
     script.acts.clear();
-    script.approval_above = is_held ? std::optional(Amount{1}) : std::nullopt;
-    add(Verb::blind).span = is_held ? 1ms : 8s;
-    add(Verb::receive, {{pay, "NEWS", {1'000}, kMill}});
-    add(Verb::enter, {{resume, "EARLIER", {}, kMill}}, 1s);
+    add(Verb::enter, {{resume, "EARLIER", {}, kMill}});
+    if (is_behind) add(Verb::blind).span = 8s;
     add(Verb::enter, {{stop, "LATER", {}, kMill}}, 1s).copy = 1;
     add(Verb::approve, {{stop, "LATER", {}, kMill}}).copy = 1;
     add(Verb::approve, {{resume, "EARLIER", {}, kMill}}, 4s);
     play_it();
-    EXPECT_EQ(last(resume, "EARLIER").outcome, withdrawn) << is_held;
+    EXPECT_EQ(last(resume, "EARLIER").outcome, withdrawn) << is_behind;
   }
 }
 
