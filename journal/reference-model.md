@@ -87,6 +87,31 @@ The search also tries the order of entry now, under the same rules. Seed 174313,
 A request that was passed may now commit only on what it would have had without those that passed it. The first form of that rule reported too much.
 It leaves out a request that was waiting for an approval or lost a race, and one where others had spent what the later request gave. Every older check still applies to those.
 
+## What it checks and excuses in release 0.6
+
+| Promise | Check |
+| --- | --- |
+| `committed` never changes | `check_draws_stand`, and `check_sightings` for every receipt |
+| No reference draws while its cash is there | `check_cash_of_retried_pair` |
+| Outcomes do not depend on whether a clerk waits | `compare_with_a_clerk_who_waits` |
+| A line ends as its last switch says | `check_order_of_switches` and `check_switches_across_copies` |
+| A file's counts equal its result | `compare_result` |
+| Everything ends | `check_waits` and `check_nobody_starves` |
+
+It has not been run with smaller limits on floods and slices. Scenes with 300 requests pass those limits instead.
+
+| It excuses | Because |
+| --- | --- |
+| A commit beyond a bound, if it fitted without what came after the wallet last read | A sent transaction cannot be called back |
+| A refusal that rests on a request of its own transaction, while another copy or a cut acted | The same: each copy may have refused for the sake of its own requests |
+| A retry behind another copy's simultaneous repayment | [That race](bugs/ANSWER-8-races-of-a-draw-and-pay.md) has no cure. The search must still place the retry first |
+| A request that passes its own lane's, where that changed nothing at the time | [Busy lanes](lanes-in-turn.md) still pass, and rows pass held ones |
+| A passed request that lives off a later one, if it awaited approval or lost a race | It held no money, and a refusal after the approval would be false |
+| A resumption that is withdrawn, if a stop came while it was open | The last one entered decides. At another copy, only the stop's commit can be seen |
+| A row that waits for a held one which it would feed, beside another copy | That copy may be spending the whole balance |
+
+The last is new, as is the second half of the one before it. The fixes of ANSWER-7 end none, since busy lanes are exempt.
+
 ## Planted faults
 
 Each of the 17 in `tests/judge/planted` is caught, one of them by the wallet's own assertion. Two needed scenes of their own, since chance had not produced them in 4,000 histories.

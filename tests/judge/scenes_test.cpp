@@ -245,6 +245,23 @@ TEST_F(Scene, AResumptionThatIsOnItsWayDoesNotUndoAnotherCopysStop) {
   EXPECT_TRUE(record.books.lent[kMill].is_stopped);
 }
 
+TEST_F(Scene, APairThatACutOvertakesEndsAsIfItHadComeJustBeforeTheCut) {
+  script.party = kMill;
+  play_it();
+  add(Verb::enter, {pair("A", 3'000, kAlder)});
+  add(Verb::receive, {{cut, "ALL", record.opening.borrowed[kAlder].limit, kAlder}}, 2s);
+  add(Verb::receive, {{return_payment, "A", {}, kAlder}}, 6s);
+  play_it();
+  ASSERT_EQ(last(pay, "A").before.borrowed[kAlder].cut, Amount{});
+  const Books in_order = record.books;
+
+  script.acts.insert(script.acts.begin(), {.verb = Verb::jam, .span = 4s});
+  play_it();
+  ASSERT_GT(last(pay, "A").before.borrowed[kAlder].cut, Amount{});
+  EXPECT_TRUE(last(pay, "A").has_committed());
+  EXPECT_EQ(record.books, in_order);
+}
+
 // Two grants leave room for two draws. Another copy draws while both are on their way.
 class TwoDraws : public Scene {
  protected:
@@ -255,9 +272,10 @@ class TwoDraws : public Scene {
     add(Verb::enter, {{draw, "ALL", record.opening.room}});
     for (const char* ref : {"ONE", "TWO"}) add(Verb::receive, {{grant, ref, {1'000}, kAlder}}, 2s);
     add(Verb::jam, {}, 1s).span = 4s;
-    std::vector<Order> first{{draw, "EARLIER", {1'000}}};
+    std::vector<Order> first;
     for (int64_t number = 1; number <= other_requests; ++number)
-      first.push_back({pay, "P" + std::to_string(number), {1}, kAlder});
+      first.push_back({pay, "P" + std::to_string(number), {1'000'000}, kBirch});
+    first.push_back({draw, "EARLIER", {1'000}});
     add(Verb::enter, first);
     add(Verb::enter, {pair("LATER", 1'000, kAlder)}, 400ms);
     add(Verb::enter, {{draw, "ELSEWHERE", {1'000}}}, 400ms).copy = 1;
