@@ -10,13 +10,12 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 
 | Bug | State |
 | --- | --- |
-| [ANSWER-4: an earlier resumption undid a later stop](bugs/ANSWER-4-earlier-resumption-undid-a-stop.md) | Fixed |
-| [ANSWER-5: a file's rows were half known to the desk](bugs/ANSWER-5-rows-half-known-to-the-desk.md) | Fixed |
-| [ANSWER-7: a held payment takes a later row's cash](bugs/ANSWER-7-a-held-payment-takes-a-later-rows-cash.md) | Open |
+| [ANSWER-7: a later request took an earlier one's balance](bugs/ANSWER-7-a-held-payment-takes-a-later-rows-cash.md) | Fixed in part |
+| [ANSWER-8: a draw-and-pay races a cut or a repayment](bugs/ANSWER-8-races-of-a-draw-and-pay.md) | Open |
 | [ANSWER-12: busy clerks starved at a full limit](bugs/ANSWER-12-clerks-starved-at-a-full-limit.md) | Fixed in part |
 | [ANSWER-13: behind nginx, a command gives up when the wallet restarts](bugs/ANSWER-13-commands-give-up-behind-nginx.md) | Open |
 | [ANSWER-14: a respelt invoice is sold or pledged twice](bugs/ANSWER-14-a-respelt-invoice-is-sold-or-pledged-twice.md) | Open |
-| [ANSWER-15: another copy's earlier resumption undoes a later stop](bugs/ANSWER-15-another-copys-resumption-undoes-a-stop.md) | Open |
+| [ANSWER-15: another copy's earlier resumption undoes a later stop](bugs/ANSWER-15-another-copys-resumption-undoes-a-stop.md) | Fixed in part |
 | [ANSWER-16: the repeat of a smaller try is a conflict at another copy](bugs/ANSWER-16-a-smaller-try-is-a-conflict-at-a-copy.md) | Open |
 | [ANSWER-17: after a recovery, a later invoice takes the room of one that was wired](bugs/ANSWER-17-a-recovery-refuses-a-wired-invoice.md) | Open |
 | [ANSWER-18: a wire is checked without the requests that its clerk entered before it](bugs/ANSWER-18-checks-at-entry-ignore-earlier-requests.md) | Open |
@@ -77,6 +76,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [large-loan-books](large-loan-books.md) | Keep open loans in memory and index the rest, and let screens lag by a seal | Yes |
 | [review-of-loans-and-hosting](review-of-loans-and-hosting.md) | Use the new features from the manual alone, and fix what breaks | Yes |
 | [judging-lines](judging-lines.md) | Judge a line's request again on a confirmed view, and say when a committed request is undone | In part. one-judge replaced its queue |
+| [lanes-in-turn](lanes-in-turn.md) | Send one clerk's or file's vying requests in turn, until it is busy | Yes |
 | [draw-and-pay](draw-and-pay.md) | Save the link from a payment to its draw once, and let everything else read it | No. pairs-and-files-whole replaced it |
 | [partial-disclosure](partial-disclosure.md) | An extract proves some lines of each transaction, without the viewing key | Yes |
 | [format-3](format-3.md) | The first plan for the bytes of format 3 | In part |
@@ -296,6 +296,9 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [ANSWER-1: a draw-and-pay that was tried again drew twice, or not at all](bugs/ANSWER-1-a-retry-drew-twice.md) | Fixed |
 | [ANSWER-2: approving a draw also approved a payment](bugs/ANSWER-2-approval-covered-an-unseen-payment.md) | Fixed |
 | [ANSWER-3: a clerk was told to wire a payment that goes back](bugs/ANSWER-3-told-to-wire-a-payment-that-goes-back.md) | Fixed |
+| [ANSWER-4: an earlier resumption undid a later stop](bugs/ANSWER-4-earlier-resumption-undid-a-stop.md) | Fixed |
+| [ANSWER-5: a file's rows were half known to the desk](bugs/ANSWER-5-rows-half-known-to-the-desk.md) | Fixed |
+| [ANSWER-9: draws and payments went at one invoice a second](bugs/ANSWER-9-one-invoice-a-second.md) | Fixed |
 | [BOOK-1: a wire was split at its entry, and never again](bugs/BOOK-1-a-wire-was-split-at-its-entry.md) | Fixed |
 | [BOOK-2: one wire was booked as `WIRE-88` and as `WIRE 88`](bugs/BOOK-2-a-respelt-wire-was-booked-twice.md) | Fixed |
 | [BOOK-3: two copies booked paybacks from the same books](bugs/BOOK-3-two-copies-booked-from-the-same-books.md) | Fixed |
