@@ -1,11 +1,14 @@
 # LAG-13: one false Confirm hangs a starting wallet
 
-**Open. Found by** the tester of the core, before release 0.6.
+**Found by** the tester of the core, before release 0.6.
 
 **How it showed.** A proxy with one validator's own key raised the position in a single reply to a Confirm, as a wallet started. The wallet said that it had read 7 of 1,000,000,008 records, and refused a draw with `catching_up`. It stayed so after that validator was killed and the others had committed more, until it was restarted. With the position unchanged, 25 starts in a row were sound. The README says that one liar can only give a false quick answer and slow others.
 
 **Cause.** `FeedFollower::catch_up` waits for the position of the first reply, and never asks again. `confirmed_` only rises. `Health` lets a later and lower word replace an earlier one, but `Wallet::on_ready` does not depend on it.
 
-**Fix to try.** While a position is not reached, ask another validator, and wait only for the lower answer.
+**Fix.** A position that the feed has not shown after two seconds is put to other validators. It stands once one of them says as much. It gives way once two of them, asked later, have both given lower ones. Lone wallets, hosted wallets and a host's reader share this, in `Client::confirm_to_await`.
+Taking any one lower answer was not chosen. A wallet that is far behind would ask until it met the liar, and then say `ready`.
 
-**Test.** `bug_LAG_13_*` in `tests/bugs`, which is expected to fail.
+**Cost.** A wallet whose feed is over two seconds behind sends one or two more Confirms. That depends on the public feed, and not on its mail.
+
+**Test.** `bug_LAG_13_*` failed first, and now waits 90 s in place of 15 for what never came before. `ALoneWord.*` has the rule.

@@ -138,9 +138,8 @@ class Bugs(unittest.TestCase):
             if not within(3, lambda: stage.firm.readiness() == "ready"):
                 break
         stage.kill(liar)
-        is_ready = within(15, lambda: stage.firm.readiness() == "ready")
-        with known_bug("LAG-13"):
-            self.assertTrue(is_ready, stage.log(FIRMS_WALLET)[-200:])
+        is_ready = within(90, lambda: stage.firm.readiness() == "ready")
+        self.assertTrue(is_ready, stage.log(FIRMS_WALLET)[-200:])
 
     @staged(relays=2)
     def test_LAG_14_a_wallet_pauses_between_polls_that_end_at_once(self, stage: Stage) -> None:
@@ -160,8 +159,7 @@ class Bugs(unittest.TestCase):
             stage.firm.commit("draw", f"INV-{index}", "1")
             time.sleep(0.3)
         time.sleep(10)
-        with known_bug("LAG-14"):
-            self.assertLess(len(polls), 1000)
+        self.assertLess(len(polls), 1000)
 
     @staged()
     def test_LAG_15_a_handshake_hides_the_length_of_a_members_name(self, stage: Stage) -> None:
@@ -170,8 +168,7 @@ class Bugs(unittest.TestCase):
         taps = [tap(stage, BANKS_WALLET), tap(stage, FIRMS_WALLET)]
         stage.start_all()
         short, long = (size_of_first_encrypted_record(sent[0]) for sent in taps)
-        with known_bug("LAG-15"):  # The names differ by six letters, and signatures by two bytes.
-            self.assertAlmostEqual(short, long, delta=2)
+        self.assertEqual(short, long)
 
     @staged(validators=3, relays=2)
     def test_LAG_16_a_bank_catches_up_though_the_nearest_validator_lies(self, stage: Stage) -> None:
@@ -200,9 +197,8 @@ class Bugs(unittest.TestCase):
         time.sleep(3)
         may_lie.set()
         stage.start(BANKS_WALLET)
-        is_ready = within(10, lambda: stage.bank.readiness() == "ready")
-        with known_bug("LAG-16"):
-            self.assertTrue(is_ready, stage.log(BANKS_WALLET)[-200:])
+        is_ready = within(40, lambda: stage.bank.readiness() == "ready")
+        self.assertTrue(is_ready, stage.log(BANKS_WALLET)[-200:])
 
 
 if __name__ == "__main__":

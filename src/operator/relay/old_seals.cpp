@@ -75,10 +75,15 @@ void OldSeals::begin(Fetch& fetch) {
     asked_at = now;
     return true;
   };
-  fetch.canvass.emplace(
-      ports_,
-      Canvass::Plan{.range = fetch.range, .patience = kPatienceForOldSeals, .is_due = is_due},
-      [this, &fetch](ValidatorId, net::HttpResponse& reply) { return on_reply(fetch, reply); });
+  Canvass::Plan plan{.range = fetch.range, .patience = kPatienceForOldSeals, .is_due = is_due};
+  if (fetch.range.part == Part::detail) {
+    if (const auto giver = details_.giver_in_doubt(fetch.range.first)) doubted_ = giver;
+    if (doubted_) plan.first = ports_.roster.choose([&](ValidatorId id) { return id == doubted_; });
+  }
+  fetch.canvass.emplace(ports_, plan, [this, &fetch](ValidatorId id, net::HttpResponse& reply) {
+    fetch.giver = id;
+    return on_reply(fetch, reply);
+  });
 }
 
 // Wallets check the other parts against the scan files, so of those the relay checks only what it
@@ -162,7 +167,7 @@ void OldSeals::give_up(Fetch& fetch) {
 
 void OldSeals::finish(Fetch& fetch) {
   const protocol::FeedRange range = fetch.range;
-  if (range.part == Part::detail) details_.keep(range.first, fetch.files);
+  if (range.part == Part::detail) details_.keep(range.first, fetch.files, fetch.giver);
   if (range.part == Part::scan && !range.is_summary) details_.learn_headers(fetch.files);
   const bool is_complete = fetch.seals == range.count;
   const auto signature = net::find_header(fetch.reply.headers, protocol::kFeedSignatureHeader);

@@ -34,6 +34,7 @@ class OldSeals {
     std::map<ValidatorId, ledger::SealHeader> words;  // On the reply's last seal.
     net::HttpResponse reply;
     std::vector<ByteView> files;  // In `reply`.
+    ValidatorId giver = 0;
     uint64_t seals = 0;
     bool is_worth_keeping = false;
     Lifetime lifetime;
@@ -55,6 +56,8 @@ class OldSeals {
   std::deque<protocol::FeedRange> kept_summaries_;  // In the order of their coming.
   size_t kept_summary_bytes_ = 0;
   PassedDetails details_;
+  // Its details were wanted again and could not be shown to be true, so others are asked first.
+  std::optional<ValidatorId> doubted_;
 };
 
 }  // namespace pledger::relay

@@ -11,15 +11,17 @@ namespace pledger::relay {
 // The old detail files that the relay has passed on lately. Banks that fell behind together would
 // otherwise each bring the whole feed over its link, and so never catch up.
 //
-// A file is checked against its header when a second reader wants it, so one validator's false file
-// is never served again, and a lone reader costs no hashing.
+// A file is checked against its header when it is wanted again, so one validator's false file is
+// never served twice, and a lone reader costs no hashing.
 class PassedDetails {
  public:
   explicit PassedDetails(const fanout::RecentSeals& recent) : recent_(recent) {}
 
   // A certificate or two validators must have vouched for the last of these scan files.
   void learn_headers(std::span<const ByteView> scans);
-  void keep(ledger::SealNumber first, std::span<const ByteView> files);
+  void keep(ledger::SealNumber first, std::span<const ByteView> files, uint32_t giver);
+  // The validator that gave this seal's file, if that is kept and has not passed its check.
+  std::optional<uint32_t> giver_in_doubt(ledger::SealNumber seal) const;
   // As much of the range as is kept from its start. None if that is nothing.
   std::optional<net::HttpReply> reply_to(const protocol::FeedRange& range);
   void forget();
@@ -27,6 +29,7 @@ class PassedDetails {
  private:
   struct File {
     net::SharedBytes framed;
+    uint32_t giver = 0;
     bool is_checked = false;
   };
 

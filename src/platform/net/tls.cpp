@@ -72,6 +72,12 @@ Result<Tls> Tls::make(const TlsOptions& options) {
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
   // Connections last long, and a resumed one would skip the check of its certificate.
   SSL_CTX_set_num_tickets(context, 0);
+  // The size of a member's certificate would show the length of its name.
+  SSL_CTX_set_record_padding_callback(context, [](SSL* ssl, int type, size_t bytes, void*) {
+    constexpr size_t kBlock = 1024;
+    const bool may_be_certificate = type == SSL3_RT_HANDSHAKE && bytes > kBlock / 4;
+    return may_be_certificate && SSL_is_server(ssl) == 0 ? kBlock - (bytes % kBlock) : 0;
+  });
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_alpn_select_cb(context, TlsSession::choose_protocol, nullptr);
 

@@ -88,11 +88,17 @@ class HostedFollower final : public wallet::Follower, Window::Addressee {
       confirmed_ = window_.head()->header.end;
       return when_reached(confirmed_, std::move(task));
     }
-    ports_.client.confirm(
-        lifetime_.guard([this, task = std::move(task)](const protocol::Reply& reply) mutable {
-          confirmed_ = std::max(confirmed_, reply.receipt.position);
-          when_reached(reply.receipt.position, std::move(task));
-        }));
+    const auto once = std::make_shared<std::optional<Task>>(std::move(task));
+    const auto on_word = [this, once](const protocol::Reply& reply) {
+      confirmed_ = reply.receipt.position;
+      when_reached(confirmed_, [once] {
+        if (*once) (*std::exchange(*once, std::nullopt))();
+      });
+    };
+    const auto has_seen = [this](ledger::Position end) {
+      return tip() && tip()->header.end >= end;
+    };
+    ports_.client.confirm_to_await(lifetime_, has_seen, on_word);
   }
 
   void stop() override {

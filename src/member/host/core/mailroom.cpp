@@ -251,7 +251,8 @@ void Mailroom::post(Bridge bridge) {
 
 void Mailroom::confirm() {
   confirmed_.reset();
-  client_.confirm([this](const protocol::Reply& reply) {
+  const auto has_seen = [this](ledger::Position end) { return head_ && head_->header.end >= end; };
+  client_.confirm_to_await(lifetime_, has_seen, [this](const protocol::Reply& reply) {
     confirmed_ = reply.receipt.position;
     head_ || !sorter_ ? post() : publish({});
   });

@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 // A call passes a relay twice, and a ping once. The third is for the validator's own time.
 constexpr int kQueuesOfACall = 3;
 constexpr uint32_t kCopiesByOneRoute = 3;
+constexpr Duration kPatienceForWord = 2s;  // By then a true position is in the feed.
 
 // With no more records out than this, the loop has time to encrypt, and a hand-over adds a wait.
 constexpr size_t kMostEncryptedOnLoop = 8;
@@ -65,6 +66,39 @@ Client::CallId Client::confirm(Done done, protocol::Confirm call) {
   send_copy(id, calls_.at(id));
   routes_->survey_if_due();
   return id;
+}
+
+void Client::confirm_to_await(const Lifetime& caller, LoneWords::HasSeen has_seen,
+                              LoneWords::OnWord on_word) {
+  auto ask = caller.guard([has_seen = std::move(has_seen)](ledger::Position end, bool& answer) {
+    answer = has_seen(end);
+  });
+  has_seen = [ask = std::move(ask)](ledger::Position end) mutable {
+    bool answer = true;
+    ask(end, answer);
+    return answer;
+  };
+  on_word = caller.guard(std::move(on_word));
+  confirm([this, has_seen = std::move(has_seen),
+           on_word = std::move(on_word)](const protocol::Reply& reply) {
+    if (set_->voters().size() > 2 && !has_seen(reply.receipt.position)) {
+      lone_words_.add(answered_by_, loop_.now(), reply.receipt.position, has_seen, on_word);
+      check_words_after(kPatienceForWord);
+    }
+    on_word(reply);
+  });
+}
+
+void Client::check_words_after(Duration delay) {
+  if (std::exchange(will_check_words_, true)) return;
+  loop_.after(delay, lifetime_.guard([this] {
+    will_check_words_ = lone_words_.has_any();
+    if (!will_check_words_) return;
+    confirm([this](const protocol::Reply&) {
+      will_check_words_ = false;
+      check_words_after(kPatienceForWord / 8);
+    });
+  }));
 }
 
 Duration Client::pace() const { return std::max(pace_of_validators(), feed_sources_.pace()); }

@@ -10,6 +10,7 @@
 #include "wallet/link/feed_sources.h"
 #include "wallet/link/hearsay.h"
 #include "wallet/link/known_validators.h"
+#include "wallet/link/lone_words.h"
 #include "wallet/link/obstacles.h"
 #include "wallet/link/retry_budget.h"
 #include "wallet/link/retry_times.h"
@@ -53,6 +54,11 @@ class Client {
   // The answer is `confirmed`. It also finds a quick validator and a near relay, so
   // a `submit` in the next seconds is quick even if half of the validators are silent.
   CallId confirm(Done done, protocol::Confirm call = {});
+  // For a caller that will wait for the position. If other validators refute it before the feed has
+  // shown it, `on_word` is called once more, with a lower one. Neither runs after `caller` has
+  // ended.
+  void confirm_to_await(const Lifetime& caller, LoneWords::HasSeen has_seen,
+                        LoneWords::OnWord on_word);
   // Stops sending. A record that was already sent may still commit.
   void cancel(CallId call) { end(call); }
   // The same for later. It does nothing once the client is gone.
@@ -129,6 +135,7 @@ class Client {
   bool may_hedge(CallId id, const OpenCall& open);
   void leave_route(uint32_t route);
   void send_overdue();
+  void check_words_after(Duration delay);
   bool is_in_outage() const;
   void send_oldest_first(CallId id, OpenCall& open);
   void send_copy(CallId id, OpenCall& open);
@@ -159,6 +166,9 @@ class Client {
   FeedSources feed_sources_;
   SealCheck seal_check_{loop_, transport_, *validators_};
   Obstacles obstacles_;
+  LoneWords lone_words_;
+  bool will_check_words_ = false;
+  uint32_t answered_by_ = 0;
   Instant answered_at_;
   Instant record_answered_at_;
   RetryTimes retry_times_;

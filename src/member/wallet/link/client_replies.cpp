@@ -75,6 +75,8 @@ void Client::on_answer(const Copy& copy, const protocol::Reply& reply) {
   learn_from(copy, reply);
   obstacles_.on_answer();
   answered_at_ = loop_.now();
+  answered_by_ = copy.validator;
+  if (copy.kind == CallKind::confirm) lone_words_.hear(copy.validator, copy.sent, reply);
   std::optional<OpenCall> call = end(copy.call);
   if (!call) return;
   for (const uint32_t earlier : call->waiting_on) {

@@ -26,6 +26,8 @@ constexpr Duration kLeastPatience = 400ms;
 constexpr Duration kFetchTimeFadesIn = 10s;
 // A request of which nothing more has come for this long is taken for lost. A relay may need some
 // seconds for seals that validators must rebuild.
+// A source that denies a seal sooner has failed, or it would be asked again without a pause.
+constexpr Duration kShortestHold = std::chrono::milliseconds(protocol::kFeedHoldMs) / 4;
 constexpr Duration kLongestSilentPoll = std::chrono::milliseconds(protocol::kFeedHoldMs) + 1s;
 constexpr Duration kLongestSilentRange = 6s;
 // A relay sends nothing of an old range until it has all of it, and drops it if nobody waits.
@@ -280,7 +282,8 @@ void FileStream::on_response(ledger::SealNumber first, const net::SharedControl&
     return on_ready_();
   }
   const bool may_not_exist = at_end_ == AtEnd::poll && files_.upper_bound(first) == files_.end();
-  if (response.status == Response::kNotYet && may_not_exist)
+  const bool was_held = loop_.now() - asked.sent_at >= kShortestHold;
+  if (response.status == Response::kNotYet && may_not_exist && was_held)
     return on_not_yet(request, asked.source);
   on_failed(request->second, asked, response.status);
 }

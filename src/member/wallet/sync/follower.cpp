@@ -59,18 +59,25 @@ class FeedFollower final : public Follower {
   }
 
   void catch_up(Task task) override {
-    ports_.client.confirm(
-        lifetime_.guard([this, task = std::move(task)](const protocol::Reply& reply) mutable {
-          confirmed_ = std::max(confirmed_, reply.receipt.position);
-          if (!first_confirmed_) {
-            first_confirmed_ = reply;
-            source_->on_first_confirmed();
-          }
-          when_reached(reply.receipt.position, [this, task = std::move(task)]() mutable {
-            source_->on_caught_up();
-            task();
-          });
-        }));
+    const auto once = std::make_shared<std::optional<Task>>(std::move(task));
+    const auto said = std::make_shared<std::optional<ledger::Position>>();
+    const auto on_word = [this, once, said](const protocol::Reply& reply) {
+      const std::optional<ledger::Position> refuted = std::exchange(*said, reply.receipt.position);
+      confirmed_ = confirmed_ == refuted ? **said : std::max(confirmed_, **said);
+      if (!first_confirmed_ || first_confirmed_->receipt.position == refuted) {
+        first_confirmed_ = reply;
+        source_->on_first_confirmed();
+      }
+      when_reached(**said, [this, once] {
+        if (!*once) return;
+        source_->on_caught_up();
+        (*std::exchange(*once, std::nullopt))();
+      });
+    };
+    const auto has_seen = [this](ledger::Position end) {
+      return tip() && tip()->header.end >= end;
+    };
+    ports_.client.confirm_to_await(lifetime_, has_seen, on_word);
   }
 
   void stop() override {

@@ -34,6 +34,7 @@ class ScanSource final : public SealSource {
     scanner_->read_details_to(details_.last());
     applier_.set_details_for_others(details_.for_others());
     turn_back_if_at_head();
+    if (backlog_) work_off_backlog();
   }
 
   // A waypoint may have been put off while the wallet was catching up.

@@ -32,6 +32,7 @@ class SealSource {
   // Gives the applier nothing more. A listener may cause this while a seal is being taken.
   virtual void stop() = 0;
 
+  // It comes again if that reply proves false.
   virtual void on_first_confirmed() {}
   // The applier has reached a position that `Follower::catch_up` waited for.
   virtual void on_caught_up() {}
