@@ -36,6 +36,33 @@ class Choices {
   ByteView rest_;
 };
 
+struct Kind {
+  std::string operation;
+  std::vector<std::string> fields;
+  std::vector<std::string> may_have;
+  bool names_a_payment = false;
+};
+
+const std::vector<Kind>& kinds() {
+  static const std::vector<Kind> kKinds{
+      {"pay", {"amount", "counterparty"}, {"due"}},
+      {"pay", {"amount", "counterparty"}, {"loan", "invoice", "value_date", "interest", "fees"}},
+      {"pay", {"wired", "counterparty"}, {"loan", "invoice", "value_date"}},
+      {"draw", {"amount"}},
+      {"repay", {"amount"}},
+      {"grant", {"amount", "counterparty"}},
+      {"release", {"amount", "counterparty"}},
+      {"cut", {"amount", "counterparty"}},
+      {"terms", {"rate", "counterparty"}, {"fee", "late_margin"}},
+      {"stop", {"counterparty"}},
+      {"resume", {"counterparty"}},
+      {"reverse"},
+      {"accept", {}, {"value_date", "due"}, true},
+      {"cancel", {}, {}, true},
+      {"extend", {"loan", "due", "counterparty"}}};
+  return kKinds;
+}
+
 class Business {
  public:
   explicit Business(ByteView input) : choose_(input) {}
@@ -108,7 +135,7 @@ class Business {
     return std::string(1 + choose_.below(21), digit[0]);
   }
   std::string id() {
-    if (choose_.one_in(8)) return "P" + digits() + "-0";
+    if (choose_.one_in(4)) return "P" + digits() + "-0";
     const json payments = get(bank_, "/v1/payments").value("payments", json::array());
     for (const json& payment : payments) {
       if (std::ranges::count(ids_, payment["id"].get<std::string>()) == 0)
@@ -117,41 +144,34 @@ class Business {
     return ids_.empty() ? "P1-0" : choose_.of(ids_);
   }
 
-  json details() {
-    json details = json::object();
-    for (size_t count = choose_.below(4); count > 0; --count) {
-      const std::string name = choose_.of({"wired", "value_date", "due", "loan", "invoice",
-                                           "interest", "fees", "rate", "fee", "late_margin"});
-      if (name == "loan") {
-        details[name] = id();
-      } else if (name == "invoice") {
-        details[name] = ref();
-      } else if (name == "value_date" || name == "due") {
-        details[name] = day();
-      } else {
-        details[name] = amount();
-      }
-    }
-    return details;
+  std::string value_of(const std::string& field, const std::string& to) {
+    if (field == "counterparty") return to;
+    if (field == "loan") return id();
+    if (field == "invoice") return ref();
+    return field == "value_date" || field == "due" ? day() : amount();
   }
 
-  json pair(const std::string& to) {
-    json body{{"ref", ref()}, {"amount", amount()}, {"counterparty", to}};
-    if (const json more = details(); !more.empty()) body["details"] = more;
+  // It has the fields of its kind, and perhaps one further detail.
+  json body_of(const Kind& kind, const std::string& to) {
+    json body{{"ref", kind.names_a_payment ? id() : ref()}};
+    std::vector<std::string> fields = kind.fields;
+    if (!kind.may_have.empty() && choose_.one_in(2)) fields.push_back(choose_.of(kind.may_have));
+    for (const std::string& field : fields) {
+      json& holder = field == "amount" || field == "counterparty" ? body : body["details"];
+      holder[field] = value_of(field, to);
+    }
     if (choose_.one_in(2)) body["try_again"] = true;
     return body;
   }
 
+  json pair(const std::string& to) {
+    return body_of({"", {"amount", "counterparty"}, {"due"}}, to);
+  }
+
   json request(const std::string& to) {
-    const std::string operation =
-        choose_.of({"pay", "draw", "repay", "grant", "release", "accept", "return", "cancel",
-                    "reverse", "extend", "terms", "stop", "resume", "cut"});
-    json body = pair(to);
-    body["operation"] = operation;
-    if (choose_.one_in(3)) body["ref"] = id();
-    for (const char* field : {"amount", "counterparty"}) {
-      if (choose_.one_in(3)) body.erase(field);
-    }
+    const Kind& kind = kinds()[choose_.below(kinds().size())];
+    json body = body_of(kind, to);
+    body["operation"] = kind.operation;
     return body;
   }
 
