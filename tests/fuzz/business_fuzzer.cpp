@@ -155,11 +155,13 @@ class Business {
   json body_of(const Kind& kind, const std::string& to) {
     json body{{"ref", kind.names_a_payment ? id() : ref()}};
     std::vector<std::string> fields = kind.fields;
-    if (!kind.may_have.empty() && choose_.one_in(2)) fields.push_back(choose_.of(kind.may_have));
+    if (!kind.may_have.empty() && choose_.one_in(3)) fields.push_back(choose_.of(kind.may_have));
     for (const std::string& field : fields) {
       json& holder = field == "amount" || field == "counterparty" ? body : body["details"];
       holder[field] = value_of(field, to);
     }
+    if (body.contains("amount") && !choose_.one_in(4))
+      body["amount"] = amounts_.try_emplace(body["ref"], body["amount"]).first->second;
     if (choose_.one_in(2)) body["try_again"] = true;
     return body;
   }
@@ -217,8 +219,9 @@ class Business {
   }
 
   void post(TestService& wallet, const std::string& path, const std::string& body) {
-    auto request = TestService::request_by(choose_.of({"enterer", "both"}), "POST " + path, body);
-    if (choose_.one_in(2)) request.headers.emplace_back(kCallHeader, "call");
+    auto request =
+        TestService::request_by(choose_.one_in(8) ? "both" : "enterer", "POST " + path, body);
+    if (repeats_call_id_) request.headers.emplace_back(kCallHeader, "call");
     call(wallet, std::move(request));
   }
 
@@ -240,6 +243,8 @@ class Business {
   }
 
   Choices choose_;
+  const bool repeats_call_id_ = choose_.one_in(2);
+  std::map<std::string, json> amounts_;  // The first for each reference.
   const consortium::TestGenesis& genesis_ = genesis();
   const testing::SeededRandom seeded_{2};
   TestService bank_{consortium::kAlder, genesis_};
