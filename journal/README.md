@@ -39,10 +39,6 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [HOST-11: dead connections lock a host out of its relays](bugs/HOST-11-dead-connections-lock-a-host-out.md) | Open |
 | [LAG-10: the feed stops at a change of voters after many removals](bugs/LAG-10-the-feed-stops-after-many-removals.md) | Open |
 | [LAG-11: a wallet that missed a change of voters hangs after one failed write](bugs/LAG-11-a-hang-after-a-failed-scratch-write.md) | Open |
-| [LAG-13: one false Confirm hangs a starting wallet](bugs/LAG-13-one-false-confirm-hangs-a-wallet.md) | Open |
-| [LAG-14: a wallet polls without a pause when a relay says at once that it has no seal](bugs/LAG-14-polls-without-a-pause.md) | Open |
-| [LAG-15: a handshake shows the length of a member's name](bugs/LAG-15-a-handshake-shows-the-length-of-a-name.md) | Open |
-| [LAG-16: the relays' nearest validator can keep a bank from catching up](bugs/LAG-16-the-nearest-validator-keeps-a-bank-behind.md) | Open |
 | [LOAD-4: banks that fell behind together never caught up](bugs/LOAD-4-banks-that-never-caught-up.md) | Fixed in part. A relay without `feed_mbit` must have seen them keep up at that load |
 | [PAGE-5: smaller faults of the page](bugs/PAGE-5-smaller-faults-of-the-page.md) | Fixed in part |
 | [PEER-4: two old disks of five reversed a draw](bugs/PEER-4-two-old-disks-of-five-reversed-a-draw.md) | Fixed in part |
@@ -394,6 +390,10 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [LAG-8: a light wallet behind mail ignores `wait`](bugs/LAG-8-a-light-wallet-ignores-wait.md) | Fixed |
 | [LAG-9: a light wallet repays a payback from before `repay-unasked on`](bugs/LAG-9-an-earlier-payback-is-repaid-unasked.md) | Fixed |
 | [LAG-12: a group's leader whose store could not be read held calls without end](bugs/LAG-12-a-leader-with-an-unreadable-store-held-calls.md) | Fixed |
+| [LAG-13: one false Confirm hangs a starting wallet](bugs/LAG-13-one-false-confirm-hangs-a-wallet.md) | Fixed |
+| [LAG-14: a wallet polls without a pause when a relay says at once that it has no seal](bugs/LAG-14-polls-without-a-pause.md) | Fixed |
+| [LAG-15: a handshake shows the length of a member's name](bugs/LAG-15-a-handshake-shows-the-length-of-a-name.md) | Fixed |
+| [LAG-16: the relays' nearest validator can keep a bank from catching up](bugs/LAG-16-the-nearest-validator-keeps-a-bank-behind.md) | Fixed |
 | [LOAD-3: other programs could starve a validator's verifiers](bugs/LOAD-3-starved-verifiers.md) | Fixed |
 | [LOSS-1: a wallet acknowledged requests while every sync failed](bugs/LOSS-1-failed-syncs.md) | Fixed |
 | [LOSS-2: a log built on a frame that was only in memory](bugs/LOSS-2-unsynced-frames.md) | Fixed |
