@@ -194,9 +194,20 @@ void Replica::notice_damage() {
 
 std::optional<Instant> Replica::busy_since() const {
   if (was_damaged_) return Instant::min();
-  if (!wallet_alive_at_) return applier_.busy_since();
-  const Instant wallet = *wallet_alive_at_ + kLongestWalletTask;
-  return std::min(wallet, applier_.busy_since().value_or(wallet));
+  if (!wallet_due_at_) return applier_.busy_since();
+  return std::min(*wallet_due_at_, applier_.busy_since().value_or(*wallet_due_at_));
+}
+
+void Replica::note_wallet_alive() {
+  wallet_due_at_ = ports_.loop.now() + kLongestWalletTask;
+  unfinished_openings_ = 0;
+}
+
+// A large store may be slow to open at every member, so each try gets twice as long as the last.
+void Replica::note_wallet_opening() {
+  constexpr int kMostDoublings = 10;
+  unfinished_openings_ = std::min(unfinished_openings_ + 1, kMostDoublings);
+  wallet_due_at_ = ports_.loop.now() + kLongestWalletTask * (1 << unfinished_openings_);
 }
 
 void Replica::on_applied() {
@@ -230,7 +241,7 @@ void Replica::notice_leader() {
     taker_.turn_to(leader.second);
   }
   if (std::exchange(runs_wallet_, false)) {
-    wallet_alive_at_.reset();
+    wallet_due_at_.reset();
     commit_.reset();
     confirmations_.clear();
     events_.on_deposed();

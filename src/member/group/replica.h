@@ -46,7 +46,9 @@ class Replica {
   // `done` runs once this member is known to have led after this call. They run in order.
   void confirm(Task done);
   // The wallet's loop is running. Once it has said so, a long silence makes this member resign.
-  void note_wallet_alive() { wallet_alive_at_ = ports_.loop.now(); }
+  void note_wallet_alive();
+  // So does a longer one after this call, with which the wallet begins to open.
+  void note_wallet_opening();
   // Lets another member lead.
   void resign();
 
@@ -107,7 +109,8 @@ class Replica {
   Instant wake_at_ = Instant::max();
   std::optional<Instant> election_began_;  // Until there is a leader.
   bool runs_wallet_ = false;
-  std::optional<Instant> wallet_alive_at_;
+  std::optional<Instant> wallet_due_at_;  // Its next sign of life.
+  int unfinished_openings_ = 0;
   std::optional<Commit> commit_;
   std::deque<std::pair<order::ReadId, Task>> confirmations_;
   std::deque<std::pair<order::Index, size_t>> kept_;  // Each committed entry, and its size.

@@ -575,6 +575,16 @@ TEST_F(GroupTest, ALeaderWhoseWalletFallsSilentMakesWay) {
   EXPECT_TRUE(commit(leader().value(), row("a")));
 }
 
+TEST_F(GroupTest, ALeaderWhoseWalletNeverOpensMakesWay) {
+  const NodeId first = settled_leader();
+  machines[first].replica->note_wallet_opening();
+  loop.run_for(13s);
+  ASSERT_TRUE(machines[first].leads);
+  loop.run_for(6s);
+  EXPECT_FALSE(machines[first].leads);
+  EXPECT_TRUE(commit(leader().value(), row("a")));
+}
+
 TEST_F(GroupTest, NoCopyIsMadeWithoutRoomToSpareAndOneIsOnceThereIs) {
   const NodeId first = settled_leader();
   const NodeId needy = (first + 1) % kMembers;

@@ -72,8 +72,9 @@ void Premises::stop() {
   stopping.request_stop();
   reading.stop();
   for (net::EventLoop& lane : lanes) lane.stop();
-  for (net::WorkerPool* pool : {&searching, &building, &disk, &opening, &provers, &hashing, &sheets,
-                                &backing_up, &in_order}) {
+  provers.stop();
+  for (net::WorkerPool* pool :
+       {&searching, &building, &disk, &opening, &hashing, &sheets, &backing_up, &in_order}) {
     pool->stop();
   }
 }

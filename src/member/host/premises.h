@@ -5,7 +5,7 @@
 #include "consortium/api/chronicle.h"
 #include "host/config.h"
 #include "host/core/host.h"
-#include "net/worker_pool.h"
+#include "net/yielding_pool.h"
 #include "proof/mock.h"
 #include "service/api/context.h"
 #include "service/materials.h"
@@ -41,7 +41,7 @@ struct Premises {
   net::WorkerPool building{"build", threads};
   net::WorkerPool disk{"disk", 16 * threads};  // They mostly wait for syncs.
   net::WorkerPool opening{"open", 2 * threads};
-  net::WorkerPool provers{"prover", prover_count, net::Priority::low};
+  net::YieldingPool provers{"prover", prover_count};
   net::WorkerPool hashing{"password", 1 + threads / 4};
   net::WorkerPool sheets{"sheets", 2 + threads / 4};
   net::WorkerPool backing_up{"backup", 5};

@@ -28,7 +28,7 @@ Worker::Worker(const Config& config, WitnessReader read_witness, const Machine& 
     : read_witness_(read_witness),
       prover_(machine.prover),
       cores_(config.cores > 0 ? std::min(config.cores, machine.cores) : machine.cores),
-      pool_("prover", cores_, net::Priority::low) {}
+      pool_("prover", cores_) {}
 
 Result<std::unique_ptr<Worker>> Worker::start(const Config& config, WitnessReader read_witness,
                                               const Machine& machine) {

@@ -6,7 +6,7 @@
 #include "base/cores.h"
 #include "config/settings.h"
 #include "net/http_server.h"
-#include "net/worker_pool.h"
+#include "net/yielding_pool.h"
 #include "proof/mock.h"
 #include "provers/job.h"
 
@@ -45,7 +45,7 @@ class Worker {
   const std::shared_ptr<const proof::Prover> prover_;
   const uint16_t cores_;
   std::atomic<size_t> jobs_ = 0;
-  net::WorkerPool pool_;
+  net::YieldingPool pool_;
   std::unique_ptr<net::HttpServer> server_;  // Last, since it feeds the pool.
 };
 

@@ -25,7 +25,7 @@ Runtime::Runtime(const Config& config, std::function<void()> reopen)
     : config_(config),
       reopen_(std::move(reopen)),
       cores_(provers_for(config)),
-      provers_("prover", cores_, net::Priority::low),
+      provers_("prover", cores_),
       scanning_("scan", std::min(4U, usable_cores())),
       prover_(config.proving_time),
       local_proving_(loop_, provers_, prover_, cores_, config.proving_time) {}
@@ -33,8 +33,8 @@ Runtime::Runtime(const Config& config, std::function<void()> reopen)
 Runtime::~Runtime() {
   stopping_.request_stop();
   loop_.stop();
-  for (net::WorkerPool* pool :
-       {&provers_, &disk_, &scanning_, &hashing_, &workers_, &backing_up_}) {
+  provers_.stop();
+  for (net::WorkerPool* pool : {&disk_, &scanning_, &hashing_, &workers_, &backing_up_}) {
     pool->stop();
   }
 }

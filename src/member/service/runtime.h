@@ -1,7 +1,7 @@
 // A service together with the threads that it runs on.
 #pragma once
 
-#include "net/worker_pool.h"
+#include "net/yielding_pool.h"
 #include "proof/mock.h"
 #include "provers/spread_proving.h"
 #include "service/api/service.h"
@@ -37,7 +37,7 @@ class Runtime {
   const std::function<void()> reopen_;
   const unsigned cores_;
   net::EventLoop loop_{"wallet"};
-  net::WorkerPool provers_;
+  net::YieldingPool provers_;
   net::WorkerPool disk_{"disk", 8};
   net::WorkerPool scanning_;
   net::WorkerPool hashing_{"password", 2};

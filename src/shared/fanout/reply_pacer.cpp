@@ -25,6 +25,10 @@ constexpr Duration kMostLateness = 2 * kTick;
 constexpr Duration kLongestReply = 50ms;
 // A reader that would wait longer is better off at another server.
 constexpr Duration kLongestQueue = 500ms;
+// A reader that is behind has so many requests out, and repeats one that is refused about as often
+// as seals close.
+constexpr double kAsksForASeal = 4;
+constexpr Duration kMemoryOfAsks = 1s;
 
 }  // namespace
 
@@ -86,9 +90,21 @@ double ReplyPacer::older_bytes_per_s() const {
   return older_bytes_per_s_ * fading(loop_.now() - older_wanted_at_, kMemory);
 }
 
+// Requests that are served count for less than they get, so one restore cannot raise the rate.
+void ReplyPacer::note_reader_behind(size_t seal_bytes) {
+  needed_bytes_per_s_ =
+      needed_bytes_per_s() + seal_bytes / kAsksForASeal / Seconds(kMemoryOfAsks).count();
+  needed_at_ = loop_.now();
+}
+
+double ReplyPacer::needed_bytes_per_s() const {
+  return needed_bytes_per_s_ * fading(loop_.now() - needed_at_, kMemoryOfAsks);
+}
+
 double ReplyPacer::bytes_per_s() const {
-  const double wanted =
-      std::min(wanted_bytes_per_s_ + older_bytes_per_s(), most_wanted_bytes_per_s_);
+  const double wanted = std::max(
+      std::min(wanted_bytes_per_s_ + older_bytes_per_s(), most_wanted_bytes_per_s_),
+      needed_bytes_per_s() + wanted_bytes_per_s_ * fading(loop_.now() - wanted_at_, kMemory));
   return options_.link_bytes_per_s.value_or(
       std::max({options_.least_bytes_per_s, options_.headroom * wanted,
                 crowd_bytes_ / Seconds(kLongestWait).count(),

@@ -18,7 +18,7 @@ class ReplyPacer {
     // If the link's rate is not known, it sends `headroom` times as fast as the newest seals have
     // lately been wanted. A large seal then takes longer, and not more of the link. Older seals
     // count too, or readers that fell behind would get less than they need to keep up. But they
-    // never raise the rate above the most that the newest have needed.
+    // never raise the rate above the most that the newest have needed, unless a crowd wants them.
     std::optional<double> link_bytes_per_s;
     double least_bytes_per_s = 20e6;
     double headroom = 1.1;
@@ -32,6 +32,8 @@ class ReplyPacer {
   ReplyPacer(Loop& loop, const Options& options)
       : loop_(loop), options_(options), alarm_(loop, [this] { send_due(); }) {}
 
+  // A reader has asked for older seals, in a part whose newest file has this size.
+  void note_reader_behind(size_t seal_bytes);
   bool has_room_for(Age age) const;
   void send(Age age, net::HttpReply reply, Reader reader);
   // Sends it if there is room, and otherwise the busy reply.
@@ -68,6 +70,7 @@ class ReplyPacer {
   Waiting waiting_through(Age age) const;
   void note_demand(size_t bytes);
   double older_bytes_per_s() const;
+  double needed_bytes_per_s() const;
   void send_due();
   double bytes_per_s() const;
 
@@ -83,6 +86,8 @@ class ReplyPacer {
   double most_wanted_bytes_per_s_ = 0;
   double older_bytes_per_s_ = 0;  // As of `older_wanted_at_`.
   Instant older_wanted_at_;
+  double needed_bytes_per_s_ = 0;  // For those behind to keep up, as of `needed_at_`.
+  Instant needed_at_;
   Instant next_;
   uint64_t bytes_sent_ = 0;
   Alarm alarm_;

@@ -65,5 +65,28 @@ TEST_F(LightMail, UnderEndlessMailARefusalIsProvedAtMostTwice) {
   EXPECT_LE(mill->counters().proofs_again, 1U);
 }
 
+TEST_F(LightMail, ARestartFetchesNoneOfItsOwnRowsThatWaitedBehindMail) {
+  const auto rush = [&](const std::string& name) {
+    for (int count = 0; count < 600; ++count) {
+      const std::string ref = name + std::to_string(count);
+      mill.enter(draw(ref, 1, /*clerk=*/ref));
+    }
+  };
+  rush("FOR NOTES ");
+  mill.settle();
+  catch_up(mill);
+  const uint64_t before = mill->counters().transactions;
+  rush("BEHIND MAIL ");
+  for (int count = 0; count < 100; ++count) grant(kMill);
+  loop.run_for(10s);
+  ASSERT_GT(mill->counters().transactions - before, 16U);
+  ASSERT_GT(waiting_rows(), 50U);
+  network.fetched.clear();
+  mill.cut_power_and_restart();
+  mill.wait_until_ready();
+  EXPECT_EQ(scan_files_asked(), 0U);
+  expect_books_of_a_full_wallet(mill);
+}
+
 }  // namespace
 }  // namespace pledger::pool::light_mail_test

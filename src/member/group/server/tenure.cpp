@@ -64,6 +64,7 @@ class Tenure::Channel final : public service::Channel {
 Tenure::Tenure(Parts parts, service::Plugins plugins, std::shared_ptr<wallet::Storage> storage)
     : parts_(std::move(parts)),
       runtime_(parts_.config, [this] { post([this] { parts_.replica.resign(); }); }) {
+  parts_.replica.note_wallet_opening();
   runtime_.loop().post(
       [this, plugins = std::move(plugins), storage = std::move(storage)]() mutable {
         open(std::move(plugins), std::move(storage));

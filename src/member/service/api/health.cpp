@@ -44,8 +44,8 @@ std::optional<Error> Health::problem() const {
     return Error{"catching_up", "waiting for a quorum of validators"};
   }
   if (!wallet_.ready()) return Error{"catching_up", "catching up: " + forecast_.describe(progress)};
-  if (progress.reached < awaited_ && loop_.now() - awaited_since_ > kLongestLag) {
-    if (progress.waiting_rows > 0 && progress.fetched >= awaited_) {
+  if (progress.reached < overdue()) {
+    if (progress.waiting_rows > 0 && progress.fetched >= overdue()) {
       return Error{
           "catching_up",
           "rows for this party wait to be fetched: many came at once, or no validator serves them"};
@@ -109,12 +109,7 @@ void Health::probe_if_older_than(Duration age) {
   probed_at_ = loop_.now();
   busy_before_probe_ = wallet_.client().counts().busy;
   const auto on_confirmed = [this](const protocol::Reply& reply) {
-    // One validator's word may be false, so a later and lower one replaces it.
-    if (wallet_.follower().progress().reached >= awaited_) {
-      awaited_ = reply.receipt.position;
-      awaited_since_ = loop_.now();
-    }
-    awaited_ = std::min(awaited_, reply.receipt.position);
+    note_confirmed(reply.receipt.position);
     is_probing_ = false;
     probed_at_ = loop_.now();
     release_waiters();
@@ -123,6 +118,19 @@ void Health::probe_if_older_than(Duration age) {
   loop_.after(kPatience, lifetime_.guard([this] {
     if (!is_ledger_reachable()) release_waiters();
   }));
+}
+
+void Health::note_confirmed(ledger::Position position) {
+  // One validator's word may be false, so a later and lower one replaces it.
+  for (auto& [time, earlier] : confirmed_) earlier = std::min(earlier, position);
+  confirmed_[loop_.now()] = position;
+  const auto recent = confirmed_.lower_bound(loop_.now() - kLongestLag);
+  if (recent != confirmed_.begin()) confirmed_.erase(confirmed_.begin(), std::prev(recent));
+}
+
+ledger::Position Health::overdue() const {
+  const auto recent = confirmed_.lower_bound(loop_.now() - kLongestLag);
+  return recent == confirmed_.begin() ? 0 : std::prev(recent)->second;
 }
 
 void Health::release_waiters() {

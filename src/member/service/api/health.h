@@ -29,6 +29,9 @@ class Health {
  private:
   void watch();
   void probe_if_older_than(Duration age);
+  void note_confirmed(ledger::Position position);
+  // What the wallet should have read by now.
+  ledger::Position overdue() const;
   void release_waiters();
   void log_changes();
 
@@ -39,9 +42,8 @@ class Health {
   Instant probed_at_;  // When the last probe was sent or, once it has an answer, answered.
   bool is_probing_ = false;
   uint64_t busy_before_probe_ = 0;  // The client's count of such answers.
-  // A position that a probe confirmed, and when. It is renewed once the wallet has read that far.
-  ledger::Position awaited_ = 0;
-  Instant awaited_since_;
+  // The positions that probes confirmed, by time. Of those that are overdue, only the last stays.
+  std::map<Instant, ledger::Position> confirmed_;
   Forecast forecast_;
   std::vector<Task> waiters_;
   std::string logged_;

@@ -81,9 +81,9 @@ ledger::Position Slots::served_from() const {
 
 // It hurries only while it is answered, so that it adds nothing to an overload.
 void Slots::await_slot() {
-  speedup_ = owed_ > kOwedBeforeHurrying && was_answered_ ? kHurry : 1;
+  const bool hurries = owed_ > kOwedBeforeHurrying && was_answered_;
   const Duration spread(crypto::random_below((kLongestGap - kShortestGap).count()));
-  loop_.after((kShortestGap + spread) / speedup_, lifetime_.guard([this] {
+  loop_.after((kShortestGap + spread) / (hurries ? kHurry : 1), lifetime_.guard([this] {
     await_slot();
     if (!trees_.empty()) use_slot();
   }));

@@ -34,8 +34,6 @@ class Slots {
   void need_before(ledger::Position end) { needed_end_ = end; }
   void forget(ledger::Position first, ledger::Position end);
 
-  // How many times shorter than usual the present gap is.
-  int speedup() const { return speedup_; }
   // The oldest position that validators say they serve. One of them cannot raise it.
   ledger::Position served_from() const;
 
@@ -75,7 +73,6 @@ class Slots {
   std::deque<ledger::Cover> trees_;  // The last few, since a validator may be behind the wallet.
   ledger::SealNumber seal_ = 0;
   double owed_ = 0;  // Slots that the ledger's growth has called for, and that are still to come.
-  int speedup_ = 1;
   bool was_answered_ = false;
   std::optional<ledger::Position> end_at_last_slot_;
   std::map<ledger::Position, Errand> errands_;

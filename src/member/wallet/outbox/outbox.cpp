@@ -11,6 +11,7 @@ namespace pledger::wallet {
 namespace {
 
 constexpr Duration kPauseAfterFault = std::chrono::seconds(10);
+constexpr Duration kTooLongForARoot = std::chrono::seconds(15);
 // Two hints match by chance, or because another copy of the wallet drew the same counter.
 constexpr size_t kMostIdleClashes = 4;
 
@@ -325,6 +326,16 @@ void Outbox::on_reply(Attempt& attempt, const protocol::Reply& reply) {
         link != nullptr && receipt.position < link->recovery->terms.first_position;
     return moves_real_money || may_be_lost ? await_certified_seal(attempt, receipt.position)
                                            : on_commit(attempt, receipt.position);
+  }
+  if (receipt.verdict == ledger::Verdict::stale_root && !attempt.items.empty() &&
+      attempt.sent_at - attempt.started_at > kTooLongForARoot) {
+    fault_ = Error{"no_commits", "proofs outlast their roots: the wallet's machine is too busy"};
+  }
+  // A newer tip cures a stale root, so that needs no mail.
+  const ledger::SealNumber anchor = attempt.transaction.statement.anchor.seal;
+  if (receipt.verdict == ledger::Verdict::stale_root && awaits_mail() &&
+      parts_.follower.tip()->header.number > anchor + ledger::kWindowSeals / 2) {
+    return drop(attempt.id);
   }
   // Proving again before the wallet has read the cause would only fail again.
   attempt.stage = Stage::failed;

@@ -57,6 +57,19 @@ TEST_F(CertifiedFeed, ARestoreIsNotDoneOnSealsThatNoCertificateCovers) {
   EXPECT_EQ(viewer->follower->failure().value().code, "feed_contradicted");
 }
 
+TEST_F(CertifiedFeed, ANearRelayThatLeavesOutCertificatesHoldsNoSealBack) {
+  const auto viewer = open(kAlder);
+  expect_complete(*viewer, kAlder);
+  network.relays[0].drops_certificates = true;
+  network.relays[1].feed_delay = 60ms;
+  for (int seal = 0; seal < 12; ++seal) {
+    loop.run_for(seal * 1s);
+    add_strangers(1, 1);
+    loop.run_for(800ms);
+    ASSERT_EQ(viewer->follower->head()->header.number, ledger.seals().size());
+  }
+}
+
 TEST_F(CertifiedFeed, ARivalCertificateStopsTheWallet) {
   const auto viewer = open(kMill);
   expect_complete(*viewer, kMill);

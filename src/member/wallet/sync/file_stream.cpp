@@ -37,6 +37,9 @@ constexpr Duration kSlowFailure = 3s;
 constexpr Duration kLongestTransfer = 2min;
 constexpr Duration kPauseAfterBadFile = 200ms;
 constexpr Duration kLongestPause = 250ms;
+// A sound relay gives a seal with no certificate only together with a later one.
+constexpr Duration kWaitForLaterSeal = 150ms;
+constexpr Duration kLongestSetAside = 2s;
 
 // The first failure may be one source's own. If several are overloaded, asking faster is no use.
 Duration pause_after(uint32_t failures, int status) {
@@ -231,6 +234,7 @@ Duration FileStream::longest_silence(const Request& request, const Ask& ask) con
 }
 
 void FileStream::review() {
+  release_uncertified();
   const Instant now = loop_.now();
   for (auto& [first, request] : requests_) {
     for (size_t index = request.asks.size(); index-- > 0;) {
@@ -337,8 +341,6 @@ void FileStream::on_failed(Request& request, const Ask& asked, int status) {
 
 bool FileStream::accept(Requests::iterator request, const Ask& asked, Response& response) {
   const ledger::SealNumber first = request->first;
-  const uint32_t count = request->second.count;
-  const uint32_t silences = request->second.silences;
   const auto reply = net::share_until_spare(std::move(response.body));
   std::vector<ByteView> files;
   std::shared_ptr<const Backing> backing;
@@ -353,6 +355,53 @@ bool FileStream::accept(Requests::iterator request, const Ask& asked, Response& 
     if (last_single_) seals_in_a_file = scans->last.number + 1 - first;
   }
   if (files.empty() || files.size() > asked.count) return false;
+  const Delivery delivery{asked, reply, std::move(files), backing, seals_in_a_file};
+  if (!sets_aside(request, delivery)) keep(request, delivery);
+  return true;
+}
+
+// On a quiet ledger no later seal comes to cover the newest, so one relay could hold that back by
+// leaving out its certificate.
+bool FileStream::sets_aside(Requests::iterator request, const Delivery& delivery) {
+  if (!delivery.backing || at_end_ != AtEnd::poll) return false;
+  auto& [first, waiting] = *request;
+  const ledger::SealNumber last = first + delivery.files.size() * delivery.seals_in_a_file - 1;
+  const bool is_certified = delivery.backing->certifies(last);
+  if (waiting.uncertified) {
+    const uint32_t suspect = waiting.uncertified->asked.source;
+    if (suspect == delivery.asked.source) return !is_certified;
+    if (is_certified) sources_.on_failed(suspect);
+  } else if (!is_certified && was_certified_ && last >= known_) {
+    waiting.uncertified = delivery;
+    waiting.set_aside_until = loop_.now() + kLongestSetAside;
+    waiting.is_awaited = false;
+    ask_again_by(waiting, loop_.now() + kWaitForLaterSeal);
+    return true;
+  }
+  was_certified_ = is_certified || (was_certified_ && last < known_);
+  return false;
+}
+
+void FileStream::release_uncertified() {
+  for (auto next = requests_.begin(); next != requests_.end();) {
+    const auto request = next++;
+    Request& waiting = request->second;
+    if (!waiting.uncertified) continue;
+    if (loop_.now() < waiting.set_aside_until &&
+        files_.upper_bound(request->first) == files_.end()) {
+      alarm_.ring_by(waiting.set_aside_until);
+      continue;
+    }
+    keep(request, std::exchange(waiting.uncertified, std::nullopt).value());
+    loop_.post(lifetime_.guard([this] { on_ready_(); }));
+  }
+}
+
+void FileStream::keep(Requests::iterator request, const Delivery& delivery) {
+  const auto& [asked, reply, files, backing, seals_in_a_file] = delivery;
+  const ledger::SealNumber first = request->first;
+  const uint32_t count = request->second.count;
+  const uint32_t silences = request->second.silences;
   sources_.on_delivered(asked.source);
   for (const Ask& loser : request->second.asks) on_lost(loser, asked);
   offer_to_earlier_polls(request, asked.source);
@@ -376,7 +425,6 @@ bool FileStream::accept(Requests::iterator request, const Ask& asked, Response& 
     if (loop_.now() - asked.sent_at >= kSlowFailure) requests_[rest].silences = silences;
   }
   know(seal - 1);
-  return true;
 }
 
 // A source that has a later seal has theirs too, whatever became of earlier asks there.

@@ -59,6 +59,14 @@ class FileStream {
     net::SharedControl control = std::make_shared<net::RequestControl>();
     std::shared_ptr<void> cancels;
   };
+  // A reply that has passed its check.
+  struct Delivery {
+    Ask asked;
+    std::shared_ptr<const Bytes> reply;  // Owns `files`.
+    std::vector<ByteView> files;
+    std::shared_ptr<const Backing> backing;
+    uint64_t seals_in_a_file = 1;
+  };
   struct Request {
     uint32_t count = 0;
     size_t lane = 0;        // Asked first.
@@ -67,8 +75,10 @@ class FileStream {
     std::optional<uint32_t> offered_by;  // It has sent the header, so it is asked next.
     Instant due_at = Instant::max();     // When to ask another source.
     uint32_t failures = 0;
-    uint32_t silences = 0;    // Each doubles the wait for its oldest ask.
-    bool is_awaited = false;  // A source has said that the seal does not exist yet.
+    uint32_t silences = 0;                // Each doubles the wait for its oldest ask.
+    bool is_awaited = false;              // A source has said that the seal does not exist yet.
+    std::optional<Delivery> uncertified;  // Set aside, while another source is asked.
+    Instant set_aside_until;
 
     void forget_past_asks();  // Their sources may be tried again.
   };
@@ -94,6 +104,9 @@ class FileStream {
   void on_not_yet(Requests::iterator request, uint32_t source);
   void on_failed(Request& request, const Ask& asked, int status);
   bool accept(Requests::iterator request, const Ask& asked, Response& response);
+  bool sets_aside(Requests::iterator request, const Delivery& delivery);
+  void release_uncertified();
+  void keep(Requests::iterator request, const Delivery& delivery);
   void offer_to_earlier_polls(Requests::iterator later, uint32_t source);
   void on_lost(const Ask& loser, const Ask& winner);
   void learn_speed(const Ask& asked, size_t seals, size_t bytes);
@@ -110,6 +123,7 @@ class FileStream {
   ledger::SealNumber known_ = 0;
   ledger::SealNumber sought_ = 0;  // It was said to exist, and not every source has been asked yet.
   bool is_ledger_busy_ = false;    // The last poll brought a seal.
+  bool was_certified_ = false;     // The last reply that was kept.
   Instant paused_until_ = Instant::min();
   uint32_t seals_per_range_ = 1;
   size_t requests_made_ = 0;

@@ -5,7 +5,6 @@
 #include "base/files.h"
 #include "base/temp_dir.h"
 #include "contracts/pool/wallet/test_viewer.h"
-#include "testing/known_bug.h"
 #include "wallet/sync/bookmark.h"
 
 namespace pledger::wallet {
@@ -226,7 +225,6 @@ TEST(Spool, UsesItsFileAgainOnceThatCanBeWritten) {
   }
   create_directory(folder.path() / "late");
   loop.run_for(1min);
-  const pledger::testing::KnownBug mark("LAG-11");
   EXPECT_FALSE(spool.is_stuck());
 }
 

@@ -9,8 +9,7 @@
 
 namespace pledger::wallet {
 
-// Blocking, and used by one worker at a time. It only grows, so an offset is a fresh nonce. It must
-// not be written after a write has failed.
+// Blocking, and used by one worker at a time. It only grows, so an offset is a fresh nonce.
 class Spool::File {
  public:
   Result<Chunk> append(const std::filesystem::path& folder, ByteView plain) {
@@ -19,6 +18,8 @@ class Spool::File {
     PLEDGER_TRY(check_room(sealed.size()));
     errno = ENOSPC;  // A short write sets none.
     if (::pwrite(descriptor_->get(), sealed.data(), sealed.size(), end_) != std::ssize(sealed)) {
+      end_ += sealed.size();  // Part of it may be on the disk, so its nonce is used.
+      freed_bytes_ += sealed.size();
       return system_error();
     }
     return Chunk{std::exchange(end_, end_ + sealed.size()), sealed.size()};
@@ -83,7 +84,7 @@ bool Spool::has_oldest() {
 void Spool::use_file() {
   if (is_file_busy_ || is_lost_) return;
   if (chunks_.empty()) file_.reset();
-  if (empty()) has_write_failed_ = false;
+  if (empty()) has_write_failed_ = has_warned_ = false;
   if (unread_.empty() && !chunks_.empty()) return read_oldest();
   if (newest_.size() >= scratch_.chunk_bytes && may_write()) write_newest();
 }
@@ -101,13 +102,24 @@ void Spool::write_newest() {
         if (chunk) {
           chunks_.push_back(*chunk);
         } else {
-          spdlog::warn("cannot write a scratch file in {}: {}; the feed may wait for the disk",
-                       scratch_.folder.string(), chunk.error().message);
-          has_write_failed_ = true;
+          pause_writing(chunk.error());
           newest_.insert(newest_.begin(), plain->begin(), plain->end());
         }
         on_file_used();
       }));
+}
+
+void Spool::pause_writing(const Error& error) {
+  constexpr std::chrono::seconds kPause{10};
+  if (!std::exchange(has_warned_, true)) {
+    spdlog::warn("cannot write a scratch file in {}: {}; the feed may wait for the disk",
+                 scratch_.folder.string(), error.message);
+  }
+  has_write_failed_ = true;
+  loop_.after(kPause, lifetime_.guard([this] {
+    has_write_failed_ = false;
+    use_file();
+  }));
 }
 
 void Spool::read_oldest() {

@@ -61,6 +61,7 @@ class Spool {
   bool has_oldest();
   void use_file();
   void write_newest();
+  void pause_writing(const Error& error);
   void read_oldest();
   void on_file_used();
 
@@ -76,7 +77,8 @@ class Spool {
   Bytes newest_;
   std::shared_ptr<File> file_;
   bool is_file_busy_ = false;
-  bool has_write_failed_ = false;  // None is tried again until the spool has been empty.
+  bool has_write_failed_ = false;  // None is tried again for a while.
+  bool has_warned_ = false;
   bool is_lost_ = false;
   Lifetime lifetime_;
 };

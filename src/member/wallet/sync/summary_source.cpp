@@ -9,10 +9,12 @@ namespace {
 
 // A fetched row is used after a random pause of up to this. Otherwise whatever had waited for it,
 // such as a draw for its grant, would follow the slot by a fixed time that a relay could measure.
-// It shrinks with the gap between slots, so that it always covers the same share of that.
 constexpr Duration kLongestPauseAfterFetch = std::chrono::milliseconds(400);
 // A false receipt may name a position that the ledger never reaches.
 constexpr size_t kMostPlaced = 256;
+// The wallet's own rows that wait behind mail, by position. If a restart had to fetch them, they
+// would pass for another copy's, and so mail would change what the wallet reads.
+constexpr std::string_view kOwnRowsTable = "sync.own_rows.1";
 
 }  // namespace
 
@@ -29,6 +31,12 @@ void SummarySource::start() {
   if (const Result<> learnt = learn_from_seal(ports.client, **from); !learnt) {
     return fail_with(learnt.error());
   }
+  const auto own_rows = ports.store.list_as<FoundRow>(kOwnRowsTable);
+  if (!own_rows) return fail_with(own_rows.error());
+  for (const FoundRow& row : *own_rows) {
+    placed_[row.position] = row;
+    saved_rows_.insert(row.position);
+  }
   ports.client.seal_check().allow_sampling();
   fetch_hits_up_to(**from);
   HintSearch search(parts_.keyring.keys().back(), parts_.applier.self()->id, ports.check_acts);
@@ -39,7 +47,7 @@ void SummarySource::start() {
                 SummaryFeed::Receiver{std::bind_front(&SummarySource::on_summary, this),
                                       [this] { unsettled_.drop_uncertified(); },
                                       std::bind_front(&SummarySource::fail_with, this)});
-  ports.loop.post(lifetime_.guard([this] { settle(); }));
+  ports.loop.post(lifetime_.guard([this] { use_placed(); }));
 }
 
 void SummarySource::on_summary(HintSearch::Searched searched, bool is_certified) {
@@ -78,6 +86,8 @@ void SummarySource::use_placed() {
     const ledger::Cover* cover = unsettled_.cover_of_hit(position);
     if (cover == nullptr || !cover->holds(row.scan.leaf, position, row.siblings)) continue;
     slots_.forget(position, position + 1);
+    if (unsettled_.waiting().size() > 1 && saved_rows_.insert(position).second)
+      parts_.ports.store.put(kOwnRowsTable, ordered_key(position), encode(row));
     unsettled_.fill(position, {std::move(row)});
   }
   settle();
@@ -90,19 +100,23 @@ void SummarySource::on_row(ledger::Position position, const protocol::Fetched& f
                     fetched.row->detail, fetched.siblings});
     if (parts_.applier.is_from_elsewhere(feed_->certified(), rows.back())) ++rows_from_elsewhere_;
   }
-  const Duration pause(crypto::random_below(kLongestPauseAfterFetch.count()));
-  pauses_[position] = parts_.ports.loop.start_timer(
-      pause / slots_.speedup(), [this, position, rows = std::move(rows)]() mutable {
-        const auto own_timer = pauses_.extract(position);
-        unsettled_.fill(position, std::move(rows));
-        settle();
-      });
+  pauses_[position] =
+      parts_.ports.loop.start_timer(Duration(crypto::random_below(kLongestPauseAfterFetch.count())),
+                                    [this, position, rows = std::move(rows)]() mutable {
+                                      const auto own_timer = pauses_.extract(position);
+                                      unsettled_.fill(position, std::move(rows));
+                                      settle();
+                                    });
 }
 
 void SummarySource::settle() {
   if (is_stopped_) return;
   const Result<bool> needs_disk = unsettled_.settle();
   if (!needs_disk) return fail_with(needs_disk.error());
+  while (!saved_rows_.empty() && *saved_rows_.begin() < parts_.applier.reached()) {
+    parts_.ports.store.erase(kOwnRowsTable, ordered_key(*saved_rows_.begin()));
+    saved_rows_.erase(saved_rows_.begin());
+  }
   parts_.ports.on_tip();
   if (!*needs_disk || std::exchange(waits_for_disk_, true)) return;
   parts_.ports.store.when_durable(lifetime_.guard([this] {

@@ -44,6 +44,7 @@ class SummarySource final : public SealSource {
   std::map<ledger::Position, FoundRow> placed_;  // Until their summaries come.
   std::map<ledger::Position, Timer> pauses_;     // Of the rows that have just been fetched.
   ledger::Position wanted_end_ = 0;              // The slots know of every hit before it.
+  std::set<ledger::Position> saved_rows_;        // Its own that are in the store.
   size_t rows_from_elsewhere_ = 0;
   bool waits_for_disk_ = false;
   bool is_stopped_ = false;
