@@ -1,5 +1,6 @@
 // What a light wallet's requests wait for while its mail is unread.
 #include "contracts/pool/wallet/test_light.h"
+#include "testing/known_bug.h"
 
 namespace pledger::pool::light_mail_test {
 namespace {
@@ -86,6 +87,17 @@ TEST_F(LightMail, ARestartFetchesNoneOfItsOwnRowsThatWaitedBehindMail) {
   mill.wait_until_ready();
   EXPECT_EQ(scan_files_asked(), 0U);
   expect_books_of_a_full_wallet(mill);
+}
+
+TEST_F(LightMail, ARequestThatNeedsChangeWaitsForNoLaterRow) {
+  mill.enter(draw("D", 100));
+  loop.run_for(900ms);
+  const SharedTold told = mill.enter(repay("R", 100));
+  for (int count = 0; count < 30; ++count) grant(kMill);
+  mill.settle();
+  ASSERT_EQ(told->outcome(), Outcome::committed);
+  const pledger::testing::KnownBug mark("LAG-3");
+  EXPECT_LT(told->wait, 5s);
 }
 
 }  // namespace
