@@ -28,7 +28,7 @@ constexpr Duration kLongestQueue = 500ms;
 // A reader that is behind has so many requests out, and repeats one that is refused about as often
 // as seals close.
 constexpr double kAsksForASeal = 4;
-constexpr Duration kMemoryOfAsks = 1s;
+constexpr Duration kSpanOfAsks = 1s;
 
 }  // namespace
 
@@ -92,13 +92,14 @@ double ReplyPacer::older_bytes_per_s() const {
 
 // Requests that are served count for less than they get, so one restore cannot raise the rate.
 void ReplyPacer::note_reader_behind(size_t seal_bytes) {
-  needed_bytes_per_s_ =
-      needed_bytes_per_s() + seal_bytes / kAsksForASeal / Seconds(kMemoryOfAsks).count();
-  needed_at_ = loop_.now();
+  if (const Duration age = loop_.now() - needs_.since; age >= kSpanOfAsks)
+    needs_ = {.since = loop_.now(), .bytes_before = age < 2 * kSpanOfAsks ? needs_.bytes : 0};
+  needs_.bytes += seal_bytes;
 }
 
 double ReplyPacer::needed_bytes_per_s() const {
-  return needed_bytes_per_s_ * fading(loop_.now() - needed_at_, kMemoryOfAsks);
+  if (loop_.now() - needs_.since >= 2 * kSpanOfAsks) return 0;
+  return std::max(needs_.bytes, needs_.bytes_before) / kAsksForASeal / Seconds(kSpanOfAsks).count();
 }
 
 double ReplyPacer::bytes_per_s() const {

@@ -59,6 +59,12 @@ class ReplyPacer {
 
     Queued pop();
   };
+  // The sums of what `note_reader_behind` was given, in this span of time and the one before.
+  struct Needs {
+    Instant since;
+    uint64_t bytes = 0;
+    uint64_t bytes_before = 0;
+  };
   struct Waiting {
     size_t replies = 0;
     size_t bytes = 0;
@@ -86,8 +92,7 @@ class ReplyPacer {
   double most_wanted_bytes_per_s_ = 0;
   double older_bytes_per_s_ = 0;  // As of `older_wanted_at_`.
   Instant older_wanted_at_;
-  double needed_bytes_per_s_ = 0;  // For those behind to keep up, as of `needed_at_`.
-  Instant needed_at_;
+  Needs needs_;
   Instant next_;
   uint64_t bytes_sent_ = 0;
   Alarm alarm_;

@@ -68,7 +68,7 @@ TEST_F(LightMail, UnderEndlessMailARefusalIsProvedAtMostTwice) {
 
 TEST_F(LightMail, ARestartFetchesNoneOfItsOwnRowsThatWaitedBehindMail) {
   const auto rush = [&](const std::string& name) {
-    for (int count = 0; count < 600; ++count) {
+    for (int count = 0; count < 1300; ++count) {
       const std::string ref = name + std::to_string(count);
       mill.enter(draw(ref, 1, /*clerk=*/ref));
     }
