@@ -27,7 +27,7 @@ constexpr Duration kLongestReply = 50ms;
 constexpr Duration kLongestQueue = 500ms;
 // A reader that is behind has so many requests out, and repeats one that is refused about as often
 // as seals close.
-constexpr double kAsksForASeal = 4;
+constexpr size_t kAsksForASeal = 4;
 constexpr Duration kSpanOfAsks = 1s;
 
 }  // namespace
@@ -75,6 +75,7 @@ void ReplyPacer::send(Age age, net::HttpReply reply, Reader reader) {
 }
 
 void ReplyPacer::note_demand(size_t bytes) {
+  if (needs_.bytes > 0 && loop_.now() - needs_.since < kSpanOfAsks) needs_.bytes += bytes;
   const Duration gap = loop_.now() - std::exchange(wanted_at_, loop_.now());
   const double kept = fading(gap, kMemory);
   wanted_bytes_per_s_ = wanted_bytes_per_s_ * kept + bytes / Seconds(kMemory).count();
@@ -94,12 +95,12 @@ double ReplyPacer::older_bytes_per_s() const {
 void ReplyPacer::note_reader_behind(size_t seal_bytes) {
   if (const Duration age = loop_.now() - needs_.since; age >= kSpanOfAsks)
     needs_ = {.since = loop_.now(), .bytes_before = age < 2 * kSpanOfAsks ? needs_.bytes : 0};
-  needs_.bytes += seal_bytes;
+  needs_.bytes += seal_bytes / kAsksForASeal;
 }
 
 double ReplyPacer::needed_bytes_per_s() const {
   if (loop_.now() - needs_.since >= 2 * kSpanOfAsks) return 0;
-  return std::max(needs_.bytes, needs_.bytes_before) / kAsksForASeal / Seconds(kSpanOfAsks).count();
+  return std::max(needs_.bytes, needs_.bytes_before) / Seconds(kSpanOfAsks).count();
 }
 
 double ReplyPacer::bytes_per_s() const {

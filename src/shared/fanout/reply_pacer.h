@@ -59,7 +59,8 @@ class ReplyPacer {
 
     Queued pop();
   };
-  // The sums of what `note_reader_behind` was given, in this span of time and the one before.
+  // What all readers need to keep up while some are behind, in this span of time and the one
+  // before.
   struct Needs {
     Instant since;
     uint64_t bytes = 0;

@@ -90,9 +90,10 @@ TEST_F(LightMail, ARestartFetchesNoneOfItsOwnRowsThatWaitedBehindMail) {
 }
 
 TEST_F(LightMail, ARequestThatNeedsChangeWaitsForNoLaterRow) {
-  mill.enter(draw("D", 100));
+  const Balances before = mill.balances();
+  mill.enter(draw("ALL", before.room.cents));
   loop.run_for(900ms);
-  const SharedTold told = mill.enter(repay("R", 100));
+  const SharedTold told = mill.enter(repay("ALL", before.limit().cents));
   for (int count = 0; count < 30; ++count) grant(kMill);
   mill.settle();
   ASSERT_EQ(told->outcome(), Outcome::committed);
