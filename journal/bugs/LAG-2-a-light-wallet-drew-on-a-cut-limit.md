@@ -14,3 +14,4 @@
 
 Three tests required a covered draw to go ahead of unread mail, which is this bug. They now check the same things of a draw that has waited for the rows before it, with later rows unread:
 `LightAttack.AFloodAndWithheldFetchesChangeNoRootsAgeNoSlotAndNoRequest`, `LightWallet.InAFloodOnlyActsThatConcernItHoldProofsBack` and `LightWallet.InAFloodACoveredRequestWaitsForNoLaterRowAndARefusalStillComes`.
+`Readiness.AFloodedLightWalletNamesTheBankOnlyToItsClerks` now lets its draw wait too.

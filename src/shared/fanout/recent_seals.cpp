@@ -147,29 +147,16 @@ void RecentSeals::get(const protocol::FeedRange& range, Reader reader) {
   expiry_.ring_by(held_.back().until);
 }
 
-size_t RecentSeals::newest_bytes_of(const protocol::FeedRange& kind) const {
-  if (kind.is_header_only || kind.part == Part::evidence) return 0;
-  const auto file = kind.is_summary           ? &Seal::outline
-                    : kind.part == Part::scan ? &Seal::scan
-                                              : &Seal::detail;
-  // Detail files come a little after their seals.
-  for (size_t age = 0; age < std::min(seals_.size(), kNewestSeals); ++age) {
-    if (const net::SharedBytes& bytes = seal_at(last_ - age).*file) return bytes->size();
-  }
-  return 0;
-}
-
 void RecentSeals::answer(const protocol::FeedRange& range, Reader reader) {
   if (state_ == State::closed) return reader.respond(ask_another("this server is starting"));
   if (range.first > last_) return reader.respond(ask_another("this server reaches no quorum"));
-  const bool is_older = range.first + kNewestSeals <= last_;
-  if (is_older) pacer_.note_reader_behind(newest_bytes_of(range));
   if (!is_in_memory(range)) return serve_old_(range, std::move(reader));
   // A header is tiny, and a whole relay waits for it.
   if (range.is_header_only) return reader.respond(from_memory(range));
   using enum ReplyPacer::Age;
   const auto if_new = range.part == Part::scan ? newest : newest_details;
-  pacer_.offer(is_older ? older : if_new, from_memory(range), std::move(reader));
+  pacer_.offer(range.first + kNewestSeals > last_ ? if_new : older, from_memory(range),
+               std::move(reader));
 }
 
 // In a fresh order each time: a wallet that was always last would name recognisably older roots.

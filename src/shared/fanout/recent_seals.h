@@ -68,7 +68,6 @@ class RecentSeals {
   };
 
   bool must_wait(const protocol::FeedRange& range) const;
-  size_t newest_bytes_of(const protocol::FeedRange& kind) const;
   void answer(const protocol::FeedRange& range, Reader reader);
   void answer_held();
   static void shuffle_in_runs(std::vector<Poll>& polls);

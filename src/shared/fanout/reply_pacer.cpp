@@ -25,10 +25,6 @@ constexpr Duration kMostLateness = 2 * kTick;
 constexpr Duration kLongestReply = 50ms;
 // A reader that would wait longer is better off at another server.
 constexpr Duration kLongestQueue = 500ms;
-// A reader that is behind has so many requests out, and repeats one that is refused about as often
-// as seals close.
-constexpr size_t kAsksForASeal = 4;
-constexpr Duration kSpanOfAsks = 1s;
 
 }  // namespace
 
@@ -75,7 +71,6 @@ void ReplyPacer::send(Age age, net::HttpReply reply, Reader reader) {
 }
 
 void ReplyPacer::note_demand(size_t bytes) {
-  if (needs_.bytes > 0 && loop_.now() - needs_.since < kSpanOfAsks) needs_.bytes += bytes;
   const Duration gap = loop_.now() - std::exchange(wanted_at_, loop_.now());
   const double kept = fading(gap, kMemory);
   wanted_bytes_per_s_ = wanted_bytes_per_s_ * kept + bytes / Seconds(kMemory).count();
@@ -91,22 +86,9 @@ double ReplyPacer::older_bytes_per_s() const {
   return older_bytes_per_s_ * fading(loop_.now() - older_wanted_at_, kMemory);
 }
 
-// Requests that are served count for less than they get, so one restore cannot raise the rate.
-void ReplyPacer::note_reader_behind(size_t seal_bytes) {
-  if (const Duration age = loop_.now() - needs_.since; age >= kSpanOfAsks)
-    needs_ = {.since = loop_.now(), .bytes_before = age < 2 * kSpanOfAsks ? needs_.bytes : 0};
-  needs_.bytes += seal_bytes / kAsksForASeal;
-}
-
-double ReplyPacer::needed_bytes_per_s() const {
-  if (loop_.now() - needs_.since >= 2 * kSpanOfAsks) return 0;
-  return std::max(needs_.bytes, needs_.bytes_before) / Seconds(kSpanOfAsks).count();
-}
-
 double ReplyPacer::bytes_per_s() const {
-  const double wanted = std::max(
-      std::min(wanted_bytes_per_s_ + older_bytes_per_s(), most_wanted_bytes_per_s_),
-      needed_bytes_per_s() + wanted_bytes_per_s_ * fading(loop_.now() - wanted_at_, kMemory));
+  const double wanted =
+      std::min(wanted_bytes_per_s_ + older_bytes_per_s(), most_wanted_bytes_per_s_);
   return options_.link_bytes_per_s.value_or(
       std::max({options_.least_bytes_per_s, options_.headroom * wanted,
                 crowd_bytes_ / Seconds(kLongestWait).count(),

@@ -18,7 +18,7 @@ class ReplyPacer {
     // If the link's rate is not known, it sends `headroom` times as fast as the newest seals have
     // lately been wanted. A large seal then takes longer, and not more of the link. Older seals
     // count too, or readers that fell behind would get less than they need to keep up. But they
-    // never raise the rate above the most that the newest have needed, unless a crowd wants them.
+    // never raise the rate above the most that the newest have needed.
     std::optional<double> link_bytes_per_s;
     double least_bytes_per_s = 20e6;
     double headroom = 1.1;
@@ -32,8 +32,6 @@ class ReplyPacer {
   ReplyPacer(Loop& loop, const Options& options)
       : loop_(loop), options_(options), alarm_(loop, [this] { send_due(); }) {}
 
-  // A reader has asked for older seals, in a part whose newest file has this size.
-  void note_reader_behind(size_t seal_bytes);
   bool has_room_for(Age age) const;
   void send(Age age, net::HttpReply reply, Reader reader);
   // Sends it if there is room, and otherwise the busy reply.
@@ -59,13 +57,6 @@ class ReplyPacer {
 
     Queued pop();
   };
-  // What all readers need to keep up while some are behind, in this span of time and the one
-  // before.
-  struct Needs {
-    Instant since;
-    uint64_t bytes = 0;
-    uint64_t bytes_before = 0;
-  };
   struct Waiting {
     size_t replies = 0;
     size_t bytes = 0;
@@ -77,7 +68,6 @@ class ReplyPacer {
   Waiting waiting_through(Age age) const;
   void note_demand(size_t bytes);
   double older_bytes_per_s() const;
-  double needed_bytes_per_s() const;
   void send_due();
   double bytes_per_s() const;
 
@@ -93,7 +83,6 @@ class ReplyPacer {
   double most_wanted_bytes_per_s_ = 0;
   double older_bytes_per_s_ = 0;  // As of `older_wanted_at_`.
   Instant older_wanted_at_;
-  Needs needs_;
   Instant next_;
   uint64_t bytes_sent_ = 0;
   Alarm alarm_;

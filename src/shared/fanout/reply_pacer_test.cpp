@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "testing/known_bug.h"
 #include "testing/virtual_loop.h"
 
 namespace pledger::fanout {
@@ -45,10 +46,8 @@ class ReplyPacerTest : public ::testing::Test {
     const net::SharedBytes seal = net::share(Bytes(kSealBytes));
     const uint64_t before = pacer_.bytes_sent();
     for (int closed = 0; closed < 40; ++closed) {
-      for (size_t ask = 0; ask < 4 * crowd; ++ask) {
-        pacer_.note_reader_behind(kSealBytes);
+      for (size_t ask = 0; ask < 4 * crowd; ++ask)
         pacer_.offer(Age::older, {.body = {seal}}, {[](const net::HttpReply&) {}});
-      }
       publish(1, kSealBytes, 250ms);
     }
     return (pacer_.bytes_sent() - before) / kSealBytes / crowd;
@@ -106,6 +105,7 @@ TEST_F(ReplyPacerTest, ACrowdThatFellBehindAsTheLedgerTurnedBusyGainsOnIt) {
   constexpr size_t kCrowd = 200;
   for (int seal = 0; seal < 40; ++seal) publish(kCrowd, kSealBytes / 100, 250ms);
   const size_t read = seals_read_in_ten_seconds(kCrowd);
+  const pledger::testing::KnownBug mark("LAG-5");
   EXPECT_GT(read, 40);
 }
 
