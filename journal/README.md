@@ -35,10 +35,11 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [EPOCH-10: a lost loan is judged by a later day](bugs/EPOCH-10-a-lost-loan-is-judged-by-a-later-day.md) | Open |
 | [GUARD-6: a replaced key showed later bids and pledges](bugs/GUARD-6-what-a-replaced-key-shows.md) | Fixed under `pledge/2` |
 | [HOST-5: one party used up what a host's members share](bugs/HOST-5-using-up-what-members-share.md) | Fixed in part |
+| [LAG-5: a crowd that fell behind as the ledger turned busy never caught up](bugs/LAG-5-a-crowd-behind-never-caught-up.md) | Open. [One fix](counting-readers-behind.patch) failed |
+| [LAG-3: a light wallet threw its proofs away, and requests starved behind mail](bugs/LAG-3-requests-starved-behind-mail.md) | Fixed in part |
 | [HOST-10: a hosted wallet that wakes in an outage says `ready`](bugs/HOST-10-a-waking-wallet-says-ready-in-an-outage.md) | Open |
 | [HOST-11: dead connections lock a host out of its relays](bugs/HOST-11-dead-connections-lock-a-host-out.md) | Open |
 | [LAG-10: the feed stops at a change of voters after many removals](bugs/LAG-10-the-feed-stops-after-many-removals.md) | Open |
-| [LAG-11: a wallet that missed a change of voters hangs after one failed write](bugs/LAG-11-a-hang-after-a-failed-scratch-write.md) | Open |
 | [LOAD-4: banks that fell behind together never caught up](bugs/LOAD-4-banks-that-never-caught-up.md) | Fixed in part. A relay without `feed_mbit` must have seen them keep up at that load |
 | [PAGE-5: smaller faults of the page](bugs/PAGE-5-smaller-faults-of-the-page.md) | Fixed in part |
 | [PEER-4: two old disks of five reversed a draw](bugs/PEER-4-two-old-disks-of-five-reversed-a-draw.md) | Fixed in part |
@@ -389,6 +390,10 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [LAG-2: a light wallet drew on a limit that had been cut](bugs/LAG-2-a-light-wallet-drew-on-a-cut-limit.md) | Fixed |
 | [LAG-8: a light wallet behind mail ignores `wait`](bugs/LAG-8-a-light-wallet-ignores-wait.md) | Fixed |
 | [LAG-9: a light wallet repays a payback from before `repay-unasked on`](bugs/LAG-9-an-earlier-payback-is-repaid-unasked.md) | Fixed |
+| [LAG-4: two busy programs livelocked a wallet](bugs/LAG-4-busy-programs-livelocked-a-wallet.md) | Fixed |
+| [LAG-6: mail made a restarted wallet read in full, and one relay held seals back](bugs/LAG-6-mail-and-one-relay-changed-what-a-wallet-read.md) | Fixed |
+| [LAG-7: a hung read at a takeover stopped a group, and a wallet far behind said `ready`](bugs/LAG-7-a-hung-takeover-and-a-false-ready.md) | Fixed |
+| [LAG-11: a wallet that missed a change of voters hangs after one failed write](bugs/LAG-11-a-hang-after-a-failed-scratch-write.md) | Fixed |
 | [LAG-12: a group's leader whose store could not be read held calls without end](bugs/LAG-12-a-leader-with-an-unreadable-store-held-calls.md) | Fixed |
 | [LAG-13: one false Confirm hangs a starting wallet](bugs/LAG-13-one-false-confirm-hangs-a-wallet.md) | Fixed |
 | [LAG-14: a wallet polls without a pause when a relay says at once that it has no seal](bugs/LAG-14-polls-without-a-pause.md) | Fixed |
