@@ -16,6 +16,7 @@ A lane that has had more than 8 requests open lets one be packed ahead of an ear
 
 A row that awaits approval holds no money, so waiting for commits cannot protect it. Refusing it once it is short would decide what no approver has seen. So the rows that would feed it wait for it, but only while another copy is at work, since an approval can take hours.
 The wallet takes that to be so for 35 days after it has read a request that another store sent.
+The first version took a retried payment from before a restart for one. The model found that with the seed 91004119, as the only failure in 35,000 histories.
 
 ## The cost
 

@@ -122,10 +122,14 @@ class Engine final : public wallet::Contract {
   LineBook& current_book() const;
   judging::Cents sealed(judging::Counter counter) const;
   wallet::Draft draft_of(const plan::Job& job, const wallet::SealView& head);
-  std::vector<wallet::Rank> sent_before_restart(const wallet::SealView& seal,
-                                                const wallet::Finding& finding,
-                                                const Effects& effects) const;
-  void heed_other_store(std::span<const Decision> decisions, uint64_t sealed_ms);
+  struct Sent {
+    wallet::Origin origin;
+    std::vector<wallet::Rank> ranks{};  // Only if this store sent it before a restart.
+  };
+  Sent how_sent(const wallet::SealView& seal, const wallet::Finding& finding,
+                const Effects& effects) const;
+  void heed_other_store(const wallet::Origin& origin, std::span<const Decision> decisions,
+                        uint64_t sealed_ms);
   void remember_pairs(std::span<const Decision> decisions);
   void note_corrections(std::span<const wallet::HistoryLine> lines);
   void move_notes(ledger::Position position, const Effects& effects);

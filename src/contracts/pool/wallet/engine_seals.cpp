@@ -19,8 +19,8 @@ std::optional<std::vector<wallet::HistoryLine>> Engine::read(
                           finding.detail);
   if (!effects) return std::nullopt;
   if (finding.sender == self) giving_way_->on_read(*effects, draft.has_value());
-  const std::vector sent_earlier =
-      draft ? std::vector<wallet::Rank>() : sent_before_restart(seal, finding, *effects);
+  const auto [origin, sent_earlier] =
+      draft ? Sent{{wallet::Authorship::own}} : how_sent(seal, finding, *effects);
   const auto rulings = draft ? judge_.refuse_those_passed_by(plan::JobId{*draft})
                              : judge_.refuse_those_passed_by({}, sent_earlier);
   for (const auto& [rank, outcome] : rulings) {
@@ -28,8 +28,7 @@ std::optional<std::vector<wallet::HistoryLine>> Engine::read(
     if (!record->is_decided()) host_->rule(*record, to_wallet(outcome));
   }
   draft ? planner_.finish({*draft}) : judge_.on_surprise(finding.sender == self);
-  if (!draft && sent_earlier.empty())
-    heed_other_store(effects->decisions, seal.header.unix_time_ms);
+  heed_other_store(origin, effects->decisions, seal.header.unix_time_ms);
   remember_pairs(effects->decisions);
   if (effects->serial) lending_->on_taken(*effects->serial);
 
@@ -54,10 +53,9 @@ std::optional<std::vector<wallet::HistoryLine>> Engine::read(
   return lines;
 }
 
-// Another copy's row does not count, since it may be older than this store's requests.
-std::vector<wallet::Rank> Engine::sent_before_restart(const wallet::SealView& seal,
-                                                      const wallet::Finding& finding,
-                                                      const Effects& effects) const {
+// Another copy's row gives no ranks, since it may be older than this store's requests.
+Engine::Sent Engine::how_sent(const wallet::SealView& seal, const wallet::Finding& finding,
+                              const Effects& effects) const {
   std::vector<wallet::RecordView> records;
   std::vector<wallet::Rank> ranks;
   for (const Decision& decision : effects.decisions) {
@@ -68,21 +66,23 @@ std::vector<wallet::Rank> Engine::sent_before_restart(const wallet::SealView& se
     if (record && record->request().round != request.round) record = nullptr;
     if (record && record->saved.rank) ranks.push_back(*record->saved.rank);
   }
-  if (ranks.empty()) return ranks;
+  if (records.empty()) return {{wallet::Authorship::unstated}};
   const wallet::Origin origin =
       wallet::origin_of(host_->key(), host_->store_id(), host_->restored_ms(),
                         finding.scan->delivery.salt, seal.header.number, records);
   if (origin.authorship != wallet::Authorship::own) ranks.clear();
-  return ranks;
+  return {origin, std::move(ranks)};
 }
 
 // A wallet that reads the ledger again, as after a recovery, has the answers already.
-void Engine::heed_other_store(std::span<const Decision> decisions, uint64_t sealed_ms) {
-  if (decisions.empty()) return;
+void Engine::heed_other_store(const wallet::Origin& origin, std::span<const Decision> decisions,
+                              uint64_t sealed_ms) {
+  if (decisions.empty() || origin.authorship == wallet::Authorship::own) return;
   const wallet::Request first = to_wallet(decisions.front().request);
   const auto known = host_->find_record(first.operation, first.ref).value_or(nullptr);
   if (known && known->state().outcome && known->request().round >= first.round) return;
-  other_copies_->on_transaction(sealed_ms);
+  if (!origin.is_forgotten && origin.authorship != wallet::Authorship::unstated)
+    other_copies_->on_transaction(sealed_ms);
   for (const auto& [request, outcome] : decisions) {
     if (outcome == Outcome::committed) open_->on_committed_elsewhere(request, sealed_ms);
   }
