@@ -33,11 +33,12 @@ paths:
                   description: >
                     States that this is a new request, though another has the same content and a `ref` that
                     differs only in spacing or punctuation. Without it, such a call gets `lookalike`.
+                    For a pledge or a listing, any content counts as the same.
                 try_again:
                   type: boolean
                   description: >
                     Asks afresh under the same `ref`, with any content, after a refusal or a rejection,
-                    or where `undone.may_try_again` is true.
+                    or where `undone.may_try_again` or `may_repay_again` is true.
                 after_receipt: &after-receipt
                   type: integer
                   description: >
@@ -1928,6 +1929,7 @@ paths:
                 invoice: {type: string}
                 face_value: {$ref: "#/components/schemas/Amount"}
                 max_bids: {type: integer, minimum: 1, maximum: 1000}
+                different: *different
                 try_again: {type: boolean, description: Ask afresh after a refusal or a rejection.}
                 after_receipt: *after-receipt
       responses:
@@ -2672,6 +2674,7 @@ components:
         undone: {$ref: "#/components/schemas/Undone"}
         wire: {$ref: "#/components/schemas/Wire"}
         pair: {$ref: "#/components/schemas/Pair"}
+        may_repay_again: {const: true, description: "A later draw under this repayment's `ref` has come back, so `try_again` would repay afresh."}
         reversal:
           description: A committed `reverse` is `pending` until the borrower's wallet has given the cash back.
           required: [status, message]

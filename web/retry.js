@@ -65,7 +65,7 @@ function openDialog(request) {
   const amount = input("amount", {
     value: money(request.amount),
     inputmode: "decimal",
-    readonly: answersPayment(request) || request.pair?.drawn,
+    readonly: answersPayment(request),
   });
   const isPayment = ["pay", "draw-and-pay"].includes(request.operation);
   const to = memberField("To", "counterparty", currentSession().party);
@@ -93,7 +93,7 @@ function openDialog(request) {
     hint(
       request.pair?.drawn
         ? "The payment is sent afresh with the cash that was drawn for it. If that cash has been " +
-            "repaid or spent by then, the amount is drawn again."
+            "repaid or spent by then, the amount is drawn again. To ask for more, repay it first."
         : "It is asked afresh under the same reference, and still counts at most once.",
     ),
   );

@@ -48,6 +48,7 @@ function wasUnasked({ entered_by: clerk, operation, ref }) {
 export function canBeRetried(request) {
   const { status, undone, received, tried_again: wasRetried } = request;
   if (received || wasRetried || wasUnasked(request)) return false;
+  if (request.may_repay_again) return true;
   return ["refused", "rejected"].includes(status) || Boolean(undone?.may_try_again);
 }
 

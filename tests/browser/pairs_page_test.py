@@ -157,6 +157,24 @@ class PairsPageTest(ClerkCase):
         balances = self.balances()
         self.assertEqual((balances["drawn"], balances["cash"]), ("80.00", "0.00"))
 
+        def return_it() -> None:
+            payment = self.api()("showRequest", operation="pay", ref="INV-1")["payment"]["id"]
+            self.api(BANK)("returnPayments", {"ids": [payment]}, wait=60)
+            self.expect_answer("Returned.*still drawn")
+
+        return_it()
+        page.click("Try again", ".entered")
+        page.fill("dialog", amount="70")
+        page.agree()
+        self.expect_answer(r"\$70.00.*Awaits the bank")
+        return_it()
+        page.click("Repay", ".segments")
+        self.enter("INV-1", "80")
+        self.expect_answer("Repay.*Already entered.*Try again")
+        page.click("Try again", ".entered")
+        page.agree()
+        page.persist(lambda: self.balances()["drawn"] == "0.00", "the second repayment")
+
 
 class TwoBanksTest(ClerkCase):
     exporters = 1

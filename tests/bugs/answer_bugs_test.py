@@ -6,7 +6,7 @@ import unittest
 from bug_case import main, staged
 from known_bug import known_bug
 from promises.program import PLEDGER
-from stage import BANK, BANKS_WALLET, FIRM, FIRMS_WALLET, RELAY, Party, Stage, need
+from stage import BANK, BANKS_WALLET, FIRM, FIRMS_WALLET, RELAY, Party, Stage, day, need
 
 NGINX = """daemon off; master_process off; pid nginx.pid; error_log nginx.log; events {}
 http { access_log off; client_body_temp_path .; proxy_temp_path .; fastcgi_temp_path .;
@@ -66,8 +66,18 @@ class Bugs(unittest.TestCase):
         firm.await_readiness("locked")
         again = firm.refusal("enterRequest",
                              {"operation": "draw", "ref": "INV-7", "amount": "1250"})
-        with known_bug("ANSWER-11"):
-            self.assertIsNone(again["code"])
+        self.assertIsNone(again["code"])
+        new = firm.refusal("enterRequest", {"operation": "draw", "ref": "INV-8", "amount": "1"})
+        self.assertEqual(new["code"], "locked")
+
+    @staged()
+    def test_ANSWER_11_accept_succeeds_just_when_it_says_to_wire(self, stage: Stage) -> None:
+        stage.start_all()
+        payment, paid_out = stage.firm.ask_for("INV-7", "900"), day(-1)
+        stage.bank.accept(payment, value_date=paid_out)
+        for date, code in ([], 0), (["--value-date", paid_out], 0), (["--value-date", day(-5)], 1):
+            done = stage.bank.attempt("wallet", "accept", payment, *date)
+            self.assertEqual((done.returncode, "so you wire" in done.stdout), (code, code == 0))
 
     @staged()
     def test_ANSWER_13_a_command_behind_nginx_outlasts_a_restart(self, stage: Stage) -> None:
@@ -89,8 +99,7 @@ class Bugs(unittest.TestCase):
         said = command.communicate()[0]
         self.assertEqual(bank("showRequest", operation="accept", ref=payment, wait=60)["status"],
                          "committed")
-        with known_bug("ANSWER-13"):
-            self.assertEqual(command.returncode, 0, said)
+        self.assertEqual(command.returncode, 0, said)
 
     @staged(banks=2)
     def test_ANSWER_14_a_respelt_invoice_is_neither_sold_nor_pledged_twice(
@@ -105,9 +114,11 @@ class Bugs(unittest.TestCase):
         sale = firm.refusal("sell", lot | {"invoice": "INV 9"})
         firm.commit("pledge", "INV-7", "80000", BANK)
         pledge = firm.refusal("enterRequest", {"operation": "pledge", "ref": "INV - 7",
-                                               "amount": "80000", "counterparty": "bank-02"})
-        with known_bug("ANSWER-14"):
-            self.assertEqual((sale["code"], pledge["code"]), ("lookalike", "lookalike"))
+                                               "amount": "70000", "counterparty": "bank-02"})
+        self.assertEqual((sale["code"], pledge["code"]), ("lookalike", "lookalike"))
+        self.assertIn("sells INV 9", firm.command("auction", "sell", "INV 9", "80000",
+                                                  "--max-bids", "5", "--different"))
+        self.assertEqual(firm("sell", lot | {"invoice": "INV 9"})["invoice"], "INV 9")
 
 
 if __name__ == "__main__":

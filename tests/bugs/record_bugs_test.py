@@ -66,9 +66,9 @@ class Bugs(unittest.TestCase):
         again = {"ref": "INV-8", "amount": "800", "counterparty": BANK, "try_again": True,
                  "after_receipt": outcome(stage.firm, "pay", "INV-8")["receipt"]["position"]}
         self.assertEqual(stage.firm("drawAndPay", again, wait=60)["pay"]["status"], "committed")
-        status = call(stage.start_firms_copy(), "POST", "/v1/draw-and-pay", again)[0]
-        with known_bug("ANSWER-16"):
-            self.assertEqual(status, 200)
+        status, repeat = call(stage.start_firms_copy(), "POST", "/v1/draw-and-pay", again)
+        self.assertEqual(status, 200)
+        self.assertEqual(repeat["pay"]["pair"]["attempt"], 1)
 
     @staged(validators=5)
     def test_ANSWER_17_a_wired_invoice_commits_again_after_a_recovery(self, stage: Stage) -> None:
@@ -103,8 +103,8 @@ class Bugs(unittest.TestCase):
             {"operation": "reverse", "ref": "WIRE-1"},
             {"operation": "pay", "ref": "WIRE-2", "counterparty": FIRM,
              "details": {"wired": "1020", "invoice": "INV-7"}}]})[1]
-        with known_bug("ANSWER-18"):
-            self.assertNotIn(b"not_found", lines)
+        self.assertNotIn(b"not_found", lines)
+        self.assertEqual(outcome(bank, "pay", "WIRE-2")["status"], "committed")
 
     @staged()
     def test_ANSWER_19_a_second_return_can_be_tried_for_more(self, stage: Stage) -> None:
@@ -116,8 +116,7 @@ class Bugs(unittest.TestCase):
                                   "try_again": True}, wait=60)
         more = firm("drawAndPay", {"ref": "INV-8", "amount": "990", "counterparty": BANK,
                                    "try_again": True}, wait=60)
-        with known_bug("ANSWER-19"):
-            self.assertEqual(more["pay"]["status"], "committed")
+        self.assertEqual(more["pay"]["status"], "committed")
 
     @staged(validators=5)
     def test_BOOK_10_a_wire_repays_the_same_loan_after_a_recovery(self, stage: Stage) -> None:

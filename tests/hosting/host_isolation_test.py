@@ -213,10 +213,16 @@ class NeighbourTest(HostCase):
 
     def test_a_full_quota_stops_only_that_members_entries(self) -> None:
         full, neighbour = self.new_member("full"), self.new_member("roomy")
+        self.commit(full, "FIRST")
         rows = "".join(f"{number:060},draw,1\n" for number in range(10**59, 10**59 + 8000))
-        full("beginImport", f"Reference,Operation,Amount\n{rows}".replace("\n1", "\nR").encode())
+        file = f"Reference,Operation,Amount\n{rows}".replace("\n1", "\nR").encode()
+        full("beginImport", file)
         eventually(lambda: self.host.members()["full"]["store_bytes"] > 2 << 20, "a full store")
         self.assertEqual(full.refusal("enterRequest", order("ONE-MORE"))["code"], "not_allowed")
+        another = b"Reference,Operation,Amount\nONE-MORE,draw,1\n"
+        self.assertEqual(full.refusal("beginImport", another)["code"], "not_allowed")
+        self.assertTrue(full("beginImport", file)["repeat"])
+        self.commit(full, "FIRST")
         self.assertGreater(len(full("downloadBackup")), 1 << 20)
         self.commit(neighbour, "INV-1")
 

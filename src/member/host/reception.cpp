@@ -15,11 +15,6 @@ bool needs_clerk(const service::Route& route) {
   return !std::holds_alternative<service::Anyone>(route.need);
 }
 
-bool enters_requests(const service::Route& route) {
-  const auto* role = std::get_if<service::Role>(&route.need);
-  return route.method != "GET" && role != nullptr && *role == service::Role::enter;
-}
-
 }  // namespace
 
 Result<> Reception::screen(Account& account, const net::HttpRequest& head) {
@@ -41,11 +36,6 @@ Result<> Reception::screen(Account& account, const net::HttpRequest& head) {
   }
   allowance.use(now());
   ++account.meter.calls;
-  lock.unlock();
-  if (enters_requests(route) &&
-      account.folder.store_bytes() >> 20 >= premises_.config.member_store_mib) {
-    return fail("not_allowed", "this wallet has used up its room at the host; ask for more");
-  }
   return {};
 }
 

@@ -59,6 +59,10 @@ Result<> Tenant::open(service::Plugins plugins, wallet::Ports ports) {
     const std::scoped_lock lock(account->mutex);
     return account->backup;
   };
+  const auto check_quota = [this]() -> Result<> {
+    if (account_->folder.store_bytes() >> 20 < premises_.config.member_store_mib) return {};
+    return fail("not_allowed", "this wallet has used up its room at the host; ask for more");
+  };
   auto service = service::Service::open({.seed = account_->seed,
                                          .charter = premises_.materials.charter,
                                          .validators = premises_.validators,
@@ -68,7 +72,8 @@ Result<> Tenant::open(service::Plugins plugins, wallet::Ports ports) {
                                          .endpoints = premises_.endpoints,
                                          .backups = std::move(backups),
                                          .max_pending = premises_.config.member_pending,
-                                         .hosting = premises_.hosting},
+                                         .hosting = premises_.hosting,
+                                         .check_quota = check_quota},
                                         std::move(plugins), std::move(ports));
   PLEDGER_TRY(service);
   service_ = std::move(*service);

@@ -104,11 +104,13 @@ class Contract {
   virtual std::optional<Undoing> undoing_of(const RequestState& /*state*/) const {
     return std::nullopt;
   }
-  // Whether a clerk may start another round under this request's reference.
+  // Whether the request came to nothing, so that another round cannot double it.
   bool may_try_again(const RequestState& state) const {
     if (state.outcome != Outcome::committed) return state.outcome.has_value();
     return undoing_of(state).value_or(Undoing{}).may_try_again;
   }
+  // Whether a clerk who asks to may start another round under this request's reference.
+  virtual bool takes_another_round(const RequestState& state) const { return may_try_again(state); }
 
   // A request was entered, or was loaded at a start. One that is held comes again once it has been
   // approved or declined, and may not be in a draft before then. One also comes again when it

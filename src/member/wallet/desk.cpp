@@ -148,7 +148,7 @@ bool Desk::starts_a_round(const Order& order, const SharedRecord& earlier) const
   if (!earlier) return true;
   const Request& request = earlier->request();
   return order.try_again && request.round < std::numeric_limits<uint16_t>::max() &&
-         contract_of(request.operation).may_try_again(earlier->state());
+         contract_of(request.operation).takes_another_round(earlier->state());
 }
 
 Contract& Desk::contract_of(Operation operation) const {
@@ -225,7 +225,7 @@ Desk::Entered Desk::take(Checked checked, FileId file) {
   if (!entered.is_fresh) {
     const bool is_conflict = answer_to(entered).is_conflict();
     ++(is_conflict ? parts_.counters.conflicts : parts_.counters.repeats);
-    if (!is_conflict) seat(entered.record, file);
+    if (!is_conflict) seat(entered.record, file, order.clerk);
     return entered;
   }
 
@@ -277,7 +277,7 @@ void Desk::tie(OpenRequest& request, const Checked& checked) {
     saved.ruling = Outcome::withdrawn;
   } else if (order.is_pair) {
     saved.round_of_first = first->request().round;
-    seat(first, saved.file);
+    if (saved.file != kNoFile || !saved.state.is_held) seat(first, saved.file, saved.state.clerk);
   }
   // Its contract keeps the order of one file, and of one clerk's requests that await no approval.
   const bool is_in_turn = saved.file == first->saved.file &&
@@ -288,11 +288,11 @@ void Desk::tie(OpenRequest& request, const Checked& checked) {
   }
 }
 
-void Desk::seat(const SharedRecord& record, FileId file) {
+void Desk::seat(const SharedRecord& record, FileId file, const std::string& clerk) {
+  if (clerk == kWalletsOwnName) return;  // Its duties have no order.
   const SharedRecord whole = record->first.expired() ? record : record->first.lock();
-  const size_t seats = whole->saved.seats.size();
-  parts_.book.add_seat(*whole, file);
-  if (whole->saved.seats.size() > seats) contract_of(whole->request().operation).on_seated(whole);
+  if (parts_.book.add_seat(*whole, file, clerk))
+    contract_of(whole->request().operation).on_seated(whole);
 }
 
 void Desk::wait(Entered entered, std::optional<Duration> patience, Callback<const Answer&> done) {

@@ -56,7 +56,7 @@ class Desk {
   void heed_earlier_rows(SharedRecord& earlier, Operation operation, const std::string& ref) const;
   bool needs_new_first(const Checked& pair) const;
   void tie(OpenRequest& request, const Checked& checked);
-  void seat(const SharedRecord& record, FileId file);
+  void seat(const SharedRecord& record, FileId file, const std::string& clerk);
   Contract& contract_of(Operation operation) const;
   void reply_once_saved(Entered entered, Wallet::Replies replies);
   void wait(Entered entered, std::optional<Duration> patience, Callback<const Answer&> done);

@@ -55,7 +55,9 @@ class RunningWallet final : public Wallet, Host {
             [this](SharedRecord record) { announce(std::move(record)); }, observers_.on_hold_ended),
         desk_({ports_.loop, store_, book_, contracts_, catalogue_, counters_, options.max_pending,
                [this] {
-                 return check_may_act_().and_then([this] { return losses_.check_confirmed(); });
+                 return follower_->check_key().and_then(check_may_act_).and_then([this] {
+                   return losses_.check_confirmed();
+                 });
                },
                std::bind_front(&RunningWallet::check, this),
                std::bind_front(&RunningWallet::on_entered, this)}),
@@ -345,7 +347,8 @@ class RunningWallet final : public Wallet, Host {
     if (follower_->failure()) return fail(*follower_->failure());
     if (reader_.fault()) return fail(*reader_.fault());
     if (!is_ready_) return catching_up();
-    return follower_->check_key();
+    // A member that is locked still answers repeats, which only the desk can tell.
+    return follower_->self() != nullptr ? Result<>() : follower_->check_key();
   }
 
   Result<> check_can_show() const { return is_ready_ ? Result<>() : catching_up(); }

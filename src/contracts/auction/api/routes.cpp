@@ -2,6 +2,7 @@
 #include "contracts/auction/wallet/auctioneer.h"
 #include "contracts/list.h"
 #include "notes/ref.h"
+#include "service/api/lookalikes.h"
 #include "service/api/member_names.h"
 #include "service/api/orders.h"
 
@@ -170,10 +171,13 @@ Result<> list(Context& context, const Call::Ptr& call) {
   const auto invoice = notes::normalise_ref(body.text("invoice"));
   const auto face_value = notes::parse_amount(body.text("face_value"));
   const uint32_t max_bids = read_max_bids(body);
-  return play(context, call, body, [=](const SealView&) -> Result<wallet::Request> {
+  const bool is_different = body.flag("different");
+  return play(context, call, body, [=, &context](const SealView&) -> Result<wallet::Request> {
     PLEDGER_TRY(invoice);
     PLEDGER_TRY(face_value);
-    return auction::list_request({0, *invoice, *face_value, max_bids});
+    wallet::Request listing = auction::list_request({0, *invoice, *face_value, max_bids});
+    if (!is_different) PLEDGER_TRY(check_unlike_others(context, listing));
+    return listing;
   });
 }
 

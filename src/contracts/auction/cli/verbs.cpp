@@ -17,6 +17,7 @@ struct Options {
   uint32_t max_bids = 0;
   std::string winner;
   bool try_again = false;
+  bool is_different = false;
 
   std::string path(const char* rest = "") const {
     return "/v1/auctions/" + net::percent_encode(id) + rest;
@@ -64,10 +65,12 @@ void add_auction_verb(CLI::App& app) {
   sell.add_option("invoice", options->invoice, "Its reference")->required();
   sell.add_option("face-value", options->amount, "Its amount")->required();
   sell.add_option("--max-bids", options->max_bids, "The most bids to take")->required();
+  add_different(sell, options->is_different);
   on_call(sell, [options](const Caller& caller) {
-    const json lot{{"invoice", options->invoice},
-                   {"face_value", options->amount},
-                   {"max_bids", options->max_bids}};
+    json lot{{"invoice", options->invoice},
+             {"face_value", options->amount},
+             {"max_bids", options->max_bids}};
+    if (options->is_different) lot["different"] = true;
     return play(caller, *options, "/v1/auctions", lot);
   });
 

@@ -32,7 +32,11 @@ const wallet::Vocabulary& vocabulary() {
        {kMadeBefore, "no_change", "This party has made this move before."},
        {kOtherMadeBefore, "conflict",
         "This party has made this move before, with other terms, another rate or another "
-        "result."}}};
+        "result."}},
+      /*earlier_ids=*/{},
+      wallet::same_content,
+      // An invoice is sold twice whatever the terms of its listings.
+      [](const wallet::Request& one, const wallet::Request&) { return one.operation == kList; }};
   return words;
 }
 

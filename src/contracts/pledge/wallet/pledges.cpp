@@ -28,7 +28,10 @@ const wallet::Vocabulary& Pledges::vocabulary() const {
       contract(),
       {{kPledge, "pledge"}},
       {{kSuspended, "not_allowed", "A suspended member pledges nothing."}},
-      {first_contract()}};
+      {first_contract()},
+      wallet::same_content,
+      // A double pledge has another bank, and may have another amount.
+      [](const Request&, const Request&) { return true; }};
   return kWords;
 }
 

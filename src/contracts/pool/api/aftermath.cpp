@@ -73,8 +73,9 @@ void add_aftermath(const pool::Engine& engine, const RequestState& state, json& 
 
 void add_aftermath(const pool::Engine& engine, const wallet::HistoryEntry& entry, json& view) {
   const auto* own = std::get_if<wallet::Decision>(&entry.what);
-  if (own != nullptr && own->request.operation == to_wallet(Operation::release)) {
-    add_undoing(engine.undoing_of_release(entry.position, own->request.ref), view);
+  if (own != nullptr && own->request.operation == to_wallet(Operation::release) &&
+      own->outcome == wallet::Outcome::committed) {
+    add_undoing(engine.undoing_of_release(entry.position, own->request), view);
   }
   const auto place = payment_named_in(entry);
   const auto payment = place ? engine.book().payments().find(*place) : std::nullopt;

@@ -92,10 +92,11 @@ Result<> enter_pair(Context& context, const Call::Ptr& call, const DrawAndPay& a
   const bool is_new_pay = retry.starts_afresh(context, *pay);
   const bool is_new_draw =
       retry.starts_afresh(context, *draw) || (is_new_pay && *pay && has_served(**draw, **pay));
-  // A retry that paid with its draw's cash may have had a smaller amount.
-  const bool repeats_a_retry = *draw && *pay && (*pay)->request.round > 0 &&
-                               status_of(**draw) == Status::committed &&
-                               engine.pair_of((*pay)->request).value_or(std::nullopt);
+  // A retry that paid with its draw's cash may have had a smaller amount. The ledger has it as a
+  // payment alone, and every copy must answer alike.
+  const bool repeats_a_retry =
+      *draw && *pay && (*pay)->request.round > 0 && status_of(**draw) == Status::committed &&
+      (has_served(**draw, **pay) || engine.pair_of((*pay)->request).value_or(std::nullopt));
   const auto refuse = [&](const RequestState& holder, const char* why) {
     call->send_error({"conflict", why}, {{"request", view_for(context, *call, holder)}});
     return Result<>();

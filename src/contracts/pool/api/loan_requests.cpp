@@ -47,16 +47,21 @@ Result<> name_payback(const Context& context, wallet::Request& reversal, Details
 
 // A call that is sent again must name the loan that it named at first, though that is repaid now.
 Result<pool::Place> loan_of_invoice(const Context& context, notes::MemberId borrower,
-                                    const std::string& invoice, std::optional<pool::Place> before) {
+                                    const std::string& invoice, std::optional<pool::Place> before,
+                                    ComingLoans& coming) {
   const auto ref = notes::normalise_ref(invoice).map(notes::plain_ref);
   const auto book = engine_of(context).lending().loans_of({true, borrower});
   PLEDGER_TRY(ref);
   PLEDGER_TRY(book);
-  auto loan = before ? (*book)->find({true, borrower}, *before) : std::nullopt;
-  if (loan && (!*loan || (*loan)->ref != *ref))
-    loan = (*book)->find_unsettled({true, borrower}, *ref);
+  const auto payment = before ? engine_of(context).book().payments().find(*before) : std::nullopt;
+  PLEDGER_TRY(payment);
+  if (*payment && notes::plain_ref((*payment)->ref) == *ref) return (*payment)->place;
+  const auto loan = (*book)->find_unsettled({true, borrower}, *ref);
   PLEDGER_TRY(loan);
   if (*loan) return (*loan)->id;
+  const auto id = coming.find(**book, borrower, *ref);
+  PLEDGER_TRY(id);
+  if (*id) return **id;
   return fail("not_found", "this member owes nothing on an invoice with this reference");
 }
 
@@ -106,7 +111,7 @@ Result<> check_was_paid_out(const pool::LoanBook& book, notes::MemberId borrower
 // The books take these, since a correction can make any request such a one. But in a new request
 // they are slips. A payment that awaits may be accepted just ahead of it.
 Result<> check_for_slips(const pool::Engine& engine, const wallet::Request& request,
-                         const Details& details) {
+                         const Details& details, ComingLoans& coming) {
   if (details.loan) {
     const auto payment = engine.book().payments().find(*details.loan);
     PLEDGER_TRY(payment);
@@ -117,14 +122,17 @@ Result<> check_for_slips(const pool::Engine& engine, const wallet::Request& requ
   }
   if (request.operation != to_wallet(Operation::pay) || !details.value_date) return {};
   return engine.lending().loans_of({true, *request.to}).and_then([&](const pool::LoanBook* book) {
-    return check_was_paid_out(*book, *request.to, details);
+    const Result<> was_out = check_was_paid_out(*book, *request.to, details);
+    const bool will_be =
+        !was_out && !details.loan && coming.has_one_out_on(*request.to, *details.value_date);
+    return will_be ? Result<>() : was_out;
   });
 }
 
 }  // namespace
 
 Result<> complete_about_loans(const Context& context, Input& stated, const Retry& retry,
-                              wallet::Request& request) {
+                              ComingLoans& coming, wallet::Request& request) {
   Details details = pool::details_in(stated);
   const std::optional<std::string> invoice = stated.optional_text("invoice");
   const std::optional<Amount> wired = pool::amount_in(stated, "wired");
@@ -146,11 +154,12 @@ Result<> complete_about_loans(const Context& context, Input& stated, const Retry
     PLEDGER_TRY(earlier);
     if (invoice) {
       const auto before = pool::unpack_details(earlier->details).value().loan;
-      PLEDGER_TRY(loan_of_invoice(context, *request.to, *invoice, before).map([&](auto id) {
+      PLEDGER_TRY(loan_of_invoice(context, *request.to, *invoice, before, coming).map([&](auto id) {
         details.loan = id;
       }));
     }
-    if (earlier->ref.empty()) PLEDGER_TRY(check_for_slips(engine_of(context), request, details));
+    if (earlier->ref.empty())
+      PLEDGER_TRY(check_for_slips(engine_of(context), request, details, coming));
     if (wired) PLEDGER_TRY(make_wire(*wired, request, details));
   }
   request.details = pack(details);

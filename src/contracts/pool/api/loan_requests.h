@@ -1,7 +1,7 @@
 // How calls name requests about loans, and what their answers add.
 #pragma once
 
-#include "contracts/pool/wallet/engine.h"
+#include "contracts/pool/api/coming_loans.h"
 #include "service/api/context.h"
 
 namespace pledger::service {
@@ -9,7 +9,7 @@ namespace pledger::service {
 // As Plugin::complete. It also turns an invoice into its loan, and gives a correction the amount
 // and counterparty of what it corrects.
 Result<> complete_about_loans(const Context& context, Input& stated, const Retry& retry,
-                              wallet::Request& request);
+                              ComingLoans& coming, wallet::Request& request);
 
 // Adds `reversal` to the view of one that has committed.
 void add_reversal(const pool::Engine& engine, ByteView details, nlohmann::json& view);

@@ -10,8 +10,21 @@ namespace {
 
 using nlohmann::json;
 
+// A try that pays with the cash of its pair's draw is on the ledger as a payment alone.
+std::optional<pool::Pair> pair_tried_again_by(const wallet::Wallet& wallet,
+                                              const RequestState& pay) {
+  if (pay.request.operation != to_wallet(pool::Operation::pay) || pay.request.round == 0)
+    return std::nullopt;
+  const auto draw =
+      wallet.find(to_wallet(pool::Operation::draw), pay.request.ref).value_or(std::nullopt);
+  const bool is_try = draw && has_served(*draw, pay) &&
+                      wallet.contract<pool::Engine>().pair_of(draw->request).value_or(std::nullopt);
+  return is_try ? std::optional(pool::Pair{draw->request, pay.request}) : std::nullopt;
+}
+
 std::optional<pool::Pair> pair_of(const wallet::Wallet& wallet, const RequestState& half) {
   auto pair = wallet.contract<pool::Engine>().pair_of(half.request).value_or(std::nullopt);
+  if (!pair) pair = pair_tried_again_by(wallet, half);
   return pair ? pair : pool::failed_pair_of(wallet, half).value_or(std::nullopt);
 }
 
@@ -68,6 +81,9 @@ void add_reason_of_draw(const Context& context, const RequestState& pay, json& v
   const auto draw =
       context.wallet.find_last_try(pair->draw.operation, pair->draw.ref).value_or(std::nullopt);
   if (!draw || draw->request != pair->draw || status_of(*draw) <= Status::committed) return;
+  // A request has an outcome of its own, unless release 0.4 read it and its draw in one
+  // transaction.
+  if (view.contains("status") && draw->position != pay.position) return;
   json shown = context.views().state(*draw);
   for (const char* name : {"status", "reason"}) view[name] = std::move(shown[name]);
 }

@@ -83,7 +83,8 @@ Result<> PoolPlugin::complete(const Context& context, Input& details, const Retr
                               wallet::Request& request) const {
   const pool::Operation operation = pool::from_wallet(request.operation);
   if (!has_counterparty(operation)) return {};
-  PLEDGER_TRY(complete_about_loans(context, details, retry, request));
+  ComingLoans coming(context.wallet);
+  PLEDGER_TRY(complete_about_loans(context, details, retry, coming, request));
   if (const Result<> in_turn = imports->check_awaits_no_row(request); !in_turn) {
     const auto known = context.wallet.find(request.operation, request.ref);
     if (!known || !*known || retry.starts_afresh(context, *known)) return in_turn;
@@ -126,6 +127,11 @@ void PoolPlugin::add_present(const wallet::Wallet& wallet, const RequestState& s
                              nlohmann::json& view) const {
   add_aftermath(wallet.contract<pool::Engine>(), state, view);
   add_pair(wallet, state, view);
+  if (state.request.operation == to_wallet(pool::Operation::repay) &&
+      state.outcome == wallet::Outcome::committed &&
+      wallet.contract<pool::Engine>().takes_another_round(state)) {
+    view["may_repay_again"] = true;
+  }
 }
 
 bool PoolPlugin::leaves_its_clerk_a_duty(wallet::Operation operation) const {
@@ -145,9 +151,10 @@ void PoolPlugin::add_for_caller(const Context& context, const Call& call, const 
                                 nlohmann::json& view) const {
   add_wiring(context, call, state, view);
   // An entry of history cannot have these, since it must read the same on a copy of the wallet.
-  if (view.contains("status")) return;
-  add_correction(engine_of(context), state, view);
-  add_pair(context.wallet, state, view);
+  if (!view.contains("status")) {
+    add_correction(engine_of(context), state, view);
+    add_pair(context.wallet, state, view);
+  }
   add_reason_of_draw(context, state, view);
 }
 

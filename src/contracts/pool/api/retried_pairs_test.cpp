@@ -3,6 +3,7 @@
 
 #include "contracts/pool/wallet/engine.h"
 #include "service/testing/story.h"
+#include "wallet/requests/book_tables.h"
 
 namespace pledger::service {
 namespace {
@@ -163,6 +164,43 @@ TEST_F(RetriedPair, AnotherAmountDrawsNothingWhileTheCashIsThere) {
   }
   EXPECT_EQ(drawn(), "400.00");
   EXPECT_EQ(finance("300")["pay"]["repeat"], true);
+}
+
+TEST_F(RetriedPair, EachDrawThatComesBackCanBeRepaidOnceUnderItsReference) {
+  commit(order("draw", "OTHER", "450"));
+  json repayment = order("repay", "INV", "400");
+  repayment["try_again"] = true;
+  for (int round = 0; round < 3; ++round) {
+    have_returned("400");
+    EXPECT_EQ(state_of("repay").contains("may_repay_again"), round > 0);
+    EXPECT_FALSE(state_of("repay").contains("undone"));
+    for (const bool is_repeat : {false, true, true}) {
+      json answer = enter(repayment).json();
+      EXPECT_EQ(json({answer["status"], answer["repeat"]}), json({"committed", is_repeat}));
+    }
+    EXPECT_EQ(drawn(), "450.00");
+  }
+  EXPECT_EQ(finance("500")["pay"]["status"], "committed");
+  loop.run_for(5s);
+  EXPECT_EQ(enter(repayment).json()["repeat"], true) << "the bank has this draw's cash";
+  EXPECT_EQ(drawn(), "950.00");
+}
+
+TEST_F(RetriedPair, ARefusalThatRelease04ReadAsAWithdrawalIsShownAsARefusal) {
+  commit(order("draw", "OTHER", "100"));
+  const json refused = finance("1000").at("pay");
+  ASSERT_EQ(refused["status"], "refused");
+  loop.run_for(60s);
+  const wallet::Operation pay = to_wallet(pool::Operation::pay);
+  RequestState as_written = context().wallet.find(pay, "INV").value().value();
+  as_written.outcome = wallet::Outcome::withdrawn;
+  wallet::WriteBatch old;
+  old.tables[std::string(wallet::kAnswersTable)][encode(pay, as_written.request.ref)] =
+      encode_versioned(wallet::kAnswerVersion, as_written);
+  ASSERT_TRUE(storage->apply_and_sync(old));
+  cut_power_and_restart();
+  wait_until_ready();
+  for (const char* name : {"status", "reason"}) EXPECT_EQ(state_of("pay")[name], refused[name]);
 }
 
 TEST_F(RetriedPair, OneThatTheLastReleaseLeftOpenPaysWithItsCash) {

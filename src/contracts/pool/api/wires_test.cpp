@@ -97,6 +97,36 @@ class Wires : public ::testing::Test, public TestService {
   }
 };
 
+TEST_F(Wires, OneIsCheckedAfterTheAcceptancesThatWereEnteredBeforeIt) {
+  lend("NEW", 1);
+  hand_in({{"operation", "accept"}, {"ref", ask_for("OLD")}, {"details", on(-20)}});
+  const std::array wires{wire("DATED", "30", on(-10)), wire("NAMED", "30", {{"invoice", "old"}})};
+  for (const json& one : wires) hand_in(one);
+  EXPECT_EQ(enter(wire("TOO-EARLY", "30", on(-21))).code(), "bad_request");
+  for (const json& one : wires) EXPECT_EQ(enter(one).json()["status"], "committed");
+}
+
+TEST_F(Wires, ARowMayNameAnInvoiceThatAReversalAboveItOpensAgain) {
+  for (const char* invoice : {"INV-1", "INV-2"}) lend(invoice, 0);
+  enter(service::draw("CASH", "500"));
+  for (const std::string number : {"1", "2"})
+    ASSERT_EQ(enter(wire("W-" + number, "101", {{"invoice", "INV-" + number}})).status, 200);
+  loop.run_for(5s);
+  const auto correct = [&](const std::string& invoice) {
+    const std::string file =
+        "reference,type,amount,to,invoice\nW-2,reverse-payback,100,mill,\nW-3,pay-wired,11,mill," +
+        invoice + "\n";
+    const std::string code =
+        send(request_by("enterer", "POST /v1/imports", file)).json().at("error").at("confirm");
+    return send(request_by("enterer", "POST /v1/imports?answers=1%3Dyes&confirm=" + code, file));
+  };
+  EXPECT_THAT(correct("INV-1").text, ::testing::HasSubstr("owes nothing"));
+  const Response taken = correct("INV-2");
+  ASSERT_EQ(taken.status, 202) << taken.text;
+  json booked = call("viewer", "GET /v1/requests?wait=30&operation=pay&ref=W-3").json();
+  EXPECT_EQ(json({booked["status"], booked["amount"]}), json({"committed", "10.00"}));
+}
+
 TEST_F(Wires, ARefusedRowTakesNothingFromTheRowsBelowIt) {
   lend("A", 20);
   const std::string file =

@@ -77,7 +77,7 @@ class Engine final : public wallet::Contract {
   std::optional<Payment> payment_of(const wallet::RequestState& state) const;
   // For a release that the member made at `position`, if the bank gives any of it back.
   std::optional<wallet::Undoing> undoing_of_release(ledger::Position position,
-                                                    const std::string& ref) const;
+                                                    const wallet::Request& release) const;
 
   const wallet::Vocabulary& vocabulary() const override { return pool::vocabulary(); }
   Result<> open(wallet::Host& host) override;
@@ -85,6 +85,9 @@ class Engine final : public wallet::Contract {
                  const wallet::Request& request) const override;
   Amount stake(const wallet::Request& request) const override;
   std::optional<wallet::Undoing> undoing_of(const wallet::RequestState& state) const override;
+  bool takes_another_round(const wallet::RequestState& state) const override {
+    return may_try_again(state) || returned_cash_->has_more_to_repay(state);
+  }
   void on_entered(const wallet::RecordView& record) override;
   void on_seated(const wallet::RecordView& record) override { open_->on_seated(record); }
   void on_settled(const wallet::RequestRecord& record) override;

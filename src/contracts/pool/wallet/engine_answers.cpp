@@ -16,8 +16,8 @@ std::optional<wallet::Undoing> undoing_of(const Payment& payment) {
 }
 
 std::optional<wallet::Undoing> Engine::undoing_of_release(ledger::Position position,
-                                                          const std::string& ref) const {
-  const Amount amount = book().not_kept(position, ref).value_or(Amount{});
+                                                          const wallet::Request& release) const {
+  const Amount amount = book().not_kept(position, release).value_or(Amount{});
   if (amount == Amount{}) return std::nullopt;
   return wallet::Undoing{"not_kept", "The bank returns " + to_string(amount) +
                                          " of this release, which was beyond the unused part of "
@@ -71,7 +71,7 @@ std::optional<wallet::Undoing> Engine::undoing_of(const wallet::RequestState& st
   const LedgerRequest request = from_wallet(state.request);
   if (auto corrected = lending_->undoing_of(request)) return corrected;
   if (request.operation == Operation::release)
-    return undoing_of_release(state.position, request.ref);
+    return undoing_of_release(state.position, state.request);
   if (!is_switch(request.operation)) return std::nullopt;
   // The book knows nothing yet of one that is in no seal.
   const wallet::RecordView unsealed = record_of(state.request);

@@ -49,10 +49,20 @@ CreditLine LineBook::line(const LineId& id) const {
   return found != lines_.end() ? found->second : CreditLine{};
 }
 
-Result<Amount> LineBook::not_kept(ledger::Position position, const std::string& ref) const {
-  return store_.get_as<Amount>(kNotKeptTable, encode(position, ref)).map([](auto amount) {
-    return amount.value_or(Amount{});
-  });
+// A release that 0.2 read has no row of its own, but an upgrade works out its posting.
+Result<Amount> LineBook::not_kept(ledger::Position position, const wallet::Request& release) const {
+  const auto saved = store_.get_as<Amount>(kNotKeptTable, encode(position, release.ref));
+  PLEDGER_TRY(saved);
+  if (*saved) return **saved;
+  const Account line{false, release.to.value()};
+  const auto made = postings_.read(
+      {Postings::key(line, {position}), Postings::key(line, {position + 1})}, SIZE_MAX);
+  PLEDGER_TRY(made);
+  for (const Posting& kept : *made) {
+    if (kept.kind == Posting::release && kept.ref == release.ref)
+      return release.amount - kept.amount;
+  }
+  return Amount{};
 }
 
 Balances LineBook::reserve() const {

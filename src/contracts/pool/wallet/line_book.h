@@ -74,7 +74,7 @@ class LineBook {
     return id.lender == self_ ? Account{true, id.borrower} : Account{false, id.lender};
   }
   // The part of one of the member's own releases that its bank does not keep.
-  Result<Amount> not_kept(ledger::Position position, const std::string& ref) const;
+  Result<Amount> not_kept(ledger::Position position, const wallet::Request& release) const;
   size_t count_awaiting(bool is_received) const { return counts_awaiting_.at(is_received); }
 
   // What this member's wallet owes without being asked: payments and room to give back as a bank,

@@ -11,6 +11,13 @@ bool sets_a_line(Operation operation) {
   return is_switch(operation) || operation == Operation::terms;
 }
 
+std::map<wallet::Rank, judging::LaneId> seats_of(const wallet::RequestRecord& record) {
+  std::map<wallet::Rank, judging::LaneId> seats;
+  for (const auto& [file, rank] : record.saved.seats) seats[rank] = {file.value, true};
+  for (const auto& [clerk, rank] : record.clerks_seats) seats[rank] = {judging::number_of(clerk)};
+  return seats;
+}
+
 }  // namespace
 
 // It is blocked, as a seat always is.
@@ -81,8 +88,8 @@ void OpenRequests::on_entered(const wallet::RecordView& record) {
 
 void OpenRequests::on_seated(const wallet::RecordView& record) {
   if (!open_.contains(record->ticket())) return;
-  const auto& seat = record->saved.seats.back();
-  judge_.enter(want_of(*record, seat.rank, {seat.file.value, true}));
+  const auto [rank, lane] = *seats_of(*record).rbegin();
+  judge_.enter(want_of(*record, rank, lane));
 }
 
 void OpenRequests::on_settled(const wallet::RequestRecord& record) {
@@ -91,7 +98,7 @@ void OpenRequests::on_settled(const wallet::RequestRecord& record) {
   const auto open = open_.extract(record.ticket());
   if (!open) return;  // It is the second half of a pair that this wallet sent.
   count(open.mapped(), -1);
-  for (const auto& seat : record.saved.seats) judge_.erase(seat.rank);
+  for (const auto& [rank, lane] : seats_of(record)) judge_.erase(rank);
   if (const std::optional<wallet::Rank> rank = record.saved.rank) {
     planner_.settle(*rank);
     ranked_.erase(*rank);
@@ -205,8 +212,7 @@ void OpenRequests::list(const wallet::RecordView& record) {
                     record->state().is_held};
   count(listed->second, 1);
   if (!is_new) return;
-  for (const auto& seat : record->saved.seats)
-    judge_.enter(want_of(*record, seat.rank, {seat.file.value, true}));
+  for (const auto& [rank, lane] : seats_of(*record)) judge_.enter(want_of(*record, rank, lane));
 }
 
 void OpenRequests::count(const Open& open, int sign) {

@@ -78,10 +78,7 @@ ReturnedCash::Kept ReturnedCash::work_out(const std::string& ref, Amount back,
   if (!draw) return kept;
   Amount owed = kept.drawn = draw->request.amount;
   const auto repayment = last_commit(Operation::repay, ref, position, lines);
-  if (repayment && repayment->position >= draw->position) {
-    const auto repaid_first = store_.get_as<ledger::Position>(kRepaidFirstTable, encode(ref));
-    if (repaid_first && *repaid_first != draw->position) owed -= repayment->request.amount;
-  }
+  if (repayment && !came_before(*repayment, *draw)) owed -= repayment->request.amount;
   kept.amount = std::min(kept.amount, owed);
 
   const auto counted = store_.get_as<uint16_t>(kCountedDrawsTable, encode(ref));
@@ -89,6 +86,25 @@ ReturnedCash::Kept ReturnedCash::work_out(const std::string& ref, Amount back,
   store_.put(kCountedDrawsTable, encode(ref), encode(draw->request.round));
   if (owed <= most) kept.amount = owed;
   return kept;
+}
+
+bool ReturnedCash::came_before(const wallet::RequestState& repayment,
+                               const wallet::RequestState& draw) const {
+  if (repayment.position != draw.position) return repayment.position < draw.position;
+  const auto repaid_first =
+      store_.get_as<ledger::Position>(kRepaidFirstTable, encode(draw.request.ref));
+  return !repaid_first || *repaid_first == draw.position;
+}
+
+bool ReturnedCash::has_more_to_repay(const wallet::RequestState& repayment) const {
+  const std::string& ref = repayment.request.ref;
+  if (repayment.request.operation != to_wallet(Operation::repay) ||
+      repayment.outcome != wallet::Outcome::committed ||
+      left_for(judging::number_of(ref)) == Amount{}) {
+    return false;
+  }
+  const auto draw = last_commit(Operation::draw, ref, UINT64_MAX, {});
+  return draw && draw->request.round > 0 && came_before(repayment, *draw);
 }
 
 // The wallet's book lacks the transaction at hand, and has later ones if it is being read again.

@@ -27,6 +27,8 @@ class ReturnedCash {
   Amount left_for(uint64_t ref) const { return kept_for(ref).amount; }
   Amount drawn_for(uint64_t ref) const { return kept_for(ref).drawn; }
   Amount total() const { return total_; }
+  // Whether it is a committed repayment, whose reference has the cash of a later try's draw.
+  bool has_more_to_repay(const wallet::RequestState& repayment) const;
 
  private:
   struct Kept {
@@ -40,6 +42,7 @@ class ReturnedCash {
   // The last such request that had committed by the end of this transaction.
   std::optional<wallet::RequestState> last_commit(Operation operation, const std::string& ref,
                                                   ledger::Position position, Lines lines) const;
+  bool came_before(const wallet::RequestState& repayment, const wallet::RequestState& draw) const;
   // What a reference has once a payment has failed, or `back` has come back.
   Kept work_out(const std::string& ref, Amount back, ledger::Position position, Lines lines,
                 Amount cash);

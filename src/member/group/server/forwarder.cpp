@@ -28,9 +28,6 @@ bool is_refusal(const Reply& reply) { return reply.status >= 400 && reply.status
 
 const Error kNoLeader{"no_leader",
                       "this member of the wallet's group has no leader: try again, or try another"};
-const Error kNoAnswer{"no_answer",
-                      "the wallet's leader changed before it answered, so the call may or may not "
-                      "have taken effect: send it again"};
 
 }  // namespace
 
@@ -65,7 +62,7 @@ void Forwarder::give_up(const Call& call) {
   const net::HttpRequest asked{.target = call.request.target};
   const auto page = call.request.method == "GET" ? service::page_at(asked.path()) : std::nullopt;
   if (page) return call.channel->send(service::guarded(*page));
-  send_error(*call.channel, call.may_have_acted ? kNoAnswer : kNoLeader);
+  send_error(*call.channel, call.may_have_acted ? service::lost_with_its_leader() : kNoLeader);
 }
 
 void Forwarder::wait(Call call) {
@@ -150,7 +147,8 @@ Forwarder::Call Forwarder::remove(CallId id) {
 void Forwarder::lose(CallId id) {
   Call call = remove(id);
   if (call.is_streaming) return;  // The stream breaks off, and its client asks again.
-  call.may_have_acted = call.request.method != "GET";
+  if (call.request.method != "GET" && !std::exchange(call.may_have_acted, true))
+    call.request.headers.push_back({service::kInDoubtHeader, "1"});
   call.may_repeat ? wait(std::move(call)) : give_up(call);
 }
 

@@ -39,6 +39,7 @@ class ForwarderTest : public ::testing::Test {
     CallId id = 0;
     std::string call_header;
     Bytes body;
+    bool is_in_doubt = false;
   };
 
   void post(bool may_repeat, net::Headers headers = {}) {
@@ -56,9 +57,9 @@ class ForwarderTest : public ::testing::Test {
     const auto* request = std::get_if<Request>(&parcel.head);
     if (request == nullptr) return;
     const net::Headers headers = from_wire(request->headers);
-    tries.push_back({to, parcel.call,
-                     std::string(net::find_header(headers, service::kCallHeader).value_or("")),
-                     *parcel.body.at(0)});
+    tries.push_back(
+        {to, parcel.call, std::string(net::find_header(headers, service::kCallHeader).value_or("")),
+         *parcel.body.at(0), net::find_header(headers, service::kInDoubtHeader).has_value()});
   }
 
   testing::VirtualLoop loop;
@@ -85,6 +86,7 @@ TEST_F(ForwarderTest, ACallThatMayBeRepeatedOutlastsEachWayOfLosingItsLeader) {
   for (const Try& each : tries) {
     EXPECT_EQ(each.call_header, tries[0].call_header);
     EXPECT_EQ(each.body, (Bytes{1, 2}));
+    EXPECT_EQ(each.is_in_doubt, each.id != tries[0].id);
   }
   forwarder.receive(0, {tries.back().id, Reply{200, {}}});
   EXPECT_EQ(clerk.reply.value().status, 200);

@@ -27,6 +27,8 @@ class CallParts::Line final : public Channel {
 
   // The answers that one transaction brings leave together.
   void send(net::HttpReply reply) override {
+    if (reply.status >= 400 && net::find_header(lines_->call->request.headers, kInDoubtHeader))
+      reply = error_reply(lost_with_its_leader());
     if (lines_->unsent.empty()) lines_->loop.post(std::bind_front(&Lines::send, lines_));
     PLEDGER_CHECK(reply.body.size() == 1 && lines_->unanswered-- > 0);
     const std::string_view body = as_text(*reply.body.front());

@@ -42,6 +42,8 @@ struct Setup {
   size_t max_pending = wallet::Options{}.max_pending;
   wallet::FeedMode feed = wallet::FeedMode::full;
   std::optional<Hosting> hosting{};
+  // While it fails, clerks add no request or file. Repeats are answered, and saved files go on.
+  std::function<Result<>()> check_quota = [] { return Result<>(); };
 };
 
 // All that routes work with. Used from `loop`.

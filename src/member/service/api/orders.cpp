@@ -27,7 +27,7 @@ bool Retry::starts_afresh(const Context& context,
   if (!earlier) return true;
   const size_t contract = context.wallet.catalogue().index_of_contract(earlier->request.operation);
   return is_asked && earlier->position <= after_receipt &&
-         context.wallet.contracts()[contract]->may_try_again(*earlier);
+         context.wallet.contracts()[contract]->takes_another_round(*earlier);
 }
 
 Result<> Retry::check_books(const Context& context, const Call& call,
@@ -105,9 +105,19 @@ nlohmann::json view_for(const Context& context, const Call& call, const RequestS
   return view;
 }
 
-Result<> enter_and_wait(Context& context, const Call& call, const wallet::Request& request,
-                        bool try_again, Duration patience, Callback<const wallet::Answer&> done,
-                        bool is_pair) {
+namespace {
+
+Result<> check_quota_for(const Context& context, const wallet::Request& request, bool try_again) {
+  Result<> quota = context.setup.check_quota();
+  if (quota) return {};
+  const auto known = context.approvals.find(name_of(request));
+  PLEDGER_TRY(known);
+  return Retry{try_again}.starts_afresh(context, *known) ? quota : Result<>();
+}
+
+Result<> enter_within_quota(Context& context, const Call& call, const wallet::Request& request,
+                            bool try_again, Duration patience, Callback<const wallet::Answer&> done,
+                            bool is_pair = false) {
   PLEDGER_TRY(check_not_removed(context, call));
   const std::string& clerk = call.clerk.name;
   const auto known = context.approvals.find(name_of(request));
@@ -136,6 +146,15 @@ Result<> enter_and_wait(Context& context, const Call& call, const wallet::Reques
       context.approvals.enter(request, clerk, try_again, patience, std::move(done), is_pair));
   if (is_new) context.recent_calls.note(call, name);
   return {};
+}
+
+}  // namespace
+
+Result<> enter_and_wait(Context& context, const Call& call, const wallet::Request& request,
+                        bool try_again, Duration patience, Callback<const wallet::Answer&> done,
+                        bool is_pair) {
+  PLEDGER_TRY(check_quota_for(context, request, try_again));
+  return enter_within_quota(context, call, request, try_again, patience, std::move(done), is_pair);
 }
 
 bool awaits_fresh_books(const Context& context, const Call& call, const RequestState& state) {
@@ -173,6 +192,8 @@ Result<> enter_all(Context& context, const Call::Ptr& call,
     Status least = Status::committed;
   };
   PLEDGER_TRY(context.approvals.check_room_for(requests, call->clerk.name, try_again));
+  for (size_t index = 0; index < requests.size(); ++index)
+    PLEDGER_TRY(check_quota_for(context, requests[index], try_again.at(index)));
   const auto gathered = std::make_shared<Gathered>(nlohmann::json::array(), requests.size());
   for (size_t index = 0; index < requests.size(); ++index) {
     const auto take = [&context, call, gathered, index, shape](const wallet::Answer& answer) {
@@ -185,13 +206,13 @@ Result<> enter_all(Context& context, const Call::Ptr& call,
       reply["status"] = is_final(gathered->least) ? "final" : to_string(gathered->least);
       call->reply(reply, is_final(gathered->least) ? 200 : 202);
     };
-    PLEDGER_TRY(enter_and_wait(context, *call, requests[index], try_again.at(index), patience,
-                               [&context, call, take](const wallet::Answer& answer) {
-                                 note_freshness(context, *call, answer);
-                                 when_presentable(
-                                     context, call, answer.state, /*is_repeat=*/false,
-                                     [take, answer](const Result<>&) { take(answer); });
-                               }));
+    PLEDGER_TRY(enter_within_quota(context, *call, requests[index], try_again.at(index), patience,
+                                   [&context, call, take](const wallet::Answer& answer) {
+                                     note_freshness(context, *call, answer);
+                                     when_presentable(
+                                         context, call, answer.state, /*is_repeat=*/false,
+                                         [take, answer](const Result<>&) { take(answer); });
+                                   }));
   }
   return {};
 }

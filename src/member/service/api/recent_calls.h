@@ -14,6 +14,15 @@ namespace pledger::service {
 
 // Every try of one call has the same value in this header. A call without it is not remembered.
 inline constexpr const char* kCallHeader = "Pledger-Call";
+// A try has this header if an earlier one may have taken effect.
+inline constexpr const char* kInDoubtHeader = "Pledger-Call-In-Doubt";
+
+// What such a try gets in place of an error which says that nothing was entered.
+inline Error lost_with_its_leader() {
+  return {"no_answer",
+          "the wallet's leader changed before it answered, so the call may or may not have taken "
+          "effect: send it again"};
+}
 
 // Used from the wallet's loop.
 class RecentCalls {

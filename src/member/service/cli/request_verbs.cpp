@@ -104,10 +104,14 @@ void add_try_again(CLI::App& verb, bool& try_again) {
       "and 3 if it awaits approval.");
 }
 
+void add_different(CLI::App& verb, bool& is_different) {
+  verb.add_flag("--different", is_different,
+                "It is new, though another's reference differs only in spacing or punctuation");
+}
+
 void add_entry_flags(CLI::App& verb, Order& order) {
   add_try_again(verb, order.try_again);
-  verb.add_flag("--different", order.is_different,
-                "It is new, though another's reference differs only in spacing or punctuation");
+  add_different(verb, order.is_different);
 }
 
 EntryVerb add_entry(CLI::App& parent, const char* operation, const char* help,

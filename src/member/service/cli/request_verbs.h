@@ -26,6 +26,7 @@ void add_content(CLI::App& verb, Order& order);
 CLI::Option* add_detail(CLI::App& verb, Order& order, const std::string& name, const char* help);
 
 void add_try_again(CLI::App& verb, bool& try_again);
+void add_different(CLI::App& verb, bool& is_different);
 // That, and the other flag of a verb that enters `order`.
 void add_entry_flags(CLI::App& verb, Order& order);
 

@@ -138,7 +138,9 @@ Result<net::HttpResponse> ApiClient::send_patiently(const net::HttpRequest& requ
     // Room among the pending may take an approver, and so days.
     if (!is_passing(error) || error.code == "too_many_pending") return response;
     if (may_resend && !may_resend(error)) return response;
-    was_reached = was_reached || error.code != "unreachable";
+    const bool did_nothing =
+        error.code == "unreachable" || (error.code == "bad_gateway" && request.method == "GET");
+    was_reached = was_reached || !did_nothing;
     if (!was_reached && std::chrono::steady_clock::now() >= give_up_at) return response;
     if (on_delay) on_delay(error.message);
     std::this_thread::sleep_for(pause);
@@ -172,6 +174,11 @@ Result<json> ApiClient::enter(const json& order, const OnDelay& on_delay,
     }
     reached = reached || answer || answer.error().code != "unreachable";
     if (!reached && std::chrono::steady_clock::now() >= give_up_at) return answer;
+    if (answer &&
+        get("/v1/session").value_or(json::object()).value("/party/locked"_json_pointer, false)) {
+      if (on_delay) on_delay("the party is locked, so this wallet sends nothing");
+      return answer;
+    }
     if (on_delay) on_delay(answer ? "waiting for the ledger" : answer.error().message);
     if (!answer) std::this_thread::sleep_for(kPause);
   }
@@ -183,6 +190,8 @@ Result<json> read_response(const net::HttpResponse& response) {
   // A proxy in front of the wallet may answer with JSON of its own.
   json error = body.is_object() ? body["error"] : json();
   if (!error.is_object() || !error["code"].is_string() || !error["message"].is_string()) {
+    if (response.status >= 500)
+      return fail("bad_gateway", "the proxy has no answer from the wallet");
     return fail("bad_response", "the answer is not a wallet's");
   }
   return fail(error["code"], error["message"]);
@@ -192,7 +201,7 @@ bool is_passing(const Error& error) {
   static const std::set<std::string> kCodes = {
       "unreachable", "timeout",          "connection_lost",      "busy",
       "catching_up", "too_many_pending", "too_many_connections", "no_answer",
-      "no_leader",   "storage"};
+      "no_leader",   "storage",          "bad_gateway"};
   return kCodes.contains(error.code);
 }
 

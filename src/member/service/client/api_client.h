@@ -40,9 +40,10 @@ class ApiClient {
 
   // Enters {operation, ref, amount, counterparty, try_again} and returns the request once it is
   // committed, refused or awaiting approval. It outlasts timeouts and restarts of the wallet, and
-  // tells `on_delay` why it is still waiting. It gives up only if it has not reached the wallet
-  // once in its first seconds. However often it sends `try_again`, that asks afresh at most once.
-  // Another `path` may enter several requests, and then has one `status` for all.
+  // tells `on_delay` why it is still waiting. It gives up only if the party is locked, or if it has
+  // not reached the wallet once in its first seconds. However often it sends `try_again`, that asks
+  // afresh at most once. Another `path` may enter several requests, and then has one `status` for
+  // all.
   Result<nlohmann::json> enter(const nlohmann::json& order, const OnDelay& on_delay = {},
                                const std::string& path = "/v1/requests") const;
 

@@ -18,7 +18,10 @@ TEST(ApiClient, GivesTheWalletsOwnError) {
 TEST(ApiClient, ReportsAProxysErrorAsNotAWallets) {
   for (const char* body : {R"({"error":"Bad Gateway"})", R"({"error":{"code":502}})",
                            R"({"error":null})", R"(["error"])", "<html>Bad Gateway</html>", ""}) {
-    EXPECT_EQ(read(502, body).error().code, "bad_response") << body;
+    EXPECT_EQ(read(404, body).error().code, "bad_response") << body;
+    const Error lost = read(502, body).error();
+    EXPECT_EQ(lost.code, "bad_gateway") << body;
+    EXPECT_TRUE(is_passing(lost) && leaves_doubt(lost)) << body;
   }
 }
 

@@ -14,6 +14,12 @@ constexpr std::string_view kLeavesTable = "attempt_leaves.1";  // By ticket, fro
 // By operation and ref: the last round that failed, of an operation that shares its references.
 constexpr std::string_view kFailuresTable = "shared_failures.1";
 constexpr std::string_view kRefusalsTable = "drafted_refusals.1";  // By ticket.
+constexpr std::string_view kClerksSeatsTable = "clerks_seats.1";   // By ticket.
+
+struct ClerksSeats {
+  Ticket ticket;
+  std::vector<RequestRecord::ClerksSeat> seats;
+};
 
 struct DraftedRefusal {
   Ticket ticket;
@@ -38,6 +44,7 @@ SharedRecord split(const SharedRecord& half) {
   second->saved.rank = first->saved.rank;
   second->saved.admission = first->saved.admission;
   second->saved.seats = first->saved.seats;
+  second->clerks_seats = first->clerks_seats;
   return half == first ? second : first;
 }
 
@@ -62,6 +69,13 @@ Result<Book::ByTicket> Book::load() {
   PLEDGER_TRY(refusals);
   for (const auto& [ticket, outcome] : *refusals) {
     if (all.contains(ticket)) all.at(ticket)->drafted_refusal = outcome;
+  }
+  auto seated = store_.list_as<ClerksSeats>(kClerksSeatsTable);
+  PLEDGER_TRY(seated);
+  for (auto& [ticket, seats] : *seated) {
+    if (!all.contains(ticket) || seats.empty()) continue;
+    next_ticket_ = std::max(next_ticket_, Ticket{seats.back().rank.value}.next());
+    all.at(ticket)->clerks_seats = std::move(seats);
   }
   return all;
 }
@@ -157,15 +171,26 @@ SharedRecord Book::add(OpenRequest request, bool has_rank) {
   return record;
 }
 
-void Book::add_seat(RequestRecord& record, FileId file) {
-  auto& seats = record.saved.seats;
-  if (file == kNoFile || file == record.saved.file || record.is_decided() ||
-      std::ranges::count(seats, file, &RequestRecord::Seat::file) > 0) {
-    return;
+bool Book::add_seat(RequestRecord& record, FileId file, const std::string& clerk) {
+  RequestRecord::Saved& saved = record.saved;
+  if (record.is_decided()) return false;
+  if (file != kNoFile) {
+    if (file == saved.file || std::ranges::count(saved.seats, file, &RequestRecord::Seat::file) > 0)
+      return false;
+    take_rank();  // The rank before a seat is kept for its request, which may have none yet.
+    saved.seats.push_back({file, take_rank()});
+  } else {
+    // What awaits a person holds up none of a clerk's later requests.
+    const bool awaits_a_person = saved.state.is_held || record.is_asked_again ||
+                                 (saved.after && held_.contains(*saved.after));
+    const bool has_place =
+        (!record.is_row() && clerk == saved.state.clerk) ||
+        std::ranges::count(record.clerks_seats, clerk, &RequestRecord::ClerksSeat::clerk) > 0;
+    if (awaits_a_person || has_place) return false;
+    record.clerks_seats.push_back({clerk, take_rank()});
   }
-  take_rank();  // The rank before a seat is kept for its request, which may have none yet.
-  seats.push_back({file, take_rank()});
   save(record);
+  return true;
 }
 
 void Book::place(RequestRecord& record, std::optional<Rank> rank,
@@ -207,6 +232,7 @@ void Book::erase_saved(const RequestRecord& record) {
   const Bytes key = ordered_key(record.ticket().value);
   store_.erase(kPendingTable, key);
   if (record.drafted_refusal) store_.erase(kRefusalsTable, key);
+  if (!record.clerks_seats.empty()) store_.erase(kClerksSeatsTable, key);
 }
 
 void Book::decide(const Decision& decision, ledger::Position position) {
@@ -412,7 +438,10 @@ void Book::end_hold(const SharedRecord& record) {
 void Book::save(const RequestRecord& record) {
   PLEDGER_CHECK(!record.is_decided() && record.first.expired());
   const auto second = record.second ? std::optional(record.second->state()) : std::nullopt;
-  store_.put(kPendingTable, ordered_key(record.ticket().value), encode(record.saved, second));
+  const Bytes key = ordered_key(record.ticket().value);
+  store_.put(kPendingTable, key, encode(record.saved, second));
+  if (!record.clerks_seats.empty())
+    store_.put(kClerksSeatsTable, key, encode(ClerksSeats{record.ticket(), record.clerks_seats}));
 }
 
 }  // namespace pledger::wallet

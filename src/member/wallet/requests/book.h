@@ -51,7 +51,8 @@ class Book {
 
   // It gives the ticket and the rank. These and the rest take the first half of a pair, for both.
   SharedRecord add(OpenRequest request, bool has_rank);
-  void add_seat(RequestRecord& record, FileId file);
+  // In the order of that file, or else of that clerk. Returns whether it lacked one and needs it.
+  bool add_seat(RequestRecord& record, FileId file, const std::string& clerk);
   void place(RequestRecord& record, std::optional<Rank> rank, std::optional<Admission> admission);
   // Both end a request's wait for approval.
   void approve(const SharedRecord& record, const std::string& approver);

@@ -22,6 +22,12 @@ struct RequestRecord {
     Rank rank;
   };
 
+  // The same for a clerk who repeats a row, or a colleague's request.
+  struct ClerksSeat {
+    std::string clerk;
+    Rank rank;
+  };
+
   // What survives a restart.
   struct Saved {
     Ticket ticket{};
@@ -57,6 +63,7 @@ struct RequestRecord {
   // A recovery lost it. Such requests keep the order of their ranks, whoever entered them.
   bool is_asked_again = false;
   std::optional<Outcome> drafted_refusal;  // In its newest transaction. It survives a restart.
+  std::vector<ClerksSeat> clerks_seats;    // So do these.
   // The leaves of the attempts that release 0.3 saved. Only where its clerk acts on it.
   std::vector<ledger::TreeHash> earlier_attempts;
   // The seal at which the ledger first called its key spent, though the member had not used it.

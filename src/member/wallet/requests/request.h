@@ -41,7 +41,7 @@ struct Order {
   Amount amount;
   std::optional<MemberId> to;
   std::string clerk;
-  // Asks afresh under the same `ref`, with any content, if Contract::may_try_again allows it.
+  // Asks afresh under the same `ref`, with any content, if Contract::takes_another_round.
   bool try_again = false;
   Bytes details;
   // If the order makes a new request, that request is held until a second clerk decides on it.

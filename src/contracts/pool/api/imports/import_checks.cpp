@@ -54,6 +54,10 @@ class Checks {
     std::string problem = problem_with(row, state);
     if (problem.empty() && is_about_loans(row)) problem = problem_in(complete(row, state));
     if (problem.empty() && row.number == previous_.number) problem = problem_with_pair(state);
+    if (problem.empty() && (!state || !state->outcome)) {
+      const auto whole = completed_.find(row.number);
+      coming_.add(whole != completed_.end() ? whole->second : row.request);
+    }
     if (!problem.empty()) problems_.try_emplace(row.number, std::move(problem));
     if (!state) note_new(row);
     if (is_a_switch(row)) note_switch(row, state);
@@ -127,7 +131,7 @@ class Checks {
     wallet::Request request = to_wallet(row.request);
     if (sheet_.wires.contains(row.number)) stated["wired"] = to_string(request.amount);
     Input in(std::move(stated));
-    PLEDGER_TRY(complete_about_loans(context_, in, {}, request));
+    PLEDGER_TRY(complete_about_loans(context_, in, {}, coming_, request));
     // A call may omit a correction's amount, but a row always states it, even if it is 0.00.
     if (request.amount != row.request.amount) {
       return fail("conflict",
@@ -174,6 +178,7 @@ class Checks {
   const pool::Engine& engine_;
   const sheets::Sheet& sheet_;
   std::map<uint32_t, pool::LedgerRequest> completed_;
+  ComingLoans coming_{context_.wallet};
   Result<> delay_;  // It is no fault of a row, which must not be left out for it.
   std::vector<uint32_t> marked_as_entered_;
   std::shared_ptr<const sheets::Lookalikes> lookalikes_;

@@ -162,11 +162,11 @@ void begin_once(Context& context, const Call::Ptr& call, const Import& import,
                 std::vector<sheets::Row> rows, Source source, Slots::Slot until_saved) {
   auto answer = [=, &context, held = std::move(until_saved)](const auto& earlier) {
     if (!earlier) return call->send_error(earlier.error());
-    if (!*earlier) context.recent_calls.note(*call, encode(import.id));
     const bool is_repeat = *earlier && !context.recent_calls.has_entered(*call, encode(import.id));
     reply_with_import(context, call, earlier->value_or(import), is_repeat);
   };
-  imports_of(context).begin_once({import, std::move(rows), std::move(source), std::move(answer)});
+  imports_of(context).begin_once(
+      {call, import, std::move(rows), std::move(source), std::move(answer)});
 }
 
 void reply_with_import(Context& context, const Call::Ptr& call, Import import, bool is_repeat) {

@@ -94,6 +94,7 @@ Result<bool> Imports::needs_saving(const Saving& saving) const {
     return fail("not_a_member", "the consortium has not admitted this party");
   }
   if (const auto& failure = wallet_.store().failure()) return fail(*failure);
+  PLEDGER_TRY(context_.setup.check_quota());
   size_t open_rows = saving.rows.size() + wallet_.pending().size() + wallet_.held().size();
   for (const auto& [id, file] : entering_) open_rows += file.import.requests() - file.entered;
   for (const auto& [id, rows] : saving_) open_rows += rows;
@@ -121,6 +122,7 @@ void Imports::end_saving(Saving& saving) {
   if (earlier && !*earlier) {
     tables_.put(saving.import);
     tables_.put_source(id, saving.source);
+    context_.recent_calls.note(*saving.call, encode(id));
     if (saving.import.is_retry) retries_[file_of(id)] = id;
     entering_[id] = {.import = saving.import, .index = std::move(saving.index)};
     join_queue(entering_[id]);

@@ -59,6 +59,7 @@ class Imports {
   void announce(const std::shared_ptr<const Offered>& upload);
 
   struct Saving {
+    Call::Ptr call;
     Import import;
     std::vector<sheets::Row> rows;
     Source source;

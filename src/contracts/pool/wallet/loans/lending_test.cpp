@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "contracts/pool/wallet/test_lines.h"
-#include "testing/known_bug.h"
 
 namespace pledger::pool::lending_test {
 namespace {
@@ -305,7 +304,6 @@ TEST_F(Loans, AStoreOfRelease02ShowsAReleaseThatTheBankDidNotKeep) {
 
   TestParty upgraded(world, kMill, {}, mill.storage->after_power_cut());
   rest();
-  const pledger::testing::KnownBug mark("COPY-8");
   EXPECT_TRUE(is_undone(upgraded));
 }
 

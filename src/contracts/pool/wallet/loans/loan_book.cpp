@@ -89,14 +89,25 @@ std::optional<Loan> LoanBook::drafted(const Account& account, const Place& id,
   return changed != draft.changes.end() ? changed->second.after : stored(account, id);
 }
 
-Result<std::optional<Loan>> LoanBook::find_unsettled(const Account& account,
-                                                     const std::string& ref) const {
+Result<std::vector<Loan>> LoanBook::find_all(const Account& account, const std::string& ref) const {
   const auto named = store_.range(
       kIndexTable, labelled(label_of(ref), keys_of(account.is_lent, account.other)), SIZE_MAX);
   PLEDGER_TRY(named);
+  std::vector<Loan> loans;
   for (const wallet::Row& row : *named) {
     auto loan = store_.get_as<Loan>(kTable, row.value);
-    if (!loan || final_standing(loan->value()).unpaid() != Charge{}) return loan;
+    PLEDGER_TRY(loan);
+    loans.push_back(std::move(loan->value()));
+  }
+  return loans;
+}
+
+Result<std::optional<Loan>> LoanBook::find_unsettled(const Account& account,
+                                                     const std::string& ref) const {
+  auto loans = find_all(account, ref);
+  PLEDGER_TRY(loans);
+  for (Loan& loan : *loans) {
+    if (final_standing(loan).unpaid() != Charge{}) return std::move(loan);
   }
   return std::nullopt;
 }

@@ -69,6 +69,7 @@ class LoanBook {
   const OpenLoans& open() const { return open_; }
   const DueCredits& due_credits() const { return credits_; }
   Result<std::optional<Loan>> find(const Account& account, const Place& id) const;
+  Result<std::vector<Loan>> find_all(const Account& account, const std::string& ref) const;
   // The loan with this reference on which anything is still owed.
   Result<std::optional<Loan>> find_unsettled(const Account& account, const std::string& ref) const;
   // The first of those that owe only interest or a fee, on one line or on all of one side.
