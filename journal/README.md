@@ -12,14 +12,10 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | --- | --- |
 | [ANSWER-7: a later request took an earlier one's balance](bugs/ANSWER-7-a-held-payment-takes-a-later-rows-cash.md) | Fixed in part |
 | [ANSWER-8: a draw-and-pay races a cut or a repayment](bugs/ANSWER-8-races-of-a-draw-and-pay.md) | Open |
+| [ANSWER-10: a returned pair's amount, a first upload, and many notes](bugs/ANSWER-10-a-returned-pair-an-upload-and-many-notes.md) | Fixed in part |
 | [ANSWER-12: busy clerks starved at a full limit](bugs/ANSWER-12-clerks-starved-at-a-full-limit.md) | Fixed in part |
-| [ANSWER-13: behind nginx, a command gives up when the wallet restarts](bugs/ANSWER-13-commands-give-up-behind-nginx.md) | Open |
-| [ANSWER-14: a respelt invoice is sold or pledged twice](bugs/ANSWER-14-a-respelt-invoice-is-sold-or-pledged-twice.md) | Open |
 | [ANSWER-15: another copy's earlier resumption undoes a later stop](bugs/ANSWER-15-another-copys-resumption-undoes-a-stop.md) | Fixed in part |
-| [ANSWER-16: the repeat of a smaller try is a conflict at another copy](bugs/ANSWER-16-a-smaller-try-is-a-conflict-at-a-copy.md) | Open |
 | [ANSWER-17: after a recovery, a later invoice takes the room of one that was wired](bugs/ANSWER-17-a-recovery-refuses-a-wired-invoice.md) | Open |
-| [ANSWER-18: a wire is checked without the requests that its clerk entered before it](bugs/ANSWER-18-checks-at-entry-ignore-earlier-requests.md) | Open |
-| [ANSWER-19: an invoice that is returned twice cannot be tried for more](bugs/ANSWER-19-a-second-return-cannot-be-repaid.md) | Open |
 | [BOOK-10: after a recovery, a wire repays another loan](bugs/BOOK-10-a-recovery-moves-a-wire-to-another-loan.md) | Open |
 | [BOOK-12: a wire is taken for the repeat of a payback of principal](bugs/BOOK-12-a-wire-repeats-a-payback-of-principal.md) | Fixed in part |
 | [CELL-5: rows whose remark said "already paid" were financed with no question](bugs/CELL-5-remarks-were-ignored-unasked.md) | Fixed in part |
@@ -27,7 +23,6 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [COPY-3: an image lost a request that awaited approval, and said `ready`](bugs/COPY-3-images-lost-held-requests-unnoticed.md) | Fixed in part |
 | [COPY-4: sound copies ended each other's tokens](bugs/COPY-4-sound-copies-ended-each-others-tokens.md) | Fixed in part |
 | [COPY-7: a backup of another ledger passes its check](bugs/COPY-7-a-backup-of-another-ledger-passes.md) | Open |
-| [COPY-8: an upgraded store gives other outcomes than one from the seed](bugs/COPY-8-upgraded-stores-give-other-outcomes.md) | Open |
 | [EPOCH-3: a clerk was told twice to wire, and a refused draw committed](bugs/EPOCH-3-wired-twice-and-refusals-that-committed.md) | Fixed in part |
 | [EPOCH-5: a wallet erased its notes to read a history that was gone](bugs/EPOCH-5-notes-erased-for-a-history-that-is-gone.md) | Fixed in part |
 | [EPOCH-7: a recovery with seven blank disks of nine may not commit](bugs/EPOCH-7-a-recovery-with-seven-blank-disks-stalls.md) | Open |
@@ -296,6 +291,12 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [ANSWER-4: an earlier resumption undid a later stop](bugs/ANSWER-4-earlier-resumption-undid-a-stop.md) | Fixed |
 | [ANSWER-5: a file's rows were half known to the desk](bugs/ANSWER-5-rows-half-known-to-the-desk.md) | Fixed |
 | [ANSWER-9: draws and payments went at one invoice a second](bugs/ANSWER-9-one-invoice-a-second.md) | Fixed |
+| [ANSWER-11: a repeat loses its answer or its place](bugs/ANSWER-11-a-repeat-loses-its-answer-or-place.md) | Fixed |
+| [ANSWER-13: behind nginx, a command gives up when the wallet restarts](bugs/ANSWER-13-commands-give-up-behind-nginx.md) | Fixed |
+| [ANSWER-14: a respelt invoice is sold or pledged twice](bugs/ANSWER-14-a-respelt-invoice-is-sold-or-pledged-twice.md) | Fixed |
+| [ANSWER-16: the repeat of a smaller try is a conflict at another copy](bugs/ANSWER-16-a-smaller-try-is-a-conflict-at-a-copy.md) | Fixed |
+| [ANSWER-18: a wire is checked without the requests that its clerk entered before it](bugs/ANSWER-18-checks-at-entry-ignore-earlier-requests.md) | Fixed |
+| [ANSWER-19: an invoice that is returned twice cannot be tried for more](bugs/ANSWER-19-a-second-return-cannot-be-repaid.md) | Fixed |
 | [BOOK-1: a wire was split at its entry, and never again](bugs/BOOK-1-a-wire-was-split-at-its-entry.md) | Fixed |
 | [BOOK-2: one wire was booked as `WIRE-88` and as `WIRE 88`](bugs/BOOK-2-a-respelt-wire-was-booked-twice.md) | Fixed |
 | [BOOK-3: two copies booked paybacks from the same books](bugs/BOOK-3-two-copies-booked-from-the-same-books.md) | Fixed |
@@ -335,6 +336,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [COPY-2: no backups after a restart in an outage, and two other holes](bugs/COPY-2-a-lone-wallets-backups.md) | Fixed |
 | [COPY-5: a confirmation took back orders to wire, and turned `repay-unasked` on unseen](bugs/COPY-5-what-a-confirmation-did-unseen.md) | Fixed |
 | [COPY-6: an image that started in an outage judged by its old books](bugs/COPY-6-an-image-judged-by-old-books.md) | Fixed |
+| [COPY-8: an upgraded store gives other outcomes than one from the seed](bugs/COPY-8-upgraded-stores-give-other-outcomes.md) | Fixed |
 | [COPY-9: a wallet from a seed with a past may not count as restored](bugs/COPY-9-a-rebuilt-wallet-may-not-count-as-restored.md) | Fixed |
 | [COPY-10: one backup by hand lets an old image remove the good backups](bugs/COPY-10-a-backup-by-hand-lets-an-image-in.md) | Fixed |
 | [CORE-1: a validator that took a snapshot lost its standing](bugs/CORE-1-a-snapshot-cost-the-standing.md) | Fixed |
