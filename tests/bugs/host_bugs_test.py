@@ -43,8 +43,7 @@ class Bugs(unittest.TestCase):
                         "--login", member.login_file)
         time.sleep(3)
         refusal = third.refusal("makeExtract", {})
-        with known_bug("HOST-5"):
-            self.assertIsNone(refusal["code"], refusal)
+        self.assertIsNone(refusal["code"], refusal)
 
     @staged("--wallets=1")
     def test_HOST_5_a_guesser_at_a_clerks_address_keeps_no_known_browser_out(
@@ -67,8 +66,7 @@ class Bugs(unittest.TestCase):
         for _ in range(3):
             any(sign_in("nobody")[0] == "busy" for _ in range(2000))
             codes.append(sign_in("ana", cookies)[0])
-        with known_bug("HOST-5"):
-            self.assertNotIn("busy", codes)
+        self.assertNotIn("busy", codes)
 
     @staged("--wallets=1")
     def test_HOST_6_a_reset_by_the_sheet_that_got_200_outlasts_an_image(self, stage: Stage) -> None:
@@ -109,8 +107,7 @@ class Bugs(unittest.TestCase):
             sent.clear()
             members[member].commit("draw", f"INV-{number}", "1")
             ports[member].add(max(sent)[1])  # Nothing else is as long as a transaction.
-        with known_bug("HOST-7"):
-            self.assertTrue(ports[0] & ports[1], f"each has connections of its own: {ports}")
+        self.assertTrue(ports[0] & ports[1], f"each has connections of its own: {ports}")
 
     @staged("--wallets=1")
     def test_HOST_8_a_member_that_left_with_a_backup_knows_past_acts(self, stage: Stage) -> None:
@@ -129,8 +126,8 @@ class Bugs(unittest.TestCase):
         own.commit("draw", "MOVED", "1")
         ends = [[period["seal"] for period in each("listPeriods")["periods"]]
                 for each in (own, stage.bank)]
-        with known_bug("HOST-8"):
-            self.assertEqual(ends[0], ends[1])
+        self.assertEqual(ends[0], ends[1])
+        self.assertEqual(own("listClosedProposals"), stage.bank("listClosedProposals"))
 
     @staged("--wallets=1")
     def test_HOST_10_a_wallet_that_wakes_in_an_outage_is_not_ready(self, stage: Stage) -> None:
@@ -141,8 +138,7 @@ class Bugs(unittest.TestCase):
         host.await_all_asleep()
         time.sleep(15)
         readiness = firm.readiness()
-        with known_bug("HOST-10"):
-            self.assertNotEqual(readiness, "ready")
+        self.assertNotEqual(readiness, "ready")
 
     @staged("--wallets=1")
     def test_HOST_11_dead_connections_do_not_lock_a_host_out(self, stage: Stage) -> None:
@@ -158,9 +154,8 @@ class Bugs(unittest.TestCase):
                 dead.request("GET", "/v1/newest-seal")
                 dead.getresponse().read()
         host.start(awaits="/livez")
-        within(20, lambda: host.watch("/readyz") == "ready\n")
-        with known_bug("HOST-11"):
-            self.assertEqual(host.watch("/readyz"), "ready\n")
+        within(120, lambda: host.watch("/readyz") == "ready\n")
+        self.assertEqual(host.watch("/readyz"), "ready\n")
 
 
 if __name__ == "__main__":

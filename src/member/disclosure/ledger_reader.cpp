@@ -15,6 +15,7 @@ constexpr std::chrono::milliseconds kBetweenLooks{10};
 
 LedgerReader::LedgerReader(const Source& source, std::stop_token stop)
     : stop_(std::move(stop)),
+      book_turn_(source.book_turn),
       workers_("disclosure", kThreads),
       transport_(wallet::open_https_transport(loop_, source.endpoints)),
       client_(loop_, *transport_, source.validators),
@@ -59,10 +60,19 @@ Result<wallet::FetchedSeal> LedgerReader::fetch(ledger::SealNumber number) {
 
 void LedgerReader::on_seal(const wallet::SealView&, std::span<const wallet::Finding> findings) {
   if (!on_seal_) return;
+  await_turn();
   last_ = follower_->head();
   taken_ = attempt([&] { on_seal_(last_, findings); });
   if (!taken_) on_seal_ = nullptr;
   end_if_read();
+}
+
+// It holds the reader's thread up, and so its fetching and scanning too.
+void LedgerReader::await_turn() {
+  if (!book_turn_ || loop_.now() < turn_ends_ || stop_.stop_requested()) return;
+  const auto [start, end] = book_turn_(loop_.now());
+  while (loop_.now() < start && !stop_.stop_requested()) std::this_thread::sleep_for(kBetweenLooks);
+  turn_ends_ = end;
 }
 
 void LedgerReader::end_if_read() {

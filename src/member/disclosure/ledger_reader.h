@@ -15,6 +15,8 @@ namespace pledger::disclosure {
 struct Source {
   std::shared_ptr<const wallet::Client::Validators> validators;
   std::shared_ptr<const wallet::Endpoints> endpoints;
+  // For readers that share a feed in turns: the start and end of the next.
+  std::function<std::pair<Instant, Instant>(Instant now)> book_turn{};
 };
 
 // For one reading, on threads of its own. Calls block; they fail with `ledger_unreachable` once
@@ -41,11 +43,14 @@ class LedgerReader final : private wallet::Listener {
  private:
   bool made(const ledger::ScanRow&) const override { return false; }
   void on_seal(const wallet::SealView& seal, std::span<const wallet::Finding> findings) override;
+  void await_turn();
   void end_if_read();
   // `is_done` runs on the reader's thread.
   Result<> wait_until(const std::function<bool()>& is_done);
 
   std::stop_token stop_;
+  decltype(Source::book_turn) book_turn_;
+  Instant turn_ends_;
   net::EventLoop loop_{"disclosure"};
   net::WorkerPool workers_;
   std::unique_ptr<wallet::Transport> transport_;

@@ -41,13 +41,13 @@ struct Account {
   const Bytes sealed_seed;
   const notes::ViewingKey key;
   Seat seat;
-  // Calls that prove no clerk have limits of their own, so that strangers cannot use up the rest.
   const service::Slots open_calls;
-  const service::Slots open_strangers_calls{256};  // More than may wait for a password's hash.
-  const service::Slots open_mib{128};              // Of long bodies.
+  const service::Slots open_mib{128};  // Of long bodies.
 
   std::mutex mutex;  // For all that follows.
   relay::Allowance calls;
+  // Calls that prove no clerk have limits of their own, so that strangers cannot use up the rest.
+  SlotsBySource open_strangers_calls{64};
   Allowances strangers_calls{20, std::chrono::seconds(1)};
   service::Authenticator* authenticator = nullptr;  // While the wallet is open.
   Meter meter;

@@ -33,18 +33,16 @@ Result<> Premises::open() {
   if (!mail && mail.error().code == "in_use")
     return fail("in_use", "another host is running on " + config.common.data.string());
   if (!mail) return fail(fault_of_mail());
-  const auto transport_on = [this](net::EventLoop& loop) -> wallet::Transport& {
-    return *transports_.emplace_back(wallet::open_https_transport(loop, endpoints));
-  };
-  Ports ports{
-      {reading, searching, threads, transport_on(reading), validators, consortium::check_acts},
-      *mail,
-      {},
-      disk,
-      opening,
-      building,
-      {provers, prover_, prover_count, config.member_provers, config.common.proving_time}};
-  for (net::EventLoop& lane : lanes) ports.lanes.push_back({lane, transport_on(lane)});
+  auto& for_mail = *transports_.emplace_back(wallet::open_https_transport(reading, endpoints));
+  Ports ports{{reading, searching, threads, for_mail, validators, consortium::check_acts},
+              *mail,
+              {},
+              disk,
+              opening,
+              building,
+              {provers, prover_, prover_count, config.member_provers, config.common.proving_time}};
+  for (net::EventLoop& lane : lanes)
+    ports.lanes.push_back({lane, *transports_.emplace_back(switchboard_.extension_on(lane))});
   spdlog::info("keeping up to {} wallets open", config.open_wallets);
   host.emplace(ports, Options{config.open_wallets, config.linger});
   return {};
@@ -70,6 +68,7 @@ Result<> Premises::start() {
 
 void Premises::stop() {
   stopping.request_stop();
+  switchboard_.stop();
   reading.stop();
   for (net::EventLoop& lane : lanes) lane.stop();
   provers.stop();

@@ -5,6 +5,8 @@
 #include "consortium/api/chronicle.h"
 #include "host/config.h"
 #include "host/core/host.h"
+#include "host/switchboard.h"
+#include "host/turns.h"
 #include "net/yielding_pool.h"
 #include "proof/mock.h"
 #include "service/api/context.h"
@@ -46,12 +48,15 @@ struct Premises {
   net::WorkerPool sheets{"sheets", 2 + threads / 4};
   net::WorkerPool backing_up{"backup", 5};
   net::WorkerPool in_order{"small-files", 1};
-  const service::Hosting hosting{&in_order, service::Slots(2), service::Slots(64)};
+  Turns readings{2, std::chrono::milliseconds(100)};
+  const service::Hosting hosting{&in_order, service::Slots(32), service::Slots(64),
+                                 std::bind_front(&Turns::book, &readings)};
   std::stop_source stopping;
 
  private:
   const proof::MockProver prover_;
   std::vector<std::unique_ptr<wallet::Transport>> transports_;
+  Switchboard switchboard_{endpoints};
   consortium::Chronicle own_chronicle_;
   Latest<consortium::Chronicle> chronicle_;
 

@@ -15,6 +15,16 @@ bool needs_clerk(const service::Route& route) {
   return !std::holds_alternative<service::Anyone>(route.need);
 }
 
+// The browsers that have signed in under one name count together, and others by their address.
+std::string source_of(const Account& account, const net::HttpRequest& head) {
+  return service::Authenticator::alias_in(head, account.seed).value_or(head.client_host);
+}
+
+Result<service::Slots::Slot> take_strangers_slot(Account& account, const std::string& source) {
+  const std::scoped_lock lock(account.mutex);
+  return account.open_strangers_calls.take(source);
+}
+
 }  // namespace
 
 Result<> Reception::screen(Account& account, const net::HttpRequest& head) {
@@ -28,8 +38,9 @@ Result<> Reception::screen(Account& account, const net::HttpRequest& head) {
   } else {
     PLEDGER_TRY(check_may_wake(account, head));
   }
-  relay::Allowance& allowance =
-      needs_clerk(route) ? account.calls : account.strangers_calls.of(head.client_host, now());
+  relay::Allowance& allowance = needs_clerk(route)
+                                    ? account.calls
+                                    : account.strangers_calls.of(source_of(account, head), now());
   if (!allowance.has_room(now())) {
     ++account.meter.calls_limited;
     return too_many_calls();
@@ -41,7 +52,7 @@ Result<> Reception::screen(Account& account, const net::HttpRequest& head) {
 
 Result<> Reception::check_may_wake(const Account& account, const net::HttpRequest& head) {
   const std::scoped_lock lock(mutex_);
-  if (!vain_wakes_.of(head.client_host, now()).has_room(now())) return too_many_calls();
+  if (!vain_wakes_.of(source_of(account, head), now()).has_room(now())) return too_many_calls();
   const size_t limit = router_.body_limit_of(head);
   size_t bytes = 0;
   const std::string length(net::find_header(head.headers, "Content-Length").value_or(""));
@@ -62,13 +73,15 @@ void Reception::on_woken_in_vain(const std::string& client) {
 void Reception::handle(const Account::Ptr& account, net::HttpRequest request,
                        std::unique_ptr<service::Channel> channel) {
   const service::Route& route = *router_.route_of(request);
-  auto slot = (needs_clerk(route) ? account->open_calls : account->open_strangers_calls).take();
+  const std::string source = source_of(*account, request);
+  auto slot =
+      needs_clerk(route) ? account->open_calls.take() : take_strangers_slot(*account, source);
   if (!slot) return service::Call({}, std::move(channel)).send_error(slot.error());
   auto room = account->open_mib.take(static_cast<long>(request.body.size() >> 20));
   if (!room) return service::Call({}, std::move(channel)).send_error(room.error());
   Tenant::visit(
       premises_, *account,
-      [this, account, &route, slot = std::pair(std::move(*slot), std::move(*room)),
+      [this, account, &route, source, slot = std::pair(std::move(*slot), std::move(*room)),
        request = std::move(request),
        channel = std::move(channel)](const Result<Tenant*>& tenant) mutable {
         if (!tenant) return service::Call({}, std::move(channel)).send_error(tenant.error());
@@ -82,9 +95,9 @@ void Reception::handle(const Account::Ptr& account, net::HttpRequest request,
             [slot, changed = is_clerk && route.method != "GET" ? account : nullptr](void*) {
               if (changed) changed->note_change();
             });
-        auto look = [this, until_answered, woke_by_stranger, client = request.client_host,
+        auto look = [this, until_answered, woke_by_stranger, source,
                      has_secret = route.method == "POST"](const net::HttpReply& reply) {
-          if (woke_by_stranger && !(has_secret && reply.status == 200)) on_woken_in_vain(client);
+          if (woke_by_stranger && !(has_secret && reply.status == 200)) on_woken_in_vain(source);
         };
         service.handle(std::move(request),
                        std::make_unique<service::WatchedChannel>(

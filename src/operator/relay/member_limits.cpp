@@ -85,8 +85,11 @@ std::shared_ptr<void> MemberLimits::admit_client(const std::string& name,
   const std::scoped_lock lock(mutex_);
   const Instant now = clock_.now();
   Member& member = find(name);
-  if (!member.requests.has_room(now) || member.connections.use_count() > kConnectionsAtOnce)
+  if (!member.requests.has_room(now)) return nullptr;
+  if (member.connections.use_count() > std::lround(member.weight * kConnectionsAtOnce)) {
+    report(name, member, "is limited: too many connections");
     return nullptr;
+  }
   const auto wasted = wasted_handshakes_.find(network);
   if (wasted != wasted_handshakes_.end() && member.handshakes.has_room(now))
     wasted->second.give_back();

@@ -35,7 +35,8 @@ template <class Work>
 Result<> read_ledger(Context& context, const Call::Ptr& call, Work work) {
   if (!context.setup.endpoints)
     return fail("ledger_unreachable", "this wallet has no way to read the ledger again");
-  const disclosure::Source source{context.setup.validators, context.setup.endpoints};
+  const disclosure::Source source{context.setup.validators, context.setup.endpoints,
+                                  context.setup.hosting.value_or(Hosting()).book_reading};
   auto read = [source, work = std::move(work)](std::stop_token stop) mutable {
     LedgerReader reader(source, std::move(stop));
     return work(reader);

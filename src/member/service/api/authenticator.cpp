@@ -50,6 +50,10 @@ std::string cookie_name(const notes::Seed& seed) {
          to_hex(crypto::hash<TokenHash>("pledger.cookie", seed.reveal())).substr(0, 8);
 }
 
+std::string with_proof(const std::string& alias, const notes::Seed& seed) {
+  return alias + "." + to_hex(crypto::hash<TokenHash>("pledger.alias.proof", seed.reveal(), alias));
+}
+
 }  // namespace
 
 Authenticator::Authenticator(const Staff& staff, Sessions& sessions, const notes::Seed& seed)
@@ -94,19 +98,32 @@ net::Headers Authenticator::set_cookie(std::string_view secret) const {
 
 net::Headers::value_type Authenticator::mark_familiar(const std::string& name,
                                                       uint64_t sign_in) const {
-  return {"Set-Cookie", fmt::format("{}-seen={}; {}; Max-Age={}", cookie_name_,
-                                    mark_of(name, sign_in), kCookieRules, kMarkLifetime.count())};
+  const std::string alias = to_hex(crypto::hash<TokenHash>("pledger.alias", seed_.reveal(), name));
+  return {"Set-Cookie",
+          fmt::format("{}-seen={}~{}; {}; Max-Age={}", cookie_name_, mark_of(name, sign_in),
+                      with_proof(alias, seed_), kCookieRules, kMarkLifetime.count())};
 }
 
 std::optional<uint64_t> Authenticator::earlier_sign_in(const net::HttpRequest& request,
                                                        const std::string& name) const {
-  const std::string mark = cookie(request, cookie_name_ + "-seen").value_or("");
+  const std::string seen = cookie(request, cookie_name_ + "-seen").value_or("");
+  const std::string mark = seen.substr(0, seen.find('~'));
   uint64_t sign_in = 0;
   if (!absl::SimpleAtoi(mark.substr(0, mark.find('.')), &sign_in) ||
       hash_token(mark) != hash_token(mark_of(name, sign_in))) {
     return std::nullopt;
   }
   return sign_in;
+}
+
+std::optional<std::string> Authenticator::alias_in(const net::HttpRequest& request,
+                                                   const notes::Seed& seed) {
+  const auto seen = cookie(request, cookie_name(seed) + "-seen");
+  if (!seen) return std::nullopt;
+  const std::string given = seen->substr(seen->find('~') + 1);
+  std::string alias = given.substr(0, given.find('.'));
+  if (hash_token(given) != hash_token(with_proof(alias, seed))) return std::nullopt;
+  return alias;
 }
 
 std::string Authenticator::mark_of(const std::string& name, uint64_t sign_in) const {

@@ -24,6 +24,9 @@ class Authenticator {
   net::Headers::value_type mark_familiar(const std::string& name, uint64_t sign_in) const;
   std::optional<uint64_t> earlier_sign_in(const net::HttpRequest& request,
                                           const std::string& name) const;
+  // What that cookie has in place of the name, if it is genuine. It needs no open wallet or body.
+  static std::optional<std::string> alias_in(const net::HttpRequest& request,
+                                             const notes::Seed& seed);
 
  private:
   std::string mark_of(const std::string& name, uint64_t sign_in) const;

@@ -24,6 +24,8 @@ struct Hosting {
   Workers* in_order = nullptr;  // One thread, for small files that the loop must not wait for.
   Slots slow_calls{1};          // Shared by all its wallets.
   Slots receipts{1};  // Likewise, for those that read no ledger, and so take only a proof's time.
+  // The start and end of a turn at reading the whole ledger. Thread-safe.
+  std::function<std::pair<Instant, Instant>(Instant now)> book_reading{};
 };
 
 // What a service is given. The references must outlive it.

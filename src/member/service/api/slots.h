@@ -19,6 +19,7 @@ class Slots {
     if (taken_->fetch_add(count) + count <= count_ || count == 0) return slot;
     return fail("busy", "the wallet is busy with other calls of this kind: try again in a moment");
   }
+  bool is_unused() const { return *taken_ == 0; }
 
  private:
   long count_;

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <numeric>
 
-#include "crypto/random.h"
 #include "wallet/link/times.h"
 
 namespace pledger::wallet {
@@ -35,9 +34,8 @@ Routes::Routes(Loop& loop, Transport& transport)
     : loop_(loop),
       transport_(transport),
       routes_(transport.routes()),
-      favourite_(crypto::random_below(routes_.size())),
+      lots_(transport.lots()),
       survey_gap_(kFirstSurveyGap) {
-  for (Route& route : routes_) route.lot = crypto::random<uint32_t>();
   choose_kept();
   if (kept_.size() < routes_.size()) explore_after(kFirstSurveyGap / 2);
 }
@@ -86,7 +84,8 @@ auto Routes::rank_of(uint32_t id, Duration nearest) const {
   const Route& route = routes_[id];
   return std::tuple(is_down(id), loop_.now() < route.shunned_until, !route.round_trip,
                     transport_.is_beside_validator(id), route.round_trip > nearest + kAsNear,
-                    route.copies_out / kCopiesBeforeSpilling, id != favourite_, route.lot);
+                    route.copies_out / kCopiesBeforeSpilling, id != lots_->favourite,
+                    lots_->by_route[id]);
 }
 
 std::vector<uint32_t> Routes::fit() const {
@@ -295,7 +294,7 @@ void Routes::on_answer(uint32_t first, uint32_t last) {
   const bool is_shunned = ++routes_[first].losses >= kLossesToShun;
   if (is_shunned) routes_[first].shunned_until = loop_.now() + kShortMemory;
   // One loss may be a validator's doing, which could then mark a sender by moving it.
-  if (is_shunned || is_down(first)) favourite_ = last;
+  if (is_shunned || is_down(first)) lots_->favourite = last;
 }
 
 }  // namespace pledger::wallet

@@ -64,7 +64,6 @@ class Routes {
 
  private:
   struct Route {
-    uint32_t lot = 0;  // Orders equals, so that a lost relay's wallets spread over all the rest.
     Instant last_pinged_at = Instant::min();
     std::optional<Duration> round_trip;
     std::optional<Instant> pinged_at;  // While a ping is out.
@@ -97,7 +96,7 @@ class Routes {
   Transport& transport_;
   Observers observers_;
   std::vector<Route> routes_;
-  uint32_t favourite_;  // Among equals.
+  std::shared_ptr<RouteLots> lots_;
   std::vector<uint32_t> kept_;
   Instant replaced_at_ = Instant::min();
   Instant next_survey_ = Instant::min();

@@ -3,7 +3,13 @@
 #include "protocol/feed_signature.h"
 #include "protocol/pace.h"
 
+#include "crypto/random.h"
+
 namespace pledger::wallet {
+
+RouteLots::RouteLots(uint32_t routes) : favourite(crypto::random_below(routes)), by_route(routes) {
+  for (uint32_t& lot : by_route) lot = crypto::random<uint32_t>();
+}
 
 Response Response::of(net::HttpResponse response) {
   const auto header = [&](const char* name) {

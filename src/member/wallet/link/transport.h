@@ -1,6 +1,8 @@
 // How a wallet's bytes reach validators: HTTPS in a real wallet, a faulty network in the simulator.
 #pragma once
 
+#include <atomic>
+
 #include "base/loop.h"
 #include "ledger/validator_set.h"
 #include "net/http.h"
@@ -26,6 +28,14 @@ struct Response {
   Error failure;     // With kNone: the cause, if it is known.
 
   static Response of(net::HttpResponse response);
+};
+
+// What decides between routes that are equally good. Thread-safe.
+struct RouteLots {
+  explicit RouteLots(uint32_t routes);
+
+  std::atomic<uint32_t> favourite;
+  std::vector<uint32_t> by_route;  // So that a lost relay's wallets spread over all the rest.
 };
 
 // Used from one loop. Each `done` runs once, on that loop, later than the call and by `timeout`.
@@ -54,6 +64,7 @@ class Transport {
   virtual void get_updates(uint32_t source, uint64_t first, Duration timeout,
                            Callback<Response> done) = 0;
 
+  virtual std::shared_ptr<RouteLots> lots() const { return std::make_shared<RouteLots>(routes()); }
   virtual void follow(const ledger::SharedSet&) {}
 
   // From now on its clients pool what they learn of the relays. So a host's wallets, which open by

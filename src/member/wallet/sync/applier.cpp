@@ -121,6 +121,12 @@ void Applier::take(const SharedSeal& given, std::span<const FoundRow> found, boo
   taken_ = seal;
   if (is_new || seal->header.number >= head_number()) head_ = seal;
   if (is_new) apply(seal, found);
+  if (!is_new && !bookmark_.is_certified()) {
+    for (Listener* listener : listeners_) {
+      for (const SharedSeal& passed : seal->passed) listener->on_earlier_seal(*passed);
+      listener->on_earlier_seal(*seal);
+    }
+  }
   if (skipped || is_waypoint) return save_waypoint(seal);
   if (is_new && !found.empty()) save();
 }

@@ -34,6 +34,9 @@ class Listener {
   // are atomic with the follower's cursor, so a seal with findings is seen exactly once. One
   // without may be seen again after a restart. A Leap leaves out those in which nothing happened.
   virtual void on_seal(const SealView& seal, std::span<const Finding> findings) = 0;
+  // For seals up to the cursor, while a store that has never caught up by itself reads them. A host
+  // may have moved the cursor past them, and it keeps what is public in no member's store.
+  virtual void on_earlier_seal(const SealView&) {}
 };
 
 class SealSource;
