@@ -1,11 +1,13 @@
 # HOST-11: dead connections lock a host out of its relays
 
-**Open. Found by** the tester of the core and the record, on release 0.5.
+**Found by** the tester of the core and the record, on release 0.5.
 
 **How it showed.** A firewall between a host of 16 threads and its relays forgot its flows four or five times, and reset only the host's ends. From 3 to 12 of 16 members then got no answer on a sound network, while a bank did. That lasted 300 s. By arithmetic, one power cut is enough with 32 threads.
 
 **Cause.** `kConnectionsAtOnce` in the relay's `member_limits.cpp` is 64 whatever the member's weight. A host has a connection for each thread, and a dead one counts for five minutes. The relay refuses the newest, and logs nothing.
 
-**Fix to try.** Multiply the limit by the weight. At the limit, close the member's longest idle connection in place of the new one.
+**Fix.** The limit is multiplied by the weight, and the relay logs a member that reaches it. A host's wallets also [share one connection](HOST-7-a-relay-told-members-apart.md) to each relay, however many threads it has.
 
-**Test.** `bug_HOST_11_*` in `tests/bugs`, which is expected to fail.
+**Cost.** By default a host may hold 3,200 of a relay's connections.
+
+**Test.** `bug_HOST_11_*` in `tests/bugs`.

@@ -8,9 +8,14 @@
 | 300 calls of half a megabyte stalled the member's neighbours for 40 s | Every step of a neighbour's request queued behind them all | Each member has a queue. After a costly call it rests for as long as that took |
 | One member's bodies took gigabytes | No limit counted bytes | Its bodies of a mebibyte or more may hold 128 MiB. The limit on open calls bounds the rest |
 | Two extracts stopped everyone's receipts | All shared two slots | A receipt that reads no ledger takes one of 64 others |
+| Two long disclosures made a third member's `busy` | Each held one of two slots to its end | Up to 32 run at once, and two at a time read the ledger, in turns of 100 ms that end by themselves |
+| A guesser at a clerk's own address kept the clerk out | The allowances for calls and for waking a wallet went by address | A browser that has signed in before counts under its clerk's alias, which its cookie proves with the wallet closed |
+| Strangers at any address could use up a wallet's open calls | All shared 256 | Each address or alias has 64 |
 
 **Cost.** One member's costly calls get at most half of a thread. It was not measured.
 
-**Left.** Two long disclosures still make a third member's extract, statement or check `busy`, since reading the ledger has two slots and no queue. A guesser at the clerk's own address still shares the clerk's allowance.
+A host may hold 32 readers of the ledger in memory. A caller with no such cookie cannot be told from a guesser at its address until the wallet has checked it, and so shares that address's limits.
 
-**Tests.** `SharingTest` in `host_isolation_test`. All of its tests were seen to fail on 0.5.
+**Not built.** A queue for the two slots would let a caller who stops reading a statement keep everyone waiting.
+
+**Tests.** `SharingTest` in `host_isolation_test`. All of its tests were seen to fail on 0.5. The last three rows have `bug_HOST_5_*` and `sharing_test.cpp`.

@@ -133,12 +133,14 @@ class Bugs(unittest.TestCase):
     def test_HOST_10_a_wallet_that_wakes_in_an_outage_is_not_ready(self, stage: Stage) -> None:
         host = stage.start_with_host(linger_ms=3000)
         firm = add_member(host)
+        await_backups(host)
+        host.await_all_asleep()
         stage.stop(RELAY)
         need(lambda: host.watch("/readyz") == "unreachable\n", "the host to notice")
         host.await_all_asleep()
-        time.sleep(15)
-        readiness = firm.readiness()
-        self.assertNotEqual(readiness, "ready")
+        self.assertNotEqual(firm.readiness(), "ready")
+        host.await_all_asleep()
+        self.assertFalse(firm("showBalances")["ledger_reachable"])
 
     @staged("--wallets=1")
     def test_HOST_11_dead_connections_do_not_lock_a_host_out(self, stage: Stage) -> None:

@@ -26,7 +26,8 @@ Result<> reply_with_balances(Context& context, const Call::Ptr& call) {
   view["reserved_cash"] = to_string(standing->reserve.cash);
   view["pending"] = context.wallet.pending().size();
   view["awaiting_approval"] = context.wallet.held().size();
-  view["ledger_reachable"] = context.health.is_ledger_reachable();
+  view["ledger_reachable"] =
+      context.health.is_ledger_reachable() && !follower.progress().is_host_cut_off;
   view["frozen"] = is_frozen;
   call->reply(view);
   return {};

@@ -125,7 +125,8 @@ class HostedFollower final : public wallet::Follower, Window::Addressee {
     return {.reached = header.end,
             .confirmed = confirmed_,
             .fetched = window_.head() ? window_.head()->header.end : header.end,
-            .seal = header.number};
+            .seal = header.number,
+            .is_host_cut_off = window_.is_in_outage()};
   }
 
   const std::optional<Error>& failure() const override {

@@ -44,6 +44,7 @@ struct Post {
   std::map<Seat, std::optional<Parcel>> mail;
   std::vector<SharedSeal> lost_heads;  // Those that recoveries have taken back, oldest first.
   std::optional<Error> failure;        // Why no more will come.
+  bool is_in_outage = false;
 };
 
 // A member's mail after some seal.

@@ -245,8 +245,9 @@ void Mailroom::stop_at_head() {
 
 void Mailroom::post(Bridge bridge) {
   const Status now = status();
+  has_posted_outage_ = now.obstacle.has_value();
   on_post_({now.head, now.is_level, std::move(bridge), std::exchange(unposted_, {}), lost_heads_,
-            failure_});
+            failure_, has_posted_outage_});
 }
 
 void Mailroom::confirm() {
@@ -315,6 +316,7 @@ void Mailroom::watch_store() {
         "disk is mended, restart the host",
         failure->message);
   }
+  if (head_ && has_posted_outage_ != client_.obstacle().has_value()) post();
   ports_.loop.after(kBetweenLooksAtStore, lifetime_.guard([this] { watch_store(); }));
 }
 

@@ -140,6 +140,7 @@ class Mailroom {
   bool will_backfill_ = false;
   std::optional<Backfill> backfill_;
   std::optional<Error> failure_;  // As wallets are told it.
+  bool has_posted_outage_ = false;
   bool was_store_failing_ = false;
   Lifetime lifetime_;
 };

@@ -25,6 +25,7 @@ void Window::add(Seat seat, Addressee& addressee) {
 
 std::vector<Seat> Window::take(Post post) {
   is_level_ = post.is_level;
+  is_in_outage_ = post.is_in_outage;
   lost_heads_ = std::move(post.lost_heads);
   failure_ = std::move(post.failure);
   if (!post.head && head_) {

@@ -43,6 +43,7 @@ class Window {
   // The first head that a recovery has taken back, in this epoch or a later one. Or null.
   SharedSeal lost_head_since(ledger::Epoch epoch) const;
   bool is_level() const { return is_level_; }
+  bool is_in_outage() const { return is_in_outage_; }
   const std::optional<Error>& failure() const { return failure_; }
 
   void add(Seat seat, Addressee& addressee);
@@ -60,6 +61,7 @@ class Window {
   std::vector<SharedSeal> lost_heads_;
   std::shared_ptr<const Edge> edge_;
   bool is_level_ = false;
+  bool is_in_outage_ = false;
   std::optional<Error> failure_;
   std::map<Seat, Addressee*> addressees_;
   std::set<Seat> watching_;

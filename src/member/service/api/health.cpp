@@ -24,7 +24,8 @@ Health::Health(Loop& loop, wallet::Wallet& wallet, const Restore& restore, bool 
       wallet_(wallet),
       restore_(restore),
       is_hosted_(is_hosted),
-      probed_at_(loop.now()) {
+      // A hosted wallet is ready on its host's word, which may be old.
+      probed_at_(loop.now() - (is_hosted ? kBetweenProbes : Duration{})) {
   if (!is_hosted) wallet_.when_ready([] { spdlog::info("caught up with the ledger"); });
   loop_.after(kBetweenLooks, lifetime_.guard([this] { watch(); }));
 }

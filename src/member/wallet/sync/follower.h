@@ -82,6 +82,7 @@ struct Progress {
   ledger::SealNumber seal = 0;   // The last that listeners have seen.
   bool is_light = false;         // Whether it is reading summaries just now.
   size_t waiting_rows = 0;       // That a light wallet has found, and has yet to fetch.
+  bool is_host_cut_off = false;  // A wallet that has just woken cannot yet know that by itself.
 };
 
 // An empty store restores from the member's admission, and an old one from shortly before it
