@@ -29,11 +29,8 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [EPOCH-9: a repeat that names a loan by its old id is told that nothing was entered](bugs/EPOCH-9-a-repeat-names-a-loan-by-its-old-id.md) | Open |
 | [EPOCH-10: a lost loan is judged by a later day](bugs/EPOCH-10-a-lost-loan-is-judged-by-a-later-day.md) | Open |
 | [GUARD-6: a replaced key showed later bids and pledges](bugs/GUARD-6-what-a-replaced-key-shows.md) | Fixed under `pledge/2` |
-| [HOST-5: one party used up what a host's members share](bugs/HOST-5-using-up-what-members-share.md) | Fixed in part |
 | [LAG-5: a crowd that fell behind as the ledger turned busy never caught up](bugs/LAG-5-a-crowd-behind-never-caught-up.md) | Open. [One fix](counting-readers-behind.patch) failed |
 | [LAG-3: a light wallet threw its proofs away, and requests starved behind mail](bugs/LAG-3-requests-starved-behind-mail.md) | Fixed in part |
-| [HOST-10: a hosted wallet that wakes in an outage says `ready`](bugs/HOST-10-a-waking-wallet-says-ready-in-an-outage.md) | Open |
-| [HOST-11: dead connections lock a host out of its relays](bugs/HOST-11-dead-connections-lock-a-host-out.md) | Open |
 | [LAG-10: the feed stops at a change of voters after many removals](bugs/LAG-10-the-feed-stops-after-many-removals.md) | Open |
 | [LOAD-4: banks that fell behind together never caught up](bugs/LOAD-4-banks-that-never-caught-up.md) | Fixed in part. A relay without `feed_mbit` must have seen them keep up at that load |
 | [PAGE-5: smaller faults of the page](bugs/PAGE-5-smaller-faults-of-the-page.md) | Fixed in part |
@@ -387,6 +384,11 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [HOST-2: a short outage stopped a host for good](bugs/HOST-2-an-outage-leaked-provers.md) | Fixed |
 | [HOST-3: a host reported backups that were not there](bugs/HOST-3-backups-that-were-not-there.md) | Fixed |
 | [HOST-4: a host called sound stores damaged](bugs/HOST-4-sound-stores-were-called-damaged.md) | Fixed |
+| [HOST-5: one party used up what a host's members share](bugs/HOST-5-using-up-what-members-share.md) | Fixed |
+| [HOST-7: a relay told a host's members apart](bugs/HOST-7-a-relay-told-members-apart.md) | Fixed |
+| [HOST-8: a member that left a host named the wrong end of a period](bugs/HOST-8-a-leaver-named-the-wrong-end.md) | Fixed |
+| [HOST-10: a hosted wallet that wakes in an outage says `ready`](bugs/HOST-10-a-waking-wallet-says-ready-in-an-outage.md) | Fixed |
+| [HOST-11: dead connections lock a host out of its relays](bugs/HOST-11-dead-connections-lock-a-host-out.md) | Fixed |
 | [HOST-12: an old image of a host rewrites the list of members in its backups](bugs/HOST-12-an-old-image-rewrites-the-members-in-the-backups.md) | Fixed |
 | [LAG-1: steady mail kept a light wallet from locking itself](bugs/LAG-1-mail-kept-a-light-wallet-from-locking.md) | Fixed |
 | [LAG-2: a light wallet drew on a limit that had been cut](bugs/LAG-2-a-light-wallet-drew-on-a-cut-limit.md) | Fixed |
