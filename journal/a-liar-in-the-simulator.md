@@ -64,6 +64,8 @@ Each was a stall or a needless election. A seed replays only at its own commit, 
 
 Later sweeps found [one more stall](recovery-act.md#a-rival-that-nobody-saw), and one more error of the oracle. After those fixes, **none of 11400001 to 11420000** failed at a4ab5e89, and none of 11600001 to 11620000 shortly before 343d1612.
 
+For release 0.6 the liar also forges snapshots and shards. None of the 16,000 seeds from 33000001 failed with the code of 56db98e6, which lacks only the fix of PEER-7. Nor did 31000001 to 31005000, shortly before.
+
 ## Wrong guesses in the oracle
 
 - The cheap stand-in for Ed25519 compared only half of a signature, so a sound validator seemed to pass on a false certificate. It now compares all.

@@ -153,8 +153,7 @@ class Bugs(unittest.TestCase):
             firm.commit("draw", f"INV-{time.monotonic_ns()}", "1")
             firm.catch_up()
             longest_s = max(longest_s, time.monotonic() - began)
-        with known_bug("LAG-10"):
-            self.assertLess(longest_s, 8, "seconds for a draw and the balances")
+        self.assertLess(longest_s, 8, "seconds for a draw and the balances")
 
 
 if __name__ == "__main__":

@@ -104,10 +104,10 @@ class Bugs(unittest.TestCase):
         for part in map(validator_name, (3, 4, 5)):
             stage.configure(part, disk_reserve_mib=2**30)
             stage.start(part)
-        stage.status("--gone=validator-00", "--wait=20")
-        draw = stage.firm.enter("draw", "INV-1", "1", wait=15)
-        with known_bug("PEER-7"):
-            self.assertEqual(draw["status"], "committed", stage.status())
+        need(lambda: "lacks disk space" in stage.status()
+             or stage.status_of(validator_name(3))["phase"] == "voting", "the joiners to catch up")
+        self.assertEqual(stage.firm.enter("draw", "INV-1", "1")["status"], "committed")
+        self.assertEqual(stage.status_of(validator_name(3))["phase"], "joining")
 
 
 if __name__ == "__main__":

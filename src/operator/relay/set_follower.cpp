@@ -35,6 +35,9 @@ void SetFollower::keep_asking() {
   // All at first, since most may have left while this relay was down.
   if (rounds_ > 0) ids = {ids[rounds_ % ids.size()]};
   ++rounds_;
+  // A turn through many that are gone takes long, and the feed waits for news of a change.
+  if (last_answered_ && std::ranges::count(ids, *last_answered_) == 0)
+    ids.push_back(*last_answered_);
   for (const ValidatorId id : ids) ask(id);
   loop_.after(kBetweenRounds, lifetime_.guard([this] { keep_asking(); }));
 }
@@ -49,6 +52,7 @@ void SetFollower::ask(ValidatorId id) {
       spdlog::error("validator {} says that {}", id, updates.error().message);
     }
     const ledger::SharedSet before = roster_.validators();
+    if (updates && before->phase_of(id) == ledger::Phase::voting) last_answered_ = id;
     const ledger::SharedSet after =
         updates ? ledger::advanced(before, *updates, governors_) : before;
     if (after == before) return;

@@ -28,7 +28,8 @@ class SetFollower {
   const std::optional<ledger::GovernorsHash>& governors_;
   OnChange on_change_;
   size_t rounds_ = 0;
-  std::set<ValidatorId> unreadable_;  // Those whose later release the log has named.
+  std::optional<ValidatorId> last_answered_;  // Of the voters.
+  std::set<ValidatorId> unreadable_;          // Those whose later release the log has named.
   Lifetime lifetime_;
 };
 

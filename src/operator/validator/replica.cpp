@@ -48,7 +48,9 @@ Replica::Replica(Context& context, Voter& voter, Storage storage, FeedServer& fe
            .holds_all_shards = [this] { return old_seals_.status().holds_all_shards; },
            .has_replayed_all_seals =
                std::bind_front(&Sealing::has_replayed_all_seals, &commits_.sealing),
-           .awaits_handover = std::bind_front(&Certifier::awaits_handover, &commits_.certifier)},
+           .awaits_handover = std::bind_front(&Certifier::awaits_handover, &commits_.certifier),
+           .has_disk_space = std::bind_front(&Upkeep::has_disk_space, &commits_.upkeep),
+           .unlinked_at = std::bind_front(&order::LinkWatch::unlinked_at, &voter.links())},
           std::bind_front(&Sealing::record_is_due, &commits_.sealing)),
       ticker_(context.threads.loop, [this] { tick(); }) {
   const ledger::Ledger& ledger = storage.ledger->ledger();  // Replay has not begun to use it.

@@ -58,6 +58,11 @@ NodeIds LinkWatch::unlinked() const {
   return voters;
 }
 
+NodeIds LinkWatch::unlinked_at(NodeId follower) const {
+  const auto heard = heard_.find(follower);
+  return heard == heard_.end() ? NodeIds{} : heard->second.report.unlinked;
+}
+
 // On the leader. One end's word is enough, since the other's report may have been lost.
 std::optional<NodeId> LinkWatch::margin(Instant now) const {
   const auto has_gap = [](const auto& one) { return !one.second.report.unlinked.empty(); };

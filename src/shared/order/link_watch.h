@@ -32,6 +32,7 @@ class LinkWatch {
   void receive(NodeId from, LinkReport report, Instant now);
 
   NodeIds unlinked() const;
+  NodeIds unlinked_at(NodeId follower) const;  // On the leader: by that one's last report.
   // The core's status, with a `may_fail` that allows for the links.
   Status status(Instant now) const;
 

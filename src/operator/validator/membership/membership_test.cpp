@@ -728,6 +728,19 @@ TEST(ChangingValidators, AJoinerThatNeverComesHoldsUpNothingAndCanBeRemoved) {
   EXPECT_TRUE(changes.end_with({0, 1, 2}));
 }
 
+TEST(ChangingValidators, AJoinerThatLacksALinkToOneThatWillVoteDoesNotVote) {
+  for (const bool is_to_joiner : {false, true}) {
+    Story story(3);
+    Changes changes(story);
+    story.cluster.unlink(3, is_to_joiner ? 4 : story.follower());
+    changes.start(changes.order(2, {story.leader()}));
+    story.loop.run_for(5s);
+    EXPECT_THAT(story.status(story.leader()).change.value_or(""), HasSubstr("link to"));
+    story.loop.run_for(20s);  // A leader that is to leave is replaced meanwhile.
+    EXPECT_THAT(story.status(story.leader()).order.membership.all(), ElementsAre(0, 1, 2));
+  }
+}
+
 TEST(ChangingValidators, ATriplingIsCalledOffThoughAMemberIsDown) {
   Story story(3);
   Cluster& cluster = story.cluster;

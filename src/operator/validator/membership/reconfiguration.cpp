@@ -49,11 +49,26 @@ void Reconfiguration::follow_head() {
   own_signature_ = context_.signer.sign(*next_hash_);
 }
 
+// The leader judges its links to the present voters, since some of those may be down.
+bool Reconfiguration::is_unfit_joiner() const {
+  const order::Membership& present = ordering_.core().membership();
+  const auto is_unreached = [&](ValidatorId id) {
+    return id != context_.self() && !present.has(id) && !context_.transport.reaches(id);
+  };
+  return !present.has(context_.self()) &&
+         (!conditions_.has_disk_space() || std::ranges::any_of(next_voters(), is_unreached));
+}
+
+const order::NodeIds& Reconfiguration::next_voters() const {
+  return sealed_->next ? sealed_->next->voters : sealed_->set->voters();
+}
+
 void Reconfiguration::report() {
   const std::optional<ValidatorId> leader = ordering_.core().leader();
   if (!leader) return;
   report_at_ = context_.now() + kReportGap;
-  const ChangeReport report{ordering_.core().nonce(), conditions_.is_current(),
+  const ChangeReport report{ordering_.core().nonce(),
+                            conditions_.is_current() && !is_unfit_joiner(),
                             conditions_.holds_all_shards(), own_signature_};
   ordering_.leads() ? receive(*leader, report) : context_.send(*leader, report);
 }
@@ -114,9 +129,34 @@ const ChangeReport* Reconfiguration::current_report(ValidatorId id) const {
   return counts ? &report : nullptr;
 }
 
+std::optional<std::string> Reconfiguration::objection_to_joiner(
+    ValidatorId id, const order::NodeIds& voters) const {
+  const std::vector<ledger::Joiner>& ever = sealed_->set->ever();
+  const std::string& name = ever[id].info.name;
+  const ChangeReport* report = current_report(id);
+  if (report == nullptr && ordering_.core().trusted_nonce(id, context_.now()))
+    return name + " has yet to catch up, or lacks disk space or a link to another joiner";
+  if (report == nullptr || !report->holds_all_shards)
+    return name + " has yet to catch up and make its shards";
+  for (const ValidatorId other : conditions_.unlinked_at(id)) {
+    if (std::ranges::binary_search(voters, other) && current_report(other) != nullptr)
+      return fmt::format("{} has no link to {}", name, ever[other].info.name);
+  }
+  return std::nullopt;
+}
+
 // Nothing is asked of a validator that leaves, since it may be dead.
 std::optional<std::string> Reconfiguration::objection_to(const order::NodeIds& voters) const {
   const ledger::ValidatorSet& set = *sealed_->set;
+  // One that is away makes the others unfit, so it is named first.
+  order::NodeIds joiners = voters;
+  std::erase_if(joiners, [&](ValidatorId id) { return ordering_.core().membership().has(id); });
+  std::ranges::sort(joiners, {}, [&](ValidatorId id) {
+    return std::pair(ordering_.core().trusted_nonce(id, context_.now()).has_value(), id);
+  });
+  for (const ValidatorId id : joiners) {
+    if (auto objection = objection_to_joiner(id, voters)) return objection;
+  }
   size_t answering = 0;
   size_t holders = 0;
   std::set<std::string_view> operators;
@@ -124,9 +164,6 @@ std::optional<std::string> Reconfiguration::objection_to(const order::NodeIds& v
     const ledger::ValidatorInfo& info = set.ever()[id].info;
     const ChangeReport* report = current_report(id);
     const bool holds = report != nullptr && report->holds_all_shards;
-    if (!holds && !ordering_.core().membership().has(id)) {
-      return info.name + " has yet to catch up and make its shards";
-    }
     if (report == nullptr) continue;
     ++answering;
     holders += holds;
@@ -155,9 +192,8 @@ std::optional<std::string> Reconfiguration::objection_to(const order::NodeIds& v
 
 std::optional<std::string> Reconfiguration::obstacle() const {
   if (!sealed_->is_changing()) return std::nullopt;
-  const order::NodeIds& voters = sealed_->next ? sealed_->next->voters : sealed_->set->voters();
   const auto objection =
-      ordering_.leads() && !sealed_->call_off ? objection_to(voters) : std::nullopt;
+      ordering_.leads() && !sealed_->call_off ? objection_to(next_voters()) : std::nullopt;
   return objection.value_or("it is under way");
 }
 

@@ -15,6 +15,8 @@ class Reconfiguration {
     std::function<bool()> has_replayed_all_seals;  // It leads, and no seal is still in its log.
     // The old voters are needed until the new ones have certified a seal.
     std::function<bool()> awaits_handover;
+    std::function<bool()> has_disk_space;
+    std::function<order::NodeIds(ValidatorId)> unlinked_at;  // See order::LinkWatch.
   };
 
   Reconfiguration(Context& context, Ordering& ordering, const Head& head, Conditions conditions,
@@ -36,7 +38,11 @@ class Reconfiguration {
   };
 
   void follow_head();
+  const order::NodeIds& next_voters() const;
+  bool is_unfit_joiner() const;
   void report();
+  std::optional<std::string> objection_to_joiner(ValidatorId id,
+                                                 const order::NodeIds& voters) const;
   void change_voters_if_due();
   const ChangeReport* current_report(ValidatorId id) const;
   std::optional<std::string> objection_to(const order::NodeIds& voters) const;
