@@ -24,3 +24,6 @@ One name was not enough for a wire that pays two later loans, and principal of t
 It is judged in its turn, so it is refused if the credit has gone. If a later correction takes the credit away, the wallet reverses it.
 Spending every credit at once, on any loan of the line, was not chosen: a bank whose own interest is a cent above the terms' would then have its last payback refused. Adding the credit to the next wire needs a charge below zero, which the ledger's format cannot hold.
 It costs a transaction for each such loan, and waits while the bank lacks the cash. The tests are `WiresAfterACredit.*`.
+
+**The model** then got credits, wires of what is owed, and acceptances at both copies. Of 6,700 fresh histories two failed. In one, a credit that a correction booked again kept its old day, which cost a cent. The other was a mistake of the model.
+With both mended, 4,200 fresh ones had no failure. The model has no loans between banks.

@@ -61,7 +61,7 @@ Parts Loan::due_on(int day, bool is_wire) const {
   Parts due = unpaid(last);
   due.interest = std::min(due.interest, interest_before(day) - paid(day).interest);
   int64_t credit = above_zero(-due.interest) + (terms.fee > 0 ? above_zero(-due.fees) : 0);
-  if (!is_wire || last_day() > day) credit = 0;
+  if (!is_wire || last_day() > std::max(day, value_date)) credit = 0;
   for (int64_t* part : {&due.principal, &due.interest, &due.fees}) *part -= take(credit, *part);
   return due;
 }

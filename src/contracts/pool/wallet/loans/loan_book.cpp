@@ -23,7 +23,8 @@ bool owes_only_charges(const LoanStanding& standing) {
 // A correction takes instalments off and books them afresh. One that comes out the same stays.
 void add_instalment(Loan& loan, Instalment added) {
   const auto same = std::ranges::find_if(loan.instalments, [&](const Instalment& one) {
-    return one.step == added.step && one.paid == added.paid && one.undone_ms == added.booked_ms;
+    return one.step == added.step && one.paid == added.paid && one.value_date == added.value_date &&
+           one.undone_ms == added.booked_ms;
   });
   if (same != loan.instalments.end()) return same->undone_ms.reset();
   loan.instalments.push_back(std::move(added));

@@ -400,6 +400,16 @@ TEST(LoanBook, ASpellThatEndsWhileAPastDayIsReadCountsOnce) {
   EXPECT_EQ(count, 50);
 }
 
+TEST(Credits, OneThatIsBookedAgainTakesTheDayOfTheLastPaybackThatStands) {
+  Books books;
+  const Place loan = books.lend("A", 100);
+  const Date paid_out{uint16_t(books.day)};
+  const Place slip = books.by_bank(pay, "SLIP", 10);
+  books.by_bank(pay, ref_of_credit(CreditKind::interest, loan, 1), 5, {.loan = loan});
+  books.by_bank(reverse, "SLIP", 10, {.payback = slip});
+  EXPECT_EQ(books.bank.loans->find({true, kMill}, loan).value().value().last_paid_on(), paid_out);
+}
+
 // To release 0.5, a payback that passes over loans is a plain one.
 TEST(LoanBookUpgrade, BooksAgainWhatAnOlderReleaseTookForAPlainPayback) {
   Books books;
