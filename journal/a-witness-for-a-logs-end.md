@@ -42,6 +42,6 @@ That layer also holds a checkpoint's first page back until its other pages are d
 
 ## What is left
 
-- A disk that loses or damages the mark along with the log's end is like an earlier image. So the runbook still counts a file system that `fsck` has repaired as an old disk.
+- A disk that loses or damages the mark along with the log's end is like an earlier image, though a wallet [notices if both have gone altogether](bugs/STORE-13-a-damaged-inode-of-the-mark.md). So the runbook still counts a file system that `fsck` has repaired as an old disk.
 - A copy of a running folder, made file by file, may have a mark that is ahead of its log. It starts as blank, or as restored, which it is.
 - A log that an earlier release left may lack the first page. If a wallet dies while it copies that log, and the earlier release then finishes the copy and never changes that page, the next start calls the store damaged. Removing `wallet.db-mark` ends that.

@@ -1,6 +1,6 @@
 # STORE-13: a damaged inode of `wallet.db-mark` kept a sound wallet from starting
 
-**What is left is [a stated limit](../declared-succession.md#the-limit-that-stays).** The expected failure named below has become a test of what is promised.
+**Fixed.**
 
 **Found by** the trial of the stores' marks.
 
@@ -24,8 +24,11 @@ An empty spare stays after a stop, so that this happens once. It costs one confi
 - A member whose seed or keys have a damaged inode. It cannot prove who it is, so it must be replaced.
 
 **What is left.** A member whose data folder is itself a mount point also refuses, since its store's path is known to the runbook and to a wallet that goes on alone. The manual's layout has no such folder.
-If `fsck` clears both the log and the mark before the wallet has seen their damage, the folder is that of a wallet that was stopped in good order. It is then like an earlier image, which shows only by what the ledger has.
-A third witness would move this gap and not close it, since `fsck` may clear that too. `DatabaseFaults.ALogThatFsckClearsTogetherWithItsMarkIsNoticed` is expected to fail.
+
+**The third fix.** If `fsck` cleared both the log and the mark, the folder was that of a wallet that had stopped in good order. A third file would only have moved that gap, so the witness is now `wallet.db` itself, which cannot be lost unnoticed.
+Its header's version says "in use" from before the first write until the close. A store that says so, and has neither a log nor a mark, counts as restored. So does a plain copy of a running wallet's `wallet.db`.
+A row was tried first, but a store with a damaged root page then no longer opened. The fix costs one more commit and checkpoint at the first write after each opening, which a hosted wallet pays at each waking, and a commit at the close.
+`DatabaseFaults.ALogThatFsckClearsTogetherWithItsMarkIsNoticed` was expected to fail, and now passes.
 
 **Tests.** `DatabaseFaults.AMarkWithADamagedInodeCountsAsALossOnceAndAnotherTakesItsPlace`, `DatabaseFaults.AStoreOrLogWithADamagedInodeAsksForFsck` and `StoreFile.OneWithADamagedInodeIsNotCalledMissing` failed before.
 `MemberDisk.OneWhoseStoreHasADamagedInodeGoesOnWithoutItAndKeepsItsLog` was expected to fail until the member's fix. `MemberDisk.OneThatCannotLeaveADamagedInodeIsRefusedWithTheRunbooksStep` and

@@ -21,6 +21,9 @@ namespace pledger::wallet {
 namespace {
 
 constexpr uint64_t kFormatVersion = 1;
+// The main file has this version while a log may hold commits. So that file alone shows whether it
+// was closed, or has lost its log and its mark together.
+constexpr uint64_t kVersionInUse = kFormatVersion | 1 << 16;
 
 // The cipher's settings are part of the format, and SQLCipher's defaults change between versions.
 // These are SQLCipher 3's, with larger pages. A version ignores the pragmas that it does not know.
@@ -71,7 +74,7 @@ Result<> unlock(sql::Connection& connection, const crypto::Key& key) {
 Result<uint64_t> known_version(sql::Connection& connection) {
   const auto version = connection.number("PRAGMA user_version");
   PLEDGER_TRY(version);
-  if (*version == 0U || *version == kFormatVersion) return **version;
+  if (*version == 0U || *version == kFormatVersion || *version == kVersionInUse) return **version;
   return fail("unknown_version", "the wallet's store was written by a later release");
 }
 
@@ -117,7 +120,10 @@ class Database final : public Storage {
   }
   // A store that was closed is one file. The mark goes while the lock is still held.
   ~Database() override {
-    if (log_ != nullptr && checkpoint()) (void)mark_.remove();
+    if (log_ == nullptr) return;
+    if (says_in_use_ && in_transaction([&] { return put_version(kFormatVersion); }))
+      says_in_use_ = false;
+    if (checkpoint() && !says_in_use_) (void)mark_.remove();
   }
 
   Result<> open(const std::filesystem::path& file,
@@ -162,9 +168,19 @@ class Database final : public Storage {
     PLEDGER_TRY(set_up(connection_, key_));
     if (keeping_.is_one_of_many) PLEDGER_TRY(connection_.script("PRAGMA cache_size = 64"));
     PLEDGER_TRY(guard_.watch_writes(file, /*is_locked=*/!keeping_.is_one_of_many));
+    const auto version = known_version(connection_);
+    PLEDGER_TRY(version);
+    says_in_use_ = *version == kVersionInUse;
+    const bool lacks_both = says_in_use_ && !has_found_mark_ && log_pages_ == 0 && !is_fresh_copy_;
+    if (lacks_both) {
+      spdlog::warn("{} was not closed and has no log, so the last writes may be lost",
+                   file.string());
+      if (on_lost_writes) PLEDGER_TRY(on_lost_writes());
+    }
     log_ = connection_.log_file();
-    if (verdict->has_lost_writes || lacks_mark) PLEDGER_TRY(check_pages());
-    if (log_pages_ > 0) (void)mark_.make_room();  // On a full disk the first write tries again.
+    if (verdict->has_lost_writes || lacks_mark || lacks_both) PLEDGER_TRY(check_pages());
+    // On a full disk the first write tries again.
+    if (log_pages_ > 0 || says_in_use_) (void)mark_.make_room();
     if (!is_settled || log_pages_ > 0) {
       PLEDGER_TRY(sync());
       PLEDGER_TRY(sync_folder_of(file));
@@ -174,7 +190,7 @@ class Database final : public Storage {
     return begin_new_log();
   }
 
-  // Only `check_pages` may follow.
+  // Only reads may follow.
   Result<> open_to_read(const std::filesystem::path& file) {
     auto connection = sql::Connection::open_to_read(file, guard_.name());
     PLEDGER_TRY(connection);
@@ -355,6 +371,7 @@ class Database final : public Storage {
     std::error_code error;
     const bool is_missing = !std::filesystem::exists(log_of(file), error) && !error;
     const auto mark = read_mark(file);
+    has_found_mark_ = mark && *mark;
     if (is_missing && mark && !*mark) return LogVerdict{};
     const auto pages = parts_of(connection_.main_file(), kPageBytes);
     const auto first_page = pages.and_then([](const NextPart& next) { return next(); });
@@ -421,6 +438,20 @@ class Database final : public Storage {
     PLEDGER_TRY(guard_.check_can_write());
     PLEDGER_TRY(explained(mark_.make_room()));
     PLEDGER_TRY(sync_folder_once());
+    if (!says_in_use_ && !is_copying_) {
+      PLEDGER_TRY(commit([&] { return put_version(kVersionInUse); }));
+      says_in_use_ = true;
+      (void)checkpoint();
+      PLEDGER_TRY(guard_.check_can_write());
+    }
+    return commit(change);
+  }
+
+  Result<> put_version(uint64_t version) {
+    return connection_.script(fmt::format("PRAGMA user_version = {}", version));
+  }
+
+  Result<> commit(const std::function<Result<>()>& change) {
     const uint32_t stamp = needs_stamp_ ? stamp_after(stamp_) : stamp_;
     const auto put_stamp = [&]() -> Result<> {
       if (!needs_stamp_) return {};
@@ -456,6 +487,7 @@ class Database final : public Storage {
     std::filesystem::remove(log_of(file), ignored);
     std::filesystem::remove(mark_of(file), ignored);
     Database copy(key_);
+    copy.is_fresh_copy_ = true;
     if (Result<> checked = copy.open(file, {}).and_then([&] { return copy.check_pages(); });
         !checked) {
       std::filesystem::remove(file, ignored);
@@ -478,6 +510,9 @@ class Database final : public Storage {
   uint32_t stamp_ = 0;
   bool needs_stamp_ = false;
   bool is_copying_ = false;
+  bool says_in_use_ = false;
+  bool has_found_mark_ = false;
+  bool is_fresh_copy_ = false;  // Of a store in use, just after a checkpoint.
   sql::Connection connection_;
   sqlite3_file* log_ = nullptr;
 };
@@ -504,6 +539,12 @@ Result<> check_backup_file(const std::filesystem::path& file, const crypto::Key&
   PLEDGER_TRY(check_has_content(file));
   Database database(key);
   return database.open_to_read(file).and_then([&] { return database.check_pages(); });
+}
+
+Result<std::optional<Bytes>> row_of_backup_file(const std::filesystem::path& file,
+                                                const crypto::Key& key, std::string_view table) {
+  Database database(key);
+  return database.open_to_read(file).and_then([&] { return database.get(table, {}); });
 }
 
 }  // namespace pledger::wallet

@@ -31,5 +31,8 @@ Result<std::shared_ptr<Storage>> open_database(const std::filesystem::path& file
 Result<> check_database(const std::filesystem::path& file, const crypto::Key& key);
 // The same for a store that is one file, as a backup is. It writes nothing, and ignores any log.
 Result<> check_backup_file(const std::filesystem::path& file, const crypto::Key& key);
+// Reads the row of that table which has no key, in the same way.
+Result<std::optional<Bytes>> row_of_backup_file(const std::filesystem::path& file,
+                                                const crypto::Key& key, std::string_view table);
 
 }  // namespace pledger::wallet

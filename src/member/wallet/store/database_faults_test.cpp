@@ -765,7 +765,6 @@ TEST_F(DatabaseFaults, ALogThatFsckClearsTogetherWithItsMarkIsNoticed) {
   fs::remove(log_of(store));
   fs::remove(mark_of(store));
   EXPECT_EQ(rows_in(*open(store)), 0);
-  const pledger::testing::KnownBug mark("STORE-13");
   EXPECT_TRUE(has_lost_writes);
 }
 
