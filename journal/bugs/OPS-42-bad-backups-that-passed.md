@@ -20,6 +20,9 @@ copied in part over an earlier release's, or a plain copy of a data folder.
 **Limits.** A mix of two backups that are both from earlier releases still passes, since nothing in them says which pages belong together. A wallet that is given a store with no checksum
 cannot tell it from its own, so only the check refuses a backup that has lost its checksum. That is a limit, so the test that was expected to fail is gone. `BackupsChecksum.OneThatWasCopiedOverAnotherInPartFailsItsCheck` holds the check.
 
+**Why the mix of two old backups has no cure.** Let a clerk be added between the two, on one page, and another be removed, on a second. The mix that has only the first of those pages is, once decrypted, the whole store of a wallet that only added the clerk.
+No check can pass the one and refuse the other, and backups of every release must open. `BackupsChecksum.AMixOfTwoThatHaveNoneIsNotRestored` is expected to fail.
+
 **Cost.** Making a backup hashes it twice, and checking or restoring it once. `wallet check --backup` no longer passes a plain copy of a data folder.
 
 **Tests.** `DatabaseFaults.TheCheckOfABackupWritesNothingAndNoticesAShortFile` failed before the first fix.

@@ -71,8 +71,8 @@ class Bugs(unittest.TestCase):
             ledger.party("mill").await_readiness("ready", "restored")
         check = attempt("wallet", "check", "--backup", rehearsal.party("mill")("backUp")["folder"],
                         "--config", stage.config("wallets/mill"))
-        with known_bug("COPY-7"):
-            self.assertEqual(check.returncode, 1, check.stdout)
+        self.assertEqual(check.returncode, 1, check.stdout)
+        self.assertIn("another ledger", check.stdout)
 
     @staged()
     def test_COPY_9_a_wallet_from_a_seed_with_a_past_counts_as_restored(self, stage: Stage) -> None:

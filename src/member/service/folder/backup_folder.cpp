@@ -10,6 +10,7 @@
 #include "base/file_errors.h"
 #include "base/files.h"
 #include "base/settle.h"
+#include "ledger/genesis.h"
 #include "service/folder/seed_file.h"
 
 namespace pledger::service {
@@ -91,7 +92,10 @@ Result<> check_restorable(const Config& config, const fs::path& folder) {
   if (const auto own = load_seed(config); own && own->reveal() != seed->reveal()) {
     return fail("wrong_backup", folder.string() + " has another seed than this wallet");
   }
-  return check_backups_store(folder, *seed);
+  PLEDGER_TRY(check_backups_store(folder, *seed));
+  const auto charter = read_file(config.charter).and_then(ledger::decode_charter);
+  PLEDGER_TRY(charter);
+  return check_backups_ledger(folder, *seed, id_of(*charter));
 }
 
 void Descent::note(uint64_t time_ms, bool has_caught_up) {

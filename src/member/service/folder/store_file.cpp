@@ -9,6 +9,7 @@
 #include "wallet/store/backup_checksum.h"
 #include "wallet/store/database.h"
 #include "wallet/store/leftover_log.h"
+#include "wallet/sync/bookmark.h"
 #include "wallet/upgrade/old_rows.h"
 
 namespace pledger::service {
@@ -92,6 +93,17 @@ Result<> check_backups_store(const fs::path& folder, const notes::Seed& seed) {
   PLEDGER_TRY(settle_on_disk(file));
   PLEDGER_TRY(wallet::check_backup_file(file, store_key(seed)));
   return wallet::check_checksum(file, store_key(seed));
+}
+
+// In every version, the cursor's row has the ledger's id after its first byte.
+Result<> check_backups_ledger(const fs::path& folder, const notes::Seed& seed,
+                              const ledger::LedgerId& ledger) {
+  const auto row = wallet::row_of_backup_file(folder / kStoreFile, store_key(seed),
+                                              wallet::Bookmark::Saved::kTable);
+  PLEDGER_TRY(row);
+  if (!*row || (!(*row)->empty() && wallet::has_prefix(ByteView(**row).subspan(1), encode(ledger))))
+    return {};
+  return fail("wrong_backup", folder.string() + " belongs to another ledger than this wallet");
 }
 
 Result<> check_backups_checksum(const fs::path& folder, const notes::Seed& seed) {

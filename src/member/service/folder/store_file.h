@@ -1,6 +1,7 @@
 // The store in a wallet's data folder, which is encrypted under a key from the seed.
 #pragma once
 
+#include "ledger/types.h"
 #include "notes/keys.h"
 #include "wallet/store/database.h"
 
@@ -48,5 +49,9 @@ Result<std::shared_ptr<wallet::Storage>> open_existing_storage(const std::filesy
 Result<> mark_as_backup(const std::filesystem::path& folder, const notes::Seed& seed);
 // The same, and then ends the copy with its checksum, after which it must not be opened.
 Result<> finish_backup(const std::filesystem::path& folder, const notes::Seed& seed);
+
+// Fails if that backup has read another ledger, as after a rehearsal with the same seed.
+Result<> check_backups_ledger(const std::filesystem::path& folder, const notes::Seed& seed,
+                              const ledger::LedgerId& ledger);
 
 }  // namespace pledger::service
