@@ -2153,7 +2153,7 @@ paths:
       tags: [hosted]
       x-role: anyone
       security: []
-      summary: Give `admin` a new password by the recovery sheet.
+      summary: Give `admin` a new password by the recovery sheet, and end its token.
       requestBody:
         required: true
         content:
@@ -2165,6 +2165,7 @@ paths:
                 new_password: *first-password
       responses:
         "200": *clerk-to-sign-in
+        "202": {$ref: "#/components/responses/NotRecorded"}
         default: *error
 
   /v1/host/members:
@@ -2518,6 +2519,10 @@ components:
               count: *count
               next_after: {type: [integer, "null"]}
               requests: {type: array, items: {$ref: "#/components/schemas/Request"}}
+              passwords:
+                description: Only from `/v1/restore/requests`. The clerks to whom the confirmation gives back the password that they had in the backup.
+                type: array
+                items: {type: string}
               files:
                 description: Only from `/v1/restore/requests`. The files whose remaining rows wait for the confirmation too.
                 type: array

@@ -52,20 +52,32 @@ export async function invitationScreen(link, onSignedIn) {
 export function recoveryScreen(onSignedIn) {
   const reset = async ({ sheet, password }) => {
     const done = await call("POST", "/v1/session/recovery", { sheet, new_password: password });
-    onSignedIn(await signIn(done, password));
+    const session = await signIn(done, password).catch((error) => error);
+    if (!(session instanceof Error)) {
+      // A restored wallet's confirmation comes next, and puts the change on the ledger.
+      if (done.recorded !== false || session.restored) return onSignedIn(session);
+      const words =
+        "The password is set, but the ledger has no record of that yet. If the host is put back " +
+        "to an earlier state meanwhile, the old one works again.";
+      return show(step, notice(words), button("Go on", () => onSignedIn(session)));
+    }
+    show(step, notice(`The password is set, but you are not signed in. ${sentence(session.message)}`));
   };
-  return alone(
-    "A new password for admin",
+  const notice = (words) => h("p", { class: "notice", role: "status" }, words);
+  const step = h(
+    "div",
+    {},
     form(
       { class: "stack" },
       reset,
       codeField(),
       newPasswordFields("New password", "password"),
       hint("The code is on your firm's recovery sheet. Other clerks ask their administrator."),
+      hint("This also ends any API token of admin."),
       submitButton("Set the password"),
     ),
-    h("a", { href: "/" }, "Back"),
   );
+  return alone("A new password for admin", step, h("a", { href: "/" }, "Back"));
 }
 
 function sheetText(name, { seed, viewing_key }) {
@@ -124,11 +136,14 @@ function drawProgress({ stage, name, fingerprint, vote }, refresh) {
     h("li", {}, index === now ? h("strong", {}, `Now: ${words}`) : words, index < now && " Done.");
   return [
     stage === "opened" && sheetCard(name, refresh),
-    stage === "proved" &&
+    fingerprint &&
       card(
         "Your fingerprint",
         h("pre", { id: "fingerprint" }, fingerprint),
-        hint("The host will ask your firm for it. It is no secret. Never give out the recovery code."),
+        hint(
+          "The host and the banks will ask your firm for it. It is no secret. " +
+            "Never give out the recovery code.",
+        ),
       ),
     card("How far it is", h("ol", { id: "admission" }, Object.values(steps).map(item))),
   ];

@@ -46,6 +46,15 @@ export function restoreCard(signal) {
     h("p", {}, policyText(shown)),
     h("p", {}, importPolicyText(shown.requires_figures)),
     h("p", {}, `Paybacks ${shown.repay_unasked ? "repay" : "do not repay"} unasked.`),
+    waiting.passwords.length > 0 &&
+      h(
+        "p",
+        { class: "notice", id: "old-passwords" },
+        "These get their old passwords back, even ones that they have replaced since: " +
+          `${waiting.passwords.join(", ")}. First set a new one below for anyone whose password ` +
+          "may be known to others.",
+      ),
+    h("p", {}, "Every API token has ended, so each program needs a new one."),
     ...(isAnyWaiting(waiting) ? waitingList(waiting) : []),
     button("These are right: take requests again", confirmAll(shown), { class: "primary" }),
     ...(isAnyWaiting(waiting)

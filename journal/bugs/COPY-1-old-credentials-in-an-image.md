@@ -38,6 +38,8 @@ In an outage, an ended token could still read an image's open requests, and an e
 
 [The model](../which-copy-replaces-which.md#the-model) found that the image of an unused wallet kept its `admin` after a rebuild. An unknown store's mark now ends credentials that are older than it.
 
+A removed approver's consent outlasted the confirmation where `admin` is reset with no restart, as at a group or a host. A restore now ends every consent. `OldImageInAnOutage.ARemovedApproversConsentEndsWithHerToken` failed before that.
+
 A plain `wallet restore` makes a second copy, though its help spoke of a rebuild, so a lost wallet's images kept their clerks. At a terminal it now needs `--beside` or `--replace`, and the manual names both. A script still gets a second copy, as the manual promised.
 
 ## Still open

@@ -129,12 +129,17 @@ Result<json> unconfirmed_requests(const Caller& caller) {
     PLEDGER_TRY(page);
     for (const json& request : page->at("requests")) all["requests"].push_back(request);
     if (!page->value("files", json()).empty()) all["files"] = page->at("files");
+    if (!page->value("passwords", json()).empty()) all["passwords"] = page->at("passwords");
     after = page->at("next_after");
   }
   return all;
 }
 
 void print_unconfirmed(const json& shown) {
+  if (shown.contains("passwords")) {
+    fmt::print("These get their old passwords back, even ones that they have replaced since: {}.\n",
+               fmt::join(shown["passwords"].get<std::vector<std::string>>(), ", "));
+  }
   const json requests = shown.value("requests", json::array());
   const json files = shown.value("files", json::array());
   if (requests.empty() && files.empty()) return;

@@ -4,14 +4,22 @@ import csv
 import json
 import re
 import tempfile
+import tomllib
 import unittest
 from contextlib import closing
 from pathlib import Path
 
 from browser import Browser
 from clerk_case import PASSWORD
-from local_cluster import LocalCluster, pledger
-from local_host import LocalHost
+from local_cluster import LocalCluster, eventually, pledger
+from local_host import LocalHost, call
+
+# A real throttle's pause may be over before a slow browser signs in.
+THROTTLED = """
+    const direct = window.fetch;
+    const error = { code: "throttled", message: "too many attempts" };
+    window.fetch = async (target, request) => target === "/v1/session"
+      ? Response.json({ error }, { status: 429 }) : direct(target, request);"""
 
 
 class JoiningPageTest(unittest.TestCase):
@@ -45,12 +53,14 @@ class JoiningPageTest(unittest.TestCase):
 
         def as_bank(number: int, *words: str | Path) -> str:
             return pledger(*words, "--login", cluster.login_file(f"bank-0{number}")).stdout
-        host.operate("confirm", "loom", page.text("#fingerprint"))
+        host.operate("confirm", "loom", fingerprint := page.text("#fingerprint"))
         page.expect("Now: A bank puts")
+        self.assertIn(fingerprint, page.text())
         host.operate("propose", "--out", folder / "proposal.json")
         posted = json.loads(as_bank(1, "govern", "post", folder / "proposal.json", "--json"))
         as_bank(1, "govern", "approve", posted["hash"])
         page.expect("1 of the 2 needed have signed")
+        self.assertIn(fingerprint, page.text())
         as_bank(2, "govern", "approve", posted["hash"])
         as_bank(2, "wallet", "grant", "G-1", "5000", "--to", name)
         page.expect(r"5,000\.00")
@@ -65,6 +75,59 @@ class JoiningPageTest(unittest.TestCase):
         page.expect("admin", ".who")
         page.driver.get(firm["Link"])
         page.expect("link has been used")
+
+
+class RecoverySheetTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.cluster = self.enterContext(closing(LocalCluster(1, options=["--wallets=1"])))
+        self.host = self.enterContext(closing(LocalHost(self.cluster, backup_interval_ms=500)))
+        self.cluster.run("start")
+        self.host.start()
+        self.firm = self.host.add("loom", self.host.seed_of_founder(1))
+        eventually(lambda: self.firm.refusal("showBalances")["code"] is None, "the firm's books")
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.page = Browser(folder, self.host.folder / "authority.pem")
+        self.addCleanup(self.page.driver.quit)
+        address = tomllib.loads(self.firm.login_file.read_text())["wallet"]
+        self.page.driver.get(f"https://{address}/")
+        self.sheet = self.host.seed_of_founder(1).read_text()
+
+    def reset(self) -> None:
+        self.page.click("I have lost my password")
+        self.page.expect("ends any API token")
+        self.page.fill(".sign-in", sheet=self.sheet, password=PASSWORD, again=PASSWORD + "\n")
+
+    def test_a_reset_is_not_called_failed_if_only_the_sign_in_is_refused(self) -> None:
+        self.page.expect("lost my password")
+        self.page.driver.execute_script(THROTTLED)
+        self.reset()
+        self.page.expect("The password is set, but you are not signed in. Too many")
+
+    def test_a_reset_that_the_ledger_lacks_says_so_and_another_is_blamed_on_the_sheet(self) -> None:
+        relays = ("--only", "relays/00", "relays/01")
+        self.cluster.run("stop", *relays)
+        self.reset()
+        self.page.expect("no record of that yet")
+        self.cluster.run("start", *relays)
+        self.page.click("Go on")
+        self.page.expect("admin", ".who")
+        self.firm("recoverPassword", {"sheet": self.sheet, "new_password": "another " + PASSWORD})
+        self.page.expect("with the recovery sheet", ".sign-in")
+
+    def test_a_restore_points_to_the_sheet_and_names_the_passwords_that_come_back(self) -> None:
+        self.firm("addClerk", {"name": "ann", "roles": ["view"], "password": PASSWORD})
+        earlier = self.firm("showBackups")["newest"]
+        for name in ("erp", "books"):  # The first of two backups may have begun before.
+            self.firm.hire(name, "view")
+            eventually(lambda: self.firm("showBackups")["newest"] != earlier, "a backup")
+            earlier = self.firm("showBackups")["newest"]
+        self.host.operate("restore", "loom")
+        self.page.fill(".sign-in", name="ann", password=PASSWORD + "\n")
+        self.page.expect("recovery sheet has set", ".sign-in")
+        eventually(lambda: call(self.firm, "GET", "/readyz")[0] == 200, "the wallet to catch up")
+        self.reset()
+        self.page.go("Clerks")
+        self.page.expect("replaced since: ann. ", "#old-passwords")
 
 
 if __name__ == "__main__":

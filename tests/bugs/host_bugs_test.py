@@ -88,8 +88,7 @@ class Bugs(unittest.TestCase):
         firm.await_readiness("ready", "restored")
         sign_in, _ = call(stranger_at(host, "firm-1"), "POST", "/v1/session",
                           {"name": "admin", "password": leaked})
-        with known_bug("HOST-6"):
-            self.assertNotEqual((reset, sign_in), (200, 200), "the old password signs in again")
+        self.assertNotEqual((reset, sign_in), (200, 200), "the old password signs in again")
 
     @staged("--wallets=1", exporters=2)
     def test_HOST_7_a_relay_cannot_tell_members_apart_by_connection(self, stage: Stage) -> None:

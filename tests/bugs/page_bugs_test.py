@@ -37,24 +37,6 @@ class Bugs(unittest.TestCase):
         page.expect("acceptance was cancelled", "#payments")
         self.assertIn("ruth", page.text("#payments"))
 
-    @staged(exporters=0)
-    def test_PAGE_4_a_firm_can_read_its_fingerprint_for_the_banks(self, stage: Stage) -> None:
-        host = stage.start_with_host()
-        page = open_browser(stage, host.folder / "authority.pem")
-        invited = Client(host.folder / "operator.toml")("inviteFirms", b"Name\nLoom\n")
-        page.driver.get(invited["invitations"][0]["link"])
-        page.fill(".sign-in", password=PASSWORD, again=PASSWORD + "\n")
-        page.expect("Recovery code", "#sheet")
-        code = re.findall(r"seed\):\s(\S+)", page.text("#sheet"))[0]
-        page.click("I have saved it")
-        page.fill("#sheet", sheet=code)
-        page.click("Check it")
-        page.expect("Now: The host")
-        host.operate("confirm", "loom", fingerprint := page.text("#fingerprint"))
-        page.expect("Now: A bank puts")
-        with known_bug("PAGE-4"):
-            self.assertIn(fingerprint, page.text())
-
     @staged()
     def test_PAGE_5_a_loan_that_still_owes_its_fee_stays_in_the_list(self, stage: Stage) -> None:
         stage.start_all()

@@ -119,12 +119,15 @@ Result<> reset_password(Context& context, const Call::Ptr& call) {
              service::Clerk{.name = service::kFirstAdministrator,
                             .roles = {service::kAllRoles.begin(), service::kAllRoles.end()},
                             .password_hash = hash},
-         .issued_at = context.wallet.follower().head()->header.end}));
+         .issued_at = context.wallet.follower().head()->header.end},
+        "someone set a new password for you with the recovery sheet"));
     context.audit_trail.add(service::kFirstAdministrator,
                             "set a new password with the recovery sheet");
     context.restore.on_change_of_access();
     context.plugins.get<JoiningPlugin>().account->note_change();
-    context.reply_when_durable(call, {{"clerk", service::kFirstAdministrator}});
+    context.handover.save();
+    context.wallet.store().when_durable([] {});
+    context.reply_when_recorded(call, {{"clerk", service::kFirstAdministrator}});
     return {};
   };
   return context.offload(context.setup.hashing, context.password_slots, call,

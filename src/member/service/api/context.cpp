@@ -74,7 +74,7 @@ Context::Context(Setup setup, Loop& loop, wallet::Wallet& wallet, wallet::Provin
       handover(loop, wallet.store(), sessions, throttle, consents,
                wallet.store().is_replicated() || this->setup.hosting),
       authenticator(staff, sessions, this->setup.seed),
-      restore(wallet.store(), marks, staff, sessions, this->setup.data,
+      restore(wallet.store(), marks, staff, sessions, consents, this->setup.data,
               this->setup.hosting.value_or(Hosting()).in_order),
       health(loop, wallet, restore, this->setup.hosting.has_value()),
       disk_watch(loop, wallet.store()),
@@ -157,7 +157,8 @@ void Context::reply_when_recorded(Call::Ptr call, nlohmann::json body, unsigned 
                             !holds) {
                           return call->send_error(holds.error());
                         }
-                        if (is_recorded) return call->reply(body, status);
+                        if (is_recorded && !restore.is_undeclared())
+                          return call->reply(body, status);
                         body["recorded"] = false;
                         reply_when_durable(std::move(call), std::move(body), 202);
                       });

@@ -226,6 +226,23 @@ TEST_F(OldImageInAnOutage, ItsCredentialsCanTakeAccessAwayAndGiveNone) {
   EXPECT_EQ(call("almighty", "DELETE /v1/clerks/viewer").status, 202);
 }
 
+// A group or a host gives `admin` new credentials with no restart.
+TEST_F(OldImageInAnOutage, ARemovedApproversConsentEndsWithHerToken) {
+  ASSERT_EQ(call("almighty", "PUT /v1/policy", {{"approval_above", "50"}}).status, 202);
+  const std::string change = "stop requiring approvals";
+  ASSERT_FALSE(context().consents.require("admin", change));
+  ASSERT_EQ(
+      call("both", "POST /v1/consents", {{"administrator", "admin"}, {"change", change}}).status,
+      200);
+  stop_ledger(false);
+  wait_until_ready();
+  const Clerk admin{"admin", {Role::administer}, "", hash_token("admin")};
+  ASSERT_TRUE(context().restore.reset_administrator({.administrator = admin}));
+  ASSERT_EQ(send(confirmation_of_restore()).status, 200);
+  ASSERT_EQ(call("admin", "POST /v1/clerks/approver/token").status, 200);
+  EXPECT_EQ(call("admin", "PUT /v1/policy", {{"approval_above", nullptr}}).code(), "needs_consent");
+}
+
 TEST_F(OldImageInAnOutage, ItShowsARemovedClerkNoHistory) {
   EXPECT_EQ(call("both", "GET /v1/history/last-known").code(), "catching_up");
 }

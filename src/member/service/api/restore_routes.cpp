@@ -39,7 +39,10 @@ Result<> list_unconfirmed(Context& context, const Call::Ptr& call) {
       files.push_back({{"name", file.name}, {"entered_by", file.clerk}});
     }
   }
-  return list_open(context, call, context.wallet.unconfirmed_entries(), {{"files", files}});
+  const auto passwords = context.staff.awaiting_passwords();
+  PLEDGER_TRY(passwords);
+  return list_open(context, call, context.wallet.unconfirmed_entries(),
+                   {{"files", files}, {"passwords", *passwords}});
 }
 
 bool may_still_enter(const Context& context, const std::string& name, uint64_t since_ms) {

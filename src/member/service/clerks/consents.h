@@ -40,6 +40,10 @@ class Consents final : public HandoverPart {
   Result<> decline(const std::string& approver, const std::string& administrator,
                    const std::string& change);
   const std::deque<Asked>& asked();
+  void forget_all() {
+    asked_.clear();
+    note_change();
+  }
 
   Rows rows(const Calendar& calendar) override;
   Result<> take_row(ByteView key, ByteView value, const Calendar& calendar) override;

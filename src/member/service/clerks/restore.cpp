@@ -41,7 +41,7 @@ Result<> Restore::load() {
 
 void Restore::on_mark(const wallet::Marks::Seen& mark) {
   if (!mark.is_own) return on_others_mark(mark);
-  if (mark.is_forgotten || (mark.replaces && provenance_.succession.step == undeclared)) {
+  if (mark.is_forgotten || (mark.replaces && is_undeclared())) {
     return on_stale(mark.position, "a mark of this wallet that its store does not know of");
   }
   if (!mark.replaces) {
@@ -141,6 +141,7 @@ void Restore::begin_restore() {
   for (const std::string& name : staff_.suspend_all_but(kept)) {
     sessions_.end_all_of(name, "the wallet was restored");
   }
+  consents_.forget_all();
   std::exchange(credentials_, std::make_shared<Credentials>())->have_ended = true;
   provenance_.is_on_trial |= provenance_.stage == put_back;
   provenance_.stage = unconfirmed;
@@ -158,13 +159,13 @@ void Restore::set_step(Succession::Step step) {
 }
 
 void Restore::on_change_by_clerk() {
-  if (provenance_.succession.step == undeclared) set_step(declaring);
+  if (is_undeclared()) set_step(declaring);
   on_change_of_access();
 }
 
 // An undeclared store may be a trial, which the live one must not meet. Its declaration will do.
 void Restore::on_change_of_access() {
-  if (provenance_.succession.step != undeclared) marks_.want();
+  if (!is_undeclared()) marks_.want();
   advance_generation();
 }
 
@@ -173,12 +174,12 @@ bool Restore::is_outdated(const Repair& repair) const {
          *repair.issued_at < provenance_.succession.issued_at;
 }
 
-Result<> Restore::reset_administrator(const Repair& repair) {
+Result<> Restore::reset_administrator(const Repair& repair, const char* why) {
   const Clerk& administrator = repair.administrator.value();
   provenance_.note(repair);
   if (provenance_.stage == put_back) begin_restore();
   PLEDGER_TRY(staff_.update(administrator));
-  sessions_.end_all_of(administrator.name, "the operator set a new password for you");
+  sessions_.end_all_of(administrator.name, why);
   return {};
 }
 
@@ -216,6 +217,12 @@ void Restore::advance_generation() {
 
 Result<> Restore::check_confirmed() const {
   if (!is_unconfirmed()) return {};
+  if (in_order_ != nullptr) {  // A hosted firm has only the page.
+    return fail("restored",
+                "this wallet was restored, or a restored one has replaced it. It takes nothing new "
+                "until `admin` confirms its clerks and policy on the Clerks screen. Only `admin` "
+                "can sign in, once the recovery sheet has set a new password");
+  }
   return fail("restored",
               "this wallet was restored, or a restored one has replaced it. It takes nothing new "
               "until its clerks and policy are "

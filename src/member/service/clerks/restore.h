@@ -10,6 +10,7 @@
 #include <atomic>
 
 #include "service/clerks/audit_trail.h"
+#include "service/clerks/consents.h"
 #include "service/clerks/provenance.h"
 #include "service/clerks/repair.h"
 #include "service/clerks/sessions.h"
@@ -22,11 +23,12 @@ class Restore {
  public:
   // A host gives `in_order`, on which the file of the generation is written.
   Restore(wallet::Store& store, wallet::Marks& marks, Staff& staff, Sessions& sessions,
-          std::filesystem::path data, Workers* in_order = nullptr)
+          Consents& consents, std::filesystem::path data, Workers* in_order = nullptr)
       : store_(store),
         marks_(marks),
         staff_(staff),
         sessions_(sessions),
+        consents_(consents),
         data_(std::move(data)),
         in_order_(in_order) {}
 
@@ -47,8 +49,9 @@ class Restore {
   void on_change_by_clerk();
   // The same for the operator's change, which declares nothing.
   void on_change_of_access();
-  // Gives `admin` the repair's credentials. It is a change of access.
-  Result<> reset_administrator(const Repair& repair);
+  // Gives `admin` the repair's credentials. It is a change of access. Its sessions are told `why`.
+  Result<> reset_administrator(const Repair& repair,
+                               const char* why = "the operator set a new password for you");
   // The same in the storage of a wallet that is not running, which may be empty.
   static Result<> reset_administrator(wallet::Storage& storage, const Repair& repair,
                                       const char* action = AuditTrail::kResetAdministrator);
@@ -63,6 +66,8 @@ class Restore {
 
   bool is_only_copy() const;  // As far as it knows.
   bool is_unconfirmed() const { return provenance_.stage != Provenance::Stage::current; }
+  // The ledger then hears of no change, and the store before it still counts as current.
+  bool is_undeclared() const { return provenance_.succession.step == Succession::Step::undeclared; }
   bool is_on_trial() const { return provenance_.is_on_trial; }
   // Fails with `restored` while it is unconfirmed.
   Result<> check_confirmed() const;
@@ -84,6 +89,7 @@ class Restore {
   wallet::Marks& marks_;
   Staff& staff_;
   Sessions& sessions_;
+  Consents& consents_;
   std::filesystem::path data_;
   Workers* in_order_;
   Provenance provenance_;

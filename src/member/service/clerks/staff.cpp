@@ -77,6 +77,16 @@ std::vector<std::string> Staff::suspend_all_but(std::string_view kept) {
   return names;
 }
 
+Result<std::vector<std::string>> Staff::awaiting_passwords() const {
+  std::vector<std::string> names;
+  for (const auto& [name, clerk] : clerks_) {
+    const auto suspended = store_.get(kSuspendedTable, encode(name));
+    PLEDGER_TRY(suspended);
+    if (*suspended && clerk.password_hash.empty()) names.push_back(name);
+  }
+  return names;
+}
+
 Result<> Staff::return_passwords() {
   for (auto [name, clerk] : ByName(clerks_)) {
     const auto suspended = store_.get_as<std::string>(kSuspendedTable, encode(name));

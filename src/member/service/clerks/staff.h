@@ -47,6 +47,7 @@ class Staff {
   std::vector<std::string> suspend_all_but(std::string_view kept);
   // Gives each password back, unless its clerk has been removed or given another.
   Result<> return_passwords();
+  Result<std::vector<std::string>> awaiting_passwords() const;  // Those whom that would let in.
 
  private:
   Result<> check_another_administers(const std::string& name) const;
