@@ -12,7 +12,7 @@ A test on real processes can always miss a race, so it counts as skipped then.
 
 | Rank | Rows |
 | --- | --- |
-| 1 | PEER-4 and LAG-2. CHECK-2 is begun: the judge's model has new checks, and loans, profiles, hosts' backups and recoveries have seeded checks. Restores have no new model, and the fuzzers keep no state |
+| 1 | PEER-4 and LAG-2. CHECK-2 is begun: the judge's model has new checks, and loans, profiles, hosts' backups and recoveries have seeded checks. [Restores have a model](which-copy-replaces-which.md#the-model), but the fuzzers keep no state |
 | 2 | ANSWER-7, ANSWER-8, ANSWER-9, ANSWER-11, BOOK-9, PAGE-3, PAGE-4, HOST-7, LAG-3, LAG-4, LAG-5, LAG-6, LAG-7, COPY-4, TOOL-2, TOOL-3, TOOL-4, CHECK-3, CHECK-4 and CHECK-5. Other fixes cured parts of HOST-6, HOST-8, EPOCH-7 and EPOCH-8 |
 | 3 | ANSWER-10, PAGE-5, CELL-7 and TOOL-5 |
 
@@ -39,9 +39,7 @@ The last approves half of a pair, which [ANSWER-2](bugs/ANSWER-2-approval-covere
 
 None of these has been staged.
 
-- An image takes a removed approver's consent before it catches up. At a group or a host, that consent may outlast the confirmation.
 - With no approval amount and no required figures, an administrator can set the approver aside and turn on `repay-unasked`.
-- The error for a file that is uploaded while an image catches up may name a request from after the clerk's removal.
 - A file's retry may skip rows that ended as `not_entered`.
 - A lost request that is dropped after its day's wait may stop the wallet until someone confirms again. A lost payment's tenor or expiry may be judged on a later day.
 - `recovery install` takes a 403, which carries no log, as testimony.
