@@ -1,14 +1,12 @@
 """Open bugs of the clerks' page."""
 
-import re
 import unittest
 from pathlib import Path
 
 from browser import Browser
 from bug_case import main, staged
-from described import Client
 from known_bug import known_bug
-from stage import BANK, FIRM, PASSWORD, Stage, need
+from stage import BANK, FIRM, Stage, need
 
 
 def open_browser(stage: Stage, authority: Path | None = None) -> Browser:

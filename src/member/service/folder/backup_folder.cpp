@@ -93,6 +93,9 @@ Result<> check_restorable(const Config& config, const fs::path& folder) {
     return fail("wrong_backup", folder.string() + " has another seed than this wallet");
   }
   PLEDGER_TRY(check_backups_store(folder, *seed));
+  // A wallet that has lost its charter names no ledger, as one that has lost its seed names no
+  // party.
+  if (std::error_code error; !fs::exists(config.charter, error) && !error) return {};
   const auto charter = read_file(config.charter).and_then(ledger::decode_charter);
   PLEDGER_TRY(charter);
   return check_backups_ledger(folder, *seed, id_of(*charter));
