@@ -136,7 +136,7 @@ class LostTest(HostCase):
 
         browser = stranger_at(self.host, "by-sheet")
         recovery = {"sheet": self.seed.read_text(), "new_password": PASSWORD}
-        eventually(lambda: call(browser, "POST", "/v1/session/recovery", recovery)[0] == 200, "it")
+        eventually(lambda: call(browser, "POST", "/v1/session/recovery", recovery)[0] == 202, "it")
         call(browser, "POST", "/v1/session", {"name": "admin", "password": PASSWORD})
         (root / "sheet.toml").write_text(re.sub(
             r'(?m)^token = .*', f'token = "{browser("issueToken", name="admin")["token"]}"',
