@@ -28,8 +28,8 @@ class TerminalTest(unittest.TestCase):
             said = subprocess.run(
                 [PLEDGER, "wallet", "restore", folder / "wallet", *choice, "--relay=localhost:1",
                  "--seed-file", folder / "absent", "--passphrase-file", folder / "passphrase",
-                 *(f"--{name}={folder}/keys/seed"
-                   for name in ("charter", "relay-authority", "relay-certificate"))],
+                 *[f"--{name}={folder}/keys/seed"
+                   for name in ("charter", "relay-authority", "relay-certificate")]],
                 stdout=terminal[1], stderr=subprocess.PIPE, text=True).stderr
             self.assertIn("absent" if choice else "give --replace", said)
 
