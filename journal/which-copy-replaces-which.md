@@ -23,6 +23,7 @@ It was written before the change, and failed on the old rule with three of COPY-
 - A backup from before a wallet's first transaction replaced all copies when it was restored.
 - An unused wallet was set up again from the seed. Its image then counted as restored, but kept its old `admin`, who could confirm it.
 
+With the part of rule 6 for copies of 0.4 taken out, as release 0.5 had it, it finds the upgraded image of COPY-1.
 The stores of earlier releases are written by today's code and then stripped to their rows. The rows' scripts check the real programs.
 
 ## Catching up first
