@@ -215,6 +215,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | --- | --- | --- |
 | [simulator](simulator.md) | Run the real code on virtual time, cheaply enough for a million seeds | Yes |
 | [promise-check](promise-check.md) | Check real processes with code that shares nothing with the product | Yes |
+| [fuzzers-that-keep-state](fuzzers-that-keep-state.md) | Fuzz series of files, and well-formed calls at several wallets | Yes |
 | [tests-of-the-faults-in-0.2](tests-of-the-faults-in-0.2.md) | A fix counts only once its test has been seen to fail on 0.2 | Yes |
 | [less-code](less-code.md) | Compile a folder as one unit, keep test ledgers in a second program, and upgrade a store once | Yes |
 | [lint-time](lint-time.md) | Run clang-tidy on several neighbouring files as one | Yes, and the build now does the same |

@@ -20,4 +20,4 @@ One in work that changes nothing, such as reading a file, answers 500 `internal`
 `Hosting.AMistakeHalfwayThroughAChangeSavesNoneOfItAndClosesOnlyThatWallet` and `HostingProperty.AWalletThatThrowsAtRandomLosesNothingSavedAndStopsNoNeighbour` abort if the wallet's loop does not catch.
 `Mistakes.OneInWorkSuchAsReadingAFileFailsOnlyItsCall` does if nothing catches on the worker.
 
-**Left.** The fuzzers still keep no state between calls, so they would not have found these.
+The fuzzers missed all of these. [They now keep state](../fuzzers-that-keep-state.md).

@@ -12,3 +12,5 @@ Taking any one lower answer was not chosen. A wallet that is far behind would as
 **Cost.** A wallet whose feed is over two seconds behind sends one or two more Confirms. That depends on the public feed, and not on its mail.
 
 **Test.** `bug_LAG_13_*` failed first, and now waits 90 s in place of 15 for what never came before. `ALoneWord.*` has the rule.
+
+The tester's script draws three seconds after the start, and gets a true `catching_up` just before the wallet recovers. It passes once it waits for `ready`.
