@@ -24,7 +24,7 @@ class TerminalTest(unittest.TestCase):
         pledger("member", "keys", "--dir", folder / "keys", "--name=mill", "--role=exporter")
         for end in (terminal := os.openpty()):
             self.addCleanup(os.close, end)
-        for choice in ([], ["--beside"], ["--replace"]):
+        for choice in map(str.split, ("", "--beside", "--replace")):
             said = subprocess.run(
                 [PLEDGER, "wallet", "restore", folder / "wallet", *choice, "--relay=localhost:1",
                  "--seed-file", folder / "absent", "--passphrase-file", folder / "passphrase",

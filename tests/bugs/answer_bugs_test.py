@@ -1,10 +1,9 @@
-"""Open bugs in the answers to a wallet's requests."""
+"""Cases of bugs in the answers to a wallet's requests."""
 
 import time
 import unittest
 
 from bug_case import main, staged
-from known_bug import known_bug
 from promises.program import PLEDGER
 from stage import BANK, BANKS_WALLET, FIRM, FIRMS_WALLET, RELAY, Party, Stage, day, need
 
@@ -75,8 +74,8 @@ class Bugs(unittest.TestCase):
         stage.start_all()
         payment, paid_out = stage.firm.ask_for("INV-7", "900"), day(-1)
         stage.bank.accept(payment, value_date=paid_out)
-        for date, code in ([], 0), (["--value-date", paid_out], 0), (["--value-date", day(-5)], 1):
-            done = stage.bank.attempt("wallet", "accept", payment, *date)
+        for date, code in ("", 0), (f"--value-date {paid_out}", 0), (f"--value-date {day(-5)}", 1):
+            done = stage.bank.attempt("wallet", "accept", payment, *date.split())
             self.assertEqual((done.returncode, "so you wire" in done.stdout), (code, code == 0))
 
     @staged()

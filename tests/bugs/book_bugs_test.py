@@ -1,4 +1,4 @@
-"""Open bugs in the reports of loans."""
+"""Cases of bugs in the reports of loans."""
 
 import unittest
 

@@ -1,4 +1,4 @@
-"""Open bugs in what parts do with one validator's or relay's word, and in what a link shows."""
+"""Cases of bugs in what parts do with one validator's or relay's word, and in what a link shows."""
 
 import socket
 import struct
@@ -10,7 +10,6 @@ from functools import partial
 
 from bug_case import main, staged
 from false_front import Forward, Reply, false_front
-from known_bug import known_bug
 from local_cluster import pledger
 from promises.envelope import decrypt, encrypt, multiply
 from promises.wire import Reader, counted, digest, number

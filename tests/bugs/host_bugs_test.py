@@ -1,4 +1,4 @@
-"""Open bugs of hosts."""
+"""Cases of bugs of hosts."""
 
 import json
 import random
@@ -12,7 +12,6 @@ from http.client import HTTPException, HTTPSConnection
 
 from bug_case import main, staged
 from gate import Gate
-from known_bug import known_bug
 from local_cluster import pledger
 from local_host import LocalHost, call, stranger_at
 from promises.program import PLEDGER, configure

@@ -1,4 +1,4 @@
-"""Open bugs of the clerks' page."""
+"""Cases of bugs of the clerks' page."""
 
 import unittest
 from pathlib import Path

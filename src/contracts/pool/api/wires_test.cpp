@@ -228,7 +228,8 @@ TEST_F(Wires, OneThatCameToNothingStaysAWireAtEveryCopy) {
 
 TEST_F(Wires, OneIsNoRepeatOfAPaybackOfPrincipal) {
   lend("A", 20);
-  json principal{{"operation", "pay"}, {"ref", "W-1"}, {"amount", "9.00"}, {"counterparty", "mill"}};
+  json principal{
+      {"operation", "pay"}, {"ref", "W-1"}, {"amount", "9.00"}, {"counterparty", "mill"}};
   enter(principal);
   EXPECT_EQ(enter(wire("W-1", "9.00")).code(), "conflict");
   EXPECT_EQ(enter(wire("W 1", "9.00")).code(), "lookalike");
