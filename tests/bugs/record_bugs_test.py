@@ -89,8 +89,7 @@ class Bugs(unittest.TestCase):
             firm.ask_for("INV-Y", "20000")
         confirm_recovery(firm, bank)
         status = outcome(firm, "pay", "INV-X")["status"]
-        with known_bug("ANSWER-17"):
-            self.assertEqual(status, "committed")
+        self.assertEqual(status, "committed")
 
     @staged()
     def test_ANSWER_18_a_wire_may_name_an_invoice_after_a_reversal(self, stage: Stage) -> None:
@@ -133,8 +132,7 @@ class Bugs(unittest.TestCase):
             self.assertEqual(bank("showLoan", id=loan)["owed"], "0.00")
         confirm_recovery(bank, firm)
         self.assertEqual(outcome(bank, "pay", "WIRE-2")["status"], "committed")
-        with known_bug("BOOK-10"):
-            self.assertEqual(bank("showLoan", id=loan)["owed"], "0.00")
+        self.assertEqual(bank("showLoan", id=loan)["owed"], "0.00")
 
     @staged()
     def test_BOOK_11_a_refused_wire_reads_as_a_wire(self, stage: Stage) -> None:

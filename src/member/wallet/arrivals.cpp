@@ -64,6 +64,11 @@ bool Arrivals::awaits(MemberId from, Operation operation, ledger::Position befor
   return false;
 }
 
+void Arrivals::for_each_awaited(
+    const std::function<void(ledger::Position, const Transfer&)>& visit) const {
+  for (const Name& name : awaited_in_order_) visit(name.first.position, lost_.at(name).transfer);
+}
+
 Arrivals::Spot Arrivals::advance(std::optional<Spot>& last, ledger::Position position) {
   last = {position, uint8_t(last && last->position == position ? last->index + 1 : 0)};
   return *last;

@@ -37,6 +37,7 @@ class Arrivals {
   Result<Spot> find(Spot was) const;
   bool awaits_any_before(ledger::Position position) const;
   bool awaits(MemberId from, Operation operation, ledger::Position before) const;
+  void for_each_awaited(const std::function<void(ledger::Position, const Transfer&)>& visit) const;
 
  private:
   using Name = std::pair<Spot, ledger::Epoch>;  // A later recovery may lose that spot again.

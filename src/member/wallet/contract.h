@@ -12,6 +12,7 @@
 #include "wallet/requests/record.h"
 #include "wallet/review.h"
 #include "wallet/sync/follower.h"
+#include "wallet/trial.h"
 
 namespace pledger::wallet {
 
@@ -150,7 +151,7 @@ class Contract {
   // In place of `read`, for a contract with no operations, while the ledger is read again.
   virtual void read_again(const Finding& /*finding*/) {}
 
-  // The next eight are for asking again after a recovery. See Replay.
+  // The next seven are for asking again after a recovery. See Replay.
   // Whether the wallet enters the request by itself, whenever the ledger calls for it.
   virtual bool is_duty(const RequestState& /*state*/) const { return false; }
   // What the transfer is known by when it comes again, at another position.
@@ -166,12 +167,8 @@ class Contract {
   }
   // Changes a request that had committed at that time, so that it means now what it meant then.
   virtual void backdate(Request& /*request*/, uint64_t /*unix_time_ms*/) const {}
-  // Whether what it will say depends on all the earlier requests to its counterparty.
-  virtual bool builds_on_earlier_ones(const Request& /*request*/) const { return false; }
-  // Says whether each request would commit on the newest seal, after those of which it said so.
-  using Trial = std::function<bool(const RequestRecord&, const Request& restated)>;
-  virtual Trial begin_trial() const {
-    return [](const RequestRecord&, const Request&) { return true; };
+  virtual std::unique_ptr<Trial> begin_trial(const Arrivals& /*arrivals*/) const {
+    return std::make_unique<Trial>();
   }
   // Of the requests to one member for which this gives the same, the last must have the last word.
   virtual std::optional<Operation> setting_changed_by(const Request& /*request*/) const {

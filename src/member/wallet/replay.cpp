@@ -13,12 +13,15 @@ constexpr std::string_view kPatienceTable = "replay_patience.1";  // One row, wi
 // A prompt step would let a relay link it to the transaction that it waited for.
 constexpr Duration kMeanPauseBetweenLooks = std::chrono::seconds(1);
 
+const Request& last_half_of(const RequestRecord& record) {
+  return (record.second ? *record.second : record).request();
+}
+
 }  // namespace
 
 // One walk through the steps, which makes one wave.
 struct Replay::Pass {
   bool is_patient = false;
-  std::map<const Contract*, Contract::Trial> trials{};
   bool has_commits = false;
   bool has_refusals = false;  // Its contract has the last word, so one may yet commit.
   // Of the steps that were passed over.
@@ -57,17 +60,27 @@ void Replay::hand_over(const SharedRecord& record) {
     if (!step->second.is_in_wave) return;
     if (!std::exchange(record->is_asked_again, true)) wave_.push_back(record);
   } else if (!saved.admission) {  // Or else it may be on its way.
-    const bool follows_a_held_one =
-        saved.after && (steps_.contains(*saved.after) || new_requests_.contains(*saved.after));
-    const Request& request = record->request();
-    const bool builds_on_a_step = request.to && unsettled_members_.contains(*request.to) &&
-                                  !saved.ruling &&
-                                  contract_of(request).builds_on_earlier_ones(request);
-    if (holds_new_requests() || follows_a_held_one || builds_on_a_step)
-      return void(new_requests_.insert(saved.ticket));
+    if (holds_new_requests() || must_wait(*record)) return void(new_requests_.insert(saved.ticket));
     withdraw_steps_overruled_by(*record);
   }
+  if (!steps_.empty() && !steps_.contains(saved.ticket) && !saved.ruling && !saved.state.is_held &&
+      gone_ahead_.emplace(saved.ticket, record).second && has_started_) {
+    trial_of(record->request()).commits(*record, last_half_of(*record));
+  }
   contract_of(record->request()).on_entered(record);
+}
+
+// The wallet's own requests never wait, since a step may be waiting for one of them.
+bool Replay::must_wait(const RequestRecord& newer) {
+  const RequestRecord::Saved& saved = newer.saved;
+  const bool follows_a_held_one =
+      saved.after && (steps_.contains(*saved.after) || new_requests_.contains(*saved.after));
+  if (steps_.empty() || saved.ruling || newer.state().clerk == kWalletsOwnName)
+    return follows_a_held_one;
+  Trial& trial = trial_of(newer.request());
+  if (!follows_a_held_one && trial.may_pass(newer)) return false;
+  trial.hold(newer, Past::kUnsent);
+  return true;
 }
 
 // What a later recovery lost had gone ahead of all that still waited from an earlier one.
@@ -83,9 +96,6 @@ void Replay::start() {
 }
 
 void Replay::on_seal() {
-  const auto is_sealed = [this](const SharedRecord& record) {
-    return !record_of(record->ticket()) && parts_.book.find_unsealed(record->request()) != record;
-  };
   if (wave_.empty()) return;
   for (; !wave_.empty() && is_sealed(wave_.back()); wave_.pop_back()) erase(wave_.back()->ticket());
   advance();
@@ -99,6 +109,11 @@ void Replay::advance() {
     parts_.store.put(kPatienceTable, {}, encode(*patient_until_ms_));
   }
 
+  trials_.clear();
+  std::erase_if(gone_ahead_,
+                [this](const auto& one) { return steps_.empty() || is_sealed(one.second); });
+  for (const auto& [ticket, record] : gone_ahead_)
+    trial_of(record->request()).commits(*record, last_half_of(*record));
   Pass pass{.is_patient = loop.unix_time_ms() < patient_until_ms_};
   std::vector<Ticket> passed_over;
   for (; !order_.empty(); order_.pop_front()) {
@@ -110,11 +125,6 @@ void Replay::advance() {
     if (steps_.contains(ticket) && !steps_.at(ticket).is_in_wave) passed_over.push_back(ticket);
   }
   order_.insert(order_.begin(), passed_over.begin(), passed_over.end());
-  unsettled_members_.clear();
-  for (const Ticket ticket : passed_over) {
-    const std::optional<MemberId> to = record_of(ticket)->request().to;
-    if (to && steps_.at(ticket).was_sent()) unsettled_members_.insert(*to);
-  }
   if (wave_.empty()) release_new_requests();
   parts_.host.wake();
 
@@ -143,9 +153,10 @@ bool Replay::take_turn(Step& step, const SharedRecord& record, Pass& pass) {
     erase(step.ticket);
     return true;
   }
-  if (pass.refs.contains(request.ref) ||
-      (may_commit && request.to && pass.counterparties.contains(*request.to))) {
-    pass.refs.insert(request.ref);
+  const std::optional<MemberId> to = last_half_of(*record).to;
+  if (pass.refs.contains(request.ref) || (may_commit && to && pass.counterparties.contains(*to)) ||
+      (may_commit && !trial_of(request).may_pass(*record))) {
+    pass_over(step, *record, pass);
     return true;
   }
 
@@ -165,8 +176,7 @@ bool Replay::take_turn(Step& step, const SharedRecord& record, Pass& pass) {
   if (pass.is_patient &&
       (is_up_to_others || !pass.refs.empty() || arrivals_.awaits_any_before(step.past.position) ||
        contract.has_duties())) {
-    pass.refs.insert(request.ref);
-    if (is_up_to_others && request.to) pass.counterparties.insert(*request.to);
+    pass_over(step, *record, pass);
     return true;
   }
   obstacle == Obstacle::refusal ? release(step, record, std::move(restated))
@@ -175,8 +185,15 @@ bool Replay::take_turn(Step& step, const SharedRecord& record, Pass& pass) {
   return true;
 }
 
+void Replay::pass_over(const Step& step, const RequestRecord& record, Pass& pass) {
+  pass.refs.insert(record.request().ref);
+  if (record.saved.ruling) return;
+  if (const auto to = last_half_of(record).to) pass.counterparties.insert(*to);
+  trial_of(record.request()).hold(record, step.past.position);
+}
+
 Replay::Obstacle Replay::obstacle_to(const Step& step, const RequestRecord& record,
-                                     Request& restated, Pass& pass) const {
+                                     Request& restated, const Pass& pass) {
   const Follower& follower = parts_.host.follower();
   if (follower.self() == nullptr) return Obstacle::unprovable;
   const Contract& contract = contract_of(restated);
@@ -198,10 +215,7 @@ Replay::Obstacle Replay::obstacle_to(const Step& step, const RequestRecord& reco
   if (!fit) return Obstacle::unfit;
   const Obstacle in_first = needs_first ? obstacle_in_first(restated, pass) : Obstacle::none;
   if (in_first != Obstacle::none || !step.was_sent()) return in_first;
-
-  Contract::Trial& trial = pass.trials[&contract];
-  if (!trial) trial = contract.begin_trial();
-  return trial(record, restated) ? Obstacle::none : Obstacle::refusal;
+  return trial_of(restated).commits(record, restated) ? Obstacle::none : Obstacle::refusal;
 }
 
 // Even a refusal must not follow a round that stands, since a clerk could then try once more.
@@ -308,6 +322,17 @@ SharedRecord Replay::record_of(Ticket ticket) const {
 
 Contract& Replay::contract_of(const Request& request) const {
   return *parts_.contracts[parts_.catalogue.index_of_contract(request.operation)];
+}
+
+bool Replay::is_sealed(const SharedRecord& record) const {
+  return !record_of(record->ticket()) && parts_.book.find_unsealed(record->request()) != record;
+}
+
+Trial& Replay::trial_of(const Request& request) {
+  const Contract& contract = contract_of(request);
+  std::unique_ptr<Trial>& trial = trials_[&contract];
+  if (!trial) trial = contract.begin_trial(arrivals_);
+  return *trial;
 }
 
 void Replay::save(const Step& step) {

@@ -6,8 +6,8 @@
 // The next wave begins once that one is sealed.
 //
 // A step that lacks another member's lost request is passed over until that is back, or until the
-// wallet's patience ends. New requests wait for the waves, but for such a step only if they build
-// on it.
+// wallet's patience ends. The later steps to the same member wait behind it. So does any request,
+// lost or new, that would take what it needs. New requests also wait for the waves.
 #pragma once
 
 #include <deque>
@@ -78,8 +78,10 @@ class Replay {
 
   void advance();
   bool take_turn(Step& step, const SharedRecord& record, Pass& pass);
+  void pass_over(const Step& step, const RequestRecord& record, Pass& pass);
+  bool must_wait(const RequestRecord& newer);
   Obstacle obstacle_to(const Step& step, const RequestRecord& record, Request& restated,
-                       Pass& pass) const;
+                       const Pass& pass);
   bool may_follow_its_earlier_try(const RequestRecord& record) const;
   Obstacle obstacle_in_first(const Request& request, const Pass& pass) const;
   void withdraw_steps_overruled_by(const RequestRecord& newer);
@@ -89,6 +91,8 @@ class Replay {
   void release_new_requests();
   SharedRecord record_of(Ticket ticket) const;
   Contract& contract_of(const Request& request) const;
+  bool is_sealed(const SharedRecord& record) const;
+  Trial& trial_of(const Request& request);
   void save(const Step& step);
   void erase(Ticket ticket);
 
@@ -98,7 +102,8 @@ class Replay {
   std::deque<Ticket> order_;  // It may name steps that are over.
   std::vector<SharedRecord> wave_;
   std::set<Ticket> new_requests_;
-  std::set<MemberId> unsettled_members_;  // A lost request to each was passed over.
+  std::map<Ticket, SharedRecord> gone_ahead_;  // New requests that passed a step, until their seal.
+  std::map<const Contract*, std::unique_ptr<Trial>> trials_;  // Of the last pass.
   std::optional<uint64_t> patient_until_ms_;
   bool has_started_ = false;
   bool will_look_again_ = false;

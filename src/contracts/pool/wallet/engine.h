@@ -99,8 +99,7 @@ class Engine final : public wallet::Contract {
   Result<wallet::Request> restate(const wallet::Request& request, ledger::Position was_at,
                                   const wallet::Arrivals& arrivals) const override;
   void backdate(wallet::Request& request, uint64_t unix_time_ms) const override;
-  bool builds_on_earlier_ones(const wallet::Request& request) const override;
-  Trial begin_trial() const override;
+  std::unique_ptr<wallet::Trial> begin_trial(const wallet::Arrivals& arrivals) const override;
   std::optional<wallet::Operation> setting_changed_by(
       const wallet::Request& request) const override;
   std::optional<ledger::Position> position_answered(const wallet::Request& request) const override;
@@ -120,6 +119,8 @@ class Engine final : public wallet::Contract {
       std::optional<wallet::Draft::Id> draft) override;
 
  private:
+  class PoolTrial;
+
   static constexpr std::string_view kBusyCoresTable = "busy_cores.1";  // It has one row.
 
   LineBook& current_book() const;

@@ -114,25 +114,6 @@ void Engine::backdate(wallet::Request& request, uint64_t unix_time_ms) const {
   if (details.value_date < date_at(lending_->now_ms(), offset)) request.details = pack(details);
 }
 
-bool Engine::builds_on_earlier_ones(const wallet::Request& request) const {
-  return is_wire(from_wallet(request));
-}
-
-wallet::Contract::Trial Engine::begin_trial() const {
-  return [this, changes = absl::flat_hash_map<judging::Counter, judging::Cents>()](
-             const wallet::RequestRecord& record, const wallet::Request& restated) mutable {
-    judging::Want want = open_->want_of(record, {}, {});
-    want.request.ref = restated.ref;
-    const judging::Verdict verdict =
-        verdict_on(want.request, want.kind,
-                   [&](judging::Counter counter) { return sealed(counter) + changes[counter]; });
-    if (verdict.outcome != Outcome::committed || verdict.comes_back != judging::Share::none)
-      return false;
-    for (const judging::Stake& stake : verdict.stakes) changes[stake.counter] += stake.change();
-    return true;
-  };
-}
-
 std::optional<wallet::Operation> Engine::setting_changed_by(const wallet::Request& request) const {
   const Operation operation = from_wallet(request.operation);
   if (is_switch(operation)) return to_wallet(Operation::stop);

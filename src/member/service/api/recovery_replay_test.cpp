@@ -41,6 +41,14 @@ struct Party : TestService {
   std::vector<json> payments(const std::string& status) {
     return get("/v1/payments?limit=1000&status=" + status).at("payments");
   }
+  std::string story() {
+    std::string text;
+    for (const json history = get("/v1/history?limit=1000"); json entry : history.at("entries")) {
+      text.insert(0, fmt::format("{} {} {} {}; ", entry.value("operation", ""), entry["ref"].dump(),
+                                 entry["amount"].dump(), entry.value("status", "")));
+    }
+    return text;
+  }
   // All that it has done or got, without what a recovery may change: ids, positions and times.
   std::multiset<std::string> deeds() {
     // Cuts that come together are released together, and a refund draws only what was spent before
@@ -49,6 +57,10 @@ struct Party : TestService {
     const pool::Balances held = on_ledger();
     std::multiset<std::string> all{fmt::format("limit {}", held.limit().cents),
                                    fmt::format("owes {}", (held.drawn - held.cash).cents)};
+    for (const json loans = get("/v1/loans?limit=1000"); json loan : loans.at("loans")) {
+      all.insert(fmt::format("loan {} {} {} {}", loan["ref"].dump(), loan["status"].dump(),
+                             loan["due"].dump(), loan["outstanding"].dump()));
+    }
     for (const json history = get("/v1/history?limit=1000"); json entry : history.at("entries")) {
       const std::string ref = entry["ref"].is_null() ? "" : entry["ref"];
       const bool has_id = pool::parse_place(ref) || ref.find(" P") != std::string::npos;
@@ -82,6 +94,22 @@ struct Line {
         "/v1/draw-and-pay",
         {{"ref", ref}, {"amount", "4"}, {"counterparty", "alder"}, {"try_again", try_again}});
   }
+  std::string in_days(uint64_t days) const {
+    return to_string(pool::date_at(loop.unix_time_ms() + days * 86'400'000, {}));
+  }
+  json borrow(const std::string& ref, const char* amount, uint64_t days) {
+    return mill.post("/v1/draw-and-pay", {{"ref", ref},
+                                          {"amount", amount},
+                                          {"counterparty", "alder"},
+                                          {"details", {{"due", in_days(days)}}}});
+  }
+  // Borrows all but so much of the line.
+  void leave_room(int64_t units) {
+    mill.wait_until_ready();
+    mill.enter("repay", "OPENING", {{"amount", to_string(mill.on_ledger().cash)}});
+    borrow("OLD", std::to_string(mill.on_ledger().room.cents / 100 - units).c_str(), 90);
+    ASSERT_EQ(bank.enter("accept", awaiting())["status"], "committed");
+  }
   json to_mill(const char* operation, const std::string& ref, const char* amount = nullptr,
                const char* clerk = "enterer") {
     json order{{"counterparty", "mill"}, {"try_again", true}};
@@ -93,6 +121,7 @@ struct Line {
   void expect_all_back(ledger::SealNumber kept, bool is_bank_first, Duration crash_after = {}) {
     loop.run_for(90s);
     const std::array before{bank.deeds(), mill.deeds()};
+    SCOPED_TRACE("Before: " + mill.story());
     recover(kept);
     for (Party* party : {is_bank_first ? &bank : &mill, is_bank_first ? &mill : &bank}) {
       party->confirm();
@@ -101,6 +130,7 @@ struct Line {
       loop.run_for(30s);
     }
     loop.run_for(150s);
+    SCOPED_TRACE("After: " + mill.story());
     expect_same(before[0], bank.deeds());
     expect_same(before[1], mill.deeds());
   }
@@ -225,6 +255,32 @@ TEST_P(Replayed, ALoanAndItsPaybacksKeepTheirDayThoughTheRecoveryTakesDays) {
   EXPECT_EQ(mill.get("/v1/loans")["loans"][0]["outstanding"], "2.00");
 }
 
+TEST_P(Replayed, ALaterInvoiceLeavesTheRoomOfOneThatWaitsForAPayback) {
+  leave_room(3);
+  const ledger::SealNumber kept = now();
+  for (const auto& [ref, amount] : {std::pair("X", "6"), {"Y", "2"}}) {
+    to_mill("pay", ref, "3");
+    mill.enter("repay", fmt::format("R{}", ref), {{"amount", "3"}});
+    borrow(ref, amount, 30);
+    ASSERT_EQ(bank.enter("accept", awaiting())["status"], "committed");
+  }
+  ASSERT_EQ(mill.enter("draw", "Z", {{"amount", "1"}})["status"], "committed");
+  expect_all_back(kept, GetParam());
+}
+
+TEST_P(Replayed, AnAcceptanceDoesNotPassAPaybackThatWaitsForCash) {
+  borrow("A", "10", 60);
+  bank.enter("accept", awaiting());
+  to_mill("pay", "WRONG", "9");
+  borrow("B", "20", 30);
+  const ledger::SealNumber kept = now();
+  bank.enter("reverse", "WRONG");
+  loop.run_for(60s);
+  ASSERT_EQ(to_mill("pay", "RIGHT", "10")["status"], "committed");
+  bank.enter("accept", awaiting());
+  expect_all_back(kept, GetParam());
+}
+
 class Replaying : public ::testing::Test, public Line {};
 
 TEST_F(Replaying, ARetryIsDroppedIfAnotherCopyHasMadeItsFirstTry) {
@@ -293,9 +349,6 @@ TEST_P(Replayed, ALoanKeepsItsTermsItsExtensionAndTheSplitOfItsWire) {
   const auto with = [](const json& details) {
     return json{{"counterparty", "mill"}, {"details", details}};
   };
-  const auto in_days = [this](uint64_t days) {
-    return to_string(pool::date_at(loop.unix_time_ms() + days * 86'400'000, {}));
-  };
   const pool::Details terms{.terms = pool::LineTerms{.fee = {10'000}}};
   ASSERT_TRUE(bank.context().wallet.enter(
       wallet::order_of(
@@ -360,6 +413,26 @@ TEST_F(Replaying, ADrawWaitsADayForItsGrantAndHoldsNothingUp) {
   loop.set_clock_error(24h);
   loop.run_for(20s);
   EXPECT_EQ(mill.get(big)["status"], "refused");
+}
+
+TEST_F(Replaying, NewDrawsLeaveTheRoomOfALostOneAndKeepTheirOwnOrder) {
+  leave_room(10);
+  const ledger::SealNumber kept = now();
+  to_mill("grant", "G", "10");
+  ASSERT_EQ(mill.enter("draw", "LOST", {{"amount", "15"}})["status"], "committed");
+  recover(kept);
+  mill.confirm();
+  for (const char* ref : {"FITS", "BEYOND"}) {
+    mill.call("enterer", "POST /v1/requests?wait=0",
+              {{"operation", "draw"}, {"ref", ref}, {"amount", "4"}});
+  }
+  EXPECT_EQ(mill.enter("repay", "R", {{"amount", "19"}})["status"], "pending");
+  EXPECT_EQ(mill.enter("draw", "FITS", {{"amount", "4"}})["status"], "committed");
+  mill.cut_power_and_restart();
+  bank.confirm();
+  EXPECT_EQ(mill.enter("draw", "LOST", {{"amount", "15"}})["status"], "committed");
+  EXPECT_EQ(mill.enter("draw", "BEYOND", {{"amount", "4"}})["status"], "refused");
+  EXPECT_EQ(mill.enter("repay", "R", {{"amount", "19"}})["status"], "committed");
 }
 
 TEST_F(Replaying, ALostResumptionThatHadToWaitDoesNotUndoANewStop) {
@@ -441,6 +514,7 @@ class RandomHistory : public Line {
   explicit RandomHistory(uint64_t seed) : dice_(seed) {}
 
   void play() {
+    if (below(2) == 0) leave_room(int64_t(below(8)));
     std::vector<ledger::SealNumber> seals{now()};
     for (int step = 0; step < 16; ++step) {
       act(std::to_string(step));
@@ -462,6 +536,11 @@ class RandomHistory : public Line {
     const std::vector<json> all = bank.payments(status);
     return all.empty() ? json() : all[below(all.size())];
   }
+  int64_t awaiting_units() {
+    int64_t sum = 0;
+    for (const json& one : bank.payments("awaiting")) sum += std::stoll(one.value("amount", ""));
+    return sum;
+  }
   void answer(const char* operation, const std::string& status) {
     if (const json one = any_payment(status); !one.is_null()) bank.enter(operation, one["id"]);
   }
@@ -474,6 +553,19 @@ class RandomHistory : public Line {
         [&] {
           draw_and_pay("I" + number);
           answer(below(3) == 0 ? "return" : "accept", "awaiting");
+        },
+        [&] { borrow("I" + number, few == "0" ? "2" : "6", 10 + below(50)); },
+        [&] {
+          to_mill("pay", "B" + number, "3");
+          mill.enter("repay", "R" + number, {{"amount", "3"}});
+        },
+        [&] {  // The second payback may need the cash of the first.
+          const int64_t kept = awaiting_units();
+          const std::string all = std::to_string(bank.on_ledger().cash.cents / 100 - kept);
+          to_mill("pay", "M" + number, all.c_str());
+          bank.enter("reverse", "M" + number);
+          loop.run_for(60s);
+          to_mill("pay", "B" + number, "2");
         },
         [&] { answer("accept", "awaiting"); },
         [&] { answer("return", "awaiting"); },

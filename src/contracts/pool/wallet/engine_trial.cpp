@@ -1,0 +1,123 @@
+// Which requests may go while others wait for what a recovery has lost.
+#include "contracts/pool/wallet/engine.h"
+
+namespace pledger::pool {
+
+using judging::Cents;
+using judging::Counter;
+using judging::Stake;
+
+class Engine::PoolTrial final : public wallet::Trial {
+ public:
+  PoolTrial(const Engine& engine, const wallet::Arrivals& arrivals)
+      : engine_(engine), arrivals_(arrivals) {}
+
+  bool commits(const wallet::RequestRecord& record, const wallet::Request& restated) override {
+    judging::Want want = engine_.open_->want_of(record, {}, {});
+    want.request.ref = restated.ref;
+    const judging::Verdict verdict =
+        verdict_on(want.request, want.kind, [this](Counter counter) { return value_of(counter); });
+    if (verdict.outcome != Outcome::committed || verdict.comes_back != judging::Share::none)
+      return false;
+    for (const Stake& stake : verdict.stakes) changes_[stake.counter] += stake.change();
+    return true;
+  }
+
+  void hold(const wallet::RequestRecord& record, ledger::Position was_at) override {
+    if (!std::exchange(holds_any_, true)) count_on_arrivals_before(was_at);
+    const Effect effect = effect_of(record);
+    for (const Stake& stake : effect.stakes) {
+      Held& held = held_[stake.counter];
+      const judging::Escrow& own = stake.escrow;
+      held.least = std::max(held.least, own.keep + own.takes + held.all.takes - held.all.gives);
+      held.all += own;
+    }
+    if (effect.loans_of)
+      only_opens_loans_.try_emplace(*effect.loans_of, true).first->second &=
+          effect.only_opens_a_loan;
+  }
+
+  bool may_pass(const wallet::RequestRecord& record) const override {
+    // A bank must be able to narrow a line at any time.
+    const Operation operation = from_wallet(record.request().operation);
+    if (!holds_any_ || operation == Operation::cut || engine_.setting_changed_by(record.request()))
+      return true;
+    const Effect effect = effect_of(record);
+    if (effect.loans_of && only_opens_loans_.contains(*effect.loans_of) &&
+        !(effect.only_opens_a_loan && only_opens_loans_.at(*effect.loans_of))) {
+      return false;
+    }
+    return std::ranges::all_of(effect.stakes, [this](const Stake& one) { return is_free(one); });
+  }
+
+ private:
+  struct Effect {
+    judging::Stakes stakes;
+    std::optional<MemberId> loans_of;
+    bool only_opens_a_loan = false;
+  };
+  // Of one counter, for the requests that wait.
+  struct Held {
+    judging::Escrow all;
+    Cents least = -judging::kFar;  // With this much, none of them lacks it in its turn.
+  };
+
+  Cents value_of(Counter counter) const {
+    const auto change = changes_.find(counter);
+    return engine_.sealed(counter) + (change != changes_.end() ? change->second : 0);
+  }
+
+  // An acceptance counts as if its payment were back.
+  Effect effect_of(const wallet::RequestRecord& record) const {
+    const judging::Want want = engine_.open_->want_of(record, {}, {});
+    const auto values = [&](Counter counter) {
+      return counter.kind == Counter::acceptable ? want.request.amount.cents : value_of(counter);
+    };
+    return {verdict_on(want.request, want.kind, values).stakes,
+            judging::books_loans(want.request, values) ? want.request.to : std::nullopt,
+            judging::only_opens_a_loan(want.request, values)};
+  }
+
+  // A grant from before all that wait will be there for each of them. What a cut, a reversal or a
+  // duty will take is not worked out, so nothing is spare while one is to come.
+  void count_on_arrivals_before(ledger::Position first) {
+    has_spare_ = !engine_.has_duties();
+    arrivals_.for_each_awaited([&](ledger::Position was_at, const wallet::Transfer& transfer) {
+      if (transfer.operation == to_wallet(Operation::grant) && was_at < first) {
+        to_come_[{Counter::room}] += transfer.amount.cents;
+        to_come_[{Counter::available, transfer.from}] += transfer.amount.cents;
+      }
+      has_spare_ &= transfer.operation != to_wallet(Operation::cut) &&
+                    transfer.operation != to_wallet(Operation::reverse);
+    });
+  }
+
+  bool is_free(const Stake& stake) const {
+    const auto found = held_.find(stake.counter);
+    if (found == held_.end()) return true;
+    const auto& [all, least] = found->second;
+    const judging::Bounds ahead = stake.ahead_of(all);
+    if (value_of(stake.counter) >= ahead.ceiling) return false;
+    if (stake.escrow.takes == 0 || least < -judging::kFar / 2) return true;
+    const auto to_come = to_come_.find(stake.counter);
+    const Cents left =
+        std::min(value_of(stake.counter), engine_.judge_.outlook(stake.counter).expected) +
+        (to_come != to_come_.end() ? to_come->second : 0) - stake.escrow.takes;
+    return has_spare_ && left >= least;
+  }
+
+  const Engine& engine_;
+  const wallet::Arrivals& arrivals_;
+  absl::flat_hash_map<Counter, Cents> changes_;  // By those that would commit.
+  absl::flat_hash_map<Counter, Cents> to_come_;
+  absl::flat_hash_map<Counter, Held> held_;
+  std::map<MemberId, bool> only_opens_loans_;  // For each line whose loans a held request books.
+  bool holds_any_ = false;
+  bool has_spare_ = true;
+};
+
+std::unique_ptr<wallet::Trial> Engine::begin_trial(const wallet::Arrivals& arrivals) const {
+  return std::make_unique<PoolTrial>(*this, arrivals);
+}
+
+}  // namespace pledger::pool
