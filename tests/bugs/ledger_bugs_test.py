@@ -27,8 +27,7 @@ class Bugs(unittest.TestCase):
         stage.recover(every, "--accept-loss")
         need(lambda: firm("showRecovery")["epoch"] == 1, "the wallet to learn of the act")
         has_erased = within(20, lambda: "reads the ledger again" in stage.log(FIRMS_WALLET))
-        with known_bug("EPOCH-5"):
-            self.assertFalse(has_erased, stage.log(FIRMS_WALLET))
+        self.assertFalse(has_erased, stage.log(FIRMS_WALLET))
 
     @staged(validators=5)
     def test_EPOCH_7_a_restarted_relay_learns_of_a_recovery(self, stage: Stage) -> None:

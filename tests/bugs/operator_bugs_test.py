@@ -45,8 +45,7 @@ class Bugs(unittest.TestCase):
             party.command("wallet", "confirm-recovery", "--yes")
         within(20, lambda: loans() == before)
         after = loans()
-        with known_bug("EPOCH-10"):
-            self.assertEqual(after, before)
+        self.assertEqual(after, before)
 
     @staged()
     def test_COPY_10_an_images_backup_by_hand_pushes_no_good_one_out(self, stage: Stage) -> None:

@@ -97,6 +97,7 @@ class PathKeeper final : public wallet::Follower {
   void catch_up(Task) override { unused(); }
   void stop() override { unused(); }
   void go_on() override { unused(); }
+  void when_all_is_readable(Task /*task*/) override { unused(); }
   Result<> forget_all() override { unused(); }
   wallet::Progress progress() const override { unused(); }
   const std::optional<Error>& failure() const override { unused(); }

@@ -3,7 +3,17 @@
 namespace pledger::wallet {
 namespace {
 
-constexpr std::string_view kArrivalsTable = "arrivals.1";  // By old spot and epoch.
+constexpr std::string_view kArrivalsTable = "arrivals.1";     // By old spot and epoch.
+constexpr std::string_view kMovesTable = "arrivals_moves.1";  // By old spot.
+
+struct Move {
+  ledger::Epoch epoch = 0;
+  TransferSpot to;
+};
+
+Request as_request(const Transfer& one) {
+  return {one.operation, one.ref, one.amount, one.from, 0, one.details};
+}
 
 }  // namespace
 
@@ -26,7 +36,9 @@ void Arrivals::on_arrived(ledger::Position position, const Transfer& transfer) {
   if (oldest == awaited_.end() || oldest->first != likeness) return;
   Lost& lost = lost_.at(oldest->second);
   lost.now = spot;
-  lost.has_changed = lost.transfer.details != transfer.details;
+  lost.has_changed = !catalogue_.same_content(as_request(lost.transfer), as_request(transfer));
+  if (!lost.has_changed && lost.was != spot)
+    store_.put(kMovesTable, encode(lost.was), encode(Move{lost.epoch, spot}));
   save(lost);
   awaited_in_order_.erase(oldest->second);
   awaited_.erase(oldest);
@@ -48,6 +60,17 @@ Result<Arrivals::Spot> Arrivals::find(Spot was) const {
     next = lost_.upper_bound({was, lost.epoch});
   }
   return was;
+}
+
+// The survivors may have swapped two transfers, so each recovery counts once.
+Result<Arrivals::Spot> Arrivals::last_known(const Store& store, Spot was) {
+  for (std::optional<ledger::Epoch> last;;) {
+    const auto move = store.get_as<Move>(kMovesTable, encode(was));
+    PLEDGER_TRY(move);
+    if (!*move || (*move)->epoch <= last) return was;
+    last = (*move)->epoch;
+    was = (*move)->to;
+  }
 }
 
 bool Arrivals::awaits_any_before(ledger::Position position) const {

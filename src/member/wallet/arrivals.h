@@ -6,6 +6,7 @@
 
 #include "ledger/recovery.h"
 #include "wallet/history/history.h"
+#include "wallet/requests/catalogue.h"
 #include "wallet/store/store.h"
 
 namespace pledger::wallet {
@@ -25,7 +26,7 @@ class Arrivals {
   // The code of an error that another member's wallet may yet mend.
   static constexpr const char* kAwaited = "awaited";
 
-  explicit Arrivals(Store& store) : store_(store) {}
+  Arrivals(Store& store, const Catalogue& catalogue) : store_(store), catalogue_(catalogue) {}
   Result<> load();
 
   void on_lost(ledger::Epoch epoch, ledger::Position position, Transfer transfer);
@@ -35,6 +36,8 @@ class Arrivals {
   // Where the transfer that was there is now. One that was never lost has not moved. Fails with
   // kAwaited, or with `conflict` if it has come back with other details.
   Result<Spot> find(Spot was) const;
+  // The same for good, as far as the transfer has come back unchanged.
+  static Result<Spot> last_known(const Store& store, Spot was);
   bool awaits_any_before(ledger::Position position) const;
   bool awaits(MemberId from, Operation operation, ledger::Position before) const;
   void for_each_awaited(const std::function<void(ledger::Position, const Transfer&)>& visit) const;
@@ -58,6 +61,7 @@ class Arrivals {
   void save(const Lost& lost);
 
   Store& store_;
+  const Catalogue& catalogue_;
   std::map<Name, Lost> lost_;
   std::set<std::pair<Likeness, Name>> awaited_;
   std::set<Name> awaited_in_order_;

@@ -151,7 +151,7 @@ class Contract {
   // In place of `read`, for a contract with no operations, while the ledger is read again.
   virtual void read_again(const Finding& /*finding*/) {}
 
-  // The next seven are for asking again after a recovery. See Replay.
+  // The next nine are for asking again after a recovery. See Replay.
   // Whether the wallet enters the request by itself, whenever the ledger calls for it.
   virtual bool is_duty(const RequestState& /*state*/) const { return false; }
   // What the transfer is known by when it comes again, at another position.
@@ -167,6 +167,8 @@ class Contract {
   }
   // Changes a request that had committed at that time, so that it means now what it meant then.
   virtual void backdate(Request& /*request*/, uint64_t /*unix_time_ms*/) const {}
+  // The same for one that only may have committed then, and that its receiver must know again.
+  virtual void mark_as_asked_again(Request& /*request*/, uint64_t /*unix_time_ms*/) const {}
   virtual std::unique_ptr<Trial> begin_trial(const Arrivals& /*arrivals*/) const {
     return std::make_unique<Trial>();
   }
@@ -174,10 +176,14 @@ class Contract {
   virtual std::optional<Operation> setting_changed_by(const Request& /*request*/) const {
     return std::nullopt;
   }
-  // That of the transfer which the request answers, if any.
-  virtual std::optional<ledger::Position> position_answered(const Request& /*request*/) const {
-    return std::nullopt;
+  // Whether the transfer that the request answers may have had an answer in lost seals, though this
+  // store lists none. It may not know of those to transfers from before `blind_end`.
+  virtual bool may_have_been_answered(const Request& /*request*/,
+                                      ledger::Position /*blind_end*/) const {
+    return false;
   }
+  // Whether the request, which this store entered, was half of a pair.
+  virtual bool was_paired(const Request& /*request*/) const { return true; }
 
   // Called for each seal, before its rows are read.
   virtual void on_seal(const SealView& /*seal*/) {}

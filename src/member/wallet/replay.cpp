@@ -160,7 +160,7 @@ bool Replay::take_turn(Step& step, const SharedRecord& record, Pass& pass) {
     return true;
   }
 
-  Request restated = request;
+  Request restated = last_half_of(*record);
   const Obstacle obstacle = obstacle_to(step, *record, restated, pass);
   if (obstacle == Obstacle::none) {
     pass.has_commits |= may_commit && step.was_sent();
@@ -197,16 +197,15 @@ Replay::Obstacle Replay::obstacle_to(const Step& step, const RequestRecord& reco
   const Follower& follower = parts_.host.follower();
   if (follower.self() == nullptr) return Obstacle::unprovable;
   const Contract& contract = contract_of(restated);
-  Request last = record.second ? record.second->request() : restated;
   if (!record.saved.ruling) {
     Result<Request> anew =
-        contract.restate(last, pass.is_patient ? step.past.position : 0, arrivals_);
+        contract.restate(restated, pass.is_patient ? step.past.position : 0, arrivals_);
     if (!anew) return anew.error().code == Arrivals::kAwaited ? Obstacle::awaited : Obstacle::unfit;
-    last = std::move(*anew);
-    if (step.past.outcome) contract.backdate(last, step.past.unix_time_ms);
-    if (!record.second) restated = last;
+    restated = std::move(*anew);
+    if (step.past.outcome) contract.backdate(restated, step.past.unix_time_ms);
+    if (step.past.unix_time_ms != 0) contract.mark_as_asked_again(restated, step.past.unix_time_ms);
   }
-  const Result<> fit = contract.check(*follower.head(), *follower.self(), last);
+  const Result<> fit = contract.check(*follower.head(), *follower.self(), restated);
   if (!fit && (fit.error().code == "not_deployed" || fit.error().code == "old_format"))
     return Obstacle::unprovable;
   if (!may_follow_its_earlier_try(record)) return Obstacle::earlier_try;
@@ -273,7 +272,7 @@ void Replay::give_up(Step& step, const SharedRecord& record, Obstacle obstacle) 
 // known to have committed is made anew.
 void Replay::release(Step& step, const SharedRecord& record, Request restated) {
   if (restated.ref == record->request().ref) {
-    record->saved.state.request = std::move(restated);
+    (record->second ? record->second : record)->saved.state.request = std::move(restated);
     return release(step, record);
   }
   Step anew = step;

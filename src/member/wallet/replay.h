@@ -39,10 +39,10 @@ class Replay {
     ledger::Position position = kUnsent;
     std::optional<Outcome> outcome{};
     bool followed_its_first = false;  // It was entered apart from the request that it follows.
-    uint64_t unix_time_ms = 0;        // Of the outcome.
+    uint64_t unix_time_ms = 0;        // Of the outcome, or of one that it may have had.
   };
 
-  explicit Replay(const Parts& parts) : parts_(parts), arrivals_(parts.store) {}
+  explicit Replay(const Parts& parts) : parts_(parts), arrivals_(parts.store, parts.catalogue) {}
   Result<> load();  // The book must be loaded.
 
   // After this the wallet must reopen, since contracts may know the request.

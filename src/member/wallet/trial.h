@@ -10,7 +10,8 @@ class Trial {
  public:
   virtual ~Trial() = default;
 
-  // Whether the request would commit, after those of which it has said so.
+  // Whether the request would commit, after those of which it has said so. Of a pair,
+  // `restated` is the second half.
   virtual bool commits(const RequestRecord& /*record*/, const Request& /*restated*/) {
     return true;
   }

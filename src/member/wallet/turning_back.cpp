@@ -75,7 +75,7 @@ bool TurningBack::heed(const ledger::ValidatorSet& validators) {
   }
 
   const bool has_claims = claim_open_requests();
-  if (!has_read_other_seals(recovery->kept)) return has_claims;
+  if (!must_read_again(validators)) return has_claims;
   insist(forget_feed());
   return true;
 }
@@ -91,23 +91,39 @@ bool TurningBack::claim_open_requests() {
                         contract_of(state.request).about(state.request)));
     has_claims = true;
   }
-  if (!has_claims) return false;
+  if (!has_claims && std::ranges::none_of(unsealed, [this](const SharedRecord& record) {
+        return needs_a_mark(*record);
+      })) {
+    return false;
+  }
   for (const SharedRecord& record : unsealed) {
     if (!record->first.expired()) continue;
     Replay::Past past;
     if (const RequestState& last = (record->second ? record->second : record)->state();
         last.outcome) {
-      const SharedSeal& head = parts_.host.follower().head();
-      past = {.position = last.position,
-              .outcome = last.outcome,
-              .unix_time_ms = std::max(last.entered_ms, head ? head->header.unix_time_ms : 0)};
+      past = {last.position, last.outcome};
     } else if (parts_.outage.is_in_doubt(*record) &&
                (record->saved.admission || record->drafted_refusal)) {
       past = {Replay::Past::kUnknown, record->drafted_refusal};
     }
+    if (past.outcome || record->saved.admission) past.unix_time_ms = time_of_sending(*record);
     parts_.replay.add(*record, epoch(), past);
   }
   return true;
+}
+
+// It may have committed in the lost seals, though no answer has come.
+bool TurningBack::needs_a_mark(const RequestRecord& record) const {
+  if (!record.saved.admission || parts_.host.follower().self() == nullptr) return false;
+  const Request& request = (record.second ? *record.second : record).request();
+  Request marked = request;
+  contract_of(request).mark_as_asked_again(marked, time_of_sending(record));
+  return marked != request;
+}
+
+uint64_t TurningBack::time_of_sending(const RequestRecord& record) const {
+  const SharedSeal& head = parts_.host.follower().head();
+  return std::max(record.state().entered_ms, head ? head->header.unix_time_ms : 0);
 }
 
 void TurningBack::on_caught_up(bool is_sole_witness) {
@@ -122,7 +138,13 @@ void TurningBack::save_blind_spot(ledger::Position end) {
 }
 
 // A wallet that is behind the kept seal finds out by reading on, and then heeds the recovery again.
-bool TurningBack::has_read_other_seals(const ledger::KeptSeal& kept) const {
+bool TurningBack::must_read_again(const ledger::ValidatorSet& validators) const {
+  const ledger::Epoch read = epoch_read();
+  const ledger::Recovery* recovery = validators.recovery_after(read);
+  if (recovery == nullptr) return false;
+  // A later act has passed over the whole epoch that it read.
+  if (read > 0 && validators.recovery_after(read - 1) == recovery) return true;
+  const ledger::KeptSeal& kept = recovery->kept;
   const Follower& follower = parts_.host.follower();
   const SharedSeal& head = follower.head();
   return (follower.failure() && is_contradiction(*follower.failure())) ||
@@ -185,7 +207,9 @@ Result<> TurningBack::drop_unchecked_history() {
 Result<> TurningBack::take_back(std::span<const RequestState> lost) {
   const auto kept = kept_rounds(lost);
   PLEDGER_TRY(kept);
-  PLEDGER_TRY(parts_.book.take_back(lost, *kept));
+  PLEDGER_TRY(parts_.book.take_back(lost, *kept, [this](const RequestState& second) {
+    return second.clerk.empty() || contract_of(second.request).was_paired(second.request);
+  }));
   std::set<std::tuple<std::optional<Operation>, std::string, Amount>> committed;
   for (const RequestState& answer : lost) {
     const auto& [operation, ref, amount, to, round, details] = answer.request;
@@ -251,7 +275,7 @@ void TurningBack::on_entry(const HistoryEntry& entry) {
 
 bool TurningBack::may_have_acted_on(const Request& request, const std::string& about) const {
   return parts_.losses.may_have_acted_on(request, about) || claims_.may_have_acted_on(request) ||
-         contract_of(request).position_answered(request).value_or(UINT64_MAX) < blind_spot_.end;
+         contract_of(request).may_have_been_answered(request, blind_spot_.end);
 }
 
 bool TurningBack::on_seal(const SealView& seal) {

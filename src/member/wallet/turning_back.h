@@ -42,6 +42,8 @@ class TurningBack {
 
   ledger::Epoch epoch() const { return saved_.epoch; }  // The newest that it has heeded.
   ledger::Epoch epoch_read() const;                     // That of the follower's head.
+  // Whether heeding would erase what it has read. The wallet first sees that it can be replaced.
+  bool must_read_again(const ledger::ValidatorSet& validators) const;
   // Heeds the recoveries since then. The follower must have stopped, and the store be durable.
   // Returns whether the wallet must reopen.
   bool heed(const ledger::ValidatorSet& validators);
@@ -77,8 +79,9 @@ class TurningBack {
   };
 
   bool claim_open_requests();
+  bool needs_a_mark(const RequestRecord& record) const;
+  uint64_t time_of_sending(const RequestRecord& record) const;
   void save_blind_spot(ledger::Position end);
-  bool has_read_other_seals(const ledger::KeptSeal& kept) const;
   Result<> forget_feed();
   Result<> drop_unchecked_history();
   Result<> take_back(std::span<const RequestState> lost);

@@ -1,5 +1,7 @@
 #include "wallet/wallet.h"
 
+#include <spdlog/spdlog.h>
+
 #include "notes/ref.h"
 #include "wallet/desk.h"
 #include "wallet/link/slots.h"
@@ -309,8 +311,21 @@ class RunningWallet final : public Wallet, Host {
   void on_recovery() {
     store_.when_durable([this] {
       if (is_closing_) return;
-      turning_back_.heed(*client_.validators().set()) ? reopen() : follower_->go_on();
+      if (!turning_back_.must_read_again(*client_.validators().set())) return heed_recovery();
+      spdlog::warn(
+          "a recovery has left out seals that the wallet read. It erases nothing until it has seen "
+          "that the validators serve the ledger's history");
+      awaits_history_ = true;
+      is_ready_ = false;
+      outbox_->stop();
+      follower_->when_all_is_readable([this] { store_.when_durable([this] { heed_recovery(); }); });
     });
+  }
+
+  void heed_recovery() {
+    if (is_closing_) return;
+    turning_back_.heed(*client_.validators().set()) || awaits_history_ ? reopen()
+                                                                       : follower_->go_on();
   }
 
   void reopen() {
@@ -411,6 +426,7 @@ class RunningWallet final : public Wallet, Host {
   std::optional<Outbox> outbox_;
   bool is_ready_ = false;
   bool is_closing_ = false;
+  bool awaits_history_ = false;
   bool is_withheld_ = false;  // Only `may_send_` keeps it from sending.
   ledger::SealVote saved_certificate_;
   std::vector<Task> awaiting_ready_;

@@ -129,6 +129,15 @@ Result<> check_for_slips(const pool::Engine& engine, const wallet::Request& requ
   });
 }
 
+// A payment that a recovery lost came back under a new id, and its old one goes on naming it.
+Result<pool::Place> present_id_of(const Context& context, const pool::Place& id) {
+  const auto payment = engine_of(context).book().payments().find(id);
+  PLEDGER_TRY(payment);
+  if (*payment) return id;
+  return wallet::Arrivals::last_known(context.wallet.store(), {id.position, id.index})
+      .map([](wallet::TransferSpot spot) { return pool::Place{spot.position, spot.index}; });
+}
+
 }  // namespace
 
 Result<> complete_about_loans(const Context& context, Input& stated, const Retry& retry,
@@ -137,6 +146,8 @@ Result<> complete_about_loans(const Context& context, Input& stated, const Retry
   const std::optional<std::string> invoice = stated.optional_text("invoice");
   const std::optional<Amount> wired = pool::amount_in(stated, "wired");
   PLEDGER_TRY(stated.check());
+  if (details.loan)
+    PLEDGER_TRY(present_id_of(context, *details.loan).map([&](auto id) { details.loan = id; }));
   if (invoice || wired || is_correction(pool::from_wallet(request.operation))) {
     PLEDGER_TRY(pool::check_has_loans(pool::state_of(*context.wallet.follower().head())->format()));
   }

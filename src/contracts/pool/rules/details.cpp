@@ -30,21 +30,24 @@ void pack_place(notes::Packer& out, const Place& place) {
 Place unpack_place(notes::Unpacker& in) { return {in.number(kLastPackedPosition), in.byte()}; }
 
 constexpr uint8_t kPassingShift = 6;
+constexpr uint8_t kAskedAgain = 3;
 constexpr uint8_t kLastIndex = (1U << kPassingShift) - 1;
 static_assert(ledger::kRequestKeysPerTx <= kLastIndex + 1);
 constexpr Place kNoLoan{0, kLastIndex};  // A ledger's first record has no notes to pay with.
 
 void pack_loan(notes::Packer& out, const Details& details) {
   const auto [position, index] = details.loan.value_or(kNoLoan);
-  pack_place(out, {position, uint8_t(index | uint8_t(details.passing) << kPassingShift)});
+  const uint8_t mark = details.is_asked_again ? kAskedAgain : uint8_t(details.passing);
+  pack_place(out, {position, uint8_t(index | mark << kPassingShift)});
 }
 
 // Any bytes that release 0.5 could read must still unpack, and pack to the same bytes.
 void unpack_loan(notes::Unpacker& in, Details& details) {
   details.loan = unpack_place(in);
-  const auto passing = Passing(details.loan->index >> kPassingShift);
-  if (passing == Passing::nothing || passing > Passing::credits_too) return;
-  details.passing = passing;
+  const uint8_t mark = details.loan->index >> kPassingShift;
+  if (mark == 0) return;
+  details.is_asked_again = mark == kAskedAgain;
+  if (!details.is_asked_again) details.passing = Passing(mark);
   details.loan->index &= kLastIndex;
   if (details.loan == kNoLoan) details.loan.reset();
 }

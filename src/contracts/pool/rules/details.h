@@ -34,6 +34,9 @@ struct Details {
   // The bank's wallet sets it. It is packed in the two top bits of the loan's index, which no id
   // uses. So the ledger needs no new format, and to release 0.5 the payback names no known loan.
   Passing passing{};
+  // Of a payment that its line had taken, or may have, in seals that a recovery lost. The payer's
+  // wallet sets it. It is packed as the fourth value of those two bits.
+  bool is_asked_again = false;
   bool operator==(const Details&) const = default;
 
   enum Field : uint8_t {

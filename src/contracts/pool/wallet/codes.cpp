@@ -10,8 +10,17 @@ static_assert(to_wallet(Outcome::committed) == wallet::Outcome::committed);
 static_assert(to_wallet(Outcome::rejected) == wallet::Outcome::rejected);
 static_assert(to_wallet(Outcome::withdrawn) == wallet::Outcome::withdrawn);
 
+bool is_asked_again_as(const wallet::Request& asked, wallet::Request held) {
+  std::optional<Details> details = unpack_details(held.details);
+  if (!details || !std::exchange(details->is_asked_again, false)) return false;
+  if (!unpack_details(asked.details).value_or(Details()).due) details->due.reset();
+  held.details = pack(*details);
+  return same_content(asked, held);
+}
+
 bool repeats(const wallet::Request& asked, const wallet::Request& held) {
-  return same_content(asked, held) || may_be_completed_as(from_wallet(asked), from_wallet(held));
+  return same_content(asked, held) || is_asked_again_as(asked, held) ||
+         may_be_completed_as(from_wallet(asked), from_wallet(held));
 }
 
 bool are_one_wire(const wallet::Request& one, const wallet::Request& other) {

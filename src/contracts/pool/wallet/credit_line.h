@@ -54,6 +54,12 @@ struct CreditLine {
     if (is_stopped || (terms && terms->has_expired(unix_time_ms))) return std::nullopt;
     return terms ? terms->latest_due(unix_time_ms).value_or(kLastDate) : kLastDate;
   }
+  // As a payment that is asked again finds it.
+  CreditLine without_expiry() const {
+    CreditLine line = *this;
+    if (line.terms) line.terms->expiry.reset();
+    return line;
+  }
   // The largest release that the bank would keep.
   Amount releasable() const {
     return std::max(Amount{}, limit - std::max(Amount{}, paid_out + awaiting));

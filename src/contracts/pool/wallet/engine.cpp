@@ -69,8 +69,11 @@ judging::Cents Engine::sealed(judging::Counter counter) const {
       const notes::Member* member = follower.head()->registry().find(MemberId(counter.of));
       return member != nullptr && member->role == notes::Role::bank ? 1 : 0;
     }
-    case Counter::is_open: {
-      const auto due = book().borrowed_from(MemberId(counter.of)).latest_due(lending_->now_ms());
+    case Counter::is_open:
+    case Counter::was_open: {
+      CreditLine line = book().borrowed_from(MemberId(counter.of));
+      if (counter.kind == Counter::was_open) line = line.without_expiry();
+      const auto due = line.latest_due(lending_->now_ms());
       return due ? judging::open_through(*due) : 0;
     }
     case Counter::steady:

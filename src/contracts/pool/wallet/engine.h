@@ -99,10 +99,13 @@ class Engine final : public wallet::Contract {
   Result<wallet::Request> restate(const wallet::Request& request, ledger::Position was_at,
                                   const wallet::Arrivals& arrivals) const override;
   void backdate(wallet::Request& request, uint64_t unix_time_ms) const override;
+  void mark_as_asked_again(wallet::Request& request, uint64_t unix_time_ms) const override;
   std::unique_ptr<wallet::Trial> begin_trial(const wallet::Arrivals& arrivals) const override;
   std::optional<wallet::Operation> setting_changed_by(
       const wallet::Request& request) const override;
-  std::optional<ledger::Position> position_answered(const wallet::Request& request) const override;
+  bool may_have_been_answered(const wallet::Request& request,
+                              ledger::Position blind_end) const override;
+  bool was_paired(const wallet::Request& request) const override;
   bool has_duties() const override;
   std::optional<wallet::Draft> next(const wallet::SealView& head) override {
     return next_or_replace(head, {});

@@ -114,15 +114,43 @@ void Engine::backdate(wallet::Request& request, uint64_t unix_time_ms) const {
   if (details.value_date < date_at(lending_->now_ms(), offset)) request.details = pack(details);
 }
 
+// The mark takes a payment past its line's expiry. It states the due date that the tenor gave it.
+void Engine::mark_as_asked_again(wallet::Request& request, uint64_t unix_time_ms) const {
+  if (request.operation != to_wallet(Operation::pay) ||
+      sealed({judging::Counter::is_bank, *request.to}) == 0 ||
+      !check_has_loans(state_of(*host_->follower().head())->format())) {
+    return;
+  }
+  Details details = unpack_details(request.details).value();
+  const LineTerms terms = book().borrowed_from(*request.to).terms.value_or(LineTerms());
+  if (details.is_asked_again || terms.has_expired(unix_time_ms)) return;
+  details.is_asked_again = true;
+  if (!details.due && terms.latest_due(unix_time_ms) != terms.latest_due(lending_->now_ms()))
+    details.due = terms.latest_due(unix_time_ms);
+  request.details = pack(details);
+}
+
 std::optional<wallet::Operation> Engine::setting_changed_by(const wallet::Request& request) const {
   const Operation operation = from_wallet(request.operation);
   if (is_switch(operation)) return to_wallet(Operation::stop);
   return operation == Operation::terms ? std::optional(request.operation) : std::nullopt;
 }
 
-std::optional<ledger::Position> Engine::position_answered(const wallet::Request& request) const {
-  if (!answers_a_payment(from_wallet(request.operation))) return std::nullopt;
-  return parse_place(request.ref).value().position;
+// Only its payer's word says that a payment had come before its line expired.
+bool Engine::may_have_been_answered(const wallet::Request& request,
+                                    ledger::Position blind_end) const {
+  if (!answers_a_payment(from_wallet(request.operation))) return false;
+  const Place place = parse_place(request.ref).value();
+  if (place.position < blind_end) return true;
+  if (ledger::epoch_start_of(host_->follower().head()->fields).epoch == 0) return false;
+  const Payment payment = book().payments().find(place).value_or(std::nullopt).value_or(Payment());
+  const Details details = unpack_details(payment.details).value();
+  return details.is_asked_again &&
+         (blind_end > 0 || (details.terms && details.terms->has_expired(payment.unix_time_ms)));
+}
+
+bool Engine::was_paired(const wallet::Request& request) const {
+  return saved_pair_of(host_->store(), request).value_or(std::nullopt).has_value();
 }
 
 }  // namespace pledger::pool

@@ -15,6 +15,8 @@ class Engine::PoolTrial final : public wallet::Trial {
   bool commits(const wallet::RequestRecord& record, const wallet::Request& restated) override {
     judging::Want want = engine_.open_->want_of(record, {}, {});
     want.request.ref = restated.ref;
+    if (unpack_details(restated.details).value().is_asked_again)
+      want.request.details = restated.details;
     const judging::Verdict verdict =
         verdict_on(want.request, want.kind, [this](Counter counter) { return value_of(counter); });
     if (verdict.outcome != Outcome::committed || verdict.comes_back != judging::Share::none)
@@ -71,7 +73,8 @@ class Engine::PoolTrial final : public wallet::Trial {
   Effect effect_of(const wallet::RequestRecord& record) const {
     const judging::Want want = engine_.open_->want_of(record, {}, {});
     const auto values = [&](Counter counter) {
-      return counter.kind == Counter::acceptable ? want.request.amount.cents : value_of(counter);
+      return counter.kind == Counter::acceptable ? record.request().amount.cents
+                                                 : value_of(counter);
     };
     return {verdict_on(want.request, want.kind, values).stakes,
             judging::books_loans(want.request, values) ? want.request.to : std::nullopt,
@@ -100,9 +103,8 @@ class Engine::PoolTrial final : public wallet::Trial {
     if (value_of(stake.counter) >= ahead.ceiling) return false;
     if (stake.escrow.takes == 0 || least < -judging::kFar / 2) return true;
     const auto to_come = to_come_.find(stake.counter);
-    const Cents left =
-        std::min(value_of(stake.counter), engine_.judge_.outlook(stake.counter).expected) +
-        (to_come != to_come_.end() ? to_come->second : 0) - stake.escrow.takes;
+    const Cents left = value_of(stake.counter) + (to_come != to_come_.end() ? to_come->second : 0) -
+                       stake.escrow.takes;
     return has_spare_ && left >= least;
   }
 

@@ -1,6 +1,7 @@
 #include "contracts/pool/wallet/line_book.h"
 
 #include "base/check.h"
+#include "ledger/recovery.h"
 
 namespace pledger::pool {
 namespace {
@@ -264,7 +265,10 @@ void LineBook::pay(const Dealing& dealing) {
   details.terms = before.terms;
   if (!details.due && before.terms) details.due = before.terms->latest_due(occasion.unix_time_ms);
   payment.details = pack(details);
-  payment.objection = objection_of_terms(before, details.due, occasion.unix_time_ms);
+  const bool was_in_time =
+      details.is_asked_again && occasion.position >= ledger::first_position_after(0, 0, 1);
+  payment.objection = objection_of_terms(was_in_time ? before.without_expiry() : before,
+                                         details.due, occasion.unix_time_ms);
   if (payment.amount > before.available()) {
     payment.objection = before.is_stopped ? Objection::stopped : Objection::over_line;
   }

@@ -112,6 +112,17 @@ class HostedFollower final : public wallet::Follower, Window::Addressee {
     collect();
   }
 
+  // The host has read the lost seals too, so it reads the ledger again before it has a head.
+  void when_all_is_readable(Task task) override {
+    constexpr Duration kPause = std::chrono::milliseconds(500);
+    ports_.loop.after(kPause, lifetime_.guard([this, task = std::move(task)]() mutable {
+      const SharedSeal& head = window_.head();
+      head&& ledger::epoch_start_of(head->fields).epoch >= epoch_
+          ? task()
+          : when_all_is_readable(std::move(task));
+    }));
+  }
+
   Result<> forget_all() override {
     PLEDGER_CHECK(is_stopped_);
     wallet::Bookmark bookmark(ports_.store);

@@ -5,7 +5,6 @@
 
 #include "contracts/pool/wallet/codes.h"
 #include "service/testing/story.h"
-#include "testing/known_bug.h"
 
 namespace pledger::service::recovery_replay_test {
 namespace {
@@ -102,6 +101,13 @@ struct Line {
                                           {"amount", amount},
                                           {"counterparty", "alder"},
                                           {"details", {{"due", in_days(days)}}}});
+  }
+  void set_terms(const pool::LineTerms& terms) {
+    bank.wait_until_ready();
+    const wallet::Request request{to_wallet(pool::Operation::terms), "T", {}, consortium::kMill, 0,
+                                  pool::pack({.terms = terms})};
+    ASSERT_TRUE(bank.context().wallet.enter(wallet::order_of(request, "enterer"), {}));
+    loop.run_for(5s);
   }
   // Borrows all but so much of the line.
   void leave_room(int64_t units) {
@@ -281,6 +287,39 @@ TEST_P(Replayed, AnAcceptanceDoesNotPassAPaybackThatWaitsForCash) {
   expect_all_back(kept, GetParam());
 }
 
+TEST_P(Replayed, ALoanFromALinesLastDayComesBackWithItsDueDateDaysLater) {
+  set_terms({.tenor_days = 30, .expiry = pool::date_at(loop.unix_time_ms(), {})});
+  const ledger::SealNumber kept = now();
+  draw_and_pay("INV-1");
+  bank.enter("accept", awaiting());
+  to_mill("pay", "W", "1");
+  draw_and_pay("UNANSWERED");
+  const std::array before{bank.deeds(), mill.deeds()};
+  recover(kept);
+  loop.set_clock_error(48h);
+  for (Party* party : {GetParam() ? &bank : &mill, GetParam() ? &mill : &bank}) party->confirm();
+  loop.run_for(60s);
+  expect_same(before[0], bank.deeds());
+  expect_same(before[1], mill.deeds());
+  EXPECT_EQ(draw_and_pay("INV-1")["pay"]["status"], "committed");
+  EXPECT_EQ(draw_and_pay("NEW")["pay"]["status"], "refused");
+  EXPECT_EQ(bank.enter("accept", awaiting())["wire"]["by"], "unknown");
+}
+
+TEST_P(Replayed, APlainDrawAndItsReturnedPaymentDoNotComeBackAsAPair) {
+  to_mill("stop", "S");
+  const ledger::SealNumber kept = now();
+  json all;
+  for (int number = 0; number < 40; ++number)
+    all.push_back({{"operation", "draw"}, {"ref", fmt::format("F{}", number)}, {"amount", "1"}});
+  all.push_back({{"operation", "draw"}, {"ref", "I"}, {"amount", "5"}});
+  all.push_back({{"operation", "pay"}, {"ref", "I"}, {"amount", "5"}, {"counterparty", "alder"}});
+  mill.call("enterer", "POST /v1/requests/many?wait=30", {{"requests", all}});
+  ASSERT_EQ(mill.get("/v1/requests?operation=draw&ref=I").at("receipt").at("position"),
+            mill.get("/v1/requests?operation=pay&ref=I").at("receipt").at("position"));
+  expect_all_back(kept, GetParam());
+}
+
 class Replaying : public ::testing::Test, public Line {};
 
 TEST_F(Replaying, ARetryIsDroppedIfAnotherCopyHasMadeItsFirstTry) {
@@ -322,8 +361,26 @@ TEST_F(Replaying, NorToWireALostPaymentThatComesAgain) {
   loop.run_for(20s);
   json answer = from_seed.enter("accept", awaiting());
   ASSERT_EQ(answer["status"], "committed");
-  const testing::KnownBug bug("EPOCH-3");
   EXPECT_EQ(answer["wire"]["by"], "unknown");
+}
+
+TEST_F(Replaying, NorOneWhosePayerHadNoAnswerYet) {
+  mill.wait_until_ready();
+  const ledger::SealNumber kept = now();
+  mill.call("enterer", "POST /v1/draw-and-pay?wait=0",
+            {{"ref", "INV-1"}, {"amount", "4"}, {"counterparty", "alder"}});
+  recover(kept);
+  Party from_seed(consortium::kAlder, bank);
+  EXPECT_EQ(mill.get("/v1/recovery")["lost"].size(), 0U);
+  EXPECT_EQ(from_seed.enter("accept", awaiting())["wire"]["by"], "unknown");
+}
+
+TEST_F(Replaying, TheOnlyStoreSaysToWireALostPaymentThatItHadNotAccepted) {
+  bank.wait_until_ready();
+  const ledger::SealNumber kept = now();
+  draw_and_pay("INV-1");
+  expect_all_back(kept, /*is_bank_first=*/true);
+  EXPECT_EQ(bank.enter("accept", awaiting())["wire"]["by"], "you");
 }
 
 TEST_F(Replaying, ASecondRecoveryLosesNothingThatStillWaited) {
@@ -349,13 +406,7 @@ TEST_P(Replayed, ALoanKeepsItsTermsItsExtensionAndTheSplitOfItsWire) {
   const auto with = [](const json& details) {
     return json{{"counterparty", "mill"}, {"details", details}};
   };
-  const pool::Details terms{.terms = pool::LineTerms{.fee = {10'000}}};
-  ASSERT_TRUE(bank.context().wallet.enter(
-      wallet::order_of(
-          {to_wallet(pool::Operation::terms), "T", {}, consortium::kMill, 0, pack(terms)},
-          "enterer"),
-      {}));
-  loop.run_for(5s);
+  set_terms({.fee = {10'000}});
   mill.post("/v1/draw-and-pay", {{"ref", "INV-1"},
                                  {"amount", "100"},
                                  {"counterparty", "alder"},
@@ -397,7 +448,6 @@ TEST_F(Replaying, ARepeatThatNamesItsLoanByTheOldIdGetsItsAnswer) {
   const json payback{{"counterparty", "mill"}, {"amount", "1"}, {"details", {{"loan", id}}}};
   ASSERT_EQ(bank.enter("pay", "W", payback)["status"], "committed");
   expect_all_back(kept, /*is_bank_first=*/true);
-  const testing::KnownBug bug("EPOCH-9");
   EXPECT_EQ(bank.enter("pay", "W", payback)["status"], "committed");
 }
 

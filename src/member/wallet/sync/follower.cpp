@@ -2,6 +2,7 @@
 
 #include "ledger/system_fields.h"
 #include "wallet/sync/chain.h"
+#include "wallet/sync/dry_run.h"
 #include "wallet/sync/saved_updates.h"
 #include "wallet/sync/scan_source.h"
 
@@ -88,6 +89,9 @@ class FeedFollower final : public Follower {
     applier_.set_stopped(false);
     source_->start();
   }
+  void when_all_is_readable(Task task) override {
+    dry_run_.emplace(ports_, keyring_.first_address(), epoch_, std::move(task));
+  }
   Result<> forget_all() override { return applier_.forget_all(); }
 
   Progress progress() const override {
@@ -127,6 +131,7 @@ class FeedFollower final : public Follower {
   ledger::Position confirmed_ = 0;
   std::optional<Error> failure_;
   std::unique_ptr<SealSource> source_;
+  std::optional<DryRun> dry_run_;
   Lifetime lifetime_;
 };
 

@@ -138,6 +138,9 @@ class Follower {
   // While it is stopped, listeners see nothing and no waiter runs.
   virtual void stop() = 0;
   virtual void go_on() = 0;
+  // Runs `task` once the recovered ledger has proved to be readable from the start, which may be
+  // never. This one must stay stopped.
+  virtual void when_all_is_readable(Task task) = 0;
   // Has the next follower on this store read from the start. This one must stay stopped.
   virtual Result<> forget_all() = 0;
 

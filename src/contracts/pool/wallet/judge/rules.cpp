@@ -132,20 +132,25 @@ void yield_cash(Transcript& books, Cents amount) {
   if (books.glance({all_returned}) > 0) books.move({other_cash}, amount);
 }
 
-void take_line(Transcript& books, Cents amount, MemberId bank, Date due) {
+struct Due {
+  Date date;
+  Counter::Kind held_against = is_open;
+};
+
+void take_line(Transcript& books, Cents amount, MemberId bank, Due due) {
   books.confirm();
-  books.need({is_open, bank}, open_through(due), Outcome::no_room);
+  books.need({due.held_against, bank}, open_through(due.date), Outcome::no_room);
   books.take({available, bank}, amount, Outcome::no_room);
 }
 
-void draw_and_pay(Transcript& books, Cents amount, MemberId bank, Date due) {
+void draw_and_pay(Transcript& books, Cents amount, MemberId bank, Due due) {
   start_business(books, amount);
   take_line(books, amount, bank, due);
   books.move({debt}, amount);
 }
 
 // One for more than its standing draw is refused while all of that cash is there.
-void try_pair_again(Transcript& books, const LedgerRequest& request, Date due) {
+void try_pair_again(Transcript& books, const LedgerRequest& request, Due due) {
   const Cents amount = request.amount.cents;
   const auto pay_with = [&](Transcript& either, bool draws) {
     if (draws) return draw_and_pay(either, amount, *request.to, due);
@@ -167,8 +172,8 @@ void try_pair_again(Transcript& books, const LedgerRequest& request, Date due) {
 }
 
 // One that is beyond the line commits, takes none of the line, and is returned.
-void pay_bank(Transcript& books, Cents amount, MemberId bank, Date due) {
-  const bool is_taken = books.has({is_open, bank}, open_through(due));
+void pay_bank(Transcript& books, Cents amount, MemberId bank, Due due) {
+  const bool is_taken = books.has({due.held_against, bank}, open_through(due.date));
   const bool fits = books.has({available, bank}, amount);
   const Cents kept = is_taken && fits ? amount : 0;
   books.move({available, bank}, -kept, -amount);
@@ -285,7 +290,8 @@ void cancel_acceptance(Transcript& books, Cents amount, MemberId borrower) {
 void pay(Transcript& books, const LedgerRequest& request, PayKind kind) {
   const Cents amount = request.amount.cents;
   const MemberId to = request.to.value();
-  const Date due = unpack_details(request.details).value().due.value_or(Date{});
+  const Details details = unpack_details(request.details).value();
+  const Due due{details.due.value_or(Date{}), details.is_asked_again ? was_open : is_open};
   if (kind == PayKind::with_draw) return draw_and_pay(books, amount, to, due);
   if (kind == PayKind::again) return try_pair_again(books, request, due);
   if (books.glance({is_bank, to}) == 0) return pay_back(books, amount, to, kind);

@@ -22,7 +22,8 @@ struct Counter {
     is_bank,    // 1 or 0, for the member `of`.
 
     // Of the line on which the member borrows from the bank `of`.
-    is_open,  // 0, or else as `open_through` gives it.
+    is_open,   // 0, or else as `open_through` gives it.
+    was_open,  // The same without its expiry, for a payment that is asked again.
     limit,
     called_back,
     available,
