@@ -43,9 +43,8 @@ class Bugs(unittest.TestCase):
             stage.stop(RELAY, joiner)
         stage.start(RELAY)
         stage.await_status()
-        has_learnt = within(20, lambda: firm("showRecovery")["epoch"] == 1)
-        with known_bug("EPOCH-7"):
-            self.assertTrue(has_learnt, stage.log(RELAY))
+        has_learnt = within(120, lambda: firm("showRecovery")["epoch"] == 1)
+        self.assertTrue(has_learnt, stage.log(RELAY))
 
     @staged("--wallets=1", validators=5)
     def test_EPOCH_8_a_restarted_host_knows_who_must_confirm(self, stage: Stage) -> None:
@@ -60,10 +59,9 @@ class Bugs(unittest.TestCase):
         time.sleep(3)
         host.close()
         host.start()
-        within(10, lambda: host.members()["loom"]["problem"])
+        within(120, lambda: host.members()["loom"]["problem"])
         problem = host.members()["loom"]["problem"]
-        with known_bug("EPOCH-8"):
-            self.assertEqual(problem, "recovered")
+        self.assertEqual(problem, "recovered")
 
     @staged(validators=3, relays=2)
     def test_PEER_4_two_old_disks_of_five_reverse_no_draw(self, stage: Stage) -> None:

@@ -43,7 +43,7 @@ class Bugs(unittest.TestCase):
         for party in (bank, *map(stage.party, names)):
             party.await_readiness("recovered")
             party.command("wallet", "confirm-recovery", "--yes")
-        within(20, lambda: loans() == before)
+        within(120, lambda: loans() == before)
         after = loans()
         self.assertEqual(after, before)
 

@@ -12,7 +12,7 @@ from threading import Event
 from deployment import Deployment, names_of
 from gate import Gate
 from local_cluster import eventually
-from machine import Machine
+from machine import CommandFailed, Machine
 
 CLERKS = 8
 FIRST_NEW_POSITION = 10_000_000_000
@@ -257,8 +257,8 @@ class DisastersTest(unittest.TestCase):
                 ref = f"INV-{next(self.refs)}"
                 try:
                     self.draw(ref)
-                except AssertionError as refusal:
-                    if "confirm-recovery" not in str(refusal):
+                except CommandFailed as refusal:
+                    if "confirm-recovery" not in refusal.output:
                         raise
                     self.turned_away.add(ref)
                     return

@@ -23,6 +23,12 @@ def read_blocks() -> dict[tuple[str, int], str]:
     return blocks
 
 
+class CommandFailed(AssertionError):
+    def __init__(self, commands: str, output: str, logs: str) -> None:
+        super().__init__(f"{commands}\n{output}{logs}")
+        self.output = output
+
+
 class Machine:
     blocks = read_blocks()
     followed: set[tuple[str, int]] = set()
@@ -53,7 +59,7 @@ class Machine:
                 "UNITS": f"{SOURCE}/packaging"})
         if done.returncode != 0:
             logs = "".join(log.read_text()[-2000:] for log in self.root.glob("*.log"))
-            raise AssertionError(f"{commands}\n{done.stdout}{done.stderr}{logs}")
+            raise CommandFailed(commands, done.stdout + done.stderr, logs)
         return done.stdout
 
     def switch_off(self) -> None:

@@ -12,6 +12,12 @@ void note_problem(Account& account, const std::optional<Error>& problem, bool is
     spdlog::error("member {}: {}", account.label, problem->message);
 }
 
+// Only its wallet knows that, so the host's next start must wake it.
+bool awaits_confirmation(Account& account) {
+  const std::scoped_lock lock(account.mutex);
+  return account.problem && account.problem->code == "recovered";
+}
+
 }  // namespace
 
 Member Tenant::member_for(Premises& premises, const Account::Ptr& account,
@@ -26,7 +32,9 @@ Member Tenant::member_for(Premises& premises, const Account::Ptr& account,
             PLEDGER_TRY(tenant->open(make_plugins(account), std::move(ports)).map_error(hide));
             return tenant;
           },
-          [account] { account->folder.clear(MemberFolder::Flag::awake); },
+          [account] {
+            if (!awaits_confirmation(*account)) account->folder.clear(MemberFolder::Flag::awake);
+          },
           [account] {
             note_problem(*account, Error{"internal", "its wallet made a mistake, and starts again"},
                          true);

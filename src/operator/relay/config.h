@@ -26,7 +26,8 @@ struct Config {
 
 config::Settings settings_of(Config& config);
 
-inline constexpr const char* kSetFile = "validator-set";  // In the scratch folder.
+inline constexpr const char* kSetFile = "validator-set";    // In the scratch folder.
+inline constexpr const char* kGovernorsFile = "governors";  // Likewise.
 
 // The validators as this relay last knew them.
 Result<ledger::SharedSet> load_validators(const Config& config);

@@ -33,8 +33,11 @@ bool has_later_format(const net::HttpResponse& reply) {
 
 }  // namespace
 
-Mirror::Mirror(const FeedPorts& ports, fanout::RecentSeals& recent)
-    : ports_(ports), recent_(recent), publishing_(ports.loop, [this] { publish(); }) {
+Mirror::Mirror(const FeedPorts& ports, fanout::RecentSeals& recent, Governors governors)
+    : ports_(ports),
+      recent_(recent),
+      governors_(std::move(governors)),
+      publishing_(ports.loop, [this] { publish(); }) {
   ports_.loop.post(lifetime_.guard([this] { keep_watch(); }));
 }
 
@@ -108,7 +111,8 @@ void Mirror::on_header(Incoming& seal, ValidatorId from, const net::HttpResponse
   if (!given) return;
   Offer offer{given->last, given->signer, std::move(given->signature)};
   if (given->is_certified) {
-    governors_ = given->certificate->seal.governors;
+    const ledger::GovernorsHash& banks = given->certificate->seal.governors;
+    if (std::exchange(governors_.hash, banks) != banks && governors_.save) governors_.save(banks);
     offer.certificate = to_bytes(given->encoded_certificate);
     take(seal, std::move(offer));
   } else {

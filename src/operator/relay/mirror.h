@@ -15,12 +15,19 @@ namespace pledger::relay {
 // headers.
 class Mirror {
  public:
-  Mirror(const FeedPorts& ports, fanout::RecentSeals& recent);
+  // The banks of the newest certificate. They outlast a restart, since nothing else may vouch for a
+  // recovery that leaves out a change of the validators.
+  struct Governors {
+    std::optional<ledger::GovernorsHash> hash;
+    std::function<void(const ledger::GovernorsHash&)> save;
+  };
+
+  Mirror(const FeedPorts& ports, fanout::RecentSeals& recent, Governors governors);
 
   // Drops every seal that is held. Call it when the validators have changed.
   void start_again();
   // The banks, as of the newest certificate that it has checked.
-  const std::optional<ledger::GovernorsHash>& governors() const { return governors_; }
+  const std::optional<ledger::GovernorsHash>& governors() const { return governors_.hash; }
 
   bool has_started() const { return has_started_; }  // For any thread.
 
@@ -65,7 +72,7 @@ class Mirror {
   std::list<Incoming> incoming_;         // The seals after the last that was published.
   std::list<Incoming> lacking_details_;  // Of those that are published.
   std::optional<ledger::SealHash> last_hash_;
-  std::optional<ledger::GovernorsHash> governors_;
+  Governors governors_;
   ledger::Epoch epoch_ = ports_.roster.validators()->epoch();  // Of the seals that are held.
   Duration download_time_{};                                   // Of the last seal.
   Alarm publishing_;

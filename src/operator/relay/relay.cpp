@@ -49,7 +49,7 @@ Relay::Relay(Policy policy, const Ports& ports, ledger::SharedSet validators)
       pace_(pacer_, spacing_of(policy_).link_bytes_per_s),
       recent_(ports.feed_loop, kInMemory, pacer_, std::bind_front(&OldSeals::get, &old_seals_)),
       old_seals_({ports.feed_loop, ports.feed, roster_}, pacer_, recent_),
-      mirror_({ports.feed_loop, ports.feed, roster_}, recent_),
+      mirror_({ports.feed_loop, ports.feed, roster_}, recent_, ports.governors),
       set_follower_(ports.feed_loop, ports.anyone, policy_.configured_validators, roster_,
                     mirror_.governors(), std::bind_front(&Relay::on_new_validators, this)) {}
 

@@ -29,6 +29,7 @@ struct Ports {
   Upstream& feed;
   Upstream& anyone;  // On the feed's loop. See SetFollower.
   SetFollower::OnChange on_new_validators;
+  Mirror::Governors governors = {};
 };
 
 // Any thread may call it. Destroy it only when neither loop is running a task.

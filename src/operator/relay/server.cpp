@@ -80,6 +80,14 @@ std::vector<SharedLoop> loops_for_callers(const Config& config, const SharedLoop
   return loops.empty() ? std::vector{call_loop} : loops;
 }
 
+Mirror::Governors governors_in(const std::filesystem::path& file) {
+  const auto saved = decode<ledger::GovernorsHash>(read_file(file).value_or(Bytes{}));
+  return {saved ? std::optional(*saved) : std::nullopt, [file](const ledger::GovernorsHash& hash) {
+            if (const Result<> written = write_file(file, encode(hash)); !written)
+              spdlog::warn("a restart may now miss a recovery: {}", written.error().message);
+          }};
+}
+
 class RunningServer final : public Server {
  public:
   RunningServer(const Config& config, const Policy& policy, const ledger::SharedSet& validators)
@@ -90,7 +98,13 @@ class RunningServer final : public Server {
     const auto save = [file = config.scratch / kSetFile](const ledger::SharedSet& set) {
       std::ignore = discovery::save_set(*set, file);
     };
-    const Ports ports{*call_loop_, *calls_, feed_loop_, *feed_, *anyone_, save};
+    const Ports ports{*call_loop_,
+                      *calls_,
+                      feed_loop_,
+                      *feed_,
+                      *anyone_,
+                      save,
+                      governors_in(config.scratch / kGovernorsFile)};
     // Both loops are held, so that neither runs a part before the others exist.
     call_loop_->call([&] { feed_loop_.call([&] { relay_.emplace(policy, ports, validators); }); });
   }

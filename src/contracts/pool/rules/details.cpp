@@ -77,7 +77,7 @@ LineTerms unpack_line_terms(notes::Unpacker& in) {
 uint8_t Details::fields() const {
   const auto flag = [](bool is_set, Field field) { return is_set ? unsigned{field} : 0U; };
   return uint8_t(flag(due.has_value(), has_due) | flag(value_date.has_value(), has_value_date) |
-                 flag(loan || passing != Passing::nothing, has_loan) |
+                 flag(loan || passing != Passing::nothing || is_asked_again, has_loan) |
                  flag(payback.has_value(), has_payback) | flag(interest.cents != 0, has_interest) |
                  flag(fees.cents != 0, has_fees) | flag(terms.has_value(), has_terms) |
                  flag(wired.cents != 0, has_wired));

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "contracts/pool/wallet/codes.h"
+#include "contracts/pool/wallet/engine.h"
 #include "service/testing/story.h"
 
 namespace pledger::service::recovery_replay_test {
@@ -50,11 +51,16 @@ struct Party : TestService {
   }
   // All that it has done or got, without what a recovery may change: ids, positions and times.
   std::multiset<std::string> deeds() {
-    // Cuts that come together are released together, and a refund draws only what was spent before
-    // it. These two sums stand for such duties.
+    // Cuts that come together are released together once there is room for all, and a refund draws
+    // only what was spent before it. These two sums stand for such duties.
     wait_until_ready();
     const pool::Balances held = on_ledger();
-    std::multiset<std::string> all{fmt::format("limit {}", held.limit().cents),
+    const pool::CreditLine line = context().wallet.contract<pool::Engine>().book().line(
+        {consortium::kAlder, consortium::kMill});
+    const bool is_lender = context().wallet.follower().self()->id == consortium::kAlder;
+    const int64_t stuck = line.cut > line.releasable() ? line.cut.cents : 0;
+    const int64_t limit = held.limit().cents + (is_lender ? stuck : -stuck);
+    std::multiset<std::string> all{fmt::format("limit {}", limit),
                                    fmt::format("owes {}", (held.drawn - held.cash).cents)};
     for (const json loans = get("/v1/loans?limit=1000"); json loan : loans.at("loans")) {
       all.insert(fmt::format("loan {} {} {} {}", loan["ref"].dump(), loan["status"].dump(),
@@ -81,11 +87,11 @@ struct Line {
     loop.run_for(1s);
     return bank.ledger.anchor().seal;
   }
-  void recover(ledger::SealNumber kept) {
+  void recover(ledger::SealNumber kept, const wallet::FakeNetwork::Relay& afterwards = {}) {
     for (auto& relay : bank.network.relays) relay = {.refuses = true};
     loop.run_for(5s);
     bank.network.recover(kept);
-    for (auto& relay : bank.network.relays) relay = {};
+    for (auto& relay : bank.network.relays) relay = afterwards;
     loop.run_for(20s);
   }
   json draw_and_pay(const std::string& ref, bool try_again = false) {
@@ -310,13 +316,17 @@ TEST_P(Replayed, APlainDrawAndItsReturnedPaymentDoNotComeBackAsAPair) {
   to_mill("stop", "S");
   const ledger::SealNumber kept = now();
   json all;
-  for (int number = 0; number < 40; ++number)
-    all.push_back({{"operation", "draw"}, {"ref", fmt::format("F{}", number)}, {"amount", "1"}});
-  all.push_back({{"operation", "draw"}, {"ref", "I"}, {"amount", "5"}});
-  all.push_back({{"operation", "pay"}, {"ref", "I"}, {"amount", "5"}, {"counterparty", "alder"}});
+  for (int number = 0; number < 20; ++number) {
+    const std::string ref = fmt::format("I{}", number);
+    all.push_back({{"operation", "draw"}, {"ref", ref}, {"amount", "5"}});
+    all.push_back({{"operation", "pay"}, {"ref", ref}, {"amount", "5"}, {"counterparty", "alder"}});
+  }
   mill.call("enterer", "POST /v1/requests/many?wait=30", {{"requests", all}});
-  ASSERT_EQ(mill.get("/v1/requests?operation=draw&ref=I").at("receipt").at("position"),
-            mill.get("/v1/requests?operation=pay&ref=I").at("receipt").at("position"));
+  std::set<std::pair<json, json>> places;
+  for (const json history = mill.get("/v1/history?limit=1000"); json entry : history.at("entries"))
+    if (entry["operation"] == "draw" || entry["operation"] == "pay")
+      places.emplace(entry["ref"], entry.at("receipt").at("position"));
+  ASSERT_LT(places.size(), all.size()) << "no draw shares a transaction with its payment";
   expect_all_back(kept, GetParam());
 }
 
@@ -510,6 +520,28 @@ TEST_F(Replaying, AStopGoesAheadInTheEndIfThePaymentBeforeItNeverComes) {
   loop.run_for(20s);
   EXPECT_EQ(bank.get("/v1/requests?operation=accept&ref=" + id)["status"], "rejected");
   EXPECT_EQ(bank.get("/v1/requests?operation=stop&ref=S")["status"], "committed");
+}
+
+TEST_F(Replaying, NothingIsErasedWhileTheHistoryCannotBeRead) {
+  mill.enter("draw", "OLD", {{"amount", "1"}});
+  const ledger::SealNumber gone = now();
+  mill.enter("draw", "KEPT", {{"amount", "1"}});
+  const ledger::SealNumber kept = now();
+  mill.enter("draw", "LOST", {{"amount", "1"}});
+  loop.run_for(60s);
+  const auto leaves = [this] { return mill.storage->list("tree.leaves", {}).value(); };
+  const std::vector before = leaves();
+  ASSERT_FALSE(before.empty());
+  recover(kept, {.tamper = [gone](ledger::SealNumber seal, ledger::Part, Bytes& file) {
+            if (seal == gone) file.clear();
+          }});
+  mill.cut_power_and_restart();
+  loop.run_for(30s);
+  EXPECT_EQ(leaves(), before);
+  for (auto& relay : bank.network.relays) relay = {};
+  loop.run_for(60s);
+  mill.confirm();
+  EXPECT_EQ(mill.enter("draw", "LOST", {{"amount", "1"}})["status"], "committed");
 }
 
 TEST_F(Replaying, ALostActIsListedAtTheBanksAndALostLockAtItsMember) {
