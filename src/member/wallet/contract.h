@@ -151,7 +151,7 @@ class Contract {
   // In place of `read`, for a contract with no operations, while the ledger is read again.
   virtual void read_again(const Finding& /*finding*/) {}
 
-  // The next nine are for asking again after a recovery. See Replay.
+  // The next eight are for asking again after a recovery. See Replay.
   // Whether the wallet enters the request by itself, whenever the ledger calls for it.
   virtual bool is_duty(const RequestState& /*state*/) const { return false; }
   // What the transfer is known by when it comes again, at another position.
@@ -182,8 +182,6 @@ class Contract {
                                       ledger::Position /*blind_end*/) const {
     return false;
   }
-  // Whether the request, which this store entered, was half of a pair.
-  virtual bool was_paired(const Request& /*request*/) const { return true; }
 
   // Called for each seal, before its rows are read.
   virtual void on_seal(const SealView& /*seal*/) {}

@@ -207,9 +207,7 @@ Result<> TurningBack::drop_unchecked_history() {
 Result<> TurningBack::take_back(std::span<const RequestState> lost) {
   const auto kept = kept_rounds(lost);
   PLEDGER_TRY(kept);
-  PLEDGER_TRY(parts_.book.take_back(lost, *kept, [this](const RequestState& second) {
-    return second.clerk.empty() || contract_of(second.request).was_paired(second.request);
-  }));
+  PLEDGER_TRY(parts_.book.take_back(lost, *kept));
   std::set<std::tuple<std::optional<Operation>, std::string, Amount>> committed;
   for (const RequestState& answer : lost) {
     const auto& [operation, ref, amount, to, round, details] = answer.request;

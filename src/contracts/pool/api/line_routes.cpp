@@ -110,7 +110,8 @@ Result<> enter_pair(Context& context, const Call::Ptr& call, const DrawAndPay& a
       engine.record_of((*pay)->request)->saved.after) {
     return fail("catching_up", "the last payment is still being withdrawn; try again in a moment");
   }
-  if (!is_new_pay && !same_content((*pay)->request, asked.pay)) return refuse(**pay, kOtherContent);
+  if (!is_new_pay && !context.wallet.catalogue().same_content(asked.pay, (*pay)->request))
+    return refuse(**pay, kOtherContent);
   if (!is_new_pay && is_new_draw) {
     return refuse(**pay, "this reference was already used for a payment with no draw");
   }

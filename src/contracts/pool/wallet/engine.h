@@ -105,7 +105,6 @@ class Engine final : public wallet::Contract {
       const wallet::Request& request) const override;
   bool may_have_been_answered(const wallet::Request& request,
                               ledger::Position blind_end) const override;
-  bool was_paired(const wallet::Request& request) const override;
   bool has_duties() const override;
   std::optional<wallet::Draft> next(const wallet::SealView& head) override {
     return next_or_replace(head, {});

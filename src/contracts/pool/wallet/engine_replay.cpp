@@ -24,12 +24,14 @@ bool awaits_other_side(const LedgerRequest& request, ledger::Position was_at,
   return std::ranges::count(kLineChanges, request.operation) > 0 && awaits(Operation::pay);
 }
 
-// A repayment that passed a return could spend a payback's cash, whose refund would then draw.
-bool awaits_return(const LineBook& book, ledger::Position was_at,
-                   const wallet::Arrivals& arrivals) {
+// A repayment that passed one of these could spend a payback's cash, whose refund would then draw.
+bool awaits_cash(const LineBook& book, ledger::Position was_at, const wallet::Arrivals& arrivals) {
+  using enum Operation;
   return std::ranges::any_of(book.lines(), [&](const auto& line) {
-    return arrivals.awaits(line.first.lender, to_wallet(Operation::return_payment), was_at) ||
-           arrivals.awaits(line.first.lender, to_wallet(Operation::cancel), was_at);
+    return std::ranges::any_of(
+        std::array{return_payment, cancel, pay, reverse}, [&](Operation theirs) {
+          return arrivals.awaits(line.first.lender, to_wallet(theirs), was_at);
+        });
   });
 }
 
@@ -68,8 +70,8 @@ Result<wallet::Request> Engine::restate(const wallet::Request& request, ledger::
   const LedgerRequest asked = from_wallet(request);
   if (awaits_other_side(asked, was_at, arrivals))
     return fail(wallet::Arrivals::kAwaited, "the other side of the line comes first");
-  if (asked.operation == Operation::repay && awaits_return(book(), was_at, arrivals))
-    return fail(wallet::Arrivals::kAwaited, "the returns before it come first");
+  if (asked.operation == Operation::repay && awaits_cash(book(), was_at, arrivals))
+    return fail(wallet::Arrivals::kAwaited, "the returns and paybacks before it come first");
   wallet::Request anew = request;
   if (is_named_by_its_payment(asked.operation)) {
     const Result<Place> id = new_id_of(parse_place(asked.ref).value(), arrivals);
@@ -147,10 +149,6 @@ bool Engine::may_have_been_answered(const wallet::Request& request,
   const Details details = unpack_details(payment.details).value();
   return details.is_asked_again &&
          (blind_end > 0 || (details.terms && details.terms->has_expired(payment.unix_time_ms)));
-}
-
-bool Engine::was_paired(const wallet::Request& request) const {
-  return saved_pair_of(host_->store(), request).value_or(std::nullopt).has_value();
 }
 
 }  // namespace pledger::pool

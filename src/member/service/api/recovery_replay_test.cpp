@@ -41,6 +41,10 @@ struct Party : TestService {
   std::vector<json> payments(const std::string& status) {
     return get("/v1/payments?limit=1000&status=" + status).at("payments");
   }
+  pool::CreditLine line() {
+    return context().wallet.contract<pool::Engine>().book().line(
+        {consortium::kAlder, consortium::kMill});
+  }
   std::string story() {
     std::string text;
     for (const json history = get("/v1/history?limit=1000"); json entry : history.at("entries")) {
@@ -55,13 +59,11 @@ struct Party : TestService {
     // only what was spent before it. These two sums stand for such duties.
     wait_until_ready();
     const pool::Balances held = on_ledger();
-    const pool::CreditLine line = context().wallet.contract<pool::Engine>().book().line(
-        {consortium::kAlder, consortium::kMill});
     const bool is_lender = context().wallet.follower().self()->id == consortium::kAlder;
-    const int64_t stuck = line.cut > line.releasable() ? line.cut.cents : 0;
-    const int64_t limit = held.limit().cents + (is_lender ? stuck : -stuck);
+    const int64_t limit = (held.limit() + (is_lender ? line().cut : -line().cut)).cents;
     std::multiset<std::string> all{fmt::format("limit {}", limit),
                                    fmt::format("owes {}", (held.drawn - held.cash).cents)};
+    std::set<std::string> drawn;
     for (const json loans = get("/v1/loans?limit=1000"); json loan : loans.at("loans")) {
       all.insert(fmt::format("loan {} {} {} {}", loan["ref"].dump(), loan["status"].dump(),
                              loan["due"].dump(), loan["outstanding"].dump()));
@@ -70,6 +72,10 @@ struct Party : TestService {
       const std::string ref = entry["ref"].is_null() ? "" : entry["ref"];
       const bool has_id = pool::parse_place(ref) || ref.find(" P") != std::string::npos;
       const bool varies = entry["operation"] == "release" || entry["operation"] == "draw";
+      // A retry draws only if its returned cash is gone, so its payment stands for it.
+      if (entry["operation"] == "draw" && ref.starts_with("I") &&
+          !drawn.insert(ref + entry.value("status", "")).second)
+        continue;
       if (has_id && (entry["status"] != "committed" || varies)) continue;
       all.insert(fmt::format("{} {} {} {}", entry.value("operation", ""), has_id ? "ID" : ref,
                              entry["amount"].dump(), entry.value("status", "")));
@@ -145,6 +151,10 @@ struct Line {
     SCOPED_TRACE("After: " + mill.story());
     expect_same(before[0], bank.deeds());
     expect_same(before[1], mill.deeds());
+    const pool::CreditLine line = mill.line();
+    EXPECT_TRUE(line.cut.cents == 0 ||
+                line.cut > std::min(line.releasable(), mill.on_ledger().room))
+        << "a cut is not released";
   }
   static void expect_same(const std::multiset<std::string>& before,
                           const std::multiset<std::string>& after) {
@@ -308,26 +318,8 @@ TEST_P(Replayed, ALoanFromALinesLastDayComesBackWithItsDueDateDaysLater) {
   expect_same(before[0], bank.deeds());
   expect_same(before[1], mill.deeds());
   EXPECT_EQ(draw_and_pay("INV-1")["pay"]["status"], "committed");
-  EXPECT_EQ(draw_and_pay("NEW")["pay"]["status"], "refused");
+  EXPECT_EQ(draw_and_pay("NEW")["error"]["code"], "over_line");
   EXPECT_EQ(bank.enter("accept", awaiting())["wire"]["by"], "unknown");
-}
-
-TEST_P(Replayed, APlainDrawAndItsReturnedPaymentDoNotComeBackAsAPair) {
-  to_mill("stop", "S");
-  const ledger::SealNumber kept = now();
-  json all;
-  for (int number = 0; number < 20; ++number) {
-    const std::string ref = fmt::format("I{}", number);
-    all.push_back({{"operation", "draw"}, {"ref", ref}, {"amount", "5"}});
-    all.push_back({{"operation", "pay"}, {"ref", ref}, {"amount", "5"}, {"counterparty", "alder"}});
-  }
-  mill.call("enterer", "POST /v1/requests/many?wait=30", {{"requests", all}});
-  std::set<std::pair<json, json>> places;
-  for (const json history = mill.get("/v1/history?limit=1000"); json entry : history.at("entries"))
-    if (entry["operation"] == "draw" || entry["operation"] == "pay")
-      places.emplace(entry["ref"], entry.at("receipt").at("position"));
-  ASSERT_LT(places.size(), all.size()) << "no draw shares a transaction with its payment";
-  expect_all_back(kept, GetParam());
 }
 
 class Replaying : public ::testing::Test, public Line {};

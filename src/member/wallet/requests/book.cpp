@@ -302,8 +302,7 @@ void Book::go_on_alone(const SharedRecord& half, RequestRecord& other, bool has_
   half->state().is_held ? decline(half, Outcome::withdrawn, {}) : rule(*half, Outcome::withdrawn);
 }
 
-Result<> Book::take_back(std::span<const RequestState> lost, std::span<const RequestState> kept,
-                         const std::function<bool(const RequestState&)>& may_be_second_half) {
+Result<> Book::take_back(std::span<const RequestState> lost, std::span<const RequestState> kept) {
   std::vector<OpenRequest> again;
   ledger::Position last_position = 0;
   for (const RequestState& answer : lost) {
@@ -324,7 +323,7 @@ Result<> Book::take_back(std::span<const RequestState> lost, std::span<const Req
     if (before != nullptr && is_same_transaction && before->ruling == ruling &&
         catalogue_.followed_by(request.operation) == before->state.request.operation &&
         before->state.request.ref == request.ref &&
-        before->state.request.amount == request.amount && may_be_second_half(state)) {
+        before->state.request.amount == request.amount) {
       again.back().second = std::move(state);
     } else {
       again.push_back({{.state = std::move(state), .ruling = ruling}});

@@ -77,8 +77,7 @@ class Book {
   // A recovery has lost these sealed answers, so each is pending again. `kept` are the rounds
   // before them. Both are in the ledger's order. Contracts must not know a request that this or
   // `drop` changes.
-  Result<> take_back(std::span<const RequestState> lost, std::span<const RequestState> kept,
-                     const std::function<bool(const RequestState&)>& may_be_second_half);
+  Result<> take_back(std::span<const RequestState> lost, std::span<const RequestState> kept);
   // The recovered ledger has an answer that was taken back. `archive` must follow.
   void decide_again(RequestState answer, ledger::Position position);
   void drop(const SharedRecord& record);
