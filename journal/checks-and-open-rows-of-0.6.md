@@ -31,9 +31,9 @@ Both of ANSWER-9's pass, but its test still shows the bug in a call of many requ
 Of the 163 scripts of earlier bugs, 159 passed at ed7ffaa0, and one more after the repair of TOOL-1. Two expect no question about an unused column, which [CELL-5](bugs/CELL-5-remarks-were-ignored-unasked.md) now asks.
 The last approves half of a pair, which [ANSWER-2](bugs/ANSWER-2-approval-covered-an-unseen-payment.md) now refuses.
 
-## A check that is too loose
+## A check that was too loose
 
-`clerks_at_work` in `disasters_test.py` takes any failure that mentions `confirm-recovery` for a refusal. The harness adds the logs' tails to each failure, so a clerk's timeout passes too. That was found by reading, and is not yet changed.
+`clerks_at_work` in `disasters_test.py` took any failure that mentioned `confirm-recovery` for a refusal. The harness adds the logs' tails to each failure, so a clerk's timeout passed too. It now looks only at the command's own output.
 
 ## Leads from the testers of the fixes
 
@@ -41,7 +41,7 @@ None of these has been staged.
 
 - With no approval amount and no required figures, an administrator can set the approver aside and turn on `repay-unasked`.
 - A file's retry may skip rows that ended as `not_entered`.
-- A lost request that is dropped after its day's wait may stop the wallet until someone confirms again. A lost payment's tenor or expiry may be judged on a later day.
+- A lost request that is dropped after its day's wait may stop the wallet until someone confirms again.
 - `recovery install` takes a 403, which carries no log, as testimony.
 - A host's limit on strangers' open calls is shared by all addresses.
 - A late acceptance whose cash is spent at once, one between banks, and one that a recovery loses.

@@ -1,6 +1,6 @@
 # EPOCH-3: a clerk was told twice to wire, and a refused draw committed
 
-**Fixed in part.** All five of the row's scripts pass. What is left is under "Still open".
+**Fixed.**
 
 **Found by** the testers of recoveries and of known issues.
 
@@ -15,7 +15,7 @@
 
 **Cost.** One small row for each refusal under way, with no further sync. A request that was drafted as a refusal just before a crash and a recovery is refused, even if nobody had been told. At a bank with two copies an administrator must settle each payment that awaited at the act.
 
-**Still open.** If the payment was lost too, a store that never read it takes it for a new one when it comes again. The payment itself would have to say that it is asked again, which needs a new ledger format. `NorToWireALostPaymentThatComesAgain` shows it.
+**A payment that was lost too.** A store that never read it took it for a new one when it came again. The payment now [says that it is asked again](../marking-a-payment-that-is-asked-again.md), and such a store says `unknown` for it. `NorToWireALostPaymentThatComesAgain` and `NorOneWhosePayerHadNoAnswerYet` were seen to fail without the mark.
 
 **Tests.** `ReplayedRefusal` and `AStoreThatNeverSawTheLostSealsTellsNobodyToWireWhatAwaitedThen`, which were seen to fail without the fix. Only the tester's script shows the bar by name.
 

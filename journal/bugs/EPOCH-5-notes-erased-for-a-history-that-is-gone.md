@@ -1,6 +1,6 @@
 # EPOCH-5: a wallet erased its notes to read a history that was gone
 
-**Fixed in part.** The act now declares the loss, which is enough for the row's script. The wallet still erases its notes.
+**Fixed in part.** The act declares the loss, and the wallet keeps its notes. It still cannot go on without the history.
 
 **Found by** the tester of recoveries.
 
@@ -12,9 +12,15 @@
 
 **Test.** `GoesOnFromSurvivorsThatAreTooFewToVouchOrToRebuildHistory`. It needs a new field, and so was not run against the old code.
 
+## The wallet's part
+
+Before it erases anything, a wallet makes a `DryRun`: it fetches and checks the scan files that a restore would need, up to the new epoch. Meanwhile it takes no requests, and its store stays whole. A hosted wallet waits until its host has read that far.
+This doubles the scan files that a wallet fetches after it has read a lost seal. Asking for a few sample seals would be cheaper, but would miss one lost segment, and hold up a late member for seals that it does not need.
+`NothingIsErasedWhileTheHistoryCannotBeRead` and `bug_EPOCH_5_*` test it.
+
 ## What is left
 
-None of these was built.
+The wallet waits for as long as the history is gone, which the last check of the first test shows. History that is lost after the dry run is not noticed, nor is a stretch that a host skips for itself and fetches later for a member. None of these cures was built.
 
 - A copy of the store would keep the bytes, but a wallet that opened it would erase them again.
 - Going back to the last waypoint helps only a wallet that has had no row since, and only if that waypoint was kept.

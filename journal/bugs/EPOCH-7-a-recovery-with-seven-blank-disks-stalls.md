@@ -7,3 +7,10 @@
 **Cause.** It was not traced. The blank validators seem to wait for history that is gone. All nine were stopped for the installation and started together, within seconds of the draft.
 
 **Test.** `bug_EPOCH_5_*` in `tests/bugs` stages it, but does not wait for a commit. `bug_EPOCH_7_*` has another form: a restarted relay never learns of the act.
+
+## Relays and wallets
+
+**Fixed. Found by** the tester of recoveries.
+
+- A relay that had followed a lost change of the validators, and then restarted, had nothing that vouched for the banks, and so never took the act. It now saves their hash beside its set. `bug_EPOCH_7_a_restarted_relay_*` tests that.
+- A wallet whose whole epoch was passed over by a second act waited for a contradiction that might never come. It now sees from the chain of acts that it must read again. Only the tester's script covers this.

@@ -3,6 +3,7 @@
 import shutil
 import time
 import unittest
+from datetime import datetime
 
 from bug_case import main, staged
 from known_bug import known_bug
@@ -62,6 +63,26 @@ class Bugs(unittest.TestCase):
         within(120, lambda: host.members()["loom"]["problem"])
         problem = host.members()["loom"]["problem"]
         self.assertEqual(problem, "recovered")
+
+    @staged("--verifiers=0", validators=5)
+    def test_EPOCH_8_a_kept_draw_is_not_dated_before_its_entry(self, stage: Stage) -> None:
+        stage.start_all()
+        firm = stage.firm
+        firm.commit("draw", "OLD", "1")
+        time.sleep(15)
+        leader = next(one for one in stage.validators if stage.status_of(one)["role"] == "leader")
+        follower, *most = (part for part in stage.validators if part != leader)
+        stage.kill(*most)
+        order = {"operation": "draw", "ref": "INV-1", "amount": "5"}
+        entered = datetime.fromisoformat(firm("enterRequest", order, wait=2)["entered_at"])
+        stage.stop(leader, follower)
+        stage.recover([leader, follower])
+        need(lambda: firm("showRecovery")["epoch"] == 1, "the wallet to learn of the act")
+        firm.commit("draw", "INV-1", "5")
+        firm.await_readiness("ready")
+        dated = datetime.fromisoformat(firm("showHistory")["entries"][0]["time"])
+        with known_bug("EPOCH-8"):
+            self.assertLess((entered - dated).total_seconds(), 1)
 
     @staged(validators=3, relays=2)
     def test_PEER_4_two_old_disks_of_five_reverse_no_draw(self, stage: Stage) -> None:

@@ -194,10 +194,10 @@ class DisastersTest(unittest.TestCase):
                     site.draft_the_act(few[0], witness)
             site.recover(few, "--shown alder.shown --accept-loss")
             eventually(lambda: json.loads(site.ask_wallet("recovery"))["stopped"], "the wallet")
-        lost = {one["ref"] for one in json.loads(site.ask_wallet("recovery"))["lost"]}
-        self.assertGreater(len(lost), CLERKS)
-        site.wallet.follow("After a recovery")
-        site.wallet.follow("After a recovery", 1)
+            lost = {one["ref"] for one in json.loads(site.ask_wallet("recovery"))["lost"]}
+            self.assertGreater(len(lost), CLERKS)
+            site.wallet.follow("After a recovery")
+            site.wallet.follow("After a recovery", 1)
         for ref in lost | self.turned_away:
             self.draw(ref)
             self.assertGreaterEqual(self.record[ref], FIRST_NEW_POSITION)

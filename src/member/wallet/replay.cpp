@@ -64,7 +64,8 @@ void Replay::hand_over(const SharedRecord& record) {
     withdraw_steps_overruled_by(*record);
   }
   if (!steps_.empty() && !steps_.contains(saved.ticket) && !saved.ruling && !saved.state.is_held &&
-      gone_ahead_.emplace(saved.ticket, record).second && has_started_) {
+      saved.state.clerk != kWalletsOwnName && gone_ahead_.emplace(saved.ticket, record).second &&
+      has_started_) {
     trial_of(record->request()).commits(*record, last_half_of(*record));
   }
   contract_of(record->request()).on_entered(record);
@@ -110,8 +111,9 @@ void Replay::advance() {
   }
 
   trials_.clear();
-  std::erase_if(gone_ahead_,
-                [this](const auto& one) { return steps_.empty() || is_sealed(one.second); });
+  std::erase_if(gone_ahead_, [this](const auto& one) {
+    return steps_.empty() || one.second->saved.ruling || is_sealed(one.second);
+  });
   for (const auto& [ticket, record] : gone_ahead_)
     trial_of(record->request()).commits(*record, last_half_of(*record));
   Pass pass{.is_patient = loop.unix_time_ms() < patient_until_ms_};

@@ -6,6 +6,7 @@
 #include "contracts/pool/wallet/codes.h"
 #include "contracts/pool/wallet/engine.h"
 #include "service/testing/story.h"
+#include "testing/known_bug.h"
 
 namespace pledger::service::recovery_replay_test {
 namespace {
@@ -487,6 +488,27 @@ TEST_F(Replaying, NewDrawsLeaveTheRoomOfALostOneAndKeepTheirOwnOrder) {
   EXPECT_EQ(mill.enter("repay", "R", {{"amount", "19"}})["status"], "committed");
 }
 
+TEST_F(Replaying, ARefundLeavesTheRoomOfALostInvoice) {
+  leave_room(8);
+  draw_and_pay("BACK");
+  const ledger::SealNumber kept = now();
+  bank.enter("return", awaiting());
+  mill.enter("repay", "R", {{"amount", "2"}});
+  to_mill("pay", "WRONG", "992");
+  bank.enter("reverse", "WRONG");
+  loop.run_for(60s);
+  to_mill("pay", "RIGHT", "2");
+  to_mill("grant", "G", "5");
+  ASSERT_EQ(borrow("LAST", "11", 30)["pay"]["status"], "committed");
+  recover(kept);
+  bank.confirm();
+  loop.run_for(10s);
+  mill.confirm();
+  loop.run_for(150s);
+  const testing::KnownBug bug("ANSWER-17");
+  EXPECT_EQ(mill.get("/v1/requests?operation=pay&ref=LAST")["status"], "committed");
+}
+
 TEST_F(Replaying, ALostResumptionThatHadToWaitDoesNotUndoANewStop) {
   const ledger::SealNumber kept = now();
   draw_and_pay("INV-1");
@@ -530,10 +552,13 @@ TEST_F(Replaying, NothingIsErasedWhileTheHistoryCannotBeRead) {
   mill.cut_power_and_restart();
   loop.run_for(30s);
   EXPECT_EQ(leaves(), before);
+  const std::string without_history = mill.call("", "GET /readyz").text;
   for (auto& relay : bank.network.relays) relay = {};
   loop.run_for(60s);
   mill.confirm();
   EXPECT_EQ(mill.enter("draw", "LOST", {{"amount", "1"}})["status"], "committed");
+  const testing::KnownBug bug("EPOCH-5");
+  EXPECT_EQ(without_history, "recovered\n");
 }
 
 TEST_F(Replaying, ALostActIsListedAtTheBanksAndALostLockAtItsMember) {
