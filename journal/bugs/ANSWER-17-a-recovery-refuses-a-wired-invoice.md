@@ -20,4 +20,8 @@ At a full line that check needed two corrections. Cuts that come back together w
 ## What is left
 
 A bank cannot see its borrower's repayments, so its lost payback may come back ahead of one. If that repayment had spent a returned invoice's cash under another reference, it now spends the payback's. If that payback is then reversed, the refund draws what it lacks, and at a full line a later lost draw is refused, or the refund waits for room.
-`ARefundLeavesTheRoomOfALostInvoice` shows it, and so do a few fresh seeds in a thousand. The repayment would have to remember whose cash it had spent. That was not tried.
+`ARefundLeavesTheRoomOfALostInvoice` shows it. The repayment would have to remember whose cash it had spent. That was not tried.
+
+Nor can a bank see a plain draw, so its lost cut may come back first, and the draw is then refused. That has no test of its own.
+
+Of 3,000 fresh seeds, nine failed. Seven are the cut (833, 1998, 2291, 2411, 2693, 2857 and 2982), and one is the refund (2294). In 3007 a refund that had lacked room was made. The other 17,000 seeds that were wanted were not run.

@@ -14,3 +14,5 @@
 
 - A relay that had followed a lost change of the validators, and then restarted, had nothing that vouched for the banks, and so never took the act. It now saves their hash beside its set. `bug_EPOCH_7_a_restarted_relay_*` tests that.
 - A wallet whose whole epoch was passed over by a second act waited for a contradiction that might never come. It now sees from the chain of acts that it must read again. Only the tester's script covers this.
+
+A request for a contract whose deployment was lost stays pending for a day, in case the banks deploy it again, and is then dropped. The tester's script wants an answer sooner, and still fails.

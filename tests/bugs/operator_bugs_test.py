@@ -6,7 +6,6 @@ import time
 import unittest
 
 from bug_case import main, staged
-from known_bug import known_bug
 from local_cluster import pledger
 from local_host import LocalHost
 from stage import FIRMS_WALLET, RELAY, Stage, need, within
