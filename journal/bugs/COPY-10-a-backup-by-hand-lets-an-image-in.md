@@ -11,3 +11,5 @@
 **Cost.** Such a wallet can make no backup by hand until it has caught up and is confirmed.
 
 **Tests.** `bug_COPY_10_*`, and `BackupFolderTest.AnImagesOwnBackupDoesNotHideTheOnesThatItLacks`.
+
+**The tester of the fix** started the image before its backup folder was mounted. The check used the wallet's last look at the folder, which had found nothing, so a backup by hand passed and became the one that a restore takes. A store that has not caught up, or awaits confirmation, now reads the folder when it is asked. It refuses if that fails or takes over a second. The test is in `image_bugs_test.py`, and failed first. The row's first test is stricter than before.

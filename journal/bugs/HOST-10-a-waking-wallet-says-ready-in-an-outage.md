@@ -13,3 +13,5 @@
 **Cost.** One call to the validators for a `/readyz` that wakes a wallet.
 
 **Test.** `bug_HOST_10_*` in `tests/bugs`.
+
+**The tester of the fix** woke a wallet with one of two relays down, with no quorum, and with both relays paused. Its `/readyz` was right each time, and `ledger_reachable` followed within seconds. But its metric `ready` said 1 throughout an outage. That now heeds the host too, and has a test in `image_bugs_test.py`, which failed first. The row's first test is stricter than before. Once, a new member's wallet stayed open for a whole outage, as one did before the fix. Probes alone did not repeat that, and its cause is unknown.

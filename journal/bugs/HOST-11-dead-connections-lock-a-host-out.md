@@ -11,3 +11,5 @@
 **Cost.** By default a host may hold 3,200 of a relay's connections.
 
 **Test.** `bug_HOST_11_*` in `tests/bugs`.
+
+**The tester of the fix** killed and restarted a host under load, and no member was shut out. The test now waits 120 s in place of 20. It is as strict, since the test holds the dead connections open, and a relay keeps them for 300 s. No promise became weaker.

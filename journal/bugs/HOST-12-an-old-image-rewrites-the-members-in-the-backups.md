@@ -21,3 +21,15 @@
 **Cost.** A start waits up to five seconds for the first look. Each round lists the members of both folders. An ended link takes about 70 bytes for good. While the folder is out of reach, an image cannot know what it lacks.
 
 **Tests.** `bug_HOST_12_*`, and `OldImageTest` in `host_joining_test`.
+
+**The tester of the fix** swapped two members' labels after the image, added another, and killed the image at four moments of its start. It ended with the right members each time. The changed test is stricter than before, and `await_no_lag` only moved. Two faults came from the fix. Their tests are in `image_bugs_test.py`, and failed first.
+
+- The round went on with a member that it had just removed. If that label had a new member, the log told the operator to move the new member's good backup away. The round now passes over a member that has gone.
+- Mounting an old backup disk revived a member that was removed under 0.5, which kept no list of removals. The first start now makes that list from the folders that 0.5 set aside.
+
+A member that is added to a trial rebuild also comes to the live host, once that has its folder back. This was left, since those backups may have the only copy of its seed.
+
+**Still open,** each with a test that is expected to fail.
+
+- If the operator has deleted what 0.5 set aside, the host's disk is like an image from before the member joined. An old backup disk then revives the member, as a restored wallet whose tokens have ended.
+- Until an image reaches the folder, it serves members that were removed since, and takes links that were revoked. It could only refuse by serving nobody whenever its backups are out of reach at a start.

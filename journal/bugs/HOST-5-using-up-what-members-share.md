@@ -19,3 +19,5 @@ A host may hold 32 readers of the ledger in memory. A caller with no such cookie
 **Not built.** A queue for the two slots would let a caller who stops reading a statement keep everyone waiting.
 
 **Tests.** `SharingTest` in `host_isolation_test`. All of its tests were seen to fail on 0.5. The last three rows have `bug_HOST_5_*` and `sharing_test.cpp`.
+
+**The tester of the fix** had 32 members make extracts at once on a busy ledger. All ended within 12 s, in 127 MB, and a draw beside them took 40 ms. A stop in their midst took 14 s on a loaded machine. The row's three scripts pass, and its two tests lost only their marks. That callers with no cookie share their address's limits is a limit and no bug: the manual states it, and their `busy` is true. Untried: a member's administrator can make any number of aliases, each with its own allowance, and up to 32 totals may now be opened at once, which take no turns.

@@ -13,3 +13,5 @@
 **Cost.** A call changes threads twice, and one thread encrypts all of them for TLS. This was not measured.
 
 **Test.** `bug_HOST_7_*` in `tests/bugs`, which has one relay.
+
+**The tester of the fix** had eight members on four threads draw for 70 s, while relays were killed and paused, validators were killed, and the host was stopped and killed. All 4,198 draws committed, and each member's cash rose by exactly its count. The test lost only its mark. What several relays see was not tried.

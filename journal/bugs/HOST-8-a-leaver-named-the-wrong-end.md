@@ -11,3 +11,7 @@
 A wallet that already ran alone under 0.5 keeps what it noted then. A wallet that is restored from its seed reads the chronicle afresh.
 
 **Test.** `bug_HOST_8_*` in `tests/bugs`.
+
+**The tester of the fix** tried a member that was admitted after the period's end, one that left for a light wallet, and one that went from its own machine to a host and back. Each agreed with the bank. The test is stricter than before.
+
+**Still open.** A member that left under the real 0.5 named seal 7 where the bank named seal 4, and listed no closed proposal. It did the same after the upgrade. Nothing in its store shows that its chronicle has a gap, so a repair would have every wallet of 0.5 read the ledger again, which was not tried. It has no test, since only release 0.5 can write such a store, and no fixture has one.

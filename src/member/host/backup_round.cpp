@@ -22,6 +22,11 @@ Duration age_of(uint64_t time_ms, uint64_t now_ms) {
   return std::chrono::milliseconds(now_ms - std::min(time_ms, now_ms));
 }
 
+// A member may go in the middle of a round, and its label's backups may then be another's.
+bool is_still_in(const Roster& roster, const Account::Ptr& account) {
+  return roster.find(account->label) == account;
+}
+
 void count_as_backed_up(Account& account, uint64_t changes) {
   const std::scoped_lock lock(account.mutex);
   account.last_backup_ms = account.backup.newest_ms;
@@ -242,8 +247,10 @@ void BackupRound::back_up_mail() {
 void BackupRound::begin_some() {
   const Mailroom::Status mail = premises_.host->mailroom().status();
   if (own_problem_ || !(mail.is_level || mail.obstacle)) return;
-  while (under_way_ < kBackupsAtOnce && !queue_.empty())
-    look_for(watches_.at(queue_.extract(queue_.begin()).value().second));
+  while (under_way_ < kBackupsAtOnce && !queue_.empty()) {
+    Watch& watch = watches_.at(queue_.extract(queue_.begin()).value().second);
+    if (is_still_in(roster_, watch.account)) look_for(watch);
+  }
 }
 
 void BackupRound::look_for(Watch& watch) {
@@ -285,7 +292,8 @@ void BackupRound::compare(Watch& watch, Instant began) {
 void BackupRound::end(const Account::Ptr& account, const Result<>& result,
                       std::optional<Instant> level_at) {
   --under_way_;
-  if (const auto found = watches_.find(account->seat); found != watches_.end()) {
+  const auto found = watches_.find(account->seat);
+  if (found != watches_.end() && is_still_in(roster_, account)) {
     Watch& watch = found->second;
     const Duration pause = std::min<Duration>(schedule_.interval / 2,
                                               std::ssize(watches_) * kBetweenLooksForEachMember);

@@ -10,6 +10,7 @@
 namespace pledger::host {
 namespace {
 
+namespace fs = std::filesystem;
 using Flag = MemberFolder::Flag;
 
 const Error kNoSuchMember{"not_found", "no member of this host has this label"};
@@ -18,12 +19,51 @@ notes::Address address_from(const notes::Seed& seed) {
   return notes::address_of(notes::viewing_key(notes::spending_key(seed)));
 }
 
+// Release 0.5 recorded a removal only by setting the member's folder aside. A restore did that too,
+// so a wallet counts only if no folder that is in use, or half made, may be its own.
+Result<std::vector<Endings::Wallet>> unrecorded_removals(const fs::path& members,
+                                                         const notes::Seed& host_seed) {
+  std::vector<std::pair<Endings::Wallet, notes::Address>> aside;
+  std::set<std::pair<std::string, notes::Address>> in_use;
+  std::set<Bytes> sealed_in_use;
+  std::set<std::string> unreadable;
+  std::error_code error;
+  for (fs::directory_iterator entry(members, error); !error && entry != fs::directory_iterator();
+       entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    const std::string label = name.substr(0, name.find('.'));
+    if (!check_label(label)) continue;
+    const auto its = MemberSeed::read(entry->path() / "data", host_seed).value_or(std::nullopt);
+    if (name.starts_with(label + ".until-")) {
+      if (its) aside.emplace_back(Endings::Wallet{label, its->sealed}, address_from(its->seed));
+    } else if (its) {
+      in_use.emplace(label, address_from(its->seed));
+      sealed_in_use.insert(its->sealed);
+    } else {
+      unreadable.insert(label);
+    }
+  }
+  if (error && error != std::errc::no_such_file_or_directory)
+    return fail("io", "cannot read " + members.string() + ": " + error.message());
+  std::vector<Endings::Wallet> removed;
+  for (const auto& [wallet, address] : aside) {
+    if (in_use.contains({wallet.label, address}) || unreadable.contains(wallet.label)) continue;
+    if (!sealed_in_use.contains(wallet.sealed_seed)) removed.push_back(wallet);
+  }
+  return removed;
+}
+
 }  // namespace
 
 Result<> Roster::load() {
   PLEDGER_TRY(endings_.load());
   // Its copy also shows whose the backup folder is.
-  if (endings_.file().sealed()->empty()) PLEDGER_TRY(endings_.change([](Endings&) {}));
+  if (endings_.file().sealed()->empty()) {
+    const auto earlier = unrecorded_removals(premises_.config.common.data / kMembersFolder,
+                                             premises_.materials.seed);
+    PLEDGER_TRY(earlier);
+    PLEDGER_TRY(endings_.change([&](Endings& endings) { endings.removed = *earlier; }));
+  }
   const auto labels = labels_in(premises_.config.common.data);
   PLEDGER_TRY(labels);
   for (const std::string& label : *labels) (void)seat(label);

@@ -50,20 +50,40 @@ Result<Descent> Backups::note_in_store(uint64_t time_ms) {
 }
 
 // A restore takes the last name, which must not be that of an old image.
-Result<> Backups::check_may_be_newest() const {
-  if (!status_.newest_ms) return {};
+Result<> Backups::check_may_follow(const Result<std::vector<uint64_t>>& times) const {
+  if (times && times->empty()) return {};
   const auto saved = wallet_.store().get_as<Descent>(kDescentTable, {});
   PLEDGER_TRY(saved);
-  Result<> known = saved->value_or(Descent()).check_covers(*status_.newest_ms);
+  Result<> known =
+      times ? saved->value_or(Descent()).check_covers(times->back())
+            : fail("catching_up",
+                   "this store may be older than its backups, and " + schedule().folder.string() +
+                       " cannot be read. It makes none until it has caught up with the ledger");
   return known || !wallet_.ready() ? known : restore_.check_confirmed();
 }
 
 void Backups::make(const fs::path& folder, Callback<Result<>> done) {
-  // The operator may put it among the scheduled ones. A store that cannot be read fails below.
-  if (const auto time_ms = time_of_backup(folder.filename())) {
-    if (Result<> may = check_may_be_newest(); !may) return done(std::move(may));
-    (void)note_in_store(*time_ms);
-  }
+  const auto time_ms = time_of_backup(folder.filename());
+  if (!time_ms) return copy_to(folder, std::move(done));
+  // The operator may put it among the scheduled ones.
+  auto follow = [this, folder, time_ms = *time_ms,
+                 done = std::move(done)](const Result<std::vector<uint64_t>>& times) mutable {
+    if (Result<> may = check_may_follow(times); !may) return done(std::move(may));
+    (void)note_in_store(time_ms);  // A store that cannot be read fails in the copy.
+    copy_to(folder, std::move(done));
+  };
+  if (schedule().folder.empty() || (wallet_.ready() && !restore_.is_unconfirmed()))
+    return follow({});
+  // The status will not do, since the folder may have been mounted after the last look.
+  auto look = [place = BackupFolder(schedule().folder, setup_.sealed_seed)] {
+    std::stop_source impatient;
+    impatient.request_stop();
+    return unless_it_hangs([place] { return place.times(); }, impatient.get_token());
+  };
+  offload(workers_, loop_, std::move(look), lifetime_.guard(std::move(follow)));
+}
+
+void Backups::copy_to(const fs::path& folder, Callback<Result<>> done) {
   auto finish = [this, folder, done = std::move(done)](const Result<>& copied) mutable {
     auto mark = [seed = seed_, folder, copied] {
       Result<> marked = copied.and_then([&] { return finish_backup(folder, seed); });
@@ -126,7 +146,7 @@ void Backups::make_scheduled(Callback<const Status&> done) {
   const Result<Descent> descent = note_in_store(time_ms);
   if (!descent) return on_failure(descent.error());
   const auto if_in_doubt = wallet_.ready() ? std::nullopt : std::optional(*descent);
-  make(staging, [=, this](const Result<>& made) {
+  copy_to(staging, [=, this](const Result<>& made) {
     if (!made) return on_failure(made.error());
     update_after([=, kept = schedule().kept, stop = setup_.stop](const BackupFolder& place) {
       return place.add(staging, time_ms, kept, stop, if_in_doubt);

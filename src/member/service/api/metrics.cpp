@@ -59,7 +59,8 @@ std::string metrics_text(Context& context) {
   wallet::Wallet& wallet = context.wallet;
   const wallet::Counters& counters = wallet.counters();
   const wallet::Progress progress = wallet.follower().progress();
-  add("ready", !context.health.problem(), "Whether /readyz answers 200.");
+  add("ready", !context.health.problem() && !progress.is_host_cut_off,
+      "Whether /readyz answers 200.");
   add("restored", context.restore.is_unconfirmed(), "Whether a restore awaits confirmation.");
   add("access_recorded", context.marks.are_recorded(),
       "Whether the ledger has a mark of every change of clerks and policy.");

@@ -1,0 +1,131 @@
+"""Bugs of old images, old backup disks and wallets that wake."""
+
+import re
+import shutil
+import time
+import unittest
+from pathlib import Path
+
+from bug_case import main, staged
+from host_bugs_test import add_member, await_backups
+from known_bug import known_bug
+from local_host import LocalHost, call
+from stage import FIRMS_WALLET, RELAY, Stage, need
+
+HOST = "hosts/host/host"
+
+
+def await_no_lag(host: LocalHost) -> None:
+    since = time.monotonic()
+    need(lambda: time.monotonic() - since > host.metric("backup_lag_seconds"), "the lag to end")
+
+
+def copy_of(stage: Stage, host: LocalHost, folder: Path) -> Path:
+    await_backups(host)
+    host.close()
+    shutil.copytree(folder, copy := stage.new_path())
+    host.start()
+    return copy
+
+
+class Bugs(unittest.TestCase):
+    @staged()
+    def test_COPY_10_a_folder_that_is_mounted_late_lets_no_image_in(self, stage: Stage) -> None:
+        (place := stage.new_path()).mkdir()
+        config = stage.config(FIRMS_WALLET)
+        config.write_text(f"backup_folder = '{place}'\n"
+                          + re.sub(r"(?m)^backup_folder.*", "", config.read_text()))
+        stage.start_all()
+        image = stage.take_image(FIRMS_WALLET)
+        stage.firm.catch_up()
+        shutil.move(stage.firm.command("wallet", "backup").strip(), place)
+        stage.stop(FIRMS_WALLET, RELAY)
+        stage.put_back(FIRMS_WALLET, image)
+        away = place.rename(stage.new_path())
+        stage.start(FIRMS_WALLET)
+        need(lambda: "backup failed: cannot read" in stage.log(FIRMS_WALLET)
+             and stage.firm.readiness(), "the wallet to miss the folder")
+        self.assertIn("may be older", stage.firm.attempt("wallet", "backup").stdout)
+        away.rename(place)
+        self.assertIn("does not know the backup", stage.firm.attempt("wallet", "backup").stdout)
+
+    @staged("--wallets=1")
+    def test_HOST_10_the_metrics_of_a_wallet_that_wakes_show_an_outage(self, stage: Stage) -> None:
+        host = stage.start_with_host()
+        firm = add_member(host)
+        await_backups(host)
+        host.await_all_asleep()
+        stage.stop(RELAY)
+        need(lambda: not firm("showBalances")["ledger_reachable"], "the host to notice")
+        self.assertEqual(firm.metric("ready"), 0)
+
+    @staged("--wallets=1", exporters=2)
+    def test_HOST_12_an_old_disk_revives_no_member_that_was_only_set_aside(
+            self, stage: Stage) -> None:
+        host = stage.start_with_host(backup_interval_ms=1000)
+        for founder in (1, 2):
+            add_member(host, founder)
+        old_disk = copy_of(stage, host, host.backups)
+        host.operate("remove", "firm-1")
+        host.operate("restore", "firm-2")  # That sets a folder aside too.
+        host.close()
+        stage.put_back("hosts/host/backups", old_disk)
+        for top in (host.folder / "data", host.backups):
+            (top / "endings.sealed").unlink()  # Release 0.5 had no such file.
+        host.start()
+        await_no_lag(host)
+        self.assertEqual(list(host.members()), ["firm-2"])
+
+    @staged("--wallets=1")
+    def test_HOST_12_an_old_disk_revives_no_member_whose_folder_was_deleted(
+            self, stage: Stage) -> None:
+        host = stage.start_with_host(backup_interval_ms=1000)
+        add_member(host)
+        await_backups(host)
+        host.close()
+        # As after a removal under release 0.5, once the operator has deleted what it set aside.
+        shutil.rmtree(host.folder / "data/members/firm-1")
+        for top in (host.folder / "data", host.backups):
+            (top / "endings.sealed").unlink()
+        host.start()
+        await_no_lag(host)
+        members = list(host.members())
+        with known_bug("HOST-12"):
+            self.assertEqual(members, [])
+
+    @staged("--wallets=1", exporters=2)
+    def test_HOST_12_an_image_blames_no_good_backup_of_a_reused_label(self, stage: Stage) -> None:
+        host = stage.start_with_host(backup_interval_ms=1000)
+        first = add_member(host)
+        image = copy_of(stage, host, host.folder)
+        host.operate("remove", "firm-1")
+        first.login_file.unlink()
+        host.add("firm-1", host.seed_of_founder(2))
+        await_no_lag(host)
+        host.close()
+        stage.put_back(HOST, image)
+        earlier = host.log()
+        host.start()
+        await_no_lag(host)
+        self.assertEqual(host.members()["firm-1"]["name"], "exporter-0002")
+        self.assertNotIn("move it away", host.log().removeprefix(earlier))
+
+    @staged("--wallets=1")
+    def test_HOST_12_an_image_without_its_folder_serves_no_removed_member(
+            self, stage: Stage) -> None:
+        host = stage.start_with_host(backup_interval_ms=1000)
+        firm = add_member(host)
+        image = copy_of(stage, host, host.folder)
+        host.operate("remove", "firm-1")
+        await_no_lag(host)
+        host.close()
+        stage.put_back(HOST, image)
+        host.backups.rename(stage.new_path())
+        host.start(awaits="/livez")
+        status, _ = call(firm, "GET", "/v1/session")
+        with known_bug("HOST-12"):
+            self.assertNotEqual(status, 200)
+
+
+if __name__ == "__main__":
+    main()
