@@ -13,3 +13,5 @@
 **Test.** `Spool.UsesItsFileAgainOnceThatCanBeWritten`, which was expected to fail. It shows the cause alone. The whole case takes four minutes on real processes, and was not run again.
 
 **An untried lead.** A scratch file that gave back damaged data is not used again until a restart, which could end in the same way.
+
+**The tester of the fix** only read it, and found nothing. Its test lost only its mark.

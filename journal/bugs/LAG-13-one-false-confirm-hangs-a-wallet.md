@@ -14,3 +14,5 @@ Taking any one lower answer was not chosen. A wallet that is far behind would as
 **Test.** `bug_LAG_13_*` failed first, and now waits 90 s in place of 15 for what never came before. `ALoneWord.*` has the rule.
 
 The tester's script draws three seconds after the start, and gets a true `catching_up` just before the wallet recovers. It passes once it waits for `ready`.
+
+**The tester of the fix** found the same mistake in `Confirmer`, also in 0.5. One false position in the Confirm of a draw that had to be refused left it pending, with that clerk's next draw, while the wallet said `ready`. Killing the liar did not help. A position that the feed has not shown after ten seconds is now asked for again, by `confirm_to_await`. A wallet whose feed is that far behind so sends more Confirms, and a liar gets a second chance to understate a position. `bug_LAG_13_a_refusal_gets_over_one_false_confirm` failed first. The first test's longer wait still catches a hang.

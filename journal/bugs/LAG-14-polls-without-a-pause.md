@@ -9,3 +9,5 @@
 **Fix.** A 204 that comes in under a quarter of `kFeedHoldMs` counts as a failure of that source, which brings a pause and another source.
 
 **Test.** `bug_LAG_14_*` failed first.
+
+**The tester of the fix** only read it, and checked that a sound relay holds each poll for its whole time. The test's limit is unchanged.

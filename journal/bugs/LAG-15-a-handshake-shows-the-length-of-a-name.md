@@ -9,3 +9,5 @@
 **Fix.** A client pads the record of its certificate to a multiple of 1,024 bytes. That costs about 600 bytes for each connection.
 
 **Test.** `bug_LAG_15_*` failed first. It now requires equal sizes.
+
+**The tester of the fix** only read it, and found nothing. Its test is stricter than before.

@@ -15,3 +15,6 @@
 Three tests required a covered draw to go ahead of unread mail, which is this bug. They now check the same things of a draw that has waited for the rows before it, with later rows unread:
 `LightAttack.AFloodAndWithheldFetchesChangeNoRootsAgeNoSlotAndNoRequest`, `LightWallet.InAFloodOnlyActsThatConcernItHoldProofsBack` and `LightWallet.InAFloodACoveredRequestWaitsForNoLaterRowAndARefusalStillComes`.
 `Readiness.AFloodedLightWalletNamesTheBankOnlyToItsClerks` now lets its draw wait too.
+
+**The tester of the fix** found that a draw still committed on a limit that had been cut before its entry, if the wallet's link was down for 70 seals. It did so in four runs of four, while a full wallet and 0.5 refused it. The cause was a shortcut for LAG-3, by which a proof with a stale root was made again ahead of the mail. The shortcut is gone, so such a draw waits for the mail that the wallet missed. `bug_LAG_2_a_draw_that_is_proved_again_heeds_a_cut` failed first. Pairs behind an unread cut were refused whole, also across a crash.
+The four changed tests are looser about time, as the fix requires, and otherwise as strict. The page on privacy had become weaker, and that leak is new: it is [LAG-17](LAG-17-a-flood-silences-a-light-wallet.md).

@@ -4,7 +4,7 @@
 
 **Cause.** A proof that had to wait for the head was dropped, and made again at once. A pledge waited until no row was unread.
 
-**Fix.** A request [waits for the mail before it](../what-a-request-waits-for.md), and a dropped proof is made again only once it can be sent. A proof with a stale root is made again without waiting for mail.
+**Fix.** A request [waits for the mail before it](../what-a-request-waits-for.md), and a dropped proof is made again only once it can be sent.
 
 | Case | 0.5 | Now |
 | --- | --- | --- |
@@ -24,3 +24,5 @@ That has the shape of the burst above, but we did not show that it has the same 
 
 **Tests.** The two `bug_LAG_3_*` and the two `LightMail.UnderEndlessMail*` failed before the fix. `bug_LAG_3_a_pair_behind_mail_is_proved_at_most_twice` replaces the tester's script whose limit on time contradicts LAG-2.
 `LightMail.ARequestThatNeedsChangeWaitsForNoLaterRow` is expected to fail.
+
+**The tester of the fix** took out a shortcut for stale roots, which [missed a cut](LAG-2-a-light-wallet-drew-on-a-cut-limit.md). The figures above were not measured again. The pledge's test allows 120 s in place of 30, but its mail never ends, so it still catches starvation.

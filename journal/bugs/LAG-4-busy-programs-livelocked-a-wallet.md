@@ -11,3 +11,5 @@
 **Cost.** There are twice as many prover threads, half of them idle. A lone proof competes with the wallet's other threads as an equal.
 
 **Test.** `bug_LAG_4_*`. Its wait grew from 30 s to 120 s when it became strict, since the test machine may be busy too. The busy programs outlast that.
+
+**The tester of the fix** only read it. The test now catches a livelock, and no longer a proof that is merely slow. An untried lead is that a proof which waits 15 s through an outage may also be blamed on a busy machine, until the next commit.

@@ -8,3 +8,5 @@
 | A wallet said `ready` while it was 27 s behind | It timed one position, and began afresh once it reached that | It keeps each probe's position and time | None |
 
 **Tests.** `GroupTest.ALeaderWhoseWalletNeverOpensMakesWay`, and `bug_LAG_7_*`, which was expected to fail.
+
+**The tester of the fix** only read it, and found nothing. The staged test's limit is unchanged.

@@ -16,3 +16,5 @@
 **Cost.** Behind mail, a pair that is over its line gets a refusal on the ledger in place of 409 `over_line`. A call can still take a few seconds longer than `wait`.
 
 **Tests.** The two `bug_LAG_8_*` failed before the fix.
+
+**The tester of the fix** entered three pairs behind 60 rows and a cut: one over the cut line, one over the limit, and one to a bank with no line. Each was refused whole, also across a crash. The listing's test counts 16 rows in place of 12 s, which is as strict.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `bug_LAG_9_*` failed before the fix.
+
+**The tester of the fix** only read it, and found nothing. Its test is as strict as before.

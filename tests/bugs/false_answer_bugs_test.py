@@ -56,6 +56,32 @@ def size_of_first_encrypted_record(stream: bytearray) -> int:
     return int(size) if kind == 23 else size_of_first_encrypted_record(stream[5 + size:])
 
 
+def start_with_liar(stage: Stage) -> tuple[str, threading.Event]:
+    """Whenever the event is set, that validator overstates the position in one Confirm."""
+    liar, may_lie = stage.validators[0], threading.Event()
+    secret = (stage.folder / liar / "keys/secrets").read_bytes()[33:65]
+
+    def overstate(_: str, call: bytes, forward: Forward) -> Reply:
+        reply = forward()
+        if may_lie.is_set() and call and reply.status == 200:
+            shared = digest("pledger.shared", multiply(secret, call[1:33]))
+            key = digest("pledger.reply-key", shared, ledger, call[1:33])
+            sealed = Reader(reply.body).version()
+            plain = decrypt(key, sealed.number(), sealed.counted())
+            if plain[0] == CONFIRMED:
+                may_lie.clear()
+                false = plain[:2] + number(10**9) + plain[10:]
+                reply.body = b"\1" + number(1) + counted(encrypt(key, 1, false))
+        return reply
+    stage.configure(
+        RELAY, validators=[false_front(stage, liar, overstate), *stage.addresses[1:]])
+    stage.start_all()
+    stage.await_status("--may-fail=1")
+    ledger = bytes.fromhex(stage.status_of(liar)["ledger"])
+    stage.stop(BANKS_WALLET)
+    return liar, may_lie
+
+
 class Bugs(unittest.TestCase):
     @staged(validators=5)
     def test_PEER_8_a_recovery_ignores_a_certificate_that_nobody_signed(self, stage: Stage) -> None:
@@ -109,27 +135,7 @@ class Bugs(unittest.TestCase):
 
     @staged(validators=3)
     def test_LAG_13_a_wallet_gets_over_one_false_confirm(self, stage: Stage) -> None:
-        liar, may_lie = stage.validators[0], threading.Event()
-        secret = (stage.folder / liar / "keys/secrets").read_bytes()[33:65]
-
-        def overstate(_: str, call: bytes, forward: Forward) -> Reply:
-            reply = forward()
-            if may_lie.is_set() and call and reply.status == 200:
-                shared = digest("pledger.shared", multiply(secret, call[1:33]))
-                key = digest("pledger.reply-key", shared, ledger, call[1:33])
-                sealed = Reader(reply.body).version()
-                plain = decrypt(key, sealed.number(), sealed.counted())
-                if plain[0] == CONFIRMED:
-                    may_lie.clear()
-                    false = plain[:2] + number(10**9) + plain[10:]
-                    reply.body = b"\1" + number(1) + counted(encrypt(key, 1, false))
-            return reply
-        stage.configure(
-            RELAY, validators=[false_front(stage, liar, overstate), *stage.addresses[1:]])
-        stage.start_all()
-        stage.await_status("--may-fail=1")
-        ledger = bytes.fromhex(stage.status_of(liar)["ledger"])
-        stage.stop(BANKS_WALLET)
+        liar, may_lie = start_with_liar(stage)
         for _ in range(30):  # A start calls a validator at random.
             stage.stop(FIRMS_WALLET)
             may_lie.set()
@@ -139,6 +145,22 @@ class Bugs(unittest.TestCase):
         stage.kill(liar)
         is_ready = within(90, lambda: stage.firm.readiness() == "ready")
         self.assertTrue(is_ready, stage.log(FIRMS_WALLET)[-200:])
+
+    @staged(validators=3)
+    def test_LAG_13_a_refusal_gets_over_one_false_confirm(self, stage: Stage) -> None:
+        liar, may_lie = start_with_liar(stage)
+        for index in range(30):  # A start calls a validator at random.
+            stage.stop(FIRMS_WALLET)
+            stage.start(FIRMS_WALLET)
+            stage.firm.await_readiness("ready")
+            too_much = partial(stage.firm.enter, "draw", f"INV-{index}", "9000000", wait=5)
+            may_lie.set()
+            if too_much()["status"] == "pending" and not may_lie.is_set():
+                break
+            may_lie.clear()
+        stage.kill(liar)
+        need(lambda: too_much()["status"] == "refused", "the refusal")
+        stage.firm.commit("draw", "NEXT", "1")
 
     @staged(relays=2)
     def test_LAG_14_a_wallet_pauses_between_polls_that_end_at_once(self, stage: Stage) -> None:

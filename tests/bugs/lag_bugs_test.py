@@ -6,6 +6,7 @@ import time
 import unittest
 
 from bug_case import main, staged
+from known_bug import known_bug
 from local_cluster import validator_name
 from stage import BANK, BANKS_WALLET, FIRM, FIRMS_WALLET, RELAY, Stage, need, within
 
@@ -38,6 +39,38 @@ class Bugs(unittest.TestCase):
         send_last_row(stage, "cut", "1000050")
         need(lambda: stage.firm.enter("draw", "INV-1", "100000")["status"] != "pending", "the draw")
         self.assertEqual(stage.firm.enter("draw", "INV-1", "100000")["status"], "refused")
+
+    @staged("--light")
+    def test_LAG_2_a_draw_that_is_proved_again_heeds_a_cut(self, stage: Stage) -> None:
+        gate = stage.gate_before(FIRMS_WALLET)
+        start_light(stage)
+        bank, firm = stage.bank, stage.firm
+        with gate.shut():
+            for _ in range(70):  # More seals than a root lasts.
+                bank.send_rows(1)
+                bank.catch_up()
+            bank.commit("cut", "CUT", "1000070", FIRM)
+            firm.enter("draw", "INV-1", "100000", wait=0)
+            need(lambda: firm.metric("proofs_total") > 0, "the first proof")
+        need(lambda: firm.enter("draw", "INV-1", "100000")["status"] != "pending", "the draw")
+        self.assertEqual(firm.enter("draw", "INV-1", "100000")["status"], "refused")
+
+    @staged("--light")
+    def test_LAG_17_a_flood_does_not_show_on_the_borrowers_link(self, stage: Stage) -> None:
+        sizes: list[int] = []
+        stage.gate_before(FIRMS_WALLET).on_question = lambda _, data: sizes.append(len(data))
+        start_light(stage)
+
+        def shows_a_transaction(ref: str) -> bool:
+            sizes.clear()
+            stage.firm.enter("draw", ref, "1", wait=0)
+            return within(10, lambda: max(sizes, default=0) > 4000)
+        if not shows_a_transaction("BEFORE"):
+            self.skipTest("the link shows no transaction even without a flood")
+        while stage.firm.metric("waiting_rows") < 60:
+            stage.bank.send_rows(10)
+        with known_bug("LAG-17"):
+            self.assertTrue(shows_a_transaction("FLOODED"), "the wallet fell silent")
 
     @staged("--light")
     def test_LAG_3_a_pledge_waits_only_for_the_mail_before_it(self, stage: Stage) -> None:

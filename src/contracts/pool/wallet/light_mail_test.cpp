@@ -78,8 +78,10 @@ TEST_F(LightMail, ARestartFetchesNoneOfItsOwnRowsThatWaitedBehindMail) {
   catch_up(mill);
   const uint64_t before = mill->counters().transactions;
   rush("BEHIND MAIL ");
-  for (int count = 0; count < 100; ++count) grant(kMill);
-  loop.run_for(10s);
+  for (int half = 0; half < 2; ++half) {  // All at once would make the roots stale.
+    for (int count = 0; count < 50; ++count) grant(kMill);
+    loop.run_for(5s);
+  }
   ASSERT_GT(mill->counters().transactions - before, 16U);
   ASSERT_GT(waiting_rows(), 50U);
   network.fetched.clear();

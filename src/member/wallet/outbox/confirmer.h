@@ -27,8 +27,10 @@ class Confirmer {
   void wake();
   std::optional<protocol::Confirm> next();
   Duration on_answer(const protocol::Reply& reply);
+  void run_at(ledger::Position position, std::vector<Task> tasks);
 
   Loop& loop_;
+  Client& client_;
   Follower& follower_;
   std::vector<Task> waiting_;    // For the next call.
   std::vector<Task> asked_for_;  // By the call that is out.
@@ -37,6 +39,7 @@ class Confirmer {
   Instant resumes_at_ = Instant::min();
   Alarm pause_{loop_, [this] { wake(); }};
   ConfirmLoop calls_;
+  Lifetime lifetime_;
 };
 
 }  // namespace pledger::wallet

@@ -331,13 +331,8 @@ void Outbox::on_reply(Attempt& attempt, const protocol::Reply& reply) {
       attempt.sent_at - attempt.started_at > kTooLongForARoot) {
     fault_ = Error{"no_commits", "proofs outlast their roots: the wallet's machine is too busy"};
   }
-  // A newer tip cures a stale root, so that needs no mail.
-  const ledger::SealNumber anchor = attempt.transaction.statement.anchor.seal;
-  if (receipt.verdict == ledger::Verdict::stale_root && awaits_mail() &&
-      parts_.follower.tip()->header.number > anchor + ledger::kWindowSeals / 2) {
-    return drop(attempt.id);
-  }
   // Proving again before the wallet has read the cause would only fail again.
+  // A newer tip would cure a stale root, but the mail that the wallet has missed may hold a cut.
   attempt.stage = Stage::failed;
   parts_.follower.when_reached(
       receipt.position,
