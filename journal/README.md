@@ -183,7 +183,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [refusals-beside-grants](refusals-beside-grants.md) | Refusals beside grants | Yes |
 | [retries-in-their-turn](retries-in-their-turn.md) | Retries in their turn | Yes |
 | [asking-again-as-a-history](asking-again-as-a-history.md) | Asking again for a history | Yes |
-| [Marking a payment that is asked again](marking-a-payment-that-is-asked-again.md) | How a bank knows a lost payment again |
+| [marking-a-payment-that-is-asked-again](marking-a-payment-that-is-asked-again.md) | Marking a payment that is asked again | Yes |
 
 ## Clerks and operators
 
