@@ -98,7 +98,8 @@ It leaves out a request that was waiting for an approval or lost a race, and one
 | A file's counts equal its result | `compare_result` |
 | Everything ends | `check_waits` and `check_nobody_starves` |
 
-With these fixes, 9,500 fresh histories from 94, 95 and 96 million all agreed. They were plain ones, `--retries` and `--races`.
+With these fixes, all but one of 54,000 fresh histories from 94, 95 and 96 million agreed. They were plain ones, `--retries` and `--races`.
+Seed 94016113 is called a second draw, with or without these fixes. Its ledger is right: the invoice was returned, repaid and tried again, and so drew afresh. A file repeats the pair 7 ms after that commits, and the model seems to take the draw for that row's. The model is not yet mended.
 It has not been run with smaller limits on floods and slices. Scenes with 300 requests pass those limits instead.
 
 | It excuses | Because |
