@@ -9,3 +9,5 @@
 **Fix.** The ledger has a failed wire as its clerk entered it, with the sign that it passes over credits in place of `wired`. Only wires have that sign, so every copy reads it back as the wire. Receipts and statements show the ledger's form. It costs at most two bytes.
 
 **Test.** `bug_BOOK_11_*` and `Wires.OneThatCameToNothingStaysAWireAtEveryCopy`.
+
+**The tester of the fix** compared every request of random runs with a wallet from the seed, across kills and the upgrade from 0.5, and found no difference. The receipt of a refused wire now needs a reader on 0.6, which the changelog did not say. The test lost only its mark.

@@ -11,3 +11,5 @@
 **Left.** A payback of principal with a value date is byte for byte a wire that paid no charge, as 0.5 wrote those, open or committed. A wire must repeat those. Marking every new wire would hide the loan that it names from a borrower on 0.5.
 
 **Test.** `bug_BOOK_12_*`, and `Wires.OneIsNoRepeatOfAPaybackOfPrincipal`, whose last line marks what is left.
+
+**The tester of the fix** repeated wires and tried them again at two copies and across the upgrade, and found nothing new. The staged test lost only its mark.

@@ -9,3 +9,5 @@
 **Fix.** The comparison leaves out what the wallet may have added: the loan, if the call names none, and what the payback passes over.
 
 **Test.** `bug_BOOK_13_*`.
+
+**The tester of the fix** only read it, and saw no fault. The test lost only its mark.

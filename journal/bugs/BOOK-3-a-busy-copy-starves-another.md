@@ -18,3 +18,5 @@ The first design had no withdrawal. Where both copies get the same requests, the
 **Test.** `Loans.ACopyWithAStreamOfPaybacksLetsAnotherCopyHaveItsTurn` failed before.
 
 The design that was tried and not kept is [a patch](../a-copy-that-gives-way.patch).
+
+**The tester of the fix** ran two streams of wires at one copy, against a copy whose proofs took 50 times as long, and killed that one while it waited. Every wire committed once, the busy copy waited at most 6.5 s, and no knock was in its history. The test lost only its mark.

@@ -24,3 +24,5 @@ Release 0.5 still takes them for requests. So it calls a newer bank's true state
 The late copy also counts serials from zero, so its first payback waited 16 s for that key to expire.
 
 `Wires.OneThatAnotherCopysAcceptanceOvertakesPaysThatLoan` first built the acceptance by hand, with no serial, so no wallet could have passed it. It now has a real second copy.
+
+**The tester of the second fix** ran random acceptances, wires and corrections at two copies with kills and pauses, and across the upgrade from 0.5, and found no wrong split. The rewritten test also checks the loan, and the model now races acceptances, so both are stricter.

@@ -27,3 +27,6 @@ It costs a transaction for each such loan, and waits while the bank lacks the ca
 
 **The model** then got credits, wires of what is owed, and acceptances at both copies. Of 6,700 fresh histories two failed. In one, a credit that a correction booked again kept its old day, which cost a cent. The other was a mistake of the model.
 With both mended, 4,200 fresh ones had no failure. The model has no loans between banks.
+
+**The tester of the second fix** found three bugs in the seconds before the wallet spends or reverses a credit: [BOOK-14](BOOK-14-a-recovery-reopened-a-loan-behind-a-credit.md), [BOOK-15](BOOK-15-a-payback-overtakes-a-credit.md) and [BOOK-16](BOOK-16-a-stale-credit-misled-a-wire.md). Cancelling a settled loan came out right at both sides, and a borrower on 0.5 saw the loan as repaid.
+The tests are as strict as before, except that `Wires.LateMarginThatIsForgivenCountsAgainstWhatIsOwed` now waits 30 s for the wallet. The manual had dropped its warning of BOOK-15. The model's 100 histories in CI spend only three credits.

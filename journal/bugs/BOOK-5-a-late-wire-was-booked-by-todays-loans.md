@@ -14,3 +14,9 @@ That is packed in two bits of the loan's id that no id uses, so the ledger's for
 One payback for each loan in one transaction would have suited 0.5, but an exporter's box holds only a few. The tests are `Wires.ALateOnePassesANewerLoanOnItsWayToTwoOlderOnes` and `LoanBookUpgrade.BooksAgainWhatAnOlderReleaseTookForAPlainPayback`.
 
 **Tests.** `Wires.OneThatIsBookedLatePassesOverTheLoansThatCameAfterItsDay`, `Wires.OneThatIsReversedCanBeBookedAgainBehindALaterOne` and `Wires.WhatLoansOweSettlesThemWhateverTheirTimeZones` fail on 0.5.
+
+**The tester of the second fix** confirmed that a borrower on 0.5 books such a wire on other loans than its bank, and shows its loan as `P0-191`. That is weaker than before, and the changelog says so. After its upgrade the two agreed to the cent, with a reversal in between.
+But 0.6 refused that borrower's true extract, for its loan's id. Extracts and receipts are now respelt before they are checked (`bug_BOOK_5_*`). The other way round, 0.5 refuses `passes` with a clear error, also in the receipt of any refused wire, so such a reader needs 0.6.
+The test and the model are stricter, since the model no longer excuses a refusal.
+
+**Left.** Two releases are to agree, and here they do not until the borrower upgrades. The line's total is the same at both. A bank cannot tell its borrower's release, and 0.5 has no form for such a payback, so a cure means refusing the wire again, or booking it as one payback for each loan. It has no test, since it needs the old program.

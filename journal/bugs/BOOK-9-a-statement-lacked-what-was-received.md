@@ -11,3 +11,5 @@
 **Cost.** A reader on 0.5 calls a new statement with such details false.
 
 **Tests.** `bug_BOOK_9_*` and `FullStatement.MayLackTheDetailsOfAllThatWasReceivedButNotOfSome`.
+
+**The tester of the fix** had 0.6 check a borrower's statement from 0.5, which was true and said to lack details, and a bank's own with a refused wire and a passing one, which was true. The test lost only its mark.

@@ -12,3 +12,5 @@
 **Cost.** One or two calls for each such request in the approvals.
 
 **Tests.** `tests/browser/whole_picture_test.py` and `bug_PAGE_3_*`.
+
+**The tester of the fix** read the page's changes, and saw no fault, but did not drive a browser. An approver's role allows all that they read. The two changed patterns in `loans_page_test.py` now check the whole sum as well as the principal.

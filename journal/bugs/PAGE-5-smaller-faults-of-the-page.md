@@ -18,3 +18,5 @@
 **Left.** A removed clerk's waiting draw is not flagged in the approvals. Within one receipt, History has the ledger's order, which can put a refusal after a repayment that was typed later.
 
 **Tests.** `tests/browser/whole_picture_test.py` and `bug_PAGE_5_*`, of which one marks the missing flag.
+
+**The tester of the fix** read the page's changes, and sent bad queries to `/v1/unpaid-charges`, which got clear errors. The staged test lost only its mark.

@@ -9,3 +9,5 @@
 **Fix.** A failed wire now reads as one, so the dialog proposes what was entered.
 
 **Test.** `bug_PAGE_6_*`.
+
+**The tester of the fix** only read it, and saw no fault. The test lost only its mark.

@@ -1,9 +1,10 @@
 """Cases of bugs in the reports of loans."""
 
+import json
 import unittest
 
 from bug_case import main, staged
-from stage import FIRM, Stage, need
+from stage import FIRM, Stage, day, need
 
 
 class Bugs(unittest.TestCase):
@@ -35,6 +36,22 @@ class Bugs(unittest.TestCase):
         firm.command("disclose", "key", "--out", key)
         bank.command("disclose", "statement", "--viewing-key", key, "--out", file)
         self.assertEqual([each for each in values if f'"{each}"' in file.read_text()], values)
+
+    @staged()
+    def test_BOOK_5_proofs_as_release_0_5_spells_them_are_true(self, stage: Stage) -> None:
+        stage.start_all()
+        bank, firm = stage.bank, stage.firm
+        for ref, age, due in (("A", 20, 60), ("B", 20, 60), ("NEW", 0, 5)):
+            bank.accept(firm.ask_for(ref, "100", details={"due": day(due)}), value_date=day(-age))
+        bank.commit("pay", "LATE", "", FIRM, wired="110", value_date=day(-10))
+        for kind, *words in (("extract",), ("receipt", "pay", "LATE")):
+            file = stage.new_path()
+            bank.command("disclose", kind, *words, "--out", file)
+            text = json.dumps(json.loads(file.read_text()))
+            before, after = text.split('"passes": "credits-too"')
+            for loan, code in (("P0-191", 0), ("P0-127", 1)):
+                file.write_text(f'{before}"loan": "{loan}"{after}')
+                self.assertEqual(bank.attempt("disclose", f"check-{kind}", file).returncode, code)
 
 
 if __name__ == "__main__":

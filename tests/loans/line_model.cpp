@@ -36,6 +36,21 @@ int64_t balance(const Loan& loan, int64_t interest) {
   return loan.amount + interest + (loan.terms.fee > 0 ? fee_of(loan) : paid.fees) - paid.sum();
 }
 
+// A payback of principal with no day does not pass over a loan that owes nothing: that is BOOK-15.
+Parts owed_on(const Loan& loan, int day, const Payback& payback) {
+  if (loan.is_covered() && (payback.is_wire || payback.day)) return {};
+  return loan.due_on(day, payback.is_wire);
+}
+
+// Overpaid fees are spent before overpaid interest.
+bool is_settled_by(const Loan& loan, const Payback& credit) {
+  const Parts unpaid = loan.unpaid(1);
+  const bool is_by_fees = loan.terms.fee > 0 && unpaid.fees < 0;
+  return loan.is_covered() && is_by_fees == (credit.credit == &Parts::fees) &&
+         credit.parts.principal ==
+             (is_by_fees ? std::min(-unpaid.fees, unpaid.principal) : unpaid.principal);
+}
+
 }  // namespace
 
 Parts Loan::paid(int through_day) const {
@@ -119,7 +134,7 @@ std::vector<Loan*> LineModel::in_turn(const std::string& named) {
 
 void LineModel::allot(const Payback& payback) {
   Parts left = payback.parts;
-  if (payback.goes_by_its_day && payback.is_wire) allot(payback, Reach::owed_on_its_day, left);
+  if (payback.goes_by_its_day) allot(payback, Reach::owed_on_its_day, left);
   if (payback.goes_by_its_day) allot(payback, Reach::out_on_its_day, left);
   allot(payback, Reach::all, left);
   surplus_ += left.principal;
@@ -131,20 +146,24 @@ void LineModel::allot(const Payback& payback, Reach reach, Parts& left) {
   for (Loan* loan : in_turn(payback.loan)) {
     const int day = payback.day.value_or(loan->terms.today);
     if (reach != Reach::all && came_after(*loan, day)) continue;
-    const Parts due = reach == Reach::all ? loan->unpaid(day)
-                                          : loan->due_on(day, reach == Reach::owed_on_its_day);
+    Parts due = reach == Reach::all ? loan->unpaid(day) : loan->due_on(day, false);
+    if (reach == Reach::owed_on_its_day) due = owed_on(*loan, day, payback);
     const bool is_last = payback.parts.principal > 0 && left.principal == 0 && due.principal > 0;
     shares.push_back({loan,
                       {take(left.fees, due.fees), take(left.interest, due.interest),
                        take(left.principal, due.principal)}});
     if (is_last) break;
   }
+  const bool stands =
+      payback.credit != nullptr && std::ranges::any_of(loans_, [&](const Loan& loan) {
+        return loan.id == payback.loan && is_settled_by(loan, payback);
+      });
   for (auto [loan, parts] : shares) {
     parts = parts + Parts{std::exchange(left.fees, 0), std::exchange(left.interest, 0)};
     int day = payback.day.value_or(loan->terms.today);
     if (payback.credit != nullptr) {
       parts.*payback.credit = -parts.principal;
-      day = loan->last_day();
+      if (stands) day = loan->last_day();
     }
     if (parts != Parts{}) loan->instalments.emplace_back(day, parts);
   }
@@ -156,7 +175,7 @@ LineModel::Split LineModel::split(const Payback& asked) {
   for (const Loan* loan : in_turn(asked.loan)) {
     const int day = asked.day.value_or(loan->terms.today);
     if (came_after(*loan, day)) continue;
-    Parts due = loan->due_on(day, asked.is_wire);
+    Parts due = owed_on(*loan, day, asked);
     if (!asked.is_wire) due = {.principal = due.principal};
     split.shares.push_back(
         {loan->id, {take(left, due.fees), take(left, due.interest), take(left, due.principal)}});

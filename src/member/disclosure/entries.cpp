@@ -77,6 +77,19 @@ Bytes details_of_entry(Reader& in) {
   return in.value_of("details", is_sound.map([&] { return Bytes(details); }));
 }
 
+void respell_old_details(Json& entry) {
+  if (!entry.contains("details")) return;
+  Json& details = entry["details"];
+  const auto id = details.find("loan");
+  if (id == details.end() || !id->is_string() || details.contains("passes")) return;
+  const auto meant =
+      pool::unpack_details(pack(pool::Details{.loan = pool::parse_place(id->get<std::string>())}));
+  if (!meant || meant->passing == pool::Passing::nothing) return;
+  details.erase(id);
+  if (meant->loan) details["loan"] = to_string(*meant->loan);
+  details["passes"] = kPassings.at(size_t(meant->passing));
+}
+
 void add_payment_id(Json& entry, ledger::Position position, std::optional<uint8_t> index) {
   if (index) entry["payment"] = to_string(pool::Place{position, *index});
 }

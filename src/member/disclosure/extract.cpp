@@ -211,8 +211,13 @@ Result<> check_extract(LedgerReader& reader, const proof::Verifier& verifier,
   });
   PLEDGER_TRY(member);
   std::vector<Part> parts;
+  Json respelt = document;
   for (const Located& located : *found) {
-    auto part = read_part(document["transactions"][parts.size()], located, *member);
+    Json& stated = respelt["transactions"][parts.size()];
+    for (const char* side : {"requests", "received"}) {
+      if (stated.contains(side)) std::ranges::for_each(stated[side], respell_old_details);
+    }
+    auto part = read_part(stated, located, *member);
     PLEDGER_TRY(part);
     if (!verify_receipt(verifier, *located.pool, part->found.rows, part->excerpt, part->proof)) {
       return fail(untrue);
@@ -220,7 +225,7 @@ Result<> check_extract(LedgerReader& reader, const proof::Verifier& verifier,
     parts.push_back(std::move(*part));
   }
   // The comparison covers what the proofs do not: the ledger, the times, and anything added.
-  if (document != document_of(parts)) return fail(untrue);
+  if (respelt != document_of(parts)) return fail(untrue);
   return {};
 }
 

@@ -28,5 +28,18 @@ TEST(DisclosedEntry, KeepsWhatAPaybackPassesOver) {
   }
 }
 
+TEST(DisclosedEntry, FromRelease05HasWhatAPaybackPassesOverInItsLoansId) {
+  const auto respelt = [](const Json& details) {
+    Json entry{{"details", details}};
+    respell_old_details(entry);
+    return entry["details"];
+  };
+  EXPECT_EQ(respelt({{"loan", "P0-191"}}), (Json{{"passes", "credits-too"}}));
+  EXPECT_EQ(respelt({{"loan", "P7-65"}}), (Json{{"loan", "P7-1"}, {"passes", "newer-loans"}}));
+  for (const Json& other :
+       {Json{{"loan", "P7-1"}}, Json{{"loan", "P7"}}, Json{{"loan", 7}}, Json(7)})
+    EXPECT_EQ(respelt(other), other);
+}
+
 }  // namespace
 }  // namespace pledger::disclosure

@@ -111,7 +111,9 @@ Result<> check_receipt(const Locate& locate, const proof::Verifier& verifier,
                                 }).and_then(locate);
   PLEDGER_TRY(found);
   const pool::State& pool = *found->pool;
-  const auto stated = read_object(document, [&](Reader& in) {
+  Json respelt = document;
+  respell_old_details(respelt);
+  const auto stated = read_object(respelt, [&](Reader& in) {
     return std::pair{pool::Claim{member_in(in, "member", pool.registry()),
                                  decision_in(in, pool.registry()), indices},
                      in.hex<ledger::Proof>("proof")};
@@ -120,7 +122,7 @@ Result<> check_receipt(const Locate& locate, const proof::Verifier& verifier,
   const auto& [claim, proof] = *stated;
   // The comparison covers what the proof does not: the ledger, the time, and anything added.
   if (verify_receipt(verifier, pool, found->rows, claim, proof) &&
-      document == document_of(*found, claim, proof, has_caveat))
+      respelt == document_of(*found, claim, proof, has_caveat))
     return {};
   return fail("false_receipt", "the ledger does not hold what this receipt says");
 }

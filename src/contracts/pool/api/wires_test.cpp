@@ -344,6 +344,15 @@ class WiresAfterACredit : public Wires {
     EXPECT_EQ(loan(first)["owed"], "49.00");
   }
 
+  static json all_of_a_new_loan(json details) {
+    details["fees"] = "1.00";
+    return {{"operation", "pay"},
+            {"ref", "NEXT"},
+            {"amount", "100.00"},
+            {"counterparty", "mill"},
+            {"details", details}};
+  }
+
   json outstanding_at_rest() {
     loop.run_for(30s);
     return call("viewer", "GET /v1/ageing").json()["totals"]["outstanding"];
@@ -399,6 +408,38 @@ TEST_F(WiresAfterACredit, OneThatACorrectionTakesAwayIsOwedAsPrincipalAgain) {
   EXPECT_EQ(loan(first)["owed"], "3.00");
 }
 
+// A wire that a recovery has lost comes back in this form too.
+TEST_F(WiresAfterACredit, ADatedPaybackOfPrincipalPassesALoanThatOwesNothing) {
+  const std::string next = ask_for("B");
+  enter({{"operation", "accept"}, {"ref", next}, {"details", on(-1)}});
+  hand_in(wire("REST", "49.00"));
+  hand_in(all_of_a_new_loan(on(-1)));
+  EXPECT_EQ(outstanding_at_rest(), "0.00");
+  EXPECT_EQ(loan(next)["owed"], "0.00");
+}
+
+TEST_F(WiresAfterACredit, WhatALatePaybackHasLeftOverGoesToNoNewerLoan) {
+  const std::string newer = ask_for("NEW", day(5));
+  hand_in(wire("REST", "49.00"));
+  hand_in({{"operation", "accept"}, {"ref", newer}});
+  hand_in({{"operation", "pay"},
+           {"ref", "MORE"},
+           {"amount", "1.00"},
+           {"counterparty", "mill"},
+           {"details", on(-1)}});
+  ASSERT_EQ(split_of("MORE"), "0.00 0.00 1.00");
+  EXPECT_EQ(loan(newer)["outstanding"], "100.00");
+}
+
+TEST_F(WiresAfterACredit, AnUndatedPaybackOfPrincipalPassesALoanThatOwesNothing) {
+  const std::string next = lend_through_the_wallet("B");
+  hand_in(wire("REST", "49.00"));
+  hand_in(all_of_a_new_loan(json::object()));
+  ASSERT_EQ(split_of("NEXT"), "1.00 0.00 100.00");
+  const testing::KnownBug bug("BOOK-15");
+  EXPECT_EQ(loan(next)["owed"], "0.00");
+}
+
 TEST_F(WiresAfterACredit, NoClerkCanSpendOneThatSettlesNothing) {
   const json answer = enter({{"operation", "pay"},
                              {"ref", "INTEREST CREDIT " + first + " #1"},
@@ -407,6 +448,21 @@ TEST_F(WiresAfterACredit, NoClerkCanSpendOneThatSettlesNothing) {
                              {"details", {{"loan", first}}}})
                           .json();
   EXPECT_EQ(answer.value("/reason/code"_json_pointer, ""), "no_debt") << answer;
+}
+
+TEST_F(Wires, OneThatSettledALoanWithACreditCanBeReversedAndBookedAgainAtOnce) {
+  const std::string id = lend("A", 60);
+  lend("B", 0);
+  enter({{"operation", "draw"}, {"ref", "CASH"}, {"amount", "50.00"}});
+  enter(wire("CHARGES", "5.00", on(-20)));
+  enter(wire("LATE", "90.00", on(-60)));
+  enter(wire("REST", "6.60"));
+  loop.run_for(30s);
+  ASSERT_EQ(loan(id)["status"], "repaid");
+  enter({{"operation", "reverse"}, {"ref", "REST"}});
+  ASSERT_EQ(enter(wire("AGAIN", "6.60")).json()["status"], "committed");
+  loop.run_for(30s);
+  EXPECT_EQ(loan(id)["owed"], "0.00");
 }
 
 TEST_F(Wires, LateMarginThatIsForgivenCountsAgainstWhatIsOwed) {

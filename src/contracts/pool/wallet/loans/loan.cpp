@@ -117,12 +117,14 @@ std::optional<LoanStanding> standing_of(const Loan& loan, const Viewpoint& viewp
 }
 
 std::optional<Payable> payable_on(const Loan& loan, const LoanStanding& on_its_day,
-                                  const Place& step, Passing passing) {
+                                  const Place& step, Passing passing, bool is_left_over) {
   Payable due{on_its_day.fee.less(on_its_day.fee_paid),
               on_its_day.interest.less(on_its_day.interest_paid),
               Charge::of(on_its_day.outstanding)};
   if (passing == Passing::nothing) return due;
   if (loan.first_day() > on_its_day.day) return std::nullopt;
+  // So it makes no difference whether the credit of a loan that owes nothing has been spent yet.
+  if (!is_left_over && settlement_of(loan, final_standing(loan, step))) return Payable{};
   // Interest that was paid after the day may be for later days, and so gives no credit on it.
   if (loan.last_paid_on() > std::max(on_its_day.day, loan.value_date)) {
     due.interest = interest_due(loan, on_its_day, step);

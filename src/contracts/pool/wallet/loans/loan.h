@@ -121,9 +121,10 @@ struct Payable {
   Charge principal;
   bool operator==(const Payable&) const = default;
 };
-// Nothing if the payback passes over the whole loan.
+// Nothing if the payback passes over the whole loan. `is_left_over` says that it has been through
+// all the loans once.
 std::optional<Payable> payable_on(const Loan& loan, const LoanStanding& on_its_day,
-                                  const Place& step, Passing passing);
+                                  const Place& step, Passing passing, bool is_left_over = false);
 
 // The next payback that is due on a loan whose credit covers all that is outstanding.
 struct Settlement {

@@ -170,20 +170,21 @@ bool LoanBook::has_its_credit(const Posting& payback, const Draft& draft) const 
 void LoanBook::allot(const Posting& payback, uint64_t now_ms, Draft& draft) const {
   const Details details = unpack_details(payback.details).value();
   Parts left{details.fees, details.interest, payback.amount};
-  for (const Passing passing : {Passing::credits_too, Passing::newer_loans, Passing::nothing}) {
-    if (passing <= details.passing && left != Parts{})
-      allot_once(payback, passing, left, now_ms, draft);
+  allot_once(payback, details.passing, /*is_left_over=*/false, left, now_ms, draft);
+  for (const Passing passing : {Passing::newer_loans, Passing::nothing}) {
+    if (details.passing != Passing::nothing && left != Parts{})
+      allot_once(payback, passing, /*is_left_over=*/true, left, now_ms, draft);
   }
 }
 
 // Each part goes through the loans by itself. Charges follow the principal as far as a wire's
 // would, and any that no loan owes stay with the first, since a bank may reckon interest in its own
 // way.
-void LoanBook::allot_once(const Posting& payback, Passing passing, Parts& left, uint64_t now_ms,
-                          Draft& draft) const {
+void LoanBook::allot_once(const Posting& payback, Passing passing, bool is_left_over, Parts& left,
+                          uint64_t now_ms, Draft& draft) const {
   std::vector<std::pair<Loan, Instalment>> shares;
   const auto pay = [&](Loan loan, const LoanStanding& owed) {
-    const std::optional<Payable> due = payable_on(loan, owed, payback.step, passing);
+    const std::optional<Payable> due = payable_on(loan, owed, payback.step, passing, is_left_over);
     if (!due) return true;
     const bool is_past_principal =
         payback.amount > Amount{} && left.principal == Amount{} && due->principal != Charge{};
@@ -197,13 +198,16 @@ void LoanBook::allot_once(const Posting& payback, Passing passing, Parts& left, 
   };
   in_turn(payback, left.fees + left.interest > Amount{}, draft, pay);
   const std::optional<CreditKind> credit = credit_spent_by(payback);
+  const bool is_to_be_reversed = credit && !has_its_credit(payback, draft);
   for (auto& [loan, instalment] : shares) {
     instalment.paid.fees += std::exchange(left.fees, {});
     instalment.paid.interest += std::exchange(left.interest, {});
     if (instalment.paid == Parts{}) continue;
     if (credit) {
       instalment.paid = parts_of_credit(*credit, instalment.paid.principal);
-      instalment.value_date = loan.last_paid_on();
+      // Until its reversal it must save no interest, since a wire may be split meanwhile.
+      instalment.value_date =
+          is_to_be_reversed ? date_at(now_ms, loan.offset()) : loan.last_paid_on();
     }
     add_instalment(draft.changes.try_emplace(loan.id, Change{loan, loan}).first->second.after,
                    std::move(instalment));

@@ -113,8 +113,8 @@ class LoanBook {
   void pay_out(const Posting& payout);
   // All that a correction may have to do again.
   void book(Posting posting, Amount paid_out_before, uint64_t now_ms);
-  void allot_once(const Posting& payback, Passing passing, Parts& left, uint64_t now_ms,
-                  Draft& draft) const;
+  void allot_once(const Posting& payback, Passing passing, bool is_left_over, Parts& left,
+                  uint64_t now_ms, Draft& draft) const;
   // Whether it is just what settles its loan at this step.
   bool has_its_credit(const Posting& payback, const Draft& draft) const;
   // Visits the loans that a payback may pay, for as long as `visit` returns true.

@@ -402,12 +402,14 @@ TEST(LoanBook, ASpellThatEndsWhileAPastDayIsReadCountsOnce) {
 
 TEST(Credits, OneThatIsBookedAgainTakesTheDayOfTheLastPaybackThatStands) {
   Books books;
+  books.by_bank(terms, "T", 0, {.terms = LineTerms{.fee = {10'000}}});
   const Place loan = books.lend("A", 100);
-  const Date paid_out{uint16_t(books.day)};
-  const Place slip = books.by_bank(pay, "SLIP", 10);
-  books.by_bank(pay, ref_of_credit(CreditKind::interest, loan, 1), 5, {.loan = loan});
-  books.by_bank(reverse, "SLIP", 10, {.payback = slip});
-  EXPECT_EQ(books.bank.loans->find({true, kMill}, loan).value().value().last_paid_on(), paid_out);
+  books.by_bank(pay, "MOST", 95, {.fees = {6}});
+  const Date covered{uint16_t(books.day)};
+  const Place slip = books.by_bank(pay, "SLIP", 0, {.fees = {10}});
+  books.by_bank(pay, ref_of_credit(CreditKind::fee, loan, 1), 5, {.loan = loan});
+  books.by_bank(reverse, "SLIP", 0, {.payback = slip});
+  EXPECT_EQ(books.bank.loans->find({true, kMill}, loan).value().value().last_paid_on(), covered);
 }
 
 // To release 0.5, a payback that passes over loans is a plain one.
