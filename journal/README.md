@@ -16,7 +16,9 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [ANSWER-12: busy clerks starved at a full limit](bugs/ANSWER-12-clerks-starved-at-a-full-limit.md) | Fixed in part |
 | [ANSWER-15: another copy's earlier resumption undoes a later stop](bugs/ANSWER-15-another-copys-resumption-undoes-a-stop.md) | Fixed in part |
 | [ANSWER-17: after a recovery, a later invoice takes the room of one that was wired](bugs/ANSWER-17-a-recovery-refuses-a-wired-invoice.md) | Fixed in part |
+| [BOOK-5: a wire that was booked late went by today's loans](bugs/BOOK-5-a-late-wire-was-booked-by-todays-loans.md) | Fixed in part |
 | [BOOK-12: a wire is taken for the repeat of a payback of principal](bugs/BOOK-12-a-wire-repeats-a-payback-of-principal.md) | Fixed in part |
+| [BOOK-15: an undated payback of principal overtakes a credit](bugs/BOOK-15-a-payback-overtakes-a-credit.md) | Open |
 | [CELL-5: rows whose remark said "already paid" were financed with no question](bugs/CELL-5-remarks-were-ignored-unasked.md) | Fixed in part |
 | [COPY-1: an old image let ended credentials act](bugs/COPY-1-old-credentials-in-an-image.md) | Fixed in part |
 | [COPY-3: an image lost a request that awaited approval, and said `ready`](bugs/COPY-3-images-lost-held-requests-unnoticed.md) | Fixed in part |
@@ -294,7 +296,6 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [BOOK-3: two copies booked paybacks from the same books](bugs/BOOK-3-two-copies-booked-from-the-same-books.md) | Fixed |
 | [BOOK-3: a busy copy starves another](bugs/BOOK-3-a-busy-copy-starves-another.md) | Fixed |
 | [BOOK-4: charges that turned out to be overpaid vanished](bugs/BOOK-4-overpaid-charges-vanished.md) | Fixed |
-| [BOOK-5: a wire that was booked late went by today's loans](bugs/BOOK-5-a-late-wire-was-booked-by-todays-loans.md) | Fixed |
 | [BOOK-6: a refund took the wrong cash, or none](bugs/BOOK-6-a-refund-took-the-wrong-cash.md) | Fixed |
 | [BOOK-7: between banks, the journals booked each wire twice](bugs/BOOK-7-a-wire-between-banks-was-in-two-journals.md) | Fixed |
 | [BOOK-8: reports on loans were of another day than was asked for](bugs/BOOK-8-reports-were-of-another-day.md) | Fixed |
@@ -302,6 +303,8 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [BOOK-10: after a recovery, a wire repays another loan](bugs/BOOK-10-a-recovery-moves-a-wire-to-another-loan.md) | Fixed |
 | [BOOK-11: a wire that came to nothing reads as a payback of principal](bugs/BOOK-11-a-failed-wire-reads-as-principal.md) | Fixed |
 | [BOOK-13: a late payback's repeat is a conflict without its value date](bugs/BOOK-13-a-late-paybacks-repeat-is-a-conflict.md) | Fixed |
+| [BOOK-14: a recovery reopened a loan that had been repaid after a credit](bugs/BOOK-14-a-recovery-reopened-a-loan-behind-a-credit.md) | Fixed |
+| [BOOK-16: a credit that awaited its reversal misled a wire](bugs/BOOK-16-a-stale-credit-misled-a-wire.md) | Fixed |
 | [BUILD-1: a program that had linked could not load](bugs/BUILD-1-a-linked-program-could-not-load.md) | Fixed |
 | [CELL-1: a saved answer outranked the file](bugs/CELL-1-saved-answers-outranked-the-file.md) | Fixed |
 | [CELL-2: loan columns had a second, laxer reader](bugs/CELL-2-loan-columns-had-a-laxer-reader.md) | Fixed |
