@@ -53,11 +53,13 @@ bool is_short(const Moment& moment, MemberId member, const Decided& refusal) {
 // Whether a wallet may have made the request with no clerk.
 bool may_be_unasked(const FinalLedger& final, const Decided& decided) {
   const pool::LedgerRequest& request = decided.decision.request;
-  if (request.operation != Operation::return_payment) {
+  if (request.operation != Operation::return_payment && request.operation != Operation::cancel) {
     return request.operation == Operation::return_release || releases_a_cut(request);
   }
   return final.at_some_moment(decided.place.position, 0, [&](const Moment& moment) {
-    const auto payment = moment.lines.undecided().find(pool::parse_place(request.ref).value());
+    const pool::Place place = pool::parse_place(request.ref).value();
+    if (request.operation == Operation::cancel) return moment.lines.was_accepted_late(place);
+    const auto payment = moment.lines.undecided().find(place);
     return payment != moment.lines.undecided().end() && payment->second.must_go_back;
   });
 }

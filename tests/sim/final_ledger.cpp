@@ -58,6 +58,7 @@ Balances after_sending(const Balances& balances, const pool::LedgerRequest& requ
       return balances + Balances{amount, -amount, -amount};
     case Operation::pay:
     case Operation::return_payment:
+    case Operation::cancel:
       return balances - Balances{.cash = amount};
     case Operation::grant:
     case Operation::release:

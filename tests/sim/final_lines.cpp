@@ -1,6 +1,7 @@
 #include "sim/final_lines.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace pledger::sim {
 
@@ -32,10 +33,12 @@ void Lines::apply(MemberId from, const pool::LedgerRequest& request, const pool:
     object_beyond(from, to, lent.limit - lent.cut - lent.paid_out);
     ++(*report_)[Count::cuts];
   } else if (request.operation == Operation::write_off) {
-    lent.written_off =
-        std::min(lent.written_off + request.amount, std::max(Amount{}, lent.paid_out));
+    book({.lender = from, .borrower = to, .written_off = request.amount});
     ++(*report_)[Count::write_offs];
+  } else if (request.operation == Operation::cancel) {
+    cancel(from, request);
   } else {
+    PLEDGER_CHECK(request.operation == Operation::stop || request.operation == Operation::resume);
     lent.is_stopped = request.operation == Operation::stop;
     if (lent.is_stopped) object_beyond(from, to, {});
     (*report_)[Count::stops] += lent.is_stopped;
@@ -67,7 +70,7 @@ void Lines::return_release(MemberId bank, const pool::LedgerRequest& request) {
 
 void Lines::pay(MemberId from, const pool::LedgerRequest& request, const pool::Place& place) {
   const MemberId to = request.to.value();
-  if (to >= kBanks) return pay_back(from, to, request.amount);
+  if (to >= kBanks) return book({from, to, -request.amount});
   Line& line = lines_[to][from];
   const bool fits =
       !line.is_stopped && request.amount <= line.limit - line.cut - line.paid_out - line.awaiting;
@@ -87,16 +90,38 @@ void Lines::answer(MemberId bank, const pool::LedgerRequest& request) {
   if (payment.was_within_line) line.awaiting -= payment.amount;
   ++(*report_)[accepts ? Count::acceptances : Count::returns];
   if (!accepts) return;
-  line.paid_out += payment.amount;
-  if (payment.borrower < kBanks) pay_back(payment.borrower, bank, payment.amount);
+  book({bank, payment.borrower, payment.amount, {}, found.key()});
+  if (payment.borrower < kBanks) book({payment.borrower, bank, -payment.amount, {}, found.key()});
+  if (payment.must_go_back) accepted_late_.emplace(found.key(), payment);
   report_->require(payment.was_within_line && line.paid_out <= line.limit, Promise::lines_hold,
                    "a bank paid out beyond a line");
 }
 
-void Lines::pay_back(MemberId lender, MemberId borrower, Amount amount) {
-  Line& line = lines_[lender][borrower];
-  line.paid_out -= amount;
-  line.written_off = std::min(line.written_off, std::max(Amount{}, line.paid_out));
+// The lines are booked again without the acceptance.
+void Lines::cancel(MemberId bank, const pool::LedgerRequest& request) {
+  const auto found = accepted_late_.extract(pool::parse_place(request.ref).value());
+  const MemberId borrower = request.to.value();
+  const bool fits = found && found.mapped().bank == bank && found.mapped().borrower == borrower &&
+                    found.mapped().amount == request.amount;
+  report_->require(fits, Promise::exactly_once,
+                   "a bank cancelled an acceptance twice, or one that was in time");
+  if (!fits) return;
+  ++(*report_)[Count::cancellations];
+  for (Line& line : lines_ | std::views::join) line.paid_out = line.written_off = {};
+  for (const Entry& entry : std::exchange(entries_, {})) {
+    if (entry.accepted != found.key()) book(entry);
+  }
+  if (borrower >= kBanks) return;
+  const Line& back = lines_[borrower][bank];
+  object_beyond(borrower, bank, back.limit - back.cut - back.paid_out);
+}
+
+void Lines::book(const Entry& entry) {
+  entries_.push_back(entry);
+  Line& line = lines_[entry.lender][entry.borrower];
+  line.paid_out += entry.paid_out;
+  line.written_off =
+      std::min(line.written_off + entry.written_off, std::max(Amount{}, line.paid_out));
 }
 
 void Lines::object_beyond(MemberId bank, MemberId borrower, Amount allowed) {

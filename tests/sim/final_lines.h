@@ -43,6 +43,7 @@ class Lines {
 
   const Line& of(MemberId lender, MemberId borrower) const { return lines_[lender][borrower]; }
   const std::map<pool::Place, Payment>& undecided() const { return undecided_; }
+  bool was_accepted_late(const pool::Place& place) const { return accepted_late_.contains(place); }
   // The cash of a bank's undecided payments, and the room that it must return.
   pool::Balances reserved_by(MemberId bank) const;
   Amount cut_from(MemberId borrower) const;
@@ -58,11 +59,21 @@ class Lines {
     Amount amount;
   };
 
+  // What a request adds to a line's amounts.
+  struct Entry {
+    MemberId lender = 0;
+    MemberId borrower = 0;
+    Amount paid_out;
+    Amount written_off;
+    std::optional<pool::Place> accepted;  // The payment, if the request is an acceptance.
+  };
+
   void release(MemberId borrower, const pool::LedgerRequest& request, ledger::Position position);
   void return_release(MemberId bank, const pool::LedgerRequest& request);
   void pay(MemberId from, const pool::LedgerRequest& request, const pool::Place& place);
   void answer(MemberId bank, const pool::LedgerRequest& request);
-  void pay_back(MemberId lender, MemberId borrower, Amount amount);
+  void cancel(MemberId bank, const pool::LedgerRequest& request);
+  void book(const Entry& entry);
   void object_beyond(MemberId bank, MemberId borrower, Amount allowed);
 
   Report* report_;
@@ -70,7 +81,10 @@ class Lines {
   // What was ever cut, less what the borrower's wallet has released unasked.
   std::array<std::array<Amount, kMembers>, kMembers> unreleased_{};
   std::map<pool::Place, Payment> undecided_;
+  // Accepted when they had to go back. These clerks cancel nothing, so no others may be cancelled.
+  std::map<pool::Place, Payment> accepted_late_;
   std::map<ledger::Position, Excess> excesses_;
+  std::vector<Entry> entries_;
 };
 
 inline bool must_fit_line(const pool::LedgerRequest& request) {

@@ -283,6 +283,7 @@ bool Office::has_returned_all() const {
   const auto& engine = wallet_->contract<pool::Engine>();
   std::vector due = unasked_requests(engine.book(), *held, 1);
   engine.lending().add_unasked(due, *held - engine.book().reserve(), 1);
+  engine.late_acceptances().add_cancellations(due, (*held - engine.book().reserve()).cash, 1);
   return due.empty();
 }
 
