@@ -19,3 +19,5 @@
 As second reader, the tester found the two replaced tests of `BadRuns` weaker in one way, which the fix requires: one sound peer no longer spares the rest the shards. Their other checks stand, and the new third test requires that the ledger still goes on in that case.
 
 **The second fix.** A set that a validator had taken under 0.5 was never checked, and such victims could vouch for it to a new machine. Each validator now checks any set that may have come from a peer against the seals, in the background, and gives it up if they differ. That is done once after the upgrade if history is coded, and after each snapshot. It reads all history at 16 MiB a second, and keeps its sum, so a later check reads only later seals. The validator serves meanwhile, as it did under 0.5, since to wait would stop every validator for as long. `AFalseSnapshot.ThatAnEarlierReleaseTookIsGivenUp` and `IsGivenUpThoughAMajorityHoldsItAndVouchesForItToABlankDisk` show it.
+
+**The tester of the fix**, of the second one, upgraded seven validators of 0.5 with coded history, one of them wiped before, under load, kills and pauses. Each checked its nullifiers, none raised a false alarm, and a restored wallet had all 1,688 draws. But the saved sum outlasted a recovery that left its seals out. After its next snapshot such a validator took every true set for a false one, and fetched another without end. The sum is now set aside with its seals. `StoredLedgerTest.ASumOfNullifiersIsKeptOnlyWithAllTheSealsThatItIsOf` holds that. The second fix changed no earlier test of this row.

@@ -4,6 +4,7 @@
 
 #include "store/certificate_store.h"
 #include "store/snapshot.h"
+#include "store/spent_audit.h"
 #include "store/stored_ledger.h"
 
 namespace pledger::store {
@@ -75,6 +76,8 @@ Result<> shelve_states(FileSystem& disk, const Shelf& shelf, ledger::SealNumber 
   if (!snapshot || snapshot->checkpoint.header.number >= last) {
     PLEDGER_TRY(shelf.move_all(kSnapshotName));
   }
+  // A sum of lost seals would make every true set of nullifiers look false.
+  if (SpentAudit::may_go_beyond(disk, last)) PLEDGER_TRY(shelf.move_all(kSpentAuditName));
   for (const char* prefix : {kCheckpointName, kKeptCheckpointPrefix}) {
     const auto names = list_own(disk, prefix);
     PLEDGER_TRY(names);

@@ -35,6 +35,11 @@ Result<> SpentAudit::require(FileSystem& disk, ledger::SealNumber seal) {
   return audit->save(disk);
 }
 
+bool SpentAudit::may_go_beyond(FileSystem& disk, ledger::SealNumber seal) {
+  const auto audit = load_saved_audit(disk);
+  return !audit || std::max(audit->due_through, audit->added_through) > seal;
+}
+
 Result<> SpentAudit::save(FileSystem& disk) const {
   return save_checked(disk, kSpentAuditName, kSpentAuditVersion, *this);
 }

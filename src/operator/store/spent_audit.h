@@ -19,6 +19,8 @@ struct SpentAudit {
   static SpentAudit load(FileSystem& disk, StoredLedger& stored);
   // Before a peer's set as of that seal takes the place of this disk's.
   static Result<> require(FileSystem& disk, ledger::SealNumber seal);
+  // Whether the saved one is of seals after that one, or cannot be read.
+  static bool may_go_beyond(FileSystem& disk, ledger::SealNumber seal);
   Result<> save(FileSystem& disk) const;
 
   Result<> add(const ledger::SealFiles& next);

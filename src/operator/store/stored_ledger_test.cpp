@@ -8,7 +8,9 @@
 #include "store/names.h"
 #include "store/nullifier_transfer.h"
 #include "store/sample_history.h"
+#include "store/set_aside.h"
 #include "store/snapshot.h"
+#include "store/spent_audit.h"
 #include "testing/seeds.h"
 
 namespace pledger::store {
@@ -62,6 +64,20 @@ class StoredLedgerTest : public ::testing::Test {
 
   const sample::History history_{14};
 };
+
+TEST_F(StoredLedgerTest, ASumOfNullifiersIsKeptOnlyWithAllTheSealsThatItIsOf) {
+  constexpr ledger::SealNumber kAdded = 8;
+  for (const ledger::SealNumber kept : {kAdded - 1, kAdded}) {
+    MemoryFileSystem disk = full_history();
+    SpentAudit audit;
+    while (audit.added_through < kAdded)
+      ASSERT_TRUE(audit.add(history_.files(audit.added_through + 1)));
+    ASSERT_TRUE(audit.save(disk));
+    ASSERT_TRUE(set_seals_aside(disk, "lost.", kept));
+    ASSERT_TRUE(SpentAudit::require(disk, kAdded + 1));
+    EXPECT_EQ(SpentAudit::load(disk, *open(disk)).added_through, kept == kAdded ? kAdded : 0);
+  }
+}
 
 TEST_F(StoredLedgerTest, ARemakeThatDoesNotMatchItsHashChangesNoFile) {
   MemoryFileSystem before = full_history();
