@@ -29,3 +29,7 @@ As second reader, the tester found the simulator's oracle stricter than before, 
 **The second fix.** Two of six could install an act of their own and stay stopped while the other four resumed. Once started, they certified a second history. A validator now repeats the installation's questions at each start until its epoch has a certificate, and does not start on a stale act. Such a start takes up to five seconds longer if machines drop packets. `test_a_quorum_installs_the_act_and_stays_stopped_while_the_rest_go_on` shows it. `test_two_return_between_an_installation_and_its_start` used to expect that the start halts the ledger and needs a second act. It now requires that the ledger goes on.
 
 On the way, a test met another stall. A validator that had saved a rival's certificate halted on it again after `install --accept-loss` had set its seals aside. That file now goes with them.
+
+**The tester of the fix**, of the second one, found that it refused a sound act. A validator installed the act, and started only after the new epoch had added a voter. It could not check the certificates of those voters, said that the act was out of date, and never started. It now asks for the set's updates first, as `install` does, which can take two seconds more. `bug_EPOCH_1_*` was seen to fail without this.
+
+As second reader, the tester found the altered tests of `NewEpoch` and of the disasters stricter. The runbook's test excuses the new step, which a test of the disasters follows. The wait that was added to `test_one_that_the_act_removes_returns_with_what_only_it_holds` fixes the order of two starts, and weakens no check.

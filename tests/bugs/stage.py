@@ -326,6 +326,10 @@ class Stage:
         self.recover(few)
 
     def recover(self, validators: Sequence[str], *options: str) -> None:
+        self.install_a_recovery(validators, *options)
+        self.start(*validators)
+
+    def install_a_recovery(self, validators: Sequence[str], *options: str) -> None:
         """They have all stopped, and the first drafts the act with these options."""
         drafter, *others = validators
         self.start(*others)
@@ -339,4 +343,3 @@ class Stage:
         self.stop(*others)
         for part in validators:
             pledger("recovery", "install", act, "--config", self.config(part))
-        self.start(*validators)

@@ -154,11 +154,15 @@ Result<bool> install_recovery(const Config& config, const RecoveryAct& act, bool
 Result<> check_installed_act(const Setup& setup, store::FileSystem& disk) {
   const std::optional<RecoveryAct> act = unsettled_act(disk);
   if (!act || setup.validators->epoch() > act->terms().epoch) return {};
-  const ledger::SharedSet known = advanced(setup.validators, act->updates);
-  return founders_addresses(setup, *act)
-      .and_then([&](const auto& addresses) { return ask_about(*act, setup, addresses, *known); })
-      .and_then(
-          [&](const Testimonies& others) { return check_still_not_stale(*known, *act, others); });
+  const auto addresses = founders_addresses(setup, *act);
+  PLEDGER_TRY(addresses);
+  // The epoch's certificates may by now be those of other voters than the act names.
+  const ledger::SharedSet by_act = advanced(setup.validators, act->updates);
+  const ledger::SharedSet newest = discovery::ask_for_updates(by_act, *addresses);
+  const ledger::ValidatorSet& known = newest->epoch() == by_act->epoch() ? *newest : *by_act;
+  return ask_about(*act, setup, *addresses, known).and_then([&](const Testimonies& others) {
+    return check_still_not_stale(known, *act, others);
+  });
 }
 
 }  // namespace pledger::validator
