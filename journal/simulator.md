@@ -71,6 +71,14 @@ a call came just then. A leader now resigns before it counts contact again if th
 The first workload almost never reached a stale root (2 in 400 seeds), since that takes 64 seals.
 Long seeds now hold three proofs until their roots are at the window's edge.
 
+Before release 0.6, seeds 32000168 (5 validators) and 32000116 (7) broke `exactly_once`, `books_balance`
+and `lines_agree`, and the oracle was wrong. In both, one copy of a bank's wallet stopped a line while the
+other's acceptance was on its way, and the wallet cancelled that acceptance unasked, as it should. The oracle
+knew no `cancel`, and took it for a `resume` that moved no cash. It now books a cancellation, allows one only
+for an acceptance that came too late, and stops at an operation that it does not know. With that change alone
+both seeds passed, each with one cancellation. They replay at no commit that was kept, and few seeds reach
+the case, so the tests of `TheOracle` hold it.
+
 ## Can the checks fail?
 
 `scripts/planted-bugs`, with the first seed that it reported for each bug:

@@ -11,3 +11,5 @@
 **Cost.** Two more small requests a second from each relay.
 
 **Test.** `bug_LAG_10_*` in `tests/bugs`.
+
+**The tester of the fix** only read it. The test keeps its limit. By the code, the old delay remains if the voter that answered last has just stopped, or is cut off from its peers. That was not run.

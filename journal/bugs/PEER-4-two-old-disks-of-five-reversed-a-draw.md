@@ -25,3 +25,7 @@
 **Tests.** `GrownFromThreeToFive.TwoImagesFromBeforeTheChangeLoseNothing`, `ChangingValidators.GrowthWaitsUntilAnAbsentFounderIsStartedOrRemoved`, and `bug_PEER_4_*` on real processes. `OldDisksAcrossAChange.AllThreeFoundersOfSevenCommitNothing` shows what is left, and is expected to fail.
 
 **Tests that changed.** Several staged their case by growing to five without a founder, which now waits. Those about disks beyond the bound put back all three founders in place of two. In one of them, founders with no seal of their own may take the joiners' history, and the spend must then stand everywhere. The founder that misses a whole change now misses one from three to four.
+
+**The tester of the fix** grew three validators to five and to seven, and replaced two, under load, kills and pauses. A restored wallet had all 1,357 draws with their receipts. But the fix took "of every set that has voted" out of the promise, and that went too far, since blank disks count beside the bound. Of seven that were three, two founders were put back from images and the third was replaced by a blank machine. The bound was two, and a draw of the whole limit committed a second time. With the third founder's own disk it did not. The three are just as they were when they had to commit, so this belongs to what no fix can close. `OldDisksAcrossAChange.TwoOldFoundersAndABlankOneOfSevenCommitNothing` is expected to fail.
+
+As second reader, the tester found the changed tests as strict or stricter, except in two ways. `ThreeMayMakeASecondHistoryAndThenEachSideKeepsItsOwn` allows one more outcome, in which the spend must stand everywhere. And a founder that misses a whole change is tested only in a change to four, since one to five now waits for it. A start after a power cut may need one more validator, as the changelog says.

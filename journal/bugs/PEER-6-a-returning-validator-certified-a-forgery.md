@@ -19,3 +19,5 @@ A validator that was never away still goes by its sample, which is the README's 
 **Tests.** `TwoOperatorsLie.OneThatStartsWithTheirSealHearsOfTheHaltBeforeItSigns`, `TwoOperatorsLie.ThoseThatHaveHaltedHelpToCommitNothing` and `Sampling.ALeaderThatHaltsAloneLeavesTheLeadToAnother`. All three were seen to fail without the fix.
 
 **The tester of the fix** brought the fifth validator back from pauses, from partitions, with an empty disk and in a restart of all. The forgery was never certified then. But the fix had made a new stall. With two of five down and the link between the two followers cut, each took itself for cut off and never signed, where 0.5 went on certifying. A validator that has a leader no longer counts as cut off. `Certifier.FollowersThatReachOnlyTheirLeaderSign` was seen to fail without this.
+
+**The tester of the fix**, of the second one, killed and paused validators under load, also across changes of the voters, and met no stall. It sent no forgery. The one test that changed is stricter, since it now looks at the liars' certificates too.

@@ -11,3 +11,5 @@
 **Cost.** Such a change waits until the joiner is mended or removed.
 
 **Tests.** `ChangingValidators.AJoinerThatLacksALinkToOneThatWillVoteDoesNotVote` has the links, and `bug_PEER_7_*` the disks.
+
+**The tester of the fix** added and replaced pairs of validators under load, kills and pauses, and each change ended. It cut no links. The altered `bug_PEER_7_*` is stricter: it waits longer for its draw, but also requires that the joiner does not vote.

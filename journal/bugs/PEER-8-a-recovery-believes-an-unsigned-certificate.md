@@ -13,3 +13,5 @@
 **Cost.** A testimony reads a few more files of certificates.
 
 **Tests.** `AFalseWitness.NeedsAnotherOperatorsSignatureOnACertificateOfUnknownVoters` was seen to fail without the fix, and `bug_PEER_8_*` has real processes. `AnActFromBeforeAChangeOfAllValidators` holds the case that the old rule was for.
+
+**The tester of the fix** read it, and ran recoveries of six and of nine with honest witnesses, which it did not hinder. It forged no other certificate. `bug_PEER_8_*` is as strict as before, and no promise is weaker.

@@ -19,3 +19,5 @@ The second copy must agree with the first, and each body must have its id. A mis
 **Cost.** After a change of leader at the moment of a disaster, few survivors can disagree honestly, and the draft then needs `--accept-loss`.
 
 **Tests.** The first six of `AFalseWitness` were seen to fail without the fix. `bug_PEER_9_*` has real processes.
+
+**The tester of the fix** read it, and ran recoveries of six with honest logs, none of which needed `--accept-loss`. It forged no other log. `bug_PEER_9_*` is as strict as before, and no promise is weaker.

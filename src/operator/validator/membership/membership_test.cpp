@@ -213,7 +213,7 @@ TEST(ChangingValidators, GrowthWaitsUntilAnAbsentFounderIsStartedOrRemoved) {
 }
 
 // They are a minority of the seven, and just as they were at a time when they had to commit.
-TEST(OldDisksAcrossAChange, AllThreeFoundersOfSevenCommitNothing) {
+void expect_no_commit_by_three_founders_of_seven(bool is_one_blank) {
   Story story(3);
   Cluster& cluster = story.cluster;
   Changes changes(story);
@@ -222,10 +222,19 @@ TEST(OldDisksAcrossAChange, AllThreeFoundersOfSevenCommitNothing) {
   ASSERT_TRUE(changes.end_with(cluster.all()));
   for (const ValidatorId id : cluster.all()) cluster.kill(id);
   for (const ValidatorId id : {0, 1, 2}) cluster.disk(id) = images.at(id);
+  if (is_one_blank) cluster.disk(0) = {};
   changes.start({0, 1, 2});
   story.loop.run_for(5s);
   const pledger::testing::KnownBug mark("PEER-4");
   EXPECT_FALSE(is_committed(story.call(0, story.transaction())));
+}
+
+TEST(OldDisksAcrossAChange, AllThreeFoundersOfSevenCommitNothing) {
+  expect_no_commit_by_three_founders_of_seven(/*is_one_blank=*/false);
+}
+
+TEST(OldDisksAcrossAChange, TwoOldFoundersAndABlankOneOfSevenCommitNothing) {
+  expect_no_commit_by_three_founders_of_seven(/*is_one_blank=*/true);
 }
 
 TEST(OldDisksAcrossAChange, ThreeReverseNothingIfOneKnowsOfAnUpdateThatItsLogLacks) {
