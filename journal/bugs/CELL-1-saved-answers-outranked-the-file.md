@@ -31,3 +31,9 @@ As second reader: `Profiles.AnInheritedOneAnswersNothingThatNoClerkSaw` is stric
 A clerk skips 13 cheques numbered 70001 to 82001. The next file's invoices from 20270001 on are then skipped with no question, so 2 of its 11 rows are entered. With 12 cheques this does not happen.
 That skip covered numbers of every length. It now holds for a region, which is a length and a first digit. Numbers that follow each other are a region apart, since a new series of invoices may begin amid the cheques. A profile so has at most 18 such answers for each length.
 `OddRows.ASkipOfScatteredNumbersSparesOtherLengthsRegionsAndRuns` failed first. Two tests changed with the rule: a skip of 100000 to 400000 no longer answers for 500000, and a profile grows by one answer for each first digit.
+
+**The tester of the fix** of the regions found that they made it worse, since any answer held for a whole region. A clerk skipped scattered cheques, and later entered the invoices 85001 to 85009. The cheques 89120 and 89121 were then drawn with no question, which the code before the regions had skipped. One entered invoice, 90001, did the same for the cheque 97345.
+Two cases were older. The lone invoice 85010 was skipped unasked, and so was any new run once two cheques had followed each other.
+
+Now only a skip of lone numbers holds for a region. An answer about a run, and any answer to enter, holds for the neighbourhoods that the clerk saw. A lone number near an entered run is asked about once. The cost is a question, and a saved answer, whenever two cheques follow each other in a new neighbourhood. A lone invoice among skipped cheques still looks like one of them.
+The last three tests of `OddRows` failed first. As second reader: the two tests that changed with the regions allow more questions and saved answers than before, and no more skipped rows. The staged test that was deleted has its case in `OddRows`.

@@ -9,3 +9,5 @@
 **Fix.** The list uses those checks, and asks for a Label where it can make none. A firm that really is called Total needs an email address or a label. [CELL-2](CELL-2-loan-columns-had-a-laxer-reader.md) cured the preview.
 
 **Test.** Three cases of `FirmList.RefusesWhatIsNotClear` failed first. The row's scripts pass.
+
+**The tester of the fix** gave a real host 21 odd names. It invited `Total: 3 firms`, and LibreOffice's error value `Err:502`. Both are refused now, and `bug_CELL_7_*` failed first. Firms called `New Balance` or `Bal Exports` are taken for totals unless they have an email address or a label, and the refusal says to give a label. The staged test that the fix deleted has an equally strict case in `FirmList`.

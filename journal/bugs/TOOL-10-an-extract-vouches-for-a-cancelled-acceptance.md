@@ -9,3 +9,5 @@
 **Fix.** The check says that an acceptance may have been cancelled, or a payback reversed, in a transaction that the extract leaves out. An extract is its maker's choice of transactions, so it can show no more.
 
 **Test.** `bug_TOOL_10_*` failed first.
+
+**The tester of the fix** only read it. The check claims less than it did, since the old claim was false, and its test is stricter.

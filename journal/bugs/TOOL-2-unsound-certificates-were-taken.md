@@ -13,3 +13,8 @@ An expired relay is not ready, and the cluster can commit only if a validator wi
 
 **Tests.** The three `bug_TOOL_2_*` tests and `Identity.RenewingKeepsTheOfficesAddress` failed first. The row's four scripts pass.
 `ExpiredValidatorsTest` required the words "can commit" of a cluster whose certificates had all expired, which is this bug. It now requires the opposite.
+
+**The tester of the fix** found two more forms on real processes, and repaired them. Their tests failed first.
+A relay took the office's certificate for another host, and no wallet could then connect. A new one must now share a host with the one in use, so a relay that changes all its names needs a restart.
+A host whose own `server.pem` had expired said `ready` at its plain `/readyz`, while every client refused it. It now says `certificate_expired`.
+As second reader: `ExpiredValidatorsTest` is as strict as before, and no promise became weaker.

@@ -14,3 +14,5 @@ An act that gives any bank a vote now ends that of a locked last voter. That add
 **What is left.** Under `pledge/1` a replaced key still shows guessed references. [GUARD-6](GUARD-6-what-a-replaced-key-shows.md) shows that no wallet can cure that, and has the attempt to move to `pledge/2` that failed.
 
 **Tests.** The two `bug_TOOL_3_*` tests and `MemberKeys.TheLastVoterLosesItsLockedVoteOnceAnotherBankHasOne` failed first. Two of the row's three scripts pass. A test of `FirstPledging` is expected to fail, for what is left.
+
+**The tester of the fix** found that a real relay's bar still missed a name whose accent was a character of its own. `visible_name` now composes accents, and also drops all that Unicode says to ignore, such as variation selectors. The test of the bar has both beside its earlier cases, and failed first. The acts about locked votes were only read, and the fix loosened no test.

@@ -10,3 +10,5 @@
 It also reads each validator's epoch now, so a leader that has not installed a recovery no longer counts. That was a part of EPOCH-8.
 
 **Tests.** `bug_TOOL_4_*` failed first. `Survey.ALeaderOfAnEarlierEpochDoesNotCount` and `Survey.ReadsTheStatusOfAnEarlierRelease` cover the survey. The row's scripts pass, and so does `recovery/status_takes_old_epochs_leader_for_the_clusters`.
+
+**The tester of the fix** had a light wallet among 4,100 members check a statement with a stranger's key, which it refused for the true reason. The survey's changes were only read. The test lost only its mark.

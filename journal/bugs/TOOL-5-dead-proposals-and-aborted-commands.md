@@ -13,3 +13,5 @@
 **Tests.** The three `bug_TOOL_5_*` tests failed first. The last line has only its script, since it needs a program of 0.4.
 
 Three of the row's scripts pass. `upgrade/switch_voids_open_proposals_in_silence` passes its freeze, and then cannot stage, because it expects the consent to outlast the format. Every transaction in an act has the act's format, and only the old key can prove the consent again. The row asks for a message that names the cause, which the script now gets.
+
+**The tester of the fix** had a light wallet review a raise, and enact it after an admission. Neither was voided falsely. A wallet with 4,294,967,295 provers started soundly. If a lock makes a proposal's posted signatures a majority, it waits until some bank approves it again, and is then enacted. The test lost only its mark, and the manual's new sentence names proposals that could never pass before either.

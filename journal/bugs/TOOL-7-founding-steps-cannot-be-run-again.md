@@ -10,3 +10,5 @@
 Finishing from any seed that has no public file was not chosen, since `member keys --replaces` could then offer the leaked seed as the new one.
 
 **Test.** `bug_TOOL_7_*` fails each rename of the four steps in turn, and runs the step again. It failed first. It replaces a test that only removed the public file of a finished run.
+
+**The tester of the fix** killed `wallet init` and `wallet restore` at every second flush, ran the step again, and started the wallet. Each one caught up. The new test is stricter about real interruptions than the one that it replaced, but a folder that 0.5 left half made is still refused.

@@ -9,3 +9,5 @@
 **Fix.** The bank's folder of keys keeps its first opening of each draft, and a later run writes that one again.
 
 **Test.** `bug_TOOL_8_*` failed first.
+
+**The tester of the fix** only read it. The opening is kept in one folder of keys, so another copy of that folder would make its own. The test lost only its mark.

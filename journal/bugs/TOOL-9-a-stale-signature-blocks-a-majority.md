@@ -9,3 +9,5 @@
 **Fix.** A bad signature is left out of the act if the sound ones are a majority. Otherwise it is named as before.
 
 **Test.** `bug_TOOL_9_*` failed first.
+
+**The tester of the fix** only read it. Each bank still counts once, and only by a sound signature. The test lost only its mark.

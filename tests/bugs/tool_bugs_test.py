@@ -6,10 +6,12 @@ import os
 import subprocess
 import time
 import unittest
-from contextlib import closing
+from contextlib import closing, suppress
 from http.client import HTTPConnection
 
 from bug_case import main, staged
+from described import Client, Refusal
+from known_bug import known_bug
 from local_cluster import pledger
 from promises.processes import wrong_clock
 from promises.program import PLEDGER
@@ -27,6 +29,29 @@ class Bugs(unittest.TestCase):
         need(lambda: "is not used" in stage.log(RELAY), "the relay to refuse it")
         stage.stop(FIRMS_WALLET)
         stage.start_all()
+
+    @staged()
+    def test_TOOL_2_a_relay_keeps_its_certificate_for_another_hosts(self, stage: Stage) -> None:
+        stage.start_all()
+        for looks, (host, words) in enumerate((("127.0.0.2", "is not used"),
+                                               ("127.0.0.1", "now use"))):
+            pledger("certificate", "issue", new := stage.new_path(), "--name=relay", "--host", host,
+                    "--host=other.example", "--authority", stage.folder / "office.pem")
+            new.replace(stage.folder / RELAY / "relay.pem")
+            need(lambda: stage.log(RELAY).count("relay.pem") > looks, "the relay to look")
+            self.assertIn(words, stage.log(RELAY))
+            stage.stop(FIRMS_WALLET)
+            stage.start_all()
+
+    @staged("--wallets=1")
+    def test_TOOL_2_a_host_whose_certificate_expires_is_not_ready(self, stage: Stage) -> None:
+        host = stage.start_with_host()
+        subprocess.run(
+            [*wrong_clock(20 - 397 * 86_400), PLEDGER, "certificate", "issue",
+             new := stage.new_path(), "--name=host", "--host=localhost",
+             "--authority", stage.folder / "office.pem"], check=True)
+        new.replace(host.folder / "server.pem")
+        need(lambda: host.watch("/readyz") == "certificate_expired\n", "the host to say so")
 
     @staged()
     def test_TOOL_2_parts_keep_their_certificates_for_another_authoritys(
@@ -65,10 +90,10 @@ class Bugs(unittest.TestCase):
 
     @staged()
     def test_TOOL_3_a_bar_holds_whatever_is_unseen_in_a_name(self, stage: Stage) -> None:
-        pledger("certificate", "issue", new := stage.new_path(), "--name=Loom Ltd ",
+        pledger("certificate", "issue", new := stage.new_path(), "--name=Cafe\u0301\ufe0f Ltd ",
                 "--authority", stage.folder / "office.pem")
         new.replace(stage.folder / FIRMS_WALLET / "member.pem")
-        stage.configure(RELAY, barred=["\ufeffLoom\u00a0Ltd"])
+        stage.configure(RELAY, barred=["\ufeffCaf\u00e9\u00a0Ltd"])
         stage.start(*stage.validators, RELAY, FIRMS_WALLET)
         stage.firm.await_readiness("barred")
 
@@ -215,6 +240,29 @@ class Bugs(unittest.TestCase):
         audit = attempt("audit", data, "--genesis", stage.folder / "genesis",
                         "--validator", stage.addresses[1])
         self.assertRegex(audit.stdout, r"no sound shard of (\d+) of the \1 coded")
+
+    @staged("--whole-history-mib=0", "--history-notes=100000", validators=7, exporters=0)
+    def test_TOOL_11_the_audit_notices_a_peers_shard(self, stage: Stage) -> None:
+        stage.start_all()
+        data, peers = (stage.folder / part / "data" for part in stage.validators[:2])
+        stage.draw_until_coded(*stage.validators[:2])
+        stage.stop(stage.validators[0])
+        shard = min(data.glob("shard-*"))
+        shard.write_bytes((peers / shard.name).read_bytes())
+        audit = pledger("audit", data, "--genesis", stage.folder / "genesis",
+                        "--validator", stage.addresses[1]).stdout
+        with known_bug("TOOL-11"):
+            self.assertIn("no sound shard", audit)
+
+    @staged("--wallets=1")
+    def test_CELL_7_a_count_and_an_error_code_are_not_invited(self, stage: Stage) -> None:
+        host = stage.start_with_host()
+        cells = {"Total: 3 firms", "Err:502"}
+        for cell in cells:
+            with suppress(Refusal):
+                Client(host.folder / "operator.toml")("inviteFirms", f"Name\n{cell}\n".encode())
+        names = {member["name"] for member in host.members().values()}
+        self.assertFalse(cells & names)
 
 
 if __name__ == "__main__":

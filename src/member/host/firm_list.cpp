@@ -173,7 +173,8 @@ Result<Firm> firm_in(const sheets::Record& record, const FirmTable& table) {
       return fail("bad_rows", fmt::format("{} {}", sheets::in_quotes(cell), *damage));
     firm.*columns[index] = tidied(cell);
   }
-  if (firm.email.empty() && firm.label.empty() && sheets::may_be_a_total(sheets::fold(firm.name)))
+  const std::string caption = sheets::fold(firm.name.substr(0, firm.name.find(':')));
+  if (firm.email.empty() && firm.label.empty() && sheets::may_be_a_total(caption))
     return fail("bad_rows", "it looks like a total: delete it, or give the firm a Label");
   if (!firm.email.empty() && firm.email.find('@') == std::string::npos)
     return fail("bad_rows", sheets::in_quotes(firm.email) + " is no email address" + kCommaHint);

@@ -5,8 +5,9 @@
 namespace pledger::host {
 namespace {
 
-std::string readiness(const Mailroom::Status& status) {
+std::string readiness(const Mailroom::Status& status, const net::Expiries& certificates) {
   if (status.failure) return status.failure->code;
+  if (certificates.at("server").has_passed()) return "certificate_expired";
   if (status.obstacle) return status.obstacle->code;
   return status.is_level && status.seals_behind < ledger::kWindowSeals / 2 ? "ready"
                                                                            : "catching_up";
@@ -25,7 +26,8 @@ std::string metrics_of(Premises& premises, const Roster& roster, BackupRound& ba
     sum.requests += account->meter.requests;
     sum.proofs += account->meter.proofs;
   }
-  add("ready", readiness(status) == "ready", "1 while clerks can get answers.");
+  add("ready", readiness(status, premises.materials.certificates) == "ready",
+      "1 while clerks can get answers.");
   add("members", accounts.size(), "Wallets, open or closed.");
   add("members_failing", tally.failing + roster.unreadable().size(),
       "Wallets that do not open, or have a fault.");
@@ -64,7 +66,7 @@ net::HttpReply answer_monitor(Premises& premises, const Roster& roster, BackupRo
   if (target == "/metrics")
     return net::make_reply(200, "text/plain; version=0.0.4", metrics_of(premises, roster, backups));
   if (target != "/readyz") return net::error_reply(404, "not_found", "there is no such path");
-  const std::string word = readiness(premises.status());
+  const std::string word = readiness(premises.status(), premises.materials.certificates);
   return net::make_reply(word == "ready" ? 200 : 503, "text/plain", word + "\n");
 }
 

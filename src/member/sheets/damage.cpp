@@ -60,7 +60,7 @@ std::optional<std::string_view> damage_to(std::string_view reference) {
       R"(\d\d?[-./]\d\d?[-./](?:19|20)\d\d|(?:19|20)\d\d[-/][01]?\d[-/][0-3]?\d|{1})(?: {2})?|)"
       R"(\d\d?:\d\d:00(?: [AP]M)?)\s*)",
       kMonths, kWithShortYear, R"(\d\d?:\d\d(?::\d\d)?(?: [AP]M)?)"));
-  static const RE2 kError(R"(\s*(?:#+|#N/?[AV]|#[\p{Lu}/0]+[!?])\s*)");
+  static const RE2 kError(R"(\s*(?:#+|Err:5\d\d|#N/?[AV]|#[\p{Lu}/0]+[!?])\s*)");
   if (RE2::FullMatch(reference, kRounded)) {
     return "was rounded by the spreadsheet: format the column as text and enter it again";
   }

@@ -54,11 +54,10 @@ std::string neighbourhood_of(uint64_t number) {
                      digits.substr(0, std::clamp<size_t>(digits.size(), 4, 6) - 3));
 }
 
-// A wider one. Numbers that follow each other are a series, even amid scattered ones.
-std::string region_of(uint64_t number, const std::multimap<uint64_t, Line*>& all) {
+// A wider one.
+std::string region_of(uint64_t number) {
   const std::string digits = std::to_string(number);
-  return fmt::format("{} {} {}", digits.size(), digits[0],
-                     all.contains(number - 1) || all.contains(number + 1));
+  return fmt::format("{} {}", digits.size(), digits[0]);
 }
 
 }  // namespace
@@ -231,11 +230,14 @@ Doubt Traits::describe(const Trait& trait, bool is_usual, bool is_one_of_many) c
 
 // Numbers grow into other ranges, so a saved skip holds only near those that it was given for.
 // Where numbers lie all over, as those of customers' cheques do, it holds for their regions.
+// Numbers that follow each other there may be a series of invoices. An answer about such a run
+// holds only near it, and so does any answer to enter rows.
 void Traits::add_doubts(const Peers& peers, const Trait& trait, DoubtId id,
                         std::span<Line* const> lines) {
   const Answers& saved = layout_.known.answers;
-  const auto answer = saved.find(topic("trait", peers, trait.facet, trait.value));
-  const bool was_skipped = answer != saved.end() && answer->second == kSkip;
+  const auto is_skipped = [&](Topic one) { return saved.contains(one) && saved.at(one) == kSkip; };
+  const Topic of_trait = topic("trait", peers, trait.facet, trait.value);
+  const bool was_skipped = is_skipped(of_trait);
   std::multimap<uint64_t, Line*> numbered;
   std::set<std::string> neighbourhoods;
   for (Line* line : lines) {
@@ -247,17 +249,42 @@ void Traits::add_doubts(const Peers& peers, const Trait& trait, DoubtId id,
       line->doubts.push_back(id);
     }
   }
-  const bool are_scattered = neighbourhoods.size() > kMostTraitsAskedAbout;
+  const auto about = [&](std::string_view kind, const std::string& place) {
+    return topic(kind, peers, trait.facet, place);
+  };
+  const auto is_in_a_run = [&](uint64_t number) {
+    return numbered.contains(number - 1) || numbered.contains(number + 1);
+  };
+  std::set<Topic> runs;
   for (const auto& [number, line] : numbered) {
-    Topic near = topic("near", peers, trait.facet, neighbourhood_of(number));
-    const Topic region = topic("region", peers, trait.facet, region_of(number, numbered));
-    if (!saved.contains(near) && (are_scattered || saved.contains(region))) near = region;
-    if (answer == saved.end()) doubts_.save_also_as(id, near);
+    if (is_in_a_run(number)) runs.insert(about("run", neighbourhood_of(number)));
+  }
+  std::map<std::pair<Topic, bool>, Topic> questions;  // By region, and whether it is about runs.
+  for (const auto& [number, line] : numbered) {
+    const Topic region = about("region", region_of(number));
+    const Topic run = about("run", neighbourhood_of(number));
+    Topic own = about("near", neighbourhood_of(number));
+    Topic asked = own;
+    if (neighbourhoods.size() > kMostTraitsAskedAbout || saved.contains(region)) {
+      const bool may_be_of_a_run = (runs.contains(run) || saved.contains(run)) && !is_skipped(run);
+      const bool is_alone = !is_in_a_run(number);
+      if (!is_alone) own = run;
+      if (saved.contains(own)) {
+        asked = own;
+      } else if (is_alone && !may_be_of_a_run && (is_skipped(region) || !saved.contains(region))) {
+        asked = region;
+        if (!was_skipped) own = region;
+      } else {
+        asked = questions.try_emplace({region, !is_alone}, own).first->second;
+      }
+    }
     const std::string& reference = line->reference;
     const auto describe = [&] {
       return doubt_of_value(layout_, *layout_.reference, "values like " + in_quotes(reference));
     };
-    line->doubts.push_back(was_skipped ? doubts_.raise(near, describe) : id);
+    line->doubts.push_back(was_skipped ? doubts_.raise(asked, describe) : id);
+    if (!saved.contains(was_skipped ? asked : of_trait))
+      doubts_.save_also_as(line->doubts.back(), own);
   }
 }
 

@@ -39,6 +39,7 @@ Result<MembersTls> members_tls(const Config& config) {
   PLEDGER_TRY(authority);
   PLEDGER_TRY(net::check_current(*authority, config.member_authority.string()));
   identity->file->keep_serving();
+  identity->file->keep_a_host();
   identity->file->keep_issuer(*authority);
   const auto tls = net::Tls::make({.identity = *identity, .roots_pem = {*authority}});
   PLEDGER_TRY(tls);

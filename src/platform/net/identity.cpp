@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 #include <openssl/rand.h>
 #include <re2/re2.h>
+#include <unicode/normalizer2.h>
+#include <unicode/uchar.h>
 
 #include "base/check.h"
 #include "base/files.h"
@@ -176,10 +178,19 @@ Result<Identity> renew(const Identity& authority, const Identity& old) {
 }
 
 std::string visible_name(std::string name) {
-  static const RE2 kUnseen(R"(\p{Cf}+)");
   static const RE2 kSpaces(R"([\pZ\p{Cc}]+)");
   static const RE2 kAtEnds("^ | $");
-  RE2::GlobalReplace(&name, kUnseen, "");
+  const icu::UnicodeString given = icu::UnicodeString::fromUTF8(name);
+  icu::UnicodeString seen;
+  for (int32_t at = 0; at < given.length(); at = given.moveIndex32(at, 1)) {
+    const UChar32 letter = given.char32At(at);
+    if (u_charType(letter) != U_FORMAT_CHAR &&
+        u_hasBinaryProperty(letter, UCHAR_DEFAULT_IGNORABLE_CODE_POINT) == 0)
+      seen.append(letter);
+  }
+  UErrorCode status = U_ZERO_ERROR;
+  name.clear();
+  icu::Normalizer2::getNFCInstance(status)->normalize(seen, status).toUTF8String(name);
   RE2::GlobalReplace(&name, kSpaces, " ");
   RE2::GlobalReplace(&name, kAtEnds, "");
   return name;

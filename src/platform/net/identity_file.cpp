@@ -10,6 +10,26 @@
 #include "net/http_client.h"
 
 namespace pledger::net {
+namespace {
+
+bool covers_a_host_of(X509* certificate, const X509* other) {
+  const Owned<GENERAL_NAMES, GENERAL_NAMES_free> names(
+      static_cast<GENERAL_NAMES*>(X509_get_ext_d2i(other, NID_subject_alt_name, nullptr, nullptr)));
+  for (int index = 0; index < sk_GENERAL_NAME_num(names.get()); ++index) {
+    const GENERAL_NAME* name = sk_GENERAL_NAME_value(names.get(), index);
+    if (name->type != GEN_DNS && name->type != GEN_IPADD) continue;
+    const auto* value = static_cast<const ASN1_STRING*>(GENERAL_NAME_get0_value(name, nullptr));
+    const ByteView host(ASN1_STRING_get0_data(value), size_t(ASN1_STRING_length(value)));
+    const int match = name->type == GEN_DNS
+                          ? X509_check_host(certificate, std::string(as_text(host)).c_str(),
+                                            host.size(), 0, nullptr)
+                          : X509_check_ip(certificate, host.data(), host.size(), 0);
+    if (match == 1) return true;
+  }
+  return false;
+}
+
+}  // namespace
 
 Result<ShownIdentity> IdentityFile::follow(const std::filesystem::path& path) {
   Result<ShownIdentity> identity = read_identity(path);
@@ -44,6 +64,20 @@ void IdentityFile::keep_serving() {
 void IdentityFile::keep_issuer(std::string authority_pem) {
   keep([authority = std::move(authority_pem)](const std::string& pem) {
     return check_issuer(pem, authority, "it");
+  });
+}
+
+void IdentityFile::keep_a_host() {
+  keep([this](const std::string& pem) -> Result<> {
+    const auto chain = parse_certificates(pem);
+    PLEDGER_TRY(chain);
+    const auto in_use = newest();
+    // Either may have a wildcard.
+    if (covers_a_host_of(chain->front().get(), in_use->certificate()) ||
+        covers_a_host_of(in_use->certificate(), chain->front().get()))
+      return {};
+    return fail("bad_certificate",
+                "it names no host that the one in use names; if that is meant, restart");
   });
 }
 

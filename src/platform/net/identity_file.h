@@ -32,6 +32,8 @@ class IdentityFile {
   // If the certificate in use can serve, or is from this authority, so must any that replaces it.
   void keep_serving();
   void keep_issuer(std::string authority_pem);
+  // A new one must name some host that the one in use names, or no client would accept it.
+  void keep_a_host();
 
   std::shared_ptr<const ParsedIdentity> newest() const { return newest_.get(); }
   std::chrono::sys_seconds expiry() const { return expiry_; }

@@ -205,5 +205,41 @@ TEST(OddRows, ASkipOfScatteredNumbersSparesOtherLengthsRegionsAndRuns) {
   }
 }
 
+std::string amid_cheques(const Strings& others) {
+  Strings references = scattered(100'000, 150);
+  references.insert(references.end(), others.begin(), others.end());
+  return beside_invoices(references);
+}
+
+TEST(OddRows, NumbersThatAreEnteredAmidScatteredOnesAnswerOnlyForTheirLike) {
+  for (const auto& [invoices, later] :
+       std::vector<std::pair<Strings, Strings>>{{{"201001", "201002"}, {"289120", "289121"}},
+                                                {{"201001", "201002"}, {"201003"}},
+                                                {{"700001"}, {"797345"}}}) {
+    const std::string file = amid_cheques(invoices);
+    const auto sheet = read_sheet(
+        as_bytes(file), answering({kEnter}, file, having_said("2=skip", amid_cheques({}))));
+    const ReadOptions known{.profiles = {sheet.value().profile}};
+    EXPECT_EQ(read(file, known).size(), 400 + invoices.size());
+    EXPECT_EQ(code_of(amid_cheques(later), known), "needs_confirmation") << later[0];
+    EXPECT_EQ(code_of(beside_invoices(later), known), "needs_confirmation") << later[0];
+  }
+}
+
+TEST(OddRows, ASkippedRunAmidScatteredNumbersAnswersForNoOtherRun) {
+  const std::string file = amid_cheques({"280402", "280403"});
+  const ReadOptions known = having_said("2=skip", file);
+  EXPECT_EQ(read(file, known).size(), 400);
+  EXPECT_EQ(code_of(beside_invoices({"201001", "201002"}), known), "needs_confirmation");
+}
+
+TEST(OddRows, ARunAndAScatteredNumberBesideItKeepTheirOwnAnswers) {
+  const std::string file = amid_cheques({"200701", "200702"});  // One cheque is 200150.
+  ReadOptions options = answering({}, file, having_said("2=skip", amid_cheques({})));
+  options.confirmation.answers = parse_answers("1=skip,2=enter").value();
+  const ReadOptions known{.profiles = {read_sheet(as_bytes(file), options).value().profile}};
+  EXPECT_EQ(read(file, known).size(), 402);
+}
+
 }  // namespace
 }  // namespace pledger::sheets
