@@ -659,7 +659,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [TOOL-8: running `genesis open` twice gives two geneses under one charter](bugs/TOOL-8-a-second-opening-makes-another-genesis.md) | Fixed |
 | [TOOL-9: a signature of an earlier act blocks a majority](bugs/TOOL-9-a-stale-signature-blocks-a-majority.md) | Fixed |
 | [TOOL-10: `check-extract` rules out a return that has happened](bugs/TOOL-10-an-extract-vouches-for-a-cancelled-acceptance.md) | Fixed |
-| [TOOL-11: the audit says that a folder with no shards agrees](bugs/TOOL-11-the-audit-passes-a-folder-with-no-shards.md) | Fixed |
+| [TOOL-11: the audit says that a folder with no shards agrees](bugs/TOOL-11-the-audit-passes-a-folder-with-no-shards.md) | Fixed in part |
 | [TRUST-1: one validator made all others store a seal that it had made up](bugs/TRUST-1-one-validator-made-up-a-seal.md) | Fixed |
 | [TRUST-11: a wallet's list of lost answers is wrong after a recovery behind a partition](bugs/TRUST-11-wrong-losses-after-a-recovery.md) | Fixed |
 | [TOOL-12: this release's command cannot confirm a restore at a wallet of 0.5](bugs/TOOL-12-a-new-command-cannot-confirm-an-old-wallets-restore.md) | Ended by the upgrade and its steps |
