@@ -9,3 +9,5 @@
 **A draw over 500 notes takes 55 s on two cores. This stays open,** since the ledger's format allows no fix. The answer is right, and only late.
 A transaction spends at most six notes and makes at least one, so 500 notes take 100 proofs. At a second each, two cores need 50 s, and the planner is within 10% of that. A running wallet merges notes while it is idle, so this takes hundreds of grants to a wallet that is off.
 Only a relation with more inputs would lower the bound, and that would make every transaction larger. The test in `choice_test.cpp` is expected to fail.
+
+**The tester of the fix.** The fix was read, and no takeover was staged. The forwarder's test only gained an assertion.

@@ -15,3 +15,5 @@ A seat has a later rank than its request, so two clerks who repeat each other's 
 **Cost.** A clerk's request that depends on a row which she repeated waits until the file reaches that row. A command that repeats a pending request at a locked wallet exits 3.
 
 **Tests.** `Repeats.*`, `bug_ANSWER_11_*`, the forwarder's first test, and `test_a_full_quota_stops_only_that_members_entries`.
+
+**The tester of the fix.** A locked wallet answered the repeats of a draw-and-pay and of a file, and still refused new requests, approvals and rejections. Random traffic of clerks, files, repeats, approvals and kills, at one copy and at two, gave no hang, crash or wrong cash in 1,433 requests. The fix has a cost: a clerk who repeats a row that stands behind a held row now waits for that approval with her own later requests on the same balance. The changed tests are stricter, and the planted patch removes the same step.

@@ -11,3 +11,5 @@
 **Cost.** Behind a proxy, a command that enters a request waits for as long as the wallet is down, since a 502 does not say whether the call arrived.
 
 **Tests.** `bug_ANSWER_13_*` and `ApiClient.ReportsAProxysErrorAsNotAWallets`. The second used to expect `bad_response` for a 502. It now expects that for a 404, and the new code for a 502.
+
+**The tester of the fix.** The fix was read, and no proxy was staged. The client's test now expects `bad_gateway` for a 502, and keeps `bad_response` for a 404, so it is as strict.

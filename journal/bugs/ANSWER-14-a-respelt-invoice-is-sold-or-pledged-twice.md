@@ -11,3 +11,5 @@
 **Cost.** A seller with two such invoices must say `--different` for the second. The check guards against a clerk's slip. To the relation two references are two invoices, and a dishonest exporter can always make up another.
 
 **Test.** `bug_ANSWER_14_*`.
+
+**The tester of the fix.** The fix was read, and no other spelling was tried. The test is stricter, since its second pledge now has another amount too.

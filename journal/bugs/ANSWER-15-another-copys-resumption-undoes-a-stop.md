@@ -15,3 +15,6 @@ The ledger does not say when the stop was entered. Half a second before its seal
 Making both take the line's serial would let only the first commit. That was not built, since an urgent stop would then wait for paybacks, and could lose to another copy's again and again.
 
 **Tests.** `bug_ANSWER_15_*` failed before the fix. `Scene.AnotherCopysStopWithdraws…` and `Scene.AResumptionLiftsAnEarlierStop…` cover both orders, and the model checks that no copy sends an earlier resumption once it has read a stop. `Scene.AResumptionThatIsOnItsWay…` is expected to fail.
+
+**The tester of the fix.** `bug_ANSWER_15_a_stop_*` fails on the program from before the fix. The fix causes the opposite mistake, which is open. Terms of 1% awaited approval at one copy, and terms of 9% were entered two seconds later at the other. Once the first were approved and committed, the later ones ended as `withdrawn`, so the line kept 1%. At one copy the later terms commit. The answer is true, and the clerk can try again, but the last terms entered did not decide.
+`OpenRequests::on_committed_elsewhere` dates the other copy's request by its seal, which is far too late for one that has waited. A repair needs the time of entry in the transaction, which is a change of format and was not tried. `bug_ANSWER_15_terms_*` is expected to fail. The model's `is_overruled` became weaker in the same way, since it accepts any stop of another copy that commits while the resumption is open.

@@ -11,3 +11,5 @@
 **Cost.** The ledger cannot tell such a try from a plain payment that is tried again under the pair's reference. So that shows `pair` too, at every copy.
 
 **Test.** `bug_ANSWER_16_*`.
+
+**The tester of the fix.** The fix was read, and no other form was staged. The test lost its mark and gained an assertion.

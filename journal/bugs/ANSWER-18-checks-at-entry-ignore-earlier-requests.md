@@ -12,3 +12,5 @@ Holding the call until the earlier requests are sealed would be exact, but a fil
 **Cost.** These checks catch slips, and behind an open reversal they are lenient. A wire may name an invoice that a later payback still settles, and is then booked as one that names a settled loan by its id. A date before every loan is left to the judge. A check that fails reads the wallet's open requests once.
 
 **Tests.** `bug_ANSWER_18_*`, `Wires.OneIsCheckedAfterTheAcceptancesThatWereEnteredBeforeIt` and `Wires.ARowMayNameAnInvoiceThatAReversalAboveItOpensAgain`.
+
+**The tester of the fix.** Requests about loans went one by one to a line, and in one call with kills to its twin, on three seeds. The answers agreed. On one seed a loan differed by 0.95 between principal and interest, and agreed five seconds later, as it would while a credit is being settled. The test is stricter, since the wire must now commit.

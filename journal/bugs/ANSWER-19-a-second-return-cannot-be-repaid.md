@@ -13,3 +13,5 @@ Two other ways were turned down unbuilt. Calling the first repayment `undone` wo
 **Cost.** A look-up by reference shows the newest round of the repayment, as it does for a payment. History has every round.
 
 **Tests.** `bug_ANSWER_19_*` and `RetriedPair.EachDrawThatComesBackCanBeRepaidOnceUnderItsReference`.
+
+**The tester of the fix.** The fix was read, and no other form was staged. The test only lost its mark.

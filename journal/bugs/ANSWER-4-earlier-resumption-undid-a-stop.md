@@ -35,3 +35,5 @@ Files enter strictly in the order in which they were saved. A resumption or an e
 **Cost.** One small row in the store for each file that switches a line, and that `busy`.
 
 **Tests.** `UnenteredRows.ALaterStopWithdraws…` and `UnenteredRows.AResumptionIsNotTaken…` failed without the fix. They replace a test on real processes that depended on the moment of a kill, and that passed with the fix too.
+
+**The tester of the fix.** Random traffic of clerks, files, repeats, approvals and kills, at one copy and at two, gave no hang, crash or wrong cash in 1,433 requests. It did not check which switch had the last word, and its files were short. The staged test was removed, and `UnenteredRows.*` took its place, so that case no longer runs on a real process that is killed.

@@ -23,3 +23,5 @@ The cost is a copy of the rows until the upload is answered, and a clerk may be 
 **Tests.** All of `RowEndings.*`, which failed on release 0.5. The model now also requires that a file's counts equal its result. It has no corrections, so that check found nothing in 600 histories on release 0.5. No test in the project covers the counts across a recovery.
 
 **The tester of the fix** killed release 0.5 before it had entered all of a file's 60,020 rows, and upgraded. Lookalikes of the last rows were turned down as a single request, a pair, one of many and a file, and every row committed once.
+
+**The tester of the fix.** The fix was read, and the race was not staged again. The staged test was removed, and `UnenteredRows.OfARequestAndAnUpload…` took its place. No promise became weaker.

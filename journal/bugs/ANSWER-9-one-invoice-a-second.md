@@ -12,3 +12,5 @@ The tester had blamed the payment's wait for its draw's seal. Ending that wait w
 **Cost.** Such a transaction cannot put its repayments first, so it may need more notes.
 
 **Tests.** `bug_ANSWER_9_*` failed before the fix. `Scene.DrawsShareTransactionsWith…` holds the same traffic to the model.
+
+**The tester of the fix.** `bug_ANSWER_9_*` fails on the program from before the fix, and only lost its mark. Reading the fix showed no way for a plain draw and payment to end up side by side.

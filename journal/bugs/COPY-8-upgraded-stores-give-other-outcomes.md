@@ -11,3 +11,5 @@
 **Cost.** One more read for the view of a release.
 
 **Tests.** `RetriedPair.ARefusalThatRelease04ReadAsAWithdrawalIsShownAsARefusal` and `Loans.AStoreOfRelease02ShowsAReleaseThatTheBankDidNotKeep`.
+
+**The tester of the fix.** The fix was read, and no upgrade was run. The test only lost its mark.
