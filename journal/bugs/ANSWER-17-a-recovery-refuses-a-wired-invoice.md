@@ -25,3 +25,6 @@ A bank cannot see its borrower's repayments, so its lost payback may come back a
 Nor can a bank see a plain draw, so its lost cut may come back first, and the draw is then refused. That has no test of its own.
 
 Of 3,000 fresh seeds, nine failed. Seven are the cut (833, 1998, 2291, 2411, 2693, 2857 and 2982), and one is the refund (2294). In 3007 a refund that had lacked room was made. The other 17,000 seeds that were wanted were not run.
+
+**The tester of the fix** reran its script, and a check of loans under load across a recovery, which pass. While one borrower had not confirmed, its bank's new business with another went on, and the lost requests committed after a crash of the bank's wallet.
+The comparison `deeds` in the replay tests is looser than before: it counts a cut as released, and an invoice's draws once for each status. A new check demands that a cut is released where there is room, and the net debt is still compared.

@@ -11,3 +11,5 @@
 **Cost.** A new acceptance or payback may wait for up to a day for its borrower's confirmation.
 
 **Tests.** `bug_BOOK_10_*` and `AnAcceptanceDoesNotPassAPaybackThatWaitsForCash`, which was seen to fail without the fix. The seeded check now has due dates and paybacks that need a refund, and compares every loan.
+
+**The tester of the fix** reran its script, which passes. Its test lost only its mark.

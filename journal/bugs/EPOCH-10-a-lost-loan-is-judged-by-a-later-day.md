@@ -12,3 +12,5 @@ On a line with a tenor the loan comes back, but is due a day later than was agre
 **Cost.** A marked payment that comes after the expiry has `wire.by` `unknown`, even if it had not been accepted.
 
 **Tests.** `bug_EPOCH_10_*` and `ALoanFromALinesLastDayComesBackWithItsDueDateDaysLater`. Both were seen to fail without the mark.
+
+**The tester of the fix** found that the mark spoiled receipts and extracts, which [EPOCH-3](EPOCH-3-wired-twice-and-refusals-that-committed.md) describes. The test of this row asserts the same as before, with a longer wait.

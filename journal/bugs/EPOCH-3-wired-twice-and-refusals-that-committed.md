@@ -20,3 +20,7 @@
 **Tests.** `ReplayedRefusal` and `AStoreThatNeverSawTheLostSealsTellsNobodyToWireWhatAwaitedThen`, which were seen to fail without the fix. Only the tester's script shows the bar by name.
 
 **The tester of the fix** reran the scripts of this row, which pass, and tried no other form of it.
+
+**The tester of the mark** found that it made a true receipt or extract with that payment check as false, since a disclosed entry left it out. The entry's details now have `asked_again`. `bug_EPOCH_3_*` was seen to fail without that.
+A bank's wallet of 0.5 and a payer's copy of 0.5 both read a marked payment, and that bank accepts it with `wire.by` as `unknown`.
+But that copy calls its repeat a conflict, and a wallet of 0.5 cannot check its new receipt. The changelog has the upgrade step. With two copies of 0.6 at each end, all of which confirmed, each loan came back once and nobody was told to wire again.

@@ -27,3 +27,5 @@ The wallet waits for as long as the history is gone, which the last check of the
 - The cure is to undo the lost seals in place: keep spent notes and each seal's changes to the books for some days, and cut the note tree back to the kept seal, which the act names.
 
 **The tester of the fix** reran the scripts of this row, which pass, and tried no other form of it.
+
+**The tester of the fix** saw full, light and hosted wallets pass the dry run and go on. Its test lost only its mark. Lost history was not staged again.

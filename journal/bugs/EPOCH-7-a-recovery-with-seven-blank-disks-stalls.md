@@ -16,3 +16,5 @@
 - A wallet whose whole epoch was passed over by a second act waited for a contradiction that might never come. It now sees from the chain of acts that it must read again. Only the tester's script covers this.
 
 A request for a contract whose deployment was lost stays pending for a day, in case the banks deploy it again, and is then dropped. The tester's script wants an answer sooner, and still fails.
+
+**The tester of the fix** only read it. Its test asserts the same, and waits up to 120 s where it waited 20 s for the failure.

@@ -9,3 +9,5 @@
 **Fix.** `Arrivals` keeps each lost transfer's new place for good, in one small row. Where a call's `loan` names no payment, the API follows those rows to its present id.
 
 **Test.** `ARepeatThatNamesItsLoanByTheOldIdGetsItsAnswer`, which was seen to fail without the fix.
+
+**The tester of the fix** got the answer to such a repeat at a wallet that had crashed while it waited. The old id serves only in the `loan` of a request, so `GET /v1/loans/{id}` does not know it. The manual now says so.

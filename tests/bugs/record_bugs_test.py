@@ -90,6 +90,19 @@ class Bugs(unittest.TestCase):
         status = outcome(firm, "pay", "INV-X")["status"]
         self.assertEqual(status, "committed")
 
+    @staged(validators=5)
+    def test_EPOCH_3_a_payment_that_was_asked_again_can_be_disclosed(self, stage: Stage) -> None:
+        stage.start_all()
+        bank, firm = stage.bank, stage.firm
+        with stage.lost_in_a_recovery():
+            bank.accept(firm.ask_for("INV-1", "600"))
+        confirm_recovery(firm, bank)
+        need(lambda: all(party("listLoans")["loans"] for party in (bank, firm)), "the loan")
+        for party, kind, words in ((firm, "receipt", ["pay", "INV-1"]), (firm, "extract", []),
+                                   (bank, "extract", [])):
+            party.command("disclose", kind, *words, "--out", file := stage.new_path())
+            self.assertIn("is true", bank.attempt("disclose", f"check-{kind}", file).stdout)
+
     @staged()
     def test_ANSWER_18_a_wire_may_name_an_invoice_after_a_reversal(self, stage: Stage) -> None:
         lend(stage)

@@ -23,6 +23,13 @@ Result<pool::Passing> parse_passing(const std::string& text) {
   return fail("bad_document", "no payback passes over that");
 }
 
+// What a wallet sets by itself, and the API leaves out. A proof covers it too.
+void add_marks(Json& view, const pool::Details& details) {
+  if (details.passing != pool::Passing::nothing)
+    view["passes"] = kPassings.at(size_t(details.passing));
+  if (details.is_asked_again) view["asked_again"] = true;
+}
+
 }  // namespace
 
 std::optional<pool::Effects> read_effects(const wallet::SealView& seal,
@@ -61,17 +68,19 @@ void add_details(Json& entry, ByteView details) {
   if (details.empty()) return;
   const pool::Details unpacked = pool::unpack_details(details).value();
   entry["details"] = details_json(unpacked);
-  if (unpacked.passing != pool::Passing::nothing)
-    entry["details"]["passes"] = kPassings.at(size_t(unpacked.passing));
+  add_marks(entry["details"], unpacked);
 }
 
 Bytes details_of_entry(Reader& in) {
   Reader stated(in.object("details"), "bad_document");
   pool::Details unpacked = pool::details_in(stated);
   if (stated.has("passes")) unpacked.passing = stated.parsed("passes", parse_passing);
+  unpacked.is_asked_again = stated.flag("asked_again");
   const Bytes details = pack(unpacked);
   const Result<> is_sound = stated.check().and_then([&]() -> Result<> {
-    if (pool::unpack_details(details)) return {};
+    // Both marks share their bits, so the ledger would vouch for only one.
+    const bool has_both = unpacked.is_asked_again && unpacked.passing != pool::Passing::nothing;
+    if (!has_both && pool::unpack_details(details)) return {};
     return fail("bad_document", "one is out of range");
   });
   return in.value_of("details", is_sound.map([&] { return Bytes(details); }));
@@ -84,10 +93,10 @@ void respell_old_details(Json& entry) {
   if (id == details.end() || !id->is_string() || details.contains("passes")) return;
   const auto meant =
       pool::unpack_details(pack(pool::Details{.loan = pool::parse_place(id->get<std::string>())}));
-  if (!meant || meant->passing == pool::Passing::nothing) return;
+  if (!meant || (meant->passing == pool::Passing::nothing && !meant->is_asked_again)) return;
   details.erase(id);
   if (meant->loan) details["loan"] = to_string(*meant->loan);
-  details["passes"] = kPassings.at(size_t(meant->passing));
+  add_marks(details, *meant);
 }
 
 void add_payment_id(Json& entry, ledger::Position position, std::optional<uint8_t> index) {
