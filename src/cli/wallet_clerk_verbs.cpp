@@ -183,7 +183,10 @@ Result<> confirm_restore(const Caller& caller, bool is_sure, bool withdraws) {
   // A missing record only earns a warning: a wallet whose key was replaced also counts as restored,
   // and it cannot put a mark on the ledger.
   if (!stated->value("recorded", true)) fmt::print(stderr, "{}", kNotRecorded);
-  return caller.print(stated, [&](const json& shown) {
+  // A program may send what `--json` prints back as its confirmation.
+  const json shown = *stated;
+  stated->erase("passwords");
+  return caller.print(stated, [&](const json&) {
     for (const json& clerk : shown["clerks"]) print_clerk(clerk);
     print_policy(shown);
     print_import_policy(shown);

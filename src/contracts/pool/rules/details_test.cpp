@@ -46,12 +46,13 @@ TEST(Details, WhatIsShownCanBeStatedAgain) {
 
 TEST(Details, WhatCouldNotBePackedIsRefusedWhereItIsRead) {
   for (const char* text :
-       {R"({"loan":"P562949953421311-255"})", R"({"fees":"99999999999999.99"})"}) {
+       {R"({"loan":"P562949953421311-63"})", R"({"fees":"99999999999999.99"})"}) {
     EXPECT_TRUE(unpack_details(pack(read(text).value()))) << text;
   }
   for (const char* text :
-       {R"({"loan":"P562949953421312-0"})", R"({"payback":"P2027010900004711-0"})",
-        R"({"fees":"100000000000000.00"})", R"({"interest":"100000000000000.00"})"}) {
+       {R"({"loan":"P562949953421312-0"})", R"({"loan":"P9-255"})",
+        R"({"payback":"P2027010900004711-0"})", R"({"fees":"100000000000000.00"})",
+        R"({"interest":"100000000000000.00"})"}) {
     EXPECT_FALSE(read(text)) << text;
   }
 }
