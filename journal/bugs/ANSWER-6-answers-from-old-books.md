@@ -21,3 +21,13 @@ That costs every restarted wallet its service for the rest of an outage. `Borrow
 
 **The tester of the fix** found that the wait for fresh books could outlast the caller's token. At an old image, a removed clerk's `try_again` then got a `conflict` that showed a request from after her removal.
 That was seen in a story, and is fixed with [COPY-1](COPY-1-old-credentials-in-an-image.md). As second reader: the older stories of `OrderToWire` keep their setup and their checks.
+
+**The tester of the fix** also tried the second one. A real wallet that was killed in an outage answered `catching_up`, later committed what it had taken, and had entered nothing that it refused.
+That withdraws a promise of 0.5: that a wallet takes requests and answers about earlier ones in an outage, even after a restart. The changelog and the developers' guide said so for a lone wallet, and the wallet's manual only hinted at it. The changelog and that manual now state it, with a group's change of leader.
+
+No narrower rule keeps that promise whole. A sole wallet, one with a copy that it has not heard of, and an old image can have the same disk, and `pending` may be false at the last two. Letting a party forswear copies would still leave the image.
+Two narrower rules would cure this row and keep a part, and neither was built. The wallet could show outcomes that can never change, such as a committed draw. It could also save an entry and answer with a new status that claims nothing about the ledger.
+Both reopen COPY-1, since an ended token could again read or enter at an image, and the second gives every program a new status to handle. So it is the two rows together that need the whole rule.
+
+As second reader: the story of this row is stricter. `Outage.ARestartedWallet*` and the page's offline test now assert the new rule in place of the old promise, and the tests of backups enter their request before the restart.
+The stories of early entries keep their checks but for one of `catching_up`, and now run on a store that is made to look like one of 0.5.

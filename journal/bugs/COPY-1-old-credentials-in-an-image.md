@@ -46,3 +46,5 @@ A plain `wallet restore` makes a second copy, though its help spoke of a rebuild
 
 **A removal that never reached the ledger.** It is answered 202 with `recorded: false`, and the disk is then put back. [No rule can tell that from a restart](../which-copy-replaces-which.md#what-no-rule-can-do).
 Refusing removals in an outage would keep the clerk in for certain. Nor can any rule tell that a wallet beside which a script made a copy was in fact lost.
+
+**The tester of the fix** read the rule of copies and its model, and ran no new history with an image. As second reader: `Unconfirmed.AFileWaitsForTheConfirmation*` now changes the policy before its wait, and gains a check that a trial sends nothing.

@@ -19,3 +19,5 @@
 **Still open.** Two copies that 0.4 made count as one, so restoring either replaces the other until one is given `reset-admin --beside`.
 An id that is derived from the store's own was worked through and dropped. To an old backup, a second copy of 0.4 looks like an earlier restore of itself, so that restore's images would have been replaced by nothing.
 `Copies.RestoringOneOfTwoThatRelease04MadeLeavesTheOtherItsTokens` is expected to fail.
+
+**The tester of the fix** saw no sound wallet lose its tokens in the kills of [STORE-13](STORE-13-a-damaged-inode-of-the-mark.md), and tried no second copy. As second reader: the staged test now waits until the rebuilt wallet has read the copy's draw, which is stricter, and then checks its readiness in place of an entry.

@@ -9,3 +9,5 @@
 **Fix.** The check compares the ledger of the backup's cursor with the wallet's charter. It costs one more read.
 
 **Test.** `bug_COPY_7_*` in `tests/bugs`, which failed before the fix.
+
+**The tester of the fix** saw a sound backup of a running wallet pass the check. The staged test is stricter, since it also checks the message.

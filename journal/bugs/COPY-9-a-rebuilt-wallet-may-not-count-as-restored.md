@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `bug_COPY_9_*` was expected to fail, and now passes. `Copies/EveryHistory.*` has the case in which the declaration is the whole past.
+
+**The tester of the fix** only read it. The staged test now demands a refusal straight after each of 20 rebuilds, with no wait, which is stricter.

@@ -12,3 +12,5 @@ What an image does to such a change is [COPY-1's remainder](COPY-1-old-credentia
 **Cost.** The answer comes a proof and a seal later.
 
 **Tests.** `bug_HOST_6_*`, and `test_a_reset_that_the_ledger_lacks_says_so_*` in `joining_page_test.py`. Both failed before the fix.
+
+**The tester of the fix** only read it. The staged test lost its mark and keeps its check.

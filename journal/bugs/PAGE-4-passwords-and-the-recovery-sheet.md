@@ -15,3 +15,5 @@ Ending every password at a restore was not chosen, since a bank would have to ha
 **Cost.** None.
 
 **Tests.** The four of `tests/browser/joining_page_test.py`, in a real browser, all failed before the fix.
+
+**The tester of the fix** only read it. The check of the staged test that was removed is now in `joining_page_test.py`, at the same step and a later one.

@@ -35,3 +35,7 @@ A row was tried first, but a store with a damaged root page then no longer opene
 `DatabaseFaults.AnInodeThatCannotBeReadIsRefusedWithTheRunbooksStepUntilThatPasses` have the refusals. On an ext4 image a real member came back within a second from a damaged inode of each of the six files of its store and the group's log.
 
 **Cost.** A few calls of `stat` at each opening.
+
+**The tester of the fix** looked for a sound store that the third one calls restored, and found none. Real programs were killed at the first, second and each later write, sync or removal of the store's files, or had every write fail for lack of room from there on.
+That was 36 faults while a wallet closed, 60 while it opened after a stop, 60 while it opened after a kill, and 33 while a host closed a member. Each came back `ready` with its last request.
+A whole group was killed and restarted 27 times, half of them while it stopped, and no member set a store aside. No real power was cut, and no group's disk was filled. As second reader: the one changed test only lost its mark.
