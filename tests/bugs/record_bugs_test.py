@@ -5,9 +5,10 @@ import unittest
 from typing import Any
 
 from bug_case import main, staged
+from known_bug import known_bug
 from local_host import call
 from page_bugs_test import sign_in_at_the_bank
-from stage import BANK, FIRM, Party, Stage, day, need
+from stage import BANK, FIRM, Party, Stage, day, need, within
 
 
 def outcome(party: Party, operation: str, ref: str) -> Any:
@@ -98,10 +99,33 @@ class Bugs(unittest.TestCase):
             bank.accept(firm.ask_for("INV-1", "600"))
         confirm_recovery(firm, bank)
         need(lambda: all(party("listLoans")["loans"] for party in (bank, firm)), "the loan")
-        for party, kind, words in ((firm, "receipt", ["pay", "INV-1"]), (firm, "extract", []),
-                                   (bank, "extract", [])):
-            party.command("disclose", kind, *words, "--out", file := stage.new_path())
+        for party, kind, words in ((firm, "receipt", "pay INV-1"), (firm, "extract", ""),
+                                   (bank, "extract", "")):
+            party.command("disclose", kind, *words.split(), "--out", file := stage.new_path())
             self.assertIn("is true", bank.attempt("disclose", f"check-{kind}", file).stdout)
+
+    @staged(validators=5, banks=2)
+    def test_EPOCH_11_a_payment_that_names_a_lost_loan_is_accepted(self, stage: Stage) -> None:
+        stage.start_all()
+        bank, other = stage.bank, stage.party("bank-02")
+
+        def outstanding() -> list[str]:
+            return [loan["outstanding"] for loan in bank("listLoans")["loans"]]
+
+        bank.commit("grant", "G-1", "1000", "bank-02")
+        other.commit("grant", "G-2", "1000", BANK)
+        with stage.lost_in_a_recovery():
+            bank.accept(loan := other.ask_for("LOAN", "500"))
+            need(outstanding, "the loan")
+            other.accept(bank.ask_for("BACK", "200", counterparty="bank-02",
+                                      details={"loan": loan}))
+            need(lambda: outstanding() == ["300.00"], "the payback")
+        confirm_recovery(bank, other)
+        need(lambda: outcome(bank, "pay", "BACK")["status"] == "committed", "the payment")
+        within(15, lambda: outstanding() == ["300.00"])
+        after = outstanding()
+        with known_bug("EPOCH-11"):
+            self.assertEqual(after, ["300.00"])
 
     @staged()
     def test_ANSWER_18_a_wire_may_name_an_invoice_after_a_reversal(self, stage: Stage) -> None:

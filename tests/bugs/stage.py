@@ -334,12 +334,14 @@ class Stage:
         drafter, *others = validators
         self.start(*others)
         need(lambda: all(map(self.status_of, others)), "the other validators")
-        act, signature, charter = self.new_path(), self.new_path(), self.folder / "charter"
+        act, charter = self.new_path(), self.folder / "charter"
         pledger("recovery", "draft", "--config", self.config(drafter), "--status", self.status_file,
                 "--out", act, *options)
-        pledger("recovery", "sign", act, "--charter", charter, "--keys", self.keys_of_founder(0),
-                "--out", signature)
-        pledger("recovery", "enact", act, signature, "--charter", charter)
+        signatures = [self.new_path() for _ in self.banks]
+        for bank, signature in enumerate(signatures):
+            pledger("recovery", "sign", act, "--charter", charter, "--keys",
+                    self.keys_of_founder(bank), "--out", signature)
+        pledger("recovery", "enact", act, *signatures, "--charter", charter)
         self.stop(*others)
         for part in validators:
             pledger("recovery", "install", act, "--config", self.config(part))
