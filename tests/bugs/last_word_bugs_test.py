@@ -24,8 +24,9 @@ class Bugs(unittest.TestCase):
         for party, rate in (bank, "1"), (copy, "9"):
             ann = party.hire("ann", "enter")
             party("setPolicy", {"approval_above": "100"})
-            terms = {"operation": "terms", "ref": f"T-{rate}", "counterparty": FIRM}
-            shown = ann("enterRequest", {**terms, "details": {"rate": rate}})
+            terms: dict[str, object] = {
+                "operation": "terms", "ref": f"T-{rate}", "counterparty": FIRM}
+            shown = ann("enterRequest", terms | {"details": {"rate": rate}})
             held.append({**terms, "details": shown["details"]})
             time.sleep(2)
         call(bank, "POST", "/v1/approvals/approve", {"requests": held[:1]})
