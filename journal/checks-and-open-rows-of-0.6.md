@@ -8,15 +8,23 @@ Release 0.5 had no such mark, and several of its tests required the faulty behav
 A C++ mark fails once its bug is gone, so its test must run alike every time. One of the first did not, and missed its race in 13 runs of 100. Repeat each new one before trusting it.
 A test on real processes can always miss a race, so it counts as skipped then.
 
-## Rows with no attempt yet
+## What has not been tried
 
-| Rank | Rows |
-| --- | --- |
-| 1 | PEER-4 and LAG-2. CHECK-2 is begun: the judge's model has new checks, and loans, profiles, hosts' backups and recoveries have seeded checks. [Restores have a model](which-copy-replaces-which.md#the-model), but the fuzzers keep no state |
-| 2 | ANSWER-7, ANSWER-8, ANSWER-9, ANSWER-11, BOOK-9, PAGE-3, PAGE-4, HOST-7, LAG-3, LAG-4, LAG-5, LAG-6, LAG-7, COPY-4, TOOL-2, TOOL-3, TOOL-4, CHECK-3, CHECK-4 and CHECK-5. Other fixes cured parts of HOST-6, HOST-8, EPOCH-7 and EPOCH-8 |
-| 3 | ANSWER-10, PAGE-5, CELL-7 and TOOL-5 |
+The README's known issues have what is left of each row. These parts have had no attempt:
 
-LAG-2 and LAG-3 need one mechanism. Holding a draw for its mail, with no fixed seal for each request, would starve draws as pairs starve now.
+- ANSWER-8's undoing of the harm, what is left of PEER-5, EPOCH-7's seven blank disks, and EPOCH-8's misdated draw and skipped entry.
+- CHECK-2: the loans' model has no loans between banks, and the judge's has not run on 6dd86d6d or with tiny limits. [The fuzzers](fuzzers-that-keep-state.md) find two of HOST-1's three aborts.
+- CHECK-3: storm 913203 passed once. Storm 604494 still broke `requests_end_soon`, on a heavily loaded machine, and its cause was not shown.
+- CHECK-4 and CHECK-5, and most of the promises that contradict each other. The manual now agrees with itself on proving again, on a wallet's p99 and on upgrades.
+
+| Seeded check | Fresh seeds so far | Result |
+| --- | --- | --- |
+| The judge | 54,000 | One [false alarm](reference-model.md) |
+| The liar | 16,000 | All pass |
+| Loans | 4,200, and 2,800 after the repairs | All pass, with BOOK-15 excused |
+| Recoveries | 3,000 | Eight show what is left of ANSWER-17. One made a refund that had been stuck |
+
+None of those runs had all of the later repairs.
 
 ## The testers' scripts
 
@@ -26,7 +34,7 @@ At 51865a47, 151 of the 207 scripts of this release's rows passed. Each of the o
 - One of BOOK-8's can be staged only before noon UTC.
 - Two of EPOCH-8's wait until nothing is pending, and a lost request now waits for the other member's. They passed before EPOCH-2's fix.
 
-Both of ANSWER-9's pass, but its test still shows the bug in a call of many requests.
+The fix of ANSWER-6 has since outdated those that enter a request at a wallet which restarted in an outage. PEER-4's and one of TOOL-5's cannot stage either, as their files say.
 
 Of the 163 scripts of earlier bugs, 159 passed at ed7ffaa0, and one more after the repair of TOOL-1. Two expect no question about an unused column, which [CELL-5](bugs/CELL-5-remarks-were-ignored-unasked.md) now asks.
 The last approves half of a pair, which [ANSWER-2](bugs/ANSWER-2-approval-covered-an-unseen-payment.md) now refuses.
@@ -43,5 +51,12 @@ None of these has been staged.
 - A file's retry may skip rows that ended as `not_entered`.
 - A lost request that is dropped after its day's wait may stop the wallet until someone confirms again.
 - `recovery install` takes a 403, which carries no log, as testimony.
-- A host's limit on strangers' open calls is shared by all addresses.
 - A late acceptance whose cash is spent at once, one between banks, and one that a recovery loses.
+- A locked wallet takes a new file with 202. A full hosted member's quota may not cover its posts of proposals.
+- A held wire may keep naming a cancelled loan after its invoice is accepted again. After a recovery, a withdrawn acceptance was seen with the amount 0.00.
+- Shares for a period's end that a recovery lost could open two totals, whose difference shows the lost draws.
+- A liar that inflates an act's `newest_entry` may hide later uncertified requests from `recovery install`.
+- Under a heavier workload of the simulator, one seed of 600 gave a release `no_room` behind a larger release, and broke `refusal_is_true`.
+- Wallets and hosts take a `server.pem` for the wrong host. A lock that turns posted signatures into a majority enacts nothing until a bank approves again.
+- A member that is added to a rehearsed rebuild is adopted by the live host.
+- `DateLimit` never falls after a clock is corrected, and two near liars may defeat the fix of LAG-16.
