@@ -245,16 +245,17 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [review-of-the-speed-changes](review-of-the-speed-changes.md) | Pieces, hosted stores and cheaper hashing lose nothing, but a merge showed that a transaction had been full | Yes |
 | [testers-of-0.6](testers-of-0.6.md) | What three testers found at the start of 0.6 | Yes |
 | [checks-and-open-rows-of-0.6](checks-and-open-rows-of-0.6.md) | The checks of 0.6, and the rows that nobody has tried yet | Yes |
+| [promises-that-disagreed](promises-that-disagreed.md) | How the documents' contradictions were settled, and what went back into the manual | Yes |
 | [cost-of-the-fixes-in-0.6](cost-of-the-fixes-in-0.6.md) | What the fixes of 0.6 cost | Yes |
 
 ## Details behind the manual
 
 | Entry | Holds | Does it stand? |
 | --- | --- | --- |
-| [moved-from-the-manual-clerks](moved-from-the-manual-clerks.md) | Reasons and rare cases that the pages for clerks no longer have | Yes |
-| [moved-from-the-manual-integrators](moved-from-the-manual-integrators.md) | Reasons and rare cases that the pages for integrators no longer have | Yes |
-| [moved-from-the-manual-operators](moved-from-the-manual-operators.md) | Reasons and rare cases that the pages for operators no longer have | Yes |
-| [moved-from-the-manual-developers](moved-from-the-manual-developers.md) | Reasons and rare cases that the pages for developers no longer have | Yes |
+| [moved-from-the-manual-clerks](moved-from-the-manual-clerks.md) | Reasons and rare cases that the pages for clerks had before 0.5 | As of 0.5 |
+| [moved-from-the-manual-integrators](moved-from-the-manual-integrators.md) | Reasons and rare cases that the pages for integrators had before 0.5 | As of 0.5 |
+| [moved-from-the-manual-operators](moved-from-the-manual-operators.md) | Reasons and rare cases that the pages for operators had before 0.5 | As of 0.5 |
+| [moved-from-the-manual-developers](moved-from-the-manual-developers.md) | Reasons and rare cases that the pages for developers had before 0.5 | As of 0.5 |
 
 ## Limits that stay
 
