@@ -37,6 +37,13 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [PAGE-5: smaller faults of the page](bugs/PAGE-5-smaller-faults-of-the-page.md) | Fixed in part |
 | [PEER-4: two old disks of five reversed a draw](bugs/PEER-4-two-old-disks-of-five-reversed-a-draw.md) | Fixed in part |
 | [PEER-5: a full follower counted in the margin, and a slow clock stopped a majority](bugs/PEER-5-a-false-margin-and-a-slow-clock.md) | Fixed in part |
+| [PEER-10: one witness of a recovery moves the ledger's time](bugs/PEER-10-one-witness-moves-the-ledgers-time.md) | Open |
+| [PEER-11: one witness names the last term, and the recovered ledger never commits](bugs/PEER-11-one-witness-names-the-last-term.md) | Open |
+| [PEER-12: one uncertified seal stops a bank's wallet, and accuses the banks](bugs/PEER-12-an-uncertified-seal-stops-a-bank.md) | Open |
+| [PEER-13: one false position in a verdict hangs a wallet](bugs/PEER-13-a-false-position-in-a-verdict-hangs-a-wallet.md) | Open |
+| [LAG-18: a wallet keeps asking the near validators whose disks are full](bugs/LAG-18-a-wallet-keeps-asking-full-validators.md) | Open |
+| [LAG-19: one validator's status 429 holds a wallet's transactions](bugs/LAG-19-one-validators-429-holds-a-wallet.md) | Open |
+| [LAG-20: the relays' nearest validator can keep a light wallet from catching up](bugs/LAG-20-false-summaries-keep-a-light-wallet-behind.md) | Open |
 | [POOL-14: returns starved a bank's clerks, a later file an earlier one, and small repayments a large one](bugs/POOL-14-starvation.md) | Fixed, but for requests that need thousands of notes |
 | [REC-52: draw-and-pays overshot a line that had shrunk](bugs/REC-52-pairs-overshot-a-line-that-had-shrunk.md) | Fixed, but for a race with what has been sent |
 | [TEST-4: checks that could fail for the wrong reason](bugs/TEST-4-fragile-checks.md) | Fixed in part |

@@ -1,0 +1,9 @@
+# PEER-11: one witness names the last term, and the recovered ledger never commits
+
+**Found by** the tester of the core and its readers, before release 0.6.
+
+**How it showed.** As in [PEER-10](PEER-10-one-witness-moves-the-ledgers-time.md), one of three survivors added one entry to its true log. Its date was right, and its term was the largest number of 64 bits. The act was drafted, signed and installed with no warning. All three validators then stayed `recovering` in term 0, and nothing committed in 30 s. Neither the status nor a log named a cause. A second recovery without the liar committed. With the true log, the first did.
+
+**Cause.** The drafter keeps an entry of any term that one witness alone holds, so the act's last seal is closed in that term. The terms of the new epoch follow from it, in `point_of_first_seals`, and wrap round to 0, which is below the terms in the ledger.
+
+**Test.** `bug_PEER_11_*` has real processes, and is expected to fail.
