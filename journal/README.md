@@ -16,9 +16,13 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [ANSWER-12: busy clerks starved at a full limit](bugs/ANSWER-12-clerks-starved-at-a-full-limit.md) | Fixed in part |
 | [ANSWER-15: another copy's earlier resumption undoes a later stop](bugs/ANSWER-15-another-copys-resumption-undoes-a-stop.md) | Fixed in part |
 | [ANSWER-17: after a recovery, a later invoice takes the room of one that was wired](bugs/ANSWER-17-a-recovery-refuses-a-wired-invoice.md) | Fixed in part |
+| [ANSWER-20: a copy with a fast clock undoes a later stop](bugs/ANSWER-20-a-fast-copy-undoes-a-later-stop.md) | Open |
+| [ANSWER-21: checks at entry ignore an earlier acceptance or cancellation](bugs/ANSWER-21-checks-ignore-an-earlier-acceptance-or-cancellation.md) | Open |
 | [BOOK-5: a wire that was booked late went by today's loans](bugs/BOOK-5-a-late-wire-was-booked-by-todays-loans.md) | Fixed in part |
 | [BOOK-12: a wire is taken for the repeat of a payback of principal](bugs/BOOK-12-a-wire-repeats-a-payback-of-principal.md) | Fixed in part |
 | [BOOK-15: an undated payback of principal overtakes a credit](bugs/BOOK-15-a-payback-overtakes-a-credit.md) | Open |
+| [BOOK-17: a fast clock dates a wire in the future](bugs/BOOK-17-a-fast-clock-dates-a-wire-in-the-future.md) | Open |
+| [BOOK-18: a slow clock that is put right dates a waiting wire back](bugs/BOOK-18-a-mended-clock-dates-a-wire-back.md) | Open |
 | [CELL-5: rows whose remark said "already paid" were financed with no question](bugs/CELL-5-remarks-were-ignored-unasked.md) | Fixed in part |
 | [COPY-1: an old image let ended credentials act](bugs/COPY-1-old-credentials-in-an-image.md) | Fixed in part |
 | [COPY-3: an image lost a request that awaited approval, and said `ready`](bugs/COPY-3-images-lost-held-requests-unnoticed.md) | Fixed in part |
