@@ -18,4 +18,4 @@
 
 **Cost.** New requests wait for the waves, each of which takes a proof and a seal. A lost request can stay `pending` for a day, and keeps a hosted wallet awake. Clerks cannot end that wait sooner. The day is a judgement, and was not measured.
 
-**Not kept.** A draw has no counterparty, so a bank's lost cut can come back before its borrower's lost draw, which may then be refused. It is listed.
+**What a bank cannot see.** A draw has no counterparty, so a bank's lost cut can come back before it. The borrower's wallet then [goes by the old order](bugs/ANSWER-17-a-recovery-refuses-a-wired-invoice.md).

@@ -15,6 +15,8 @@
 - A relay that had followed a lost change of the validators, and then restarted, had nothing that vouched for the banks, and so never took the act. It now saves their hash beside its set. `bug_EPOCH_7_a_restarted_relay_*` tests that.
 - A wallet whose whole epoch was passed over by a second act waited for a contradiction that might never come. It now sees from the chain of acts that it must read again. Only the tester's script covers this.
 
-A request for a contract whose deployment was lost stays pending for a day, in case the banks deploy it again, and is then dropped. The tester's script wants an answer sooner, and still fails.
+A request for a contract whose deployment was lost stayed pending for a day, in case the banks deployed it again. It was then dropped, which stopped the wallet for a second confirmation.
+It is now dropped once the wallet has caught up, so it is listed before the first one. `ARequestForALostContractIsListedAsDroppedBeforeTheConfirmation` was seen to fail without that. The cost is that a clerk must enter it again, even if the banks deploy the contract a minute later.
+A request that needs a lost format still waits its day, since that may be every loan of a bank. If it is then dropped, it is listed, and the wallet does not stop.
 
 **The tester of the fix** only read it. Its test asserts the same, and waits up to 120 s where it waited 20 s for the failure.

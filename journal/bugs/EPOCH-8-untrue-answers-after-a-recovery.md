@@ -4,9 +4,13 @@
 
 **A restarted host forgot who must confirm.** Only an open wallet reports that problem, and a stopped one sleeps. Such a member now keeps its flag `awake`, so the next start wakes it once. `bug_EPOCH_8_a_restarted_host_*` tests that.
 
+**A stream skipped an entry.** If the survivors had ordered a member's entries otherwise, a cursor could name another entry than it did. From the first new entry on, `Renumbering` now gives those in the lost range a sequence from the unused upper half of their position's.
+So the old cursor names nothing and is refused, as that of a lost entry always was, and a new one works at every store. `RivalEnding` was seen to fail without that. The cost is that two stores may number those few entries differently.
+An `epoch` beside the cursor was not built, since no program that follows the manual would send it. Refusing every reused number would refuse a program that has read the new entry, for good.
+
 ## What is left
 
 - The act's last seal takes the time of the seal before it, so a request that only the survivors' log held can be dated before its entry. The act would have to carry a time. This was not tried, and `bug_EPOCH_8_a_kept_draw_*` shows it.
-- If the survivors ordered two of a member's entries otherwise, a stream's cursor can name another entry than it did, and the stream skips one. Refusing every reused number would also refuse a program that has read the new entry, for good. So the cursor needs the epoch in which it was read. This was not built, and has no test.
+- A cursor from the lost seals can still skip an entry at a store that never read them, such as a restored one. That store cannot know which numbers were shown. `RivalEnding` shows it.
 
 **The tester of the fix** only read it. Its test asserts the same, and waits up to 120 s where it waited 10 s for the failure.

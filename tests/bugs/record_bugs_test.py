@@ -122,10 +122,8 @@ class Bugs(unittest.TestCase):
             need(lambda: outstanding() == ["300.00"], "the payback")
         confirm_recovery(bank, other)
         need(lambda: outcome(bank, "pay", "BACK")["status"] == "committed", "the payment")
-        within(15, lambda: outstanding() == ["300.00"])
-        after = outstanding()
-        with known_bug("EPOCH-11"):
-            self.assertEqual(after, ["300.00"])
+        within(120, lambda: outstanding() == ["300.00"])
+        self.assertEqual(outstanding(), ["300.00"])
 
     @staged()
     def test_ANSWER_18_a_wire_may_name_an_invoice_after_a_reversal(self, stage: Stage) -> None:

@@ -29,14 +29,17 @@ void Arrivals::on_lost(ledger::Epoch epoch, ledger::Position position, Transfer 
   index(std::move(lost));
 }
 
-void Arrivals::on_arrived(ledger::Position position, const Transfer& transfer) {
+void Arrivals::on_arrived(ledger::Position position, const Transfer& transfer,
+                          const std::function<Transfer(const Transfer& lost)>& as_then) {
   const Spot spot = advance(last_arrived_, position);
   const Likeness likeness = likeness_of(transfer);
   const auto oldest = awaited_.lower_bound({likeness, {}});
   if (oldest == awaited_.end() || oldest->first != likeness) return;
   Lost& lost = lost_.at(oldest->second);
   lost.now = spot;
-  lost.has_changed = !catalogue_.same_content(as_request(lost.transfer), as_request(transfer));
+  came_from_[spot] = lost.was;
+  lost.has_changed =
+      !catalogue_.same_content(as_request(lost.transfer), as_request(as_then(lost.transfer)));
   if (!lost.has_changed && lost.was != spot)
     store_.put(kMovesTable, encode(lost.was), encode(Move{lost.epoch, spot}));
   save(lost);
@@ -49,6 +52,7 @@ void Arrivals::clear() {
     store_.erase(kArrivalsTable, encode(lost.was, lost.epoch));
   awaited_.clear();
   awaited_in_order_.clear();
+  came_from_.clear();
 }
 
 Result<Arrivals::Spot> Arrivals::find(Spot was) const {
@@ -73,16 +77,28 @@ Result<Arrivals::Spot> Arrivals::last_known(const Store& store, Spot was) {
   }
 }
 
+ledger::Position Arrivals::origin_of(Spot now) const {
+  for (auto from = came_from_.find(now); from != came_from_.end(); from = came_from_.find(now)) {
+    if (std::exchange(now, from->second) <= from->second) break;  // The survivors moved it up.
+  }
+  return now.position;
+}
+
 bool Arrivals::awaits_any_before(ledger::Position position) const {
   return !awaited_in_order_.empty() && awaited_in_order_.begin()->first.position < position;
 }
 
 bool Arrivals::awaits(MemberId from, Operation operation, ledger::Position before) const {
+  return awaits(from, operation, before, [](const Transfer&) { return true; });
+}
+
+bool Arrivals::awaits(MemberId from, Operation operation, ledger::Position before,
+                      absl::FunctionRef<bool(const Transfer&)> is_meant) const {
   for (auto each = awaited_.lower_bound({{from, operation, {}, {}}, {}}); each != awaited_.end();
        ++each) {
     const Lost& lost = lost_.at(each->second);
     if (lost.transfer.from != from || lost.transfer.operation != operation) break;
-    if (lost.was.position < before) return true;
+    if (lost.was.position < before && is_meant(lost.transfer)) return true;
   }
   return false;
 }
@@ -99,7 +115,9 @@ Arrivals::Spot Arrivals::advance(std::optional<Spot>& last, ledger::Position pos
 
 void Arrivals::index(Lost lost) {
   const Name name{lost.was, lost.epoch};
-  if (!lost.now) {
+  if (lost.now) {
+    came_from_[*lost.now] = lost.was;
+  } else {
     awaited_.emplace(likeness_of(lost.transfer), name);
     awaited_in_order_.insert(name);
   }

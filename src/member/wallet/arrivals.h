@@ -1,6 +1,8 @@
 // What other members had sent in the seals that a recovery lost, and where each has arrived again.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <set>
 
@@ -30,7 +32,9 @@ class Arrivals {
   Result<> load();
 
   void on_lost(ledger::Epoch epoch, ledger::Position position, Transfer transfer);
-  void on_arrived(ledger::Position position, const Transfer& transfer);
+  // `as_then` gives the transfer with the ids by which a lost one had named the same things.
+  void on_arrived(ledger::Position position, const Transfer& transfer,
+                  const std::function<Transfer(const Transfer& lost)>& as_then);
   void clear();
 
   // Where the transfer that was there is now. One that was never lost has not moved. Fails with
@@ -38,8 +42,13 @@ class Arrivals {
   Result<Spot> find(Spot was) const;
   // The same for good, as far as the transfer has come back unchanged.
   static Result<Spot> last_known(const Store& store, Spot was);
+  // The position that the transfer which is now there had first. A new one has only its own.
+  ledger::Position origin_of(Spot now) const;
   bool awaits_any_before(ledger::Position position) const;
   bool awaits(MemberId from, Operation operation, ledger::Position before) const;
+  // Only those of which `is_meant` holds.
+  bool awaits(MemberId from, Operation operation, ledger::Position before,
+              absl::FunctionRef<bool(const Transfer&)> is_meant) const;
   void for_each_awaited(const std::function<void(ledger::Position, const Transfer&)>& visit) const;
 
  private:
@@ -65,6 +74,7 @@ class Arrivals {
   std::map<Name, Lost> lost_;
   std::set<std::pair<Likeness, Name>> awaited_;
   std::set<Name> awaited_in_order_;
+  std::map<Spot, Spot> came_from_;
   std::optional<Spot> last_lost_;
   std::optional<Spot> last_arrived_;
 };

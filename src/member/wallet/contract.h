@@ -16,6 +16,9 @@
 
 namespace pledger::wallet {
 
+class Losses;
+class Replay;
+
 // A transaction that a contract wants to make.
 struct Draft {
   using Id = uint64_t;
@@ -50,6 +53,7 @@ class Host {
   virtual StoreId store_id() const = 0;
   virtual uint64_t restored_ms() const = 0;  // When a restore gave the store that id, or zero.
   virtual Follower& follower() = 0;
+  virtual const Replay& replay() const = 0;
   // Whether it has caught up since it opened.
   virtual bool ready() const = 0;
   // Whether the validators are pushing back, so that work which can wait should.
@@ -151,12 +155,17 @@ class Contract {
   // In place of `read`, for a contract with no operations, while the ledger is read again.
   virtual void read_again(const Finding& /*finding*/) {}
 
-  // The next eight are for asking again after a recovery. See Replay.
+  // The next nine are for asking again after a recovery. See Replay.
   // Whether the wallet enters the request by itself, whenever the ledger calls for it.
   virtual bool is_duty(const RequestState& /*state*/) const { return false; }
   // What the transfer is known by when it comes again, at another position.
   virtual std::string lasting_ref(const Transfer& transfer, const std::string& /*about*/) const {
     return transfer.ref;
+  }
+  // A transfer that has come again, with the ids of the lost one wherever the two mean the same.
+  virtual Transfer with_old_ids(const Transfer& arrived, const Transfer& /*lost*/,
+                                const Losses& /*losses*/) const {
+    return arrived;
   }
   // The request that was at that position, with the ids that what it names has now. Fails with
   // Arrivals::kAwaited until that is back, and all else from before that position that must come

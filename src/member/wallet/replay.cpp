@@ -27,6 +27,7 @@ struct Replay::Pass {
   // Of the steps that were passed over.
   std::set<std::string> refs{};
   std::set<MemberId> counterparties{};
+  ledger::Position duties_end = Past::kUnsent;
 };
 
 Result<> Replay::load() {
@@ -54,6 +55,30 @@ void Replay::add(const RequestRecord& record, ledger::Epoch epoch, const Past& p
   save(step);
 }
 
+std::optional<ledger::Position> Replay::repeats(const RequestRecord& record) const {
+  const SharedRecord first = record.first.lock();
+  const auto found = steps_.find((first ? *first : record).ticket());
+  if (found == steps_.end()) return std::nullopt;
+  const Step& step = found->second;
+  const bool does = step.is_in_wave && step.fits && step.past.outcome == Outcome::committed;
+  return does ? std::optional(step.past.position) : std::nullopt;
+}
+
+void Replay::drop_steps_without_contract() {
+  const Follower& follower = parts_.host.follower();
+  if (has_started_ || follower.self() == nullptr) return;
+  for (auto next = steps_.begin(); next != steps_.end();) {
+    const Step& step = next++->second;
+    const SharedRecord record = record_of(step.ticket);
+    if (!record || step.is_in_wave) continue;
+    const Request& request = last_half_of(*record);
+    const Result<> fit = contract_of(request).check(*follower.head(), *follower.self(), request);
+    if (fit || fit.error().code != "not_deployed") continue;
+    parts_.losses.add({.kind = Loss::Kind::dropped, .state = record->state(), .epoch = step.epoch});
+    drop(step, record);
+  }
+}
+
 void Replay::hand_over(const SharedRecord& record) {
   const RequestRecord::Saved& saved = record->saved;
   if (const auto step = steps_.find(saved.ticket); step != steps_.end()) {
@@ -66,7 +91,7 @@ void Replay::hand_over(const SharedRecord& record) {
   if (!steps_.empty() && !steps_.contains(saved.ticket) && !saved.ruling && !saved.state.is_held &&
       saved.state.clerk != kWalletsOwnName && gone_ahead_.emplace(saved.ticket, record).second &&
       has_started_) {
-    trial_of(record->request()).commits(*record, last_half_of(*record));
+    trial_of(record->request()).commits(*record, last_half_of(*record), {});
   }
   contract_of(record->request()).on_entered(record);
 }
@@ -115,7 +140,7 @@ void Replay::advance() {
     return steps_.empty() || one.second->saved.ruling || is_sealed(one.second);
   });
   for (const auto& [ticket, record] : gone_ahead_)
-    trial_of(record->request()).commits(*record, last_half_of(*record));
+    trial_of(record->request()).commits(*record, last_half_of(*record), {});
   Pass pass{.is_patient = loop.unix_time_ms() < patient_until_ms_};
   std::vector<Ticket> passed_over;
   for (; !order_.empty(); order_.pop_front()) {
@@ -126,6 +151,7 @@ void Replay::advance() {
     if (record && !take_turn(steps_.at(ticket), record, pass)) break;
     if (steps_.contains(ticket) && !steps_.at(ticket).is_in_wave) passed_over.push_back(ticket);
   }
+  duties_end_ = pass.duties_end;
   order_.insert(order_.begin(), passed_over.begin(), passed_over.end());
   if (wave_.empty()) release_new_requests();
   parts_.host.wake();
@@ -151,20 +177,25 @@ bool Replay::take_turn(Step& step, const SharedRecord& record, Pass& pass) {
     parts_.host.rule(*record, *step.past.outcome);
   const bool may_commit = !record->saved.ruling;
   if (may_commit && contract.is_duty(record->state())) {
-    parts_.book.drop(record);
-    erase(step.ticket);
+    drop(step, record);
     return true;
   }
+  Trial& trial = trial_of(request);
+  if (may_commit && !wave_.empty() && trial.needs_a_new_wave(*record, step.past)) return false;
+  duties_end_ = pass.duties_end;
+  if (may_commit && trial.competes_with_duties(*record))
+    duties_end_ = std::min(duties_end_, step.past.duties_end);
   const std::optional<MemberId> to = last_half_of(*record).to;
   if (pass.refs.contains(request.ref) || (may_commit && to && pass.counterparties.contains(*to)) ||
-      (may_commit && !trial_of(request).may_pass(*record))) {
+      (may_commit && !trial.may_pass(*record))) {
     pass_over(step, *record, pass);
     return true;
   }
 
   Request restated = last_half_of(*record);
   const Obstacle obstacle = obstacle_to(step, *record, restated, pass);
-  if (obstacle == Obstacle::none) {
+  step.fits = obstacle == Obstacle::none;
+  if (step.fits) {
     pass.has_commits |= may_commit && step.was_sent();
     release(step, record, std::move(restated));
     return true;
@@ -190,6 +221,7 @@ bool Replay::take_turn(Step& step, const SharedRecord& record, Pass& pass) {
 void Replay::pass_over(const Step& step, const RequestRecord& record, Pass& pass) {
   pass.refs.insert(record.request().ref);
   if (record.saved.ruling) return;
+  pass.duties_end = duties_end_;
   if (const auto to = last_half_of(record).to) pass.counterparties.insert(*to);
   trial_of(record.request()).hold(record, step.past.position);
 }
@@ -216,7 +248,8 @@ Replay::Obstacle Replay::obstacle_to(const Step& step, const RequestRecord& reco
   if (!fit) return Obstacle::unfit;
   const Obstacle in_first = needs_first ? obstacle_in_first(restated, pass) : Obstacle::none;
   if (in_first != Obstacle::none || !step.was_sent()) return in_first;
-  return trial_of(restated).commits(record, restated) ? Obstacle::none : Obstacle::refusal;
+  const bool commits = trial_of(restated).commits(record, restated, step.past);
+  return commits ? Obstacle::none : Obstacle::refusal;
 }
 
 // Even a refusal must not follow a round that stands, since a clerk could then try once more.
@@ -264,8 +297,16 @@ void Replay::give_up(Step& step, const SharedRecord& record, Obstacle obstacle) 
     parts_.host.rule(*record, Outcome::withdrawn);
     return release(step, record);
   }
-  if (obstacle == Obstacle::unprovable)
+  // Like a refusal at the end of its patience, this does not stop the wallet again.
+  if (obstacle == Obstacle::unprovable) {
+    const bool was_confirmed = parts_.losses.check_confirmed().has_value();
     parts_.losses.add({.kind = Loss::Kind::dropped, .state = record->state(), .epoch = step.epoch});
+    if (was_confirmed) parts_.losses.confirm();
+  }
+  drop(step, record);
+}
+
+void Replay::drop(const Step& step, const SharedRecord& record) {
   parts_.book.drop(record);
   erase(step.ticket);
 }

@@ -8,6 +8,9 @@
 // A step that lacks another member's lost request is passed over until that is back, or until the
 // wallet's patience ends. The later steps to the same member wait behind it. So does any request,
 // lost or new, that would take what it needs. New requests also wait for the waves.
+//
+// Other members cannot see all of the steps, so what they had sent after one may come back before
+// it. That does not count against the step, and the duties that follow from it wait for the step.
 #pragma once
 
 #include <deque>
@@ -31,16 +34,6 @@ class Replay {
     Book& book;
     Losses& losses;
   };
-  // What the old ledger did with a request.
-  struct Past {
-    static constexpr ledger::Position kUnsent = UINT64_MAX;
-    static constexpr ledger::Position kUnknown = kUnsent - 1;
-
-    ledger::Position position = kUnsent;
-    std::optional<Outcome> outcome{};
-    bool followed_its_first = false;  // It was entered apart from the request that it follows.
-    uint64_t unix_time_ms = 0;        // Of the outcome, or of one that it may have had.
-  };
 
   explicit Replay(const Parts& parts) : parts_(parts), arrivals_(parts.store, parts.catalogue) {}
   Result<> load();  // The book must be loaded.
@@ -48,10 +41,18 @@ class Replay {
   // After this the wallet must reopen, since contracts may know the request.
   void add(const RequestRecord& record, ledger::Epoch epoch, const Past& past);
   Arrivals& arrivals() { return arrivals_; }
+  const Arrivals& arrivals() const { return arrivals_; }
+  const Losses& losses() const { return parts_.losses; }
+  // Where the request had committed, if it is on its way again and was found to fit as it did then.
+  std::optional<ledger::Position> repeats(const RequestRecord& record) const;
+  // Duties may follow only from what had come before this position. See Arrivals::origin_of.
+  ledger::Position duties_end() const { return duties_end_; }
 
   // Stands for Contract::on_entered, which it calls now or in the request's turn.
   void hand_over(const SharedRecord& record);
   bool holds_new_requests() const { return has_started_ ? !wave_.empty() : !steps_.empty(); }
+  // Lists the steps whose contract the ledger has lost. The wallet must have caught up.
+  void drop_steps_without_contract();
   void start();  // The wallet has caught up, and its losses are confirmed.
   void on_seal();
 
@@ -62,6 +63,7 @@ class Replay {
     Past past;
     uint64_t place = 0;  // Among those with its position.
     bool is_in_wave = false;
+    bool fits = false;  // So its trial said.
 
     bool was_sent() const { return past.position != Past::kUnsent; }
   };
@@ -86,6 +88,7 @@ class Replay {
   Obstacle obstacle_in_first(const Request& request, const Pass& pass) const;
   void withdraw_steps_overruled_by(const RequestRecord& newer);
   void give_up(Step& step, const SharedRecord& record, Obstacle obstacle);
+  void drop(const Step& step, const SharedRecord& record);
   void release(Step& step, const SharedRecord& record, Request restated);
   void release(Step& step, const SharedRecord& record);
   void release_new_requests();
@@ -105,6 +108,7 @@ class Replay {
   std::map<Ticket, SharedRecord> gone_ahead_;  // New requests that passed a step, until their seal.
   std::map<const Contract*, std::unique_ptr<Trial>> trials_;  // Of the last pass.
   std::optional<uint64_t> patient_until_ms_;
+  ledger::Position duties_end_ = Past::kUnsent;
   bool has_started_ = false;
   bool will_look_again_ = false;
   Lifetime lifetime_;

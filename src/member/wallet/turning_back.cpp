@@ -17,7 +17,8 @@ constexpr std::string_view kBlindSpotTable = "epoch.blind_spot";
 
 // In all but the clerks' names, which the ledger does not have.
 bool is_same_entry(const HistoryEntry& one, const HistoryEntry& other) {
-  return one.sequence == other.sequence && one.unix_time_ms == other.unix_time_ms &&
+  return ledgers_sequence_of(one.sequence) == ledgers_sequence_of(other.sequence) &&
+         one.position == other.position && one.unix_time_ms == other.unix_time_ms &&
          one.what == other.what && one.change == other.change;
 }
 
@@ -51,6 +52,7 @@ Result<> TurningBack::load() {
   PLEDGER_TRY(blind_spot);
   blind_spot_ = blind_spot->value_or(BlindSpot());
   PLEDGER_TRY(deeds_.load());
+  PLEDGER_TRY(renumbering_.load());
   return claims_.load();
 }
 
@@ -98,14 +100,15 @@ bool TurningBack::claim_open_requests() {
   }
   for (const SharedRecord& record : unsealed) {
     if (!record->first.expired()) continue;
-    Replay::Past past;
+    Past past;
     if (const RequestState& last = (record->second ? record->second : record)->state();
         last.outcome) {
       past = {last.position, last.outcome};
     } else if (parts_.outage.is_in_doubt(*record) &&
                (record->saved.admission || record->drafted_refusal)) {
-      past = {Replay::Past::kUnknown, record->drafted_refusal};
+      past = {Past::kUnknown, record->drafted_refusal};
     }
+    past.duties_end = past.position;
     if (past.outcome || record->saved.admission) past.unix_time_ms = time_of_sending(*record);
     parts_.replay.add(*record, epoch(), past);
   }
@@ -176,7 +179,7 @@ bool TurningBack::check_history(std::span<const HistoryEntry> entries) {
     insist(drop_unchecked_history());
     return false;
   }
-  saved_.first_unchecked = entries.back().sequence + 1;
+  saved_.first_unchecked = shown->back().sequence + 1;
   save();
   return true;
 }
@@ -201,6 +204,7 @@ Result<> TurningBack::drop_unchecked_history() {
            : parts_.replay.arrivals().on_lost(epoch(), entry.position, lasting_form(entry));
   }
   store.append(HistoryRow::erasing_from(first));
+  if (!entries->empty()) renumbering_.on_cut_back(entries->back());
   return take_back(answers);
 }
 
@@ -209,7 +213,10 @@ Result<> TurningBack::take_back(std::span<const RequestState> lost) {
   PLEDGER_TRY(kept);
   PLEDGER_TRY(parts_.book.take_back(lost, *kept));
   std::set<std::tuple<std::optional<Operation>, std::string, Amount>> committed;
+  ledger::Position duties_end = 0;
   for (const RequestState& answer : lost) {
+    if (answer.outcome == Outcome::committed && contract_of(answer.request).is_duty(answer))
+      duties_end = answer.position;
     const auto& [operation, ref, amount, to, round, details] = answer.request;
     if (answer.outcome == Outcome::committed) committed.emplace(operation, ref, amount);
     const SharedRecord record = parts_.book.find_unsealed(answer.request);
@@ -217,7 +224,7 @@ Result<> TurningBack::take_back(std::span<const RequestState> lost) {
     parts_.replay.add(*record, epoch(),
                       {answer.position, answer.outcome,
                        committed.contains({parts_.catalogue.followed_by(operation), ref, amount}),
-                       answer.entered_ms});
+                       answer.entered_ms, duties_end});
   }
   return {};
 }
@@ -260,13 +267,18 @@ Transfer TurningBack::lasting_form(const HistoryEntry& entry) const {
   return transfer;
 }
 
-void TurningBack::on_entry(const HistoryEntry& entry) {
+void TurningBack::on_entry(HistoryEntry& entry) {
   if (parts_.replay.arrivals().awaits_any_before(UINT64_MAX) &&
       std::holds_alternative<Transfer>(entry.what)) {
-    parts_.replay.arrivals().on_arrived(entry.position, lasting_form(entry));
+    const Transfer arrived = lasting_form(entry);
+    parts_.replay.arrivals().on_arrived(entry.position, arrived, [&](const Transfer& lost) {
+      return contract_of({arrived.operation}).with_old_ids(arrived, lost, parts_.losses);
+    });
   }
-  if (claims_.empty() || std::holds_alternative<Opening>(entry.what)) return;
-  const auto claim = claims_.strike(state_in(entry), std::holds_alternative<Transfer>(entry.what));
+  if (std::holds_alternative<Opening>(entry.what)) return;
+  const bool is_transfer = std::holds_alternative<Transfer>(entry.what);
+  const auto claim = claims_.empty() ? std::nullopt : claims_.strike(state_in(entry), is_transfer);
+  renumbering_.on_entry(entry, claim && claim->state.outcome && !claim->moved_to);
   if (claim && claim->kind == Loss::Kind::answer)
     parts_.book.decide_again(claim->state, entry.position);
 }

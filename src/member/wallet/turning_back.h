@@ -15,6 +15,7 @@
 #include "wallet/claims.h"
 #include "wallet/contract.h"
 #include "wallet/deeds.h"
+#include "wallet/history/renumbering.h"
 #include "wallet/outage.h"
 #include "wallet/replay.h"
 
@@ -37,7 +38,8 @@ class TurningBack {
   explicit TurningBack(const Parts& parts)
       : parts_(parts),
         claims_(parts.store, parts.losses, parts.catalogue),
-        deeds_(parts.store, parts.losses, parts.describe_act) {}
+        deeds_(parts.store, parts.losses, parts.describe_act),
+        renumbering_(parts.store) {}
   Result<> load();
 
   ledger::Epoch epoch() const { return saved_.epoch; }  // The newest that it has heeded.
@@ -58,8 +60,8 @@ class TurningBack {
   // Whether a seal's entries are the next in the history. If not, the rest of it becomes claims.
   bool check_history(std::span<const HistoryEntry> entries);
   // Call it before any other entry is recorded. If the wallet had given its outcome, the book gets
-  // that back.
-  void on_entry(const HistoryEntry& entry);
+  // that back. The entry may get another sequence.
+  void on_entry(HistoryEntry& entry);
   // Whether a clerk may have acted on an answer to the same question that the ledger lacks.
   bool may_have_acted_on(const Request& request, const std::string& about) const;
   // Call it before each seal's rows are read. Returns whether the wallet must reopen after them.
@@ -96,6 +98,7 @@ class TurningBack {
   Parts parts_;
   Claims claims_;
   Deeds deeds_;
+  Renumbering renumbering_;
   Saved saved_;
   BlindSpot blind_spot_;
   // By id, as the wallet knew them. The recovered ledger may lack one, or give its id to another.

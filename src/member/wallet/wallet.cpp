@@ -253,6 +253,7 @@ class RunningWallet final : public Wallet, Host {
   const notes::SpendingKey& key() const override { return key_; }
   StoreId store_id() const override { return marks_ != nullptr ? marks_->store_id() : 0; }
   uint64_t restored_ms() const override { return marks_ != nullptr ? marks_->restored_ms() : 0; }
+  const Replay& replay() const override { return replay_; }
   Loop& loop() override { return ports_.loop; }
   bool is_ledger_busy() const override { return outbox_->is_ledger_busy(); }
   bool awaits_mail() const override { return outbox_->awaits_mail(); }
@@ -297,6 +298,7 @@ class RunningWallet final : public Wallet, Host {
     is_ready_ = true;
     book_.on_caught_up();
     turning_back_.on_caught_up(/*is_sole_witness=*/check_may_act_() && is_only_copy_());
+    replay_.drop_steps_without_contract();
     if (losses_.check_confirmed()) start_sending();
     for (Task& task : std::exchange(awaiting_ready_, {})) task();
   }

@@ -29,6 +29,30 @@ class AuctionApi : public Story {
   }
 };
 
+class LostAuction : public Story {};
+
+TEST_F(LostAuction, ARequestForALostContractIsListedAsDroppedBeforeTheConfirmation) {
+  wait_until_ready();
+  loop.run_for(1s);
+  const ledger::SealNumber kept = ledger.anchor().seal;
+  ledger.enact(consortium::Deploy{auction::kRelation});
+  loop.run_for(5s);
+  const json sale{{"invoice", "inv-9"}, {"face_value", "8"}, {"max_bids", 3}};
+  ASSERT_EQ(call("enterer", "POST /v1/auctions", sale).json()["face_value"], "8.00");
+  loop.run_for(5s);
+  network.recover(kept);
+  loop.run_for(30s);
+  json recovery = get("/v1/recovery");
+  EXPECT_EQ(recovery["lost"].back()["kind"], "dropped") << recovery;
+  call("administrator", "POST /v1/recovery/confirm", {{"last", recovery["last"]}});
+  loop.set_clock_error(24h);
+  loop.run_for(30s);
+  EXPECT_EQ(call("", "GET /readyz").text, "ready\n");
+  ledger.enact(consortium::Deploy{auction::kRelation});
+  loop.run_for(5s);
+  EXPECT_EQ(call("enterer", "POST /v1/auctions", sale).json()["face_value"], "8.00");
+}
+
 TEST_F(AuctionApi, ALargeSaleWaitsForASecondClerkAcrossARestartAndIsThenAnEvent) {
   EXPECT_EQ(sell("800").json()["status"], "awaiting_approval");
   loop.run_for(5s);

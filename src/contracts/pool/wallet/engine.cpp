@@ -4,6 +4,7 @@
 #include "contracts/pool/wallet/line_rules.h"
 #include "contracts/pool/wallet/state_of.h"
 #include "contracts/pool/wallet/upgrade/lines_upgrade.h"
+#include "wallet/replay.h"
 
 namespace pledger::pool {
 
@@ -86,6 +87,8 @@ judging::Cents Engine::sealed(judging::Counter counter) const {
       return returned_cash_->total().cents;
     case Counter::undipped:
       return 1;
+    case Counter::is_repeated:
+      return repeated_refs_.contains(counter.of) ? 1 : 0;
     case Counter::was_drawn:
       return returned_cash_->drawn_for(counter.of).cents;
     case Counter::returned_cash:
@@ -130,6 +133,8 @@ Result<> Engine::check(const wallet::SealView& head, const notes::Member& self,
 }
 
 void Engine::on_entered(const wallet::RecordView& record) {
+  if (host_->replay().repeats(*record))
+    repeated_refs_.insert(judging::number_of(record->request().ref));
   open_->on_entered(record);
   mail_->on_entered(*record);
 }
@@ -137,6 +142,8 @@ void Engine::on_entered(const wallet::RecordView& record) {
 void Engine::on_settled(const wallet::RequestRecord& record) {
   if (record.saved.rank) giving_way_->on_settled(*record.saved.rank);
   open_->on_settled(record);
+  if (!repeated_refs_.empty() && !record.second)
+    repeated_refs_.erase(judging::number_of(record.request().ref));
 }
 
 // The lines must have begun, or the next start would read them from the history as well.

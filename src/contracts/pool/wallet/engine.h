@@ -96,6 +96,8 @@ class Engine final : public wallet::Contract {
   bool is_duty(const wallet::RequestState& state) const override;
   std::string lasting_ref(const wallet::Transfer& transfer,
                           const std::string& about) const override;
+  wallet::Transfer with_old_ids(const wallet::Transfer& arrived, const wallet::Transfer& lost,
+                                const wallet::Losses& losses) const override;
   Result<wallet::Request> restate(const wallet::Request& request, ledger::Position was_at,
                                   const wallet::Arrivals& arrivals) const override;
   void backdate(wallet::Request& request, uint64_t unix_time_ms) const override;
@@ -141,6 +143,12 @@ class Engine final : public wallet::Contract {
   void move_notes(ledger::Position position, const Effects& effects);
   void add_note(const plan::Piece& piece);
   std::vector<wallet::Request> due_unasked(size_t most) const;
+  // These five keep what had come after a lost request from counting against it.
+  bool is_premature(const wallet::Request& duty) const;
+  bool is_about_to_spend_a_payback() const;
+  bool came_after(const Place& transfer, ledger::Position was_at) const;
+  Amount payback_cash_after(ledger::Position was_at) const;
+  ledger::Position old_position_of(const wallet::Request& request) const;  // UINT64_MAX if none.
   void cancel_late_acceptances();
   void tidy_later();
   void enter_unasked(size_t slices_left);
@@ -152,6 +160,7 @@ class Engine final : public wallet::Contract {
   mutable std::vector<wallet::HistoryEntry> old_dealings_;  // Until then.
   std::optional<ReturnedCash> returned_cash_;
   std::vector<std::string> corrected_refs_;
+  std::set<uint64_t> repeated_refs_;  // See Counter::is_repeated.
   mutable std::optional<Lending> lending_;
   std::optional<LateAcceptances> late_acceptances_;
   std::optional<OtherCopies> other_copies_;

@@ -2,6 +2,7 @@
 #include "contracts/pool/wallet/engine.h"
 #include "contracts/pool/wallet/line_rules.h"
 #include "crypto/random.h"
+#include "wallet/replay.h"
 
 namespace pledger::pool {
 namespace {
@@ -11,9 +12,12 @@ constexpr size_t kMostUnaskedAtOnce = 16 * Slicer::kRows;
 }  // namespace
 
 std::vector<wallet::Request> Engine::due_unasked(size_t most) const {
+  const bool may_be_premature = host_->replay().duties_end() != wallet::Past::kUnsent;
+  if (may_be_premature) most = kMostUnaskedAtOnce;
   std::vector due = unasked_requests(book(), holdings_->total(), most);
   lending_->add_unasked(due, holdings_->total() - book().reserve(), most);
   late_acceptances_->add_cancellations(due, (holdings_->total() - book().reserve()).cash, most);
+  if (may_be_premature) std::erase_if(due, std::bind_front(&Engine::is_premature, this));
   return due;
 }
 

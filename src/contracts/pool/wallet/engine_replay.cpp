@@ -3,6 +3,7 @@
 #include "contracts/pool/wallet/engine.h"
 #include "contracts/pool/wallet/line_rules.h"
 #include "contracts/pool/wallet/state_of.h"
+#include "wallet/replay.h"
 
 namespace pledger::pool {
 namespace {
@@ -20,8 +21,23 @@ bool awaits_other_side(const LedgerRequest& request, ledger::Position was_at,
   const auto awaits = [&](Operation theirs) {
     return arrivals.awaits(*request.to, to_wallet(theirs), was_at);
   };
-  if (request.operation == Operation::pay) return std::ranges::any_of(kLineChanges, awaits);
+  // A payment that passed a reversal could be sent back by it. A refund could spend a payback that
+  // had passed it.
+  if (request.operation == Operation::pay) {
+    return awaits(Operation::reverse) || awaits(Operation::refund) ||
+           std::ranges::any_of(kLineChanges, awaits);
+  }
   return std::ranges::count(kLineChanges, request.operation) > 0 && awaits(Operation::pay);
+}
+
+// A clerk's release that came later would pay off the cut. The wallet's own, which has no lasting
+// reference, would wait until there is room for both cuts.
+bool awaits_release(const LineBook& book, MemberId borrower, ledger::Position was_at,
+                    const wallet::Arrivals& arrivals) {
+  return arrivals.awaits(
+      borrower, to_wallet(Operation::release), was_at, [&](const wallet::Transfer& release) {
+        return !release.ref.empty() || release.amount == book.lent_to(borrower).cut;
+      });
 }
 
 // A repayment that passed one of these could spend a payback's cash, whose refund would then draw.
@@ -65,13 +81,39 @@ std::string Engine::lasting_ref(const wallet::Transfer& transfer, const std::str
   return has_id ? about : transfer.ref;
 }
 
+// The loan that a payment between banks names was its receiver's own payment.
+wallet::Transfer Engine::with_old_ids(const wallet::Transfer& arrived, const wallet::Transfer& lost,
+                                      const wallet::Losses& losses) const {
+  if (arrived.operation != to_wallet(Operation::pay) ||
+      host_->follower().self()->role != notes::Role::bank) {
+    return arrived;
+  }
+  Details details = unpack_details(arrived.details).value();
+  const std::optional<Place> old_id = unpack_details(lost.details).value().loan;
+  if (!details.loan || !old_id || details.loan == old_id) return arrived;
+  const auto loan = book().payments().find(*details.loan).value_or(std::nullopt);
+  const auto was_that_loan = [&, about = to_string(*old_id)](const auto& numbered) {
+    const wallet::Loss& loss = numbered.second;
+    return loss.about == about && loss.state.request.ref == loan->ref;
+  };
+  if (!loan || std::ranges::none_of(losses.all(), was_that_loan)) return arrived;
+  details.loan = old_id;
+  wallet::Transfer as_then = arrived;
+  as_then.details = pack(details);
+  return as_then;
+}
+
 Result<wallet::Request> Engine::restate(const wallet::Request& request, ledger::Position was_at,
                                         const wallet::Arrivals& arrivals) const {
   const LedgerRequest asked = from_wallet(request);
-  if (awaits_other_side(asked, was_at, arrivals))
+  if (awaits_other_side(asked, was_at, arrivals) ||
+      (asked.operation == Operation::cut && awaits_release(book(), *asked.to, was_at, arrivals))) {
     return fail(wallet::Arrivals::kAwaited, "the other side of the line comes first");
+  }
   if (asked.operation == Operation::repay && awaits_cash(book(), was_at, arrivals))
     return fail(wallet::Arrivals::kAwaited, "the returns and paybacks before it come first");
+  if (asked.operation == Operation::repay && was_at > 0 && is_about_to_spend_a_payback())
+    return fail(wallet::Arrivals::kAwaited, "the wallet's own duties before it come first");
   wallet::Request anew = request;
   if (is_named_by_its_payment(asked.operation)) {
     const Result<Place> id = new_id_of(parse_place(asked.ref).value(), arrivals);

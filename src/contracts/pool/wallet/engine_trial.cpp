@@ -12,17 +12,45 @@ class Engine::PoolTrial final : public wallet::Trial {
   PoolTrial(const Engine& engine, const wallet::Arrivals& arrivals)
       : engine_(engine), arrivals_(arrivals) {}
 
-  bool commits(const wallet::RequestRecord& record, const wallet::Request& restated) override {
+  bool commits(const wallet::RequestRecord& record, const wallet::Request& restated,
+               const wallet::Past& past) override {
     judging::Want want = engine_.open_->want_of(record, {}, {});
     want.request.ref = restated.ref;
     if (unpack_details(restated.details).value().is_asked_again)
       want.request.details = restated.details;
-    const judging::Verdict verdict =
-        verdict_on(want.request, want.kind, [this](Counter counter) { return value_of(counter); });
+    const auto verdict_if = [&](bool ignores_cuts) {
+      return verdict_on(want.request, want.kind, [&](Counter counter) {
+        return counter.kind == Counter::is_repeated ? Cents(ignores_cuts) : value_of(counter);
+      });
+    };
+    judging::Verdict verdict = verdict_if(false);
+    if (verdict.outcome == Outcome::no_room && has_all_its_old_room(past))
+      verdict = verdict_if(true);
     if (verdict.outcome != Outcome::committed || verdict.comes_back != judging::Share::none)
       return false;
     for (const Stake& stake : verdict.stakes) changes_[stake.counter] += stake.change();
+    if (past.position < wallet::Past::kUnknown) {
+      first_ = std::min(first_, past.position);
+      may_have_dipped_ |= dips_but_for_later_cash(verdict, past.position);
+    }
     return true;
+  }
+
+  // Only a seal tells whose cash was spent, and which duties are due before a repayment or a cut.
+  bool needs_a_new_wave(const wallet::RequestRecord& record,
+                        const wallet::Past& past) const override {
+    const wallet::Request& request = record.request();
+    if (may_have_dipped_) return true;
+    if (request.operation == to_wallet(Operation::cut))
+      return changes_.contains({Counter::uncut, *request.to});
+    return request.operation == to_wallet(Operation::repay) && first_ < past.duties_end &&
+           past.duties_end < past.position;
+  }
+
+  bool competes_with_duties(const wallet::RequestRecord& record) const override {
+    using enum Operation;
+    return std::ranges::count(std::array{draw, repay, pay, grant, release},
+                              from_wallet(record.request().operation)) > 0;
   }
 
   void hold(const wallet::RequestRecord& record, ledger::Position was_at) override {
@@ -67,6 +95,29 @@ class Engine::PoolTrial final : public wallet::Trial {
   Cents value_of(Counter counter) const {
     const auto change = changes_.find(counter);
     return engine_.sealed(counter) + (change != changes_.end() ? change->second : 0);
+  }
+
+  // Whether all that had given it room is back, so that only a later cut can be in its way.
+  bool has_all_its_old_room(const wallet::Past& past) {
+    if (past.outcome != wallet::Outcome::committed || holds_any_ ||
+        value_of({Counter::kept_room}) == 0) {
+      return false;
+    }
+    if (!first_room_awaited_) {
+      first_room_awaited_ = UINT64_MAX;
+      arrivals_.for_each_awaited([&](ledger::Position was_at, const wallet::Transfer& transfer) {
+        const Operation operation = from_wallet(transfer.operation);
+        if (operation == Operation::grant || operation == Operation::return_release)
+          first_room_awaited_ = std::min(*first_room_awaited_, was_at);
+      });
+    }
+    return past.position < first_room_awaited_ && !engine_.has_duties();
+  }
+
+  bool dips_but_for_later_cash(const judging::Verdict& verdict, ledger::Position was_at) const {
+    const Stake* stake = verdict.stakes.find({Counter::other_cash});
+    return stake != nullptr && stake->taken > 0 && engine_.sealed({Counter::all_returned}) > 0 &&
+           value_of({Counter::other_cash}) < engine_.payback_cash_after(was_at).cents;
   }
 
   // An acceptance counts as if its payment were back.
@@ -114,6 +165,9 @@ class Engine::PoolTrial final : public wallet::Trial {
   absl::flat_hash_map<Counter, Cents> to_come_;
   absl::flat_hash_map<Counter, Held> held_;
   std::map<MemberId, bool> only_opens_loans_;  // For each line whose loans a held request books.
+  std::optional<ledger::Position> first_room_awaited_;
+  ledger::Position first_ = UINT64_MAX;  // Where the first that would commit had been.
+  bool may_have_dipped_ = false;
   bool holds_any_ = false;
   bool has_spare_ = true;
 };

@@ -2,6 +2,7 @@
 #include "service/api/orders.h"
 #include "service/api/routes.h"
 #include "service/api/search.h"
+#include "wallet/history/renumbering.h"
 
 namespace pledger::service {
 namespace {
@@ -115,26 +116,42 @@ struct Reading {
   }
 };
 
-// Runs `found` if the history has this entry, and otherwise `missing`.
-void look_for_entry(Context& context, const Call::Ptr& call, uint64_t sequence,
-                    std::function<Result<>()> found, std::function<Result<>()> missing) {
-  context.wallet.more_history(
-      {.from_sequence = sequence, .until_sequence = sequence + 1, .limit = 1},
-      [call, found = std::move(found), missing = std::move(missing)](const auto& entries) {
-        if (!entries && entries.error().code != "catching_up") {
-          return call->send_error(entries.error());
-        }
-        const Result<> done = entries && !entries->empty() ? found() : missing();
-        if (!done) call->send_error(done.error());
-      });
+using ReadFrom = std::function<Result<>(uint64_t sequence)>;
+using Entries = std::vector<HistoryEntry>;
+
+// Another store may have renumbered the entry after a recovery.
+std::optional<uint64_t> next_after(uint64_t cursor, const Entries& near) {
+  for (const HistoryEntry& entry : near) {
+    if (cursor == entry.sequence || cursor == wallet::renumbered(entry)) return entry.sequence + 1;
+  }
+  return std::nullopt;
 }
 
-// Runs `read` if `after` is zero or the sequence of an entry. Any other number is from another
-// ledger or member, and going on from it would pass over entries. Another copy of this wallet may
-// have given it a moment ago, so it is refused only once this one has caught up.
-Result<> from_cursor(Context& context, const Call::Ptr& call, uint64_t after,
-                     const std::function<Result<>()>& read) {
-  if (after == 0) return read();
+// Runs `found` with the next sequence if the history has this entry, and otherwise `missing`.
+void look_for_entry(Context& context, const Call::Ptr& call, uint64_t sequence, ReadFrom found,
+                    std::function<Result<>()> missing) {
+  context.wallet.more_history({.from_sequence = wallet::ledgers_sequence_of(sequence),
+                               .until_sequence = sequence + 1,
+                               .limit = kMaxPageEntries},
+                              [call, sequence, found = std::move(found),
+                               missing = std::move(missing)](const auto& entries) {
+                                if (!entries && entries.error().code != "catching_up") {
+                                  return call->send_error(entries.error());
+                                }
+                                const std::optional<uint64_t> next =
+                                    next_after(sequence, entries.value_or(Entries()));
+                                const Result<> done = next ? found(*next) : missing();
+                                if (!done) call->send_error(done.error());
+                              });
+}
+
+// Runs `read` if the cursor is zero or the sequence of an entry. Any other number is from another
+// ledger or member, or was lost, and going on from it would pass over entries. Another copy of this
+// wallet may have given it a moment ago, so it is refused only once this one has caught up.
+Result<> from_cursor(Context& context, const Call::Ptr& call, std::optional<uint64_t> cursor,
+                     const ReadFrom& read) {
+  if (!cursor || *cursor == 0) return read(cursor ? 1 : 0);
+  const uint64_t after = *cursor;
   const auto refuse = []() -> Result<> {
     return fail("bad_request",
                 "`after` is not the sequence of any entry of this member on this ledger: check "
@@ -162,7 +179,6 @@ Result<> show_history(Context& context, const Call::Ptr& call) {
   PLEDGER_TRY(search);
   PLEDGER_TRY(label);
   HistoryQuery query = search->to_query();
-  query.from_sequence = after ? *after + 1 : 0;
   query.until_sequence = before.value_or(HistoryQuery::kNoEnd);
   query.with_labels |= *label;
   query.limit = limit + 1;
@@ -178,9 +194,12 @@ Result<> show_history(Context& context, const Call::Ptr& call) {
     uint64_t& until = reading.query.until_sequence;
     until = std::min(until, wallet::sequence_after(seal.end - 1));
   }
-  return from_cursor(context, call, after.value_or(0), [reading] {
-    Reading(reading).read(kFreshness == Freshness::current ? &wallet::Wallet::history
-                                                           : &wallet::Wallet::more_history);
+  return from_cursor(context, call, after, [reading](uint64_t sequence) {
+    Reading from_there = reading;
+    from_there.query.from_sequence = sequence;
+    std::move(from_there)
+        .read(kFreshness == Freshness::current ? &wallet::Wallet::history
+                                               : &wallet::Wallet::more_history);
     return Result<>();
   });
 }
@@ -192,8 +211,8 @@ Result<> stream_events(Context& context, const Call::Ptr& call) {
   Input query(std::move(given));
   const std::optional<uint64_t> after = query.number("after", 0, HistoryQuery::kNoEnd - 1);
   PLEDGER_TRY(query.check());
-  return from_cursor(context, call, after.value_or(0), [&context, call, after] {
-    return context.events.subscribe(call, after ? *after + 1 : 0);
+  return from_cursor(context, call, after, [&context, call](uint64_t sequence) {
+    return context.events.subscribe(call, sequence);
   });
 }
 

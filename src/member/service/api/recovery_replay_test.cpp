@@ -56,15 +56,13 @@ struct Party : TestService {
   }
   // All that it has done or got, without what a recovery may change: ids, positions and times.
   std::multiset<std::string> deeds() {
-    // Cuts that come together are released together once there is room for all, and a refund draws
-    // only what was spent before it. These two sums stand for such duties.
     wait_until_ready();
     const pool::Balances held = on_ledger();
+    // Cuts wait until there is room for all that have come, so the room stands for their releases.
     const bool is_lender = context().wallet.follower().self()->id == consortium::kAlder;
-    const int64_t limit = (held.limit() + (is_lender ? line().cut : -line().cut)).cents;
-    std::multiset<std::string> all{fmt::format("limit {}", limit),
-                                   fmt::format("owes {}", (held.drawn - held.cash).cents)};
-    std::set<std::string> drawn;
+    const notes::Amount room = held.room + (is_lender ? line().cut : -line().cut);
+    std::multiset<std::string> all{
+        fmt::format("room {}, drawn {}, cash {}", room.cents, held.drawn.cents, held.cash.cents)};
     for (const json loans = get("/v1/loans?limit=1000"); json loan : loans.at("loans")) {
       all.insert(fmt::format("loan {} {} {} {}", loan["ref"].dump(), loan["status"].dump(),
                              loan["due"].dump(), loan["outstanding"].dump()));
@@ -72,12 +70,7 @@ struct Party : TestService {
     for (const json history = get("/v1/history?limit=1000"); json entry : history.at("entries")) {
       const std::string ref = entry["ref"].is_null() ? "" : entry["ref"];
       const bool has_id = pool::parse_place(ref) || ref.find(" P") != std::string::npos;
-      const bool varies = entry["operation"] == "release" || entry["operation"] == "draw";
-      // A retry draws only if its returned cash is gone, so its payment stands for it.
-      if (entry["operation"] == "draw" && ref.starts_with("I") &&
-          !drawn.insert(ref + entry.value("status", "")).second)
-        continue;
-      if (has_id && (entry["status"] != "committed" || varies)) continue;
+      if (has_id && (entry["status"] != "committed" || entry["operation"] == "release")) continue;
       all.insert(fmt::format("{} {} {} {}", entry.value("operation", ""), has_id ? "ID" : ref,
                              entry["amount"].dump(), entry.value("status", "")));
     }
@@ -500,13 +493,59 @@ TEST_F(Replaying, ARefundLeavesTheRoomOfALostInvoice) {
   to_mill("pay", "RIGHT", "2");
   to_mill("grant", "G", "5");
   ASSERT_EQ(borrow("LAST", "11", 30)["pay"]["status"], "committed");
-  recover(kept);
-  bank.confirm();
-  loop.run_for(10s);
-  mill.confirm();
-  loop.run_for(150s);
-  const testing::KnownBug bug("ANSWER-17");
+  expect_all_back(kept, /*is_bank_first=*/true);
   EXPECT_EQ(mill.get("/v1/requests?operation=pay&ref=LAST")["status"], "committed");
+}
+
+TEST_P(Replayed, ALaterCutLeavesTheRoomOfALostDraw) {
+  leave_room(8);
+  const ledger::SealNumber kept = now();
+  to_mill("cut", "EARLY", "2");
+  loop.run_for(60s);
+  ASSERT_EQ(mill.enter("draw", "D", {{"amount", "5"}})["status"], "committed");
+  ASSERT_EQ(to_mill("cut", "LATE", "4")["status"], "committed");
+  expect_all_back(kept, GetParam());
+}
+
+TEST_P(Replayed, NorDoesAnotherBanksCutWhileTheDrawWaitsForItsGrant) {
+  Party birch(consortium::kBirch, bank);
+  leave_room(0);
+  birch.enter("grant", "G", {{"amount", "5"}, {"counterparty", "mill"}});
+  const ledger::SealNumber kept = now();
+  to_mill("grant", "G", "5");
+  ASSERT_EQ(mill.enter("draw", "D", {{"amount", "10"}})["status"], "committed");
+  birch.enter("cut", "C", {{"amount", "5"}, {"counterparty", "mill"}});
+  const std::multiset<std::string> before = mill.deeds();
+  recover(kept);
+  birch.confirm();
+  mill.confirm();
+  loop.run_for(60s);
+  if (GetParam()) mill.cut_power_and_restart();
+  loop.run_for(60s);
+  bank.confirm();
+  loop.run_for(60s);
+  expect_same(before, mill.deeds());
+  EXPECT_EQ(mill.enter("draw", "NEW", {{"amount", "1"}})["status"], "refused");
+}
+
+TEST_P(Replayed, APaymentDoesNotSlipBetweenAWrongPaybackAndItsReversal) {
+  leave_room(4);
+  to_mill("cut", "C", "5");
+  to_mill("pay", "WRONG", "900");
+  loop.run_for(60s);
+  const ledger::SealNumber kept = now();
+  bank.enter("reverse", "WRONG");
+  loop.run_for(60s);
+  to_mill("grant", "G", "10");
+  ASSERT_EQ(draw_and_pay("INV-1")["pay"]["status"], "committed");
+  expect_all_back(kept, GetParam());
+}
+
+TEST_P(Replayed, AReleaseDoesNotPayOffALaterCut) {
+  const ledger::SealNumber kept = now();
+  mill.enter("release", "R", {{"amount", "5"}, {"counterparty", "alder"}});
+  to_mill("cut", "C", "5");
+  expect_all_back(kept, GetParam());
 }
 
 TEST_F(Replaying, ALostResumptionThatHadToWaitDoesNotUndoANewStop) {

@@ -1,5 +1,8 @@
 // A wallet after the banks have recovered the ledger.
+#include <ranges>
+
 #include "service/testing/story.h"
+#include "testing/known_bug.h"
 
 namespace pledger::service {
 namespace {
@@ -162,6 +165,30 @@ TEST_F(Recovered, ARequestToAMemberWhoseAdmissionWasLostIsDropped) {
 enum class Sight : uint8_t { quick_answers, seals };
 using Rivalry = std::tuple<std::string, Sight, /*crash_after=*/int>;
 
+Response after(const json& entry, TestService& party, const std::string& clerk = "viewer") {
+  return party.call(clerk, "GET /v1/history?after=" + entry.at("sequence").dump());
+}
+
+// What a program would miss if it had read up to one of these entries, and goes on from there.
+std::set<std::string> refs_skipped_after_each_of(const json& entries, TestService& party,
+                                                 const std::string& clerk = "viewer") {
+  std::set<std::string> skipped;
+  const json all = party.call(clerk, "GET /v1/history").json().at("entries");
+  std::set<json> read;
+  for (const json& cursor : std::views::reverse(entries)) {
+    read.insert(cursor["ref"]);
+    const Response rest = after(cursor, party, clerk);
+    if (rest.code() == "bad_request") continue;
+    std::set<json> seen = read;
+    for (const json page = rest.json(); const json& entry : page.at("entries"))
+      seen.insert(entry["ref"]);
+    for (const json& entry : all) {
+      if (!seen.contains(entry["ref"])) skipped.insert(entry["ref"].dump());
+    }
+  }
+  return skipped;
+}
+
 class RivalEnding : public Recovered, public ::testing::WithParamInterface<Rivalry> {};
 
 TEST_P(RivalEnding, EachAnswerIsInTheLedgerOrListedAndTakesEffectOnce) {
@@ -179,6 +206,7 @@ TEST_P(RivalEnding, EachAnswerIsInTheLedgerOrListedAndTakesEffectOnce) {
     loop.run_for(1s);
   }
 
+  const json shown = sight == Sight::seals ? get("/v1/history")["entries"] : json::array();
   cut_off(*this);
   loop.run_for(5s);
   ledger.go_back_to(common);
@@ -207,11 +235,11 @@ TEST_P(RivalEnding, EachAnswerIsInTheLedgerOrListedAndTakesEffectOnce) {
 
   std::vector<std::string> lost;
   std::vector<std::string> moved;
-  for (ledger::Position shown = first;
+  for (ledger::Position was_at = first;
        const char step : std::string(sight == Sight::seals ? "ABG" : "A")) {
     if (!places.contains(step)) lost.push_back({step});
-    if (places.contains(step) && places[step] != shown) moved.push_back({step});
-    ++shown;
+    if (places.contains(step) && places[step] != was_at) moved.push_back({step});
+    ++was_at;
   }
   const json recovery = get("/v1/recovery");
   const auto refs_in = [&](const char* list) {
@@ -225,6 +253,7 @@ TEST_P(RivalEnding, EachAnswerIsInTheLedgerOrListedAndTakesEffectOnce) {
     EXPECT_THAT(refs_in("moved"), ::testing::UnorderedElementsAreArray(moved));
   }
   EXPECT_EQ(get("/v1/session")["restored"], false);
+  EXPECT_THAT(refs_skipped_after_each_of(shown, *this), ElementsAre());
 
   confirm_losses(*this);
   EXPECT_EQ(drawn(), sight == Sight::seals ? "313.00" : "311.00");
@@ -234,11 +263,26 @@ TEST_P(RivalEnding, EachAnswerIsInTheLedgerOrListedAndTakesEffectOnce) {
     EXPECT_EQ(answer["receipt"]["position"], places['A']);
   }
   expect_can_spend_all();
+
+  // What this store shows now is a cursor at one that never read the lost seals, too.
+  TestService from_seed(kMill, *this);
+  from_seed.put_back(from_seed.storage->after_power_cut());
+  from_seed.wait_until_ready();
+  for (const json now = get("/v1/history"); const json& entry : now.at("entries")) {
+    json rest = after(entry, *this).json();
+    json same = after(entry, from_seed, kFirstAdministrator).json();
+    ASSERT_TRUE(same.contains("entries")) << same << entry;
+    EXPECT_EQ(same["entries"].size(), rest.at("entries").size());
+  }
+  if (sight == Sight::seals && ending == "G|A|") {
+    const testing::KnownBug bug("EPOCH-8");
+    EXPECT_THAT(refs_skipped_after_each_of(shown, from_seed, kFirstAdministrator), ElementsAre());
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Recovered, RivalEnding,
                          ::testing::Combine(::testing::Values("x|", "A|", "xA|", "AxG|", "x|x|x|",
-                                                              "x|G|x|x|A|"),
+                                                              "x|G|x|x|A|", "G|A|"),
                                             ::testing::Values(Sight::quick_answers, Sight::seals),
                                             ::testing::Values(0, 300, 1100)));
 

@@ -34,6 +34,12 @@ class Transcript {
     return value;
   }
 
+  Cents exactly(Counter counter) {
+    const Cents value = glance(counter);
+    if (value > 0) keep_order_on(counter);
+    return clamped(counter, value - 1, value + 1);
+  }
+
   // The first that is not met gives the outcome.
   void need(Counter counter, Cents least, std::optional<Outcome> otherwise) {
     if (!has(counter, least) && verdict_.outcome == Outcome::committed)
@@ -101,10 +107,13 @@ class Transcript {
   Verdict verdict_;
 };
 
-void start_business(Transcript& books, Cents amount) {
+void start_business(Transcript& books, const LedgerRequest& request) {
+  const Cents amount = request.amount.cents;
+  const bool ignores_cuts = books.glance({is_repeated, number_of(request.ref)}) > 0;
   books.need({standing}, standing_under(Outcome::frozen), Outcome::suspended);
   books.need({standing}, standing_under(std::nullopt), Outcome::frozen);
-  books.take({room}, amount, Outcome::no_room);
+  books.need({room}, amount - (ignores_cuts ? books.exactly({kept_room}) : 0), Outcome::no_room);
+  books.move({room}, -amount);
 }
 
 // Cash is spent as ReturnedCash follows it: that of the request's own reference, then other cash,
@@ -143,17 +152,17 @@ void take_line(Transcript& books, Cents amount, MemberId bank, Due due) {
   books.take({available, bank}, amount, Outcome::no_room);
 }
 
-void draw_and_pay(Transcript& books, Cents amount, MemberId bank, Due due) {
-  start_business(books, amount);
-  take_line(books, amount, bank, due);
-  books.move({debt}, amount);
+void draw_and_pay(Transcript& books, const LedgerRequest& request, Due due) {
+  start_business(books, request);
+  take_line(books, request.amount.cents, *request.to, due);
+  books.move({debt}, request.amount.cents);
 }
 
 // One for more than its standing draw is refused while all of that cash is there.
 void try_pair_again(Transcript& books, const LedgerRequest& request, Due due) {
   const Cents amount = request.amount.cents;
   const auto pay_with = [&](Transcript& either, bool draws) {
-    if (draws) return draw_and_pay(either, amount, *request.to, due);
+    if (draws) return draw_and_pay(either, request, due);
     either.need({other_cash}, 0, std::nullopt);  // What was sent before the cash was kept may dip.
     either.need({returned_cash, number_of(request.ref)}, amount, Outcome::no_cash);
     spend_cash(either, amount, request.ref);
@@ -193,16 +202,12 @@ void pay_back(Transcript& books, Cents amount, MemberId exporter, PayKind kind) 
 
 // As far as the bank keeps it, it pays off that bank's cut, out of the room that is kept for cuts.
 void release(Transcript& books, Cents amount, MemberId bank) {
-  const auto exactly = [&](Counter counter) {
-    const Cents value = books.glance(counter);
-    if (value > 0) books.keep_order_on(counter);
-    return books.clamped(counter, value - 1, value + 1);
-  };
-  const Cents cut = exactly({called_back, bank});
+  const Cents cut = books.exactly({called_back, bank});
   const Cents kept = std::min(books.clamped({limit, bank}, 0, amount),
                               books.clamped({available, bank}, -cut, amount - cut) + cut);
   const Cents for_cut = std::min(cut, kept);
-  const Cents least_room = for_cut == amount ? amount - exactly({kept_room}) : amount - for_cut;
+  const Cents least_room =
+      for_cut == amount ? amount - books.exactly({kept_room}) : amount - for_cut;
   books.need({room}, least_room, Outcome::no_room);
   books.move({room}, for_cut - amount, -amount);
   books.move({limit, bank}, -kept, -amount);
@@ -292,7 +297,7 @@ void pay(Transcript& books, const LedgerRequest& request, PayKind kind) {
   const MemberId to = request.to.value();
   const Details details = unpack_details(request.details).value();
   const Due due{details.due.value_or(Date{}), details.is_asked_again ? was_open : is_open};
-  if (kind == PayKind::with_draw) return draw_and_pay(books, amount, to, due);
+  if (kind == PayKind::with_draw) return draw_and_pay(books, request, due);
   if (kind == PayKind::again) return try_pair_again(books, request, due);
   if (books.glance({is_bank, to}) == 0) return pay_back(books, amount, to, kind);
   spend_cash(books, amount, request.ref);
@@ -311,13 +316,13 @@ void apply_rule(Transcript& books, const LedgerRequest& request, PayKind kind) {
   const MemberId other = request.to.value_or(0);
   switch (request.operation) {
     case Operation::draw:
-      start_business(books, amount);
+      start_business(books, request);
       books.move({debt}, amount);
       return yield_cash(books, amount);
     case Operation::repay:
       return repay(books, amount, request.ref);
     case Operation::grant:
-      start_business(books, amount);
+      start_business(books, request);
       books.move({cuttable, other}, amount);
       return books.move({unused, other}, amount);
     case Operation::release:

@@ -50,6 +50,9 @@ struct Counter {
     all_returned,  // The cash that all such references have in the newest seal.
     other_cash,    // The cash beyond that.
     undipped,      // 1 in every seal. Each request that spends beyond the other cash takes 1.
+
+    // 1 if the reference `of` had committed before a recovery, and the cuts had come after it.
+    is_repeated,
   };
 
   Kind kind{};

@@ -1,5 +1,6 @@
 #include "contracts/pool/wallet/loans/lending.h"
 
+#include "contracts/pool/wallet/loans/lost_refunds.h"
 #include "contracts/pool/wallet/state_of.h"
 
 namespace pledger::pool {
@@ -81,9 +82,10 @@ Result<MemberId> Lending::bank_of(const Place& payback) const {
 
 // A repayment under the reference of a draw that was never paid out gives that draw's cash back.
 // Nor does a clerk repay with the paybacks that the wallet repays by itself.
-void Lending::follow_cash(std::span<const wallet::HistoryLine> lines, Amount cash) {
+void Lending::follow_cash(std::span<const wallet::HistoryLine> lines, Amount cash,
+                          PaybackCash::IsLater is_later) {
   payback_cash_.apply(
-      lines, lines_, cash, [this](const wallet::Request& repayment) -> ledger::Position {
+      lines, lines_, cash, is_later, [this](const wallet::Request& repayment) -> ledger::Position {
         const auto pay =
             host_.find_record(to_wallet(Operation::pay), repayment.ref).value_or(nullptr);
         const auto payment = pay ? lines_.payments()
@@ -257,6 +259,7 @@ void Lending::add_refund(const LineBook::Reversal& reversal, std::vector<wallet:
   });
   Amount unspent;
   for (const auto& [one, share] : shares) unspent += share;
+  if (unspent < amount) unspent = std::max(unspent, cash_of_lost_refund(host_, payback));
   if (payback.position < upgrade_.first_new_position()) unspent = free.cash;  // It was not traced.
   const Amount lacking = amount - std::clamp(std::min(unspent, free.cash), Amount{}, amount);
   const CreditLine line = lines_.line(id);

@@ -17,7 +17,9 @@ class Lending {
   // As LineBook::apply.
   void apply(const LineBook::Occasion& occasion, std::span<wallet::HistoryLine> lines);
   // Call it after that, as PaybackCash::apply.
-  void follow_cash(std::span<const wallet::HistoryLine> lines, Amount cash);
+  void follow_cash(std::span<const wallet::HistoryLine> lines, Amount cash,
+                   PaybackCash::IsLater is_later);
+  const PaybackCash& payback_cash() const { return payback_cash_; }
   void on_taken(const Serial& serial);
   uint64_t next_serial(MemberId borrower) const;
 

@@ -101,7 +101,7 @@ PaybackCash::Shares PaybackCash::shares_for(const LineBook::Reversal& reversal,
 }
 
 void PaybackCash::apply(std::span<const wallet::HistoryLine> lines, const LineBook& book,
-                        Amount cash, Reach reach) {
+                        Amount cash, IsLater is_later, Reach reach) {
   const auto reversal_of = [&](std::optional<Place> payback) -> const LineBook::Reversal* {
     const auto found = payback ? book.reversals().find(*payback) : book.reversals().end();
     return found != book.reversals().end() ? &found->second : nullptr;
@@ -111,7 +111,7 @@ void PaybackCash::apply(std::span<const wallet::HistoryLine> lines, const LineBo
     if (own == nullptr || own->outcome != wallet::Outcome::committed) continue;
     const wallet::Request& request = own->request;
     if (request.operation == to_wallet(Operation::repay)) {
-      spend(request, reach);
+      spend(request, is_later, reach);
     } else if (request.operation == to_wallet(Operation::refund)) {
       const LineBook::Reversal* reversal = reversal_of(parse_place(request.ref));
       if (reversal == nullptr) continue;
@@ -126,17 +126,23 @@ void PaybackCash::apply(std::span<const wallet::HistoryLine> lines, const LineBo
   while (!unspent_.empty() && total_ > cash) take(unspent_.begin()->first, total_ - cash);
 }
 
-void PaybackCash::spend(const wallet::Request& repayment, Reach reach) {
+void PaybackCash::spend(const wallet::Request& repayment, IsLater is_later, Reach reach) {
   Amount left = repayment.amount;
-  const auto like = by_amount_.lower_bound({left, {}});
+  auto like = by_amount_.lower_bound({left, {}});
+  while (like != by_amount_.end() && like->first == left && is_later(repayment, like->second))
+    ++like;
   if (const auto named = payback_of_repayment(repayment.ref)) {
     take(*named, left);
   } else if (like != by_amount_.end() && like->first == left) {
     take(like->second, left);
   } else if (!unspent_.empty()) {
     const ledger::Position end = reach(repayment);
-    while (left > Amount{} && !unspent_.empty() && unspent_.begin()->first.position < end)
-      left -= take(unspent_.begin()->first, left);
+    for (auto next = unspent_.begin();
+         left > Amount{} && next != unspent_.end() && next->first.position < end;) {
+      const Place payback = next->first;
+      if (!is_later(repayment, payback)) left -= take(payback, left);
+      next = unspent_.upper_bound(payback);
+    }
   }
 }
 

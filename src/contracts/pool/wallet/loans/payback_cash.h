@@ -28,6 +28,8 @@ class PaybackCash {
   using Shares = std::map<Place, Amount>;  // By payback.
   // The position from which on a repayment is for no payback that it does not match.
   using Reach = absl::FunctionRef<ledger::Position(const wallet::Request&)>;
+  // Whether a payback had come after a repayment, before a recovery changed their order.
+  using IsLater = absl::FunctionRef<bool(const wallet::Request&, const Place&)>;
 
   explicit PaybackCash(wallet::Store& store) : store_(store) {}
 
@@ -37,7 +39,7 @@ class PaybackCash {
   void add(const Place& payback, MemberId bank, Amount amount);
   // Takes a transaction's lines, and the cash that is then left for paybacks to be part of.
   void apply(std::span<const wallet::HistoryLine> lines, const LineBook& book, Amount cash,
-             Reach reach);
+             IsLater is_later, Reach reach);
 
   const absl::btree_map<Place, Unspent>& unspent() const { return unspent_; }
   // The cash that the refund of this reversal would spend. `kept` gives what it may not have of
@@ -49,7 +51,7 @@ class PaybackCash {
   void remember(const Place& payback, Unspent unspent);
   // Returns how much of the amount was there.
   Amount take(Place payback, Amount amount);
-  void spend(const wallet::Request& repayment, Reach reach);
+  void spend(const wallet::Request& repayment, IsLater is_later, Reach reach);
 
   wallet::Store& store_;
   absl::btree_map<Place, Unspent> unspent_;

@@ -1,0 +1,93 @@
+// A bank cannot see its borrower's draws and repayments, so after a recovery its cuts, paybacks and
+// reversals may come back ahead of them. The borrower's wallet knows the old order, and goes by it.
+#include "contracts/pool/wallet/engine.h"
+#include "wallet/replay.h"
+
+namespace pledger::pool {
+namespace {
+
+// Looks back as far as the position `first`.
+std::optional<Place> last_posting(const Postings& postings, MemberId bank, ledger::Position first,
+                                  absl::FunctionRef<bool(const Posting&)> is_wanted) {
+  constexpr size_t kPage = 64;
+  const Account line{false, bank};
+  wallet::KeyRange keys{Postings::key(line, {first}), keys_of(false, bank).end, true};
+  for (;;) {
+    const std::vector page = postings.read(keys, kPage).value_or(std::vector<Posting>());
+    if (page.empty()) return std::nullopt;
+    if (const auto found = std::ranges::find_if(page, is_wanted); found != page.end())
+      return found->step;
+    keys.pass(Postings::key(line, page.back().step));
+  }
+}
+
+std::optional<Place> payback_behind(const wallet::Request& duty) {
+  switch (from_wallet(duty.operation)) {
+    case Operation::repay:
+      return payback_of_repayment(duty.ref);
+    case Operation::draw:
+      return payback_of_redraw(duty.ref);
+    case Operation::refund:
+      return parse_place(duty.ref);
+    default:
+      return std::nullopt;
+  }
+}
+
+// The last transfer from which a borrower's duty follows. A lender's duties have none.
+std::optional<Place> cause_of(const wallet::Request& duty, const LineBook& book) {
+  if (duty.operation == to_wallet(Operation::release)) {
+    return last_posting(book.postings(), *duty.to, 0,
+                        [](const Posting& one) { return one.kind == Posting::cut; });
+  }
+  const std::optional<Place> payback = payback_behind(duty);
+  const auto reversal = payback ? book.reversals().find(*payback) : book.reversals().end();
+  if (reversal == book.reversals().end()) return payback;
+  return last_posting(
+      book.postings(), reversal->second.line.lender, payback->position,
+      [&](const Posting& one) { return one.kind == Posting::reversal && one.id == payback; });
+}
+
+}  // namespace
+
+bool Engine::is_premature(const wallet::Request& duty) const {
+  const wallet::Replay& replay = host_->replay();
+  const std::optional<Place> cause = cause_of(duty, book());
+  return cause &&
+         replay.arrivals().origin_of({cause->position, cause->index}) >= replay.duties_end();
+}
+
+// A refund is not due while its payback's repayment is being withdrawn.
+bool Engine::is_about_to_spend_a_payback() const {
+  const wallet::Operation repay = to_wallet(Operation::repay);
+  const auto is_being_closed = [&](const auto& reversal) {
+    const wallet::Request repayment{repay, ref_of_repayment(reversal.first)};
+    return !reversal.second.is_refunded && host_->find_unsealed(repay, repayment.ref) &&
+           !is_premature(repayment);
+  };
+  return std::ranges::any_of(book().reversals(), is_being_closed) ||
+         std::ranges::any_of(due_unasked(Slicer::kRows), [](const wallet::Request& duty) {
+           return payback_behind(duty).has_value();
+         });
+}
+
+bool Engine::came_after(const Place& transfer, ledger::Position was_at) const {
+  return host_->replay().arrivals().origin_of({transfer.position, transfer.index}) > was_at;
+}
+
+Amount Engine::payback_cash_after(ledger::Position was_at) const {
+  const auto& unspent = lending_->payback_cash().unspent();
+  Amount cash;
+  for (auto each = unspent.lower_bound({was_at}); each != unspent.end(); ++each) {
+    if (came_after(each->first, was_at)) cash += each->second.amount;
+  }
+  return cash;
+}
+
+ledger::Position Engine::old_position_of(const wallet::Request& request) const {
+  const wallet::RecordView record =
+      repeated_refs_.empty() ? nullptr : host_->find_unsealed(request.operation, request.ref);
+  return record ? host_->replay().repeats(*record).value_or(UINT64_MAX) : UINT64_MAX;
+}
+
+}  // namespace pledger::pool

@@ -1,0 +1,13 @@
+// What a refund that a recovery has lost says about the one that takes its place.
+#pragma once
+
+#include "contracts/pool/wallet/codes.h"
+#include "wallet/contract.h"
+
+namespace pledger::pool {
+
+// The cash that it had spent without drawing it, or zero. A larger draw would take the room of what
+// had come after it.
+Amount cash_of_lost_refund(wallet::Host& host, const Place& payback);
+
+}  // namespace pledger::pool
