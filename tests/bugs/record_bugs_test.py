@@ -5,7 +5,6 @@ import unittest
 from typing import Any
 
 from bug_case import main, staged
-from known_bug import known_bug
 from local_host import call
 from page_bugs_test import sign_in_at_the_bank
 from stage import BANK, FIRM, Party, Stage, day, need, within
