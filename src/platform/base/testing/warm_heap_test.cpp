@@ -18,7 +18,7 @@ long page_faults() {
 
 TEST(LargeArray, InAWarmHeapIsZeroedAndTakesNoFreshPage) {
   keep_memory_warm(64 << 20);
-  if (!is_heap_warm()) GTEST_SKIP() << "a sanitizer has its own heap";
+  ASSERT_TRUE(is_heap_warm());
   const auto use_one = [] {
     const LargeArray<uint64_t> array(1 << 19, Placement::warm);
     EXPECT_EQ(std::ranges::max(array.items()), 0);
