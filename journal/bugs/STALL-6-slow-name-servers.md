@@ -12,6 +12,6 @@ followed at once, and then takes the last one. With none, it waits, and an answe
 
 **Not chosen.** Starting a dial's clock only after its lookup would have changed five callers, and every reconnection would still take 5 s.
 
-**What is left.** A command has no earlier answer. So while every lookup takes 5 s, `pledger status` calls the validators down unless it is given `--wait`.
+**What is left.** A command has no earlier answer. So while every lookup takes 5 s, `pledger status` calls the validators down unless it is given `--wait`. That was fixed as [TOOL-18](TOOL-18-status-blamed-validators-for-a-slow-name-server.md).
 
 **Tests.** Three `SlowNames` tests failed before, and a fourth checks that a moved name is still followed.

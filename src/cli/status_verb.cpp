@@ -6,6 +6,7 @@
 #include "base/files.h"
 #include "cli/verbs.h"
 #include "discovery/discovery.h"
+#include "net/lookup.h"
 #include "status/config.h"
 #include "status/survey.h"
 
@@ -32,13 +33,19 @@ std::optional<size_t> find_member(const ledger::ValidatorSet& set, const std::st
   return std::nullopt;
 }
 
+std::vector<net::Address> looked_up(const status::Config& config, const ledger::ValidatorSet& set) {
+  std::vector<net::Address> addresses = config.validators;
+  for (const size_t id : set.members()) {
+    if (id >= config.validators.size()) addresses.push_back(discovery::address_of(set, {}, id));
+  }
+  net::await_first_lookups(addresses);
+  return addresses;
+}
+
 // The survey of the validators that there are now.
 Result<status::Survey> survey_newest(const status::Config& config, ledger::SharedSet& set) {
-  std::vector<net::Address> addresses = config.validators;
-  for (const size_t id : set->members()) {
-    if (id >= config.validators.size()) addresses.push_back(discovery::address_of(*set, {}, id));
-  }
-  set = discovery::ask_for_updates(set, addresses);
+  set = discovery::ask_for_updates(set, looked_up(config, *set));
+  looked_up(config, *set);  // The updates may name joiners.
   return discovery::trust_members(*set, discovery::Expired::admitted).map([&](const net::Tls& tls) {
     return status::take_survey(set, config.validators, tls);
   });

@@ -2,6 +2,9 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <thread>
+
+#include "net/detail/name_cache.h"
 
 namespace pledger::net {
 
@@ -20,6 +23,20 @@ std::optional<std::string> look_up(const std::string& host) {
 
 Address prefer_ipv4(const Address& address) {
   return {look_up(address.host).value_or(address.host), address.port};
+}
+
+void await_first_lookups(std::span<const Address> addresses) {
+  // The resolver waits five seconds for each of up to three name servers.
+  constexpr std::chrono::seconds kPatience{12};
+  const auto give_up_at = std::chrono::steady_clock::now() + kPatience;
+  std::vector<NameLookup> lookups;
+  for (const Address& address : addresses) {
+    if (!NameLookup::was_asked_for(address.host)) lookups.emplace_back(address.host);
+  }
+  for (const NameLookup& lookup : lookups) {
+    while (!lookup.answer() && std::chrono::steady_clock::now() < give_up_at)
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
 }
 
 }  // namespace pledger::net

@@ -69,6 +69,12 @@ NameLookup::NameLookup(const std::string& host) : name_(Name::of(host)) {
   std::thread([name = name_, host] { name->resolve(host); }).detach();
 }
 
+bool NameLookup::was_asked_for(const std::string& host) {
+  const std::shared_ptr<Name> name = Name::of(host);
+  const std::scoped_lock lock(name->mutex);
+  return name->began || name->finished > 0;
+}
+
 std::optional<Result<NameLookup::Addresses>> NameLookup::answer() const {
   const std::scoped_lock lock(name_->mutex);
   if (name_->finished >= awaited_) {

@@ -17,6 +17,7 @@ class NameLookup {
   using Addresses = std::vector<boost::asio::ip::address>;
 
   explicit NameLookup(const std::string& host);
+  static bool was_asked_for(const std::string& host);
 
   // Nothing while the caller should wait. If the resolver fails or is slow, it gives the last
   // addresses that the name had, so only a name that was never found makes a caller wait long.
