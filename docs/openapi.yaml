@@ -2684,6 +2684,7 @@ components:
           description: A committed `reverse` is `pending` until the borrower's wallet has given the cash back.
           required: [status, message]
           properties: {status: {enum: [pending, done]}, message: {type: string}}
+        clerk_removed: {const: true, description: "Only in the lists of open requests. The clerk who entered it has been removed since."}
         declined_by:
           description: Only while it is pending. This clerk has rejected or withdrawn it, which the ledger has yet to record.
           type: string

@@ -58,12 +58,18 @@ function nameOf(request) {
   return `${operation} ${ref}`;
 }
 
-const doubt = "This clerk was removed or is unknown, so nobody would be told to wire it.";
+function doubtAbout({ payment, clerk_removed: wasRemoved }) {
+  if (payment?.clerk_in_doubt) {
+    return "This clerk was removed or is unknown, so nobody would be told to wire it.";
+  }
+  return wasRemoved && "This clerk was removed after entering it.";
+}
+
 const clerkColumn = {
   ...column.clerk,
   cell: (request) => [
     column.clerk.cell(request),
-    request.payment?.clerk_in_doubt && h("div", { class: "notice" }, doubt),
+    doubtAbout(request) && h("div", { class: "notice" }, doubtAbout(request)),
   ],
 };
 

@@ -14,9 +14,11 @@
 | "Retry corrected rows" stayed when no row could be tried | It goes, for files of up to 5,000 rows |
 | A double click issued two tokens | The second click does nothing |
 | A saved answer that skipped every row, or a remembered operation, could not be changed | Both ask afresh |
+| A removed clerk's waiting draw was not flagged in the approvals | The lists of open requests have `clerk_removed`, and the page shows it |
 
-**Left.** A removed clerk's waiting draw is not flagged in the approvals. Within one receipt, History has the ledger's order, which can put a refusal after a repayment that was typed later.
+**Not a fault.** Within one receipt, History can put a refusal after a repayment that was typed later. A request passes an earlier one only if neither changes the other's outcome, so that refusal is true at both places.
+History has the order in which requests took effect, which every copy and every restore must share, and the ledger has no times of entry. Sorting by those would make the running balances false.
 
-**Tests.** `tests/browser/whole_picture_test.py` and `bug_PAGE_5_*`, of which one marks the missing flag.
+**Tests.** `tests/browser/whole_picture_test.py` and `bug_PAGE_5_*`. The one about the flag was expected to fail until it was fixed.
 
 **The tester of the fix** read the page's changes, and sent bad queries to `/v1/unpaid-charges`, which got clear errors. The staged test lost only its mark.

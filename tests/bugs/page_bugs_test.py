@@ -5,7 +5,6 @@ from pathlib import Path
 
 from browser import Browser
 from bug_case import main, staged
-from known_bug import known_bug
 from stage import BANK, FIRM, Stage, need
 
 
@@ -59,11 +58,14 @@ class Bugs(unittest.TestCase):
         bank("setPolicy", {"approval_above": "100"})
         ruth("enterRequest", {"operation": "draw", "ref": "ORPHAN", "amount": "200"})
         bank("removeClerk", name="ruth")
+        bank("enterRequest", {"operation": "draw", "ref": "SOUND", "amount": "200"})
         page = sign_in_at_the_bank(stage)
         page.go("Approvals")
         page.expect("ORPHAN", "#approvals")
-        with known_bug("PAGE-5"):
-            self.assertIn("was removed", page.text("#approvals"))
+        self.assertEqual(page.text("#approvals").count("was removed"), 1)
+        self.assertEqual({each["ref"]: each.get("clerk_removed")
+                          for each in bank("listApprovals")["requests"]},
+                         {"ORPHAN": True, "SOUND": None})
 
 
 if __name__ == "__main__":

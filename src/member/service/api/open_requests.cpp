@@ -72,6 +72,8 @@ struct Listing {
         json shown = views.state(state);
         if (is_pair)
           shown["operation"] = context.wallet.catalogue().name_of_pair(state.request.operation);
+        if (context.audit_trail.was_removed_since(state.clerk, state.entered_ms))
+          shown["clerk_removed"] = true;
         return shown;
       };
       context.reply_with_list(call, "requests", count, std::move(view), std::move(rest));
