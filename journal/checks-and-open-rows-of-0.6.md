@@ -52,7 +52,7 @@ None of these has been staged.
 - A lost request that is dropped after its day's wait may stop the wallet until someone confirms again.
 - `recovery install` takes a 403, which carries no log, as testimony.
 - A late acceptance whose cash is spent at once, one between banks, and one that a recovery loses.
-- A locked wallet takes a new file with 202. A full hosted member's quota may not cover its posts of proposals.
+- A full hosted member's quota may not cover its posts of proposals.
 - A held wire may keep naming a cancelled loan after its invoice is accepted again. After a recovery, a withdrawn acceptance was seen with the amount 0.00.
 - Shares for a period's end that a recovery lost could open two totals, whose difference shows the lost draws.
 - A liar that inflates an act's `newest_entry` may hide later uncertified requests from `recovery install`.

@@ -33,3 +33,10 @@ A member that is added to a trial rebuild also comes to the live host, once that
 
 - If the operator has deleted what 0.5 set aside, the host's disk is like an image from before the member joined. An old backup disk then revives the member, as a restored wallet whose tokens have ended.
 - Until an image reaches the folder, it serves members that were removed since, and takes links that were revoked. It could only refuse by serving nobody whenever its backups are out of reach at a start.
+
+Two narrower cures were worked through, and neither holds.
+
+- Joining could stand still until the folder has been seen. But a disk that is not mounted usually shows as an empty folder, which the host must take for a new disk and fill. So this would stop joining in the rare case and miss the usual one.
+- A removal could send a mark, as the removal of a clerk does. But a member is mostly removed after it has moved elsewhere, and a mark from its old store would then end the tokens of its new wallet.
+
+A member that has moved by the manual's steps is safe from the image without either, since its new key locks the old one out.

@@ -1,5 +1,4 @@
 // Accepting and returning payments.
-#include <absl/strings/ascii.h>
 
 #include "contracts/pool/api/plugin.h"
 #include "contracts/pool/rules/details_json.h"
@@ -73,7 +72,7 @@ Result<> enter_answers(Context& context, const Call::Ptr& call, const Answers& a
   std::vector<bool> try_again;
   std::set<pool::Place> named;
   for (const std::string& id : answers.ids) {
-    const auto payment = received_payment(engine_of(context).book(), absl::AsciiStrToUpper(id));
+    const auto payment = received_payment(engine_of(context).book(), pool::respell_id(id));
     PLEDGER_TRY(payment);
     // Each answer could tell the caller to wire.
     if (!named.insert(payment->place).second) {

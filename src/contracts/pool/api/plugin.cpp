@@ -83,13 +83,14 @@ Result<> PoolPlugin::complete(const Context& context, Input& details, const Retr
                               wallet::Request& request) const {
   const pool::Operation operation = pool::from_wallet(request.operation);
   if (!has_counterparty(operation)) return {};
+  if (names_a_payment(operation)) request.ref = pool::respell_id(request.ref);
   ComingLoans coming(context.wallet);
   PLEDGER_TRY(complete_about_loans(context, details, retry, coming, request));
   if (const Result<> in_turn = imports->check_awaits_no_row(request); !in_turn) {
     const auto known = context.wallet.find(request.operation, request.ref);
     if (!known || !*known || retry.starts_afresh(context, *known)) return in_turn;
   }
-  if (!answers_a_payment(operation) && operation != pool::Operation::cancel) return {};
+  if (!names_a_payment(operation)) return {};
   return received_payment(engine_of(context).book(), request.ref).map([&](const auto& payment) {
     if (request.amount == notes::Amount{}) request.amount = payment.amount;
     if (!request.to) request.to = payment.line.borrower;

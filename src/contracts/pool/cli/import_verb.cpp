@@ -152,6 +152,7 @@ bool is_success(const json& import) {
 }
 
 Result<json> watch(const Caller& caller, json import) {
+  const auto say_why = [](std::string_view why) { fmt::print(stderr, "{}\n", why); };
   std::string shown;
   for (int idle_looks = 0; import["pending"] != 0; ++idle_looks) {
     const std::string line = progress_line(import);
@@ -159,7 +160,10 @@ Result<json> watch(const Caller& caller, json import) {
       fmt::print(stderr, "{}\n", line);
       idle_looks = 0;
     }
-    if (import["awaiting_approval"] != 0 && idle_looks >= kLooksWithoutProgress) break;
+    if (idle_looks >= kLooksWithoutProgress &&
+        (import["awaiting_approval"] != 0 || caller.api.waits_in_vain(say_why))) {
+      break;
+    }
     std::this_thread::sleep_for(kBetweenLooks);
     const auto newer = look_up(caller, path_of(import));
     PLEDGER_TRY(newer);
@@ -227,7 +231,8 @@ Result<> report(const Caller& caller, const json& import) {
     fmt::print("{}\n", progress_line(shown));
   }));
   if (is_success(import)) return {};
-  throw CLI::RuntimeError(import["awaiting_approval"] == 0 ? kExitRefused : kExitNotFinal);
+  const bool is_final = import["awaiting_approval"] == 0 && import["pending"] == 0;
+  throw CLI::RuntimeError(is_final ? kExitRefused : kExitNotFinal);
 }
 
 Result<> run_import(ImportOptions options) {

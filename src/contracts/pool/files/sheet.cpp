@@ -116,7 +116,9 @@ class RequestMaker {
       const Order order = order_of(*line.verb);
       if (order.draws_first) requests.push_back({pool::Operation::draw, *line.ref, line.value});
       packed = pack_stated(details, order.operation);
-      requests.push_back({order.operation, *line.ref, line.value, {}, 0, packed.value_or(Bytes())});
+      const std::string ref =
+          names_a_payment(order.operation) ? pool::respell_id(*line.ref) : *line.ref;
+      requests.push_back({order.operation, ref, line.value, {}, 0, packed.value_or(Bytes())});
       if (order.is_wire) note_wire(line.number);
     }
     const std::string name = line.texts.empty() ? "" : line.texts[kCounterparty];

@@ -37,7 +37,7 @@ Result<DayCount> parse_day_count(const std::string& text) {
 bool can_be_packed(const Details& details) { return unpack_details(pack(details)) == details; }
 
 Result<Place> parse_id(const std::string& text) {
-  const std::optional<Place> place = parse_place(absl::AsciiStrToUpper(text));
+  const std::optional<Place> place = parse_place(respell_id(text));
   if (place && can_be_packed({.loan = place})) return *place;
   return fail("bad_request", "write an id such as P1042-0");
 }

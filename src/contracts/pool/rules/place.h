@@ -20,5 +20,8 @@ struct Place {
 std::string to_string(const Place& place);
 // Accepts only what to_string gives.
 std::optional<Place> parse_place(std::string_view text);
+// An id as a clerk may type any reference, in the spelling of to_string. Other text is no id after
+// it.
+std::string respell_id(std::string_view text);
 
 }  // namespace pledger::pool

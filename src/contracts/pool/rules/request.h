@@ -84,6 +84,11 @@ constexpr bool answers_a_payment(Operation operation) {
   return operation == Operation::accept || operation == Operation::return_payment;
 }
 
+// Its reference is the id of a payment.
+constexpr bool names_a_payment(Operation operation) {
+  return answers_a_payment(operation) || operation == Operation::cancel;
+}
+
 // A request as the relation checks it and a transaction records it.
 struct LedgerRequest {
   Operation operation{};

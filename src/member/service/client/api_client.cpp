@@ -158,6 +158,13 @@ Result<> ApiClient::check_release() const {
                           release()));
 }
 
+bool ApiClient::waits_in_vain(const OnDelay& on_delay) const {
+  const bool is_locked =
+      get("/v1/session").value_or(json::object()).value("/party/locked"_json_pointer, false);
+  if (is_locked && on_delay) on_delay("the party is locked, so this wallet sends nothing");
+  return is_locked;
+}
+
 Result<json> ApiClient::enter(const json& order, const OnDelay& on_delay,
                               const std::string& path) const {
   json sent = order;
@@ -174,11 +181,7 @@ Result<json> ApiClient::enter(const json& order, const OnDelay& on_delay,
     }
     reached = reached || answer || answer.error().code != "unreachable";
     if (!reached && std::chrono::steady_clock::now() >= give_up_at) return answer;
-    if (answer &&
-        get("/v1/session").value_or(json::object()).value("/party/locked"_json_pointer, false)) {
-      if (on_delay) on_delay("the party is locked, so this wallet sends nothing");
-      return answer;
-    }
+    if (answer && waits_in_vain(on_delay)) return answer;
     if (on_delay) on_delay(answer ? "waiting for the ledger" : answer.error().message);
     if (!answer) std::this_thread::sleep_for(kPause);
   }

@@ -38,6 +38,9 @@ class ApiClient {
   // calls that such a wallet would take, and mean something else by. It is as patient as `enter`.
   Result<> check_release() const;
 
+  // Whether the party is locked, so that nothing pending can get an answer. It tells `on_delay` so.
+  bool waits_in_vain(const OnDelay& on_delay) const;
+
   // Enters {operation, ref, amount, counterparty, try_again} and returns the request once it is
   // committed, refused or awaiting approval. It outlasts timeouts and restarts of the wallet, and
   // tells `on_delay` why it is still waiting. It gives up only if the party is locked, or if it has

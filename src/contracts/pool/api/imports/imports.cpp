@@ -93,6 +93,7 @@ Result<bool> Imports::needs_saving(const Saving& saving) const {
   if (wallet_.follower().self() == nullptr) {
     return fail("not_a_member", "the consortium has not admitted this party");
   }
+  PLEDGER_TRY(wallet_.follower().check_key());
   if (const auto& failure = wallet_.store().failure()) return fail(*failure);
   PLEDGER_TRY(context_.setup.check_quota());
   size_t open_rows = saving.rows.size() + wallet_.pending().size() + wallet_.held().size();
