@@ -1,0 +1,140 @@
+"""Bugs of the runbook's steps, when they are repeated, mistyped or follow a restore."""
+
+import re
+import shutil
+import time
+import unittest
+from pathlib import Path
+
+from bug_case import main, staged
+from host_bugs_test import add_member
+from image_bugs_test import await_no_lag, copy_of
+from known_bug import known_bug
+from local_cluster import pledger
+from local_host import LocalHost, call, stranger_at
+from stage import FIRM, FIRMS_WALLET, PASSWORD, Stage, attempt, need, within
+
+
+def rebuild(host: LocalHost) -> None:
+    host.kill()
+    shutil.rmtree(host.folder)
+    pledger("host", "rebuild", host.folder, *host.options)
+    host.start()
+
+
+class Bugs(unittest.TestCase):
+    @staged()
+    def test_COPY_11_a_restored_wallet_can_be_told_not_to_repay(self, stage: Stage) -> None:
+        stage.start_all()
+        stage.bank.accept(stage.firm.ask_for("INV-1", "1000"))
+        stage.firm.command("wallet", "repay-unasked", "on")
+        backup = stage.new_path()
+        shutil.move(stage.firm.command("wallet", "backup").strip(), backup)
+        stage.firm.command("wallet", "repay-unasked", "off")
+        stage.bank.commit("pay", "WIRE-1", "400", FIRM)
+        need(lambda: stage.firm("showBalances")["cash"] == "400.00", "the payback")
+        stage.kill(FIRMS_WALLET)
+        stage.put_back(f"{FIRMS_WALLET}/data", backup)
+        pledger("wallet", "reset-admin", "--restored", "--config", stage.config(FIRMS_WALLET))
+        stage.start(FIRMS_WALLET)
+        stage.firm.await_readiness("restored")
+        stage.firm.catch_up()
+        correction = stage.firm.attempt("wallet", "repay-unasked", "off")
+        stage.confirm_restore(FIRM)
+        within(5, lambda: stage.firm("showBalances")["cash"] != "400.00")
+        cash = stage.firm("showBalances")["cash"]
+        with known_bug("COPY-11"):
+            self.assertEqual(cash, "400.00", correction.stdout)
+            self.assertEqual(correction.returncode, 0, correction.stdout)
+
+    @staged("--wallets=1")
+    def test_HOST_13_a_host_refuses_another_ledgers_backup(self, stage: Stage) -> None:
+        rehearsal, keys = Stage(stage.cleanup, [], exporters=0), stage.keys_of_founder(1)
+        rehearsal.start_all()
+        rehearsal.start(rehearsal.make_wallet("mill", keys))
+        need(lambda: rehearsal.party("mill")("showSession")["behind"] is None, "the other ledger")
+        backup = rehearsal.party("mill")("backUp")["folder"]
+        host = stage.start_with_host()
+        added = attempt("host", "add", "mill", "--seed-file", keys / "seed",
+                        "--backup", f"{backup}/wallet.db", "--out", stage.new_path(),
+                        "--login", host.folder / "operator.toml")
+        with known_bug("HOST-13"):
+            self.assertIn("another ledger", added.stdout)
+            self.assertEqual(host.members(), {})
+
+    @staged("--wallets=1")
+    def test_HOST_14_a_disk_with_no_lag_revives_no_member(self, stage: Stage) -> None:
+        host = stage.start_with_host(backup_interval_ms=1000)
+        add_member(host)
+        other_disk = copy_of(stage, host, host.backups)
+        host.operate("remove", "firm-1")
+        await_no_lag(host)
+        rebuild(host)
+        host.close()
+        stage.put_back("hosts/host/backups", other_disk)
+        host.start()
+        since = time.monotonic()
+        is_level = within(15, lambda: time.monotonic() - since > host.metric("backup_lag_seconds"))
+        rebuild(host)
+        members = list(host.members())
+        with known_bug("HOST-14"):
+            self.assertFalse(is_level and "firm-1" in members)
+
+    @staged("--wallets=1")
+    def test_HOST_15_a_link_at_a_rehearsal_stops_no_backups(self, stage: Stage) -> None:
+        trial = stage.host("trial")
+        host = stage.start_with_host(backup_interval_ms=1000)
+        host.operate("invite", stage.write("Name\nLoom\n"), "--out", links := stage.new_path())
+        await_no_lag(host)
+        shutil.rmtree(trial.folder)
+        theirs = {trial.backups: host.backups, trial.home / "passphrase": host.home / "passphrase"}
+        pledger("host", "rebuild", trial.folder,
+                *(theirs.get(Path(word), word) for word in trial.options))
+        trial.start()
+        (link,) = re.findall(r"#join=(\w+)", links.read_text())
+        call(stranger_at(trial, "loom"), "POST", "/v1/invitation/acceptance",
+             {"link": link, "password": PASSWORD})
+        has_stopped = within(10, lambda: host.metric("backup_failing"))
+        with known_bug("HOST-15"):
+            self.assertFalse(has_stopped)
+
+    @staged(validators=3, banks=3)
+    def test_TOOL_13_a_first_drafts_signature_blocks_no_majority(self, stage: Stage) -> None:
+        stage.start_all()
+        stage.firm.commit("draw", "INV-1", "1")
+        stage.firm.catch_up()
+        drafter, witness, _ = stage.validators
+        stage.stop(*stage.validators)
+        stage.start(witness)
+        need(lambda: stage.status_of(witness), "the other validator")
+        act, charter = stage.new_path(), stage.folder / "charter"
+        signatures = [stage.new_path() for _ in stage.banks]
+        for epoch, banks in ((1, (0, 1)), (2, (1, 2))):
+            pledger("recovery", "draft", "--config", stage.config(drafter), f"--epoch={epoch}",
+                    "--status", stage.status_file, "--out", act)
+            for bank in banks:
+                pledger("recovery", "sign", act, "--charter", charter,
+                        "--keys", stage.keys_of_founder(bank), "--out", signatures[bank])
+        enacted = attempt("recovery", "enact", act, *signatures, "--charter", charter)
+        with known_bug("TOOL-13"):
+            self.assertEqual(enacted.returncode, 0, enacted.stdout)
+
+    @staged()
+    def test_TOOL_14_a_mistyped_out_destroys_no_key(self, stage: Stage) -> None:
+        safe, keys, draft, key = (stage.new_path() for _ in range(4))
+        pledger("member", "keys", "--dir", safe, "--name=alder", "--role=bank")
+        pledger("validator", "keys", "--dir", keys, "--name=alder-1", "--operator=alder")
+        pledger("genesis", "draft", "--name=tessaly", "--capacity=1000", "--verifiers=1",
+                "--members", safe / "member.json", "--validators", keys / "validator.json",
+                "--out", draft)
+        pledger("certificate", "request", key, "--out", stage.new_path())
+        before = {file: file.read_bytes() for file in (safe / "seed", key)}
+        attempt("genesis", "open", draft, "--keys", safe, "--share=1000", "--out", safe / "seed")
+        attempt("certificate", "request", stage.new_path(), "--out", key)
+        destroyed = [file for file, content in before.items() if file.read_bytes() != content]
+        with known_bug("TOOL-14"):
+            self.assertEqual(destroyed, [])
+
+
+if __name__ == "__main__":
+    main()
