@@ -4,7 +4,6 @@ import time
 import unittest
 
 from bug_case import main, staged
-from known_bug import known_bug
 from local_host import call
 from record_bugs_test import outcome
 from stage import FIRM, Party, Stage, need
@@ -33,8 +32,7 @@ class Bugs(unittest.TestCase):
         need(lambda: outcome(copy, "terms", "T-1"), "the copy to read the first terms")
         call(copy, "POST", "/v1/approvals/approve", {"requests": held[1:]})
         status = outcome(copy, "terms", "T-9")["status"]
-        with known_bug("ANSWER-15"):
-            self.assertEqual(status, "committed")
+        self.assertEqual(status, "committed")
 
 
 if __name__ == "__main__":

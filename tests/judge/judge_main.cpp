@@ -169,6 +169,9 @@ int main(int argc, char** argv) {
   app.add_flag_callback(
       "--grants", [&] { sweep.write = pledger::reference::random_grants; },
       "Play a busy clerk at a full limit, beside a stream of grants");
+  app.add_flag_callback(
+      "--switches", [&] { sweep.write = pledger::reference::random_switches; },
+      "Play histories in which two copies stop and resume one line");
   app.add_flag("--shrink", sweep.shrinks, "Cut each failing history down, and print it");
   app.add_flag("--tell", sweep.tells, "Print each history, and the wallet's log");
   CLI11_PARSE(app, argc, argv);

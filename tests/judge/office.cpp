@@ -137,6 +137,14 @@ std::optional<Attempt> Office::new_attempt(const Name& name, const json& before,
   return next;
 }
 
+// A retry's new draw shows in no look-up until it commits, which may be during a later call.
+bool Office::had_left_before(Instant call, const Attempt& attempt) {
+  world_.ledger.seal();
+  world_.read_ledger();
+  const Event* ending = world_.record.ending(attempt);
+  return ending != nullptr && ending->sending->copy == copy_ && ending->sending->at < call;
+}
+
 service::Response Office::offer(const Act& act, const std::vector<Order>& orders,
                                 const std::string& line, const std::string& body) {
   std::vector<Entry>& entries = world_.record.entries;
@@ -166,7 +174,7 @@ service::Response Office::offer(const Act& act, const std::vector<Order>& orders
       was_ignored = was_ignored && is_free(before[name], act) && !is_answer(order.operation) &&
                     after == before[name];
       auto attempt = new_attempt(name, before[name], after);
-      if (!attempt) continue;
+      if (!attempt || (!is_open(after) && had_left_before(called, *attempt))) continue;
       // A retry may follow a refusal at another copy that this one read only during the call.
       if (act.verb == Verb::try_again && before[name].is_null() && is_open(after)) {
         const Event* earlier = world_.record.ending(*attempt);
@@ -192,7 +200,7 @@ service::Response Office::offer(const Act& act, const std::vector<Order>& orders
     }
     if (!entry.attempts.empty() || reply.code() == "over_line") {
       entry.entered = called;
-      entry.refused_at = answered;
+      entry.answered = answered;
       entries.push_back(std::move(entry));
       if (!needs_approval) start(entries.size() - 1, called);
     }

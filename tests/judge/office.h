@@ -36,6 +36,7 @@ class Office {
                           const std::string& body);
   std::optional<Attempt> new_attempt(const Name& name, const nlohmann::json& before,
                                      const nlohmann::json& after) const;
+  bool had_left_before(Instant call, const Attempt& attempt);
   bool is_awaited_by_a_row(size_t entry) const;
   void start(size_t entry, Instant at);
 

@@ -142,24 +142,21 @@ void check_cash_of_retried_pair(const Record& record, const Step& step) {
 
 bool are_opposite_switches(const Entry& one, const Entry& other) {
   const std::set operations{one.order.operation, other.order.operation};
-  return operations == std::set{stop, resume} && one.order.other == other.order.other &&
-         one.copy == other.copy;
+  return operations == std::set{stop, resume} && one.order.other == other.order.other;
 }
 
-// Whether it is a resumption, and a stop of its line was entered or approved while it was open.
-// At another copy, the stop must have committed while it was open.
+// Whether the opposite switch of its line was entered later. Another copy's must have committed
+// first. At its own copy that must be a stop, which was entered or approved while it was open.
 bool is_overruled(const Record& record, const Step& step) {
-  if (step.deed.operation != resume) return false;
-  const auto is_anothers_stop = [&](const Event& event) {
-    return event.sending && event.sending->copy != step.entry->copy && event.has_committed() &&
-           event.deed.operation == stop && event.deed.other == step.deed.other &&
-           event.at > step.entry->entered;
-  };
-  return std::ranges::any_of(events_before(record, *step.first), is_anothers_stop) ||
-         std::ranges::any_of(record.entries, [&](const Entry& other) {
-           return are_opposite_switches(*step.entry, other) &&
-                  other.started > step.entry->entered && other.started < step.ended;
-         });
+  return std::ranges::any_of(record.entries, [&](const Entry& other) {
+    if (!are_opposite_switches(*step.entry, other)) return false;
+    if (other.copy == step.entry->copy) {
+      return step.deed.operation == resume && other.started > step.entry->entered &&
+             other.started < step.ended;
+    }
+    const Event* ending = record.ending(other.attempts.at(0));
+    return other.entered > step.entry->entered && ending->has_committed() && ending < step.first;
+  });
 }
 
 void check_payment_behind_draw(const Record& record, const Step& step) {
@@ -211,7 +208,7 @@ void check_bounds(const Record& record, const Step& step) {
 void check_order_of_switches(const Record& record, const Step& step) {
   if (step.outcome != Outcome::committed) return;
   for (const Entry& earlier : record.entries) {
-    if (!are_opposite_switches(earlier, *step.entry)) continue;
+    if (!are_opposite_switches(earlier, *step.entry) || earlier.copy != step.entry->copy) continue;
     const bool came_first =
         (earlier.started && *earlier.started < step.entry->entered) ||
         std::ranges::count(step.entry->follows, size_t(&earlier - record.entries.data())) > 0;
@@ -221,17 +218,19 @@ void check_order_of_switches(const Record& record, const Step& step) {
   }
 }
 
-// A copy that has read another's stop sends no resumption that was entered before that stop was.
+// No switch undoes one that was entered later at another copy. A stop counts from its approval.
 void check_switches_across_copies(const std::vector<Step>& steps, const Step& step) {
-  if (step.deed.operation != resume || step.outcome != Outcome::committed) return;
+  if (step.outcome != Outcome::committed) return;
+  constexpr Duration kTickOfAClock = std::chrono::milliseconds(1);
+  const Instant came =
+      std::max(step.entry->answered, step.deed.operation == stop ? step.began : Instant{});
   for (const Step& other : steps) {
-    if (other.entry == nullptr || other.deed.operation != stop ||
-        other.outcome != Outcome::committed || other.deed.other != step.deed.other) {
+    if (other.entry == nullptr || other.outcome != Outcome::committed ||
+        !are_opposite_switches(*other.entry, *step.entry)) {
       continue;
     }
-    require(other.entry->entered <= step.entry->entered ||
-                other.first->position >= step.first->sending->read,
-            "order", step, "it undid a later stop");
+    require(other.entry->entered < came + kTickOfAClock || other.first > step.first, "order", step,
+            "it undid a later switch");
   }
 }
 
@@ -281,7 +280,8 @@ void gather_open(const Record& record, const Entry& entry, std::set<const Entry*
   for (const size_t earlier : entry.follows) gather_open(record, record.entries[earlier], open);
   if (entry.order.operation != resume) return;
   for (const Entry& other : record.entries) {
-    if (are_opposite_switches(entry, other) && other.started && other.entered < entry.started)
+    if (are_opposite_switches(entry, other) && other.copy == entry.copy && other.started &&
+        other.entered < entry.started)
       gather_open(record, other, open);
   }
 }

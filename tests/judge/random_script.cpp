@@ -187,6 +187,28 @@ class Author {
     return std::move(script_);
   }
 
+  // Clerks at two copies stop and resume one line.
+  Script write_switches() && {
+    using enum Operation;
+    set_the_scene();
+    script_.party = kAlder;
+    others_ = {kMill};
+    has_second_copy_ = true;
+    script_.approval_above = dice_.one_in(3) ? std::optional(Amount{1}) : std::nullopt;
+    if (dice_.one_in(2)) receive_payment();
+    for (size_t count = 3 + dice_.below(5); count > 0; --count) {
+      std::vector orders{order(dice_.any_of({stop, resume}))};
+      if (dice_.one_in(4)) orders.push_back(order(dice_.any_of({stop, resume, grant})));
+      if (!payments_.empty() && dice_.one_in(6)) orders.push_back(answer(accept, payments_[0]));
+      Act& act = add(dice_.one_in(5) ? Verb::upload : Verb::enter, orders);
+      if (act.verb == Verb::upload) act.file = fmt::format("file{}.csv", count);
+      if (dice_.one_in(2)) continue;
+      (this->*dice_.any_of<Move>({&Author::suffer<Verb::restart>, &Author::suffer<Verb::jam>,
+                                  &Author::suffer<Verb::blind>, &Author::decide}))();
+    }
+    return std::move(script_);
+  }
+
  private:
   using Move = void (Author::*)();
   static constexpr size_t kMostRequests = 20;
@@ -436,6 +458,7 @@ Script random_races(uint64_t seed) { return Author(seed).write_races(); }
 Script random_passes(uint64_t seed) { return Author(seed).write_passes(); }
 Script random_retries(uint64_t seed) { return Author(seed).write_retries(); }
 Script random_invoices(uint64_t seed) { return Author(seed).write_invoices(); }
+Script random_switches(uint64_t seed) { return Author(seed).write_switches(); }
 Script random_grants(uint64_t seed) { return Author(seed).write_grants(); }
 
 }  // namespace pledger::reference

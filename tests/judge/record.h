@@ -60,7 +60,7 @@ struct Entry {
   std::optional<Instant> started;  // When it was entered, or approved if it needed that.
   bool was_rejected = false;
   Instant entered;
-  Instant refused_at;  // If it has no attempts.
+  Instant answered;  // The end of the call that entered it, or refused it.
 };
 
 // What a clerk was told of a request.

@@ -241,8 +241,35 @@ TEST_F(Scene, AResumptionThatIsOnItsWayDoesNotUndoAnotherCopysStop) {
   add(Verb::enter, {{resume, "EARLIER", {}, kMill}});
   add(Verb::enter, {{stop, "LATER", {}, kMill}}, 2s).copy = 1;
   play_it();
-  const pledger::testing::KnownBug mark("ANSWER-15");
   EXPECT_TRUE(record.books.lent[kMill].is_stopped);
+  EXPECT_EQ(last(resume, "EARLIER").outcome, withdrawn);
+}
+
+TEST_F(Scene, AResumptionThatLeftBeforeARestartDoesNotUndoAnotherCopysStop) {
+  add(Verb::jam).span = 5s;
+  add(Verb::enter, {{resume, "EARLIER", {}, kMill}});
+  add(Verb::restart, {}, 1500ms).span = 6s;
+  add(Verb::enter, {{stop, "LATER", {}, kMill}}, 500ms).copy = 1;
+  play_it();
+  EXPECT_TRUE(record.books.lent[kMill].is_stopped);
+}
+
+TEST_F(Scene, AStopThatIsOnItsWayDoesNotUndoAnotherCopysResumption) {
+  add(Verb::jam).span = 5s;
+  add(Verb::enter, {{stop, "EARLIER", {}, kMill}});
+  add(Verb::enter, {{resume, "LATER", {}, kMill}}, 2s).copy = 1;
+  play_it();
+  EXPECT_FALSE(record.books.lent[kMill].is_stopped);
+}
+
+TEST_F(Scene, AStopThatAwaitedApprovalLeavesAnotherCopysLaterResumption) {
+  script.approval_above = {1};
+  add(Verb::enter, {{stop, "EARLIER", {}, kMill}});
+  add(Verb::enter, {{resume, "LATER", {}, kMill}}, 2s).copy = 1;
+  add(Verb::approve, {{stop, "EARLIER", {}, kMill}}, 1s);
+  add(Verb::approve, {{resume, "LATER", {}, kMill}}, 4s).copy = 1;
+  play_it();
+  EXPECT_FALSE(record.books.lent[kMill].is_stopped);
 }
 
 TEST_F(Scene, APairThatACutOvertakesEndsAsIfItHadComeJustBeforeTheCut) {

@@ -15,7 +15,7 @@ Step refused_call(const Entry& entry) {
           .deed = {Operation::pay, order.amount, order.other, false, {0, UINT8_MAX}, true, true},
           .outcome = Outcome::no_room,
           .began = entry.started.value(),
-          .ended = entry.refused_at};
+          .ended = entry.answered};
 }
 
 // A retry's new draw shows in no look-up beforehand, since the one that stands answers for it.

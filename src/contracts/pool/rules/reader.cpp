@@ -16,7 +16,15 @@ std::optional<Effects> read_own(const State& state, const notes::ViewingKey& key
   auto own = notes::open_own(state.scope(), state.registry(), key, self, row, detail);
   std::optional<OwnMemo> memo = own ? unpack_own_memo(row.format, *own) : std::nullopt;
   if (!memo) return std::nullopt;
-  Effects effects{std::move(own->record.spent), std::move(own->kept), std::move(memo->decisions)};
+  Effects effects{std::move(own->record.spent), std::move(own->kept)};
+  for (Decision& decision : memo->decisions) {
+    const std::optional<Stamp> stamp = stamp_in(decision);
+    if (stamp && !effects.decisions.empty()) {
+      effects.stamps[effects.decisions.size() - 1] = *stamp;
+    } else {
+      effects.decisions.push_back(std::move(decision));
+    }
+  }
   if (!effects.decisions.empty()) {
     effects.serial = serial_in(effects.decisions.back());
     effects.knock = knock_in(effects.decisions.back());

@@ -1,6 +1,8 @@
 // Turns the rows that a notes::Scanner matched into notes and requests.
 #pragma once
 
+#include <map>
+
 #include "contracts/pool/rules/request.h"
 #include "contracts/pool/rules/serial.h"
 #include "contracts/pool/rules/state.h"
@@ -36,6 +38,7 @@ struct Effects {
   std::vector<OpeningLine> opened_lines{};
   std::optional<Serial> serial{};
   std::optional<Knock> knock{};
+  std::map<size_t, Stamp> stamps{};  // By the index of their decisions.
   bool operator==(const Effects&) const = default;
 };
 

@@ -1,5 +1,7 @@
 #include "contracts/pool/rules/serial.h"
 
+#include <algorithm>
+
 #include "contracts/pool/rules/batch.h"
 
 namespace pledger::pool {
@@ -7,7 +9,8 @@ namespace {
 
 constexpr uint8_t kIndexOfSerials = UINT8_MAX;
 constexpr uint8_t kIndexOfKnocks = kIndexOfSerials - 1;
-static_assert(kIndexOfKnocks >= kMaxRequestsPerTx);
+constexpr uint8_t kIndexOfStamps = kIndexOfKnocks - 1;
+static_assert(kIndexOfStamps >= kMaxRequestsPerTx);
 
 }  // namespace
 
@@ -21,6 +24,20 @@ std::optional<Serial> serial_in(const Decision& decision) {
   const ledger::Position both = parse_place(decision.request.ref).value_or(Place{}).position;
   const Serial serial{MemberId(both % notes::kMaxMembers), both / notes::kMaxMembers};
   return decision_for(serial) == decision ? std::optional(serial) : std::nullopt;
+}
+
+Decision decision_of_stamp(const Stamp& stamp) {
+  const Place place{stamp.number * notes::kMaxMembers + stamp.borrower, kIndexOfStamps};
+  const Amount time{int64_t(std::clamp<uint64_t>(stamp.entered_ms, 1, notes::kMaxAmount.cents))};
+  return {{Operation::return_release, to_string(place), time, stamp.borrower}, Outcome::withdrawn};
+}
+
+std::optional<Stamp> stamp_in(const Decision& decision) {
+  if (decision.request.operation != Operation::return_release) return std::nullopt;
+  const ledger::Position both = parse_place(decision.request.ref).value_or(Place{}).position;
+  const Stamp stamp{MemberId(both % notes::kMaxMembers), both / notes::kMaxMembers,
+                    uint64_t(decision.request.amount.cents)};
+  return decision_of_stamp(stamp) == decision ? std::optional(stamp) : std::nullopt;
 }
 
 Decision decision_of_knock(const Knock& knock) {

@@ -20,6 +20,22 @@ struct Serial {
 Decision decision_for(const Serial& serial);
 std::optional<Serial> serial_in(const Decision& decision);
 
+// A stop, a resumption or terms that commits is followed by a stamp, which is written as a serial
+// is. Each line numbers its stamps apart from its serials, so no stop competes with a payback.
+// A copy can thus switch a line only once it has read the last switch, and when that was entered.
+struct Stamp {
+  MemberId borrower = 0;
+  uint64_t number = 0;      // At most Serial::kLastNumber.
+  uint64_t entered_ms = 1;  // Unix time, as the amount. It is no part of the key.
+  bool operator==(const Stamp&) const = default;
+};
+constexpr bool is_stamped(Operation operation) {
+  using enum Operation;
+  return operation == stop || operation == resume || operation == terms;
+}
+Decision decision_of_stamp(const Stamp& stamp);
+std::optional<Stamp> stamp_in(const Decision& decision);
+
 // A copy that keeps losing asks the others to give way. It is written as a serial is.
 struct Knock {
   MemberId borrower = 0;  // Every such request needs a counterparty, who is not told.

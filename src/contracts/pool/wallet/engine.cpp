@@ -81,6 +81,8 @@ judging::Cents Engine::sealed(judging::Counter counter) const {
       return lending_->loans_of({true, MemberId(counter.of)}) ? 1 : 0;
     case Counter::serial:
       return lending_->next_serial(MemberId(counter.of));
+    case Counter::stamp:
+      return stamps_->next_number(MemberId(counter.of));
     case Counter::other_cash:
       return in_range(sealed({Counter::cash}) - returned_cash_->total().cents).cents;
     case Counter::all_returned:
@@ -115,6 +117,7 @@ Result<> Engine::open(wallet::Host& host) {
         read_old_dealings(host.store()).map([&](auto read) { old_dealings_ = std::move(read); }));
   }
   PLEDGER_TRY(other_copies_.emplace(host).load());
+  PLEDGER_TRY(stamps_.emplace(host.store()).load());
   PLEDGER_TRY(returned_cash_.emplace(host).load());
   const auto busy_cores = host.store().get_as<uint32_t>(kBusyCoresTable, {0});
   PLEDGER_TRY(busy_cores);
@@ -151,6 +154,7 @@ Result<> Engine::forget_feed() {
   PLEDGER_TRY(current_book().erase_saved());
   PLEDGER_TRY(returned_cash_->erase_saved());
   PLEDGER_TRY(lending_->erase_saved());
+  PLEDGER_TRY(stamps_->erase_saved());
   return holdings_->erase_saved();
 }
 

@@ -16,6 +16,7 @@
 #include "contracts/pool/wallet/pairs.h"
 #include "contracts/pool/wallet/plan/planner.h"
 #include "contracts/pool/wallet/returned_cash.h"
+#include "contracts/pool/wallet/stamps.h"
 #include "contracts/pool/wallet/unread_mail.h"
 #include "wallet/wallet.h"
 
@@ -136,8 +137,7 @@ class Engine final : public wallet::Contract {
   };
   Sent how_sent(const wallet::SealView& seal, const wallet::Finding& finding,
                 const Effects& effects) const;
-  void heed_other_store(const wallet::Origin& origin, std::span<const Decision> decisions,
-                        uint64_t sealed_ms);
+  void heed_other_store(const wallet::Origin& origin, const Effects& effects, uint64_t sealed_ms);
   void remember_pairs(std::span<const Decision> decisions);
   void note_corrections(std::span<const wallet::HistoryLine> lines);
   void move_notes(ledger::Position position, const Effects& effects);
@@ -164,6 +164,7 @@ class Engine final : public wallet::Contract {
   mutable std::optional<Lending> lending_;
   std::optional<LateAcceptances> late_acceptances_;
   std::optional<OtherCopies> other_copies_;
+  std::optional<Stamps> stamps_;
 
   // A look at the judge may move its cursors.
   mutable judging::Judge judge_{std::bind_front(&Engine::sealed, this)};

@@ -71,6 +71,10 @@ wallet::Draft Engine::draft_of(const Job& job, const wallet::SealView& head) {
     const LedgerRequest& booked = plan.decisions.back().request;
     if (outcome == Outcome::committed && booked.details != record->request().details)
       draft.items.back().completed = to_wallet(booked);
+    if (const auto stamp = job.stamps.find(rank); stamp != job.stamps.end()) {
+      const uint64_t entered_ms = open_->uploads().entry_of(*record).unix_time_ms;
+      plan.decisions.push_back(decision_of_stamp({*booked.to, stamp->second, entered_ms}));
+    }
     if (!record->second) continue;
     plan.decisions.push_back({from_wallet(record->second->request()), outcome_of_payment(outcome)});
     draft.items.push_back({record->second, to_wallet(outcome)});

@@ -28,8 +28,9 @@ std::optional<std::vector<wallet::HistoryLine>> Engine::read(
     if (!record->is_decided()) host_->rule(*record, to_wallet(outcome));
   }
   draft ? planner_.finish({*draft}) : judge_.on_surprise(finding.sender == self);
-  heed_other_store(origin, effects->decisions, seal.header.unix_time_ms);
+  heed_other_store(origin, *effects, seal.header.unix_time_ms);
   remember_pairs(effects->decisions);
+  for (const auto& [index, stamp] : effects->stamps) stamps_->on_taken(stamp);
   if (effects->serial) lending_->on_taken(*effects->serial);
 
   std::vector<wallet::HistoryLine> lines = lines_of(*effects);
@@ -85,16 +86,20 @@ Engine::Sent Engine::how_sent(const wallet::SealView& seal, const wallet::Findin
 }
 
 // A wallet that reads the ledger again, as after a recovery, has the answers already.
-void Engine::heed_other_store(const wallet::Origin& origin, std::span<const Decision> decisions,
+void Engine::heed_other_store(const wallet::Origin& origin, const Effects& effects,
                               uint64_t sealed_ms) {
+  const std::vector<Decision>& decisions = effects.decisions;
   if (decisions.empty() || origin.authorship == wallet::Authorship::own) return;
   const wallet::Request first = to_wallet(decisions.front().request);
   const auto known = host_->find_record(first.operation, first.ref).value_or(nullptr);
   if (known && known->state().outcome && known->request().round >= first.round) return;
   if (!origin.is_forgotten && origin.authorship != wallet::Authorship::unstated)
     other_copies_->on_transaction(sealed_ms);
-  for (const auto& [request, outcome] : decisions) {
-    if (outcome == Outcome::committed) open_->on_committed_elsewhere(request, sealed_ms);
+  for (const auto& [index, stamp] : effects.stamps) {
+    // A clock that is fast must not let a resumption withdraw a stop that came after its seal.
+    const LedgerRequest& request = decisions.at(index).request;
+    const uint64_t latest_ms = request.operation == Operation::resume ? sealed_ms : UINT64_MAX;
+    open_->on_committed_elsewhere(request, std::min(stamp.entered_ms, latest_ms));
   }
 }
 

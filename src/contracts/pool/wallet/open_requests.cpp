@@ -1,15 +1,10 @@
 #include "contracts/pool/wallet/open_requests.h"
 
 #include "contracts/pool/rules/wire.h"
-#include "contracts/pool/wallet/credit_line.h"
 #include "contracts/pool/wallet/pairs.h"
 
 namespace pledger::pool {
 namespace {
-
-bool sets_a_line(Operation operation) {
-  return is_switch(operation) || operation == Operation::terms;
-}
 
 std::map<wallet::Rank, judging::LaneId> seats_of(const wallet::RequestRecord& record) {
   std::map<wallet::Rank, judging::LaneId> seats;
@@ -147,7 +142,8 @@ bool OpenRequests::save_admissions() {
 // Nor does it know the rows that the desk has yet to get.
 void OpenRequests::withdraw_unranked_rivals_of(const wallet::RequestRecord& later) {
   const Operation operation = from_wallet(later.request().operation);
-  if (!sets_a_line(operation) || later.saved.ruling || later.is_asked_again) return;
+  const bool withdraws = operation == Operation::stop || operation == Operation::terms;
+  if (!withdraws || later.saved.ruling || later.is_asked_again) return;
   const LedgerRequest request = from_wallet(later.request());
   const EntryTime came{uploads_.entry_of(later).ticket};
   uploads_.overrule(request, came);
@@ -156,12 +152,10 @@ void OpenRequests::withdraw_unranked_rivals_of(const wallet::RequestRecord& late
   }
 }
 
-// The ledger does not say when it was entered. But its proof took longer than its seal did, so
-// this moment is after its entry, and before its clerk can have had the answer.
-void OpenRequests::on_committed_elsewhere(const LedgerRequest& request, uint64_t sealed_ms) {
-  constexpr uint64_t kBeforeSealMs = 500;
-  if (!sets_a_line(request.operation)) return;
-  EntryTime came{.unix_time_ms = sealed_ms - kBeforeSealMs};
+// A rival that is on its way has the same stamp, so it cannot commit any more.
+void OpenRequests::on_committed_elsewhere(const LedgerRequest& request, uint64_t entered_ms) {
+  if (!is_stamped(request.operation)) return;
+  EntryTime came{.unix_time_ms = entered_ms};
   if (const auto twin = host_.find_unsealed(to_wallet(request.operation), request.ref))
     came.ticket = uploads_.entry_of(*twin).ticket;
   uploads_.overrule(request, came);
@@ -172,14 +166,12 @@ void OpenRequests::on_committed_elsewhere(const LedgerRequest& request, uint64_t
 std::vector<wallet::RecordView> OpenRequests::overruled_by(const LedgerRequest& request,
                                                            const EntryTime& came) const {
   std::vector<wallet::RecordView> rivals;
-  for (const Operation other : {Operation::resume, Operation::terms}) {
+  for (const Operation other : {Operation::stop, Operation::resume, Operation::terms}) {
     const auto end = line_changes_.lower_bound({other, request.to.value() + 1, {}});
     for (auto each = line_changes_.lower_bound({other, *request.to, {}}); each != end; ++each) {
       const wallet::RecordView& earlier = open_.at(std::get<wallet::Ticket>(*each)).record;
       if (!earlier->saved.ruling && !earlier->is_decided() &&
-          came.is_after(uploads_.entry_of(*earlier)) &&
-          judging::precedence_of(request, from_wallet(earlier->request())) ==
-              judging::Precedence::withdraws_it) {
+          came.is_after(uploads_.entry_of(*earlier)) && would_undo(*earlier, request.operation)) {
         rivals.push_back(earlier);
       }
     }
@@ -219,7 +211,7 @@ void OpenRequests::count(const Open& open, int sign) {
   if (open.operation == Operation::accept) {
     accepting_[*open.to] += sign * judging::Cents(open.amount.cents);
     if (accepting_[*open.to] == 0) accepting_.erase(*open.to);
-  } else if (open.operation == Operation::release || sets_a_line(open.operation)) {
+  } else if (open.operation == Operation::release || is_stamped(open.operation)) {
     const std::tuple change(open.operation, open.to.value(), open.record->ticket());
     sign > 0 ? void(line_changes_.insert(change)) : void(line_changes_.erase(change));
   }

@@ -24,8 +24,8 @@ class OpenRequests {
   void on_entered(const wallet::RecordView& record);
   void on_seated(const wallet::RecordView& record);
   void on_settled(const wallet::RequestRecord& record);
-  // Another store has got this request through, in a seal of that time.
-  void on_committed_elsewhere(const LedgerRequest& request, uint64_t sealed_ms);
+  // Another store has got this request through, which was entered there at that time.
+  void on_committed_elsewhere(const LedgerRequest& request, uint64_t entered_ms);
   // Call it whenever a job has started.
   bool save_admissions();  // Whether any had changed.
 
@@ -52,7 +52,7 @@ class OpenRequests {
   void list(const wallet::RecordView& record);
   void count(const Open& open, int sign);
   void withdraw_unranked_rivals_of(const wallet::RequestRecord& later);
-  // The open requests over which a stop or terms has the last word.
+  // The open requests over which this one has the last word.
   std::vector<wallet::RecordView> overruled_by(const LedgerRequest& request,
                                                const EntryTime& came) const;
   void withdraw(const wallet::RecordView& record);

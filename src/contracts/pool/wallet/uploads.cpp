@@ -9,6 +9,16 @@ constexpr std::string_view kUploadsTable = "switching_files.1";  // By file.
 
 }  // namespace
 
+// Only another copy's resumption goes ahead of a stop that awaits no approval. A stop that a
+// recovery lost had committed, so it does again.
+bool would_undo(const wallet::RequestRecord& earlier, Operation later) {
+  const Operation operation = from_wallet(earlier.request().operation);
+  if (operation == Operation::stop)
+    return later == Operation::resume && !earlier.state().is_held && !earlier.is_asked_again;
+  return judging::precedence_of({.operation = later}, {.operation = operation}) ==
+         judging::Precedence::withdraws_it;
+}
+
 Result<> Uploads::load() {
   return host_.store().list_as<Upload>(kUploadsTable).map([this](const auto& saved) {
     for (const Upload& upload : saved) all_[upload.file] = upload;
@@ -50,9 +60,7 @@ bool Uploads::is_overruled(const wallet::RequestRecord& row) const {
   const auto upload = all_.find(row.saved.file);
   if (upload == all_.end() || row.saved.ruling || row.saved.admission) return false;
   return std::ranges::any_of(upload->second.last_words, [&](const LastWord& word) {
-    return word.borrower == row.request().to &&
-           judging::precedence_of({.operation = word.operation}, from_wallet(row.request())) ==
-               judging::Precedence::withdraws_it;
+    return word.borrower == row.request().to && would_undo(row, word.operation);
   });
 }
 

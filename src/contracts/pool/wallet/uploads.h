@@ -19,6 +19,10 @@ struct EntryTime {
   }
 };
 
+// Whether an open request must be withdrawn, since one of that operation was entered later on its
+// line and has gone ahead of it.
+bool would_undo(const wallet::RequestRecord& earlier, Operation later);
+
 class Uploads {
  public:
   explicit Uploads(wallet::Host& host) : host_(host) {}
@@ -30,7 +34,8 @@ class Uploads {
 
   // Its place in the order of entry.
   EntryTime entry_of(const wallet::RequestRecord& record) const;
-  // For a stop or terms, which then has the last word over the rows that are still to come.
+  // For a stop, terms or another copy's resumption, which then has the last word over the rows that
+  // are still to come.
   void overrule(const LedgerRequest& request, const EntryTime& came);
   bool is_overruled(const wallet::RequestRecord& row) const;
 

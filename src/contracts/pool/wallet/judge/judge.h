@@ -50,7 +50,7 @@ class Judge {
   void start(JobId id, Run run, const Sums& inputs);
   // Save these before the job is sent, and after a restart give each as its Want::admission.
   auto take_admissions() { return docket_.take_admissions(); }
-  // Another copy's stop or terms has the last word over it. If it has been sent, it may yet commit.
+  // Another copy's switch has the last word over it. If it has been sent, it may yet commit.
   void withdraw(Rank rank);
   // The stops and terms that were just admitted have the last word over these. Save each as
   // withdrawn, and enter it again if it was blocked.

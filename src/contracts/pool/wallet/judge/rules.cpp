@@ -340,7 +340,6 @@ void apply_rule(Transcript& books, const LedgerRequest& request, PayKind kind) {
       return books.keep_order_on({unstopped, other});
     case Operation::resume:
     case Operation::terms:
-      books.confirm();  // Another copy may have had a later word.
       return books.keep_order_on({unstopped, other});
     case Operation::extend:
       books.move({steady, other}, -1);
@@ -392,7 +391,8 @@ std::optional<MemberId> line_switched_by(const LedgerRequest& request) {
   return std::ranges::count(kSwitches, request.operation) > 0 ? request.to : std::nullopt;
 }
 
-// A stop is urgent, and also returns payments. So it never waits, and is never withdrawn.
+// A stop is urgent, and also returns payments. So it never waits, and its own copy never withdraws
+// it.
 Precedence precedence_of(const LedgerRequest& later, const LedgerRequest& earlier) {
   using enum Operation;
   const std::pair both(later.operation, earlier.operation);

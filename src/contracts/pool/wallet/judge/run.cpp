@@ -220,14 +220,13 @@ class Run::Pass {
   }
 
   // Only the run has this stake, so it orders transactions and holds up nothing on the docket.
-  void take_serial(MemberId borrower) {
-    const Counter counter{Counter::serial, borrower};
+  uint64_t take_number(Counter counter) {
     const Cents number = now(counter).expected;
-    run_.serial_ = {borrower, uint64_t(number)};
-    run_.stakes_[counter] = {.counter = counter,
-                             .bounds = {number, number + 1},
-                             .given = 1,
-                             .escrow = {.gives = 1, .is_ordered = true}};
+    run_.stakes_[counter].append({.counter = counter,
+                                  .bounds = {number, number + 1},
+                                  .given = 1,
+                                  .escrow = {.gives = 1, .is_ordered = true}});
+    return uint64_t(number);
   }
 
   Reply offer(const Entry& entry, Verdict& verdict) {
@@ -248,8 +247,13 @@ class Run::Pass {
     const bool is_serial =
         !entry.want.ruling &&
         needs_serial(entry.want.request, *verdict.outcome, std::bind_front(&Pass::in_turn, this));
-    const Reply reply = planner_({&entry.want, *verdict.outcome, entry.is_row,
-                                  had_better_wait(entry, verdict), is_serial, verdict.redraws});
+    const MemberId to = entry.want.request.to.value_or(0);
+    std::optional<uint64_t> stamp;
+    if (verdict.outcome == Outcome::committed && is_stamped(entry.want.request.operation))
+      stamp = uint64_t(now({Counter::stamp, to}).expected);
+    const Reply reply =
+        planner_({&entry.want, *verdict.outcome, entry.is_row, had_better_wait(entry, verdict),
+                  is_serial, verdict.redraws, stamp});
     has_stopped_ = reply == Reply::stop;
     if (reply != Reply::take) return reply;
     for (Stake& stake : verdict.stakes) {
@@ -259,7 +263,8 @@ class Run::Pass {
       run_.stakes_[stake.counter].append(stake);
     }
     if (verdict.outcome == Outcome::committed) run_.amounts_ += entry.want.request.amount.cents;
-    if (is_serial && !run_.serial_) take_serial(*entry.want.request.to);
+    if (is_serial && !run_.serial_) run_.serial_ = {to, take_number({Counter::serial, to})};
+    if (stamp) take_number({Counter::stamp, to});
     run_.needs_confirming_ |= verdict.needs_confirming;
     run_.is_second_try_ |=
         verdict.outcome != Outcome::committed && entry.arrival <= run_.docket_->set_back_through();

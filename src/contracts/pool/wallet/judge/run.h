@@ -45,6 +45,7 @@ class Run {
     bool had_better_wait = false;
     bool needs_serial = false;
     bool redraws = false;
+    std::optional<uint64_t> stamp{};  // Its number, if the request needs a Stamp.
 
     Sums change() const { return want->change(redraws); }
     // Whether it is a pair that goes without its draw. Only a draw can carry the other outcomes.

@@ -39,6 +39,7 @@ struct Counter {
     unmended,
     steady,  // Likewise for each correction of loans, and 0 while the loans are being booked again.
     serial,  // The number of the line's next Serial. No rule reads it.
+    stamp,   // Likewise for its next Stamp.
 
     acceptable,  // The amount of the payment `of`, or 0 unless it awaits an answer.
 

@@ -1,6 +1,8 @@
 // What the planner answers.
 #pragma once
 
+#include <map>
+
 #include "contracts/pool/rules/batch.h"
 #include "contracts/pool/rules/builder.h"
 #include "contracts/pool/rules/serial.h"
@@ -57,7 +59,8 @@ struct Job {
   std::optional<MemberId> receiver{};  // Of its note for another member.
   ledger::SealNumber anchor = 0;
   std::optional<Serial> serial{};
-  std::optional<Knock> knock{};  // Such a job has nothing else.
+  std::map<Rank, uint64_t> stamps{};  // The numbers of those that its requests need.
+  std::optional<Knock> knock{};       // Such a job has nothing else.
 };
 
 }  // namespace pledger::pool::plan

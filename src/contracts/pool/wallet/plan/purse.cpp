@@ -11,6 +11,10 @@ bool add_to(Batch& space, const Run::Offer& offer, bool has_serial) {
       !space.add(decision_for({offer.want->request.to.value(), Serial::kLastNumber}))) {
     return false;
   }
+  if (offer.stamp &&
+      !space.add(decision_of_stamp({offer.want->request.to.value(), *offer.stamp, UINT64_MAX}))) {
+    return false;
+  }
   if (!offer.want->is_pair() || offer.only_pays())
     return space.add({offer.want->request, offer.outcome});
   const auto [draw, pay] =
@@ -114,8 +118,10 @@ Job Purse::job() const {
     return offer.want->request.operation == first_operation_;
   });
   Job job{.inputs = inputs_, .receiver = space_.sends() ? counterparty() : std::nullopt};
-  for (const Run::Offer& offer : in_order)
+  for (const Run::Offer& offer : in_order) {
     job.items.push_back({offer.want->rank, offer.outcome, offer.only_pays()});
+    if (offer.stamp) job.stamps[offer.want->rank] = *offer.stamp;
+  }
   return job;
 }
 
