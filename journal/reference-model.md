@@ -99,7 +99,8 @@ It leaves out a request that was waiting for an approval or lost a race, and one
 | Everything ends | `check_waits` and `check_nobody_starves` |
 
 With these fixes, all but one of 54,000 fresh histories from 94, 95 and 96 million agreed. They were plain ones, `--retries` and `--races`.
-Seed 94016113 is called a second draw, with or without these fixes. Its ledger is right: the invoice was returned, repaid and tried again, and so drew afresh. A file repeats the pair 7 ms after that commits, and the model seems to take the draw for that row's. The model is not yet mended.
+Seed 94016113 is called a second draw, with or without these fixes. Its ledger is right: the invoice was returned, repaid and tried again, and so drew afresh. A file repeats the pair 7 ms after that commits, and the driver took the draw for that row's, since it first showed during the upload.
+The driver now gives no call a transaction that had left before it. The draw is still held to every check, as the retry's.
 It has not been run with smaller limits on floods and slices. Scenes with 300 requests pass those limits instead.
 
 | It excuses | Because |
@@ -109,7 +110,7 @@ It has not been run with smaller limits on floods and slices. Scenes with 300 re
 | A retry behind another copy's simultaneous repayment | [That race](bugs/ANSWER-8-races-of-a-draw-and-pay.md) has no cure. The search must still place the retry first |
 | A request that passes its own lane's, where that changed nothing at the time | [Busy lanes](lanes-in-turn.md) still pass, and rows pass held ones |
 | A passed request that lives off a later one, if it awaited approval or lost a race | It held no money, and a refusal after the approval would be false |
-| A resumption that is withdrawn, if a stop came while it was open | The last one entered decides. At another copy, only the stop's commit can be seen |
+| A switch that is withdrawn, if the opposite one was entered later and went first | The last one entered decides. Entries within a millisecond count as simultaneous |
 | A row that waits for a held one which it would feed, beside another copy | That copy may be spending the whole balance |
 
 The last is new, as is the second half of the one before it. The fixes of ANSWER-7 end none, since busy lanes are exempt.

@@ -6,15 +6,22 @@
 
 **Cause.** `OpenRequests::save_admissions` withdrew earlier rivals only when this copy's own judge admitted a stop or terms. Nothing did so when one came from the feed.
 
-**Fix.** When a seal brings another store's stop or terms, the wallet withdraws the rivals that were entered before it, including the rows of a file that is not entered whole. A resumption or terms is now sent only on confirmed books, so a copy that was cut off reads the stop first.
-The ledger does not say when the stop was entered. Half a second before its seal stands for that moment, since a proof takes a second and a seal a quarter. So a resumption that is entered once the stop has been answered survives, even at a copy that is behind.
+**The first fix** withdrew the earlier rivals when a seal brought another store's stop or terms, and dated that request half a second before its seal. It left two faults.
+A resumption that was already on its way still reopened the line. And its tester found the opposite mistake: terms that had waited for approval at one copy withdrew later ones at the other, since the seal was far later than their entry.
 
-**Cost.** A resumption waits for the feed. The comparison uses the wallet's clock, so an error in that shifts the moment by as much.
+**Fix.** Each stop, resumption or terms that commits is followed in its transaction by a *stamp* (`rules/serial.h`). The stamp's request key is the line's next number, and its amount is the time of the request's entry.
+Of two copies that switch a line from the same books, only the first gets through. The other reads the stamp, withdraws its open requests that were entered earlier and would undo that one, and proves the rest again.
+That includes a stop which another copy's later resumption has overtaken, unless it still awaits approval. At one copy such a stop would have committed first, and the line would have ended open too.
 
-**What is left.** A resumption whose books were confirmed before the stop committed can leave before its copy reads the stop, and a transaction cannot be called back. The two were then open at once, and end as if the resumption had come second.
-Making both take the line's serial would let only the first commit. That was not built, since an urgent stop would then wait for paybacks, and could lose to another copy's again and again.
+| Option | Verdict |
+| --- | --- |
+| Put the time in the request's details, and let every reader go by it | Not built. The relation allows a stop no details, so it needs a new format, and a borrower on 0.5 would disagree with its bank about the line |
+| Send the later stop again unasked | Not built. The line is open for a second or two, and for good if the wallet is off |
+| Take the line's serial | Not built. An urgent stop would wait for paybacks, and could lose to another copy's stream of them |
+| **A series of keys of its own** | Chosen. The ledger's order stays the only one, so borrowers, validators and the format are unchanged |
 
-**Tests.** `bug_ANSWER_15_*` failed before the fix. `Scene.AnotherCopysStopWithdraws…` and `Scene.AResumptionLiftsAnEarlierStop…` cover both orders, and the model checks that no copy sends an earlier resumption once it has read a stop. `Scene.AResumptionThatIsOnItsWay…` is expected to fail.
+**Cost.** A switch takes two of a transaction's 64 keys. One that races another copy's on the same line takes a second proof, and must first read the feed. A resumption no longer needs confirmed books.
+The comparison uses the copies' clocks, so entries that are closer than their error can swap. A resumption counts as no later than its seal, so a fast clock cannot withdraw a stop that came after that. A copy of 0.5 makes no stamps.
 
-**The tester of the fix.** `bug_ANSWER_15_a_stop_*` fails on the program from before the fix. The fix causes the opposite mistake, which is open. Terms of 1% awaited approval at one copy, and terms of 9% were entered two seconds later at the other. Once the first were approved and committed, the later ones ended as `withdrawn`, so the line kept 1%. At one copy the later terms commit. The answer is true, and the clerk can try again, but the last terms entered did not decide.
-`OpenRequests::on_committed_elsewhere` dates the other copy's request by its seal, which is far too late for one that has waited. A repair needs the time of entry in the transaction, which is a change of format and was not tried. `bug_ANSWER_15_terms_*` is expected to fail. The model's `is_overruled` became weaker in the same way, since it accepts any stop of another copy that commits while the resumption is open.
+**Tests.** `bug_ANSWER_15_terms_*` and `Scene.AResumptionThatIsOnItsWay…` were expected to fail, and pass. `bug_ANSWER_15_a_stop_*` failed before the first fix. Five more scenes cover both orders, an approval and a restart.
+The model's `is_overruled` is strict again: the other copy's switch must have been entered later. `check_switches_across_copies` no longer excuses a request that was on its way, and `judge_sim --switches` plays such races.

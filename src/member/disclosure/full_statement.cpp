@@ -114,8 +114,10 @@ auto no_such_seal() { return fail("not_found", "the ledger has no such seal"); }
 
 bool is_in_statements(const wallet::HistoryEntry& entry) {
   const auto* own = std::get_if<wallet::Decision>(&entry.what);
-  return pool::is_pools(entry) && (own == nullptr || !(serial_in(pool::from_wallet(*own)) ||
-                                                       knock_in(pool::from_wallet(*own))));
+  if (!pool::is_pools(entry)) return false;
+  if (own == nullptr) return true;
+  const pool::Decision decision = pool::from_wallet(*own);
+  return !serial_in(decision) && !stamp_in(decision) && !knock_in(decision);
 }
 
 Result<const notes::Member*> member_shown_by(const notes::ViewingKey& key,
