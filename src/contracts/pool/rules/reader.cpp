@@ -20,7 +20,7 @@ std::optional<Effects> read_own(const State& state, const notes::ViewingKey& key
   for (Decision& decision : memo->decisions) {
     const std::optional<Stamp> stamp = stamp_in(decision);
     if (stamp && !effects.decisions.empty()) {
-      effects.stamps[effects.decisions.size() - 1] = *stamp;
+      effects.stamps.push_back({uint32_t(effects.decisions.size() - 1), *stamp});
     } else {
       effects.decisions.push_back(std::move(decision));
     }

@@ -1,8 +1,6 @@
 // Turns the rows that a notes::Scanner matched into notes and requests.
 #pragma once
 
-#include <map>
-
 #include "contracts/pool/rules/request.h"
 #include "contracts/pool/rules/serial.h"
 #include "contracts/pool/rules/state.h"
@@ -28,6 +26,12 @@ void encode_custom(auto& sink, const Transfer& transfer) {
 }
 bool read_custom(Decoder& in, Transfer& transfer);
 
+struct Stamped {
+  uint32_t decision = 0;  // Its index.
+  Stamp stamp;
+  bool operator==(const Stamped&) const = default;
+};
+
 // All that one transaction does to one member.
 struct Effects {
   std::vector<notes::PieceId> spent;
@@ -38,7 +42,7 @@ struct Effects {
   std::vector<OpeningLine> opened_lines{};
   std::optional<Serial> serial{};
   std::optional<Knock> knock{};
-  std::map<size_t, Stamp> stamps{};  // By the index of their decisions.
+  std::vector<Stamped> stamps{};
   bool operator==(const Effects&) const = default;
 };
 
