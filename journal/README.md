@@ -25,16 +25,12 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [COPY-1: an old image let ended credentials act](bugs/COPY-1-old-credentials-in-an-image.md) | Fixed in part |
 | [COPY-3: an image lost a request that awaited approval, and said `ready`](bugs/COPY-3-images-lost-held-requests-unnoticed.md) | Fixed in part |
 | [COPY-4: sound copies ended each other's tokens](bugs/COPY-4-sound-copies-ended-each-others-tokens.md) | Fixed in part |
-| [COPY-11: a restored wallet cannot be told not to repay unasked](bugs/COPY-11-a-restored-wallet-cannot-be-told-not-to-repay.md) | Open |
 | [EPOCH-5: a wallet erased its notes to read a history that was gone](bugs/EPOCH-5-notes-erased-for-a-history-that-is-gone.md) | Fixed in part |
 | [EPOCH-7: a recovery with seven blank disks of nine may not commit](bugs/EPOCH-7-a-recovery-with-seven-blank-disks-stalls.md) | Fixed in part |
 | [EPOCH-8: smaller untrue answers after a recovery](bugs/EPOCH-8-untrue-answers-after-a-recovery.md) | Fixed in part |
 | [GUARD-6: a replaced key showed later bids and pledges](bugs/GUARD-6-what-a-replaced-key-shows.md) | Fixed under `pledge/2` |
 | [HOST-8: a member that left a host named the wrong end of a period](bugs/HOST-8-a-leaver-named-the-wrong-end.md) | Fixed in part |
 | [HOST-12: an old image of a host rewrites the list of members in its backups](bugs/HOST-12-an-old-image-rewrites-the-members-in-the-backups.md) | Fixed in part |
-| [HOST-13: a host takes another ledger's backup](bugs/HOST-13-a-host-takes-another-ledgers-backup.md) | Open |
-| [HOST-14: a rebuilt host shows no lag for a disk that lacks a removal](bugs/HOST-14-a-rebuilt-host-shows-no-lag.md) | Open |
-| [HOST-15: a link that is opened at a rehearsal stops the live host's backups](bugs/HOST-15-a-link-ends-a-rehearsal.md) | Open |
 | [LAG-5: a crowd that fell behind as the ledger turned busy never caught up](bugs/LAG-5-a-crowd-behind-never-caught-up.md) | Open. [One fix](counting-readers-behind.patch) failed |
 | [LAG-3: a light wallet threw its proofs away, and requests starved behind mail](bugs/LAG-3-requests-starved-behind-mail.md) | Fixed in part |
 | [LAG-17: a lender's flood silences its borrower's light wallet](bugs/LAG-17-a-flood-silences-a-light-wallet.md) | Open |
@@ -54,8 +50,6 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [TEST-10: no test held the guard that a group's new leader applies its log before it serves](bugs/TEST-10-a-guard-that-no-test-held.md) | Fixed in part |
 | [TOOL-3: a bar missed a name, and a locked bank kept its vote](bugs/TOOL-3-bars-and-locks-that-missed.md) | Fixed in part |
 | [TOOL-11: the audit says that a folder with no shards agrees](bugs/TOOL-11-the-audit-passes-a-folder-with-no-shards.md) | Fixed in part |
-| [TOOL-13: a signature of a first draft blocks a recovery's majority](bugs/TOOL-13-a-first-drafts-signature-blocks-a-recovery.md) | Open |
-| [TOOL-14: a mistyped `--out` destroys a seed or a private key](bugs/TOOL-14-a-mistyped-out-destroys-a-key.md) | Open |
 | [WIRE-16: an acceptance committed after its own wallet's stop was answered](bugs/WIRE-16-acceptance-after-the-stop.md) | Fixed, but for a race with what has been sent |
 
 ## The ledger and its contracts
@@ -358,6 +352,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [COPY-7: a backup of another ledger passes its check](bugs/COPY-7-a-backup-of-another-ledger-passes.md) | Fixed |
 | [COPY-9: a wallet from a seed with a past may not count as restored](bugs/COPY-9-a-rebuilt-wallet-may-not-count-as-restored.md) | Fixed |
 | [COPY-10: one backup by hand lets an old image remove the good backups](bugs/COPY-10-a-backup-by-hand-lets-an-image-in.md) | Fixed |
+| [COPY-11: a restored wallet cannot be told not to repay unasked](bugs/COPY-11-a-restored-wallet-cannot-be-told-not-to-repay.md) | Fixed |
 | [CORE-1: a validator that took a snapshot lost its standing](bugs/CORE-1-a-snapshot-cost-the-standing.md) | Fixed |
 | [CORE-2: an expired proposal was enacted across an election](bugs/CORE-2-expired-act-at-an-election.md) | Fixed |
 | [CORE-3: a damaged inode kept a validator from starting](bugs/CORE-3-a-damaged-inode.md) | Fixed: a damaged disk is one crash |
@@ -415,6 +410,9 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [HOST-7: a relay told a host's members apart](bugs/HOST-7-a-relay-told-members-apart.md) | Fixed |
 | [HOST-10: a hosted wallet that wakes in an outage says `ready`](bugs/HOST-10-a-waking-wallet-says-ready-in-an-outage.md) | Fixed |
 | [HOST-11: dead connections lock a host out of its relays](bugs/HOST-11-dead-connections-lock-a-host-out.md) | Fixed |
+| [HOST-13: a host takes another ledger's backup](bugs/HOST-13-a-host-takes-another-ledgers-backup.md) | Fixed |
+| [HOST-14: a rebuilt host shows no lag for a disk that lacks a removal](bugs/HOST-14-a-rebuilt-host-shows-no-lag.md) | Fixed |
+| [HOST-15: a link that is opened at a rehearsal stops the live host's backups](bugs/HOST-15-a-link-ends-a-rehearsal.md) | Fixed |
 | [LAG-10: the feed stops at a change of voters after many removals](bugs/LAG-10-the-feed-stops-after-many-removals.md) | Fixed |
 | [LAG-1: steady mail kept a light wallet from locking itself](bugs/LAG-1-mail-kept-a-light-wallet-from-locking.md) | Fixed |
 | [LAG-2: a light wallet drew on a limit that had been cut](bugs/LAG-2-a-light-wallet-drew-on-a-cut-limit.md) | Fixed |
@@ -681,6 +679,8 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [TOOL-8: running `genesis open` twice gives two geneses under one charter](bugs/TOOL-8-a-second-opening-makes-another-genesis.md) | Fixed |
 | [TOOL-9: a signature of an earlier act blocks a majority](bugs/TOOL-9-a-stale-signature-blocks-a-majority.md) | Fixed |
 | [TOOL-10: `check-extract` rules out a return that has happened](bugs/TOOL-10-an-extract-vouches-for-a-cancelled-acceptance.md) | Fixed |
+| [TOOL-13: a signature of a first draft blocks a recovery's majority](bugs/TOOL-13-a-first-drafts-signature-blocks-a-recovery.md) | Fixed |
+| [TOOL-14: a mistyped `--out` destroys a seed or a private key](bugs/TOOL-14-a-mistyped-out-destroys-a-key.md) | Fixed |
 | [TOOL-18: the status blamed the validators for a slow name server](bugs/TOOL-18-status-blamed-validators-for-a-slow-name-server.md) | Fixed |
 | [TRUST-1: one validator made all others store a seal that it had made up](bugs/TRUST-1-one-validator-made-up-a-seal.md) | Fixed |
 | [TRUST-11: a wallet's list of lost answers is wrong after a recovery behind a partition](bugs/TRUST-11-wrong-losses-after-a-recovery.md) | Fixed |

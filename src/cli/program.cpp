@@ -78,6 +78,7 @@ int run_program(int argc, char** argv, const std::function<void(CLI::App&)>& add
   add_verbs(app, std::move(before_wallet));
   add_lab_verbs(app);
   read_counts_as_decimals(app);
+  keep_outputs_off_secrets(app);
   return with_output_checked([&] {
     try {
       refuse_empty_arguments({argv + 1, argv + argc});

@@ -197,19 +197,23 @@ Result<> enact_recovery(const RecoveryOptions& options) {
   std::vector<ledger::Endorsement>& all = reviewed->act.updates.back().recovery->endorsements;
   if (!all.empty() || !reviewed->act.signatures.empty())
     return fail("conflict", "this act has its signatures already; send it on as it is");
+  Result<> all_sound;  // It matters only if the sound ones are too few.
   for (const fs::path& file : options.signatures) {
     const auto signature = read_json(file).and_then(RecoverySignature::read);
     PLEDGER_TRY(signature);
     const ledger::Endorsement& one = signature->of_link;
     if (!crypto::is_signed_by(one.governor, reviewed->hash_of_link(), one.signature) ||
         !crypto::is_signed_by(one.governor, reviewed->hash(), signature->of_act)) {
-      return fail("bad_signature", file.string() + " is forged, or is for another act");
+      all_sound = fail("bad_signature", file.string() + " is forged, or is for another act");
+      continue;
     }
     if (std::ranges::count(all, one.governor, &ledger::Endorsement::governor) > 0) continue;
     all.push_back(one);
     reviewed->act.signatures.push_back(signature->of_act);
   }
-  PLEDGER_TRY(ledger::ValidatorSet(*reviewed->before).apply(reviewed->act.link()));
+  const auto applied = ledger::ValidatorSet(*reviewed->before).apply(reviewed->act.link());
+  if (!applied) PLEDGER_TRY(all_sound);
+  PLEDGER_TRY(applied);
   PLEDGER_TRY(write_file(options.act, encode_recovery_act(reviewed->act)));
   fmt::print("Enacted. Send {} to every validator's operator.\n", options.act.string());
   return {};

@@ -9,7 +9,6 @@ from pathlib import Path
 from bug_case import main, staged
 from host_bugs_test import add_member
 from image_bugs_test import await_no_lag, copy_of
-from known_bug import known_bug
 from local_cluster import pledger
 from local_host import LocalHost, call, stranger_at
 from stage import FIRM, FIRMS_WALLET, PASSWORD, Stage, attempt, need, within
@@ -43,9 +42,8 @@ class Bugs(unittest.TestCase):
         stage.confirm_restore(FIRM)
         within(5, lambda: stage.firm("showBalances")["cash"] != "400.00")
         cash = stage.firm("showBalances")["cash"]
-        with known_bug("COPY-11"):
-            self.assertEqual(cash, "400.00", correction.stdout)
-            self.assertEqual(correction.returncode, 0, correction.stdout)
+        self.assertEqual(cash, "400.00", correction.stdout)
+        self.assertEqual(correction.returncode, 0, correction.stdout)
 
     @staged("--wallets=1")
     def test_HOST_13_a_host_refuses_another_ledgers_backup(self, stage: Stage) -> None:
@@ -58,9 +56,8 @@ class Bugs(unittest.TestCase):
         added = attempt("host", "add", "mill", "--seed-file", keys / "seed",
                         "--backup", f"{backup}/wallet.db", "--out", stage.new_path(),
                         "--login", host.folder / "operator.toml")
-        with known_bug("HOST-13"):
-            self.assertIn("another ledger", added.stdout)
-            self.assertEqual(host.members(), {})
+        self.assertIn("another ledger", added.stdout)
+        self.assertEqual(host.members(), {})
 
     @staged("--wallets=1")
     def test_HOST_14_a_disk_with_no_lag_revives_no_member(self, stage: Stage) -> None:
@@ -77,11 +74,11 @@ class Bugs(unittest.TestCase):
         is_level = within(15, lambda: time.monotonic() - since > host.metric("backup_lag_seconds"))
         rebuild(host)
         members = list(host.members())
-        with known_bug("HOST-14"):
-            self.assertFalse(is_level and "firm-1" in members)
+        self.assertFalse(is_level and "firm-1" in members)
 
     @staged("--wallets=1")
-    def test_HOST_15_a_link_at_a_rehearsal_stops_no_backups(self, stage: Stage) -> None:
+    def test_HOST_15_a_rebuilt_host_takes_the_folder_over_only_for_a_change(
+            self, stage: Stage) -> None:
         trial = stage.host("trial")
         host = stage.start_with_host(backup_interval_ms=1000)
         host.operate("invite", stage.write("Name\nLoom\n"), "--out", links := stage.new_path())
@@ -92,11 +89,12 @@ class Bugs(unittest.TestCase):
                 *(theirs.get(Path(word), word) for word in trial.options))
         trial.start()
         (link,) = re.findall(r"#join=(\w+)", links.read_text())
-        call(stranger_at(trial, "loom"), "POST", "/v1/invitation/acceptance",
-             {"link": link, "password": PASSWORD})
-        has_stopped = within(10, lambda: host.metric("backup_failing"))
-        with known_bug("HOST-15"):
-            self.assertFalse(has_stopped)
+        firm = stranger_at(trial, "loom")
+        self.assertEqual(call(firm, "POST", "/v1/invitation", {"link": link})[0], 200)
+        self.assertFalse(within(10, lambda: host.metric("backup_failing")))
+        call(firm, "POST", "/v1/invitation/acceptance", {"link": link, "password": PASSWORD})
+        need(lambda: trial.members()["loom"]["backup"], "the new firm's backup")
+        need(lambda: host.metric("backup_failing"), "the old host's alert")
 
     @staged(validators=3, banks=3)
     def test_TOOL_13_a_first_drafts_signature_blocks_no_majority(self, stage: Stage) -> None:
@@ -116,8 +114,7 @@ class Bugs(unittest.TestCase):
                 pledger("recovery", "sign", act, "--charter", charter,
                         "--keys", stage.keys_of_founder(bank), "--out", signatures[bank])
         enacted = attempt("recovery", "enact", act, *signatures, "--charter", charter)
-        with known_bug("TOOL-13"):
-            self.assertEqual(enacted.returncode, 0, enacted.stdout)
+        self.assertEqual(enacted.returncode, 0, enacted.stdout)
 
     @staged()
     def test_TOOL_14_a_mistyped_out_destroys_no_key(self, stage: Stage) -> None:
@@ -128,12 +125,12 @@ class Bugs(unittest.TestCase):
                 "--members", safe / "member.json", "--validators", keys / "validator.json",
                 "--out", draft)
         pledger("certificate", "request", key, "--out", stage.new_path())
-        before = {file: file.read_bytes() for file in (safe / "seed", key)}
+        before = {file: file.read_bytes() for file in (safe / "seed", key, keys / "secrets")}
         attempt("genesis", "open", draft, "--keys", safe, "--share=1000", "--out", safe / "seed")
         attempt("certificate", "request", stage.new_path(), "--out", key)
+        attempt("certificate", "request", stage.new_path(), "--out", keys / "secrets")
         destroyed = [file for file, content in before.items() if file.read_bytes() != content]
-        with known_bug("TOOL-14"):
-            self.assertEqual(destroyed, [])
+        self.assertEqual(destroyed, [])
 
 
 if __name__ == "__main__":

@@ -12,6 +12,10 @@ Result<> make_equal(const fs::path& file, const Bytes& own) {
   return write_file(file, own, Access::owner_only);
 }
 
+Result<InvitationList> invitations_in(const std::optional<Bytes>& content) {
+  return content ? InvitationList::parse(*content) : InvitationList();
+}
+
 }  // namespace
 
 // The place itself is never made, since a missing one is probably a disk that is not mounted.
@@ -41,7 +45,10 @@ Result<bool> BackupPlace::may_write() const {
 Result<BackupPlace::Found> BackupPlace::update_own_files() const {
   const Result<bool> writes = may_write();
   PLEDGER_TRY(writes);
-  if (!*writes) return Found{.is_left_alone = true};
+  if (!*writes) {
+    return lacks_own_changes().map(
+        [](bool lacks) { return Found{.is_left_alone = true, .is_behind = lacks}; });
+  }
   std::error_code costs_only_work;
   Found found{!fs::exists(top() / service::kSeedFile, costs_only_work),
               fs::exists(top() / kMailFile, costs_only_work)};
@@ -71,6 +78,27 @@ Result<std::optional<Bytes>> BackupPlace::read_if_other(const char* name, const 
   });
 }
 
+Result<bool> BackupPlace::lacks_own_changes() const {
+  const auto content_of = [this](const char* name) {
+    return read_if_there(top() / name).map([this](const std::optional<Bytes>& sealed) {
+      return sealed ? unseal(host_seed_, *sealed) : std::nullopt;
+    });
+  };
+  const auto endings = content_of(kEndingsFile).and_then([](const std::optional<Bytes>& content) {
+    return content ? decode<Endings>(*content) : Endings();
+  });
+  const auto there = content_of(kInvitationsFile).and_then(invitations_in);
+  const auto own = invitations_in(unseal(host_seed_, *files_.invitations));
+  PLEDGER_TRY(endings);
+  PLEDGER_TRY(there);
+  PLEDGER_TRY(own);
+  InvitationList merged = *there;
+  merged.merge(*own);
+  return merged != *there || std::ranges::any_of(endings_->removed, [&](const auto& wallet) {
+           return std::ranges::count(endings->removed, wallet) == 0;
+         });
+}
+
 Result<std::vector<Endings::Wallet>> BackupPlace::unknown_removals() const {
   const auto content = read_if_other(kEndingsFile, *files_.endings);
   PLEDGER_TRY(content);
@@ -86,8 +114,7 @@ Result<std::optional<InvitationList>> BackupPlace::unknown_invitations() const {
   const auto content = read_if_other(kInvitationsFile, *files_.invitations);
   PLEDGER_TRY(content);
   if (!*content) return std::nullopt;
-  const std::optional<Bytes> own_content = unseal(host_seed_, *files_.invitations);
-  const auto own = own_content ? InvitationList::parse(*own_content) : InvitationList();
+  const auto own = invitations_in(unseal(host_seed_, *files_.invitations));
   auto there = InvitationList::parse(**content);
   PLEDGER_TRY(own);
   PLEDGER_TRY(there);

@@ -29,6 +29,8 @@ class BackupPlace {
     bool has_mail = false;
     bool is_left_alone = false;
     News news{};
+    bool is_behind =
+        false;  // It lacks a removal or an invitation, which only one that is left alone can.
   };
 
   // A host that `may_be_rehearsal` only reads a place that the host before it has written.
@@ -53,6 +55,7 @@ class BackupPlace {
   Result<bool> may_write() const;
   // The content of the place's copy of a file, unless that is missing, damaged or equal to `own`.
   Result<std::optional<Bytes>> read_if_other(const char* name, const Bytes& own) const;
+  Result<bool> lacks_own_changes() const;
   Result<std::vector<Endings::Wallet>> unknown_removals() const;
   Result<std::optional<InvitationList>> unknown_invitations() const;
   Result<bool> has_rival_of(const std::string& label) const;

@@ -206,7 +206,7 @@ void BackupRound::on_own_files(const Result<BackupPlace::Found>& found) {
   for (auto& [seat, watch] : watches_) {
     if (is_back || found->was_empty) watch.next_look = watch.retry_at = {};
   }
-  if (found->news.empty()) own_files_level_at_ = began;
+  if (found->news.empty() && !found->is_behind) own_files_level_at_ = began;
   is_place_left_alone_ = found->is_left_alone;
   if (!found->has_mail && !has_mail_failed_ && next_mail_backup_ != Instant::max())
     next_mail_backup_ = {};

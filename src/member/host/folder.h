@@ -57,9 +57,10 @@ class MemberFolder {
   const std::filesystem::path& backups() const { return backups_; }  // Empty for none.
   bool exists() const;
 
-  // Whole or not at all. `store` may name a backup's wallet.db.
+  // Whole or not at all. `store` is empty, or names the wallet.db of a backup from that ledger.
   Result<MemberSeed> create(const notes::Seed& seed, const service::Repair& administrator,
-                            const std::filesystem::path& store = {}) const;
+                            const std::filesystem::path& store,
+                            const ledger::LedgerId& ledger) const;
   // Puts the newest whole backup in the store's place, or else an empty store. What it replaces is
   // set aside. A backup that cannot be read is an error, and changes nothing. Without `seed` it
   // takes the newest that it finds, and fails with `not_found` if there is none, or with `removed`.

@@ -57,12 +57,15 @@ MemberFolder::MemberFolder(const Config& config, const notes::Seed& host_seed,
 bool MemberFolder::exists() const { return !is_missing(own_); }
 
 Result<MemberSeed> MemberFolder::create(const notes::Seed& seed,
-                                        const service::Repair& administrator,
-                                        const fs::path& store) const {
+                                        const service::Repair& administrator, const fs::path& store,
+                                        const ledger::LedgerId& ledger) const {
   if (exists()) return fail("name_taken", "a member has this label already");
   MemberSeed made{seed, seal(host_seed_, as_bytes(notes::export_seed(seed)))};
   PLEDGER_TRY(install(made, store, [&](const MemberFolder& staged) -> Result<bool> {
-    if (!store.empty()) PLEDGER_TRY(service::check_backups_store(staged.data(), seed));
+    if (!store.empty()) {
+      PLEDGER_TRY(service::check_backups_store(staged.data(), seed));
+      PLEDGER_TRY(service::check_backups_ledger(staged.data(), seed, ledger));
+    }
     PLEDGER_TRY(staged.reset_administrator(seed, administrator));
     return true;
   }));

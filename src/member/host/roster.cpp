@@ -150,7 +150,8 @@ Result<Account::Ptr> Roster::add(const std::string& label, const notes::Seed& se
   const service::Repair first{.administrator = administrator,
                               .is_restore = !store.empty(),
                               .issued_at = (*head)->header.end};
-  const Result<MemberSeed> made = folder_of(label).create(seed, first, store);
+  const Result<MemberSeed> made =
+      folder_of(label).create(seed, first, store, id_of(premises_.materials.charter));
   if (!made) release(seed);
   return made.map([&](const MemberSeed& own) { return seat_claimed(label, own); });
 }

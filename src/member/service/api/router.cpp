@@ -98,9 +98,13 @@ Result<> check_knows_caller(const Context& context, const Route& route) {
 Result<> check_can_change(Context& context, const Route& route, const Clerk& clerk) {
   if (!needs_disk(route)) return {};
   if (const auto failure = context.wallet.store().failure()) return fail(*failure);
-  constexpr std::array kPuttingRight{"/v1/clerks", "/v1/consents", "/v1/policy", "/v1/restore"};
+  // The confirmation vouches for the clerks and for every policy, a contract's too.
+  constexpr std::array kPuttingRight{"/v1/clerks", "/v1/consents", "/v1/restore"};
   const auto is_route = [&](const char* path) { return route.path.starts_with(path); };
-  if (route.is_open_while_restored || std::ranges::any_of(kPuttingRight, is_route)) return {};
+  if (route.is_open_while_restored || route.path.ends_with("policy") ||
+      std::ranges::any_of(kPuttingRight, is_route)) {
+    return {};
+  }
   return clerk.name == kSeedsHolder ? Result<>() : context.restore.check_confirmed();
 }
 
