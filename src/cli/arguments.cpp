@@ -18,6 +18,12 @@ std::string to_plain_decimal(std::string& count) {
   return "";
 }
 
+// The parser also takes "nan", which passes every check of a range.
+std::string refusal_of_number(const std::string& number) {
+  return number.find_first_not_of("0123456789.eE+-") == number.npos ? ""
+                                                                    : number + " is not a number";
+}
+
 bool holds_a_secret(const std::filesystem::path& file) {
   constexpr size_t kLargestWithKey = 1 << 20;
   constexpr std::array kUnmarked{service::kSeedFile, service::kStoreFile, validator::kSecretsFile,
@@ -51,11 +57,14 @@ void refuse_empty_arguments(std::span<char* const> arguments) {
   }
 }
 
+CLI::Validator plain_decimal() { return {to_plain_decimal, ""}; }
+
 void read_counts_as_decimals(CLI::App& verb) {
   for (CLI::Option* option : verb.get_options()) {
     if (option->get_type_name().starts_with("UINT")) {
-      option->transform(CLI::Validator(to_plain_decimal, ""));
+      option->transform(plain_decimal());
     }
+    if (option->get_type_name().starts_with("FLOAT")) option->check(refusal_of_number);
   }
   for (CLI::App* below : verb.get_subcommands({})) read_counts_as_decimals(*below);
 }

@@ -10,7 +10,10 @@ namespace pledger::cli {
 // Throws CLI::ValidationError for an empty argument, or for `--option=` with nothing after it.
 void refuse_empty_arguments(std::span<char* const> arguments);
 
-// Makes every count among the options of `verb`, and of the verbs below it, take only decimals.
+// For a count that may also be a word, and so is read as text.
+CLI::Validator plain_decimal();
+
+// Makes every number among the options of `verb`, and of the verbs below it, take only decimals.
 void read_counts_as_decimals(CLI::App& verb);
 
 // Makes every `--out` and `--result` of those verbs refuse a file that holds a secret which nothing

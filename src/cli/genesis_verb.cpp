@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "base/clocks.h"
+#include "cli/arguments.h"
 #include "cli/member_files.h"
 #include "cli/verbs.h"
 #include "consortium/ceremony.h"
@@ -194,7 +195,7 @@ void add_draft(CLI::App& genesis) {
       ->required();
   verb->add_option("--verifiers", options->verifiers, "How many operators check each proof, or all")
       ->capture_default_str()
-      ->check(CLI::Range(1, 1000) | CLI::IsMember({"all"}));
+      ->transform((plain_decimal() & CLI::Range(1, 1000)) | CLI::IsMember({"all"}));
   verb->add_option("--opening-interval-days", options->interval_days,
                    "The least time between two openings of the pool's total")
       ->capture_default_str()

@@ -132,6 +132,21 @@ class Bugs(unittest.TestCase):
         destroyed = [file for file, content in before.items() if file.read_bytes() != content]
         self.assertEqual(destroyed, [])
 
+    @staged()
+    def test_TOOL_19_a_draft_takes_only_decimal_numbers(self, stage: Stage) -> None:
+        safe, keys = stage.new_path(), stage.new_path()
+        pledger("member", "keys", "--dir", safe, "--name=alder", "--role=bank")
+        pledger("validator", "keys", "--dir", keys, "--name=alder-1", "--operator=alder")
+
+        def is_taken(*options: str) -> bool:
+            return attempt("genesis", "draft", "--name=tessaly", "--capacity=1000", *options,
+                           "--members", safe / "member.json", "--out", stage.new_path(),
+                           "--validators", keys / "validator.json").returncode == 0
+        self.assertTrue(is_taken("--verifiers=1", "--opening-interval-days=0.5"))
+        self.assertTrue(is_taken("--verifiers=all"))
+        self.assertEqual([is_taken("--verifiers=0x1"),
+                          is_taken("--verifiers=1", "--opening-interval-days=nan")], [False, False])
+
 
 if __name__ == "__main__":
     main()
