@@ -29,7 +29,6 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [EPOCH-7: a recovery with seven blank disks of nine may not commit](bugs/EPOCH-7-a-recovery-with-seven-blank-disks-stalls.md) | Fixed in part |
 | [EPOCH-8: smaller untrue answers after a recovery](bugs/EPOCH-8-untrue-answers-after-a-recovery.md) | Fixed in part |
 | [GUARD-6: a replaced key showed later bids and pledges](bugs/GUARD-6-what-a-replaced-key-shows.md) | Fixed under `pledge/2` |
-| [HOST-8: a member that left a host named the wrong end of a period](bugs/HOST-8-a-leaver-named-the-wrong-end.md) | Fixed in part |
 | [HOST-12: an old image of a host rewrites the list of members in its backups](bugs/HOST-12-an-old-image-rewrites-the-members-in-the-backups.md) | Fixed in part |
 | [LAG-5: a crowd that fell behind as the ledger turned busy never caught up](bugs/LAG-5-a-crowd-behind-never-caught-up.md) | Open. [One fix](counting-readers-behind.patch) failed |
 | [LAG-3: a light wallet threw its proofs away, and requests starved behind mail](bugs/LAG-3-requests-starved-behind-mail.md) | Fixed in part |
@@ -408,6 +407,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [HOST-4: a host called sound stores damaged](bugs/HOST-4-sound-stores-were-called-damaged.md) | Fixed |
 | [HOST-5: one party used up what a host's members share](bugs/HOST-5-using-up-what-members-share.md) | Fixed |
 | [HOST-7: a relay told a host's members apart](bugs/HOST-7-a-relay-told-members-apart.md) | Fixed |
+| [HOST-8: a member that left a host named the wrong end of a period](bugs/HOST-8-a-leaver-named-the-wrong-end.md) | Fixed |
 | [HOST-10: a hosted wallet that wakes in an outage says `ready`](bugs/HOST-10-a-waking-wallet-says-ready-in-an-outage.md) | Fixed |
 | [HOST-11: dead connections lock a host out of its relays](bugs/HOST-11-dead-connections-lock-a-host-out.md) | Fixed |
 | [HOST-13: a host takes another ledger's backup](bugs/HOST-13-a-host-takes-another-ledgers-backup.md) | Fixed |

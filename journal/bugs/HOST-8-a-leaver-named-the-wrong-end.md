@@ -8,10 +8,14 @@
 
 **Fix.** Until a store has caught up by itself, the chronicle also hears the seals up to the cursor, through `Listener::on_earlier_seal`. No more is fetched than before. The row's other half, a lost `mail.db`, ended with [HOST-4](HOST-4-sound-stores-were-called-damaged.md).
 
-A wallet that already ran alone under 0.5 keeps what it noted then. A wallet that is restored from its seed reads the chronicle afresh.
-
 **Test.** `bug_HOST_8_*` in `tests/bugs`.
 
 **The tester of the fix** tried a member that was admitted after the period's end, one that left for a light wallet, and one that went from its own machine to a host and back. Each agreed with the bank. The test is stricter than before.
 
-**Still open.** A member that left under the real 0.5 named seal 7 where the bank named seal 4, and listed no closed proposal. It did the same after the upgrade. Nothing in its store shows that its chronicle has a gap, so a repair would have every wallet of 0.5 read the ledger again, which was not tried. It has no test, since only release 0.5 can write such a store, and no fixture has one.
+**The second fix.** A member that left under the real 0.5 named seal 7 where the bank named seal 4, and listed no closed proposal. It did the same after the upgrade.
+Its chronicle shows no gap, but its audit trail shows that it may have been hosted: a host made the store, or it got new credentials three times. At its upgrade such an exporter's wallet drops its chronicle and its waypoint, and so takes the path of the first fix.
+Having every wallet of 0.5 read again would need no guess, but would stop the banks for as long as a restore takes.
+
+**Cost.** That start takes as long as a restore, once. An exporter that was never hosted, and has had `reset-admin` twice, pays it for nothing.
+
+**Test.** `left_host_test` opens a fixture that 0.5 wrote, as a full and as a light wallet. It failed before the second fix.

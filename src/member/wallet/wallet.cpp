@@ -10,6 +10,7 @@
 #include "wallet/reader.h"
 #include "wallet/sync/light_source.h"
 #include "wallet/sync/scan_source.h"
+#include "wallet/upgrade/left_host.h"
 #include "wallet/upgrade/tables.h"
 
 namespace pledger::wallet {
@@ -67,7 +68,14 @@ class RunningWallet final : public Wallet, Host {
                  turning_back_, replay_, [this] { reopen(); }}) {}
 
   Result<> open(FeedMode feed) {
+    const Result<bool> is_of_05 = is_of_release_05(store_);
+    PLEDGER_TRY(is_of_05);
     PLEDGER_TRY(upgrade_tables(store_));
+    if (*is_of_05) {
+      PLEDGER_TRY(read_again_if_it_was_hosted(store_, Bookmark(store_, ports_.commons),
+                                              client_.validators().ledger,
+                                              notes::address_of(notes::viewing_key(key_))));
+    }
     const auto unanswered = book_.load();
     PLEDGER_TRY(unanswered);
     PLEDGER_TRY(outage_.load());

@@ -102,10 +102,7 @@ Result<SharedSeal> Bookmark::load(const ledger::LedgerId& ledger) {
   PLEDGER_TRY(base);
   has_base_ = base->has_value();
   if (has_base_ && (!commons_ || commons_->base_hash() != **base)) {
-    PLEDGER_TRY(drop_fields());
-    saved_.details_for_others = std::max(saved_.details_for_others, DetailNeed::kOpen);
-    save();
-    return nullptr;
+    return forget_waypoint().map([] { return SharedSeal(); });
   }
 
   const auto head = store_.get_as<Head>(kHead, {});
@@ -145,6 +142,13 @@ void Bookmark::advance(const SealView& seal) {
 
 Result<> Bookmark::start_over() {
   return drop_fields().map([this] { saved_.cursor = {}; });
+}
+
+Result<> Bookmark::forget_waypoint() {
+  return drop_fields().map([this] {
+    saved_.details_for_others = std::max(saved_.details_for_others, DetailNeed::kOpen);
+    save();
+  });
 }
 
 Result<> Bookmark::drop_fields() {

@@ -58,6 +58,8 @@ class Bookmark {
   void advance(const SealView& seal);
   // Forgets the cursor and the waypoint, so that reading begins at the genesis.
   Result<> start_over();
+  // Keeps the cursor, so that the seals up to it are read again and not applied again. It saves.
+  Result<> forget_waypoint();
   // Whether the schedule makes this seal the next waypoint.
   bool is_due(const SealView& seal) const;
   bool is_due_after(const ledger::SealHeader& waypoint, const SealView& seal) const;

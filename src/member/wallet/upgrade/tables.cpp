@@ -83,6 +83,12 @@ Result<> upgrade_cursor(Store& store) {
 
 }  // namespace
 
+Result<bool> is_of_release_05(const Store& store) {
+  return store.get(kFormatTable, encode(uint8_t{0})).map([](const std::optional<Bytes>& version) {
+    return version == encode(uint8_t{4});
+  });
+}
+
 Result<> upgrade_tables(Store& store) {
   const Bytes key = encode(uint8_t{0});
   const auto version = store.get(kFormatTable, key);

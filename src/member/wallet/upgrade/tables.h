@@ -8,4 +8,7 @@ namespace pledger::wallet {
 // write, which a group replicates. Fails with `unknown_version` on a store from a later release.
 Result<> upgrade_tables(Store& store);
 
+// Whether release 0.5 wrote the store last. Ask before the upgrade.
+Result<bool> is_of_release_05(const Store& store);
+
 }  // namespace pledger::wallet
