@@ -8,8 +8,11 @@ A new one, `business`, has a bank, an exporter and a second copy of each. Its by
 | Abort of 0.5 | Found on 6dd86d6d |
 | --- | --- |
 | Next month's export | Yes, after 207,000 inputs, from a seed of two sound months |
-| A long loan id | Yes, by 7 or more of 3,000 random inputs |
-| A call id that is used twice | **No,** though half of the inputs repeat one. We did not find out why |
+| A long loan id | Yes |
+| A call id that is used twice | Yes |
+
+Ten of 2,000 random inputs abort `business` on 6dd86d6d. Of the six that were traced, three are the long id and three the call id, which pass once their calls carry no id. One of each is now a seed.
+We first reported that it missed the call id. Both aborts print the same words, and the tally went by those.
 
 The runs on 6dd86d6d had today's `TestService`, which can put several wallets on one ledger.
 
