@@ -1,6 +1,6 @@
 # LAG-5: a crowd that fell behind as the ledger turned busy never caught up
 
-**Open. Found by** the tester of known issues, on release 0.5. It is what was left of [LOAD-4](LOAD-4-banks-that-never-caught-up.md).
+**Fixed. Found by** the tester of known issues, on release 0.5. It is what was left of [LOAD-4](LOAD-4-banks-that-never-caught-up.md).
 
 **How it showed.** After a stall of 15 s, 240 banks on a relay with default settings fell ever further behind, while the relay stayed at 200 MB/s.
 
@@ -10,6 +10,13 @@
 With an earlier form of it, the last bank was 94, 117, 117, 113, 107 and 107 seals behind, ten seconds apart. So the banks kept up, and hardly gained. It also lets the crowd in `ACrowdThatHasFallenBehind...` read 51 seals, where that test allows 47.
 The machine was busy, and the script passed once on it with no fix at all, so one run proves little.
 
-**Fix to try.** A request that waits in the queue is not repeated, so counting requests finds too few readers. Count the connections that are behind.
+**Why there is a cap.** A relay that does not know its link's rate spaces its replies, or each seal's burst would hold up calls. It cannot give old seals "what is left over", since it does not know what that is, and without a cap one restore would fill the link.
 
-**Test.** `ReplyPacerTest.ACrowdThatFellBehindAsTheLedgerTurnedBusyGainsOnIt`, which is expected to fail.
+**Fix.** It counts the wallets that have asked for older seals in the last few seconds, by certificate and address, and allows for each the ledger's present rate of those files. So a crowd gets what it would take if it were level, with the usual half on top, and a restore counts as one wallet.
+Requests and connections would both miscount: a wallet waits for its replies, and has up to four ranges open on each stream. We first used the count only as a cap, and the rate then took too long to climb to it.
+
+**Result.** In the tester's script the relay sent 426 and 441 MB/s, and the last bank was 60 seals behind after ten seconds and 1 after twenty.
+
+**Cost.** The relay keeps a hash for each such wallet in memory. Copies of one wallet that share a certificate and an address count as one.
+
+**Tests.** `RecentSeals.ACrowdThatFellBehindAsTheLedgerTurnedBusyGainsOnIt` was seen to fail without the fix. It replaces the pacer's test of that name, whose readers had no names, and adds an upper bound. `OneRestoreDoesNotRaiseTheRate` guards the cap.

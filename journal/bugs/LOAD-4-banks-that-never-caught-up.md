@@ -36,7 +36,7 @@ Twenty-five scripted readers fetched scan and detail files, four seals at a time
 At this scale the rule for large replies gives more than the floor. The relay's link to the validators was free, so these runs cannot show what keeping old files gains.
 Stopping the benchmark's driver showed nothing, since that stops the traffic too.
 
-**What is left.** The bound is the past demand for the newest seals. So readers may still never catch up if they fall behind while the load is rising, or before the relay starts. Setting `feed_mbit` avoids that.
+**What was left.** The bound was the past demand for the newest seals, so readers that fell behind while the load was rising never caught up. [LAG-5](LAG-5-a-crowd-behind-never-caught-up.md) has that fix.
 
 **Tests.** `ReplyPacerTest.ACrowdThatHasFallenBehindGainsOnTheLedgerAndTakesNoMoreOfTheLink` and `RelayCoreTest.BanksThatAreBehindShareOldDetailFilesWhateverRangesTheyAskFor` failed without the fix.
 `RelayCoreTest.AFalseOldDetailFileIsNeverServedAgain` guards the check.

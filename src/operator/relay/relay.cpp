@@ -1,5 +1,7 @@
 #include "relay/relay.h"
 
+#include <absl/hash/hash.h>
+
 #include "fanout/seal_replies.h"
 
 namespace pledger::relay {
@@ -104,6 +106,7 @@ void Relay::pass_on(uint32_t validator, net::HttpRequest request,
 void Relay::read_feed(const net::HttpRequest& request, fanout::Reader reader) {
   std::shared_ptr<void> open_read = limits_.admit_read(request.client_name);
   if (!open_read) return refuse_as_limited(std::move(reader.respond));
+  reader.name = absl::HashOf(request.client_name, request.client_host);
   reader.respond = [this, member = request.client_name, open_read = std::move(open_read),
                     respond = std::move(reader.respond)](net::HttpReply reply) mutable {
     const size_t bytes = net::body_size(reply);

@@ -69,6 +69,7 @@ void RecentSeals::add(ledger::SealNumber number, ByteView scan, std::optional<By
       Seal{framed({.is_header_only = true}, scan), framed({}, scan), nullptr, std::move(signature),
            certificate.empty() ? nullptr : framed({}, certificate)});
   scan_bytes_ += added.scan->size();
+  pacer_.readers_behind().note_file(Part::scan, scan.size(), loop_.now());
   if (options_.makes_summaries) summarise_newest(scan);
   if (detail) return add_detail(number, *detail);
   drop_oldest();
@@ -76,6 +77,7 @@ void RecentSeals::add(ledger::SealNumber number, ByteView scan, std::optional<By
 }
 
 void RecentSeals::add_detail(ledger::SealNumber number, ByteView detail) {
+  pacer_.readers_behind().note_file(Part::detail, detail.size(), loop_.now());
   if (number < details_from_) return;
   Seal& seal = seal_at(number);
   PLEDGER_CHECK(!seal.detail);
@@ -150,13 +152,15 @@ void RecentSeals::get(const protocol::FeedRange& range, Reader reader) {
 void RecentSeals::answer(const protocol::FeedRange& range, Reader reader) {
   if (state_ == State::closed) return reader.respond(ask_another("this server is starting"));
   if (range.first > last_) return reader.respond(ask_another("this server reaches no quorum"));
+  const bool is_new = range.first + kNewestSeals > last_;
+  if (!is_new && !range.is_header_only && !range.is_summary)
+    pacer_.readers_behind().note_reader(range.part, reader.name, loop_.now());
   if (!is_in_memory(range)) return serve_old_(range, std::move(reader));
   // A header is tiny, and a whole relay waits for it.
   if (range.is_header_only) return reader.respond(from_memory(range));
   using enum ReplyPacer::Age;
   const auto if_new = range.part == Part::scan ? newest : newest_details;
-  pacer_.offer(range.first + kNewestSeals > last_ ? if_new : older, from_memory(range),
-               std::move(reader));
+  pacer_.offer(is_new ? if_new : older, from_memory(range), std::move(reader));
 }
 
 // In a fresh order each time: a wallet that was always last would name recognisably older roots.

@@ -79,5 +79,39 @@ TEST(RecentSeals, ScanFilesOutlastTheLargerDetailFiles) {
   EXPECT_EQ(old[ledger::Part::detail], 40);
 }
 
+// By each of those that ask without end for an old seal, while 40 large ones close. Nobody has
+// asked for the newest since the ledger turned busy.
+size_t seals_read_in_ten_seconds(size_t crowd, size_t asks_by_each) {
+  const Bytes file(120'000);
+  pledger::testing::VirtualLoop loop;
+  ReplyPacer pacer(loop, {});
+  RecentSeals seals(loop, {.most_seals = 100, .most_bytes = 1 << 30}, pacer, nullptr);
+  seals.set_state(RecentSeals::State::live);
+  const auto close_seals = [&](int count, size_t asks) {
+    for (int closed = 0; closed < count; ++closed) {
+      seals.add(seals.last() + 1, file, file, "");
+      for (size_t ask = 0; ask < asks; ++ask)
+        seals.get({seals.last() - 30}, {.respond = [](const auto&) {}, .name = ask % crowd});
+      loop.run_for(250ms);
+    }
+  };
+  close_seals(60, 0);
+  close_seals(20, crowd * asks_by_each);
+  const uint64_t before = pacer.bytes_sent();
+  close_seals(40, crowd * asks_by_each);
+  return (pacer.bytes_sent() - before) / file.size() / crowd;
+}
+
+TEST(RecentSeals, ACrowdThatFellBehindAsTheLedgerTurnedBusyGainsOnIt) {
+  const size_t read = seals_read_in_ten_seconds(200, 4);
+  EXPECT_GT(read, 40);
+  EXPECT_LE(read, 47);  // The headroom over the demand just after a seal.
+}
+
+TEST(RecentSeals, OneRestoreDoesNotRaiseTheRate) {
+  EXPECT_LE(seals_read_in_ten_seconds(1, 800) * 120'000,
+            10.01 * ReplyPacer::Options{}.least_bytes_per_s);
+}
+
 }  // namespace
 }  // namespace pledger::fanout

@@ -87,8 +87,9 @@ double ReplyPacer::older_bytes_per_s() const {
 }
 
 double ReplyPacer::bytes_per_s() const {
-  const double wanted =
+  const double lately =
       std::min(wanted_bytes_per_s_ + older_bytes_per_s(), most_wanted_bytes_per_s_);
+  const double wanted = std::max(lately, wanted_bytes_per_s_ + behind_.bytes_per_s(loop_.now()));
   return options_.link_bytes_per_s.value_or(
       std::max({options_.least_bytes_per_s, options_.headroom * wanted,
                 crowd_bytes_ / Seconds(kLongestWait).count(),

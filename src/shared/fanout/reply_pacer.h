@@ -5,6 +5,7 @@
 
 #include "base/alarm.h"
 #include "fanout/reader.h"
+#include "fanout/readers_behind.h"
 
 namespace pledger::fanout {
 
@@ -18,7 +19,8 @@ class ReplyPacer {
     // If the link's rate is not known, it sends `headroom` times as fast as the newest seals have
     // lately been wanted. A large seal then takes longer, and not more of the link. Older seals
     // count too, or readers that fell behind would get less than they need to keep up. But they
-    // never raise the rate above the most that the newest have needed.
+    // never raise the rate above the most that the newest have needed, or would need now if every
+    // reader were level.
     std::optional<double> link_bytes_per_s;
     double least_bytes_per_s = 20e6;
     double headroom = 1.1;
@@ -37,6 +39,8 @@ class ReplyPacer {
   // Sends it if there is room, and otherwise the busy reply.
   void offer(Age age, net::HttpReply reply, Reader reader);
   net::HttpReply busy_reply() const;
+
+  ReadersBehind& readers_behind() { return behind_; }
 
   size_t waiting() const { return waiting_through(Age::older).replies; }
   // Of all replies that were offered, whether or not there was room.
@@ -83,6 +87,7 @@ class ReplyPacer {
   double most_wanted_bytes_per_s_ = 0;
   double older_bytes_per_s_ = 0;  // As of `older_wanted_at_`.
   Instant older_wanted_at_;
+  ReadersBehind behind_;
   Instant next_;
   uint64_t bytes_sent_ = 0;
   Alarm alarm_;

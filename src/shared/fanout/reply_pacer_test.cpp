@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "testing/known_bug.h"
 #include "testing/virtual_loop.h"
 
 namespace pledger::fanout {
@@ -99,14 +98,6 @@ TEST_F(ReplyPacerTest, ACrowdThatHasFallenBehindGainsOnTheLedgerAndTakesNoMoreOf
     EXPECT_GT(read, 40);
     EXPECT_LE(read, 47);  // The headroom over the demand just after a seal.
   }
-}
-
-TEST_F(ReplyPacerTest, ACrowdThatFellBehindAsTheLedgerTurnedBusyGainsOnIt) {
-  constexpr size_t kCrowd = 200;
-  for (int seal = 0; seal < 40; ++seal) publish(kCrowd, kSealBytes / 100, 250ms);
-  const size_t read = seals_read_in_ten_seconds(kCrowd);
-  const pledger::testing::KnownBug mark("LAG-5");
-  EXPECT_GT(read, 40);
 }
 
 TEST_F(ReplyPacerTest, HardlyDelaysAFew) {
