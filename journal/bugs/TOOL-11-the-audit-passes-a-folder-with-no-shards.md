@@ -12,4 +12,4 @@
 
 **The tester of the fix** flipped a shard's first, middle and last byte, cut it and emptied it. The audit named each, and passed the sound folder both running and stopped. The fix's test is stricter than the one before.
 
-**What is left.** A shard that was copied from another validator passes as the folder's own, though the ledger then has one shard fewer. `count_lacking_shards` takes the holder from the shard's own label, since the audit is not told whose folder it reads. `bug_TOOL_11_the_audit_notices_a_peers_shard` is expected to fail.
+**The second fix.** A shard that was copied from another validator passed as the folder's own, since the audit took the holder from the shard's label. A validator now notes its id in the file `owner` at each start. A folder that release 0.6 has never run on is taken for that of most of its shards. `bug_TOOL_11_the_audit_notices_a_peers_shard` failed before, and now also copies all of them.

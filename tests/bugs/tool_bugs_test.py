@@ -11,7 +11,6 @@ from http.client import HTTPConnection
 
 from bug_case import main, staged
 from described import Client, Refusal
-from known_bug import known_bug
 from local_cluster import pledger
 from promises.processes import wrong_clock
 from promises.program import PLEDGER
@@ -247,12 +246,20 @@ class Bugs(unittest.TestCase):
         data, peers = (stage.folder / part / "data" for part in stage.validators[:2])
         stage.draw_until_coded(*stage.validators[:2])
         stage.stop(stage.validators[0])
-        shard = min(data.glob("shard-*"))
-        shard.write_bytes((peers / shard.name).read_bytes())
-        audit = pledger("audit", data, "--genesis", stage.folder / "genesis",
-                        "--validator", stage.addresses[1]).stdout
-        with known_bug("TOOL-11"):
-            self.assertIn("no sound shard", audit)
+
+        def audit() -> str:
+            return pledger("audit", data, "--genesis", stage.folder / "genesis",
+                           "--validator", stage.addresses[1]).stdout
+        self.assertNotIn("no sound shard", audit())
+        first, *rest = sorted(data.glob("shard-*"))
+        first.write_bytes((peers / first.name).read_bytes())
+        self.assertIn("no sound shard of 1 of", audit())
+        owner = (data / "owner").rename(stage.new_path())  # Release 0.5 leaves none.
+        self.assertIn("no sound shard of 1 of", audit())
+        owner.rename(data / "owner")
+        for shard in rest:
+            shard.write_bytes((peers / shard.name).read_bytes())
+        self.assertRegex(audit(), r"no sound shard of (\d+) of the \1 coded")
 
     @staged("--wallets=1")
     def test_CELL_7_a_count_and_an_error_code_are_not_invited(self, stage: Stage) -> None:

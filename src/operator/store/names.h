@@ -13,6 +13,8 @@ inline constexpr const char* kSuspectRunsName = "suspect-runs";
 inline constexpr const char* kSpentAuditName = "nullifier-check";
 inline constexpr const char* kSnapshotName = "snapshot";
 inline constexpr const char* kAddressName = "address";
+inline constexpr const char* kOwnerName = "owner";
+inline constexpr const char* kClocksName = "clocks";
 inline constexpr const char* kCertificateName = "certificate";
 inline constexpr const char* kRivalsName = "rivals";
 inline constexpr const char* kBadProofName = "bad-proof";
@@ -46,7 +48,7 @@ inline constexpr size_t kNumberDigits = 12;
 inline bool is_stores_name(std::string_view name) {
   constexpr std::array kNames{kIdentityName, kCheckpointName,  kSuspectRunsName, kSnapshotName,
                               kAddressName,  kCertificateName, kRivalsName,      kEpochName,
-                              kBadProofName, kSpentAuditName};
+                              kBadProofName, kSpentAuditName,  kOwnerName,       kClocksName};
   constexpr std::array kPrefixes{kLogPrefix,        kNewestLogPrefix,    kSetAsidePrefix,
                                  kSparePrefix,      kSealsPrefix,        kIndexPrefix,
                                  kRepairPrefix,     kRunPrefix,          kKeptCheckpointPrefix,

@@ -1,23 +1,45 @@
 #include "store/coded/coded_folders.h"
 
+#include <map>
+
 #include <fmt/format.h>
 
+#include "store/checked_file.h"
 #include "store/coded/catalogue.h"
 #include "store/coded/shard_file.h"
 #include "store/names.h"
 
 namespace pledger::store {
 
+namespace {
+
+constexpr uint8_t kOwnerVersion = 1;
+
+ledger::HolderId owner_of(FileSystem& disk, uint64_t segments) {
+  if (const auto noted = load_checked<ledger::HolderId>(disk, kOwnerName, kOwnerVersion))
+    return *noted;
+  std::map<ledger::HolderId, uint64_t> shards{{0, 0}};
+  for (SegmentIndex index = 0; index < segments; ++index) {
+    if (const auto label = read_label(disk, index)) ++shards[label->holder];
+  }
+  return std::ranges::max_element(shards, {}, [](const auto& one) { return one.second; })->first;
+}
+
+}  // namespace
+
+Result<> save_owner(FileSystem& disk, ledger::HolderId owner) {
+  return save_checked(disk, kOwnerName, kOwnerVersion, owner);
+}
+
 uint64_t count_lacking_shards(FileSystem& disk, uint64_t segments) {
+  const ledger::HolderId owner = owner_of(disk, segments);
   uint64_t lacking = 0;
   for (SegmentIndex index = 0; index < segments; ++index) {
     const auto segment = load_segment(disk, index);
-    const auto label = read_label(disk, index);
     const auto is_sound = [&](const Stripes& stripes) {
-      return read_shard(disk, label_of(*segment, label->holder), stripes).has_value();
+      return read_shard(disk, label_of(*segment, owner), stripes).has_value();
     };
-    lacking +=
-        !segment || !label || !std::ranges::all_of(chunks_of({0, segment->stripes()}), is_sound);
+    lacking += !segment || !std::ranges::all_of(chunks_of({0, segment->stripes()}), is_sound);
   }
   return lacking;
 }

@@ -7,7 +7,11 @@ namespace pledger::store {
 
 inline constexpr const char* kTooFewShards = "too_few_shards";
 
-// Of the first `segments`, how many this folder has no whole and undamaged shard of.
+// Notes which validator runs on this folder.
+Result<> save_owner(FileSystem& disk, ledger::HolderId owner);
+
+// Of the first `segments`, how many this folder has no whole and undamaged shard of. Another
+// validator's shard does not count. A folder with no note is taken for that of most of its shards.
 uint64_t count_lacking_shards(FileSystem& disk, uint64_t segments);
 
 class CodedFolders {

@@ -8,6 +8,7 @@
 #include "net/worker_pool.h"
 #include "proof/mock.h"
 #include "protocol/envelope.h"
+#include "store/coded/coded_folders.h"
 #include "store/identity.h"
 #include "store/names.h"
 #include "store/wary_disk.h"
@@ -84,8 +85,10 @@ net::MeshOptions mesh_options(const Config& config, const Member& member) {
   return options;
 }
 
-// Where an audit of this folder can ask for coded seals. A full disk does without.
-void note_address(store::FileSystem& disk, net::Address listen) {
+// Whose shards an audit of this folder must find, and where it can ask for coded seals. A full disk
+// does without.
+void leave_notes_for_audit(store::FileSystem& disk, ValidatorId self, net::Address listen) {
+  std::ignore = store::save_owner(disk, self);
   if (listen.host == "0.0.0.0" || listen.host == "::") listen.host = "localhost";
   std::ignore = store::replace_whole(disk, store::kAddressName, as_bytes(net::to_string(listen)));
 }
@@ -192,7 +195,7 @@ Result<std::unique_ptr<Server>> Server::start(const Config& config) {
     return fail(identity.error());
   }
   PLEDGER_TRY(check_installed_act(member->setup, wary));
-  note_address(**disk, config.client_listen);
+  leave_notes_for_audit(**disk, member->setup.self, config.client_listen);
 
   auto server = std::make_unique<RunningServer>(std::move(*disk), config, *member);
   PLEDGER_TRY(server->join(config, *member));
