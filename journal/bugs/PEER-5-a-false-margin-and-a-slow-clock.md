@@ -10,7 +10,9 @@
 
 **Cost.** A follower reports that it is catching up while it refuses a date.
 
-**Left.** If the third validator died before that entry's seal was certified, only the leader vouches for the date. The slow one must still refuse it, since a lying leader could otherwise end every period. Setting its clock right ends the stall.
+**The second fix.** If the third validator died before that entry's seal was certified, only the leader vouched for the date. The voters now [sign their clocks](../signed-clocks.md) while the ledger is idle, so the dead one's word outlasts it. `ASlowClock.HoldsUpNothingIfTheMajorityLostAMemberBeforeItsSealWasCertified` failed before, and two more tests lose the leader or the power.
+
+**A limit that never fell.** A follower whose clock had been fast took such dates from a leader until it restarted, and peers' reports of their clocks never expired. The limit now runs on only from dates that it has taken, and a report lasts ten seconds. `AForgedDate.IsRefusedByThoseWhoseClocksWereFastAndHaveBeenSetRight` tests that, and `AClockThatIsSetBack` the other direction.
 
 **Tests.** `StuckDisk.AFollowerThatCannotSyncOneSealUsesUpTheMargin` and `ASlowClock.LearnsTheDateFromACertifiedSealOnceTheMajorityHasLostAMember`. Both were seen to fail without the fix.
 

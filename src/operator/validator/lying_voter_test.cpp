@@ -3,7 +3,6 @@
 
 #include "ledger/sample.h"
 #include "protocol/routes.h"
-#include "testing/known_bug.h"
 #include "validator/commit/notary.h"
 #include "validator/testing/story.h"
 
@@ -14,6 +13,8 @@ using namespace std::chrono_literals;
 
 class ALyingVoter : public ::testing::Test {
  protected:
+  explicit ALyingVoter(size_t validators = 7) : story(validators) {}
+
   // The test speaks for it from now on, under its nonce, and its peers hear nothing else of it.
   void take_over(ValidatorId id) {
     liar = id;
@@ -71,7 +72,7 @@ class ALyingVoter : public ::testing::Test {
     EXPECT_LE(story.status(sound[0]).order.term, before.term + 1);
   }
 
-  Story story{7};
+  Story story;
   Cluster& cluster = story.cluster;
   std::vector<ValidatorId> sound = cluster.all();
   ValidatorId liar = 0;
@@ -444,8 +445,124 @@ TEST(ASlowClock, HoldsUpNothingIfTheMajorityLostAMemberBeforeItsSealWasCertified
   ASSERT_TRUE(is_committed(story.call(leader, story.transaction())));
   story.cluster.kill(lost);
   story.cluster.heal();
-  const pledger::testing::KnownBug mark("PEER-5");
-  EXPECT_TRUE(story.settle());
+  ASSERT_TRUE(story.settle());
+  EXPECT_TRUE(story.fill_seals(leader, 2));
+}
+
+// All but the slow one are an hour ahead of the last seal, and date an entry without it. One of
+// them is lost a moment later.
+void expect_commits_after_a_loss(ValidatorId size, bool loses_leader, Duration delay,
+                                 bool is_power_cut) {
+  SCOPED_TRACE(::testing::Message() << size << " " << loses_leader << " " << delay.count());
+  Story story(size, 2, Policy{});
+  Cluster& cluster = story.cluster;
+  const ValidatorId leader = story.leader();
+  const ValidatorId slow = story.follower(1);
+  const ValidatorId lost = loses_leader ? leader : story.follower();
+  cluster.cut_off({slow});
+  for (const ValidatorId id : cluster.all()) cluster.set_calendar_error(id, id == slow ? 0h : 1h);
+  story.loop.run_for(1s);
+  ASSERT_TRUE(is_committed(story.call(leader, story.transaction())));
+  story.loop.run_for(delay);
+  cluster.kill(lost);
+  for (const ValidatorId id : cluster.all()) {
+    if (id == lost || !is_power_cut) continue;
+    cluster.kill(id);
+    cluster.disk(id).cut_power(id);
+    cluster.start(id);
+    cluster.set_calendar_error(id, id == slow ? 0h : 1h);
+  }
+  cluster.heal();
+  ASSERT_TRUE(story.settle());
+  EXPECT_TRUE(story.fill_seals(slow, 2));
+}
+
+TEST(ASlowClock, HoldsUpNothingWhoeverIsLostAndWhenever) {
+  for (const Duration delay : {0ms, 1ms, 2ms, 3ms, 5ms, 10ms}) {
+    for (const bool loses_leader : {false, true})
+      expect_commits_after_a_loss(3, loses_leader, delay, false);
+  }
+}
+
+TEST(ASlowClock, HoldsUpNothingAfterAPowerCutFromWhichOneDoesNotReturn) {
+  for (const Duration delay : {0ms, 2ms, 10ms}) expect_commits_after_a_loss(4, false, delay, true);
+}
+
+// The leader of three dates an entry a day ahead, and shows clocks to bear that out.
+class AForgedDate : public ALyingVoter {
+ protected:
+  AForgedDate() : ALyingVoter(3) {}
+
+  bool is_taken_with(const std::vector<SignedClock>& clocks) {
+    take_over(story.leader());
+    cluster.node(sound[0]).receive(liar, *encode_message(SignedClocks{clocks}));
+    const CloseSeal ahead{story.loop.unix_time_ms() + 86'400'000, true};
+    tell(sound[0], before.term,
+         order::Append{.serial = UINT64_MAX,
+                       .previous = {before.last, before.term},
+                       .entries = {{before.term, order::Command{encode_command(ahead)}}}});
+    story.loop.run_for(20ms);
+    return story.status(sound[0]).order.last > before.last;
+  }
+
+  // The leader's and a follower's, which are wrong one after the other and then set right.
+  std::vector<SignedClock> clocks_of_two_that_were_fast() {
+    std::map<ValidatorId, SignedClock> heard;
+    cluster.set_network([&](ValidatorId from, ValidatorId, ByteView bytes) {
+      const Message message = decode_message(bytes).value();
+      const auto* clocks = std::get_if<SignedClocks>(&message);
+      if (clocks != nullptr) heard[from] = clocks->all.at(0);
+      return clocks != nullptr ? std::nullopt : std::optional<Duration>(1ms);
+    });
+    for (const ValidatorId id : {story.leader(), story.follower()}) {
+      cluster.set_calendar_error(id, 25h);
+      story.loop.run_for(200ms);
+      cluster.set_calendar_error(id, 0h);
+      story.loop.run_for(200ms);
+    }
+    cluster.heal();
+    EXPECT_EQ(heard.size(), 2U);
+    return {heard.begin()->second, heard.rbegin()->second};
+  }
+};
+
+TEST_F(AForgedDate, IsTakenIfAMajorityHasSignedItSinceTheLastSeal) {
+  EXPECT_TRUE(is_taken_with(clocks_of_two_that_were_fast()));
+}
+
+TEST_F(AForgedDate, IsRefusedOnClocksThatWereSignedBeforeTheLastSeal) {
+  const std::vector<SignedClock> clocks = clocks_of_two_that_were_fast();
+  ASSERT_TRUE(story.fill_seals(0, 1) && story.settle());
+  EXPECT_FALSE(is_taken_with(clocks));
+}
+
+TEST_F(AForgedDate, IsRefusedOnClocksThatNameAnotherSealThanTheirSignersDid) {
+  std::vector<SignedClock> clocks = clocks_of_two_that_were_fast();
+  ASSERT_TRUE(story.fill_seals(0, 1) && story.settle());
+  for (SignedClock& clock : clocks) ++clock.seal;
+  EXPECT_FALSE(is_taken_with(clocks));
+}
+
+TEST_F(AForgedDate, IsRefusedByThoseWhoseClocksWereFastAndHaveBeenSetRight) {
+  for (const ValidatorId id : {story.follower(), story.follower(1)}) {
+    cluster.set_calendar_error(id, 25h);
+    ASSERT_TRUE(story.fill_seals(0, 1));
+    cluster.set_calendar_error(id, 0h);
+    story.loop.run_for(200ms);
+    ASSERT_TRUE(story.fill_seals(0, 1) && story.settle());
+  }
+  EXPECT_FALSE(is_taken_with({}));
+}
+
+TEST(AClockThatIsSetBack, HoldsUpNoBareMajority) {
+  for (const bool leads : {false, true}) {
+    Story story(3);
+    const ValidatorId wrong = leads ? story.leader() : story.follower();
+    story.cluster.kill(story.follower(1));
+    ASSERT_TRUE(story.fill_seals(wrong, 1));
+    story.cluster.set_calendar_error(wrong, -1h);
+    EXPECT_TRUE(story.fill_seals(wrong, 3));
+  }
 }
 
 }  // namespace

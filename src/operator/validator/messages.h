@@ -108,6 +108,19 @@ struct ClockReport {
   bool wants_reply = false;
 };
 
+// A voter's clock has reached this time, while that seal was its newest. See ClockEvidence.
+struct SignedClock {
+  ValidatorId signer = 0;
+  ledger::SealNumber seal = 0;
+  uint64_t unix_time_ms = 0;
+  crypto::Signature signature;
+};
+
+struct SignedClocks {
+  std::vector<SignedClock> all;
+  bool wants_reply = false;
+};
+
 // Part of an encoded Message.
 struct Fragment {
   uint64_t message = 0;  // The same in all its fragments.
@@ -123,7 +136,7 @@ using Message =
                  SegmentCopies, BlocksWanted, BlocksCopy, SnapshotWanted, SnapshotCopy, SpentWanted,
                  SpentCopy, SetNews, ChangeReport, FormatReport, SignedBody, order::LinkReport,
                  ClockReport, CertificateWanted, ledger::Certificate, ChainWanted, ChainCopy,
-                 BadProofFound, SpentSumWanted, SpentSum>;
+                 BadProofFound, SpentSumWanted, SpentSum, SignedClocks>;
 
 SharedBytes encode_message(const Message& message);
 Result<Message> decode_message(ByteView bytes);

@@ -46,6 +46,7 @@ void Replica::receive(ValidatorId from, Message message) {
           [](const BodyCopy&) {},
           [](const BodiesWanted&) {},
           [](const ClockReport&) {},
+          [](const SignedClocks&) {},
           [](const order::LinkReport&) {},
           [](const SetNews&) {},  // The node has taken it.
           // The supervisor answers the first three, and the rest come too late for its snapshot.

@@ -4,6 +4,7 @@
 #include "store/identity.h"
 #include "store/names.h"
 #include "validator/commit/bad_proofs.h"
+#include "validator/commit/clock_evidence.h"
 #include "validator/messages.h"
 #include "validator/recovery/new_epoch.h"
 
@@ -90,6 +91,7 @@ Result<Storage> open_storage(store::FileSystem& disk, const Setup& setup,
   const auto epoch = enter_epoch(disk, genesis.charter, known);
   PLEDGER_TRY(epoch);
   Storage storage{.epoch = *epoch};
+  storage.clocks = ClockEvidence::load(disk);
   auto log = open_log(disk, ledger::id_of(genesis.charter), setup.policy.log_segment_bytes,
                       storage.log_contents);
   PLEDGER_TRY(log);

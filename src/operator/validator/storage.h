@@ -16,6 +16,7 @@ struct Storage {
   std::shared_ptr<store::StoredLedger> ledger;
   std::shared_ptr<store::OrderLog> log;
   LogContents log_contents;
+  std::vector<SignedClock> clocks;
   std::shared_ptr<store::CertificateStore> certificates;
   OwnChain own_chain;
   // Of seals past the ledger's head, which a damaged one has kept it from reaching.

@@ -105,6 +105,9 @@ validator::Command ForgeEntries::forge_command() {
 void Overclaim::alter(ValidatorId, validator::Message& message) {
   if (auto* ack = body_in<order::Ack>(message)) ack->unix_time_ms = clock_ms_;
   if (auto* clock = std::get_if<validator::ClockReport>(&message)) clock->unix_time_ms = clock_ms_;
+  if (auto* clocks = std::get_if<validator::SignedClocks>(&message)) {
+    for (validator::SignedClock& clock : clocks->all) clock.unix_time_ms = clock_ms_;
+  }
   auto* append = body_in<order::Append>(message);
   if (append == nullptr || append->entries.empty()) return;
   append->commit = {append->previous.index + append->entries.size(), append->entries.back().term};

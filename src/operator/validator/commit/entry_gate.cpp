@@ -7,11 +7,11 @@
 namespace pledger::validator {
 
 EntryGate::EntryGate(Context& context, BodyStore& bodies, BodyExchange& exchange,
-                     const order::Saved& saved, Ports ports)
+                     const order::Saved& saved, const std::vector<SignedClock>& clocks, Ports ports)
     : context_(context),
       bodies_(bodies),
       ports_(std::move(ports)),
-      date_limit_(context),
+      date_limit_(context, clocks),
       missing_(context, exchange),
       fetch_alarm_(context.threads.loop, [this] { fetch_what_is_missing(); }) {
   for (const order::Entry& entry : saved.entries) {
@@ -19,12 +19,21 @@ EntryGate::EntryGate(Context& context, BodyStore& bodies, BodyExchange& exchange
   }
 }
 
+bool EntryGate::admits_date(uint64_t unix_time_ms) {
+  if (ports_.core.leader() == context_.self()) {
+    date_limit_.reached(std::min(unix_time_ms, ports_.core.majority_time_ms(context_.now())));
+    return true;
+  }
+  if (!date_limit_.allows(unix_time_ms)) return false;
+  date_limit_.took(unix_time_ms);
+  return true;
+}
+
 // Holding a body is enough, since it is written together with the entry.
-bool EntryGate::admits(ByteView bytes) const {
+bool EntryGate::admits(ByteView bytes) {
   Result<Command> command = decode_command(bytes);
-  const bool is_own = ports_.core.leader() == context_.self();
   return command && is_within_limits(*command) && ports_.has_room() &&
-         (is_own || date_limit_.allows(date_of(*command))) &&
+         admits_date(date_of(*command)) &&
          std::ranges::all_of(bodies_of(std::move(*command)),
                              [&](const BodyId& id) { return bodies_.holds(id); });
 }

@@ -16,9 +16,9 @@ class EntryGate {
   };
 
   EntryGate(Context& context, BodyStore& bodies, BodyExchange& exchange, const order::Saved& saved,
-            Ports ports);
+            const std::vector<SignedClock>& clocks, Ports ports);
 
-  bool admits(ByteView bytes) const;
+  bool admits(ByteView bytes);
   void set_waiting(bool is_waiting);  // As the core's output says.
   bool is_waiting() const { return waiting_since_.has_value(); }
   // More bodies are held, or there is room for more entries.
@@ -31,6 +31,7 @@ class EntryGate {
   DateLimit& date_limit() { return date_limit_; }
 
  private:
+  bool admits_date(uint64_t unix_time_ms);
   void fetch_what_is_missing();
 
   Context& context_;

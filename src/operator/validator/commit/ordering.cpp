@@ -50,7 +50,7 @@ void Ordering::Attachment::start_replay() {
 
 Ordering::Ordering(Context& context, BodyStore& bodies, BodyExchange& exchange,
                    std::shared_ptr<store::OrderLog> log, LogContents contents,
-                   ValidatorId old_disks)
+                   const std::vector<SignedClock>& clocks, ValidatorId old_disks)
     : context_(context),
       bodies_(bodies),
       log_(context, bodies, std::move(log), contents,
@@ -58,7 +58,7 @@ Ordering::Ordering(Context& context, BodyStore& bodies, BodyExchange& exchange,
              sequence ? tell().synced(*sequence, context_.now()) : tell().write_failed();
            }),
       notary_(context, log_.updates()),
-      gate_(context, bodies, exchange, contents.saved,
+      gate_(context, bodies, exchange, contents.saved, clocks,
             {core_, [this] { return has_room(); }, [this] { tell().bodies_arrived(); }}),
       core_(config_of(context, old_disks), std::move(contents.saved),
             crypto::random<order::Nonce>(), notary_, std::bind_front(&EntryGate::admits, &gate_),
@@ -128,6 +128,7 @@ std::optional<std::string> Ordering::problem() const {
 void Ordering::describe_host() {
   if (ledger_ != nullptr) {
     note_sealed_version();
+    gate_.date_limit().evidence().tick(ledger_->replay_.head().seal);
     core_.set_pace(ledger_->cadence_.broadcast_gap_per_voter());
     const std::optional<Instant> busy = ledger_->replay_.busy_since();
     const std::optional<Instant> unsynced = ledger_->events_.unsynced_since();
@@ -137,7 +138,6 @@ void Ordering::describe_host() {
   core_.set_may_lead(may_lead());
   const uint64_t unix_time_ms = context_.threads.loop.unix_time_ms();
   core_.set_unix_time(unix_time_ms);
-  gate_.date_limit().reached(unix_time_ms);
   // Its old connections last, but a peer that restarts could not reach it, and so could not rejoin.
   const int64_t expiry_s = context_.setup.certificate_expiry.unix_s();
   core_.set_shuns_lead(expiry_s != 0 && std::cmp_greater(unix_time_ms / 1000, expiry_s));
@@ -176,7 +176,10 @@ void Ordering::report(const order::Output& output) {
 void Ordering::notice_leader() {
   const auto leader = std::pair(core_.term(), core_.leader());
   if (std::exchange(known_leader_, leader) == leader) return;
-  if (leader.second) spdlog::info("validator {} leads term {}", *leader.second, leader.first);
+  if (leader.second) {
+    spdlog::info("validator {} leads term {}", *leader.second, leader.first);
+    gate_.date_limit().evidence().meet(*leader.second);
+  }
   if (ledger_ != nullptr) ledger_->events_.leader_changed();
 }
 

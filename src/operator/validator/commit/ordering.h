@@ -42,7 +42,8 @@ class Ordering {
   };
 
   Ordering(Context& context, BodyStore& bodies, BodyExchange& exchange,
-           std::shared_ptr<store::OrderLog> log, LogContents contents, ValidatorId old_disks);
+           std::shared_ptr<store::OrderLog> log, LogContents contents,
+           const std::vector<SignedClock>& clocks, ValidatorId old_disks);
 
   // A silent validator is as if cut off. It is silent at first.
   void set_silent(bool is_silent);

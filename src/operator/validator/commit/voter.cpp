@@ -18,7 +18,7 @@ Voter::Voter(Context& context, Storage& storage)
               }),
       ordering_(
           context, bodies_.store, bodies_.exchange, std::move(storage.log),
-          std::move(storage.log_contents),
+          std::move(storage.log_contents), storage.clocks,
           old_disks_of(*storage.validators, storage.ledger->ledger().sealed_fields()).bound()),
       links_(context.self(), ordering_.core(),
              {.reaches = [&context](ValidatorId peer) { return context.transport.reaches(peer); },
@@ -41,6 +41,8 @@ bool Voter::take(ValidatorId from, Message& message) {
     bodies_.exchange.serve(from, *wanted);
   } else if (const auto* clock = std::get_if<ClockReport>(&message)) {
     ordering_.gate().date_limit().receive(from, *clock);
+  } else if (const auto* clocks = std::get_if<SignedClocks>(&message)) {
+    ordering_.gate().date_limit().evidence().receive(from, *clocks);
   } else if (auto* report = std::get_if<order::LinkReport>(&message)) {
     links_.receive(from, std::move(*report), context_.now());
   } else {
