@@ -1,18 +1,8 @@
 // The fault that aims at a change of the voters. Random faults meet one too, but hardly ever in the
 // order that would show a weak rule.
 #include "sim/faults.h"
-#include "validator/commit/logged_bodies.h"
 
 namespace pledger::sim {
-namespace {
-
-order::Index last_entry_on(store::MemoryFileSystem image, const ledger::LedgerId& ledger) {
-  validator::LogContents log;
-  std::ignore = open_log(image, ledger, UINT64_MAX, log);
-  return log.saved.base.index + log.saved.entries.size();
-}
-
-}  // namespace
 
 // Waits for a leader that has recorded new voters and has yet to put them in its log.
 void Faults::await_change(uint64_t struck_version) {
@@ -53,10 +43,9 @@ void Faults::strike_change(ValidatorId leader, const ValidatorIds& voters) {
   });
 }
 
-// Three founders become five while one is down. Another then goes back to its first disk, as
-// many as the bound allows, so that two founders are a majority of the set that their logs name.
-// Or else two go back, and only the files beside their keys keep them from leading. That is
-// beyond the bound, so either joiner may then be the only one in a quorum that has the commits.
+// Three founders are to become five while one is down for a time. As soon as they have, two
+// founders go back to their first disks, which is as many as the bound allows, and the rest lose
+// power. Those two are a majority of the set that their logs name.
 void Faults::strike_growth(Duration span) {
   if (world_.is_calm) return;
   // A new ledger starts only once every founder has answered.
@@ -69,7 +58,7 @@ void Faults::strike_growth(Duration span) {
   back_up();
   validators_.stop(2, false);
   validators_[2].is_kept_down = true;
-  undos_.after(span, [this] {
+  undos_.after(dice_.up_to(span / 2), [this] {
     validators_[2].is_kept_down = false;
     validators_.start(2);
   });
@@ -77,36 +66,33 @@ void Faults::strike_growth(Duration span) {
 }
 
 void Faults::await_growth(const std::map<ValidatorId, DiskImage>& first_images) {
-  if (!validators_[2].is_kept_down) return;
+  if (world_.is_calm) return;
   const auto has_grown = [&](ValidatorId id) {
     if (!validators_.is_up(id)) return false;
     const validator::Status status = validators_.status(id);
     return status.ready && status.order.membership == order::Membership{{0, 1, 2, 3, 4}};
   };
+  forget_mended_disks();
   if (!std::ranges::all_of(std::array{0, 1, 3, 4}, has_grown) || !spoiled_.empty()) {
     return world_.scheduler.after(50ms, [=, this] { await_growth(first_images); });
   }
   ++world_.report[Count::faults];
-  order::Index commit = 0;
-  for (const ValidatorId id : {0, 1, 3, 4})
-    commit = std::max(commit, validators_.status(id).order.commit);
-  const auto cut_power = [this](ValidatorId id) {
-    validators_.stop(id, true);
-    undos_.after(dice_.up_to(5s), [this, id] { validators_.start(id); });
-  };
-  bool are_two = dice_.one_in(2);
-  for (const ValidatorId id : {3, 4}) {
-    cut_power(id);
-    are_two = are_two && last_entry_on(validators_.disk(id), world_.founding.id) >= commit;
-  }
-  for (ValidatorId id = are_two ? 0 : 1; id < 2; ++id) {
-    if (are_two) validators_.keep_known_set(id);
+  const ValidatorId spared = dice_.one_in(2) ? 2 : dice_.below(2);
+  world_.trace("put back both founders but v{}", spared);
+  const bool keeps_set_files = dice_.one_in(2);
+  for (ValidatorId id = 0; id < 3; ++id) {
+    if (id == spared) continue;
+    if (keeps_set_files && validators_.is_up(id)) validators_.keep_known_set(id);
     disk_images_[id] = first_images.at(id);
     spoil(id, Spoiling::roll_back);
   }
+  validators_.stop(spared, true);
+  for (const ValidatorId id : {3, 4}) {
+    validators_.stop(id, true);
+    undos_.after(dice_.up_to(5s), [this, id] { validators_.start(id); });
+  }
   validators_[2].is_kept_down = false;
-  for (ValidatorId id = are_two ? 0 : 1; id < 3; ++id) validators_.start(id);
-  if (!are_two) cut_power(0);
+  for (ValidatorId id = 0; id < 3; ++id) validators_.start(id);
 }
 
 }  // namespace pledger::sim

@@ -66,6 +66,7 @@ class Faults {
   void await_growth(const std::map<ValidatorId, DiskImage>& first_images);
   void check_sound_disks();
   void spoil(ValidatorId id, Spoiling kind);
+  void forget_mended_disks();
   bool may_spoil(ValidatorId id);
   void back_up();
   void schedule_late_proofs();

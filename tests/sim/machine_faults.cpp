@@ -46,7 +46,7 @@ void Faults::pause() {
 
 // The promises hold while a minority of disks is spoiled. One stays so until its node is trusted
 // and holds its shards, or for good if its damage may not have been noticed.
-bool Faults::may_spoil(ValidatorId id) {
+void Faults::forget_mended_disks() {
   std::erase_if(spoiled_, [&](ValidatorId other) {
     if (!validators_.is_up(other) || validators_[other].has_damaged_seals) return false;
     const validator::Status status = validators_.status(other);
@@ -58,6 +58,10 @@ bool Faults::may_spoil(ValidatorId id) {
     if (ledger::is_coded_among(world_.founding.founders()) && !status.ready) return false;
     return status.trusted() && !identity().value_or(store::Identity{}).blank;
   });
+}
+
+bool Faults::may_spoil(ValidatorId id) {
+  forget_mended_disks();
   // An old disk may name any set of voters that there has been.
   return spoiled_.contains(id) || spoiled_.size() < (world_.founding.fewest_voters() - 1) / 2;
 }
