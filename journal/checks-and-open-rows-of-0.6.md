@@ -12,7 +12,7 @@ A test on real processes can always miss a race, so it counts as skipped then.
 
 The README's known issues have what is left of each row. These parts have had no attempt:
 
-- ANSWER-8's undoing of the harm, what is left of PEER-5, EPOCH-7's seven blank disks, and EPOCH-8's misdated draw and skipped entry.
+- ANSWER-8's undoing of the harm.
 - CHECK-2: the loans' model has no loans between banks, and the judge's has not run on 6dd86d6d or with tiny limits. [The fuzzers](fuzzers-that-keep-state.md) find all three of HOST-1's aborts that a clerk can cause.
 - CHECK-3: storm 913203 passed once. Storm 604494 still broke `requests_end_soon`, on a heavily loaded machine, and its cause was not shown.
 - CHECK-4 and CHECK-5, and most of the promises that contradict each other. The manual now agrees with itself on proving again, on a wallet's p99 and on upgrades.
@@ -50,13 +50,11 @@ None of these has been staged.
 - With no approval amount and no required figures, an administrator can set the approver aside and turn on `repay-unasked`.
 - A file's retry may skip rows that ended as `not_entered`.
 - A lost request that is dropped after its day's wait may stop the wallet until someone confirms again.
-- `recovery install` takes a 403, which carries no log, as testimony.
 - A late acceptance whose cash is spent at once, one between banks, and one that a recovery loses.
 - A full hosted member's quota may not cover its posts of proposals.
 - A held wire may keep naming a cancelled loan after its invoice is accepted again. After a recovery, a withdrawn acceptance was seen with the amount 0.00.
 - Shares for a period's end that a recovery lost could open two totals, whose difference shows the lost draws.
-- A liar that inflates an act's `newest_entry` may hide later uncertified requests from `recovery install`.
 - Under a heavier workload of the simulator, one seed of 600 gave a release `no_room` behind a larger release, and broke `refusal_is_true`.
 - Wallets and hosts take a `server.pem` for the wrong host. A lock that turns posted signatures into a majority enacts nothing until a bank approves again.
 - A member that is added to a rehearsed rebuild is adopted by the live host.
-- `DateLimit` never falls after a clock is corrected, and two near liars may defeat the fix of LAG-16.
+- Two near liars may defeat the fix of LAG-16.

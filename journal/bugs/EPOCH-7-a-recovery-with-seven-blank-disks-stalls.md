@@ -1,12 +1,26 @@
 # EPOCH-7: a recovery with seven blank disks of nine may not commit
 
-**Open. Found by** the author of EPOCH-5's test, as one more form of this bug.
+**Fixed. Found by** the author of EPOCH-5's test, as one more form of this bug.
 
 **How it showed.** Seven of nine validators with coded history lost their disks, and all nine installed the act. In two of three runs, and in both on release 0.5, the status then said that the cluster cannot commit, and named no cause. It was watched for 30 s, and once for 120 s, after which the seven were still at seal 1. The survivors logged that too few validators give their shards.
 
-**Cause.** It was not traced. The blank validators seem to wait for history that is gone. All nine were stopped for the installation and started together, within seconds of the draft.
+**Cause.** With the history gone, an empty disk can only take a snapshot. It did so only if a certificate covered the seal that recorded the snapshot. Certificates are saved up to two seconds late, so the survivors' snapshot was often among the act's uncertified seals, and the new epoch could certify nothing without the empty disks. Reading the code for more such waits gave three others.
 
-**Test.** `bug_EPOCH_5_*` in `tests/bugs` stages it, but does not wait for a commit. `bug_EPOCH_7_*` has another form: a restarted relay never learns of the act.
+| Wait | Fix |
+| --- | --- |
+| The snapshot is newer than every certificate | The act's last seal proves it, once as many voters say that they are past that seal as must vouch for the nullifiers. Each of them has judged the act's seals again, so this takes no drafter's word |
+| A survivor is behind the lost history. It counted among those that must vouch, and could never show that its own seals were the ledger's | The act counts only those that can get the state, and tells the banks. Such a survivor sets its seals aside and takes a snapshot. The draft no longer counts shards that it cannot have |
+| Only the leader has a snapshot that the others can vouch for, and it offers none | It offers one while nothing is being certified |
+| Returning validators count as joiners, whom nobody asked for shards | They are asked |
+
+After a recovery, an empty disk also prefers a snapshot however small the history is. That has no test, since it needs a genesis twenty times the size of all later seals.
+
+**Tried, and not kept.** We first made each checkpoint wait for a saved certificate, which passed the same test. It cannot help a disk that release 0.5 wrote, or a survivor that was fetching seals, and it adds a sync to each checkpoint.
+
+**Cost.** A survivor that is behind waits for the returning validators, if the history can be decoded only with their shards.
+
+**Tests.** `NewEpoch.GoesOnFromASnapshotThatWasSavedJustBeforeTheDisaster`, `GoesOnFromTwoSurvivorsOfWhichOneNeedsHistoryThatIsGone`, `GoesOnThoughOnlyTheLeaderHasASnapshotToGive` and `ReadsHistoryFromTheShardsOfThoseThatHaveYetToVoteAgain` were each seen to fail without their fix. `TakesNoUncertifiedSnapshotOnTheWordOfFewerThanSurvived` guards the first. `bug_EPOCH_5_*` now waits until all nine serve.
+The tester's script with added validators passed even before these fixes, since an earlier one let two survivors vouch for a snapshot.
 
 ## Relays and wallets
 

@@ -8,9 +8,11 @@
 So the old cursor names nothing and is refused, as that of a lost entry always was, and a new one works at every store. `RivalEnding` was seen to fail without that. The cost is that two stores may number those few entries differently.
 An `epoch` beside the cursor was not built, since no program that follows the manual would send it. Refusing every reused number would refuse a program that has read the new entry, for good.
 
+**A draw was dated before its entry.** The act's last seal took the time of the seal before it. Every entry with requests already has a date from a majority's clocks, so that seal now takes the last of those, and no format changes. The drafter's clock would have dated a confirmed draw hours late.
+`NewEpoch.DatesARequestThatWasLeftUnsealedByWhenItWasOrdered` was seen to fail without that, and `bug_EPOCH_8_a_kept_draw_*` has real processes.
+
 ## What is left
 
-- The act's last seal takes the time of the seal before it, so a request that only the survivors' log held can be dated before its entry. The act would have to carry a time. This was not tried, and `bug_EPOCH_8_a_kept_draw_*` shows it.
 - A cursor from the lost seals can still skip an entry at a store that never read them, such as a restored one. That store cannot know which numbers were shown. `RivalEnding` shows it.
 
 **The tester of the fix** only read it. Its test asserts the same, and waits up to 120 s where it waited 10 s for the failure.

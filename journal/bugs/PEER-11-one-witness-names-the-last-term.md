@@ -6,4 +6,6 @@
 
 **Cause.** The drafter keeps an entry of any term that one witness alone holds, so the act's last seal is closed in that term. The terms of the new epoch follow from it, in `point_of_first_seals`, and wrap round to 0, which is below the terms in the ledger.
 
-**Test.** `bug_PEER_11_*` has real processes, and is expected to fail.
+**Fix.** Among [the checks of a witness's log](PEER-10-one-witness-moves-the-ledgers-time.md), its terms may not fall, or be more than 2^32 after the last seal's. A smaller false term does no harm, and 10,000 epochs cannot use up the numbers. Asking for the term's signed votes would refuse sound logs, since a term that came with a fetched seal has none.
+
+**Tests.** `AFalseWitness.CannotLeaveTheNewEpochWithoutTerms` was seen to fail without the fix. `bug_PEER_11_*` now requires the refusal, and recovers without the liar.

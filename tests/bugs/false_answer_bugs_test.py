@@ -129,9 +129,10 @@ class Bugs(unittest.TestCase):
             stage.status_file.read_text().replace(stage.addresses[3], front))
         time.sleep(1)
         stage.recover(survivors)
-        need(lambda: stage.firm("showRecovery")["epoch"] == 1, "the wallet to learn of the act")
+        need(lambda: (shown := stage.firm("showRecovery"))["epoch"] == 1 and not shown["checking"],
+             "the wallet to check its answers")
         stage.firm.await_readiness("ready", "recovered")
-        self.assertEqual(stage.firm.readiness(), "ready", stage.firm("showRecovery"))
+        self.assertEqual(stage.firm.readiness(), "ready", stage.log(FIRMS_WALLET))
 
     @staged(validators=3)
     def test_LAG_13_a_wallet_gets_over_one_false_confirm(self, stage: Stage) -> None:

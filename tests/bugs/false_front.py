@@ -1,5 +1,6 @@
 """A proxy that an operator puts before its own validator or relay, to alter the replies."""
 
+import socket
 import ssl
 import threading
 from collections.abc import Callable
@@ -9,7 +10,7 @@ from http.client import HTTPException, HTTPSConnection
 from http.server import BaseHTTPRequestHandler
 from socketserver import ThreadingTCPServer
 
-from stage import FIRMS_WALLET, Stage
+from stage import FIRMS_WALLET, Stage, need
 
 FRAMING = ("content-length", "connection", "transfer-encoding")
 # Relays and wallets speak only HTTP/2, which HAProxy turns into HTTP/1.
@@ -89,4 +90,10 @@ def false_front(stage: Stage, part: str, alter: Callable[[str, bytes, Forward], 
     certificate = stage.folder / part / ("relay.pem" if is_relay else "keys/certificate.pem")
     stage.spawn("haproxy", "-db", "-f", stage.write(HAPROXY.format(
         address=address, certificate=certificate, port=server.server_address[1])))
+    host, port = address.split(":")
+
+    def is_listening() -> bool:
+        with socket.create_connection((host, int(port))):
+            return True
+    need(is_listening, "the proxy")
     return address

@@ -6,7 +6,6 @@ import unittest
 from datetime import datetime
 
 from bug_case import main, staged
-from known_bug import known_bug
 from local_cluster import validator_name
 from stage import FIRM, FIRMS_WALLET, RELAY, Party, Stage, need, within
 
@@ -29,6 +28,7 @@ class Bugs(unittest.TestCase):
         need(lambda: firm("showRecovery")["epoch"] == 1, "the wallet to learn of the act")
         has_erased = within(20, lambda: "reads the ledger again" in stage.log(FIRMS_WALLET))
         self.assertFalse(has_erased, stage.log(FIRMS_WALLET))
+        need(lambda: all(stage.status_of(part)["serving"] for part in every), "commits to resume")
 
     @staged(validators=5)
     def test_EPOCH_7_a_restarted_relay_learns_of_a_recovery(self, stage: Stage) -> None:
@@ -81,8 +81,7 @@ class Bugs(unittest.TestCase):
         firm.commit("draw", "INV-1", "5")
         firm.await_readiness("ready")
         dated = datetime.fromisoformat(firm("showHistory")["entries"][0]["time"])
-        with known_bug("EPOCH-8"):
-            self.assertLess((entered - dated).total_seconds(), 1)
+        self.assertLess((entered - dated).total_seconds(), 1)
 
     @staged(validators=3, relays=2)
     def test_PEER_4_two_old_disks_of_five_reverse_no_draw(self, stage: Stage) -> None:

@@ -17,7 +17,7 @@ from known_bug import known_bug
 from promises.chain import HEADER_BYTES
 from promises.envelope import SODIUM, encrypt, multiply
 from promises.wire import FORMAT, MARK, Reader, counted, digest, number
-from stage import BANKS_WALLET, FIRMS_WALLET, RELAY, Party, Stage, day, need, within
+from stage import BANKS_WALLET, FIRMS_WALLET, RELAY, Party, Stage, attempt, day, need, within
 
 Alter = Callable[[str, bytes, Forward], Reply]
 
@@ -82,7 +82,10 @@ def longest_wait(party: Party, draws: int, enough_s: int) -> float:
 
 
 def recover_with_a_longer_log(stage: Stage, years_ahead: int = 0, term: int | None = None) -> None:
-    """One of three survivors adds an entry that closes an empty seal to the end of its true log."""
+    """One of three survivors adds an entry that closes an empty seal to the end of its true log.
+
+    The draft must be refused in its name, and the others then recover without it.
+    """
     stage.start_all()
     stage.await_status("--may-fail=2")
     make_seals(stage.firm, 3)
@@ -108,7 +111,14 @@ def recover_with_a_longer_log(stage: Stage, years_ahead: int = 0, term: int | No
         return reply
     stage.status_file.write_text(stage.status_file.read_text().replace(
         stage.addresses[2], false_front(stage, liar, lengthen)))
-    stage.recover(survivors)
+    stage.start(*survivors[1:])
+    need(lambda: all(map(stage.status_of, survivors[1:])), "the other validators")
+    draft = attempt("recovery", "draft", "--config", stage.config(survivors[0]),
+                    "--status", stage.status_file, "--out", act := stage.new_path())
+    if act.exists() or "--without validator-02" not in draft.stdout:
+        raise AssertionError(draft.stdout)
+    stage.stop(*survivors[1:])
+    stage.recover(survivors[:2], "--without", "validator-02")
 
 
 def draw_until_a_false_verdict(stage: Stage, verdict: int) -> str:
@@ -147,18 +157,16 @@ class Bugs(TestCase):
         need(lambda: stage.firm.commit("draw", "AFTER", "1"), "a commit in the new epoch")
         stage.firm.catch_up()
         newest = stage.firm.command("wallet", "history")[:10]
-        with known_bug("PEER-10"):
-            self.assertLessEqual(newest, day(1))
+        self.assertLessEqual(newest, day(1))
 
     @staged(validators=5)
     def test_PEER_11_a_recovery_commits_though_one_witness_names_the_last_term(
             self, stage: Stage) -> None:
         recover_with_a_longer_log(stage, term=2**64 - 1)
         stage.firm.enter("draw", "AFTER", "1", wait=0)
-        has_committed = within(30, lambda: stage.firm(
+        has_committed = within(120, lambda: stage.firm(
             "showRequest", operation="draw", ref="AFTER")["status"] == "committed")
-        with known_bug("PEER-11"):
-            self.assertTrue(has_committed, stage.status())
+        self.assertTrue(has_committed, stage.status())
 
     @staged(validators=5, relays=2)
     def test_PEER_12_an_uncertified_seal_does_not_stop_a_bank(self, stage: Stage) -> None:

@@ -185,8 +185,11 @@ void Supervisor::fetch_snapshot(ValidatorId peer) {
   close();
   after_writes([this, peer, head] {
     later([this, peer, head] {
+      StoredChain chain = stored_;
+      if (const auto kept = givers_.vouched_kept_seal(); kept && kept->number > head)
+        chain.later_hashes.try_emplace(kept->number, kept->hash);
       snapshot_ = std::make_unique<SnapshotFetch>(
-          context_, peer, stored_, head,
+          context_, peer, std::move(chain), head,
           [this, peer, began = context_.now()](const Result<>& fetched) {
             later([=, this] { fetched_snapshot(peer, began, fetched); });
           });

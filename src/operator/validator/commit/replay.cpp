@@ -167,6 +167,7 @@ class Replay::Runner {
         ledger_.absorb(fetched.seal, ledger::filler_rule_of(context_.setup.genesis->charter)));
     progress_.absorbed = progress_.closed_seal = true;
     progress_.certificate = std::move(fetched.certificate);
+    progress_.fetched_at = fetched.fetched_at;
     progress_.marks.push_back({{fetched.seal.header.closed_at.index}});
     return keep({fetched.seal.header, std::move(fetched.files), ledger_.sealed_frontier()});
   }

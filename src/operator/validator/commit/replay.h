@@ -31,6 +31,7 @@ struct FetchedSeal {
   ledger::SealFiles files;
   ValidatorId source = 0;
   std::optional<ledger::Certificate> certificate;  // Checked. A later seal's may cover it instead.
+  Instant fetched_at = Instant::max();
 };
 
 // How far the ledger has come.
@@ -84,6 +85,7 @@ struct Progress {
   bool closed_seal = false;             // A CloseSeal ran, even if it found nothing to seal.
   bool absorbed = false;                // Entries were skipped, and their receipts with them.
   std::optional<ledger::Certificate> certificate;  // Of the seal that was absorbed.
+  Instant fetched_at;                              // Likewise.
 };
 
 // Runs the ledger on the replay thread, and reports to the loop. After an error it runs no more.

@@ -48,10 +48,24 @@ void ShardFetch::start_more() {
 
 void ShardFetch::blocks_were_wrong() { first_holder_ = any_of(context_.validators()->members()); }
 
-// At random, which spreads the load. Every commit crosses the leader's link, so it comes late.
-std::vector<ValidatorId> ShardFetch::rank_holders(const store::SegmentPlan& plan) const {
+// Those that a recovery has named as returning count as joiners, but have kept their shards.
+std::vector<ValidatorId> ShardFetch::reachable_holders() const {
   std::vector<ValidatorId> holders = context_.reachable_peers();
   holders.push_back(context_.self());
+  const ledger::SignedUpdate* link = context_.validators()->last_recovery();
+  if (link == nullptr) return holders;
+  for (const ValidatorId id : link->update.members) {
+    if (id != context_.self() && context_.phase_of(id) == ledger::Phase::joining &&
+        context_.transport.reaches(id)) {
+      holders.push_back(id);
+    }
+  }
+  return holders;
+}
+
+// At random, which spreads the load. Every commit crosses the leader's link, so it comes late.
+std::vector<ValidatorId> ShardFetch::rank_holders(const store::SegmentPlan& plan) const {
+  std::vector<ValidatorId> holders = reachable_holders();
   std::erase_if(holders, [&](ValidatorId holder) { return !plan.shard_of(holder); });
   if (holders.empty()) return holders;
   std::ranges::rotate(holders,

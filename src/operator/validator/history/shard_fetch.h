@@ -48,6 +48,7 @@ class ShardFetch {
   using Requests = std::map<uint64_t, Request>;
 
   void start_more();
+  std::vector<ValidatorId> reachable_holders() const;
   std::vector<ValidatorId> rank_holders(const store::SegmentPlan& plan) const;
   void ask_more(Requests::iterator request, size_t count);
   void ask(Requests::iterator request, ValidatorId holder);

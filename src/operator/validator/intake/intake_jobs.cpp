@@ -23,7 +23,7 @@ IntakeJobs::IntakeJobs(Context& context, BatchJobs& batches, CommitJobs& commits
 
 void IntakeJobs::progressed(const Progress& progress) {
   if (progress.absorbed) {
-    spreading.give_up();
+    spreading.give_up(progress.fetched_at);
     confirmations.forget_ends();
   }
   if (!progress.seals.empty()) intake.seal_reached();

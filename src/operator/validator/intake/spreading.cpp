@@ -75,7 +75,7 @@ void Spreading::judged(const Judged& judged) {
 
 void Spreading::leader_changed() { remind_leader_of_those_before(Instant::max()); }
 
-void Spreading::give_up() { give_up_those_before(Instant::max()); }
+void Spreading::give_up(Instant fetched_at) { give_up_those_before(fetched_at); }
 
 void Spreading::tick() {
   give_up_those_before(context_.now() - kPatience);

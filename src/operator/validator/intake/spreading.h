@@ -20,8 +20,9 @@ class Spreading {
   void add(Submission submission) { batching_.add(std::move(submission)); }
   void judged(const Judged& judged);
   void leader_changed();
-  // For when receipts will not come, since the ledger has skipped entries. Clients send again.
-  void give_up();
+  // The ledger has skipped entries for a seal that had arrived by then. Receipts will not come for
+  // a batch that may be among them, so its clients send again.
+  void give_up(Instant fetched_at);
   void tick();
 
  private:

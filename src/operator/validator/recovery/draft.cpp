@@ -24,6 +24,7 @@ class Drafter {
     PLEDGER_TRY(open_in_own_epoch());
     PLEDGER_TRY(hear_witnesses());
     PLEDGER_TRY(drop_own_bad_seals());
+    note_seen_entries();
     PLEDGER_TRY(replay_best_log());
     return write_act();
   }
@@ -104,9 +105,6 @@ class Drafter {
     for (auto& [id, testimony] : testimonies_) {
       for (const ledger::Certificate& one : testimony.certificates) consider(one, id);
       testimony.blank |= testimony.epoch != known().epoch();
-      if (!testimony.blank)
-        findings_.newest_entry =
-            std::max(findings_.newest_entry, testimony.last(), order::is_behind);
     }
     std::ranges::sort(certificates_, store::is_newer, &ledger::Certificate::seal);
     return {};
@@ -160,6 +158,23 @@ class Drafter {
     return open();
   }
 
+  // A witness may have made up the end of its log, which must not excuse true entries before that.
+  void note_seen_entries() {
+    order::Point& newest = findings_.newest_entry = point_of(ledger().head());
+    if (const Testimony& own = testimonies_.at(setup_.self); !own.blank)
+      newest = std::max(newest, own.last(), order::is_behind);
+    std::set<EntryHash> hashes;
+    for (const auto& [id, log] : testimonies_) {
+      if (!log.blank) hashes.merge(requests_after(newest, log));
+    }
+    findings_.later_requests.assign(hashes.begin(), hashes.end());
+  }
+
+  Result<bool> replay(ValidatorId holder, const Testimony& log) const {
+    return replay_log_tail(setup_, verifier_, storage_.ledger,
+                           {holder, log, testimonies_.at(setup_.self), inquiry_.unix_time_ms});
+  }
+
   Result<> replay_best_log() {
     const order::Point head = point_of(ledger().head());
     const LogChoice choice = choose_log(known(), testimonies_, head);
@@ -171,7 +186,7 @@ class Drafter {
                               "is a lie, add --without {0}",
                               name_of(holder)));
     }
-    if (!choice.opponents.empty()) findings_.disputed = name_of(holder);
+    findings_.disputed = choice.opponents.empty() ? std::nullopt : std::optional(name_of(holder));
     count_logs(best, head);
     if (best == nullptr) return {};
     auto whole = ask({holder}, head.index);
@@ -179,17 +194,36 @@ class Drafter {
     Testimony& log = (*whole)[holder];
     const bool is_same = log.passes_through(head) && log.passes_through(best->last()) &&
                          !first_difference(log, *best, head.index);
-    const Result<bool> is_whole = is_same ? replay_log_tail(setup_, verifier_, storage_.ledger, log)
-                                          : fail(kLogIsNotWhole, "it has changed");
+    const Result<bool> is_whole =
+        is_same ? replay(holder, log) : fail(kLogIsNotWhole, "it has changed");
     if (!is_whole && is_whole.error().code == kLogIsNotWhole) {
       return fail("no_testimony",
                   fmt::format("{0} has not given its whole log, since {1}. Try again, or add "
                               "--without {0}",
                               name_of(holder), is_whole.error().message));
     }
+    if (!is_whole && is_whole.error().code == kLogIsFalse) {
+      // It may be a sound log of the other side, which shares only a term and an index with this.
+      if (has_met_fork() && holder != setup_.self) {
+        testimonies_.at(holder).entries.clear();
+        testimonies_.at(holder).base = {};
+        return replay_best_log();
+      }
+      return fail(kLogIsFalse, fmt::format("the log of {0} is refused, since {1}. If it is a lie, "
+                                           "add --without {0}",
+                                           name_of(holder), is_whole.error().message));
+    }
     PLEDGER_TRY(is_whole);
     findings_.met_bad_proof |= !*is_whole;
-    return have_others_gone_on() ? keep_only_committed(std::move(log), head.index) : Result<>();
+    return have_others_gone_on() ? keep_only_committed(holder, std::move(log), head.index)
+                                 : Result<>();
+  }
+
+  bool has_met_fork() const {
+    return std::ranges::any_of(certificates_, [this](const ledger::Certificate& one) {
+      return one.seal.number >= archive().first() && one.seal.number <= ledger().head().number &&
+             !is_kept(one);
+    });
   }
 
   bool have_others_gone_on() const {
@@ -198,18 +232,19 @@ class Drafter {
 
   // The log's end may never have committed, and then the others have given its positions, which are
   // also payments' ids, to other records.
-  Result<> keep_only_committed(Testimony log, order::Index sealed) {
+  Result<> keep_only_committed(ValidatorId holder, Testimony log, order::Index sealed) {
     const auto certified = newest_kept().and_then(
         [this](const ledger::Certificate& one) { return archive().header(one.seal.number); });
     PLEDGER_TRY(certified);
     const size_t committed = std::max(sealed, point_of(*certified).index) - log.base.index;
     log.entries.resize(std::min(log.entries.size(), committed));
     PLEDGER_TRY(open());
-    return replay_log_tail(setup_, verifier_, storage_.ledger, log).map([](bool) {});
+    return replay(holder, log).map([](bool) {});
   }
 
   void count_logs(const Testimony* best, order::Point head) {
     findings_.voters = known().voters().size();
+    findings_.logs = findings_.other_logs = 0;
     for (const auto& [id, log] : testimonies_) {
       if (log.blank || known().phase_of(id) != ledger::Phase::voting) continue;
       ++findings_.logs;
@@ -260,23 +295,35 @@ class Drafter {
     return names;
   }
 
-  // Each disk that is not blank, or is to return, is taken to have its shard of every segment.
-  ledger::SealNumber newest_undecodable(const ledger::SetUpdate& update) const {
-    const auto holders =
-        std::ranges::count_if(update.members,
-                              [this](ValidatorId id) {
-                                const auto witness = testimonies_.find(id);
-                                return witness == testimonies_.end() || !witness->second.blank;
-                              }) -
-        std::ssize(update.admitted);
+  // Whether that witness's disk has come so far, and so has that seal whole or a shard of it.
+  bool has_reached(ValidatorId id, ledger::SealNumber number) const {
+    const Testimony& log = testimonies_.at(id);
+    const auto is_later = [&](const ledger::Certificate& one) { return one.seal.number >= number; };
+    return id == setup_.self || (!log.blank && std::ranges::any_of(log.certificates, is_later));
+  }
+
+  // The newest seal that the witnesses cannot decode, even with so many more shards, or 0.
+  ledger::SealNumber newest_undecodable(size_t more_shards) const {
     ledger::SealNumber newest = 0;
     for (store::SegmentIndex index = 0; const auto segment = store::load_segment(disk_, index);
          ++index) {
       const store::SegmentPlan& plan = segment->plan;
-      if (plan.first < archive().first() && holders < plan.needed)
+      const size_t shards = std::ranges::count_if(
+          testimonies_, [&](const auto& one) { return has_reached(one.first, plan.last); });
+      if (plan.first < archive().first() && shards + more_shards < plan.needed)
         newest = std::min(plan.last, archive().first() - 1);
     }
     return newest;
+  }
+
+  // One that needs a seal which cannot be decoded must itself fetch a snapshot.
+  uint16_t count_vouchers() const {
+    const ledger::SealNumber undecodable = newest_undecodable(0);
+    return std::ranges::count_if(testimonies_, [&](const auto& one) {
+      const auto& [id, log] = one;
+      return known().phase_of(id) == ledger::Phase::voting &&
+             (undecodable == 0 ? !log.blank : has_reached(id, undecodable));
+    });
   }
 
   Result<RecoveryAct> write_act() {
@@ -303,7 +350,8 @@ class Drafter {
     const ledger::SetUpdate update = successors_of(*before);
     PLEDGER_TRY(check_successors(setup_.genesis->charter, *before, update));
     act.findings.lapsed = lapsed_by(update, *before);
-    act.findings.undecodable = newest_undecodable(update);
+    act.findings.undecodable = newest_undecodable(update.members.size() - update.voters.size());
+    act.findings.vouchers = count_vouchers();
     const ledger::Epoch epoch = inquiry_.epoch.value_or(newest_epoch_ + 1);
     if (epoch <= newest_epoch_)
       return fail("bad_epoch", fmt::format("the ledger is in epoch {} already", newest_epoch_));

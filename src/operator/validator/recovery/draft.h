@@ -19,6 +19,7 @@ struct Inquiry {
   std::vector<std::string> returning;  // They do not answer, and stay as joiners.
   std::vector<ledger::Joiner> added;
   std::optional<ledger::Epoch> epoch;  // By default the next.
+  uint64_t unix_time_ms = 0;           // The drafter's clock.
 };
 
 // The validator must be stopped. If its seals after the last certificate have a false proof or are

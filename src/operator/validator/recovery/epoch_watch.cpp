@@ -49,11 +49,13 @@ ledger::SharedSet EpochWatch::set_before_unsettled_act() const {
 
 void EpochWatch::testify(ByteView request, HttpRespond respond) {
   ledger::SharedSet askers = context_.validators();
-  if (!read_testimony_request(*askers, context_.self(), request))
+  auto sealed = read_testimony_request(*askers, context_.self(), request, context_.governors);
+  if (!sealed) {
     askers = set_before_unsettled_act();
-  const auto sealed = read_testimony_request(*askers, context_.self(), request);
+    sealed = read_testimony_request(*askers, context_.self(), request);
+  }
   const ledger::Epoch epoch = askers->epoch();
-  if (!sealed) return respond(testimony_reply(403, without_log()));
+  if (!sealed) return respond(testimony_reply(kStrangerStatus, without_log()));
   const Status status = supervisor_.status();
   if (!status.serving) return give_testimony(*sealed, epoch, std::move(respond));
   // A lying leader can keep its followers serving, so only a new certificate shows that all is

@@ -1,6 +1,7 @@
 // One witness of a recovery lies about what it holds.
 #include <gmock/gmock.h>
 
+#include "ledger/sample.h"
 #include "validator/recovery/stale_act.h"
 #include "validator/testing/recovering.h"
 #include "validator/testing/story.h"
@@ -44,7 +45,7 @@ class AFalseWitness : public ::testing::Test {
       }
       return all;
     };
-    return draft_at(cluster, 0, {.ask = ask});
+    return draft_at(cluster, 0, {.ask = ask, .unix_time_ms = story.loop.unix_time_ms()});
   }
 
   static void outrank(Testimony& log) { log.entries.push_back({99, order::Noop{}}); }
@@ -99,6 +100,52 @@ TEST_F(AFalseWitness, CannotChangeItsLogOnceItIsChosen) {
     if (is_chosen) log.entries.back().payload = order::Noop{};
     outrank(log);
   }));
+}
+
+TEST_F(AFalseWitness, CannotDateTheLedgerAhead) {
+  expect_it_named(draft([&](Testimony& log, bool) {
+    const CloseSeal ahead{story.loop.unix_time_ms() + 3'600'000};
+    log.entries.push_back({log.entries.back().term, order::Command{encode_command(ahead)}});
+  }));
+}
+
+TEST_F(AFalseWitness, CannotLeaveTheNewEpochWithoutTerms) {
+  expect_it_named(
+      draft([](Testimony& log, bool) { log.entries.push_back({UINT64_MAX, other_command()}); }));
+}
+
+TEST_F(AFalseWitness, CannotMakeUpAStartOrAChangeOfTheVoters) {
+  for (const order::Payload& payload :
+       {order::Payload{order::Rejoin{{1, 7}}}, order::Payload{order::Membership{{kLiar}}}}) {
+    expect_it_named(draft(
+        [&](Testimony& log, bool) { log.entries.push_back({log.entries.back().term, payload}); }));
+  }
+}
+
+// An act that declares such a loss is not checked against the logs when it is installed.
+TEST_F(AFalseWitness, CannotPretendThatAFalseProofWasOrdered) {
+  const BodyRules rules(cluster.genesis().charter);
+  const Bytes batch = rules.encode_batch({1, {ledger::sample::transaction(99, {})}});
+  const BatchHash hash = rules.hash_of(batch);
+  const crypto::Signer liar(cluster.secrets(kLiar).signer);
+  const std::vector<Attestation> both{{1}, rules.attest(hash, {}, kLiar, liar)};
+  const BodyId id = id_of(hash, both);
+  expect_it_named(draft([&](Testimony& log, bool) {
+    log.entries.push_back(
+        {log.entries.back().term, order::Command{encode_command(OrderBodies{{id}})}});
+    log.bodies.push_back({id, std::make_shared<Body>(batch, both)});
+  }));
+}
+
+TEST_F(AFalseWitness, HidesNoLaterRequestBehindTheEndOfItsLog) {
+  const RecoveryAct act =
+      enacted(cluster, draft([](Testimony& log, bool) { outrank(log); }).value());
+  const ledger::SharedSet known =
+      check_enacted(cluster.genesis().charter, act, proof::MockVerifier(proof::CpuCost{})).value();
+  Testimony log = testimony(1, UINT64_MAX);
+  EXPECT_TRUE(check_not_stale(*known, act, {{1, log}}));
+  log.entries.push_back(log.entries.back());
+  EXPECT_FALSE(check_not_stale(*known, act, {{1, log}}));
 }
 
 TEST_F(AFalseWitness, CannotGiveOneBodyForAnother) {

@@ -32,11 +32,12 @@ bool is_sound_body(const Context& context, const Body& body) {
 
 Result<bool> replay_log_tail(const Setup& setup, const proof::Verifier& verifier,
                              const std::shared_ptr<store::StoredLedger>& stored,
-                             const Testimony& log) {
+                             const ChosenLog& chosen) {
+  const Testimony& log = chosen.log;
   net::EventLoop idle("draft");
   NoWorld none;
   store::MemoryFileSystem no_disk;
-  const Context context(
+  Context context(
       setup, {{idle, idle, none, none, none, none, none, none, none}, none, no_disk, verifier});
   std::map<BodyId, SharedBody> bodies;
   for (const auto& [id, body] : log.bodies) {
@@ -46,22 +47,31 @@ Result<bool> replay_log_tail(const Setup& setup, const proof::Verifier& verifier
   ledger::Ledger& ledger = stored->ledger();
   order::Point last = point_of(ledger.head());
   PLEDGER_CHECK(log.passes_through(last));
+  PLEDGER_TRY(check_entries(context, ledger, chosen));
+  const order::Index sealed = last.index;
   std::vector<CommittedEntry> entries;
+  uint64_t ordered_ms = 0;  // The date of the last entry with requests.
   for (const order::Entry& entry : log.entries_from(last.index + 1)) {
-    const auto* command = std::get_if<order::Command>(&entry.payload);
-    if (command != nullptr && !decode_command(command->bytes))
-      return fail(kLogIsNotWhole, "an entry cannot be read");
     const std::vector<BodyId> ids = bodies_of(command_of(entry.payload));
     if (!std::ranges::all_of(ids, [&](const BodyId& id) { return bodies.contains(id); }))
       return fail(kLogIsNotWhole, "a batch is missing");
     const auto is_sound = [&](const BodyId& id) { return is_sound_body(context, *bodies[id]); };
-    if (!std::ranges::all_of(ids, is_sound)) break;
+    if (const auto unsound = std::ranges::find_if_not(ids, is_sound); unsound != ids.end()) {
+      if (!chosen.is_drafters_through(sealed, last.index + 1))
+        PLEDGER_TRY(check_signers(context, {*unsound, bodies[*unsound]}, chosen.witness));
+      break;
+    }
     last = {last.index + 1, entry.term};
+    if (!ids.empty()) ordered_ms = date_of(command_of(entry.payload));
     entries.push_back(entry_to_replay(
         last, entry.payload, [&](const BodyId& id) { return CommittedBody{id, bodies[id]}; }));
   }
   PLEDGER_TRY(Replay::apply_now(context, stored, std::move(entries)));
-  if (auto rest = ledger.seal({last.index + 1, last.term}, ledger.head().unix_time_ms)) {
+  // A leader orders nothing in the last millisecond of a period, so this date ends none.
+  const ledger::SealHeader& head = ledger.head();
+  const uint64_t time_ms =
+      ledger.end() > head.end ? std::max(ordered_ms, head.unix_time_ms + 1) : head.unix_time_ms;
+  if (auto rest = ledger.seal({last.index + 1, last.term}, time_ms)) {
     PLEDGER_TRY(stored->hold(std::make_shared<const ledger::SealFiles>(std::move(rest->files))));
   }
   return last == log.last();

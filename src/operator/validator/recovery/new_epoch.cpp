@@ -75,7 +75,9 @@ Result<> take_seals_back(store::FileSystem& disk, const RecoveryAct& act,
   const ledger::SealNumber undisputed = has_met_rival || may_be_dropped ? 0
                                         : own.number > 0 || was_blank   ? own.number
                                                                         : UINT64_MAX;
-  const ledger::SealNumber common = last_in_common(**archive, act, undisputed);
+  // If the seal after its last is gone, nothing could ever show that its own are the ledger's.
+  const bool is_cut_off = (*archive)->last() < act.declared().undecodable;
+  const ledger::SealNumber common = is_cut_off ? 0 : last_in_common(**archive, act, undisputed);
   if (common == (*archive)->last()) return {};
   return store::set_seals_aside(disk, shelf_of(act.terms()), common);
 }
@@ -215,8 +217,9 @@ Result<ledger::SharedSet> enter_epoch(store::FileSystem& disk, const ledger::Cha
 
 Result<std::optional<size_t>> survivors_for(store::FileSystem& disk, ledger::SealNumber head) {
   return load_act(disk).map([&](const std::optional<RecoveryAct>& act) -> std::optional<size_t> {
-    if (!act || head > act->terms().kept.number || act->declared().logs == 0) return std::nullopt;
-    return act->declared().logs;
+    const size_t vouchers = act ? act->declared().vouchers : 0;
+    if (vouchers == 0 || head > act->terms().kept.number) return std::nullopt;
+    return vouchers;
   });
 }
 

@@ -31,7 +31,7 @@ std::optional<RecoveryAct> unsettled_act(store::FileSystem& disk);
 Result<ledger::SharedSet> enter_epoch(store::FileSystem& disk, const ledger::Charter& charter,
                                       const ledger::SharedSet& known);
 
-// How many voters' disks the act says survived, while the ledger has yet to reach the act's epoch.
+// How many voters' disks the act says can vouch, while the ledger has yet to reach the act's epoch.
 Result<std::optional<size_t>> survivors_for(store::FileSystem& disk, ledger::SealNumber head);
 
 // Judges the tail of the disk's act and makes the epoch's first seals, if the ledger is at them.

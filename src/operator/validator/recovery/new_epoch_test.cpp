@@ -10,6 +10,8 @@
 #include "store/certificate_store.h"
 #include "store/identity.h"
 #include "store/set_aside.h"
+#include "store/snapshot.h"
+#include "validator/epoch_link.h"
 #include "validator/testing/coded_story.h"
 #include "validator/testing/recovering.h"
 #include "validator/testing/story.h"
@@ -160,6 +162,159 @@ TEST(NewEpoch, GoesOnFromSurvivorsThatAreTooFewToVouchOrToRebuildHistory) {
   ASSERT_TRUE(story.loop.run_until([&] { return story.status(0).serving; }, 60s));
   story.loop.run_for(3s);
   disaster.confirm(0);
+}
+
+// Every disk but the last `survivors` is lost, and with them the coded history.
+void recover_without_history(CodedStory& story, Disaster& disaster, ValidatorId survivors) {
+  for (const ValidatorId id : story.cluster.all()) {
+    if (story.cluster.is_up(id)) story.cluster.kill(id);
+    if (id + survivors < 9) story.cluster.disk(id) = {};
+  }
+  for (const ValidatorId id : story.cluster.all()) story.cluster.start(id);
+  const RecoveryAct act = disaster.draft(8);
+  for (ValidatorId id = 0; id < 8; ++id) story.cluster.kill(id);
+  for (const ValidatorId id : story.cluster.all()) disaster.install(id, act);
+}
+
+void expect_commits(Story& story, Disaster& disaster) {
+  const auto serves = [&](ValidatorId id) { return story.status(id).serving; };
+  ASSERT_TRUE(
+      story.loop.run_until([&] { return std::ranges::all_of(story.cluster.all(), serves); }, 60s))
+      << as_text(story.get(8, "/v1/status").body) << as_text(story.get(0, "/v1/status").body);
+  story.loop.run_for(3s);
+  disaster.confirm(0);
+}
+
+// No disk then has a certificate of it.
+void run_until_next_snapshot(Story& story, Disaster& disaster) {
+  const auto snapshot = [&] { return store::load_snapshot(story.cluster.disk(8)).value().coded; };
+  for (const auto before = snapshot().through; snapshot().through == before;) {
+    disaster.confirm(8);
+    std::ignore = story.loop.run_until([&] { return snapshot().through != before; }, 300ms);
+  }
+}
+
+TEST(NewEpoch, GoesOnFromASnapshotThatWasSavedJustBeforeTheDisaster) {
+  Policy policy = coding_policy();
+  policy.seals_in_log = 1000;  // Or each dropping of the log would save a certificate.
+  for (const ValidatorId survivors : {1, 2}) {
+    CodedStory story(9, policy);
+    Disaster disaster(story);
+    ASSERT_TRUE(story.grow_old());
+    run_until_next_snapshot(story, disaster);
+    recover_without_history(story, disaster, survivors);
+    expect_commits(story, disaster);
+  }
+}
+
+TEST(NewEpoch, TakesNoUncertifiedSnapshotOnTheWordOfFewerThanSurvived) {
+  Policy policy = coding_policy();
+  policy.seals_in_log = 1000;
+  CodedStory story(9, policy);
+  Disaster disaster(story);
+  ASSERT_TRUE(story.grow_old());
+  run_until_next_snapshot(story, disaster);
+  // Validator 7 vouches for the nullifiers, but is not heard to have judged the act's seals.
+  story.cluster.set_network([](ValidatorId from, ValidatorId, ByteView bytes) {
+    const Message message = decode_message(EpochLink::message_in(bytes)).value();
+    const auto* copies = std::get_if<SealCopies>(&message);
+    const bool is_lost = from == 7 && copies != nullptr && copies->first > 0;
+    return is_lost ? std::nullopt : std::optional<Duration>(1ms);
+  });
+  recover_without_history(story, disaster, 2);
+  story.loop.run_for(30s);
+  for (ValidatorId id = 0; id < 7; ++id) EXPECT_EQ(story.status(id).seal, 1U);
+  story.cluster.heal();
+  expect_commits(story, disaster);
+}
+
+TEST(NewEpoch, GoesOnFromTwoSurvivorsOfWhichOneNeedsHistoryThatIsGone) {
+  CodedStory story(9);
+  Disaster disaster(story);
+  ASSERT_TRUE(story.grow_old());
+  story.cluster.kill(7);
+  const ledger::SealNumber left_at = story.status(8).seal;
+  ASSERT_TRUE(story.settle());
+  while (story.status(8).history.whole_from < left_at + 5) ASSERT_TRUE(story.grow_old());
+  recover_without_history(story, disaster, 2);
+  expect_commits(story, disaster);
+}
+
+TEST(NewEpoch, GoesOnThoughOnlyTheLeaderHasASnapshotToGive) {
+  CodedStory story(9);
+  Disaster disaster(story);
+  ASSERT_TRUE(story.grow_old());
+  story.loop.run_for(3s);
+  // No other candidate is heard, and no offer of validator 7, and that of 8 once it has led a
+  // while.
+  size_t appends = 0;
+  story.cluster.set_network([&](ValidatorId from, ValidatorId, ByteView bytes) {
+    const ByteView unstamped = EpochLink::message_in(bytes);
+    const Message message = decode_message(unstamped).value();
+    const auto* inner = std::get_if<order::Message>(&message);
+    appends += unstamped.size() < bytes.size() && inner != nullptr &&
+               std::holds_alternative<order::Append>(inner->body);
+    const auto* copies = std::get_if<SealCopies>(&message);
+    const bool is_offer =
+        copies != nullptr && copies->first > 0 && copies->first <= copies->coded_through;
+    const bool campaigns =
+        inner != nullptr && std::holds_alternative<order::RequestVote>(inner->body);
+    const bool is_lost =
+        from == 8 ? is_offer && appends < 100 : campaigns || (is_offer && from == 7);
+    return is_lost ? std::nullopt : std::optional<Duration>(1ms);
+  });
+  recover_without_history(story, disaster, 2);
+  expect_commits(story, disaster);
+}
+
+TEST(NewEpoch, ReadsHistoryFromTheShardsOfThoseThatHaveYetToVoteAgain) {
+  CodedStory story(9);
+  Disaster disaster(story);
+  ASSERT_TRUE(story.grow_old());
+  const ledger::SealNumber last = story.status(8).seal;
+  const auto history = story.read_feed(8, last);
+  Inquiry inquiry;
+  for (ValidatorId id = 0; id < 7; ++id) {
+    story.cluster.kill(id);
+    inquiry.returning.push_back("validator-" + std::to_string(id));
+  }
+  for (const ValidatorId id : {9, 10}) {
+    const auto [info, secrets] = make_validator(id);
+    story.cluster.add_joiner(secrets);
+    inquiry.added.push_back({info, info.name + ":1", info.name + ":2"});
+  }
+  const RecoveryAct act = disaster.draft(8, inquiry);
+  for (const ValidatorId id : {8, 7, 9, 10, 0}) {
+    disaster.install(id, act);
+    story.loop.run_for(500ms);
+  }
+  ASSERT_TRUE(
+      story.loop.run_until([&] { return story.status(9).ready && story.status(10).ready; }, 60s));
+  EXPECT_EQ(story.read_feed(9, last), history);
+}
+
+TEST(NewEpoch, DatesARequestThatWasLeftUnsealedByWhenItWasOrdered) {
+  Story story(3);
+  Disaster disaster(story);
+  ASSERT_TRUE(story.fill_seals(0, 1));
+  story.loop.run_for(1min);
+  const uint64_t entered_ms = story.loop.unix_time_ms();
+  const ledger::SealNumber before = story.status(0).seal;
+  disaster.confirm(0);
+  ASSERT_TRUE(story.loop.run_until([&] { return story.status(0).seal > before; }, 1s));
+  story.loop.run_for(100ms);
+  const uint64_t second_ms = story.loop.unix_time_ms();
+  disaster.confirm(0);
+  disaster.cut_power(2);
+  story.loop.run_for(1ms);
+  const RecoveryAct act = disaster.draft(0);
+  const ledger::SealHeader kept = ledger::read_seal(act.tail.back()).value().header;
+  ASSERT_EQ(kept.number, before + 2);
+  EXPECT_GE(kept.unix_time_ms, second_ms - 5);
+  EXPECT_LT(kept.unix_time_ms, entered_ms + 1000);
+  disaster.install_all(act);
+  disaster.expect_all_kept(0);
+  disaster.expect_sound(0);
 }
 
 TEST(NewEpoch, FollowsALostSiteAndARestartOfAnotherAndTakesTheFirstBack) {

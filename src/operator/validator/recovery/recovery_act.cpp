@@ -95,6 +95,11 @@ std::string words_for_losses(const Findings& found) {
         "those was confirmed.\n",
         found.other_logs);
   }
+  if (found.vouchers != 0 && found.vouchers < found.logs) {
+    text += fmt::format(
+        "Only {} of the disks can vouch for the nullifiers, since the others are too far behind.\n",
+        found.vouchers);
+  }
   // So many could all have missed a commit.
   const int minority = (found.voters - 1) / 2;
   text += fmt::format("It was drafted from the logs of {} of the {} validators.", found.logs,
@@ -109,6 +114,10 @@ std::string words_for_losses(const Findings& found) {
 }
 
 }  // namespace
+
+EntryHash hash_of_entry(order::Index index, const order::Entry& entry) {
+  return crypto::hash<EntryHash>("pledger.seen-entry", index, entry);
+}
 
 ledger::UpdateHash RecoveryAct::hash(const ledger::LedgerId& ledger) const {
   return crypto::hash<ledger::UpdateHash>("pledger.recovery-act",

@@ -7,6 +7,9 @@
 
 namespace pledger::validator {
 
+using EntryHash = Digest<struct EntryHashTag>;
+EntryHash hash_of_entry(order::Index index, const order::Entry& entry);
+
 // What the drafter found, from which follows what may be lost. Only the drafter vouches for it,
 // and by signing it the banks accept those losses and no others.
 struct Findings {
@@ -15,13 +18,17 @@ struct Findings {
   uint16_t other_logs = 0;        // That have entries or seals which are not kept.
   ledger::SealNumber unkept = 0;  // The newest certified seal that was shown and is not kept, or 0.
   bool met_bad_proof = false;     // Nothing is kept from there on.
-  order::Point newest_entry;      // Of all the logs that it was given.
+  order::Point newest_entry;      // Of the drafter's own log and seals.
   ledger::ValidatorIds distrusted;     // Nothing that they say counts.
   std::vector<std::string> addresses;  // At which it asked the founders, by id.
   ledger::SealNumber undecodable = 0;  // The newest seal with too few shards left, or 0.
   std::vector<std::string> lapsed;     // The validators whose ordered removal or addition it ends.
   // The validator whose log is kept, though as many other operators hold requests that it drops.
   std::optional<std::string> disputed;
+  // The entries with requests after `newest_entry`, in any log that it was given. In rising order.
+  std::vector<EntryHash> later_requests;
+  // The voters that have the ledger's state or can get it from the history that is left.
+  uint16_t vouchers = 0;
 
   bool could_all_miss_a_commit() const { return logs <= (voters - 1) / 2; }
   bool is_loss_certain() const { return unkept != 0 || met_bad_proof; }

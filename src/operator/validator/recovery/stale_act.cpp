@@ -26,13 +26,11 @@ bool has_unseen_request(const RecoveryAct& act, const Testimony& log) {
   if (log.blank || log.epoch != ledger::epoch_of(act.link().update.number) ||
       declared.met_bad_proof)
     return false;
+  // An act of release 0.5 or earlier says only what it keeps.
   const auto [kept_index, kept_term] = act.terms().kept.closed_at;
   const order::Point seen =
-      std::max(declared.newest_entry, {kept_index - 1, kept_term}, order::is_behind);
-  order::Index index = log.base.index;
-  return std::ranges::any_of(log.entries, [&](const order::Entry& entry) {
-    return order::is_behind(seen, {++index, entry.term}) && has_requests(entry);
-  });
+      act.signatures.empty() ? order::Point{kept_index - 1, kept_term} : declared.newest_entry;
+  return !std::ranges::includes(declared.later_requests, requests_after(seen, log));
 }
 
 struct Unkept {
@@ -60,6 +58,16 @@ std::optional<Unkept> find_unkept(const ledger::ValidatorSet& known, const Recov
 }
 
 }  // namespace
+
+std::set<EntryHash> requests_after(order::Point point, const Testimony& log) {
+  std::set<EntryHash> hashes;
+  order::Index index = log.base.index;
+  for (const order::Entry& entry : log.entries) {
+    if (order::is_behind(point, {++index, entry.term}) && has_requests(entry))
+      hashes.insert(hash_of_entry(index, entry));
+  }
+  return hashes;
+}
 
 bool may_be_genuine(const ledger::ValidatorSet& known, const ledger::Certificate& certificate,
                     std::optional<ValidatorId> witness) {
@@ -102,8 +110,10 @@ Result<Testimonies> testimonies_in(const ledger::ValidatorSet& known, const Reco
     if (auto testimony = decode_testimony(response.body)) testimonies[id] = std::move(*testimony);
   }
   if (has_taken_effect(known, act, testimonies)) return testimonies;
+  // A refusal has no log. If its certificate shows that the act is out of date, that says more.
+  const bool is_stale = find_unkept(known, act, testimonies).has_value();
   for (const auto& [id, response] : responses) {
-    if (testimonies.contains(id)) continue;
+    if (testimonies.contains(id) && (response.status != kStrangerStatus || is_stale)) continue;
     return fail("no_testimony",
                 fmt::format("{} runs but does not say what it holds (HTTP {}), and nothing was "
                             "changed. Upgrade or mend it, or stop it to give up whatever only it "

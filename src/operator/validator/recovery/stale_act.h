@@ -1,10 +1,15 @@
 // The banks take hours to sign. Machines may come back meanwhile, and the ledger may commit again.
 #pragma once
 
+#include <set>
+
 #include "validator/recovery/recovery_act.h"
 #include "validator/recovery/testimony.h"
 
 namespace pledger::validator {
+
+// The log's entries after that point which have requests.
+std::set<EntryHash> requests_after(order::Point point, const Testimony& log);
 
 inline constexpr const char* kLossNotAccepted = "loss_not_accepted";
 

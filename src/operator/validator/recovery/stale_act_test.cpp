@@ -92,6 +92,30 @@ TEST(AWitnessThatAnswersWithNoTestimony, HoldsUpAnActOnlyUntilItTakesEffect) {
   EXPECT_TRUE(testimonies_in(*known, act, responses));
 }
 
+TEST(AValidatorThatAnActAdds, GetsTheLogsOfThoseThatHaveNotHeardOfTheAct) {
+  Story story(3);
+  Cluster& cluster = story.cluster;
+  story.loop.run_for(3s);
+  for (const ValidatorId id : {0, 2}) cluster.kill(id);
+  const auto [info, secrets] = make_validator(3);
+  const RecoveryAct act =
+      enacted(cluster, draft_at(cluster, 0, {.added = {{info, "new:1", "new:2"}}}).value());
+  const ledger::SharedSet known =
+      check_enacted(cluster.genesis().charter, act, proof::MockVerifier(proof::CpuCost{})).value();
+  story.loop.run_for(3s);
+  const auto summon = [&](const crypto::Signer& asker, bool shows_updates) {
+    return story.request(1, testimony_request(*known, asker, 1, UINT64_MAX, shows_updates));
+  };
+  const crypto::Signer added(secrets.signer);
+  EXPECT_FALSE(testimonies_in(*known, act, {{1, summon(added, false)}}));
+  const auto heard = testimonies_in(*known, act, {{1, summon(added, true)}});
+  ASSERT_TRUE(heard);
+  EXPECT_FALSE(heard->at(1).blank);
+  EXPECT_EQ(story.status(1).validators->epoch(), 0U);
+  const crypto::Signer stranger(make_validator(4).second.signer);
+  EXPECT_EQ(summon(stranger, true).status, kStrangerStatus);
+}
+
 TEST(AValidatorThatAnActRemoves, GetsOnlyOldLogsAndOnlyUntilTheActTakesEffect) {
   Story story(3);
   Cluster& cluster = story.cluster;

@@ -16,6 +16,7 @@ struct Summons {
   crypto::SignerKey drafter;
   order::Index sealed = 0;
   crypto::Signature signature;
+  std::vector<ledger::SignedUpdate> updates;
 };
 
 // Only the witness sees the signature, and it opens no other's log, so it need not be fresh.
@@ -47,6 +48,15 @@ order::Point Testimony::last() const {
   return entries.empty() ? base : order::Point{base.index + entries.size(), entries.back().term};
 }
 
+uint64_t Testimony::latest_date_ms() const {
+  uint64_t latest = 0;
+  for (const order::Entry& entry : entries) {
+    if (const auto* command = std::get_if<order::Command>(&entry.payload))
+      latest = std::max(latest, decode_command(command->bytes).map(date_of).value_or(0));
+  }
+  return latest;
+}
+
 bool Testimony::passes_through(order::Point point) const {
   return point == base || (point.index > base.index && point.index - base.index <= entries.size() &&
                            entries[point.index - base.index - 1].term == point.term);
@@ -64,20 +74,25 @@ bool has_requests(const order::Entry& entry) {
 }
 
 net::HttpRequest testimony_request(const ledger::ValidatorSet& set, const crypto::Signer& drafter,
-                                   ledger::ValidatorId witness, order::Index sealed) {
-  const Summons summons{drafter.key(), sealed, drafter.sign(hash_of_summons(set, witness))};
+                                   ledger::ValidatorId witness, order::Index sealed,
+                                   bool shows_updates) {
+  Summons summons{drafter.key(), sealed, drafter.sign(hash_of_summons(set, witness))};
+  if (shows_updates) std::ranges::copy(set.updates_from(0), std::back_inserter(summons.updates));
   return {.method = "POST",
           .target = kTestimonyPath,
           .body = encode_versioned(kTestimonyVersion, summons)};
 }
 
 Result<order::Index> read_testimony_request(const ledger::ValidatorSet& set,
-                                            ledger::ValidatorId witness, ByteView body) {
+                                            ledger::ValidatorId witness, ByteView body,
+                                            const std::optional<ledger::GovernorsHash>& governors) {
   const auto summons = decode_versioned<Summons>(kTestimonyVersion, body);
-  const auto drafter = summons ? set.find(summons->drafter) : std::nullopt;
-  if (drafter && set.is_member(*drafter) &&
+  if (summons &&
       crypto::is_signed_by(summons->drafter, hash_of_summons(set, witness), summons->signature)) {
-    return summons->sealed;
+    const ledger::SharedSet shown =
+        advanced(std::make_shared<const ledger::ValidatorSet>(set), summons->updates, governors);
+    const auto drafter = shown->find(summons->drafter);
+    if (drafter && shown->is_member(*drafter)) return summons->sealed;
   }
   return fail("forbidden", "only a validator of this epoch may ask");
 }

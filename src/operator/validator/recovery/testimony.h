@@ -12,6 +12,7 @@ namespace pledger::validator {
 
 inline constexpr const char* kTestimonyPath = "/v1/testimony";
 inline constexpr int kStillCommitsStatus = 409;
+inline constexpr int kStrangerStatus = 403;
 
 struct Testimony {
   std::vector<ledger::Certificate> certificates;
@@ -22,6 +23,7 @@ struct Testimony {
   std::vector<LoggedBody> bodies;  // Of the entries that the drafter has not sealed.
 
   order::Point last() const;
+  uint64_t latest_date_ms() const;  // Of its entries.
   // Whether the log has that entry, or starts just after it.
   bool passes_through(order::Point point) const;
   std::span<const order::Entry> entries_from(order::Index index) const;
@@ -30,11 +32,15 @@ using Testimonies = std::map<ledger::ValidatorId, Testimony>;
 
 bool has_requests(const order::Entry& entry);
 
+// The updates show a witness that has not heard of them that the drafter is a validator.
 net::HttpRequest testimony_request(const ledger::ValidatorSet& set, const crypto::Signer& drafter,
-                                   ledger::ValidatorId witness, order::Index sealed);
-// Gives `sealed`, if a member made this request for that witness.
-Result<order::Index> read_testimony_request(const ledger::ValidatorSet& set,
-                                            ledger::ValidatorId witness, ByteView body);
+                                   ledger::ValidatorId witness, order::Index sealed,
+                                   bool shows_updates = false);
+// Gives `sealed`, if a member made this request for that witness. The witness does not adopt the
+// updates that show it, since an act that is out of date would halt it.
+Result<order::Index> read_testimony_request(
+    const ledger::ValidatorSet& set, ledger::ValidatorId witness, ByteView body,
+    const std::optional<ledger::GovernorsHash>& governors = {});
 
 // It blocks, and changes nothing. The log must not be written meanwhile.
 Result<Testimony> testimony_of(store::FileSystem& disk, const ledger::LedgerId& ledger,

@@ -46,11 +46,15 @@ bool CatchUp::is_behind() const {
          head.seal.number < std::min(newest_known_, hashes_.newest());
 }
 
-// A validator keeps a snapshot only once some history is coded.
+// A validator keeps a snapshot only once some history is coded. A recovery may have lost that
+// history, so an empty disk then prefers even a snapshot that is hardly less to fetch.
 bool CatchUp::prefers_snapshot(const SealCopies& copies) const {
   const ledger::SealHeader& head = sink_.head.seal;
+  const bool may_be_lost =
+      context_.validators()->epoch() > 0 && head.number == 1 && copies.snapshot_end > 0;
   return head.number < copies.coded_through &&
-         copies.snapshot_end > head.end + copies.snapshot_end / kSealBytesForEachOfSnapshot;
+         (may_be_lost ||
+          copies.snapshot_end > head.end + copies.snapshot_end / kSealBytesForEachOfSnapshot);
 }
 
 std::optional<ValidatorId> CatchUp::take_snapshot_offer() {
@@ -139,6 +143,7 @@ void CatchUp::accept(ValidatorId from, ledger::SealNumber first,
     const size_t size = ledger::size_of(fetched.files);
     bytes += size;
     fetched.source = from;
+    fetched.fetched_at = context_.now();
     const ledger::SealNumber number = fetched.seal.header.number;
     if (arrived_.try_emplace(number, std::move(fetched)).second) arrived_bytes_ += size;
   }

@@ -106,10 +106,10 @@ void RepairJobs::tick() {
 }
 
 // A snapshot would fill the leader's link, which every commit crosses. But it may have been elected
-// by voters that all lack a ledger.
+// by voters that all lack a ledger. After a recovery those are trusted, and nothing is certified.
 bool RepairJobs::offers_snapshot() const {
   const order::Core& core = commits_.ordering.core();
-  return !commits_.ordering.leads() ||
+  return !commits_.ordering.leads() || commits_.certifier.is_stuck() ||
          std::ranges::none_of(core.membership().voters, [&](ValidatorId id) {
            return id != context_.self() && core.trusted_nonce(id, context_.now());
          });
@@ -138,6 +138,9 @@ void RepairJobs::receive(ValidatorId from, SealCopies copies) {
     return dead_end_.heard(from, copies.last);
   }
   if (copies.last == 0 && copies.seals.empty()) return catch_up_.receive(from, std::move(copies));
+  givers_.heard_head(from, copies.last);
+  if (const auto kept = givers_.vouched_kept_seal(); kept && copies.snapshot_needs <= kept->number)
+    copies.snapshot_needs = 0;
   if (note_offer(from, copies)) return take_snapshot_if_offered();
   if (awaits_seal(copies.first) && copies.last < copies.first && copies.seals.empty())
     return give_up_awaited_seal();

@@ -46,6 +46,22 @@ bool SnapshotGivers::are_too_few() const {
   return without > 0 && context_.size() < 1 + without + vouchers_needed(context_);
 }
 
+void SnapshotGivers::heard_head(ValidatorId peer, ledger::SealNumber head) {
+  const ledger::SignedUpdate* link = context_.validators()->last_recovery();
+  if (link != nullptr && head > link->recovery->terms.kept.number)
+    peers_[peer].has_begun = link->recovery->terms.epoch;
+}
+
+std::optional<ledger::KeptSeal> SnapshotGivers::vouched_kept_seal() const {
+  const ledger::ValidatorSet& set = *context_.validators();
+  if (set.last_recovery() == nullptr) return std::nullopt;
+  const size_t vouchers = std::ranges::count_if(set.voters(), [&](ValidatorId id) {
+    return peers_.contains(id) && peers_.at(id).has_begun == set.epoch();
+  });
+  if (vouchers < vouchers_needed(context_)) return std::nullopt;
+  return set.last_recovery()->recovery->terms.kept;
+}
+
 // Nothing shows who was at fault. But with each failure one more peer counts for nothing, or does
 // so for longer, until the seals have time to come.
 void SnapshotGivers::failed(ValidatorId giver, Duration spent) {

@@ -22,6 +22,12 @@ class SnapshotGivers {
   bool are_too_few() const;
   void failed(ValidatorId giver, Duration spent);
 
+  // No certificate covers the seals that a recovery act brings until its epoch has begun, and a
+  // snapshot may be among them. A voter that is past them has judged them again. Once as many are
+  // as must vouch for the nullifiers, the last of those seals proves a snapshot too.
+  void heard_head(ValidatorId peer, ledger::SealNumber head);
+  std::optional<ledger::KeptSeal> vouched_kept_seal() const;
+
  private:
   struct Peer {
     ledger::Position snapshot_end = 0;
@@ -29,6 +35,7 @@ class SnapshotGivers {
     Instant heard_until;  // Its answer counts until then.
     Instant shunned_until;
     Duration shunned_for{};
+    ledger::Epoch has_begun = 0;  // The newest epoch whose first seals it has said that it has.
   };
 
   Context& context_;

@@ -1,5 +1,6 @@
 #include "validator/server/recovery.h"
 
+#include <absl/time/clock.h>
 #include <spdlog/spdlog.h>
 
 #include <future>
@@ -52,9 +53,13 @@ std::map<ledger::ValidatorId, net::HttpResponse> summon(const Setup& setup,
     answers[id] = std::async(std::launch::async, [&, id] {
       return discovery::trust_one(set.ever()[id].info, discovery::Expired::admitted)
           .and_then([&](const net::Tls& tls) {
-            return ask_witness(
-                discovery::address_of(set, addresses, id), tls,
-                testimony_request(set, crypto::Signer(setup.secrets.signer), id, sealed));
+            const auto ask = [&](bool shows_updates) {
+              return ask_witness(discovery::address_of(set, addresses, id), tls,
+                                 testimony_request(set, crypto::Signer(setup.secrets.signer), id,
+                                                   sealed, shows_updates));
+            };
+            auto response = ask(false);
+            return response && response->status == kStrangerStatus ? ask(true) : response;
           });
     });
   }
@@ -114,6 +119,7 @@ Result<RecoveryAct> draft_recovery(const Config& config, std::span<const net::Ad
   const auto disk = store::open_folder(config.data);
   PLEDGER_TRY(disk);
   setup.validators = discovery::ask_for_updates(setup.validators, addresses);
+  inquiry.unix_time_ms = absl::ToUnixMillis(absl::Now());
   inquiry.ask = std::bind_front(ask_witnesses, std::cref(setup), addresses);
   return draft_recovery(**disk, setup, proof::MockVerifier(), inquiry).map([&](RecoveryAct act) {
     for (const net::Address& one : addresses) act.findings.addresses.push_back(to_string(one));

@@ -18,6 +18,7 @@ Result<RecoveryAct> draft_at(Machines& machines, ValidatorId drafter, Inquiry in
       return all;
     };
   }
+  if (inquiry.unix_time_ms == 0) inquiry.unix_time_ms = INT64_MAX;
   const proof::MockVerifier verifier(proof::CpuCost{});
   auto act = draft_recovery(machines.disk(drafter), machines.setup_of(drafter), verifier, inquiry);
   if (act) PLEDGER_TRY(check_draft(charter, *act, verifier));

@@ -7,7 +7,7 @@
 namespace pledger::validator::testing {
 
 // The drafter must be down. Unless `inquiry` says how to ask, it reads the disks of those that are
-// up. The act has passed check_draft.
+// up, and unless it has a time, any date passes. The act has passed check_draft.
 Result<RecoveryAct> draft_at(Machines& machines, ValidatorId drafter, Inquiry inquiry = {});
 
 RecoveryAct enacted(const Machines& machines, RecoveryAct draft);
