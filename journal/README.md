@@ -26,18 +26,12 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [COPY-3: an image lost a request that awaited approval, and said `ready`](bugs/COPY-3-images-lost-held-requests-unnoticed.md) | Fixed in part |
 | [COPY-4: sound copies ended each other's tokens](bugs/COPY-4-sound-copies-ended-each-others-tokens.md) | Fixed in part |
 | [EPOCH-5: a wallet erased its notes to read a history that was gone](bugs/EPOCH-5-notes-erased-for-a-history-that-is-gone.md) | Fixed in part |
-| [EPOCH-7: a recovery with seven blank disks of nine may not commit](bugs/EPOCH-7-a-recovery-with-seven-blank-disks-stalls.md) | Fixed in part |
 | [EPOCH-8: smaller untrue answers after a recovery](bugs/EPOCH-8-untrue-answers-after-a-recovery.md) | Fixed in part |
 | [GUARD-6: a replaced key showed later bids and pledges](bugs/GUARD-6-what-a-replaced-key-shows.md) | Fixed under `pledge/2` |
 | [HOST-12: an old image of a host rewrites the list of members in its backups](bugs/HOST-12-an-old-image-rewrites-the-members-in-the-backups.md) | Fixed in part |
-| [LAG-5: a crowd that fell behind as the ledger turned busy never caught up](bugs/LAG-5-a-crowd-behind-never-caught-up.md) | Open. [One fix](counting-readers-behind.patch) failed |
 | [LAG-3: a light wallet threw its proofs away, and requests starved behind mail](bugs/LAG-3-requests-starved-behind-mail.md) | Fixed in part |
 | [LAG-17: a lender's flood silences its borrower's light wallet](bugs/LAG-17-a-flood-silences-a-light-wallet.md) | Open |
-| [LOAD-4: banks that fell behind together never caught up](bugs/LOAD-4-banks-that-never-caught-up.md) | Fixed in part. A relay without `feed_mbit` must have seen them keep up at that load |
 | [PEER-4: two old disks of five reversed a draw](bugs/PEER-4-two-old-disks-of-five-reversed-a-draw.md) | Fixed in part |
-| [PEER-5: a full follower counted in the margin, and a slow clock stopped a majority](bugs/PEER-5-a-false-margin-and-a-slow-clock.md) | Fixed in part |
-| [PEER-10: one witness of a recovery moves the ledger's time](bugs/PEER-10-one-witness-moves-the-ledgers-time.md) | Open |
-| [PEER-11: one witness names the last term, and the recovered ledger never commits](bugs/PEER-11-one-witness-names-the-last-term.md) | Open |
 | [PEER-12: one uncertified seal stops a bank's wallet, and accuses the banks](bugs/PEER-12-an-uncertified-seal-stops-a-bank.md) | Open |
 | [PEER-13: one false position in a verdict hangs a wallet](bugs/PEER-13-a-false-position-in-a-verdict-hangs-a-wallet.md) | Open |
 | [LAG-18: a wallet keeps asking the near validators whose disks are full](bugs/LAG-18-a-wallet-keeps-asking-full-validators.md) | Open |
@@ -48,7 +42,6 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [TEST-4: checks that could fail for the wrong reason](bugs/TEST-4-fragile-checks.md) | Fixed in part |
 | [TEST-10: no test held the guard that a group's new leader applies its log before it serves](bugs/TEST-10-a-guard-that-no-test-held.md) | Fixed in part |
 | [TOOL-3: a bar missed a name, and a locked bank kept its vote](bugs/TOOL-3-bars-and-locks-that-missed.md) | Fixed in part |
-| [TOOL-11: the audit says that a folder with no shards agrees](bugs/TOOL-11-the-audit-passes-a-folder-with-no-shards.md) | Fixed in part |
 | [WIRE-16: an acceptance committed after its own wallet's stop was answered](bugs/WIRE-16-acceptance-after-the-stop.md) | Fixed, but for a race with what has been sent |
 
 ## The ledger and its contracts
@@ -123,6 +116,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [stuck-nodes](stuck-nodes.md) | A node whose disk makes no progress gives up the lead, and counts in no margin | Yes |
 | [certificates](certificates.md) | A majority signs each seal, and a validator halts in place of erasing itself | Yes |
 | [sampling-proofs](sampling-proofs.md) | Each validator verifies a secret sample of what commits, on a fixed share of a core | Yes |
+| [signed-clocks](signed-clocks.md) | Voters sign their clocks while the ledger is idle, to prove a date to a slow one | Yes |
 | [signed-votes](signed-votes.md) | A term, a leader and a rejoin each need signatures, and seals hold each validator's newest start | Yes |
 | [bound-on-old-disks-in-the-core](bound-on-old-disks-in-the-core.md) | The log carries the ledger's bound on old disks, in place of guessing at disks from before a change | Yes |
 | [recovery-act](recovery-act.md) | The banks begin a new epoch by an act that anyone with the charter can check, in place of the operators' override | Yes |
@@ -280,7 +274,7 @@ These were reported as bugs. Each file says why the behaviour, or a part of it, 
 | [OPS-36: a sound store is called damaged after a forbidden return to 0.3](bugs/OPS-36-false-damage-after-a-way-back.md) | Kept by design |
 | [OPS-55: an interrupted `validator init` often cannot be run again](bugs/OPS-55-an-interrupted-init.md) | Kept by design |
 | [OPS-67: a backup by hand could leave no room for the scheduled ones](bugs/OPS-67-no-room-after-a-backup-by-hand.md) | Kept by design |
-| [READ-1: a follower behind a long queue is slow to know that it is in a minority](bugs/READ-1-a-minority-that-hears-late.md) | A stated limit |
+| [READ-1: a follower behind a long queue is slow to know that it is in a minority](bugs/READ-1-a-minority-that-hears-late.md) | No fix is possible |
 | [REC-53: a payment's id must be typed as it is, and a command may call its own entry a repeat](bugs/REC-53-two-answers-that-are-kept.md) | Kept by design |
 | [STORE-6: a copy that a wallet ran beside under 0.3 counts as never met](bugs/STORE-6-copies-met-before-the-upgrade.md) | Kept by design |
 
@@ -327,6 +321,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [CELL-4: an invoice's number as a payback's reference, and document numbers as amounts](bugs/CELL-4-invoice-numbers-and-document-numbers.md) | Fixed |
 | [CELL-6: Enter took other requests than the preview showed](bugs/CELL-6-enter-took-other-rows-than-the-preview.md) | Fixed |
 | [CELL-7: a host invited firms that were struck out](bugs/CELL-7-a-list-of-firms-was-read-laxly.md) | Fixed |
+| [CHECK-3: the simulator never struck a growth of the validators](bugs/CHECK-3-a-growth-that-was-never-struck.md) | Fixed |
 | [CLIENT-1: a restored wallet said that another copy's clerk wires](bugs/CLIENT-1-no-clerk-after-a-restore.md) | Fixed |
 | [CLIENT-2: the page followed an entry that a restore had lost for good](bugs/CLIENT-2-lost-entries-on-the-page.md) | Fixed |
 | [CLIENT-3: a pair's payment went ahead after its draw had failed](bugs/CLIENT-3-payment-after-a-failed-draw.md) | Fixed |
@@ -372,6 +367,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [EPOCH-3: a clerk was told twice to wire, and a refused draw committed](bugs/EPOCH-3-wired-twice-and-refusals-that-committed.md) | Fixed |
 | [EPOCH-4: lost locks, acts and declarations were listed nowhere](bugs/EPOCH-4-lost-locks-acts-and-declarations.md) | Fixed |
 | [EPOCH-6: the banks' hash left out the losses, and a draft passed over a certificate](bugs/EPOCH-6-the-hash-left-out-the-losses.md) | Fixed |
+| [EPOCH-7: a recovery with seven blank disks of nine may not commit](bugs/EPOCH-7-a-recovery-with-seven-blank-disks-stalls.md) | Fixed |
 | [EPOCH-9: a repeat that names a loan by its old id is told that nothing was entered](bugs/EPOCH-9-a-repeat-names-a-loan-by-its-old-id.md) | Fixed |
 | [EPOCH-10: a lost loan is judged by a later day](bugs/EPOCH-10-a-lost-loan-is-judged-by-a-later-day.md) | Fixed |
 | [EPOCH-11: an acceptance between banks is not made again after a recovery](bugs/EPOCH-11-an-acceptance-between-banks-is-not-made-again.md) | Fixed |
@@ -413,6 +409,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [HOST-13: a host takes another ledger's backup](bugs/HOST-13-a-host-takes-another-ledgers-backup.md) | Fixed |
 | [HOST-14: a rebuilt host shows no lag for a disk that lacks a removal](bugs/HOST-14-a-rebuilt-host-shows-no-lag.md) | Fixed |
 | [HOST-15: a link that is opened at a rehearsal stops the live host's backups](bugs/HOST-15-a-link-ends-a-rehearsal.md) | Fixed |
+| [LAG-5: a crowd that fell behind as the ledger turned busy never caught up](bugs/LAG-5-a-crowd-behind-never-caught-up.md) | Fixed |
 | [LAG-10: the feed stops at a change of voters after many removals](bugs/LAG-10-the-feed-stops-after-many-removals.md) | Fixed |
 | [LAG-1: steady mail kept a light wallet from locking itself](bugs/LAG-1-mail-kept-a-light-wallet-from-locking.md) | Fixed |
 | [LAG-2: a light wallet drew on a limit that had been cut](bugs/LAG-2-a-light-wallet-drew-on-a-cut-limit.md) | Fixed |
@@ -428,6 +425,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [LAG-15: a handshake shows the length of a member's name](bugs/LAG-15-a-handshake-shows-the-length-of-a-name.md) | Fixed |
 | [LAG-16: the relays' nearest validator can keep a bank from catching up](bugs/LAG-16-the-nearest-validator-keeps-a-bank-behind.md) | Fixed |
 | [LOAD-3: other programs could starve a validator's verifiers](bugs/LOAD-3-starved-verifiers.md) | Fixed |
+| [LOAD-4: banks that fell behind together never caught up](bugs/LOAD-4-banks-that-never-caught-up.md) | Fixed |
 | [LOSS-1: a wallet acknowledged requests while every sync failed](bugs/LOSS-1-failed-syncs.md) | Fixed |
 | [LOSS-2: a log built on a frame that was only in memory](bugs/LOSS-2-unsynced-frames.md) | Fixed |
 | [LOSS-3: a restart after a failed sync lost later requests](bugs/LOSS-3-restart-after-a-failed-sync.md) | Fixed |
@@ -540,10 +538,13 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [PEER-1: one operator's false snapshot got a second spend certified](bugs/PEER-1-a-false-snapshot-certified-a-second-spend.md) | Fixed |
 | [PEER-2: one request from a follower aborted every other validator](bugs/PEER-2-one-request-aborted-every-peer.md) | Fixed |
 | [PEER-3: one holder's false shards made sound validators serve false seals](bugs/PEER-3-false-shards-were-served.md) | Fixed |
+| [PEER-5: a full follower counted in the margin, and a slow clock stopped a majority](bugs/PEER-5-a-false-margin-and-a-slow-clock.md) | Fixed |
 | [PEER-6: a returning validator certified a known forgery, and a halted one went on leading](bugs/PEER-6-a-returning-validator-certified-a-forgery.md) | Fixed |
 | [PEER-7: joiners that cannot serve replace sound validators](bugs/PEER-7-unfit-joiners-replace-sound-validators.md) | Fixed |
 | [PEER-8: a recovery believes a certificate that nobody signed](bugs/PEER-8-a-recovery-believes-an-unsigned-certificate.md) | Fixed |
 | [PEER-9: one false log makes a recovery drop a commit, and say that nothing is lost](bugs/PEER-9-one-false-log-drops-a-commit.md) | Fixed |
+| [PEER-10: one witness of a recovery moves the ledger's time](bugs/PEER-10-one-witness-moves-the-ledgers-time.md) | Fixed |
+| [PEER-11: one witness names the last term, and the recovered ledger never commits](bugs/PEER-11-one-witness-names-the-last-term.md) | Fixed |
 | [POOL-1: a draw-and-pay that was tried again at once was judged by the failed try](bugs/POOL-1-new-try-judged-as-the-old.md) | Fixed |
 | [POOL-2: a later request took the cash of a draw-and-pay](bugs/POOL-2-later-request-takes-the-cash.md) | Fixed |
 | [POOL-3: a corrected result split a draw-and-pay, and the wallet refused its own result](bugs/POOL-3-result-splits-a-pair.md) | Fixed |
@@ -679,6 +680,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [TOOL-8: running `genesis open` twice gives two geneses under one charter](bugs/TOOL-8-a-second-opening-makes-another-genesis.md) | Fixed |
 | [TOOL-9: a signature of an earlier act blocks a majority](bugs/TOOL-9-a-stale-signature-blocks-a-majority.md) | Fixed |
 | [TOOL-10: `check-extract` rules out a return that has happened](bugs/TOOL-10-an-extract-vouches-for-a-cancelled-acceptance.md) | Fixed |
+| [TOOL-11: the audit says that a folder with no shards agrees](bugs/TOOL-11-the-audit-passes-a-folder-with-no-shards.md) | Fixed |
 | [TOOL-13: a signature of a first draft blocks a recovery's majority](bugs/TOOL-13-a-first-drafts-signature-blocks-a-recovery.md) | Fixed |
 | [TOOL-14: a mistyped `--out` destroys a seed or a private key](bugs/TOOL-14-a-mistyped-out-destroys-a-key.md) | Fixed |
 | [TOOL-18: the status blamed the validators for a slow name server](bugs/TOOL-18-status-blamed-validators-for-a-slow-name-server.md) | Fixed |
