@@ -23,3 +23,10 @@ A transaction with an acceptance holds the next serial up until its seal. So col
 A wire was first to match a payback in either direction. A call with stated parts would then have been a repeat of a pending wire, and a conflict later. The comparison now runs from what was asked to what is held.
 
 The first 20,001 histories of `loan_sim` had ten failures. A loan that a transaction in flight had paid off still took its turn, so a late wire was refused, or its interest was expected on the wrong loan. With that mended, 20,000 fresh ones had none. The same model fails 69 of the first 100 histories on 0.5.
+
+## Loans between banks, and three leads
+
+Each seed of `loan_sim` also plays two banks that lend to each other, with terms, named loans, extensions, cancellations and restarts, one request at a time. Both sides' loans and journals agree with the model.
+
+A held wire does keep naming a loan that is cancelled meanwhile, though its invoice is accepted again. It then goes to the earliest due date, as it would had it been booked before the cancellation (`Wires.AHeldOneWhose…`).
+A late acceptance between banks is cancelled and leaves no loan. One whose cash is spent at once is cancelled when the bank has cash again, and nobody is told to wire it meanwhile (`LateAcceptance.*`).

@@ -8,8 +8,13 @@
 
 **Fix.** A wire that has been split always has a charge, a value date or the sign that it passes over credits. A payback with none of those is no wire, so the wire gets `conflict`. Under a respelt reference it is still a lookalike.
 
-**Left.** A payback of principal with a value date is byte for byte a wire that paid no charge, as 0.5 wrote those, open or committed. A wire must repeat those. Marking every new wire would hide the loan that it names from a borrower on 0.5.
+**The second fix.** A payback of principal with a value date is byte for byte a wire that paid no charge. So the wallet now keeps which paybacks were entered as principal (`StatedPrincipal`), and a wire under such a reference gets `conflict`.
+The serial of its transaction has a bit for each, which tells the other copies and a wallet from the seed. The borrower's box is unchanged. It costs a row for each payback with no charge.
 
-**Test.** `bug_BOOK_12_*`, and `Wires.OneIsNoRepeatOfAPaybackOfPrincipal`, whose last line marks what is left.
+**Not chosen.** A mark in the details would hide the named loan from a borrower on 0.5. A mark at entry would not match the approval of a payback that 0.5 had saved.
+
+**What no wallet can know.** Release 0.5 kept no sign of how a dated payback was entered, so a wire still repeats one of those. A second copy learns of the entry only from its commit, as it does of any other content.
+
+**Tests.** `bug_BOOK_12_*`, `Wires.OneIsNoRepeatOfAPaybackOfPrincipal`, which lost its mark, and `WiresAtTwoCopies.*`.
 
 **The tester of the fix** repeated wires and tried them again at two copies and across the upgrade, and found nothing new. The staged test lost only its mark.

@@ -1,4 +1,4 @@
-# BOOK-15: an undated payback of principal overtakes a credit (open)
+# BOOK-15: an undated payback of principal overtakes a credit
 
 **Found by** the tester of the second fix of BOOK-4. It is what that fix left: before it, the manual warned of this, and it lasted for good.
 
@@ -7,6 +7,9 @@ If she waited a few seconds for the credit, both loans were repaid.
 
 **Cause.** The wallet spends a credit on its timer, and only if it has the cash. Such a payback is not completed in its turn (`needs_completing` in `wire.cpp`), so it passes over nothing. A recovery should open the same gap, which was not run.
 
-**A fix to try.** Complete every payback to an exporter in its turn. Those would then wait for corrections as wires do, and one that passes a loan would have to be told from a wire (BOOK-12).
+**Fix.** `Completing` looks at every payback to an exporter in its turn. One that would reach a loan that a credit covers gets its day as a value date, and passes that loan as a dated one does. Any other goes to the ledger as it was entered.
 
-**Test.** `WiresAfterACredit.AnUndatedPaybackOfPrincipalPassesALoanThatOwesNothing` is expected to fail. `owed_on` in the model of `loan_sim` excuses it. Without that excuse it broke 4 histories of 2,100.
+**Cost.** Each payback reads its loans when it is planned and again before it is sent. It waits for a correction on its line, as a wire does.
+
+**Tests.** `WiresAfterACredit.AnUndatedPaybackOfPrincipalPassesALoanThatOwesNothing` lost its mark, and the model of `loan_sim` its excuse.
+The plain line of `tests/sim/loan_check.cpp` knew no payback that passes, and failed on seed 10 once the greeting had changed the simulator's timing. It now asks the wallet's loan how much such a payback passes, and still works out the order and the sums itself.

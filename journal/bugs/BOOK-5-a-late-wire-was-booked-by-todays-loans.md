@@ -19,4 +19,8 @@ One payback for each loan in one transaction would have suited 0.5, but an expor
 But 0.6 refused that borrower's true extract, for its loan's id. Extracts and receipts are now respelt before they are checked (`bug_BOOK_5_*`). The other way round, 0.5 refuses `passes` with a clear error, also in the receipt of any refused wire, so such a reader needs 0.6.
 The test and the model are stricter, since the model no longer excuses a refusal.
 
-**Left.** Two releases are to agree, and here they do not until the borrower upgrades. The line's total is the same at both. A bank cannot tell its borrower's release, and 0.5 has no form for such a payback, so a cure means refusing the wire again, or booking it as one payback for each loan. It has no test, since it needs the old program.
+**The third fix** makes the two releases agree. A payback says that it passes only to a borrower that is [known to read that](../greeting-a-bank.md). Any other gets a plain payback, which both releases book by one rule.
+
+**Cost.** Until a borrower has paid its bank from 0.6, a payback that passes a loan on its way to several others is refused with `no_debt`, and the clerk enters it loan by loan. All copies of a borrower must be upgraded together, since one of them speaks for the rest.
+
+**Tests.** `WiresOfAnOldBorrower.*`. With the real program of 0.5 as the borrower, a wire of 110.00 left the two sides with different loans before the fix. After it the wire was refused, two wires agreed to the cent, and the borrower's first payment from 0.6 lifted the refusal.

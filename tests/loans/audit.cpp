@@ -11,10 +11,6 @@ int64_t cents(const std::string& text) {
   return text.empty() ? 0 : notes::parse_amount(text).value().cents;
 }
 
-void insist(bool holds, std::string_view promise, const json& shown) {
-  if (!holds) throw std::runtime_error(fmt::format("{}: {}", promise, shown.dump()));
-}
-
 void audit_credit(const json& entry, LineModel& line, Counts& counts) {
   if (entry["status"] != "committed") return;
   const Payback credit{
@@ -80,33 +76,13 @@ void audit_entry(const History& history, const json& entry, LineModel& line, Cou
     line.book(Extension{entry["details"]["loan"], history.day_of(entry["details"]["due"])});
 }
 
-// Its debits less its credits.
-int64_t balance_of(const std::string& account, const std::string& journal) {
-  int64_t sum = 0;
-  const std::vector<std::string> rows =
-      absl::StrSplit(absl::StrReplaceAll(journal, {{"\"", ""}}), "\r\n", absl::SkipEmpty());
-  for (const std::string& row : rows) {
-    const std::vector<std::string> cells = absl::StrSplit(row, ',');
-    if (cells.at(6).starts_with(account)) sum += cents(cells.at(7)) - cents(cells.at(8));
-  }
-  return sum;
-}
-
 void audit_reports(TestService& office, bool is_lender, const LineModel& line) {
   const auto get = [&](const std::string& target) {
     return office.call("viewer", "GET /v1/" + target);
   };
+  audit_loans(office, line);
   int64_t lent = 0;
-  for (const Loan& loan : line.loans()) {
-    const json shown = get("loans/" + loan.id).json();
-    const Parts paid{cents(shown.at("fee_paid")), cents(shown.at("interest_paid")),
-                     cents(shown.at("repaid"))};
-    insist(paid == loan.paid() &&
-               cents(shown["interest"]) == loan.interest_before(loan.terms.today) &&
-               cents(shown["owed"]) == loan.owed(),
-           "a loan stands as in the model", shown);
-    lent += loan.amount;
-  }
+  for (const Loan& loan : line.loans()) lent += loan.amount;
   const Parts received = line.received();
   const json ageing = get("ageing").json();
   insist(cents(ageing.at("totals").at("outstanding")) == lent - received.principal,
@@ -124,6 +100,36 @@ void audit_reports(TestService& office, bool is_lender, const LineModel& line) {
 }
 
 }  // namespace
+
+void insist(bool holds, std::string_view promise, const json& shown) {
+  if (!holds) throw std::runtime_error(fmt::format("{}: {}", promise, shown.dump()));
+}
+
+int64_t balance_of(const std::string& account, const std::string& journal) {
+  int64_t sum = 0;
+  const std::vector<std::string> rows =
+      absl::StrSplit(absl::StrReplaceAll(journal, {{"\"", ""}}), "\r\n", absl::SkipEmpty());
+  for (const std::string& row : rows) {
+    const std::vector<std::string> cells = absl::StrSplit(row, ',');
+    if (cells.at(6).starts_with(account)) sum += cents(cells.at(7)) - cents(cells.at(8));
+  }
+  return sum;
+}
+
+int64_t audit_loans(TestService& office, const LineModel& line) {
+  int64_t outstanding = 0;
+  for (const Loan& loan : line.loans()) {
+    const json shown = office.call("viewer", "GET /v1/loans/" + loan.id).json();
+    const Parts paid{cents(shown.at("fee_paid")), cents(shown.at("interest_paid")),
+                     cents(shown.at("repaid"))};
+    insist(paid == loan.paid() && cents(shown["outstanding"]) == loan.unpaid(0).principal &&
+               cents(shown["interest"]) == loan.interest_before(loan.terms.today) &&
+               cents(shown["owed"]) == loan.owed(),
+           "a loan stands as in the model", shown);
+    outstanding += cents(shown["outstanding"]);
+  }
+  return outstanding;
+}
 
 void audit(History& history, Counts& counts) {
   json entries = history.bank.call("viewer", "GET /v1/history?limit=1000").json().at("entries");

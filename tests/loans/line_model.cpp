@@ -36,9 +36,8 @@ int64_t balance(const Loan& loan, int64_t interest) {
   return loan.amount + interest + (loan.terms.fee > 0 ? fee_of(loan) : paid.fees) - paid.sum();
 }
 
-// A payback of principal with no day does not pass over a loan that owes nothing: that is BOOK-15.
 Parts owed_on(const Loan& loan, int day, const Payback& payback) {
-  if (loan.is_covered() && (payback.is_wire || payback.day)) return {};
+  if (loan.is_covered()) return {};
   return loan.due_on(day, payback.is_wire);
 }
 
@@ -110,7 +109,11 @@ void LineModel::undo(const std::string& loan_or_payback) {
 void LineModel::apply(const Event& event) {
   if (const auto* loan = std::get_if<Loan>(&event)) {
     const Parts set_off{.principal = take(surplus_, loan->amount)};
-    loans_.emplace_back(*loan).instalments.emplace_back(loan->value_date, set_off);
+    if (!is_between_banks_) {
+      loans_.emplace_back(*loan).instalments.emplace_back(loan->value_date, set_off);
+    } else if (set_off.principal < loan->amount) {
+      loans_.emplace_back(*loan).amount -= set_off.principal;
+    }
     return;
   }
   if (const auto* payback = std::get_if<Payback>(&event)) return allot(*payback);

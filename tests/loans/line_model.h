@@ -68,6 +68,9 @@ class LineModel {
  public:
   using Event = std::variant<Loan, Payback, Extension>;
 
+  // Between banks, what is set off against a payment is no part of its loan.
+  explicit LineModel(bool is_between_banks = false) : is_between_banks_(is_between_banks) {}
+
   void book(const Event& event);
   void undo(const std::string& loan_or_payback);
 
@@ -89,9 +92,10 @@ class LineModel {
   void allot(const Payback& payback, Reach reach, Parts& left);
   std::vector<Loan*> in_turn(const std::string& named);
 
+  bool is_between_banks_;
   std::vector<Event> events_;
   std::vector<Loan> loans_;
-  int64_t surplus_ = 0;  // Principal that a cancellation has left with no loan, until the next one.
+  int64_t surplus_ = 0;  // Principal that has found no loan, until the next one.
 };
 
 }  // namespace pledger::loan_sim

@@ -3,7 +3,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "loans/audit.h"
+#include "loans/between_banks.h"
 #include "testing/seeded_random.h"
 
 int main(int argc, char** argv) {
@@ -26,6 +26,7 @@ int main(int argc, char** argv) {
       sim::History history(seed);
       if (tells) fmt::print("{}\n", history.bank.call("viewer", "GET /v1/history?limit=1000").text);
       audit(history, counts);
+      sim::play_between_banks(seed, counts);
     } catch (const std::exception& broken) {
       ++failures;
       fmt::print("seed {} broke: {}\n", seed, broken.what());

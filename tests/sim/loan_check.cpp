@@ -58,15 +58,37 @@ struct PlainLine {
   std::optional<uint16_t> tenor_days;
   Amount paid_out;
   Amount written_off;
+  std::set<std::string> paybacks{""};  // So far. What is set off has no reference.
+  std::span<const pool::Loan>
+      booked;  // It knows no charges, so it asks these what a credit covers.
 
-  void pay_back(Amount left, std::optional<pool::Place> named) {
+  Amount passed_over(const pool::Place& id, const Dealt& payback) const {
+    if (payback.details.passing == pool::Passing::nothing) return {};
+    pool::Loan loan = *std::ranges::find(booked, id, &pool::Loan::id);
+    std::erase_if(loan.instalments,
+                  [this](const pool::Instalment& one) { return !paybacks.contains(one.ref); });
+    const auto day = payback.details.value_date;
+    const auto then = standing_of(
+        loan, {.unix_time_ms = day ? late_on(*day, loan.offset()) : payback.unix_time_ms,
+               .extended_before = payback.place});
+    const auto due = payable_on(loan, then.value(), payback.place, payback.details.passing);
+    return then->outstanding - due.value_or(pool::Payable()).principal.up_to(then->outstanding);
+  }
+
+  void pay_back(const Dealt& payback) {
     std::set<std::tuple<bool, pool::Date, pool::Place>> in_turn;
-    for (const auto& [id, amount] : outstanding) in_turn.emplace(id != named, due.at(id), id);
-    for (const auto& [is_unnamed, day, id] : in_turn) {
-      const Amount share = std::min(left, outstanding[id]);
-      outstanding[id] -= share;
-      left -= share;
+    for (const auto& [id, amount] : outstanding)
+      in_turn.emplace(id != payback.details.loan, due.at(id), id);
+    Amount left = payback.amount;
+    for (const bool is_left_over : {false, true}) {
+      for (const auto& [is_unnamed, day, id] : in_turn) {
+        const Amount passed = is_left_over ? Amount{} : passed_over(id, payback);
+        const Amount share = std::min(left, outstanding[id] - passed);
+        outstanding[id] -= share;
+        left -= share;
+      }
     }
+    paybacks.insert(payback.ref);
   }
 
   void apply(const Dealt& one) {
@@ -79,7 +101,7 @@ struct PlainLine {
           std::clamp(paid_out + one.amount, {}, one.amount);
       paid_out += one.amount;
     } else if (one.operation == pay && one.is_lenders) {
-      pay_back(one.amount, one.details.loan);
+      pay_back(one);
       paid_out -= one.amount;
     } else if (one.operation == pay) {
       due[one.place] = one.details.due.value_or(pool::date_at(one.unix_time_ms, {}) +
@@ -118,10 +140,11 @@ void check_like_one_with_no_mistakes(Report& report, const HeldLoans& lender, Me
   std::vector<Dealt> dealings = dealings_with(exporter, lender);
   const size_t with_mistakes = dealings.size();
   strike_out_mistakes(dealings);
+  const pool::LineId id{lender.member, exporter};
   PlainLine plain;
+  if (lender.loans.contains(id)) plain.booked = lender.loans.at(id);
   for (const Dealt& one : dealings) plain.apply(one);
 
-  const pool::LineId id{lender.member, exporter};
   std::map<pool::Place, Amount> outstanding;
   for (const auto& [place, loan] : standings_on(lender, id)) {
     if (loan.status != pool::LoanStatus::cancelled) outstanding[place] = loan.outstanding;

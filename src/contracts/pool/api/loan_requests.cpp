@@ -171,6 +171,10 @@ Result<> complete_about_loans(const Context& context, Input& stated, const Retry
     }
     if (earlier->ref.empty())
       PLEDGER_TRY(check_for_slips(engine_of(context), request, details, coming));
+    if (wired &&
+        engine_of(context).lending().stated_principal().contains(earlier->ref, earlier->round)) {
+      return fail("conflict", "this reference was already used for a payback of principal");
+    }
     if (wired) PLEDGER_TRY(make_wire(*wired, request, details));
   }
   request.details = pack(details);

@@ -2,7 +2,6 @@
 #include <fmt/format.h>
 
 #include "service/testing/story.h"
-#include "testing/known_bug.h"
 
 namespace pledger::service::wires_test {
 namespace {
@@ -14,11 +13,17 @@ using enum pool::Operation;
 // The mill's line has a fee of 1%, and its rate comes to 0.1% a day.
 class Wires : public ::testing::Test, public TestService {
  protected:
-  Wires() : TestService(kAlder) {
-    EXPECT_TRUE(Provenance{.has_place = true}.save(*storage));  // Another copy acts too.
-    cut_power_and_restart();
-    wait_until_ready();
+  explicit Wires(std::optional<notes::MemberId> beside = {}) : TestService(kAlder) {
+    put_to_work(*this);
+    if (beside) put_to_work(neighbour.emplace(*beside, *this));
     set_terms("T", {});
+  }
+
+  // Another copy acts too.
+  static void put_to_work(TestService& copy) {
+    EXPECT_TRUE(Provenance{.has_place = true}.save(*copy.storage));
+    copy.cut_power_and_restart();
+    copy.wait_until_ready();
   }
 
   void set_terms(const std::string& ref, pool::UtcOffset offset) {
@@ -30,8 +35,9 @@ class Wires : public ::testing::Test, public TestService {
   json on(int later) const { return {{"value_date", to_string(day(later))}}; }
 
   // Each payment is of 100.00.
-  std::string ask_for(const std::string& ref, std::optional<pool::Date> due = {}) {
-    ledger.commit(kMill, {pay, ref, {10'000}, kAlder, 0, pack(pool::Details{.due = due})});
+  std::string ask_for(const std::string& ref, std::optional<pool::Date> due = {},
+                      uint16_t round = 0) {
+    ledger.commit(kMill, {pay, ref, {10'000}, kAlder, round, pack(pool::Details{.due = due})});
     loop.run_for(2s);
     return call("viewer", "GET /v1/payments").json().at("payments").at(0).at("id");
   }
@@ -95,6 +101,8 @@ class Wires : public ::testing::Test, public TestService {
     loop.run_for(5s);
     return call("viewer", "GET /v1/loans/" + id).json();
   }
+
+  std::optional<TestService> neighbour;  // It has read the ledger from its start.
 };
 
 TEST_F(Wires, OneIsCheckedAfterTheAcceptancesThatWereEnteredBeforeIt) {
@@ -235,8 +243,34 @@ TEST_F(Wires, OneIsNoRepeatOfAPaybackOfPrincipal) {
   EXPECT_EQ(enter(wire("W 1", "9.00")).code(), "lookalike");
   principal.update({{"ref", "DATED"}, {"details", on(-1)}});
   ASSERT_EQ(enter(principal).status, 200);
-  const testing::KnownBug bug("BOOK-12");
   EXPECT_EQ(enter(wire("DATED", "9.00", on(-1))).status, 409);
+}
+
+class WiresAtTwoCopies : public Wires {
+ protected:
+  WiresAtTwoCopies() : Wires(kAlder) {}
+};
+
+TEST_F(WiresAtTwoCopies, EachKnowsADatedPaybackOfPrincipalFromAWireThatPaidNoCharge) {
+  lend("A", 20);
+  enter(wire("CHARGES", "3.00"));
+  hand_in(wire("WIRED", "8.00", on(-1)));
+  hand_in({{"operation", "pay"},
+           {"ref", "STATED"},
+           {"amount", "9.00"},
+           {"counterparty", "mill"},
+           {"details", on(-1)}});
+  EXPECT_EQ(enter(wire("STATED", "9.00", on(-1))).code(), "conflict");
+  ASSERT_EQ(split_of("WIRED"), "0.00 0.00 8.00");
+  for (TestService* copy : {&*neighbour, static_cast<TestService*>(this)}) {
+    copy->cut_power_and_restart();
+    copy->wait_until_ready();
+    const auto send_again = [&](const json& order) {
+      return copy->call("enterer", "POST /v1/requests?wait=30", order);
+    };
+    EXPECT_EQ(send_again(wire("STATED", "9.00", on(-1))).code(), "conflict");
+    EXPECT_EQ(send_again(wire("WIRED", "8.00", on(-1))).json()["repeat"], true);
+  }
 }
 
 TEST_F(Wires, OneThatIsBookedLatePassesOverTheLoansThatCameAfterItsDay) {
@@ -275,6 +309,68 @@ TEST_F(Wires, ALateOnePassesANewerLoanOnItsWayToTwoOlderOnes) {
   EXPECT_EQ(loan(second)["owed"], "94.94");
   EXPECT_EQ(loan(newer)["owed"], "101.00");
   EXPECT_EQ(enter(wire("LATE", "110.00", on(-10))).json()["repeat"], true);
+}
+
+// Its loan that is due first came today, from a wallet that sends no greeting.
+class WiresOfAnOldBorrower : public Wires {
+ protected:
+  WiresOfAnOldBorrower() : Wires(kMill) {
+    const pool::LedgerRequest payment{pay,    "NEW", {10'000},
+                                      kAlder, 0,     pack(pool::Details{.due = day(5)})};
+    pool::Plan plan = ledger.plan(kMill, {{payment}});
+    plan.counters = {.own = 100, .peer = 7};
+    const auto built = build(ledger.state(), ledger.key(kMill), plan, ledger::Salt{});
+    EXPECT_TRUE(ledger.submit(prove(ledger.prover(), *ledger.state(), built.value()).value()));
+    ledger.seal();
+    loop.run_for(2s);
+    newer = call("viewer", "GET /v1/payments").json().at("payments").at(0).at("id");
+    ledger.commit(kAlder, {accept, newer, {}, kMill});
+    loop.run_for(2s);
+  }
+
+  // Release 0.5 books every payback as a plain one.
+  void expect_only_plain_paybacks() {
+    for (const pool::Effects& effects : ledger.restore(kAlder).history) {
+      for (const auto& [request, outcome] : effects.decisions) {
+        if (outcome != pool::Outcome::committed) continue;
+        EXPECT_EQ(pool::unpack_details(request.details).value().passing, pool::Passing::nothing);
+      }
+    }
+  }
+
+  const std::string first = lend("A", 20);
+  const std::string second = lend("B", 20);
+  std::string newer;
+};
+
+TEST_F(WiresOfAnOldBorrower, OneThatItWouldMisreadIsRefusedAndGoesLoanByLoan) {
+  enter(wire("LATE", "110.00", on(-10)));
+  EXPECT_EQ(split_of("LATE"), "no_debt");
+  enter(wire("FIRST", "102.00", on(-10)));
+  enter(wire("SECOND", "8.00", on(-10)));
+  EXPECT_EQ(loan(first)["owed"], "0.00");
+  EXPECT_EQ(loan(second)["owed"], "94.94");
+  EXPECT_EQ(loan(newer)["owed"], "101.00");
+  expect_only_plain_paybacks();
+}
+
+TEST_F(WiresOfAnOldBorrower, OneLoanCanBeWiredBehindALaterWireOfItsInterest) {
+  enter(wire("INTEREST", "2.50", {{"loan", first}}));
+  enter(wire("LATE", "50.00", on(-10)));
+  EXPECT_EQ(split_of("LATE"), "0.00 0.50 49.50");
+  EXPECT_EQ(loan(first)["outstanding"], "50.50");
+  expect_only_plain_paybacks();
+}
+
+TEST_F(WiresOfAnOldBorrower, ItsFirstPaymentAfterItsUpgradeLetsAWirePassForGood) {
+  const json pair{{"ref", "NEXT"}, {"amount", "1.00"}, {"counterparty", "alder"}};
+  ASSERT_EQ(neighbour->call("enterer", "POST /v1/draw-and-pay?wait=30", pair).status, 200);
+  loop.run_for(5s);
+  cut_power_and_restart();
+  wait_until_ready();
+  enter(wire("LATE", "110.00", on(-10)));
+  EXPECT_EQ(split_of("LATE"), "2.00 2.00 106.00");
+  EXPECT_EQ(neighbour->call("viewer", "GET /v1/loans/" + second).json()["owed"], "94.94");
 }
 
 TEST_F(Wires, OneThatAnotherCopysAcceptanceOvertakesPaysThatLoan) {
@@ -333,6 +429,69 @@ TEST_F(Wires, TheFeeOfACancelledLoanCountsAgainstWhatIsOwed) {
   enter({{"operation", "cancel"}, {"ref", mistake}});
   EXPECT_EQ(loan(real)["owed"], "95.00");
   EXPECT_EQ(loan(real)["beyond_terms"], "1.00");
+}
+
+// So it ends as it does if the wire needs no approval, and is booked again by the cancellation.
+TEST_F(Wires, AHeldOneWhoseLoanIsCancelledMeanwhileGoesToTheEarliestDueDate) {
+  const std::string sooner = lend("SOONER", 0, day(5));
+  const std::string mistake = lend("INV", 0);
+  hold_above("10.00");
+  const json held = hand_in(wire("W", "21.00", {{"invoice", "INV"}}));
+  decide("approve", hand_in({{"operation", "cancel"}, {"ref", mistake}}));
+  loop.run_for(5s);
+  const std::string again = ask_for("INV", {}, /*round=*/1);
+  decide("approve", hand_in({{"operation", "accept"}, {"ref", again}}));
+  decide("approve", held);
+  EXPECT_EQ(split_of("W"), "1.00 0.00 20.00");
+  EXPECT_EQ(loan(sooner)["owed"], "80.00");
+  EXPECT_EQ(loan(again)["owed"], "101.00");
+}
+
+// Another copy stops the line while the acceptance is on its way.
+class LateAcceptance : public Wires {
+ protected:
+  void accept_late(const std::string& id, notes::MemberId borrower, const json& next = {}) {
+    loop.run_for(15s);
+    hand_in({{"operation", "accept"}, {"ref", id}});
+    if (!next.is_null()) hand_in(next);
+    loop.run_for(900ms);  // Its proof is nearly done.
+    for (auto& validator : network.validators) validator.extra_delay = 100ms;
+    network.called.clear();
+    ASSERT_TRUE(loop.run_until([&] { return !network.called.empty(); }, 1s));
+    // Under one anchor the two may draw the same hint, and the stop then defeats the acceptance.
+    ledger.commit(kMill, {pool::Operation::draw, "NEXT ANCHOR", {1}});
+    ledger.commit(kAlder, {stop, "STOP", {}, borrower});
+    loop.run_for(30s);
+    json answer = call("enterer", "GET /v1/requests?operation=accept&ref=" + id).json();
+    ASSERT_EQ(answer["status"], "committed");
+    EXPECT_EQ(answer["wire"]["by"], "nobody");
+  }
+  json status_of(const std::string& id) {
+    loop.run_for(30s);
+    return call("viewer", "GET /v1/payments/" + id).json()["status"];
+  }
+};
+
+TEST_F(LateAcceptance, OneWhoseCashIsSpentAtOnceIsCancelledWhenThereIsCashAgain) {
+  const std::string id = ask_for("A");
+  ledger.commit(consortium::kBirch, {grant, "G", {10'000}, kAlder});
+  accept_late(id, kMill,
+              {{"operation", "pay"}, {"ref", "ON"}, {"amount", "100"}, {"counterparty", "birch"}});
+  ASSERT_EQ(status_of(id), "accepted");
+  enter(service::draw("CASH", "100"));
+  EXPECT_EQ(status_of(id), "returned");
+}
+
+TEST_F(LateAcceptance, OneBetweenBanksIsCancelledAndLeavesNoLoan) {
+  using consortium::kBirch;
+  ledger.commit(kAlder, {grant, "G", {10'000}, kBirch});
+  ledger.commit(kBirch, {pool::Operation::draw, "A", {10'000}});
+  ledger.commit(kBirch, {pay, "A", {10'000}, kAlder});
+  loop.run_for(2s);
+  const std::string id = call("viewer", "GET /v1/payments").json().at("payments").at(0).at("id");
+  accept_late(id, kBirch);
+  EXPECT_EQ(status_of(id), "returned");
+  EXPECT_EQ(call("viewer", "GET /v1/ageing").json()["totals"]["outstanding"], "0.00");
 }
 
 // Its first loan has 50.00 outstanding, and a credit of 1.00.
@@ -436,7 +595,6 @@ TEST_F(WiresAfterACredit, AnUndatedPaybackOfPrincipalPassesALoanThatOwesNothing)
   hand_in(wire("REST", "49.00"));
   hand_in(all_of_a_new_loan(json::object()));
   ASSERT_EQ(split_of("NEXT"), "1.00 0.00 100.00");
-  const testing::KnownBug bug("BOOK-15");
   EXPECT_EQ(loan(next)["owed"], "0.00");
 }
 

@@ -1,9 +1,23 @@
 #include "contracts/pool/rules/builder.h"
 
+#include "contracts/pool/rules/greeting.h"
 #include "contracts/pool/rules/relation.h"
 #include "crypto/random.h"
 
 namespace pledger::pool {
+namespace {
+
+ledger::Salt fresh_salt(const notes::Registry& registry, const notes::SpendingKey& key,
+                        MemberId sender, const Plan& plan) {
+  auto salt = crypto::random<ledger::Salt>();
+  SaltStart start;
+  std::copy_n(salt.bytes.begin(), start.size(), start.begin());
+  std::ranges::copy(with_greeting(start, registry, notes::viewing_key(key), sender, plan.decisions),
+                    salt.bytes.begin());
+  return salt;
+}
+
+}  // namespace
 
 Result<Unproved> build(const State::Ptr& state, const notes::SpendingKey& key, const Plan& plan,
                        std::optional<ledger::Salt> salt) {
@@ -15,12 +29,12 @@ Result<Unproved> build(const State::Ptr& state, const notes::SpendingKey& key, c
   witness->state = state;
   witness->key = key;
   witness->sender = *sender;
-  witness->salt = salt ? *salt : crypto::random<ledger::Salt>();
   witness->plan = plan;
   for (const auto& [request, outcome] : plan.decisions) {
     PLEDGER_TRY(check_request(registry, sender->member.id, request));
     if (request.to) witness->counterparty = registry.membership(*request.to);
   }
+  witness->salt = salt ? *salt : fresh_salt(registry, key, sender->member.id, plan);
 
   Result<notes::Framed> framed = witness->assemble();
   PLEDGER_TRY(framed);

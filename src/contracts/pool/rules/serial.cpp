@@ -16,13 +16,16 @@ static_assert(kIndexOfStamps >= kMaxRequestsPerTx);
 
 Decision decision_for(const Serial& serial) {
   const Place place{serial.number * notes::kMaxMembers + serial.borrower, kIndexOfSerials};
-  return {{Operation::return_release, to_string(place), {1}, serial.borrower}, Outcome::withdrawn};
+  const Amount amount{int64_t{1} + serial.stated_principal};
+  return {{Operation::return_release, to_string(place), amount, serial.borrower},
+          Outcome::withdrawn};
 }
 
 std::optional<Serial> serial_in(const Decision& decision) {
   if (decision.request.operation != Operation::return_release) return std::nullopt;
   const ledger::Position both = parse_place(decision.request.ref).value_or(Place{}).position;
-  const Serial serial{MemberId(both % notes::kMaxMembers), both / notes::kMaxMembers};
+  const Serial serial{MemberId(both % notes::kMaxMembers), both / notes::kMaxMembers,
+                      uint32_t(decision.request.amount.cents - 1)};
   return decision_for(serial) == decision ? std::optional(serial) : std::nullopt;
 }
 

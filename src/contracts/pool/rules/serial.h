@@ -12,6 +12,7 @@ struct Serial {
 
   MemberId borrower = 0;
   uint64_t number = 0;
+  uint32_t stated_principal = 0;  // See StatedPrincipal. It is in the amount, and not in the key.
   bool operator==(const Serial&) const = default;
 };
 

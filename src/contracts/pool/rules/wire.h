@@ -8,7 +8,7 @@ namespace pledger::pool {
 
 bool is_wire(const LedgerRequest& request);
 
-// Whether what the ledger is to get depends on the loans in the request's turn. A wire is split
+// Whether its amount or its outcome depends on the loans in the request's turn. A wire is split
 // then, and any payback with a value date is kept from the loans that came after that day. One
 // that spends a credit must still have it.
 bool needs_completing(const LedgerRequest& request);

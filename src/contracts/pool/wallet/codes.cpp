@@ -53,7 +53,9 @@ wallet::Vocabulary make_vocabulary() {
              "The amount is more than is left of the line's limit.");
   refusal_of(Operation::pay, Outcome::no_debt,
              "A payback cannot exceed what is paid out on the line, less the paybacks under way "
-             "and any loan that came after its value date.");
+             "and any loan that came after its value date. If the borrower's wallet may be older "
+             "than 0.6, "
+             "it cannot pass over a loan to pay several others either: enter it loan by loan.");
   refusal_of(Operation::pay, Outcome::no_room,
              "The amount is more than the unused limit, or than the bank's line would take. "
              "A line takes nothing beyond its tenor or its expiry.");

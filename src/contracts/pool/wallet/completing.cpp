@@ -8,9 +8,20 @@ using judging::PayKind;
 using plan::Job;
 using wallet::Review;
 
+namespace {
+
+// The job has a serial, so its counterparty is an exporter.
+bool is_payback(const Job& job, const LedgerRequest& request) {
+  return request.operation == Operation::pay && request.to == job.serial.value().borrower;
+}
+
+}  // namespace
+
 bool Completing::amend(const Job& job, const plan::Jobs& in_flight) {
   if (!job.serial) return false;
   std::vector<Amendment> amendments = work_out(job, ahead_of(job, in_flight));
+  // One that is still in a job which this replaces is amended once the review has dropped this.
+  std::erase_if(amendments, [this](const Amendment& one) { return judge_.job_of(one.rank); });
   for (auto& [rank, request, kind] : amendments) judge_.amend(rank, std::move(request), kind);
   return !amendments.empty();
 }
@@ -20,9 +31,9 @@ Review Completing::review(const Job& job, const plan::Jobs& in_flight) {
                                                                         : Review::drop;
 }
 
-LedgerRequest Completing::request_of(const Job::Item& item) const {
+LedgerRequest Completing::request_of(const Job& job, const Job::Item& item) const {
   LedgerRequest asked = from_wallet(open_.at(item.rank)->request());
-  if (!needs_completing(asked)) return asked;
+  if (!needs_completing(asked) && !(job.serial && is_payback(job, asked))) return asked;
   if (item.outcome == Outcome::committed) return want_of(item).request;
   return as_on_the_ledger({std::move(asked), item.outcome}).request;
 }
@@ -42,8 +53,8 @@ Completing::Items Completing::ahead_of(const Job& job, const plan::Jobs& in_flig
 }
 
 std::vector<Completing::Amendment> Completing::work_out(const Job& job, const Items& ahead) {
-  const auto is_in_turn = [this](const Job::Item& item) {
-    return want_of(item).is_completed_in_turn();
+  const auto is_in_turn = [&](const Job::Item& item) {
+    return is_payback(job, want_of(item).request) && !want_of(item).ruling;
   };
   if (std::ranges::none_of(job.items, is_in_turn)) return {};
   LoanBook::Draft draft;
@@ -55,9 +66,10 @@ std::vector<Completing::Amendment> Completing::work_out(const Job& job, const It
     const judging::Want& want = want_of(item);
     Amendment right{item.rank, want.request, want.kind};
     if (is_in_turn(item)) {
-      const wallet::RequestState& asked = open_.at(item.rank)->state();
+      const wallet::RequestRecord& asked = *open_.at(item.rank);
       const auto [fits, principal, details] = lending_.complete(asked, draft);
-      right = {item.rank, provisional_form_of(asked), fits ? PayKind::in_turn : PayKind::unfit};
+      right = {item.rank, provisional_form_of(asked.state()), PayKind::unfit};
+      if (fits) right.kind = needs_completing(right.request) ? PayKind::in_turn : PayKind::plain;
       if (fits) {
         right.request.amount = principal;
         right.request.details = pack(details);

@@ -1,6 +1,8 @@
 // The one place where a wire is split: in its turn, after all that goes to the ledger before it.
 //
-// The judge first has such a payback in a provisional form. When the planner has chosen a job, its
+// Any other payback may have to pass over a loan there.
+//
+// The judge first has a payback in a provisional form. When the planner has chosen a job, its
 // paybacks are worked out from the sealed loans and the jobs in flight. If one comes out otherwise,
 // the judge gets that form, and the planner chooses again. They are worked out once more before the
 // job is sent. From then on its Serial keeps all else that books loans from coming first.
@@ -20,7 +22,7 @@ class Completing final : public plan::Completer {
   wallet::Review review(const plan::Job& job, const plan::Jobs& in_flight) override;
 
   // What the ledger is to get for a request that is in a job. For a draw-and-pay, that is its draw.
-  LedgerRequest request_of(const plan::Job::Item& item) const;
+  LedgerRequest request_of(const plan::Job& job, const plan::Job::Item& item) const;
 
  private:
   using Items = std::vector<plan::Job::Item>;

@@ -138,6 +138,7 @@ Result<> Engine::check(const wallet::SealView& head, const notes::Member& self,
 void Engine::on_entered(const wallet::RecordView& record) {
   if (host_->replay().repeats(*record))
     repeated_refs_.insert(judging::number_of(record->request().ref));
+  lending_->stated_principal().on_entered(*record);
   open_->on_entered(record);
   mail_->on_entered(*record);
 }

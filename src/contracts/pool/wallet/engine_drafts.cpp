@@ -1,4 +1,5 @@
 // How the planner's jobs become transactions.
+#include "contracts/pool/rules/greeting.h"
 #include "contracts/pool/rules/pair.h"
 #include "contracts/pool/wallet/engine.h"
 #include "contracts/pool/wallet/state_of.h"
@@ -65,7 +66,7 @@ wallet::Draft Engine::draft_of(const Job& job, const wallet::SealView& head) {
   for (const auto& [rank, outcome, only_pays] : job.items) {
     const wallet::RecordView record = only_pays ? open_->at(rank)->second : open_->at(rank);
     plan.decisions.push_back(
-        {only_pays ? from_wallet(record->request()) : completing_->request_of({rank, outcome}),
+        {only_pays ? from_wallet(record->request()) : completing_->request_of(job, {rank, outcome}),
          outcome});
     draft.items.push_back({record, to_wallet(outcome)});
     const LedgerRequest& booked = plan.decisions.back().request;
@@ -79,27 +80,32 @@ wallet::Draft Engine::draft_of(const Job& job, const wallet::SealView& head) {
     plan.decisions.push_back({from_wallet(record->second->request()), outcome_of_payment(outcome)});
     draft.items.push_back({record->second, to_wallet(outcome)});
   }
-  if (job.serial) plan.decisions.push_back(decision_for(*job.serial));
+  std::vector<wallet::RecordView> entries(draft.items.size());
+  std::ranges::transform(draft.items, entries.begin(), &wallet::Draft::Item::record);
+  if (std::optional<Serial> serial = job.serial) {
+    lending_->stated_principal().mark(*serial, plan.decisions, entries);
+    plan.decisions.push_back(decision_for(*serial));
+  }
   if (job.knock) plan.decisions.push_back(decision_of_knock(*job.knock));
   const auto addressed =
       std::ranges::find_if(plan.decisions, [](const Decision& one) { return is_addressed(one); });
   draft.turn =
       host_->take_turn(addressed == plan.decisions.end() ? std::nullopt : addressed->request.to);
   plan.counters = draft.turn.counters;
-  std::vector<wallet::RecordView> entries(draft.items.size());
-  std::ranges::transform(draft.items, entries.begin(), &wallet::Draft::Item::record);
   for (const Piece& piece : job.inputs) {
     plan.inputs.push_back(holdings_->input(piece.id, host_->follower()));
   }
   // The follower stops at a seal whose keys it cannot read, so it never becomes the head.
   plan.earlier_keys = earlier_keys_of(head.fields, head.registry(), viewing_key_).value();
-  draft.build =
-      [state = state_of(head), key = host_->key(), plan = std::move(plan),
-       salt = wallet::salt_for(host_->key(), host_->store_id(), head.header.number, entries)] {
-        return build(state, key, plan, salt).map([](Unproved&& built) {
-          return wallet::Built{std::move(built.statement), std::move(built.witness)};
-        });
-      };
+  const SaltStart nonce = with_greeting(crypto::random<SaltStart>(), head.registry(), viewing_key_,
+                                        host_->follower().self()->id, plan.decisions);
+  draft.build = [state = state_of(head), key = host_->key(), plan = std::move(plan),
+                 salt = wallet::salt_for(host_->key(), host_->store_id(), head.header.number,
+                                         entries, nonce)] {
+    return build(state, key, plan, salt).map([](Unproved&& built) {
+      return wallet::Built{std::move(built.statement), std::move(built.witness)};
+    });
+  };
   return draft;
 }
 

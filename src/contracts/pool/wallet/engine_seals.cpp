@@ -1,4 +1,5 @@
 // What the member's rows in a seal do to its notes and books.
+#include "contracts/pool/rules/greeting.h"
 #include "contracts/pool/rules/pair.h"
 #include "contracts/pool/wallet/engine.h"
 #include "contracts/pool/wallet/state_of.h"
@@ -31,7 +32,13 @@ std::optional<std::vector<wallet::HistoryLine>> Engine::read(
   heed_other_store(origin, *effects, seal.header.unix_time_ms);
   remember_pairs(effects->decisions);
   for (const auto& [index, stamp] : effects->stamps) stamps_->on_taken(stamp);
-  if (effects->serial) lending_->on_taken(*effects->serial);
+  if (effects->serial) lending_->on_taken(*effects->serial, effects->decisions);
+  if (!effects->received.empty() &&
+      seal.registry().find(finding.sender)->role != notes::Role::bank) {
+    lending_->set_reads_passing(
+        finding.sender, is_greeted(finding.scan->delivery.salt, seal.registry(), *finding.key, self,
+                                   effects->received.front()));
+  }
 
   std::vector<wallet::HistoryLine> lines = lines_of(*effects);
   LineBook& book = current_book();

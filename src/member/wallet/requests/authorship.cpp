@@ -9,8 +9,6 @@
 namespace pledger::wallet {
 namespace {
 
-// Two salts are equal by chance only if their nonces and digests are.
-using SaltNonce = std::array<uint8_t, 5>;
 using EntriesDigest = std::array<uint8_t, 4>;
 using ShortStoreId = std::array<uint8_t, 3>;
 struct Maker {
@@ -62,9 +60,9 @@ MaskedMaker with_entries_pad(const notes::SpendingKey& key, const SaltNonce& non
 }  // namespace
 
 ledger::Salt salt_for(const notes::SpendingKey& key, StoreId store, ledger::SealNumber root,
-                      std::span<const RecordView> entries) {
+                      std::span<const RecordView> entries, std::optional<SaltNonce> given) {
   if (entries.empty()) return crypto::random<ledger::Salt>();
-  const auto nonce = crypto::random<SaltNonce>();
+  const SaltNonce nonce = given ? *given : crypto::random<SaltNonce>();
   const EntriesDigest digest = digest_of(key, nonce, entries);
   const Maker maker{.store = shortened(store), .root = static_cast<uint8_t>(root)};
   const EntriesSalt salt{nonce, digest, with_entries_pad(key, nonce, digest, encode(maker))};

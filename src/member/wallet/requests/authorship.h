@@ -29,9 +29,13 @@ struct Origin {
   bool is_forgotten = false;
 };
 
-// A fresh salt for a transaction that answers `entries`, and names the root of this seal.
+// Two salts are equal by chance only if their nonces and entries are.
+using SaltNonce = std::array<uint8_t, 5>;
+
+// A fresh salt for a transaction that answers `entries`, and names the root of this seal. It starts
+// with the nonce, which must be fresh too, and is drawn if there is none.
 ledger::Salt salt_for(const notes::SpendingKey& key, StoreId store, ledger::SealNumber root,
-                      std::span<const RecordView> entries);
+                      std::span<const RecordView> entries, std::optional<SaltNonce> given = {});
 
 // For a transaction in `seal`. `entries` has this store's record for each of its requests, or null.
 // `restored_ms` is when a restore gave the store its id, or zero.

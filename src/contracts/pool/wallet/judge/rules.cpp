@@ -192,7 +192,7 @@ void pay_bank(Transcript& books, Cents amount, MemberId bank, Due due) {
 // What is beyond the exposure recovers a write-off.
 void pay_back(Transcript& books, Cents amount, MemberId exporter, PayKind kind) {
   books.confirm();
-  if (kind >= PayKind::in_turn) books.need({steady, exporter}, 1, std::nullopt);
+  books.need({steady, exporter}, 1, std::nullopt);
   if (kind == PayKind::unfit) books.refuse(Outcome::no_debt);
   books.take({paid_out, exporter}, amount, Outcome::no_debt);
   spend_cash(books, amount);

@@ -1,13 +1,15 @@
 #include "contracts/pool/wallet/loans/lending.h"
 
+#include "contracts/pool/rules/wire.h"
 #include "contracts/pool/wallet/loans/lost_refunds.h"
 #include "contracts/pool/wallet/state_of.h"
 
 namespace pledger::pool {
 namespace {
 
-constexpr std::string_view kRepaysFromTable = "repays_unasked.1";  // A position, with no key.
-constexpr std::string_view kSerialsTable = "line_serials.1";       // The last, by borrower.
+constexpr std::string_view kRepaysFromTable = "repays_unasked.1";   // A position, with no key.
+constexpr std::string_view kSerialsTable = "line_serials.1";        // The last, by borrower.
+constexpr std::string_view kReadersTable = "readers_of_passing.1";  // Borrowers, by their ids.
 
 bool holds_correction(const wallet::HistoryLine& line) {
   if (const auto* own = std::get_if<wallet::Decision>(&line.what)) {
@@ -43,7 +45,10 @@ Result<> Lending::load() {
   PLEDGER_TRY(loans_.upgrade(/*has_loans=*/upgrade_.is_done()));
   const auto serials = host_.store().list_as<Serial>(kSerialsTable);
   PLEDGER_TRY(serials);
-  for (const auto& [borrower, number] : *serials) last_serials_[borrower] = number;
+  for (const Serial& last : *serials) last_serials_[last.borrower] = last.number;
+  const auto readers = host_.store().list_as<MemberId>(kReadersTable);
+  PLEDGER_TRY(readers);
+  readers_of_passing_.insert(readers->begin(), readers->end());
   return host_.store().get_as<ledger::Position>(kRepaysFromTable, {}).map([this](auto position) {
     repays_from_ = position;
   });
@@ -52,7 +57,7 @@ Result<> Lending::load() {
 Result<> Lending::erase_saved() {
   upgrade_.call_off();
   PLEDGER_TRY(payback_cash_.erase_saved());
-  PLEDGER_TRY(host_.store().clear({kSerialsTable}));
+  PLEDGER_TRY(host_.store().clear({kSerialsTable, kReadersTable}));
   return loans_.erase_saved();
 }
 
@@ -99,7 +104,8 @@ void Lending::follow_cash(std::span<const wallet::HistoryLine> lines, Amount cas
       });
 }
 
-void Lending::on_taken(const Serial& serial) {
+void Lending::on_taken(const Serial& serial, std::span<const Decision> decisions) {
+  stated_principal_.on_read(serial, decisions);
   last_serials_[serial.borrower] = serial.number;
   host_.store().put(kSerialsTable, encode(serial.borrower), encode(serial));
 }
@@ -107,6 +113,13 @@ void Lending::on_taken(const Serial& serial) {
 uint64_t Lending::next_serial(MemberId borrower) const {
   const auto last = last_serials_.find(borrower);
   return last != last_serials_.end() ? last->second + 1 : 0;
+}
+
+void Lending::set_reads_passing(MemberId borrower, bool does) {
+  if (does && readers_of_passing_.insert(borrower).second)
+    host_.store().put(kReadersTable, encode(borrower), encode(borrower));
+  if (!does && readers_of_passing_.erase(borrower) > 0)
+    host_.store().erase(kReadersTable, encode(borrower));
 }
 
 Result<const LoanBook*> Lending::loans() const {
@@ -150,12 +163,20 @@ void Lending::expect(const LedgerRequest& request, LoanBook::Draft& draft) const
 }
 
 // Loans are dated by their seals, so a clock that is behind those must not put a wire before them.
-LoanBook::Completion Lending::complete(const wallet::RequestState& payback,
+LoanBook::Completion Lending::complete(const wallet::RequestRecord& payback,
                                        const LoanBook::Draft& draft) const {
   const uint64_t clock_ms = host_.loop().unix_time_ms();
-  const uint64_t entered_ms = now_ms() - (clock_ms - std::min(clock_ms, payback.entered_ms));
-  return loans_.complete(as_next_payback(from_wallet(payback.request), entered_ms), now_ms(),
-                         draft);
+  const uint64_t entered_ms =
+      now_ms() - (clock_ms - std::min(clock_ms, payback.state().entered_ms));
+  const LedgerRequest asked = from_wallet(payback.request());
+  const Posting posting = as_next_payback(asked, is_wire(asked) ? entered_ms : now_ms());
+  // What had committed before a recovery must commit again, though the greeting is lost too.
+  const bool did_pass = unpack_details(asked.details).value().passing != Passing::nothing;
+  const bool may_pass = did_pass || readers_of_passing_.contains(*asked.to);
+  const LoanBook::Completion completion = loans_.complete(posting, now_ms(), draft, may_pass);
+  return completion.fits || !payback.is_asked_again
+             ? completion
+             : loans_.complete(posting, now_ms(), draft, /*may_pass=*/true);
 }
 
 void Lending::set_repays_unasked(bool does) {

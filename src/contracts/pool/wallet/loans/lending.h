@@ -3,6 +3,7 @@
 #pragma once
 
 #include "contracts/pool/wallet/loans/payback_cash.h"
+#include "contracts/pool/wallet/loans/stated_principal.h"
 #include "contracts/pool/wallet/upgrade/loans_upgrade.h"
 
 namespace pledger::pool {
@@ -20,8 +21,12 @@ class Lending {
   void follow_cash(std::span<const wallet::HistoryLine> lines, Amount cash,
                    PaybackCash::IsLater is_later);
   const PaybackCash& payback_cash() const { return payback_cash_; }
-  void on_taken(const Serial& serial);
+  void on_taken(const Serial& serial, std::span<const Decision> decisions);
   uint64_t next_serial(MemberId borrower) const;
+  // Whether the borrower's newest transaction to this bank had a greeting.
+  void set_reads_passing(MemberId borrower, bool does);
+  StatedPrincipal& stated_principal() { return stated_principal_; }
+  const StatedPrincipal& stated_principal() const { return stated_principal_; }
 
   // Fails with `catching_up` while an older store's loans are being worked out.
   Result<const LoanBook*> loans() const;
@@ -34,7 +39,7 @@ class Lending {
   // loans.
   void expect(const LedgerRequest& request, LoanBook::Draft& draft) const;
   // As LoanBook::complete. The line's loans must be at hand.
-  LoanBook::Completion complete(const wallet::RequestState& payback,
+  LoanBook::Completion complete(const wallet::RequestRecord& payback,
                                 const LoanBook::Draft& draft) const;
 
   // These two are in loan_rules.cpp. The request has passed check_request, or has committed.
@@ -71,9 +76,11 @@ class Lending {
   LineBook& lines_;
   LoanBook loans_{host_.store()};
   PaybackCash payback_cash_{host_.store()};
+  StatedPrincipal stated_principal_{host_.store()};
   LoansUpgrade upgrade_{host_, loans_};
   std::optional<ledger::Position> repays_from_;
   absl::btree_map<MemberId, uint64_t> last_serials_;
+  std::set<MemberId> readers_of_passing_;
 };
 
 }  // namespace pledger::pool

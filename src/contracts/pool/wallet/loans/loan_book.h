@@ -78,14 +78,16 @@ class LoanBook {
   void allot(const Posting& payback, uint64_t now_ms, Draft& draft) const;
   static void expect(const Posting& payout, Draft& draft);
 
-  // How a wire, or a payback with a value date, is to be booked after the draft. Its posting has
-  // the time of its entry. A wire settles one loan before the next.
+  // How a payback is to be booked after the draft. A wire's posting has the time of its entry, and
+  // it settles one loan before the next. Unless `may_pass`, it gets a form that release 0.5 books
+  // on the same loans, or does not fit.
   struct Completion {
     bool fits = false;  // If not, it has no principal and no details.
     Amount principal;
     Details details;
   };
-  Completion complete(Posting payback, uint64_t now_ms, const Draft& draft) const;
+  Completion complete(Posting payback, uint64_t now_ms, const Draft& draft,
+                      bool may_pass = true) const;
 
  private:
   static constexpr std::string_view kBacklogsTable = "loan_backlogs.1";  // By account.
@@ -123,7 +125,8 @@ class LoanBook {
   // These, and `complete`, are in loan_completing.cpp.
   struct Shares;
   Shares shares_of(const Posting& payback, const Draft& draft) const;
-  Details in_plainest_form(Posting payback, const Shares& shares, const Draft& draft) const;
+  std::optional<Details> in_plain_form(Posting payback, const Shares& shares, bool is_exact,
+                                       const Draft& draft) const;
   // This, and `upgrade`, are in upgrade/loan_book_upgrade.cpp.
   Result<> book_again(const Account& account, ledger::Position first);
 

@@ -9,7 +9,8 @@ struct LoanBook::Shares {
   Parts total;
   Amount left;
   std::optional<Place> last;  // The last loan that it repays, or else the first that it pays.
-  std::set<Date> days;        // Its day, in those loans' calendars.
+  std::set<Place> paid;
+  std::set<Date> days;  // Its day, in those loans' calendars.
   bool passes_over = false;
 };
 
@@ -22,6 +23,7 @@ LoanBook::Shares LoanBook::shares_of(const Posting& payback, const Draft& draft)
     shares.passes_over |= due != payable_on(loan, owed, payback.step, Passing::nothing);
     if (!due || (owed.outstanding == Amount{} && *due == Payable{})) return true;
     covered += Charge::of(owed.outstanding) - due->principal;
+    const Amount before = shares.left;
     if (details.wired != Amount{}) {
       shares.total.fees += take_from(shares.left, due->fee);
       shares.total.interest += take_from(shares.left, due->interest);
@@ -29,6 +31,8 @@ LoanBook::Shares LoanBook::shares_of(const Posting& payback, const Draft& draft)
     const Amount principal = take_from(shares.left, due->principal);
     shares.total.principal += principal;
     if (principal > Amount{} || (!shares.last && *due != Payable{})) shares.last = loan.id;
+    if (shares.left != before || (payback.amount == Amount{} && *due != Payable{}))
+      shares.paid.insert(loan.id);
     shares.days.insert(owed.day);
     return shares.left > Amount{};
   };
@@ -38,15 +42,12 @@ LoanBook::Shares LoanBook::shares_of(const Posting& payback, const Draft& draft)
   return shares;
 }
 
-// Release 0.5 passes over nothing, but does begin with the loan that a payback names. So a payback
-// says that it passes only if no name gives the same books.
-Details LoanBook::in_plainest_form(Posting payback, const Shares& shares,
-                                   const Draft& draft) const {
+// Release 0.5 passes over nothing, but does begin with the loan that a payback names.
+std::optional<Details> LoanBook::in_plain_form(Posting payback, const Shares& shares, bool is_exact,
+                                               const Draft& draft) const {
   const Details passing = unpack_details(payback.details).value();
   Details plain = passing;
   plain.passing = Passing::nothing;
-  // With no date and no charge, nothing else would show that it was a wire.
-  if (plain == Details{.loan = plain.loan}) return passing;
   if (!shares.passes_over) return plain;
   const auto books_after = [&](const Details& details) {
     Draft after = draft;
@@ -57,27 +58,35 @@ Details LoanBook::in_plainest_form(Posting payback, const Shares& shares,
   const auto wanted = books_after(passing);
   if (books_after(plain) == wanted) return plain;
   if (!plain.loan) plain.loan = shares.last;
-  return books_after(plain) == wanted ? plain : passing;
+  // No form is nearer for one loan. Only interest that a later wire has paid can then go elsewhere.
+  const bool is_nearest = !is_exact && shares.paid == std::set{plain.loan.value_or(Place{})};
+  return is_nearest || books_after(plain) == wanted ? std::optional(plain) : std::nullopt;
 }
 
-LoanBook::Completion LoanBook::complete(Posting payback, uint64_t now_ms,
-                                        const Draft& draft) const {
-  Details details = unpack_details(payback.details).value();
-  if (credit_spent_by(payback)) {
-    return has_its_credit(payback, draft) ? Completion{true, payback.amount, details}
-                                          : Completion{};
-  }
+LoanBook::Completion LoanBook::complete(Posting payback, uint64_t now_ms, const Draft& draft,
+                                        bool may_pass) const {
+  const Details asked = unpack_details(payback.details).value();
+  const Completion as_asked{true, payback.amount, asked};
+  if (credit_spent_by(payback)) return has_its_credit(payback, draft) ? as_asked : Completion{};
+  const bool is_wire = asked.wired != Amount{};
   // One that a recovery has lost comes back with its parts, and passes over what it did before.
-  details.passing = std::max(
-      details.passing, details.wired != Amount{} ? Passing::credits_too : Passing::newer_loans);
+  Details details = asked;
+  details.passing = std::max(asked.passing, is_wire ? Passing::credits_too : Passing::newer_loans);
   payback.details = pack(details);
   Shares shares = shares_of(payback, draft);
-  if (!details.value_date && shares.days.size() == 1) details.value_date = *shares.days.begin();
-  // Loans in different time zones each take the day of the seal, for as long as that is the wire's.
+  const bool is_steered = is_wire || asked.value_date || asked.passing != Passing::nothing;
+  if (!is_steered && (!shares.passes_over || shares.left > Amount{})) return as_asked;
+
   if (!details.value_date && !shares.days.empty()) {
+    // Loans in different time zones each take the day of the seal, for as long as that is the
+    // wire's. With no date and no charge, only what it passes would show that it was a wire.
     payback.unix_time_ms = now_ms;
-    const Shares by_now = shares_of(payback, draft);
-    if (by_now.days != shares.days || by_now.total != shares.total) {
+    const bool is_marked = may_pass || shares.total.fees + shares.total.interest != Amount{};
+    const auto is_the_same_by_now = [&] {
+      const Shares by_now = shares_of(payback, draft);
+      return by_now.days == shares.days && by_now.total == shares.total;
+    };
+    if (!is_wire || shares.days.size() == 1 || !is_marked || !is_the_same_by_now()) {
       details.value_date = *shares.days.begin();
       payback.details = pack(details);
       shares = shares_of(payback, draft);
@@ -85,13 +94,18 @@ LoanBook::Completion LoanBook::complete(Posting payback, uint64_t now_ms,
   }
   if (shares.left > Amount{}) return {};
 
-  if (std::exchange(details.wired, {}) != Amount{}) {
+  if (is_wire) {
+    details.wired = {};
     details.fees = shares.total.fees;
     details.interest = shares.total.interest;
   }
   payback.amount = shares.total.principal;
   payback.details = pack(details);
-  return {true, payback.amount, in_plainest_form(payback, shares, draft)};
+  if (is_wire && details == Details{.loan = details.loan, .passing = details.passing})
+    return {true, payback.amount, details};
+  const std::optional<Details> plain = in_plain_form(payback, shares, may_pass, draft);
+  if (!plain && !may_pass) return {};
+  return {true, payback.amount, plain.value_or(details)};
 }
 
 }  // namespace pledger::pool

@@ -1,0 +1,68 @@
+#include "contracts/pool/wallet/loans/stated_principal.h"
+
+#include "contracts/pool/rules/wire.h"
+#include "contracts/pool/wallet/codes.h"
+
+namespace pledger::pool {
+namespace {
+
+// By reference and round. A recovery leaves it, since what was lost comes back with a value date.
+constexpr std::string_view kStatedPrincipalTable = "stated_principal.1";
+
+bool is_principal_alone(const LedgerRequest& request) {
+  return request.operation == Operation::pay && !is_wire(request) &&
+         whole_sum_of(request) == request.amount;
+}
+
+bool is_dated(const LedgerRequest& request) {
+  return unpack_details(request.details).value().value_date.has_value();
+}
+
+// Gives each payback that has a bit in the serial, with that bit. The borrower's box holds fewer.
+void for_each_bit(std::span<const Decision> decisions, auto visit) {
+  uint32_t bit = 1;
+  for (const auto& [request, outcome] : decisions) {
+    if (outcome != Outcome::committed || !is_principal_alone(request)) continue;
+    visit(request, bit);
+    bit <<= 1U;
+  }
+}
+
+}  // namespace
+
+// One that release 0.5 saved, or that a recovery has lost, may be a wire that was split.
+void StatedPrincipal::on_entered(const wallet::RequestRecord& record) {
+  if (record.is_from_earlier_run || record.is_asked_again || record.request().details.empty())
+    return;
+  const LedgerRequest request = from_wallet(record.request());
+  if (is_principal_alone(request) && is_dated(request))
+    store_.put(kStatedPrincipalTable, encode(request.ref, request.round), {0});
+}
+
+void StatedPrincipal::mark(Serial& serial, std::span<const Decision> decisions,
+                           std::span<const wallet::RecordView> records) const {
+  for_each_bit(decisions, [&](const LedgerRequest& booked, uint32_t bit) {
+    const auto is_its_record = [&](const wallet::RecordView& record) {
+      return from_wallet(record->request()).identity() == booked.identity();
+    };
+    const LedgerRequest asked =
+        from_wallet((*std::ranges::find_if(records, is_its_record))->request());
+    if (!is_wire(asked) && (!is_dated(asked) || contains(asked.ref, asked.round)))
+      serial.stated_principal |= bit;
+  });
+}
+
+void StatedPrincipal::on_read(const Serial& serial, std::span<const Decision> decisions) {
+  for_each_bit(decisions, [&](const LedgerRequest& booked, uint32_t bit) {
+    const Bytes key = encode(booked.ref, booked.round);
+    (serial.stated_principal & bit) != 0 ? store_.put(kStatedPrincipalTable, key, {0})
+                                         : store_.erase(kStatedPrincipalTable, key);
+  });
+}
+
+// After a read that fails the store saves nothing more.
+bool StatedPrincipal::contains(const std::string& ref, uint16_t round) const {
+  return store_.get(kStatedPrincipalTable, encode(ref, round)).value_or(std::nullopt).has_value();
+}
+
+}  // namespace pledger::pool
