@@ -9,4 +9,4 @@ That command gets 409 `restored`, and so does `import-policy`. The administrator
 
 **Fix.** A restored wallet takes a change of any policy, a contract's too. The consent that such a change needs is still asked for.
 
-**Test.** `bug_COPY_11_*` was expected to fail, and now passes.
+**Test.** `bug_COPY_11_*` was expected to fail, and now passes. `Unconfirmed.EveryRouteThatWrites…` had required both routes to be refused, and now lists them among those that put a wallet right.

@@ -42,9 +42,10 @@ class TestHost {
                                {service::kAllRoles.begin(), service::kAllRoles.end()},
                                "",
                                service::hash_token("admin")};
-    PLEDGER_CHECK(MemberFolder(premises_.config, premises_.materials.seed, "mill")
-                      .create(genesis().seeds.at(consortium::kMill), {.administrator = admin}) &&
-                  premises_.open() && roster_.load() && premises_.start());
+    PLEDGER_CHECK(
+        MemberFolder(premises_.config, premises_.materials.seed, "mill")
+            .create(genesis().seeds.at(consortium::kMill), {.administrator = admin}, {}, {}) &&
+        premises_.open() && roster_.load() && premises_.start());
     PLEDGER_CHECK(invitations_
                       .change([](Invitations::ByLabel& all) {
                         all["press"] = {"Press", "secret", UINT64_MAX};

@@ -39,7 +39,8 @@ TEST_F(Unconfirmed, EveryRouteThatWritesIsRefusedUnlessItIsKnownToBeHarmless) {
       "POST /v1/session", "DELETE /v1/session", "PUT /v1/session/password", "POST /v1/clerks",
       "PATCH /v1/clerks/{name}", "DELETE /v1/clerks/{name}", "POST /v1/clerks/{name}/token",
       "DELETE /v1/clerks/{name}/token", "PUT /v1/policy", "POST /v1/restore/confirm",
-      "POST /v1/consents", "POST /v1/consents/decline",
+      "POST /v1/consents", "POST /v1/consents/decline", "PUT /v1/import-policy",
+      "PUT /v1/loan-policy",
       // A leaked seed cannot wait.
       "POST /v1/governance/lock", "POST /v1/governance/consents",
       // These only work something out.
