@@ -23,4 +23,4 @@ The test and the model are stricter, since the model no longer excuses a refusal
 
 **Cost.** Until a borrower has paid its bank from 0.6, a payback that passes a loan on its way to several others is refused with `no_debt`, and the clerk enters it loan by loan. All copies of a borrower must be upgraded together, since one of them speaks for the rest.
 
-**Tests.** `WiresOfAnOldBorrower.*`. With the real program of 0.5 as the borrower, a wire of 110.00 left the two sides with different loans before the fix. After it the wire was refused, two wires agreed to the cent, and the borrower's first payment from 0.6 lifted the refusal.
+**Tests.** `WiresOfAnOldBorrower.*`, of which the first fails if every borrower is taken to read the bits. With the real program of 0.5 as the borrower, a wire of 110.00 left the two sides with different loans before the fix. After it the wire was refused, two wires agreed to the cent, and the borrower's first payment from 0.6 lifted the refusal.
