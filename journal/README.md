@@ -11,7 +11,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | Bug | State |
 | --- | --- |
 | [ANSWER-7: a later request took an earlier one's balance](bugs/ANSWER-7-a-held-payment-takes-a-later-rows-cash.md) | Fixed in part |
-| [ANSWER-8: a draw-and-pay races a cut or a repayment](bugs/ANSWER-8-races-of-a-draw-and-pay.md) | Open |
+| [ANSWER-8: a draw-and-pay races a cut or a repayment](bugs/ANSWER-8-races-of-a-draw-and-pay.md) | Open. [One fix](bugs/ANSWER-8-repaying-unasked.patch) failed |
 | [ANSWER-10: a returned pair's amount, a first upload, and many notes](bugs/ANSWER-10-a-returned-pair-an-upload-and-many-notes.md) | Fixed in part |
 | [ANSWER-12: busy clerks starved at a full limit](bugs/ANSWER-12-clerks-starved-at-a-full-limit.md) | Fixed in part |
 | [ANSWER-20: a copy with a fast clock undoes a later stop](bugs/ANSWER-20-a-fast-copy-undoes-a-later-stop.md) | Open |
