@@ -428,6 +428,21 @@ TEST_F(GroupTest, ALeaderWhoseDiskIsFullMakesWay) {
   EXPECT_TRUE(has(first, "b"));
 }
 
+TEST_F(GroupTest, AMemberWhoseLogHangsWhileTheGroupIsIdleUsesUpTheMargin) {
+  const NodeId first = settled_leader();
+  const auto margin = [&] {
+    return machines[first].replica->may_fail(machines[first].replica->status());
+  };
+  loop.run_for(10s);
+  EXPECT_EQ(margin(), 1);
+  machines[(first + 1) % kMembers].log_thread->pause();
+  loop.run_for(6s);
+  EXPECT_EQ(margin(), 0);
+  machines[(first + 1) % kMembers].log_thread->resume();
+  loop.run_for(1s);
+  EXPECT_EQ(margin(), 1);
+}
+
 TEST_F(GroupTest, ALeaderWhoseStoreHangsMakesWay) {
   const NodeId first = settled_leader();
   machines[first].store_thread->pause();

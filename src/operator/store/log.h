@@ -28,6 +28,8 @@ class Log {
   Result<> write(std::span<const ByteView> records);
   // The same, as the first group of the next segment.
   Result<> write_in_new_segment(std::span<const ByteView> records);
+  // Writes and syncs what is there already, to show that the disk works. It needs no room.
+  Result<> exercise() { return mark_end(current_.size); }
   // Whether `write` would begin a segment too: the log is empty, or a write to this one failed.
   bool needs_new_segment() const { return !current_.file; }
 

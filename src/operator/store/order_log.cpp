@@ -81,7 +81,6 @@ class OrderLog::Reader {
     if (write.first == 0) return;
     entries_.erase(entries_.lower_bound(write.first), entries_.end());
     for (order::Entry& entry : write.entries) entries_[write.first++] = std::move(entry);
-    end_ = write.first;
   }
 
   Result<Summary> finish(order::Saved& saved) {
@@ -90,7 +89,7 @@ class OrderLog::Reader {
     for (auto& [index, entry] : entries_) {
       if (index > saved.base.index) saved.entries.push_back(std::move(entry));
     }
-    if (saved.base.index + saved.entries.size() + 1 < end_) {
+    if (saved.base.index + saved.entries.size() + 1 < summary_.end) {
       return fail(kDamaged, "the consensus log lacks some entries");
     }
     return std::move(summary_);
@@ -100,7 +99,6 @@ class OrderLog::Reader {
   const ReadBodies& read_bodies_;
   Summary summary_;
   std::map<order::Index, order::Entry> entries_;
-  order::Index end_ = 0;  // Just after the last entry, as of the last write.
   std::optional<Error> error_;
 };
 
@@ -112,6 +110,11 @@ void OrderLog::Summary::add(SegmentNumber segment, const order::Write& write) {
   }
   order::Index& last = last_entries[segment];
   if (!write.entries.empty()) last = std::max(last, write.first + write.entries.size() - 1);
+  if (write.first != 0) end = write.first + write.entries.size();
+}
+
+bool OrderLog::Summary::is_changed_by(const order::Write& write) const {
+  return write.hard_state || write.base || !write.entries.empty() || write.first != end;
 }
 
 OrderLog::OrderLog(FileSystem& disk, const ledger::LedgerId& ledger, uint64_t segment_bytes,
@@ -157,6 +160,9 @@ Result<> OrderLog::write(std::span<const LogChange> changes) {
 }
 
 Result<> OrderLog::append(std::span<const LogChange> changes) {
+  // An idle node writes for ever, and its log must not grow by that.
+  const auto is_change = [this](const LogChange& one) { return summary_.is_changed_by(one.write); };
+  if (!log_.needs_new_segment() && std::ranges::none_of(changes, is_change)) return log_.exercise();
   const bool new_segment = log_.needs_new_segment() || log_.segment_bytes() >= segment_bytes_;
   std::vector<Bytes> records;
   if (new_segment) {

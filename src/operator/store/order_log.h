@@ -42,8 +42,10 @@ class OrderLog {
     order::Point base;
     order::Roll roll;
     std::map<SegmentNumber, order::Index> last_entries;  // The highest in each segment.
+    order::Index end = 0;  // Just after the last entry, as of the last write.
 
     void add(SegmentNumber segment, const order::Write& write);
+    bool is_changed_by(const order::Write& write) const;
   };
 
   OrderLog(FileSystem& disk, const ledger::LedgerId& ledger, uint64_t segment_bytes, Log log,

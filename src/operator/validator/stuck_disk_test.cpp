@@ -42,6 +42,18 @@ TEST(StuckDisk, ALeaderWhoseReplayHangsMakesWay) {
   expect_lead_to_pass_on(Cluster::Thread::replay);
 }
 
+TEST(StuckDisk, AFollowerWhoseLogHangsOnAnIdleLedgerIsNotReadyAndUsesUpTheMargin) {
+  Story story(3);
+  const ValidatorId leader = story.leader();
+  const ValidatorId hung = story.follower();
+  story.loop.run_for(10s);
+  EXPECT_EQ(shown_status(story, leader)["may_fail"], 1);
+  story.cluster.set_hanging(hung, Cluster::Thread::log, true);
+  story.loop.run_for(6s);
+  EXPECT_EQ(shown_status(story, leader)["may_fail"], 0);
+  EXPECT_EQ(story.get(hung, "/readyz").status, 503);
+}
+
 TEST(StuckDisk, AFollowerWhoseLogHangsIsNotReadyAndUsesUpTheMargin) {
   Story story(3);
   const ValidatorId leader = story.leader();

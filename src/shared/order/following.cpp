@@ -160,7 +160,7 @@ void Following::acknowledge(Instant now) {
 
   ack_.matched = std::max(ack_.matched, matched);
   ack_.read = read;
-  ack_.is_suspended = local_.is_suspended || local_.is_host_stuck(now);
+  ack_.is_suspended = local_.is_suspended || local_.is_host_stuck(now) || local_.is_log_stuck(now);
   ack_.unix_time_ms = local_.unix_time_ms;
   owes_ack_ = false;
   standing_sent_ = standing;

@@ -163,7 +163,7 @@ bool Leader::advance(Instant now) {
   own.standing = local_.recovery.standing();
   own.matched = local_.log.synced_index();
   own.heard_at = now;
-  own.is_suspended = local_.is_suspended;
+  own.is_suspended = local_.is_suspended || local_.is_log_stuck(now);
   own.unix_time_ms = local_.unix_time_ms;
   own.acked_serial = next_serial_;
   if (local_.last_read > local_.confirmed_read.through) ask_read(own, local_.last_read);

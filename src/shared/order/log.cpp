@@ -6,6 +6,11 @@
 #include "base/check.h"
 
 namespace pledger::order {
+namespace {
+
+constexpr Duration kLongestWithoutWrite = std::chrono::seconds(2);
+
+}  // namespace
 
 Log::Log(Saved saved, NodeId founders)
     : hard_state_(saved.hard_state),
@@ -137,7 +142,9 @@ void Log::rewrite_from(Index index) {
 }
 
 std::optional<Write> Log::take_write(Instant now) {
-  if (!hard_state_changed_ && !mandate_changed_ && !base_changed_ && !entries_changed_)
+  if (!last_synced_at_) last_synced_at_ = now;
+  const bool is_due = unsynced_.empty() && now - *last_synced_at_ >= kLongestWithoutWrite;
+  if (!is_due && !hard_state_changed_ && !mandate_changed_ && !base_changed_ && !entries_changed_)
     return std::nullopt;
   Write write{.sequence = ++sequence_, .first = std::max(written_index_, base_.index) + 1};
   if (std::exchange(mandate_changed_, false)) write.hard_state = hard_state_;
@@ -162,6 +169,7 @@ void Log::synced(uint64_t sequence, Instant now) {
   for (; !unsynced_.empty() && unsynced_.front().sequence <= sequence; unsynced_.pop_front()) {
     synced_index_ = std::max(synced_index_, unsynced_.front().last);
     last_sync_time_ = now - unsynced_.front().taken_at;
+    last_synced_at_ = now;
   }
 }
 

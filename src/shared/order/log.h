@@ -49,7 +49,8 @@ class Log {
   // Drops every entry. The host's seals must hold everything up to `base`.
   void reset(Point base, const Roll& roll);
 
-  // Everything that has changed since the last call.
+  // Everything that has changed since the last call. After a quiet spell it gives a write that
+  // changes nothing, since only a write shows whether the disk still works.
   std::optional<Write> take_write(Instant now);
   void synced(uint64_t sequence, Instant now);
   // How long the oldest unfinished write has taken, or zero.
@@ -93,6 +94,7 @@ class Log {
   uint64_t hard_state_sequence_ = 0;
   std::deque<Unsynced> unsynced_;
   Duration last_sync_time_{};
+  std::optional<Instant> last_synced_at_;
 };
 
 }  // namespace pledger::order

@@ -58,7 +58,7 @@ struct Ack {
   std::optional<Point> resume;   // The last Append did not fit: try after this entry.
   ReadId read = 0;               // The newest read that awaits confirmation, or zero.
   uint64_t unix_time_ms = 0;     // The sender's clock.
-  bool is_suspended = false;     // See Core::suspend_hand_out. Also if its host is stuck.
+  bool is_suspended = false;     // See Core::suspend_hand_out. Also if it is stuck.
   std::optional<Rejoin> rejoin;  // For the leader to log.
 };
 

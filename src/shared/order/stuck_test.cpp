@@ -51,6 +51,24 @@ TEST(StuckDisk, AClusterWhoseDisksAllCrawlStillElectsAndCommits) {
   EXPECT_TRUE(cluster.commits_on(cluster.all_but({first}), 60s));
 }
 
+TEST(StuckDisk, ADiskThatHangsWhileTheLedgerIsIdleCountsInNoMargin) {
+  for (const size_t place : {0, 1}) {  // The leader's, and a follower's.
+    Running cluster(3);
+    const Nodes first = cluster.leader_and_next(2);
+    const Index last = cluster.status(first[2]).last;
+    cluster.run_for(10s);
+    EXPECT_EQ(cluster.status(first[2]).may_fail, 1);
+    EXPECT_EQ(cluster.status(first[2]).last, last);
+    slow_syncs_of(cluster, first[place], 20s);
+    cluster.run_for(6s);
+    EXPECT_TRUE(cluster.status(first[place]).is_stuck);
+    EXPECT_EQ(cluster.status(first[2]).may_fail, 0);
+    slow_syncs_of(cluster, first[place], 0s);
+    cluster.run_for(20s);
+    EXPECT_EQ(cluster.status(first[2]).may_fail, 1);
+  }
+}
+
 TEST(StuckDisk, AFollowerThatSavesNothingCountsInNoMargin) {
   Running cluster(3);
   const Nodes first = cluster.leader_and_next(2);

@@ -75,6 +75,23 @@ TEST(OrderLog, ReopensAsTheCoreLeftItWithEveryBody) {
   }
 }
 
+TEST(OrderLog, AWriteThatChangesNothingReachesTheDiskAndTakesNoRoom) {
+  store::MemoryFileSystem disk;
+  ASSERT_TRUE(store::init_disk(disk, kLedger));
+  LogContents contents;
+  const store::LogChange entry{.write = {.first = 1, .entries = {{1, order::Noop{}}}}};
+  const store::LogChange nothing{.write = {.first = 2}};
+  ASSERT_TRUE(open_log(disk, kLedger, kSegmentBytes, contents).value().write({&entry, 1}));
+  store::OrderLog log = open_log(disk, kLedger, kSegmentBytes, contents).value();
+  disk.set_capacity(disk.used_bytes());
+  for (int repeat = 0; repeat < 1000; ++repeat) ASSERT_TRUE(log.write({&nothing, 1}));
+  disk.fail_after(0);
+  EXPECT_FALSE(log.write({&nothing, 1}));
+  disk.cut_power(1);
+  ASSERT_TRUE(open_log(disk, kLedger, kSegmentBytes, contents));
+  EXPECT_EQ(contents.saved, (order::Saved{.entries = entry.write.entries}));
+}
+
 TEST(OrderLog, ADamagedLogStaysBlankUntilTheCoreSaysOtherwise) {
   store::MemoryFileSystem disk;
   ASSERT_TRUE(store::init_disk(disk, kLedger));
