@@ -12,9 +12,9 @@
 #include "base/descriptor.h"
 #include "base/file_errors.h"
 #include "base/settle.h"
+#include "disk/read_back.h"
 #include "store/file_system.h"
 #include "store/names.h"
-#include "store/read_back.h"
 
 namespace pledger::store {
 namespace {

@@ -4,9 +4,9 @@
 
 #include "base/descriptor.h"
 #include "base/temp_dir.h"
+#include "disk/read_back.h"
 #include "store/checked_file.h"
 #include "store/file_system.h"
-#include "store/read_back.h"
 
 namespace pledger::store {
 namespace {

@@ -159,6 +159,29 @@ class ThinVolume final : public sql::FileLayer {
   std::map<Kind, Image> images_;
 };
 
+// Reports success for one rewriting of a page of the store's own file, and does not do it.
+class ForgetfulDisk final : public sql::FileLayer {
+ public:
+  explicit ForgetfulDisk(size_t store_bytes, int writes_before)
+      : store_bytes_(store_bytes), writes_left_(writes_before) {
+    sqlite3_vfs_register(sqlite3_vfs_find(name()), /*makeDflt=*/1);
+  }
+  ~ForgetfulDisk() override { sqlite3_vfs_register(sqlite3_vfs_find("unix"), /*makeDflt=*/1); }
+
+  bool has_dropped() const { return writes_left_ < 0; }
+
+  // No page of so short a log is aligned.
+  int write(File file, ByteView content, int64_t offset) override {
+    const bool rewrites = content.size() == kPageBytes && offset % kPageBytes == 0 &&
+                          std::cmp_less(offset, store_bytes_);
+    return rewrites && writes_left_-- == 0 ? SQLITE_OK : FileLayer::write(file, content, offset);
+  }
+
+ private:
+  size_t store_bytes_;
+  int writes_left_;
+};
+
 class DatabaseFaults : public ::testing::Test {
  protected:
   Result<std::shared_ptr<Storage>> try_to_open(const fs::path& path) {
@@ -303,6 +326,50 @@ TEST_P(AnyDatabaseFaults, NewPagesThatTheDiskDropsInSilenceLoseNothingThatWasAck
     EXPECT_GE(rows_in(*open(other)), acknowledged);
     EXPECT_FALSE(has_lost_writes);
     EXPECT_TRUE(check_database(other, key));
+  }
+}
+
+TEST_P(AnyDatabaseFaults, ARewrittenPageThatTheDiskDropsInSilenceLosesNothingThatWasAcknowledged) {
+  int writes_before = 0;
+  for (bool has_dropped = true; has_dropped; ++writes_before) {
+    file = new_name();
+    tried = 0;
+    size_t acknowledged = 12;
+    for (const auto database = open(file); tried < acknowledged;) ASSERT_TRUE(save(*database, 700));
+    {
+      const ForgetfulDisk disk(fs::file_size(file), writes_before);
+      // Opening it and closing it each make a checkpoint.
+      if (const auto database = try_to_open(file)) {
+        while (acknowledged < 24 && save(**database, 700)) ++acknowledged;
+      }
+      has_dropped = disk.has_dropped();
+    }
+    keeping.was_closed_cleanly = false;
+    EXPECT_EQ(rows_in(*open(file)), acknowledged) << writes_before;
+    EXPECT_FALSE(has_lost_writes);
+    EXPECT_TRUE(check_database(file, key)) << writes_before;
+  }
+  EXPECT_GT(writes_before, 3);
+}
+
+TEST_F(DatabaseFaults, APageThatGoesBackToAnEarlierStateIsNoticed) {
+  const auto put = [&](uint8_t value) {
+    EXPECT_TRUE(open(file)->apply_and_sync({.tables = {{"table", {{Bytes{1}, Bytes{value}}}}}}));
+    return read_file(file).value();
+  };
+  const Bytes earlier = put(1);
+  const Bytes later = put(2);
+  const testing::KnownBug bug("COPY-15");
+  for (size_t at = kPageBytes; at < earlier.size(); at += kPageBytes) {
+    Bytes mixed = later;
+    std::copy_n(&earlier[at], kPageBytes, &mixed[at]);
+    const fs::path copy = killed();
+    std::ofstream(copy) << as_text(mixed);
+    const auto database = try_to_open(copy);
+    if (!database || has_lost_writes) continue;
+    if (const auto value = (*database)->get("table", Bytes{1})) {
+      EXPECT_EQ(*value, Bytes{2});
+    }
   }
 }
 

@@ -22,6 +22,7 @@ void FileGuard::watch_checkpoints(std::function<Result<>()> on_copying,
 Result<> FileGuard::watch_writes(const std::filesystem::path& store, bool is_locked) {
   holds_first_page_back_ = true;
   PLEDGER_TRY(growth_of({.kind = Kind::main}).watch(store, is_locked));
+  PLEDGER_TRY(checkpoint_check_.watch(store, is_locked));
   return growth_of({.kind = Kind::log}).watch(log_of(store), is_locked);
 }
 
@@ -78,8 +79,16 @@ int FileGuard::write(File file, ByteView content, int64_t offset) {
     first_page_ = to_bytes(content);
     return SQLITE_OK;
   }
-  const int status = FileLayer::write(file, content, offset);
+  const int status = write_below(file, content, offset);
   if (status == SQLITE_OK) growth_of(file).note_write(content.size(), offset);
+  return status;
+}
+
+int FileGuard::write_below(File file, ByteView content, int64_t offset) {
+  if (file.kind != Kind::main) return FileLayer::write(file, content, offset);
+  checkpoint_check_.before_write(content.size(), offset);
+  const int status = FileLayer::write(file, content, offset);
+  if (status == SQLITE_OK) checkpoint_check_.note_write(content, offset);
   return status;
 }
 
@@ -87,6 +96,7 @@ int FileGuard::truncate(File file, int64_t size) {
   if (!check_can_write()) return SQLITE_IOERR_TRUNCATE;
   const std::scoped_lock lock(sync_mutex_);  // A sync may be reading new pages back.
   growth_of(file).note_truncation(size);
+  if (file.kind == Kind::main) checkpoint_check_.note_truncation(size);
   return FileLayer::truncate(file, size);
 }
 
@@ -100,7 +110,13 @@ int FileGuard::sync(File file, int flags) {
 // SQLite reads the page from the log until the checkpoint's sync has succeeded.
 bool FileGuard::write_first_page(File file, int flags) {
   const Bytes page = std::exchange(first_page_, {});
-  return page.empty() || (FileLayer::write(file, page, 0) == SQLITE_OK && sync_alone(file, flags));
+  return page.empty() || (write_below(file, page, 0) == SQLITE_OK && sync_alone(file, flags));
+}
+
+bool FileGuard::has_kept_the_checkpoint() {
+  const ReadBack::Found found = checkpoint_check_.look_for_writes();
+  if (found == ReadBack::Found::unreadable) has_failed_read_ = is_damaged_ = true;
+  return found == ReadBack::Found::all;
 }
 
 // One at a time, or a second could succeed while the first is on its way with the only report.
@@ -112,7 +128,8 @@ bool FileGuard::sync_alone(File file, int flags) {
     return read_back(file, out, offset) == SQLITE_OK;
   };
   if (!has_failed_sync_ &&
-      (FileLayer::sync(file, flags) != SQLITE_OK || !growth.are_on_disk(new_pages, read))) {
+      (FileLayer::sync(file, flags) != SQLITE_OK || !growth.are_on_disk(new_pages, read) ||
+       (file.kind == Kind::main && !has_kept_the_checkpoint()))) {
     has_failed_sync_ = true;
   }
   return !has_failed_sync_;

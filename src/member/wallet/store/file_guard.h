@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "base/result.h"
+#include "wallet/store/checkpoint_check.h"
 #include "wallet/store/file_layer.h"
 #include "wallet/store/growth_check.h"
 #include "wallet/store/pages.h"
@@ -27,8 +28,9 @@ class FileGuard final : public sql::FileLayer {
   // log. These run before each such write and after that sync. If they fail, so does it.
   void watch_checkpoints(std::function<Result<>()> on_copying, std::function<Result<>()> on_copied);
 
-  // From now on a sync also fails if the disk lacks new pages, and a checkpoint writes the first
-  // page only once all its others are durable. The store's lock, if any, must be held.
+  // From now on a sync also fails if the disk lacks new pages or any that a checkpoint wrote. A
+  // checkpoint writes the first page only once all its others are durable. The store's lock, if
+  // any, must be held.
   Result<> watch_writes(const std::filesystem::path& store, bool is_locked);
 
   // Any thread may use these five.
@@ -50,6 +52,8 @@ class FileGuard final : public sql::FileLayer {
  private:
   int read_below(File file, std::span<uint8_t> out, int64_t offset);
   bool is_sound(File file, ByteView page, int64_t offset);
+  int write_below(File file, ByteView content, int64_t offset);
+  bool has_kept_the_checkpoint();
   bool sync_alone(File file, int flags);
   bool write_first_page(File file, int flags);
   GrowthCheck& growth_of(File file) { return growth_.at(static_cast<size_t>(file.kind)); }
@@ -62,6 +66,7 @@ class FileGuard final : public sql::FileLayer {
   Bytes first_page_;  // That of the checkpoint under way, or of one that will be tried again.
   std::optional<PageKeys> keys_;
   std::array<GrowthCheck, 3> growth_;  // By kind. That of other files watches nothing.
+  CheckpointCheck checkpoint_check_;
   std::mutex sync_mutex_;
   std::atomic<bool> has_failed_sync_ = false;
   std::atomic<bool> has_failed_read_ = false;

@@ -14,7 +14,7 @@
 namespace pledger::wallet {
 
 // A sparse disk image whose host is full can keep the start of a write, drop the rest, and report
-// success. Only new blocks are at risk, and they then read as zeros, which no encrypted page has.
+// success. New blocks then read as zeros, which no encrypted page has.
 class GrowthCheck {
  public:
   using Read = std::function<bool(std::span<uint8_t> out, int64_t offset)>;

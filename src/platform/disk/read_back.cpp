@@ -1,4 +1,4 @@
-#include "store/read_back.h"
+#include "disk/read_back.h"
 
 #include <fcntl.h>
 #include <isa-l/crc64.h>
@@ -9,10 +9,12 @@
 #include <memory>
 #include <utility>
 
-namespace pledger::store {
+namespace pledger {
 namespace {
 
-// Not the store's CRC-32C: all records of one length that end in that checksum have the same one,
+constexpr uint64_t kLongestStepInBlocks = 16;  // Past a wider gap, another read is cheaper.
+
+// Not a validator's CRC-32C: all records of one length that end in that checksum have the same one,
 // so the record that a dropped write left in place would pass for the new one.
 uint64_t print_of(ByteView bytes) { return crc64_ecma_refl(0, bytes.data(), bytes.size()); }
 
@@ -52,7 +54,11 @@ ReadBack::Found ReadBack::look_for(const Pieces& pieces) const {
   thread_local const auto buffer = std::make_unique_for_overwrite<DirectBuffer>();
   const size_t most_blocks = buffer->bytes.size() / kDiskBlockBytes;
   for (auto first = pieces.begin(); first != pieces.end();) {
-    const auto end = pieces.lower_bound(first->first + most_blocks);
+    auto end = std::next(first);
+    while (end != pieces.end() && end->first < first->first + most_blocks &&
+           end->first - std::prev(end)->first <= kLongestStepInBlocks) {
+      ++end;
+    }
     const uint64_t start = first->first * kDiskBlockBytes;
     const size_t size = (std::prev(end)->first + 1) * kDiskBlockBytes - start;
     const ssize_t count = ::pread(direct_.get(), buffer->bytes.data(), size, start);
@@ -69,4 +75,4 @@ ReadBack::Found ReadBack::look_for(const Pieces& pieces) const {
   return Found::all;
 }
 
-}  // namespace pledger::store
+}  // namespace pledger

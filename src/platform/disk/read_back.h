@@ -8,7 +8,7 @@
 #include "base/bytes.h"
 #include "base/descriptor.h"
 
-namespace pledger::store {
+namespace pledger {
 
 inline constexpr size_t kDiskBlockBytes = 4096;  // Direct reads and writes are of whole blocks.
 
@@ -48,4 +48,4 @@ class ReadBack {
   Pieces unsynced_;
 };
 
-}  // namespace pledger::store
+}  // namespace pledger
