@@ -10,4 +10,4 @@
 
 **Test.** `test_a_blank_successor_does_not_pass_for_the_third_member` now runs it on the successor too, running and stopped, and failed before.
 
-**Left.** A member that runs and cannot call its own address is not asked whether it is blank.
+**Left.** A member that runs and cannot call its own address was not asked whether it is blank, until [COPY-15](COPY-15-replace-on-a-member-that-it-cannot-ask.md).

@@ -11,7 +11,7 @@ The checkpoint's sync succeeded, so the log, which had the only good copy, was u
 
 **Not chosen.** Reading back every page would need the whole cache dropped at each checkpoint. `O_DIRECT` keeps the cache, but some file systems refuse it.
 
-**Limits.** It does not catch a disk that drops a rewritten block, nor a page that is still cached because a later write shares its piece of the cache. We first left validators' files
+**Limits.** It does not catch a disk that drops a rewritten block, which is [COPY-14](COPY-14-a-dropped-page-passed-unnoticed.md), nor a page that is still cached because a later write shares its piece of the cache. We first left validators' files
 unchecked, which was [STORE-14](STORE-14-validators-did-not-read-back.md).
 
 **Cost.** A read of up to 2 MiB from the disk for each sync that grows a file. The log grows only for its first 500 pages after a start, or for a large upload.

@@ -227,6 +227,23 @@ class GroupSlipsTest(unittest.TestCase):
         self.start(1, 2)
         self.await_whole()
 
+    def test_a_blank_member_that_cannot_call_its_own_address_replaces_nobody(self) -> None:
+        self.start_group()
+        self.kill(1)
+        self.replace(1)
+        self.kill(2)
+        # As behind a router that maps the port only for other machines.
+        inside = reserve_address(self.cluster.ports)
+        configure(self.folders[1] / "wallet.toml", listen=inside)
+        self.start(1)
+        eventually(lambda: group_status(inside, self.folders[0] / "authority.pem").get("blank"),
+                   "the successor to run")
+        self.assertIn("member 1 is blank", self.on(
+            1, "group", "replace", "--member=2", "--address", self.addresses[2], "--into",
+            self.into / "second", exits=1))
+        self.start(2)
+        eventually(lambda: self.status(0).get("may_fail") == 1, "the group to be whole")
+
     def test_a_replaced_members_folder_does_not_pass_for_its_successor(self) -> None:
         self.start_group()
         old = self.folders[2] / "wallet.toml"

@@ -107,9 +107,11 @@ Result<> check_is_gone(const Roster& roster, NodeId id) {
 }
 
 Result<> check_two_are_left(const Source& source, const Member& survivor, NodeId replaced) {
-  auto own = ask_status(survivor.roster, survivor.self);
+  // Its address in the roster may lead here only from other machines.
+  Roster roster = survivor.roster;
+  roster.seats[survivor.self].address = service::local_address(source.config.listen);
+  auto own = ask_status(roster, survivor.self);
   PLEDGER_TRY(own);
-  const bool answers = !own->is_null();
   // Whether or not it answers, since its successor may have its address.
   if (member_is_running(source) == false) {
     return fail("stopped",
@@ -117,9 +119,14 @@ Result<> check_two_are_left(const Source& source, const Member& survivor, NodeId
                 "changed. Start it, and run this again");
   }
   PLEDGER_TRY(check_is_not_replaced(source, survivor));
+  if (own->is_null()) {
+    return fail("stopped", fmt::format("this member does not answer at {}, so nothing was changed. "
+                                       "Wait until it has started, and run this again",
+                                       to_string(roster.seats[survivor.self].address)));
+  }
   if ((*own)["blank"] == true) return refusal_for_blank(survivor.self, replaced);
   const NodeId third = 0 + 1 + 2 - survivor.self - replaced;
-  auto status = ask_status(survivor.roster, third);
+  auto status = ask_status(roster, third);
   PLEDGER_TRY(status);
   const bool third_answers = !status->is_null();
   if ((*status)["blank"] == true) return refusal_for_blank(third, replaced);
@@ -131,13 +138,12 @@ Result<> check_two_are_left(const Source& source, const Member& survivor, NodeId
                             replaced));
   }
   if ((*own)["state"] == "copying" && third_answers) {
-    PLEDGER_TRY(check_can_give_copy(source, survivor.roster, third, survivor.self));
+    PLEDGER_TRY(check_can_give_copy(source, roster, third, survivor.self));
   }
-  if ((*status)["state"] == "copying" && answers) {
-    PLEDGER_TRY(check_can_give_copy(source, survivor.roster, survivor.self, third));
+  if ((*status)["state"] == "copying") {
+    PLEDGER_TRY(check_can_give_copy(source, roster, survivor.self, third));
   }
-  if (third_answers || !answers || !(*own)["leader"].is_null())
-    return {};  // A firewall may hide it.
+  if (third_answers || !(*own)["leader"].is_null()) return {};  // A firewall may hide it.
   return fail("alone", fmt::format("member {} does not answer either, and a new member needs both "
                                    "others, so nothing was changed. Start that member. If it is "
                                    "lost too, run `pledger wallet group go-alone`",

@@ -16,11 +16,6 @@ namespace fs = std::filesystem;
 
 constexpr size_t kFirstPasswordLength = 24;
 
-// An address to connect to, for a wallet that may listen on all of them.
-net::Address local_address(const net::Address& listen) {
-  return {listen.is_wildcard() ? "localhost" : listen.host, listen.port};
-}
-
 Result<> make_administrator(const fs::path& folder, const Config& config, wallet::Storage& storage,
                             Repair repair) {
   const NewAdministrator administrator = NewAdministrator::of(config);
@@ -44,6 +39,10 @@ std::optional<std::string> company_certificate(const fs::path& folder, const Con
 }
 
 }  // namespace
+
+net::Address local_address(const net::Address& listen) {
+  return {listen.is_wildcard() ? "localhost" : listen.host, listen.port};
+}
 
 NewAdministrator NewAdministrator::of(const Config& config, bool has_password) {
   const Login login{.wallet = local_address(config.listen),

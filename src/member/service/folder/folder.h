@@ -50,6 +50,9 @@ struct Certificates {
   Result<> write(const std::filesystem::path& folder, const Config& config) const;
 };
 
+// An address to connect to, for a wallet that may listen on all of them.
+net::Address local_address(const net::Address& listen);
+
 Result<> make_passphrase_if_absent(const Config& config);
 
 // Refuses a folder that already holds a wallet, and finishes one that an interrupted call left.

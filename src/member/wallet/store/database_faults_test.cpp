@@ -359,7 +359,7 @@ TEST_F(DatabaseFaults, APageThatGoesBackToAnEarlierStateIsNoticed) {
   };
   const Bytes earlier = put(1);
   const Bytes later = put(2);
-  const testing::KnownBug bug("COPY-15");
+  const testing::KnownBug bug("COPY-14");
   for (size_t at = kPageBytes; at < earlier.size(); at += kPageBytes) {
     Bytes mixed = later;
     std::copy_n(&earlier[at], kPageBytes, &mixed[at]);
