@@ -22,6 +22,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [COPY-1: an old image let ended credentials act](bugs/COPY-1-old-credentials-in-an-image.md) | Fixed in part |
 | [COPY-3: an image lost a request that awaited approval, and said `ready`](bugs/COPY-3-images-lost-held-requests-unnoticed.md) | Fixed in part |
 | [COPY-4: sound copies ended each other's tokens](bugs/COPY-4-sound-copies-ended-each-others-tokens.md) | Fixed in part |
+| [COPY-14: a page that the disk did not rewrite passed unnoticed](bugs/COPY-14-a-dropped-page-passed-unnoticed.md) | Fixed in part |
 | [EPOCH-5: a wallet erased its notes to read a history that was gone](bugs/EPOCH-5-notes-erased-for-a-history-that-is-gone.md) | Fixed in part |
 | [EPOCH-8: smaller untrue answers after a recovery](bugs/EPOCH-8-untrue-answers-after-a-recovery.md) | Fixed in part |
 | [GUARD-6: a replaced key showed later bids and pledges](bugs/GUARD-6-what-a-replaced-key-shows.md) | Fixed under `pledge/2` |
@@ -245,6 +246,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [checks-and-open-rows-of-0.6](checks-and-open-rows-of-0.6.md) | The checks of 0.6, and the rows that nobody has tried yet | Yes |
 | [promises-that-disagreed](promises-that-disagreed.md) | How the documents' contradictions were settled, and what went back into the manual | Yes |
 | [cost-of-the-fixes-in-0.6](cost-of-the-fixes-in-0.6.md) | What the fixes of 0.6 cost | Yes |
+| [what-the-records-admitted](what-the-records-admitted.md) | What became of the suspected losses and stalls that 0.5's records listed | Yes |
 
 ## Details behind the manual
 
@@ -348,6 +350,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [COPY-9: a wallet from a seed with a past may not count as restored](bugs/COPY-9-a-rebuilt-wallet-may-not-count-as-restored.md) | Fixed |
 | [COPY-10: one backup by hand lets an old image remove the good backups](bugs/COPY-10-a-backup-by-hand-lets-an-image-in.md) | Fixed |
 | [COPY-11: a restored wallet cannot be told not to repay unasked](bugs/COPY-11-a-restored-wallet-cannot-be-told-not-to-repay.md) | Fixed |
+| [COPY-15: `group replace` passed on a blank member that it could not ask](bugs/COPY-15-replace-on-a-member-that-it-cannot-ask.md) | Fixed |
 | [CORE-1: a validator that took a snapshot lost its standing](bugs/CORE-1-a-snapshot-cost-the-standing.md) | Fixed |
 | [CORE-2: an expired proposal was enacted across an election](bugs/CORE-2-expired-act-at-an-election.md) | Fixed |
 | [CORE-3: a damaged inode kept a validator from starting](bugs/CORE-3-a-damaged-inode.md) | Fixed: a damaged disk is one crash |
@@ -544,6 +547,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [PEER-7: joiners that cannot serve replace sound validators](bugs/PEER-7-unfit-joiners-replace-sound-validators.md) | Fixed |
 | [PEER-8: a recovery believes a certificate that nobody signed](bugs/PEER-8-a-recovery-believes-an-unsigned-certificate.md) | Fixed |
 | [PEER-9: one false log makes a recovery drop a commit, and say that nothing is lost](bugs/PEER-9-one-false-log-drops-a-commit.md) | Fixed |
+| [PEER-15: a disk that hung while nothing was written counted in the margin](bugs/PEER-15-an-idle-hung-disk-counted.md) | Fixed |
 | [PEER-10: one witness of a recovery moves the ledger's time](bugs/PEER-10-one-witness-moves-the-ledgers-time.md) | Fixed |
 | [PEER-11: one witness names the last term, and the recovered ledger never commits](bugs/PEER-11-one-witness-names-the-last-term.md) | Fixed |
 | [POOL-1: a draw-and-pay that was tried again at once was judged by the failed try](bugs/POOL-1-new-try-judged-as-the-old.md) | Fixed |
