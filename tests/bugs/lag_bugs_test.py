@@ -6,7 +6,6 @@ import time
 import unittest
 
 from bug_case import main, staged
-from known_bug import known_bug
 from local_cluster import validator_name
 from stage import BANK, BANKS_WALLET, FIRM, FIRMS_WALLET, RELAY, Stage, need, within
 
@@ -69,8 +68,9 @@ class Bugs(unittest.TestCase):
             self.skipTest("the link shows no transaction even without a flood")
         while stage.firm.metric("waiting_rows") < 60:
             stage.bank.send_rows(10)
-        with known_bug("LAG-17"):
-            self.assertTrue(shows_a_transaction("FLOODED"), "the wallet fell silent")
+        self.assertTrue(shows_a_transaction("FLOODED"), "the wallet fell silent")
+        need(lambda: stage.firm.enter("draw", "FLOODED", "1")["status"] == "committed", "the draw")
+        self.assertGreater(stage.firm.metric("waiting_rows"), 0, "the draw waited for the flood")
 
     @staged("--light")
     def test_LAG_3_a_pledge_waits_only_for_the_mail_before_it(self, stage: Stage) -> None:

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "notes/watermark.h"
+
 namespace pledger::notes {
 
 using Side = ledger::Hint::Side;
@@ -53,6 +55,15 @@ size_t RowSearch::work_for(const TagColumns& tags) const {
 
 std::vector<RowHit> RowSearch::find(const HintIndex& hints) const {
   return in_row_order(hints.find(Side::own, own_.keys), hints.find(Side::peer, peer_.keys));
+}
+
+std::optional<Amount> RowSearch::watermark_of(ChannelEnds ends, ledger::SealNumber seal,
+                                              const ledger::Hint& hint) const {
+  for (size_t at = 0; at < peer_.keys.size(); ++at) {
+    if (peer_.ends[at] != ends) continue;
+    if (const auto watermark = read_watermark(peer_.keys[at], seal, hint)) return watermark;
+  }
+  return std::nullopt;
 }
 
 std::vector<ChannelEnds> RowSearch::channels_of(const ledger::ScanRow& row) const {

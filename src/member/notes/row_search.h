@@ -2,6 +2,7 @@
 #pragma once
 
 #include "ledger/packed_scan.h"
+#include "notes/amount.h"
 #include "notes/hints.h"
 #include "notes/registry.h"
 
@@ -46,6 +47,9 @@ class RowSearch {
   size_t work_for(const TagColumns& tags) const;
   // By hints alone, so some hits are false. The row itself tells which.
   std::vector<RowHit> find(const HintIndex& hints) const;
+  // Of a hint that this channel gave: see notes/watermark.h.
+  std::optional<Amount> watermark_of(ChannelEnds ends, ledger::SealNumber seal,
+                                     const ledger::Hint& hint) const;
   // For one row outside its seal. It tries every key, and gives own channels first.
   std::vector<ChannelEnds> channels_of(const ledger::ScanRow& row) const;
 

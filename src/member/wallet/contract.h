@@ -78,7 +78,8 @@ class Host {
   // The round that answers for this reference, as Book::find gives it, or null.
   virtual Result<RecordView> find_record(Operation operation, const std::string& ref) const = 0;
   // The counters for the frame of a draft on the head, which may send a note to `counterparty`.
-  virtual HintTurn take_turn(std::optional<MemberId> counterparty) = 0;
+  // `most_cut` is for the watermark: see notes/watermark.h.
+  virtual HintTurn take_turn(std::optional<MemberId> counterparty, Amount most_cut) = 0;
   // A rank that is later than all so far.
   virtual Rank take_rank() = 0;
   // Saves the request's place. No transaction that is drafted from now on is sent before that.
@@ -134,6 +135,8 @@ class Contract {
                                                std::span<const Draft::Id> /*young*/) {
     return next(head);
   }
+  // A draft that does nothing, if the contract can make one. See StandIns.
+  virtual std::optional<Draft> stand_in(const SealView& /*head*/) { return std::nullopt; }
   // About how many full drafts it could give now, or how full the next would be. Zero if unknown.
   virtual double backlog() const { return 0; }
   // Whether it owes a transaction that no request asks for yet, so that the wallet must stay open.
@@ -144,6 +147,9 @@ class Contract {
   virtual void on_claimed(Draft::Id /*draft*/) {}
   // The draft has its receipt. Its seal is still to come.
   virtual void on_committed(Draft::Id /*draft*/) {}
+  // The draft is in a certified seal beyond the head, so later ones may spend what it made. If
+  // this returns true it is never dropped, and is read in its turn. Otherwise it may come again.
+  virtual bool on_ahead(Draft::Id /*draft*/, const Finding& /*finding*/) { return false; }
   // The draft can never commit, so its requests and notes are free again.
   virtual void on_dropped(Draft::Id draft) = 0;
 

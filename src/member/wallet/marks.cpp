@@ -181,7 +181,7 @@ std::optional<Draft> Marks::next(const SealView& head) {
   // Like a request's, the tries for one mark share their nullifiers and keys.
   const ledger::Salt seed =
       notes::dummy_seed_from(encode(as_bytes("mark"), saved_.store, last_read_));
-  const HintTurn turn = host_->take_turn(std::nullopt);
+  const HintTurn turn = host_->take_turn(std::nullopt, /*most_cut=*/{});
   return Draft{
       .id = saved_.drafted,
       .build = [built = build_blank_(head, host_->key(), salt, seed, turn)] { return built; },

@@ -88,7 +88,7 @@ std::optional<Draft> SimpleContract::next(const SealView& head) {
     if (is_confirmed_.contains(ticket)) is_confirmed_[ticket] = true;
     host_->wake();
   }));
-  const HintTurn turn = host_->take_turn(receiver_of(head, record->request()));
+  const HintTurn turn = host_->take_turn(receiver_of(head, record->request()), /*most_cut=*/{});
   return Draft{.id = id,
                .items = {{record, outcome}},
                .build = [built = build_with_outcome(head, record, outcome, turn)] { return built; },

@@ -104,7 +104,7 @@ class RunningWallet final : public Wallet, Host {
     PLEDGER_TRY(follower);
     follower_ = std::move(*follower);
     outbox_.emplace(Outbox::Parts{ports_, contracts_, store_, client_, *follower_, book_, counters_,
-                                  observers_});
+                                  observers_, notes::viewing_key(key_)});
     PLEDGER_TRY(reader_.open(*ports_.storage, *outbox_, *follower_));
     for (const auto& contract : contracts_) PLEDGER_TRY(contract->open(*this));
     for (const auto& [ticket, record] : *unanswered) {
@@ -279,8 +279,8 @@ class RunningWallet final : public Wallet, Host {
     return book_.find(operation, ref);
   }
 
-  HintTurn take_turn(std::optional<MemberId> counterparty) override {
-    return outbox_->take_turn(counterparty);
+  HintTurn take_turn(std::optional<MemberId> counterparty, Amount most_cut) override {
+    return outbox_->take_turn(counterparty, most_cut);
   }
   Rank take_rank() override { return book_.take_rank(); }
 
@@ -334,8 +334,8 @@ class RunningWallet final : public Wallet, Host {
 
   void heed_recovery() {
     if (is_closing_) return;
-    turning_back_.heed(*client_.validators().set()) || awaits_history_ ? reopen()
-                                                                       : follower_->go_on();
+    const bool has_turned_back = turning_back_.heed(*client_.validators().set());
+    has_turned_back || awaits_history_ || outbox_->has_any_ahead() ? reopen() : follower_->go_on();
   }
 
   void reopen() {
@@ -387,7 +387,7 @@ class RunningWallet final : public Wallet, Host {
     if (marks_ != nullptr && record->state().is_held && !record->is_from_earlier_run) {
       marks_->want_for_held();
     }
-    outbox_->on_entered(*record);
+    outbox_->on_entered(record);
     replay_.hand_over(record);
     outbox_->wake();
     const bool is_first_try =

@@ -140,7 +140,6 @@ void Engine::on_entered(const wallet::RecordView& record) {
     repeated_refs_.insert(judging::number_of(record->request().ref));
   lending_->stated_principal().on_entered(*record);
   open_->on_entered(record);
-  mail_->on_entered(*record);
 }
 
 void Engine::on_settled(const wallet::RequestRecord& record) {

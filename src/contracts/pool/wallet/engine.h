@@ -114,10 +114,12 @@ class Engine final : public wallet::Contract {
   }
   std::optional<wallet::Draft> next_or_replace(const wallet::SealView& head,
                                                std::span<const wallet::Draft::Id> young) override;
+  std::optional<wallet::Draft> stand_in(const wallet::SealView& head) override;
   double backlog() const override { return planner_.backlog(); }
   wallet::Review review(wallet::Draft::Id draft) override;
   void on_claimed(wallet::Draft::Id draft) override { judge_.on_claimed({draft}); }
   void on_committed(wallet::Draft::Id draft) override { judge_.on_committed({draft}); }
+  bool on_ahead(wallet::Draft::Id draft, const wallet::Finding& finding) override;
   void on_dropped(wallet::Draft::Id draft) override;
   std::optional<std::vector<wallet::HistoryLine>> read(
       const wallet::SealView& seal, const wallet::Finding& finding,
@@ -130,6 +132,7 @@ class Engine final : public wallet::Contract {
 
   LineBook& current_book() const;
   judging::Cents sealed(judging::Counter counter) const;
+  wallet::Draft begin(const plan::Job& job, const wallet::SealView& head);
   wallet::Draft draft_of(const plan::Job& job, const wallet::SealView& head);
   struct Sent {
     wallet::Origin origin;

@@ -26,6 +26,7 @@ std::optional<wallet::Draft> Engine::next_or_replace(const wallet::SealView& hea
   planner_.set_anchor(head.anchor());
   planner_.set_reserve(book().reserve().cash);
   planner_.give_way(giving_way_->is_giving_way());
+  mail_->weigh(book(), planner_);
   std::vector<plan::JobId> young_jobs;
   for (const wallet::Draft::Id draft : young) young_jobs.push_back({draft});
 
@@ -49,14 +50,23 @@ std::optional<wallet::Draft> Engine::next_or_replace(const wallet::SealView& hea
     }));
   }
   open_->save_admissions();  // Turns may have been taken back, though nothing starts.
-  if (!job) return std::nullopt;
+  return job ? std::optional(begin(*job, head)) : std::nullopt;
+}
 
+// Its confirmed position serves the requests that it stands in for. One that they asked for after
+// their wait would be behind all the mail of that wait.
+std::optional<wallet::Draft> Engine::stand_in(const wallet::SealView& head) {
+  planner_.set_anchor(head.anchor());
+  return begin(planner_.stand_in(), head);
+}
+
+wallet::Draft Engine::begin(const Job& job, const wallet::SealView& head) {
   late_acceptances_->on_ready();
-  host_->confirm(lifetime_.guard([this, id = job->id] {
+  host_->confirm(lifetime_.guard([this, id = job.id] {
     judge_.on_confirmed(id);
     host_->wake();
   }));
-  return draft_of(*job, head);
+  return draft_of(job, head);
 }
 
 wallet::Draft Engine::draft_of(const Job& job, const wallet::SealView& head) {
@@ -90,7 +100,8 @@ wallet::Draft Engine::draft_of(const Job& job, const wallet::SealView& head) {
   const auto addressed =
       std::ranges::find_if(plan.decisions, [](const Decision& one) { return is_addressed(one); });
   draft.turn =
-      host_->take_turn(addressed == plan.decisions.end() ? std::nullopt : addressed->request.to);
+      host_->take_turn(addressed == plan.decisions.end() ? std::nullopt : addressed->request.to,
+                       most_cut_by(plan.decisions));
   plan.counters = draft.turn.counters;
   for (const Piece& piece : job.inputs) {
     plan.inputs.push_back(holdings_->input(piece.id, host_->follower()));

@@ -71,6 +71,25 @@ std::optional<std::vector<wallet::HistoryLine>> Engine::read(
   return lines;
 }
 
+// The judge needs no seal for what a receipt has shown, so only the notes go ahead of the books.
+// Room stays behind a row that may be a cut, or a long file would go on drawing for as long as that
+// is unread. A merge has used none.
+bool Engine::on_ahead(wallet::Draft::Id draft, const wallet::Finding& finding) {
+  const auto has_room = [](const Output& output) { return output.balances.room > Amount{}; };
+  const plan::Job& job = planner_.in_flight().at({draft});
+  if (!job.items.empty() && std::ranges::any_of(job.outputs, has_room)) {
+    mail_->weigh(book(), planner_);
+    if (mail_->may_cut_open_requests()) return false;
+  }
+  const auto effects = read_own(*state_of(*host_->follower().tip()), *finding.key, finding.sender,
+                                *finding.scan, *finding.detail);
+  if (!effects) return false;
+  planner_.on_ahead({draft});
+  for (const Piece& piece : holdings_->add_ahead(finding.position, effects->notes))
+    planner_.add(piece);
+  return true;
+}
+
 // Another copy's row gives no ranks, since it may be older than this store's requests.
 Engine::Sent Engine::how_sent(const wallet::SealView& seal, const wallet::Finding& finding,
                               const Effects& effects) const {

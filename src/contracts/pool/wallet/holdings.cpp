@@ -44,7 +44,21 @@ std::vector<plan::Piece> Holdings::add(ledger::Position position,
     if (is_clear(kept.unspent)) continue;
     if (!has_note_at(position)) follower.keep(position);
     save(kept);
+    const size_t known = pieces.size();
     take_in(kept, pieces);
+    if (ahead_.erase({position, held.slot}) > 0) pieces.resize(known);
+  }
+  return pieces;
+}
+
+std::vector<plan::Piece> Holdings::add_ahead(ledger::Position position,
+                                             std::span<const notes::HeldNote> notes) {
+  std::vector<plan::Piece> pieces;
+  for (const notes::HeldNote& held : notes) {
+    const Kept kept{position, held, pieces_with_value(held.note)};
+    if (is_clear(kept.unspent)) continue;
+    list_unspent(kept, pieces);
+    ahead_.emplace(NoteId{position, held.slot}, kept);
   }
   return pieces;
 }
@@ -77,7 +91,8 @@ std::vector<plan::Piece> Holdings::under_keys_before(notes::KeyNumber number) co
 }
 
 notes::Input Holdings::input(const notes::PieceId& id, const wallet::Follower& follower) const {
-  return {.held = notes_.at({id.position, id.slot}).held,
+  const NoteId note{id.position, id.slot};
+  return {.held = (notes_.contains(note) ? notes_ : ahead_).at(note).held,
           .position = id.position,
           .index = id.index,
           .path = follower.path(id.position)};

@@ -20,6 +20,10 @@ class Holdings {
   // Takes the notes of a transaction in the seal at hand, and returns their pieces.
   std::vector<plan::Piece> add(ledger::Position position, std::span<const notes::HeldNote> notes,
                                wallet::Follower& follower);
+  // The same for one that lies beyond the head. They count in nothing but `input`, and the later
+  // `add` does not return their pieces again.
+  std::vector<plan::Piece> add_ahead(ledger::Position position,
+                                     std::span<const notes::HeldNote> notes);
   // Returns nothing for a piece that is worth nothing, since those are not kept.
   std::optional<plan::Piece> spend(const notes::PieceId& id, wallet::Follower& follower);
 
@@ -44,6 +48,7 @@ class Holdings {
 
   wallet::Store& store_;
   std::map<NoteId, Kept> notes_;
+  std::map<NoteId, Kept> ahead_;
   Balances total_;
 };
 

@@ -58,10 +58,13 @@ TEST_F(LightAttack, AFloodAndWithheldFetchesChangeNoRootsAgeNoSlotAndNoRequest) 
     keep_granting(kMill, 15s);
     ASSERT_LT(mill->follower().head()->header.number + 10, ledger.seals().size());
     network.envelopes.clear();
-    const uint64_t proofs = mill->counters().proofs;
+    const auto for_requests = [&] {
+      return mill->counters().proofs - mill->counters().housekeeping_proofs;
+    };
+    const uint64_t proofs = for_requests();
     const SharedTold told = mill.enter(draw(withholds ? "B" : "A", 100));
     lie_in_fetches(nullptr);
-    for (int rows = 0; !loop.run_until([&] { return mill->counters().proofs > proofs; }, 250ms);) {
+    for (int rows = 0; !loop.run_until([&] { return for_requests() > proofs; }, 250ms);) {
       ASSERT_LT(++rows, 1000);
       grant(kMill);
     }
@@ -70,7 +73,7 @@ TEST_F(LightAttack, AFloodAndWithheldFetchesChangeNoRootsAgeNoSlotAndNoRequest) 
     ASSERT_LT(mill->follower().head()->header.number + 10, newest);
     keep_granting(kMill, 3s);
     EXPECT_EQ(told->outcome(), Outcome::committed);
-    EXPECT_EQ(statements_sent().at(0).anchor.seal, newest);
+    EXPECT_EQ(statements_sent().back().anchor.seal, newest);
   }
   expect_steady_slots();
   for (ledger::SealNumber seal = first; seal <= ledger.seals().size(); ++seal) {

@@ -34,19 +34,6 @@ TEST_F(LightMail, ADrawHeedsACutThatIsStillUnread) {
   EXPECT_EQ(mill.ask(draw("D", 75'000)).outcome(), Outcome::no_room);
 }
 
-TEST_F(LightMail, ADrawThatWaitsMakesNoCall) {
-  fall_behind();
-  loop.run_for(1s);
-  const auto calls_in_ten_seconds = [&] {
-    network.envelopes.clear();
-    loop.run_for(10s);
-    return network.envelopes.size();
-  };
-  const size_t usual = calls_in_ten_seconds();
-  mill.enter(draw("D", 100));
-  EXPECT_LE(calls_in_ten_seconds(), usual);
-}
-
 TEST_F(LightMail, UnderEndlessMailAPairWaitsOnlyForTheRowsBeforeIt) {
   grant(kMill, 1000);
   fall_behind();
@@ -99,6 +86,18 @@ TEST_F(LightMail, ARequestThatNeedsChangeWaitsForNoLaterRow) {
   for (int count = 0; count < 30; ++count) grant(kMill);
   mill.settle();
   ASSERT_EQ(told->outcome(), Outcome::committed);
+  EXPECT_LT(told->wait, 5s);
+}
+
+TEST_F(LightMail, ARefusalThatRestsOnItsOwnDrawWaitsForNoLaterRow) {
+  const Amount room = mill.balances().room;
+  mill.enter(draw("A QUARTER", room.cents / 4));
+  loop.run_for(700ms);
+  const SharedTold told = mill.enter(draw("ALL", room.cents));
+  loop.run_for(200ms);
+  for (int count = 0; count < 30; ++count) grant(kMill);
+  mill.settle();
+  ASSERT_EQ(told->outcome(), Outcome::no_room);
   const pledger::testing::KnownBug mark("LAG-3");
   EXPECT_LT(told->wait, 5s);
 }

@@ -149,6 +149,7 @@ class TestParty {
   }
 
   std::shared_ptr<MemoryStorage> storage;
+  bool wants_to_reopen = false;
 
  private:
   void open() {
@@ -164,7 +165,10 @@ class TestParty {
                             world_.network,
                             storage,
                             {},
-                            consortium::check_acts},
+                            consortium::check_acts,
+                            nullptr,
+                            {},
+                            [this] { wants_to_reopen = true; }},
                            {.max_pending = options_.max_pending, .feed = options_.feed})
                   .value();
   }

@@ -2,23 +2,49 @@
 
 namespace pledger::pool {
 
-// A pair always needs a confirmed position, and one that is asked for after a long wait would be
-// behind all the mail of that wait. A short wait must make no call, which a relay could match with
-// the row that has just come.
-void UnreadMail::on_entered(const wallet::RequestRecord& record) {
-  constexpr size_t kRowsOfALongWait = 8;
-  if (!record.second || record.state().is_held || !is_unread() ||
-      host_.follower().progress().waiting_rows < kRowsOfALongWait) {
-    return;
+Amount most_cut_by(std::span<const Decision> decisions) {
+  Amount sum;
+  for (const auto& [request, outcome] : decisions) {
+    if (outcome != Outcome::committed) continue;
+    if (request.operation == Operation::reverse) return notes::kMaxAmount;
+    if (request.operation == Operation::stop || request.operation == Operation::terms)
+      sum = std::max(sum, Amount{1});
+    if (request.operation == Operation::cut)
+      sum = std::min(sum + request.amount, notes::kMaxAmount);
   }
-  host_.confirm(lifetime_.guard([this, arrival = judge_.docket().arrivals()] {
-    judge_.on_known_through(arrival);
-    host_.wake();
-  }));
+  return sum;
 }
 
-bool UnreadMail::holds_up(wallet::Rank rank) const {
-  return is_unread() && host_.follower().head()->header.end < open_.at(rank)->mail_end;
+// A bank can call back only what it granted, and a grant that is unread brings its own room. A
+// payback may free more of an earlier cut, which is then reserved too.
+void UnreadMail::weigh(const LineBook& book, const plan::Planner& planner) {
+  const auto cuts = is_unread() ? host_.follower().unread_cuts() : std::nullopt;
+  leaves_room_ = leaves_cash_ = leaves_lines_ = cuts.has_value();
+  if (!cuts) return;
+  judging::Cents lost = 0;
+  for (const auto& [bank, most] : *cuts) {
+    const CreditLine line = book.borrowed_from(bank);
+    lost += (std::min(line.limit, line.cut + most) - line.reserved()).cents;
+    if (line == CreditLine{}) continue;
+    leaves_cash_ &= most < notes::kMaxAmount;
+    leaves_lines_ &= most == Amount{};
+  }
+  const judging::Cents left =
+      (planner.least_room() - book.reserve().room).cents - judge_.docket().totals().amounts;
+  leaves_room_ = lost == 0 || lost <= left;
+}
+
+bool UnreadMail::may_cut_open_requests() const {
+  return !leaves_room_ || (!leaves_lines_ && judge_.docket().waiting(Operation::pay) > 0);
+}
+
+bool UnreadMail::holds_up(const judging::Run::Offer& offer) const {
+  if (!is_unread() || open_.at(offer.want->rank)->mail_end <= host_.follower().head()->header.end)
+    return false;
+  const Operation operation = offer.want->request.operation;
+  const bool may_pass =
+      operation == Operation::draw || (operation == Operation::repay && leaves_cash_);
+  return !may_pass || !leaves_room_ || offer.outcome != Outcome::committed;
 }
 
 }  // namespace pledger::pool

@@ -1,26 +1,37 @@
 // Tells the planner which requests must wait for a light wallet's mail.
 #pragma once
 
+#include "contracts/pool/wallet/line_book.h"
 #include "contracts/pool/wallet/open_requests.h"
 
 namespace pledger::pool {
 
+// The most that a transaction with these decisions takes from its receiver's line, for its
+// watermark. A reversal may take any amount, since its refund needs the borrower's cash. A stop or
+// terms counts as a cent, since it bars only payments.
+Amount most_cut_by(std::span<const Decision> decisions);
+
+// A request waits for the rows that came before it, unless it is a draw or a repayment that commits
+// whatever their watermarks leave open.
 class UnreadMail final : public plan::Mail {
  public:
-  UnreadMail(wallet::Host& host, judging::Judge& judge, const OpenRequests& open)
+  UnreadMail(wallet::Host& host, const judging::Judge& judge, const OpenRequests& open)
       : host_(host), judge_(judge), open_(open) {}
 
-  // The judge must have the request.
-  void on_entered(const wallet::RequestRecord& record);
+  // Call it before the planner chooses a job.
+  void weigh(const LineBook& book, const plan::Planner& planner);
+  bool may_cut_open_requests() const;
 
   bool is_unread() const override { return host_.awaits_mail(); }
-  bool holds_up(wallet::Rank rank) const override;
+  bool holds_up(const judging::Run::Offer& offer) const override;
 
  private:
   wallet::Host& host_;
-  judging::Judge& judge_;
+  const judging::Judge& judge_;
   const OpenRequests& open_;
-  Lifetime lifetime_;
+  bool leaves_room_ = false;  // For every open request.
+  bool leaves_cash_ = false;
+  bool leaves_lines_ = false;
 };
 
 }  // namespace pledger::pool

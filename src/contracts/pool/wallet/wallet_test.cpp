@@ -212,7 +212,9 @@ TEST(Wallet, WithSharingOffEachRequestIsATransaction) {
   TestParty mill(world, kMill, {.share_transactions = false});
   for (int row = 0; row < 10; ++row) mill.enter(draw(std::to_string(row), 10));
   mill.settle();
-  EXPECT_EQ(mill->counters().transactions, 10U);
+  // An idle merge may be among them.
+  EXPECT_EQ(mill->counters().proofs - mill->counters().housekeeping_proofs, 10U);
+  EXPECT_EQ(mill->counters().proofs_again, 0U);
 }
 
 TEST(Wallet, ARefusalMakesTheSameCallsAtTheSameTimesAsADraw) {

@@ -1,6 +1,9 @@
 #include "wallet/outbox/hint_turns.h"
 
+#include <algorithm>
+
 #include "crypto/random.h"
+#include "notes/watermark.h"
 
 namespace pledger::wallet {
 
@@ -12,8 +15,20 @@ uint16_t HintTurns::Counters::take(uint32_t bound) {
   return counter;
 }
 
+// If no counter gives the watermark, a random one must not pass for a lower one.
+uint16_t HintTurns::Counters::take_watermarked(const Watermarking& watermarking,
+                                               ledger::SealNumber anchor, uint8_t peer) {
+  for (const notes::Amount most_cut : {watermarking.most_cut, notes::kMaxAmount}) {
+    const auto counter = notes::Watermark(watermarking.pairs_key, anchor, peer, most_cut)
+                             .own_counter(watermarking.own_key, crypto::random<uint16_t>(), taken_);
+    if (counter) return *taken_.insert(std::ranges::upper_bound(taken_, *counter), *counter);
+  }
+  return take(notes::kUnsoughtCounters);
+}
+
 HintTurn HintTurns::take(ledger::SealNumber anchor, notes::Role role,
-                         std::optional<notes::MemberId> counterparty) {
+                         std::optional<notes::MemberId> counterparty,
+                         const std::optional<Watermarking>& watermarking) {
   if (std::exchange(anchor_, anchor) != anchor) {
     own_ = {};
     by_counterparty_.clear();
@@ -25,8 +40,10 @@ HintTurn HintTurns::take(ledger::SealNumber anchor, notes::Role role,
   turn.awaits_seal = own_.are_all_taken(own_bound) ||
                      (peer != nullptr && peer->are_all_taken(notes::kPeerCounters));
   if (turn.awaits_seal) return turn;
-  turn.counters = {own_.take(own_bound),
-                   static_cast<uint8_t>(peer != nullptr ? peer->take(notes::kPeerCounters) : 0)};
+  const auto peers = static_cast<uint8_t>(peer != nullptr ? peer->take(notes::kPeerCounters) : 0);
+  turn.counters = {
+      watermarking ? own_.take_watermarked(*watermarking, anchor, peers) : own_.take(own_bound),
+      peers};
   return turn;
 }
 

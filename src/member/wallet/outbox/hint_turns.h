@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "notes/amount.h"
 #include "notes/hints.h"
 #include "notes/registry.h"
 
@@ -18,9 +19,17 @@ struct HintTurn {
 
 class HintTurns {
  public:
+  // For a bank's row to an exporter: see notes/watermark.h.
+  struct Watermarking {
+    notes::TagKey own_key;
+    notes::TagKey pairs_key;
+    notes::Amount most_cut;
+  };
+
   // Anchors never go back.
   HintTurn take(ledger::SealNumber anchor, notes::Role role,
-                std::optional<notes::MemberId> counterparty);
+                std::optional<notes::MemberId> counterparty,
+                const std::optional<Watermarking>& watermarking);
   // For a transaction that never left the wallet.
   void give_back(const HintTurn& turn);
 
@@ -31,6 +40,8 @@ class HintTurns {
    public:
     bool are_all_taken(uint32_t bound) const { return taken_.size() >= bound; }
     uint16_t take(uint32_t bound);
+    uint16_t take_watermarked(const Watermarking& watermarking, ledger::SealNumber anchor,
+                              uint8_t peer);
     void give_back(uint16_t counter) { std::erase(taken_, counter); }
 
    private:

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/check.h"
+#include "notes/channel.h"
 
 namespace pledger::wallet {
 namespace {
@@ -14,6 +15,8 @@ constexpr Duration kPauseAfterFault = std::chrono::seconds(10);
 constexpr Duration kTooLongForARoot = std::chrono::seconds(15);
 // Two hints match by chance, or because another copy of the wallet drew the same counter.
 constexpr size_t kMostIdleClashes = 4;
+// A light wallet's attempts pile up until its head comes. Beyond this it waits for that.
+constexpr size_t kMostAhead = 1024;
 
 }  // namespace
 
@@ -58,10 +61,18 @@ Pacer::Conditions Outbox::conditions() const {
           .backlog = backlog};
 }
 
-HintTurn Outbox::take_turn(std::optional<MemberId> counterparty) {
+HintTurn Outbox::take_turn(std::optional<MemberId> counterparty, Amount most_cut) {
   const ledger::Footing anchor = parts_.follower.tip()->anchor();
   if (anchor.format < ledger::Format::v3) return {};
-  return turns_.take(anchor.seal, parts_.follower.self()->role, counterparty);
+  const notes::Member& self = *parts_.follower.self();
+  const notes::Member* receiver =
+      counterparty ? parts_.follower.tip()->registry().find(*counterparty) : nullptr;
+  std::optional<HintTurns::Watermarking> watermarking;
+  if (self.role == notes::Role::bank && receiver != nullptr && receiver->role != self.role) {
+    if (const auto pair = notes::Channel::to(parts_.key, self.id, receiver->id, receiver->keys))
+      watermarking = {notes::Channel::own(parts_.key).tag_key(), pair->tag_key(), most_cut};
+  }
+  return turns_.take(anchor.seal, self.role, counterparty, watermarking);
 }
 
 // The attempts that took the counters usually bring the next seal. If none is left, an idle ledger
@@ -85,16 +96,38 @@ void Outbox::on_tip() {
   if (was_unsettled_ || !attempts_.empty()) wake();
 }
 
-// A hint does not say whether its row is a cut, so every request waits for the rows that are known.
-void Outbox::on_entered(RequestRecord& record) {
+void Outbox::on_entered(const SharedRecord& record) {
   if (!awaits_mail()) return;
-  record.mail_end = parts_.follower.tip()->header.end;
-  if (record.second) record.second->mail_end = record.mail_end;
-  parts_.follower.need_mail_before(record.mail_end);
+  record->mail_end = parts_.follower.tip()->header.end;
+  if (record->second) record->second->mail_end = record->mail_end;
+  parts_.follower.need_mail_before(record->mail_end);
+  stand_ins_.on_entered(record, parts_.follower.head()->header.number);
+}
+
+void Outbox::tell_of_those_ahead() {
+  for (const auto& [id, attempt] : attempts_) {
+    if (ahead_.size() >= kMostAhead) return;
+    const bool has_receipt = attempt.stage == Stage::claimed || attempt.stage == Stage::committed;
+    if (!has_receipt || ahead_.contains(id)) continue;
+    const std::optional<ledger::Position> position = parts_.follower.position_ahead(attempt.leaf);
+    if (!position) continue;
+    const ledger::ScanRow scan = scan_row_of(attempt.transaction.statement);
+    const ledger::DetailRow detail = detail_row_of(attempt.transaction.statement);
+    const Finding finding{*position, parts_.follower.self()->id, &scan, &detail, &parts_.key};
+    if (attempt.contract->on_ahead(attempt.draft, finding)) ahead_.insert(id);
+  }
+}
+
+// Another source must first read as far, or their notes would have no paths.
+bool Outbox::reaches_those_ahead() const {
+  return std::ranges::all_of(ahead_, [this](Id id) {
+    return parts_.follower.position_ahead(attempts_.at(id).leaf).has_value();
+  });
 }
 
 void Outbox::dispatch() {
   was_unsettled_ = awaits_mail();
+  was_unsettled_ ? tell_of_those_ahead() : stand_ins_.on_mail_read();
   for (const Id id : std::exchange(in_review_, {})) review(attempts_.at(id));
   tend_parked();
   Loop& loop = parts_.ports.loop;
@@ -115,7 +148,9 @@ bool Outbox::start_next() {
       ledger::format_of(head.fields) < ledger::kOldestWrittenFormat) {
     return false;
   }
-  if (!parts_.follower.has_applied_head() || !parts_.follower.may_name_tip()) return false;
+  if (!parts_.follower.has_applied_head() || !parts_.follower.may_name_tip() ||
+      !reaches_those_ahead())
+    return false;
   const Proving::Core core =
       parts_.ports.proving.take_core(lifetime_.guard([this] { dispatch(); }));
   if (!core) return false;
@@ -126,12 +161,39 @@ bool Outbox::start_next() {
     draft = contract.next_or_replace(head, young_drafts(contract));
     if (draft) begin(contract, *draft, head, core);
   }
+  const bool has_started = draft || start_stand_in(head, core);
+  if (has_started) stand_ins_.on_start();
   is_drafting_ = false;
-  if (std::exchange(has_joined_, false) && !draft) confirmer_.ask_for(confirmer_.next_call());
+  if (std::exchange(has_joined_, false) && !has_started) confirmer_.ask_for(confirmer_.next_call());
   if (!parts_.book.pending().empty() && (!draft || !draft->is_full)) {
     meter_.on_spare_start(parts_.ports.loop.now());
   }
-  return draft.has_value();
+  return has_started;
+}
+
+// None goes while a request may only be waiting for another's change, as it would without mail.
+bool Outbox::start_stand_in(const SealView& head, const Proving::Core& core) {
+  if (!awaits_mail() || ahead_.size() >= kMostAhead) return false;
+  const std::optional<Instant> due = stand_ins_.due_at(parts_.follower.progress());
+  if (!due) return false;
+  if (parts_.ports.loop.now() < *due) {
+    alarm_.ring_by(*due);
+    return false;
+  }
+  const auto is_under_way = [this](const auto& entry) {
+    const Attempt& attempt = entry.second;
+    return !attempt.is_stand_in && attempt.stage != Stage::failed &&
+           !parts_.follower.position_ahead(attempt.leaf);
+  };
+  if (std::ranges::any_of(attempts_, is_under_way)) return false;
+  for (const auto& contract : parts_.contracts) {
+    std::optional<Draft> draft = contract->stand_in(head);
+    if (!draft) continue;
+    begin(*contract, *draft, head, core);
+    attempts_.rbegin()->second.is_stand_in = true;
+    return true;
+  }
+  return false;
 }
 
 // A draft's question goes with its attempt's, so that every attempt makes the same calls.
@@ -365,8 +427,9 @@ void Outbox::await_certified_seal(Attempt& attempt, ledger::Position claimed) {
   attempt.stage = Stage::claimed;
   attempt.contract->on_claimed(attempt.draft);
   if (!in_review_.empty()) wake();
-  parts_.follower.when_reached(claimed + 1,
-                               with_attempt(attempt.id, std::bind_front(&Outbox::send, this)));
+  parts_.follower.when_reached(claimed + 1, with_attempt(attempt.id, [this](Attempt& unsealed) {
+                                 if (!ahead_.contains(unsealed.id)) send(unsealed);
+                               }));
 }
 
 void Outbox::time_commit(const Attempt& attempt) {
@@ -455,6 +518,7 @@ Outbox::Attempt Outbox::remove(Id id) {
   if (attempt.unused_turn) turns_.give_back(*attempt.unused_turn);
   parked_.erase(id);
   in_review_.erase(id);
+  ahead_.erase(id);
   for (const auto& [record, outcome] : attempt.items) {
     PLEDGER_CHECK(std::exchange(record->has_attempt, false));
   }

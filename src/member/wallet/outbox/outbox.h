@@ -6,6 +6,7 @@
 #include "base/alarm.h"
 #include "wallet/outbox/confirmer.h"
 #include "wallet/outbox/pacer.h"
+#include "wallet/outbox/stand_ins.h"
 #include "wallet/requests/book.h"
 #include "wallet/wallet.h"
 
@@ -25,6 +26,7 @@ class Outbox {
     Book& book;
     Counters& counters;
     const Observers& observers;
+    notes::ViewingKey key;
   };
   // A row of the feed that one of the attempts made.
   struct Made {
@@ -44,11 +46,11 @@ class Outbox {
   // See FollowerPorts::on_tip.
   void on_tip();
   // Fixes the mail that the request waits for.
-  void on_entered(RequestRecord& record);
+  void on_entered(const SharedRecord& record);
   bool awaits_mail() const { return parts_.follower.head() != parts_.follower.tip(); }
   bool is_ledger_busy() const { return pacer_.is_busy(conditions()); }
   void confirm(Task task);
-  HintTurn take_turn(std::optional<MemberId> counterparty);
+  HintTurn take_turn(std::optional<MemberId> counterparty, Amount most_cut);
 
   bool has_made(const ledger::TreeHash& leaf) const { return by_leaf_.contains(leaf); }
   // A row under the member's key is in the seal at hand. If an attempt made it, that attempt ends.
@@ -60,6 +62,8 @@ class Outbox {
   // The records that hold every outcome given so far end here.
   ledger::Position committed_end() const { return committed_end_; }
   bool is_empty() const { return attempts_.empty(); }
+  // Whether a contract may be spending what lies beyond the head, which a recovery could lose.
+  bool has_any_ahead() const { return !ahead_.empty(); }
   const std::optional<Error>& fault() const { return fault_; }
 
  private:
@@ -88,6 +92,7 @@ class Outbox {
     Instant sent_at;
     std::optional<HintTurn> unused_turn;  // Until it is sent.
     ledger::TreeHash leaf;                // Once it is built.
+    bool is_stand_in = false;
   };
 
   // A callback that runs `step(attempt, arguments...)` if the attempt is still here.
@@ -97,6 +102,9 @@ class Outbox {
   Pacer::Conditions conditions() const;
   void dispatch();
   bool start_next();
+  bool start_stand_in(const SealView& head, const Proving::Core& core);
+  void tell_of_those_ahead();
+  bool reaches_those_ahead() const;
   void tend_parked();
   std::vector<Draft::Id> young_drafts(const Contract& contract) const;
   void abandon(const Contract& contract, Draft::Id draft);
@@ -129,6 +137,8 @@ class Outbox {
   ledger::SealNumber wanted_seal_ = 0;  // The last one that parked attempts asked for.
   size_t idle_clashes_ = 0;             // Unexplained spends in a row, of attempts with no request.
   std::set<Id> in_review_;
+  std::set<Id> ahead_;  // As in Contract::on_ahead.
+  StandIns stand_ins_;
   std::set<Id> silent_;  // Attempts that have yet to ask for a confirmed position, dropped or not.
   bool is_drafting_ = false;
   bool has_joined_ = false;  // A contract asked for a confirmed position while drafting.

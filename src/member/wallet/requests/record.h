@@ -53,7 +53,7 @@ struct RequestRecord {
   std::shared_ptr<RequestRecord> second;
   std::weak_ptr<RequestRecord> first;
   Instant pending_since;  // Its entry, its approval or the wallet's start, whichever was last.
-  // The end of the tip at that moment. It may be in no draft until the head has come as far.
+  // The end of the tip at that moment. It must heed the rows up to there.
   ledger::Position mail_end = 0;
   bool has_attempt = false;
   bool is_from_earlier_run = false;  // So a transaction that this run did not make may be its own.

@@ -45,6 +45,11 @@ ledger::TreePath Applier::path(ledger::Position position) const {
   return tree_.path(position, tip()->tree);
 }
 
+std::optional<ledger::Position> Applier::position_ahead(const ledger::TreeHash& leaf) const {
+  const auto found = own_ahead_.find(leaf);
+  return found != own_ahead_.end() ? std::optional(found->second) : std::nullopt;
+}
+
 void Applier::when_reached(ledger::Position end, Task task) {
   waiters_.emplace(end, std::move(task));
   wake_waiters();
@@ -100,12 +105,19 @@ void Applier::rewind() {
   certified_ = 0;
   tip_ = nullptr;
   tree_.forget_ahead();
+  own_ahead_.clear();
 }
 
 void Applier::look_ahead(const SharedSeal& seal) {
   PLEDGER_CHECK(seal->tree.first() == tip()->header.end);
   tip_ = seal;
   tree_.look_ahead(seal->tree);
+}
+
+void Applier::keep_ahead(const TreeStep& step, const FoundRow& row) {
+  if (row.position >= tip()->header.end) return;
+  tree_.keep_ahead(KeptLeaf::in(step, row.position, row.siblings));
+  own_ahead_[row.scan.leaf] = row.position;
 }
 
 void Applier::take(const SharedSeal& given, std::span<const FoundRow> found, bool is_waypoint) {
@@ -134,6 +146,7 @@ void Applier::take(const SharedSeal& given, std::span<const FoundRow> found, boo
 void Applier::apply(const SharedSeal& seal, std::span<const FoundRow> found) {
   tree_.advance(seal->tree);
   tree_.forget_ahead(seal->header.end);
+  for (const FoundRow& row : found) own_ahead_.erase(row.scan.leaf);
   if (tip_ && tip_->header.number <= seal->header.number) tip_ = nullptr;
   for (const SharedSeal& passed : seal->passed) {
     const auto later = std::ranges::lower_bound(found, passed->header.end, {}, &FoundRow::position);

@@ -24,6 +24,7 @@ class Applier {
   void keep(ledger::Position position);
   void forget(ledger::Position position) { tree_.forget(position); }
   ledger::TreePath path(ledger::Position position) const;
+  std::optional<ledger::Position> position_ahead(const ledger::TreeHash& leaf) const;
   void when_reached(ledger::Position end, Task task);
   Result<> forget_all();
 
@@ -53,6 +54,8 @@ class Applier {
   void take(const SharedSeal& seal, std::span<const FoundRow> found, bool is_waypoint);
   // Makes the seal after the tip the new tip. It must be certified, and is taken later.
   void look_ahead(const SharedSeal& seal);
+  // Lets `path` reach one of the member's own rows in such a seal, until that is taken.
+  void keep_ahead(const TreeStep& step, const FoundRow& row);
   // Call it after taking or certifying some seals.
   void wake_waiters();
   // While it is stopped, no waiter runs.
@@ -83,6 +86,7 @@ class Applier {
   SharedSeal taken_;
   SharedSeal head_;
   SharedSeal tip_;  // Null unless it is beyond the head.
+  std::map<ledger::TreeHash, ledger::Position> own_ahead_;
   ledger::SealNumber certified_ = 0;
   std::multimap<ledger::Position, Task> waiters_;
   bool has_woken_ = false;

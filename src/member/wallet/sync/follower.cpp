@@ -48,6 +48,10 @@ class FeedFollower final : public Follower {
   std::map<notes::MemberId, size_t> waiting_rows_by_sender() const override {
     return source_->waiting_rows_by_sender();
   }
+  std::optional<CutsByBank> unread_cuts() const override { return source_->unread_cuts(); }
+  std::optional<ledger::Position> position_ahead(const ledger::TreeHash& leaf) const override {
+    return applier_.position_ahead(leaf);
+  }
 
   void keep(ledger::Position position) override { applier_.keep(position); }
   void forget(ledger::Position position) override { applier_.forget(position); }

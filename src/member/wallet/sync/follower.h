@@ -2,6 +2,7 @@
 #pragma once
 
 #include "ledger/act_check.h"
+#include "notes/amount.h"
 #include "notes/keys.h"
 #include "wallet/link/client.h"
 #include "wallet/store/store.h"
@@ -85,6 +86,8 @@ struct Progress {
   bool is_host_cut_off = false;  // A wallet that has just woken cannot yet know that by itself.
 };
 
+using CutsByBank = std::map<notes::MemberId, notes::Amount>;
+
 // An empty store restores from the member's admission, and an old one from shortly before it
 // stopped. Used from one loop. Callbacks run later than the call, and never after destruction.
 class Follower {
@@ -122,6 +125,14 @@ class Follower {
   // A request waits for the rows before `end`. See Slots::need_before.
   virtual void need_mail_before(ledger::Position /*end*/) {}
   virtual std::map<notes::MemberId, size_t> waiting_rows_by_sender() const { return {}; }
+  // For each bank that has rows between the two, the most that those take from its line. That is
+  // kMaxAmount if they may do anything. None if it cannot tell whose a row is.
+  virtual std::optional<CutsByBank> unread_cuts() const { return std::nullopt; }
+  // Where the member's transaction with this leaf is, if between the two. `path` then reaches it.
+  // A change of source makes it unknown again.
+  virtual std::optional<ledger::Position> position_ahead(const ledger::TreeHash& /*leaf*/) const {
+    return std::nullopt;
+  }
 
   // Starts keeping the path of a finding in the seal at hand. Only from `on_seal`.
   virtual void keep(ledger::Position position) = 0;

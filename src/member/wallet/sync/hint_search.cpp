@@ -44,7 +44,7 @@ Result<HintSearch::Searched> HintSearch::read(ByteView file, const SharedSeal& b
     }
     meet(state->registry());
     const size_t earlier_hits = searched.hits.size();
-    find(stop.number, first, outline.hints, searched.hits);
+    find(stop.number, first, outline.hints, searched);
     first = has_news ? ledger::start_of_next_seal(state->fields, stop.end) : stop.end;
     if (has_news || searched.hits.size() > earlier_hits || stop.number == summary->header.number) {
       searched.leap.stops.push_back(std::move(stop));
@@ -67,11 +67,18 @@ Result<SharedSeal> HintSearch::state_at(const Leap::Stop& stop, const SharedSeal
 }
 
 void HintSearch::find(ledger::SealNumber seal, ledger::Position first,
-                      std::span<const ledger::Tag> hints, std::vector<Hit>& hits) const {
+                      std::span<const ledger::Tag> hints, Searched& searched) const {
   if (hints.empty()) return;
-  for (const auto& [row, ends] : scanner_->search().find(notes::HintIndex(seal, hints))) {
-    if (hits.empty() || hits.back().position != first + row)
+  const notes::RowSearch& search = scanner_->search();
+  std::vector<Hit>& hits = searched.hits;
+  for (const auto& [row, ends] : search.find(notes::HintIndex(seal, hints))) {
+    if (hits.empty() || hits.back().position != first + row) {
       hits.push_back({first + row, ends.sender});
+      searched.cues[first + row] = {ends.sender,
+                                    search.watermark_of(ends, seal, ledger::Hint(hints[row]))};
+    } else {
+      searched.cues.erase(first + row);
+    }
     hits.back().is_own |= ends.sender == self_;
   }
 }

@@ -4,6 +4,7 @@
 #include "ledger/act_check.h"
 #include "ledger/summary.h"
 #include "wallet/sync/leap.h"
+#include "wallet/sync/unread_rows.h"
 
 namespace pledger::wallet {
 
@@ -21,6 +22,7 @@ class HintSearch {
     Leap leap;
     SharedSeal view;        // The leap's.
     std::vector<Hit> hits;  // In rising order.
+    std::map<ledger::Position, Cue> cues;
   };
 
   HintSearch(const notes::ViewingKey& key, notes::MemberId self, ledger::ActCheck check_acts);
@@ -35,7 +37,7 @@ class HintSearch {
  private:
   Result<SharedSeal> state_at(const Leap::Stop& stop, const SharedSeal& before) const;
   void find(ledger::SealNumber seal, ledger::Position first, std::span<const ledger::Tag> hints,
-            std::vector<Hit>& hits) const;
+            Searched& searched) const;
 
   notes::MemberId self_;
   ledger::ActCheck check_acts_;

@@ -47,6 +47,7 @@ class LightSource final : public SealSource {
   std::map<notes::MemberId, size_t> waiting_rows_by_sender() const override {
     return present().waiting_rows_by_sender();
   }
+  std::optional<CutsByBank> unread_cuts() const override { return present().unread_cuts(); }
 
  private:
   SealSource& present() const { return summaries_ ? *summaries_ : *scans_; }

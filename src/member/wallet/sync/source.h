@@ -44,6 +44,7 @@ class SealSource {
   virtual void on_placed(const FoundRow& /*row*/) {}
   virtual void need_mail_before(ledger::Position /*end*/) {}
   virtual std::map<notes::MemberId, size_t> waiting_rows_by_sender() const { return {}; }
+  virtual std::optional<CutsByBank> unread_cuts() const { return std::nullopt; }
 };
 
 }  // namespace pledger::wallet

@@ -84,7 +84,13 @@ void SparseTree::look_ahead(const TreeStep& step) {
   for (const auto& [id, hash] : late_nodes_in(step)) ahead_[{id.end(), id.level}] = hash;
 }
 
+void SparseTree::keep_ahead(KeptLeaf leaf) {
+  const ledger::Position position = leaf.position;
+  leaves_ahead_[position] = std::move(leaf);
+}
+
 void SparseTree::forget_ahead(ledger::Position end) {
+  leaves_ahead_.erase(leaves_ahead_.begin(), leaves_ahead_.lower_bound(end));
   ahead_.erase(ahead_.begin(), ahead_.upper_bound({end, ledger::kTreeDepth}));
 }
 
@@ -94,7 +100,7 @@ const ledger::TreeHash& SparseTree::late_node(const NodeId& id) const {
 }
 
 ledger::TreePath SparseTree::path(ledger::Position position, const TreeStep& step) const {
-  const KeptLeaf& leaf = leaves_.at(position);
+  const KeptLeaf& leaf = (leaves_.contains(position) ? leaves_ : leaves_ahead_).at(position);
   ledger::TreePath path;
   size_t early = 0;
   for (size_t level = 0; level < ledger::kTreeDepth; ++level) {

@@ -49,6 +49,7 @@ class SparseTree {
   void forget(ledger::Position position);
   // Lets `path` reach under the root of a step that will be taken later. It is kept only in memory.
   void look_ahead(const TreeStep& step);
+  void keep_ahead(KeptLeaf leaf);                        // Of such a step.
   void forget_ahead(ledger::Position end = UINT64_MAX);  // Of the steps up to there.
   // `step` is the last one taken, or looked ahead to.
   ledger::TreePath path(ledger::Position position, const TreeStep& step) const;
@@ -65,6 +66,7 @@ class SparseTree {
   std::map<NodeId, ledger::TreeHash> late_;
   std::vector<NodeId> unsaved_;
   std::map<std::pair<ledger::Position, uint8_t>, ledger::TreeHash> ahead_;  // By end and level.
+  std::map<ledger::Position, KeptLeaf> leaves_ahead_;
 };
 
 }  // namespace pledger::wallet

@@ -20,6 +20,7 @@ class SummarySource final : public SealSource {
   bool may_name_tip() const override { return unsettled_.may_name_tip(); }
   void add_to(Progress& progress) const override;
   std::map<notes::MemberId, size_t> waiting_rows_by_sender() const override;
+  std::optional<CutsByBank> unread_cuts() const override { return unsettled_.unread_cuts(); }
 
   void hurry() { slots_.hurry(); }
   ledger::Position served_from() const { return slots_.served_from(); }

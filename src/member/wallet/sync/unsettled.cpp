@@ -53,7 +53,7 @@ Result<SharedSeal> Unsettled::load() {
   for (Saved& saved : *all) {
     const auto view = saved.leap.view(last_);
     PLEDGER_TRY(view);
-    PLEDGER_TRY(push(std::move(saved), *view));
+    PLEDGER_TRY(push({std::move(saved), *view}));
   }
   saved_ = steps_.size();
   waypoint_ = last_->header;
@@ -66,21 +66,23 @@ Result<> Unsettled::add(HintSearch::Searched searched, bool is_certified) {
       is_certified && applier_.bookmark().is_due_after(waypoint_, *searched.view);
   if (is_waypoint) waypoint_ = header;
   is_waypoint_saved_ &= !is_waypoint;
-  return push({epoch_, last_->header.number, std::move(searched.leap), std::move(searched.hits),
-               is_certified, is_waypoint},
-              searched.view);
+  return push({{epoch_, last_->header.number, std::move(searched.leap), std::move(searched.hits),
+                is_certified, is_waypoint},
+               searched.view,
+               std::move(searched.cues)});
 }
 
-Result<> Unsettled::push(Saved saved, const SharedSeal& view) {
+Result<> Unsettled::push(Step step) {
+  const SharedSeal view = step.view;
   if (!applier_.is_applied(*view)) {
-    for (const Hit& hit : saved.hits) {
+    for (const Hit& hit : step.saved.hits) {
       waiting_[hit.position] = hit;
       if (hit.is_own) own_.insert(hit.position);
     }
     if (concerns(applier_.self()->id, *last_, *view)) with_acts_.insert(view->header.number);
   }
   last_ = view;
-  if (!steps_.emplace_back(Step{std::move(saved), view}).saved.is_certified) return {};
+  if (!steps_.emplace_back(std::move(step)).saved.is_certified) return {};
   last_certified_ = view;
   for (; certified_ < steps_.size(); ++certified_) {
     PLEDGER_TRY(vouch_for(steps_[certified_]));
@@ -94,7 +96,7 @@ Result<> Unsettled::push(Saved saved, const SharedSeal& view) {
 Result<> Unsettled::vouch_for(Step& step) {
   const ledger::SealHeader& cursor = applier_.bookmark().cursor();
   ledger::SealHeader& header = step.saved.leap.header;
-  if (header.number > cursor.number) applier_.look_ahead(step.view);
+  if (header.number > cursor.number) look_ahead(step);
   if (header.number != cursor.number) return {};
   if (header.outlines != cursor.outlines || header.root != cursor.root) {
     return fail(contradiction(cursor.number));
@@ -102,6 +104,15 @@ Result<> Unsettled::vouch_for(Step& step) {
   if (std::exchange(header, cursor) != cursor) step.view = nullptr;
   step.saved.is_certified = true;
   return {};
+}
+
+void Unsettled::look_ahead(Step& step) {
+  applier_.look_ahead(step.view);
+  for (const Hit& hit : step.saved.hits) {
+    const auto cue = step.cues.extract(hit.position);
+    if (cue && hit.is_own) continue;
+    unread_.add(hit.position, cue ? std::optional(cue.mapped()) : std::nullopt);
+  }
 }
 
 void Unsettled::drop_uncertified() {
@@ -113,18 +124,24 @@ void Unsettled::drop_uncertified() {
   erase_from(with_acts_, last_->header.number + 1);
 }
 
-const ledger::Cover* Unsettled::cover_of_hit(ledger::Position position) const {
-  if (!waiting_.contains(position)) return nullptr;
+const Unsettled::Step& Unsettled::step_with(ledger::Position position) const {
   const auto end_of = [](const Step& step) { return step.saved.leap.cover.end; };
-  return &std::ranges::upper_bound(steps_, position, {}, end_of)->saved.leap.cover;
+  return *std::ranges::upper_bound(steps_, position, {}, end_of);
+}
+
+const ledger::Cover* Unsettled::cover_of_hit(ledger::Position position) const {
+  return waiting_.contains(position) ? &step_with(position).saved.leap.cover : nullptr;
 }
 
 void Unsettled::fill(ledger::Position position, std::vector<FoundRow> rows) {
   const ledger::Cover* cover = cover_of_hit(position);
   if (cover == nullptr) return;
   waiting_.erase(position);
+  if (rows.empty()) unread_.erase(position);
+  const SharedSeal& view = step_with(position).view;
   for (FoundRow& row : rows) {
     row.siblings.resize(NodeId::covering(position, cover->begin, cover->end).level);
+    if (view && row.sender == applier_.self()->id) applier_.keep_ahead(view->tree, row);
     found_.emplace(position, std::move(row));
   }
 }
@@ -157,6 +174,7 @@ Result<> Unsettled::take(const Step& step) {
     rows.push_back(std::move(found_.extract(found_.begin()).mapped()));
   }
   erase_before(own_, header.end);
+  unread_.erase_before(header.end);
   erase_before(with_acts_, header.number + 1);
   applier_.take(*view, rows, step.saved.is_waypoint);
   return {};

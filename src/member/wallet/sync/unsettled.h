@@ -37,6 +37,7 @@ class Unsettled {
   const ledger::Cover* cover_of_hit(ledger::Position position) const;
   // Whether all that a proof must know of the seals up to the applier's tip is known without them.
   bool may_name_tip() const;
+  std::optional<CutsByBank> unread_cuts() const { return unread_.unread_cuts(); }
 
  private:
   struct Saved {
@@ -50,10 +51,13 @@ class Unsettled {
   struct Step {
     Saved saved;
     SharedSeal view;  // Null in a long queue, since it is far larger than the rest.
+    std::map<ledger::Position, Cue> cues{};  // Until it is certified.
   };
 
-  Result<> push(Saved saved, const SharedSeal& view);
+  Result<> push(Step step);
   Result<> vouch_for(Step& step);
+  void look_ahead(Step& step);
+  const Step& step_with(ledger::Position position) const;
   Result<> take(const Step& step);
   void forget_taken();
   void save_waypoint();
@@ -72,6 +76,7 @@ class Unsettled {
   bool is_waypoint_saved_ = true;
   std::map<ledger::Position, Hit> waiting_;
   std::multimap<ledger::Position, FoundRow> found_;
+  UnreadRows unread_;
   // Of the steps that have not been taken: their own hits, and those with an act about the member
   // or a bank.
   std::set<ledger::Position> own_;

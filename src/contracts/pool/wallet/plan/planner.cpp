@@ -18,6 +18,7 @@ bool carries(const std::optional<Job>& job, Rank rank) {
 }  // namespace
 
 void Planner::finish(JobId id) {
+  jobs_.insert(ahead_.extract(id));
   judge_.on_sealed(id);
   forget(id);
 }
@@ -139,6 +140,16 @@ size_t Planner::full_jobs_waiting() const {
                   std::max<size_t>(docket.counterparties(), 1) - 1);
 }
 
+Amount Planner::least_room() const {
+  Amount room = till_.free().total().balances().room;
+  for (const auto& [id, job] : jobs_) {
+    Amount change;
+    for (const Output& output : job.outputs) change += output.balances.room;
+    room += std::min(change, sum_of(job.inputs).balances().room);
+  }
+  return room;
+}
+
 double Planner::backlog() const {
   if (has_just_merged_) return 0;
   const size_t may_go = std::max(judge_.docket().waiting(), requests_stuck_) - requests_stuck_;
@@ -249,7 +260,7 @@ Choice Planner::compose(const Capacity& capacity, size_t cores, std::span<const 
   const std::vector<MemberId> out_of_reach = out_of_hints(without);
   const auto is_ordinary = [&](const Run::Offer& offer) {
     if (std::ranges::count(out_of_reach, offer.want->request.to) > 0) return false;
-    if (mail_ != nullptr && mail_->holds_up(offer.want->rank)) return false;
+    if (mail_ != nullptr && mail_->holds_up(offer)) return false;
     if (gives_way_ && (offer.needs_serial || offer.change().losses() != Sums{})) return false;
     return !commits(offer, Operation::return_payment) && note_for(offer) == nullptr;
   };

@@ -47,8 +47,8 @@ class Mail {
   virtual ~Mail() = default;
 
   virtual bool is_unread() const = 0;
-  // Whether some came before this request. Any of them may be a grant for it, or a cut.
-  virtual bool holds_up(Rank rank) const = 0;
+  // Whether some came before this request, and may change its outcome.
+  virtual bool holds_up(const Run::Offer& offer) const = 0;
 };
 
 // It tells the judge of each job's start and end.
@@ -67,6 +67,8 @@ class Planner {
   void add(const Piece& piece) { till_.add(piece); }
   void remove(const Piece& piece);
   void settle(Rank rank);
+  // The job is in a seal that the books have yet to reach. Add its notes now, and finish it then.
+  void on_ahead(JobId id) { ahead_.insert(jobs_.extract(id)); }
   // The cash that only the returns of payments may spend.
   void set_reserve(Amount cash) { reserved_cash_ = cash; }
   // Meanwhile no request goes into a job if it needs a serial or a note. Another copy has its turn.
@@ -83,6 +85,8 @@ class Planner {
   // of the `young` jobs, whose proofs have only just begun. List the newest first.
   std::optional<Job> next(const notes::Registry& registry, size_t cores,
                           std::span<const JobId> young = {});
+  // The room that the notes will hold, whichever of the jobs in flight commit.
+  Amount least_room() const;
   // As Contract::backlog.
   double backlog() const;
   // Whether another call of `next` would get further through a long file's blocked rows.
@@ -93,6 +97,7 @@ class Planner {
   // A job that only turns some of these notes into new ones, if any is free.
   std::optional<Job> renew(std::span<const Piece> pieces);
   std::optional<Job> knock(std::optional<Knock> knock);
+  Job stand_in() { return start({judge_.begin(), Job{}}); }
   const Jobs& in_flight() const { return jobs_; }
 
   // As Judge::review. After `send` the job counts as sent, and after `drop` it is forgotten.
@@ -132,6 +137,7 @@ class Planner {
   Amount reserved_cash_;
   std::map<ledger::Position, Piece> set_aside_;  // These are never free.
   Jobs jobs_;
+  Jobs ahead_;
   std::deque<JobId> failed_;
   std::set<JobId> held_back_;  // Proved, and waiting to be sent.
   JobId next_job_{1};
