@@ -13,7 +13,7 @@ A test on real processes can always miss a race, so it counts as skipped then.
 The README's known issues have what is left of each row. These parts have had no attempt:
 
 - CHECK-2: the judge's model has not run on 6dd86d6d or with tiny limits. [The fuzzers](fuzzers-that-keep-state.md) find all three of HOST-1's aborts that a clerk can cause.
-- CHECK-3: storm 913203 passed once. Storm 604494 still broke `requests_end_soon`, on a heavily loaded machine, and its cause was not shown.
+- CHECK-3: the storms end late when a light wallet gets a long burst near its limit, and the bench did not finish in two runs of 604494. [LAG-3](bugs/LAG-3-requests-starved-behind-mail.md) has every run.
 - CHECK-4, [parts of CHECK-5](what-the-records-admitted.md), and most of the promises that contradict each other. The manual now agrees with itself on proving again, on a wallet's p99 and on upgrades.
 
 | Seeded check | Fresh seeds so far | Result |

@@ -12,17 +12,40 @@
 | A pair beside three grants a second | 50 to 89 s, and 32 to 70 proofs | 22 s and 1 proof |
 | 1,000 requests near the limit, with about 50 returns from banks | 35 to 41 s, and over 2,100 proofs | **32 to 42 s,** and 168 to 237 proofs, in four runs |
 
-**What is left.** Change can be spent, and a refusal can rest on a draw, only once the head has reached that transaction. So each round of a burst waits for the rows that the banks sent in the round before.
-Never more than six rows were seen waiting. On the same busy machine the burst took 27 s at a full wallet, and 10 s with no mail.
+**Change.** The planner now spends the change of a certified transaction [ahead of the head](../floods-and-watermarks.md). A repayment that needs a draw's change behind 30 later rows took 22 s, and now takes under 5.
 
-**The storms of CHECK-3.** Each ran once with the fix, at a load of about 90. Storm 913203 kept every promise. **Storm 604494 broke `requests_end_soon`:** 806 requests that one exporter was given at once took 54 s.
-That has the shape of the burst above, but we did not show that it has the same cause. The wasted proofs were not the cause of the burst's delay.
+**What is left.** That did not shorten the burst: it took 35 s before and 34 s after, side by side at a load of about 50. A build that logs the outbox's state every 10 ms showed why.
+
+| The wallet had nothing under way, and | Seconds of 38 | Times |
+| --- | --- | --- |
+| Waited for rows of mail, of which there were never more than four | 20.5 | 31 |
+| Waited for its own seal | 5.5 | 40 |
+| Held a proof for the judge | 4.5 | 20 |
+
+It proved or awaited a verdict for the other 8 s. A second trace logged the judge's reasons during 15 s of waits for mail. In 5 s it logged none. Nearly all the rest named whose returned cash a transaction had spent, or a refusal that rested on an unsealed transaction.
+Only the books in the ledger's order can settle either. A refusal that rests on the wallet's own draw is false if an unread grant or return came before that draw, and in this burst the mail is just such returns.
+So each round waits for a slot, and the burst lasts about as long as its 55 rows take to fetch. Faster slots would [show the mail](../how-fast-slots-go.md).
+
+**The storms of CHECK-3.** With the first fix, at a load of about 90, 913203 kept every promise and 604494 broke `requests_end_soon`: 806 requests that one exporter was given at once took 54 s. These are all the later runs, none of which changed a storm.
+
+| Storm | Code | Load | Longest burst of a light wallet | Result |
+| --- | --- | --- | --- | --- |
+| 604494 | Before change went ahead | 70 to 120 | 501 requests in 12 s, and 155 in 14 | Every promise was kept |
+| 604494 | With it | 25 to 87 | 712 in 20 s | `requests_end_soon` was kept. **`nothing_crashes_or_hangs` broke** |
+| 604494 | With it, and the log of states | 35 to 151 | 786 in 25 s | The same |
+| 604494, twice | Before, and with it | 100 to 230 | | Stopped by hand after nine minutes, in which the bench had not ended |
+
+The ledger's record of the burst of 712 shows the same cause as the trace above. Its transactions come several to a seal, and each pause of a second or more has rows of mail in it or just before it. So a burst's time grows with its returns, and its size is set by how long the storm kept that party locked.
+
+**The broken promise is another matter, and its cause is not known.** The bench's busiest exporter has a full wallet and sends each request alone. It left 2,022 and 1,554 requests unanswered when the bench's patience ended. In the second run it was still being answered, slowly. In the first it had one answer after the 76th second.
+A full wallet runs none of the new paths, but the one finished run without them passed.
 
 **What failed.** A pause after each fetch that shrinks while slots hurry gained nothing that we could measure, so it was taken out.
 
-**Fix to try.** Let the planner and the judge use the wallet's own certified transactions ahead of the head.
+**Fix to try.** Let the judge work out whose cash a certified transaction spent without its seal. That would end some of the waits, and none of those for refusals.
 
 **Tests.** The two `bug_LAG_3_*` and the two `LightMail.UnderEndlessMail*` failed before the fix. `bug_LAG_3_a_pair_behind_mail_is_proved_at_most_twice` replaces the tester's script whose limit on time contradicts LAG-2.
-`LightMail.ARequestThatNeedsChangeWaitsForNoLaterRow` is expected to fail.
+`LightMail.ARequestThatNeedsChangeWaitsForNoLaterRow` failed until change went ahead. `LightMail.ARefusalThatRestsOnItsOwnDrawWaitsForNoLaterRow` is expected to fail.
 
 **The tester of the fix** took out a shortcut for stale roots, which [missed a cut](LAG-2-a-light-wallet-drew-on-a-cut-limit.md). The figures above were not measured again. The pledge's test allows 120 s in place of 30, but its mail never ends, so it still catches starvation.
+With their longer waits, on release 0.5, the pledge's test gave up waiting and the pair's counted 188 proofs made again.

@@ -13,3 +13,4 @@
 **Test.** `bug_LAG_4_*`. Its wait grew from 30 s to 120 s when it became strict, since the test machine may be busy too. The busy programs outlast that.
 
 **The tester of the fix** only read it. The test now catches a livelock, and no longer a proof that is merely slow. An untried lead is that a proof which waits 15 s through an outage may also be blamed on a busy machine, until the next commit.
+On release 0.5 the test still fails with its longer wait: the draw is pending after 120 s.
