@@ -4,9 +4,11 @@
 
 **How it showed.** After three founders became five, the simulator put two of them back only in half of the seeds, and only if both joiners held every commit. Since [PEER-4](PEER-4-two-old-disks-of-five-reversed-a-draw.md) it put back none: it waited for a growth without the third founder, which no longer ends.
 
-**Fix.** That founder is now down only for a time. As soon as the growth has ended, with or without it, any two founders go back to their first disks, and the other three validators lose power. In half of those seeds the files beside the keys go back too. That is the whole bound that five have, with no condition.
+**Fix.** That founder is now started once the change waits for it. As soon as the growth has ended, with or without it, any two founders go back to their first disks, and the other three validators lose power. In half of those seeds the files beside the keys go back too. That is the whole bound that five have, with no condition.
 
-Seven of the seeds 1 to 300 of three validators strike it, and pass.
+Seeds 1 to 1,000 of three validators pass. With the rule from before PEER-4, which is now a planted bug, seed 21 loses a commit.
+
+**What failed.** We first started the founder at a random time. The growth then seldom came before that, and 1,500 seeds passed with the old rule.
 
 ## A test that passed by luck
 

@@ -12,7 +12,7 @@
 
 **The second fix.** If the third validator died before that entry's seal was certified, only the leader vouched for the date. The voters now [sign their clocks](../signed-clocks.md) while the ledger is idle, so the dead one's word outlasts it. `ASlowClock.HoldsUpNothingIfTheMajorityLostAMemberBeforeItsSealWasCertified` failed before, and two more tests lose the leader or the power.
 
-**A limit that never fell.** A follower whose clock had been fast took such dates from a leader until it restarted, and peers' reports of their clocks never expired. The limit now runs on only from dates that it has taken, and a report lasts ten seconds. `AForgedDate.IsRefusedByThoseWhoseClocksWereFastAndHaveBeenSetRight` tests that, and `AClockThatIsSetBack` the other direction.
+**A limit that never fell.** A follower whose clock had been fast took such dates from a leader until it restarted, and peers' reports of their clocks never expired. The limit now runs on only from dates that it has taken, and a report lasts ten seconds. `AForgedDate.IsRefusedByThoseWhoseClocksWereFastAndHaveBeenSetRight` was seen to fail without that, and `AClockThatIsSetBack` tests the other direction.
 
 **Tests.** `StuckDisk.AFollowerThatCannotSyncOneSealUsesUpTheMargin` and `ASlowClock.LearnsTheDateFromACertifiedSealOnceTheMajorityHasLostAMember`. Both were seen to fail without the fix.
 

@@ -43,9 +43,9 @@ void Faults::strike_change(ValidatorId leader, const ValidatorIds& voters) {
   });
 }
 
-// Three founders are to become five while one is down for a time. As soon as they have, two
-// founders go back to their first disks, which is as many as the bound allows, and the rest lose
-// power. Those two are a majority of the set that their logs name.
+// Three founders are to become five while one is down, until the change waits for it. As soon as
+// they have, two founders go back to their first disks, which is as many as the bound allows, and
+// the rest lose power. Those two are a majority of the set that their logs name.
 void Faults::strike_growth(Duration span) {
   if (world_.is_calm) return;
   // A new ledger starts only once every founder has answered.
@@ -58,7 +58,7 @@ void Faults::strike_growth(Duration span) {
   back_up();
   validators_.stop(2, false);
   validators_[2].is_kept_down = true;
-  undos_.after(dice_.up_to(span / 2), [this] {
+  undos_.after(span, [this] {
     validators_[2].is_kept_down = false;
     validators_.start(2);
   });
@@ -72,6 +72,13 @@ void Faults::await_growth(const std::map<ValidatorId, DiskImage>& first_images) 
     const validator::Status status = validators_.status(id);
     return status.ready && status.order.membership == order::Membership{{0, 1, 2, 3, 4}};
   };
+  const std::optional<ValidatorId> leader = validators_.newest_leader();
+  if (validators_[2].is_kept_down && leader &&
+      validators_.status(*leader).change.value_or("").find("start or remove") !=
+          std::string::npos) {
+    validators_[2].is_kept_down = false;
+    validators_.start(2);
+  }
   forget_mended_disks();
   if (!std::ranges::all_of(std::array{0, 1, 3, 4}, has_grown) || !spoiled_.empty()) {
     return world_.scheduler.after(50ms, [=, this] { await_growth(first_images); });
