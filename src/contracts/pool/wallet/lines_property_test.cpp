@@ -3,6 +3,7 @@
 // their stores, and the pool is frozen and thawed. The ledger alone then says who paid out what.
 #include <deque>
 #include <random>
+#include <set>
 
 #include "contracts/pool/wallet/test_lines.h"
 #include "testing/seeds.h"
@@ -158,14 +159,20 @@ struct Audit {
       limit[{to, from}] -= request.amount - back;
     }
     if (request.operation == pay && to >= kMill) paid_out[{from, to}] -= request.amount;
-    if (request.operation != accept) return;
-    const Sent& payment = ledger.at(parse_place(request.ref).value());
+    if (request.operation != accept && request.operation != cancel) return;
+    const Place id = parse_place(request.ref).value();
+    const Sent& payment = ledger.at(id);
     EXPECT_TRUE(payment.from == to && payment.request.operation == pay);
-    paid_out[{from, to}] += payment.request.amount;
-    if (to < kMill) paid_out[{to, from}] -= payment.request.amount;
+    if (request.operation == cancel) {
+      EXPECT_TRUE(answers.at(id).operation == accept && cancelled.insert(id).second);
+    }
+    const Amount amount = request.operation == accept ? payment.request.amount : -request.amount;
+    paid_out[{from, to}] += amount;
+    if (to < kMill) paid_out[{to, from}] -= amount;
   }
 
   std::map<Place, LedgerRequest> answers;
+  std::set<Place> cancelled;  // No clerk cancels here, but a wallet does after a late acceptance.
   std::map<LineId, Amount> limit{{{kAlder, kMill}, {100'000}}, {{kBirch, kPress}, {50'000}}};
   std::map<LineId, Amount> paid_out;
 };
@@ -173,6 +180,7 @@ struct Audit {
 PaymentStatus status_on_ledger(const Audit& audit, const Payment& payment) {
   const auto answer = audit.answers.find(payment.place);
   if (answer == audit.answers.end()) return payment.status;
+  if (audit.cancelled.contains(payment.place)) return PaymentStatus::returned;
   return answer->second.operation == accept ? PaymentStatus::accepted : PaymentStatus::returned;
 }
 
@@ -201,6 +209,7 @@ TEST_P(LinesProperty, NoBankPaysOutMoreThanItGrantedAndAllBooksAgree) {
         EXPECT_EQ(payment.status, status_on_ledger(audit, payment));
         EXPECT_EQ(payment.is_open(), !audit.answers.contains(payment.place));
         EXPECT_NE(payment.status, PaymentStatus::returning);
+        EXPECT_TRUE(payment.was_accepted_late || !audit.cancelled.contains(payment.place));
       }
     }
   }
