@@ -13,7 +13,10 @@ The serial of its transaction has a bit for each, which tells the other copies a
 
 **Not chosen.** A mark in the details would hide the named loan from a borrower on 0.5. A mark at entry would not match the approval of a payback that 0.5 had saved.
 
-**What no wallet can know.** Release 0.5 kept no sign of how a dated payback was entered, so a wire still repeats one of those. A second copy learns of the entry only from its commit, as it does of any other content.
+**What no wallet can know.** Release 0.5 kept no sign of how a dated payback was entered, so a wire still repeats one of those.
+
+**Left.** Another copy learns how a payback was entered only from its commit. So there a wire gets the refusal of one that failed, in place of `conflict`, which the last test of `WiresAtTwoCopies` marks. Nothing is booked by that.
+The check is made at entry, so a wire that is already waiting at another copy, or in a file, takes the payback's answer. Sending it again gives `conflict`.
 
 **Tests.** `bug_BOOK_12_*`, `Wires.OneIsNoRepeatOfAPaybackOfPrincipal`, which lost its mark, and `WiresAtTwoCopies.*`.
 

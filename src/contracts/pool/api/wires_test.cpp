@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "service/testing/story.h"
+#include "testing/known_bug.h"
 
 namespace pledger::service::wires_test {
 namespace {
@@ -271,6 +272,21 @@ TEST_F(WiresAtTwoCopies, EachKnowsADatedPaybackOfPrincipalFromAWireThatPaidNoCha
     EXPECT_EQ(send_again(wire("STATED", "9.00", on(-1))).code(), "conflict");
     EXPECT_EQ(send_again(wire("WIRED", "8.00", on(-1))).json()["repeat"], true);
   }
+}
+
+TEST_F(WiresAtTwoCopies, OneIsNoRepeatOfAPaybackOfPrincipalThatWasRefusedAtTheOther) {
+  lend("A", 20);
+  enter({{"operation", "pay"},
+         {"ref", "STATED"},
+         {"amount", "500.00"},
+         {"counterparty", "mill"},
+         {"details", on(-1)}});
+  ASSERT_EQ(split_of("STATED"), "no_debt");
+  const json order = wire("STATED", "500.00", on(-1));
+  EXPECT_EQ(enter(order).code(), "conflict");
+  const Response answer = neighbour->call("enterer", "POST /v1/requests?wait=30", order);
+  const testing::KnownBug bug("BOOK-12");
+  EXPECT_EQ(answer.status, 409);
 }
 
 TEST_F(Wires, OneThatIsBookedLatePassesOverTheLoansThatCameAfterItsDay) {
