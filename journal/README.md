@@ -16,6 +16,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [ANSWER-12: busy clerks starved at a full limit](bugs/ANSWER-12-clerks-starved-at-a-full-limit.md) | Fixed in part |
 | [ANSWER-20: a copy with a fast clock undoes a later stop](bugs/ANSWER-20-a-fast-copy-undoes-a-later-stop.md) | Open |
 | [ANSWER-21: checks at entry ignore an earlier acceptance or cancellation](bugs/ANSWER-21-checks-ignore-an-earlier-acceptance-or-cancellation.md) | Open |
+| [BOOK-12: a wire is taken for the repeat of a payback of principal](bugs/BOOK-12-a-wire-repeats-a-payback-of-principal.md) | Fixed in part |
 | [BOOK-17: a fast clock dates a wire in the future](bugs/BOOK-17-a-fast-clock-dates-a-wire-in-the-future.md) | Open |
 | [BOOK-18: a slow clock that is put right dates a waiting wire back](bugs/BOOK-18-a-mended-clock-dates-a-wire-back.md) | Open |
 | [CELL-5: rows whose remark said "already paid" were financed with no question](bugs/CELL-5-remarks-were-ignored-unasked.md) | Fixed in part |
@@ -313,7 +314,6 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [BOOK-9: a borrower's disclosed statement lacked its rates and charges](bugs/BOOK-9-a-statement-lacked-what-was-received.md) | Fixed |
 | [BOOK-10: after a recovery, a wire repays another loan](bugs/BOOK-10-a-recovery-moves-a-wire-to-another-loan.md) | Fixed |
 | [BOOK-11: a wire that came to nothing reads as a payback of principal](bugs/BOOK-11-a-failed-wire-reads-as-principal.md) | Fixed |
-| [BOOK-12: a wire is taken for the repeat of a payback of principal](bugs/BOOK-12-a-wire-repeats-a-payback-of-principal.md) | Fixed |
 | [BOOK-13: a late payback's repeat is a conflict without its value date](bugs/BOOK-13-a-late-paybacks-repeat-is-a-conflict.md) | Fixed |
 | [BOOK-14: a recovery reopened a loan that had been repaid after a credit](bugs/BOOK-14-a-recovery-reopened-a-loan-behind-a-credit.md) | Fixed |
 | [BOOK-15: an undated payback of principal overtakes a credit](bugs/BOOK-15-a-payback-overtakes-a-credit.md) | Fixed |
