@@ -34,10 +34,12 @@ So each round waits for a slot, and the burst lasts about as long as its 55 rows
 | 604494 | With it | 25 to 87 | 712 in 20 s | `requests_end_soon` was kept. **`nothing_crashes_or_hangs` broke** |
 | 604494 | With it, and the log of states | 35 to 151 | 786 in 25 s | The same |
 | 604494, twice | Before, and with it | 100 to 230 | | Stopped by hand after nine minutes, in which the bench had not ended |
+| 913203 | With it, and the log of states | 85 to 176 | 1,182 in 62 s | **`requests_end_soon` broke, and two more** |
 
-The ledger's record of the burst of 712 shows the same cause as the trace above. Its transactions come several to a seal, and each pause of a second or more has rows of mail in it or just before it. So a burst's time grows with its returns, and its size is set by how long the storm kept that party locked.
+The log of that last burst shows its cause. The wallet waited 43 times for mail, for 35.6 s in all, with never more than four rows waiting. Proving and verdicts took 15.6 s, its own seals 3.1 and the judge 2.8.
+The ledger's record of the burst of 712 agrees. Its transactions come several to a seal, and each pause of a second or more has rows of mail in it or just before it. So a burst's time grows with its returns, and its size is set by how long the storm kept that party locked.
 
-**The broken promise is another matter, and its cause is not known.** The bench's busiest exporter has a full wallet and sends each request alone. It left 2,022 and 1,554 requests unanswered when the bench's patience ended. In the second run it was still being answered, slowly. In the first it had one answer after the 76th second.
+**The other broken promises are other matters, and their causes are not known.** In 913203 a hosted wallet was not ready within 120 s, and the check left 76 requests unanswered. In 604494 the bench's busiest exporter has a full wallet and sends each request alone. It left 2,022 and 1,554 requests unanswered when the bench's patience ended. In the second run it was still being answered, slowly. In the first it had one answer after the 76th second.
 A full wallet runs none of the new paths, but the one finished run without them passed.
 
 **What failed.** A pause after each fetch that shrinks while slots hurry gained nothing that we could measure, so it was taken out.

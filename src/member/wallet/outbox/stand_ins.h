@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 
 #include "wallet/requests/record.h"
 #include "wallet/sync/follower.h"
