@@ -29,7 +29,7 @@ Watermarks alone would not stop a lender that stays on 0.5. Stand-ins alone woul
 Nobody searches for the own part of a bank's hint, and the relation lets the bank choose among 65,536. It looks for one whose low 12 bits, under a mask from the pair's key, are one of 32 codes. That takes about 1,000 blocks of AES.
 To anyone else the part is as random as before, and a wallet of 0.5 reads the row as ever.
 
-A row of 0.5 bears a code by chance once in 128. So a wallet believes a bank only from a run of five, which chance gives once in 2^35. If one bank runs copies of both releases, under one in 128 of the old copy's cuts can pass for a smaller one.
+A row of 0.5 bears a code by chance once in 128. So a wallet believes a bank only from a run of five, which chance gives once in 2^35. If one bank runs copies of both releases, under one in 128 of the old copy's cuts can pass for a smaller one, as one did in 20 rounds of a test.
 The changelog already has all copies upgraded together. A bank that lies in a watermark only lets its own cut be missed.
 
 | Not built | Why |

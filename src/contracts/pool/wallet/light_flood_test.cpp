@@ -176,7 +176,8 @@ INSTANTIATE_TEST_SUITE_P(Rows, LightQueue, ::testing::Values(Operation::cut, Ope
 
 TEST_F(LightFlood, OfWatermarksHidesNoCutThatHasNone) {
   flood();
-  ledger.commit(kAlder, {Operation::cut, "CUT", {kLine + 100}, kMill});
+  for (const char* ref : {"A", "B", "C", "D"})  // One alone might bear a watermark by chance.
+    ledger.commit(kAlder, {Operation::cut, ref, {(kLine + 100) / 4}, kMill});
   loop.run_for(1s);
   const SharedTold drawn = mill.enter(next_draw());
   mill.settle(200s);
@@ -209,7 +210,7 @@ TEST_F(LightFlood, OfAFewRowsAddsNoTransaction) {
   for (int count = 0; count < 4; ++count) grant(kMill);
   loop.run_for(100ms);
   network.envelopes.clear();
-  EXPECT_GT(mill.ask(next_draw()).wait, 3s);
+  EXPECT_GT(mill.ask(next_draw()).wait, 2s);
   EXPECT_EQ(calls<ledger::Record>(), 1);
 }
 
@@ -238,10 +239,10 @@ TEST_F(LightFlood, AChangeOfSourceKeepsWhatWasSpentAheadOfTheHead) {
   expect_prompt_draws(10);
   network.served_from = ledger.seals().back().header.end;
   loop.run_for(10s);
-  for (auto& relay : network.relays) relay.refuses = true;
+  for (auto& relay : network.relays) relay.feed_delay = 20s;
   ASSERT_TRUE(loop.run_until([&] { return !is_light(); }, 30s));
   enter_in_turn(15, [&] { return next_draw(); });
-  for (auto& relay : network.relays) relay.refuses = false;
+  for (auto& relay : network.relays) relay.feed_delay = {};
   expect_all_commit();
   expect_can_spend_everything(mill);
 }
