@@ -19,6 +19,20 @@ Contracts hold much in memory that follows from an outcome, and none can undo on
 We had assumed that a wallet hears of a recovery through the outage before it, or through a certificate from validators that it does not know. A test failed now and then, and showed a third case.
 The old majority served the wallet until the last moment, so it is ahead of the new seals, and the survivors answer its calls. It now asks for updates when a reply names a position in a later epoch's range.
 
+## Undoing the lost seals
+
+Reading again needs the whole history, and a recovery [may lose that too](bugs/EPOCH-5-notes-erased-for-a-history-that-is-gone.md). So the first option above was built after all, as a last resort.
+`UndoLog` adds to each batch the values that it replaces. The end of a batch is where a crash could have left the store, so every contract can already open there, and none needs code to undo a seal.
+`GoingBack` runs the contracts' `forget_feed` only to learn which tables follow from the feed, and puts those back. The history is then checked from that point on, as when all is read again.
+
+| Option | Verdict |
+| --- | --- |
+| Undo each seal in the contracts | Every book, index and loan would need its inverse. Not built |
+| Copy the tables once a day | A bank's postings are too many, and the seals since the copy may be gone. Not built |
+| Keep every row of the feed that concerned the member | It would lack the years before this release. Not built |
+| List the tables to log | A new table that was missed would give wrong books. The log lists those that it leaves out, and stops if one of them is to go back |
+| Go back first, and read again only if that fails | It would make every recovery quick, and the replay tests passed that way. It was left as the last resort, since the other way has had far more testing |
+
 ## What was lost
 
 At first an answer was lost if its position was past the act's end. That [lost draws and doubled others](bugs/TRUST-11-wrong-losses-after-a-recovery.md), because the recovered ledger need not be a prefix of the old one.

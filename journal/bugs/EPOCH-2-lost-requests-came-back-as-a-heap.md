@@ -27,4 +27,6 @@ Each has a story in `recovery_replay_test.cpp` that was seen to fail without its
 
 **Cost.** A new wire can wait a day for its borrower, and other requests pass it, even later rows of its file. If a returned payment never comes again, the bank's later lost requests on that line wait the day too. So that a repeat still finds a backdated request, any repeat may now leave out the value date, as a wire's already could.
 
+**A late acceptance.** A recovery lost an acceptance that had come after another copy's stop. It waited for the wallet's duties, and the payment's return waited for it, so the line stood still for a day. It is now withdrawn at once, and the borrower takes the return for the lost cancellation. `APaymentThatWasAcceptedTooLateGoesBackAgainAndHoldsNothingUp` was seen to fail without that.
+
 **Not tried.** A lost payment whose due date followed from a tenor, or whose line has expired since, is still judged by the day of its new seal.

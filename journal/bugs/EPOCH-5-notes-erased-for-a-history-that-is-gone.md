@@ -1,6 +1,6 @@
 # EPOCH-5: a wallet erased its notes to read a history that was gone
 
-**Fixed in part.** The act declares the loss, and the wallet keeps its notes. It still cannot go on without the history.
+**Fixed in part.** The act declares the loss, and the wallet keeps its notes. One that is not hosted also goes on without the old history.
 
 **Found by** the tester of recoveries.
 
@@ -18,13 +18,18 @@ Before it erases anything, a wallet makes a `DryRun`: it fetches and checks the 
 This doubles the scan files that a wallet fetches after it has read a lost seal. Asking for a few sample seals would be cheaper, but would miss one lost segment, and hold up a late member for seals that it does not need.
 `NothingIsErasedWhileTheHistoryCannotBeRead` and `bug_EPOCH_5_*` test it.
 
+## Going on without the history
+
+The store now keeps an [undo log](../turning-back.md#undoing-the-lost-seals). When the dry run is stuck, it tries again from a state before the lost seals. Only if it gets from there to the new epoch does the wallet put that state back.
+`WithoutOldHistory` and a third of the seeds of `RecoveredHistory` test it, and the first was seen to fail while the wallet found no such state. `bug_EPOCH_5_a_wallet_goes_on_*` does it on real processes.
+
+**Cost.** Each write to a table that may have to go back costs one more read, and its old value is written again. The store grows by up to 64 MiB. The time was not measured. Such a recovery waits 30 s for the history before it goes back.
+
 ## What is left
 
-The wallet waits for as long as the history is gone, which the last check of the first test shows. History that is lost after the dry run is not noticed, nor is a stretch that a host skips for itself and fetches later for a member. None of these cures was built.
-
-- A copy of the store would keep the bytes, but a wallet that opened it would erase them again.
-- Going back to the last waypoint helps only a wallet that has had no row since, and only if that waypoint was kept.
-- The cure is to undo the lost seals in place: keep spent notes and each seal's changes to the books for some days, and cut the note tree back to the kept seal, which the act names.
+- A hosted wallet still waits for as long as the history is gone, which `AMemberGoesOnThoughARecoveryHasLostTheOldHistoryToo` shows. The host would have to go back itself, and keep the mail that its members have read. That was read, and not tried.
+- So does a wallet that had read lost seals for longer than its log reaches, or under release 0.5, or that needs one of the 50 seals before them.
+- History that is lost after the dry run is not noticed, nor is a stretch that a host skips for itself and fetches later for a member.
 
 **The tester of the fix** reran the scripts of this row, which pass, and tried no other form of it.
 

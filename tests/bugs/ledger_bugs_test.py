@@ -7,7 +7,7 @@ from datetime import datetime
 
 from bug_case import main, staged
 from local_cluster import validator_name
-from stage import FIRM, FIRMS_WALLET, RELAY, Party, Stage, need, within
+from stage import FIRM, FIRMS_WALLET, RELAY, Party, Stage, confirm_recovery, need, within
 
 
 class Bugs(unittest.TestCase):
@@ -29,6 +29,31 @@ class Bugs(unittest.TestCase):
         has_erased = within(20, lambda: "reads the ledger again" in stage.log(FIRMS_WALLET))
         self.assertFalse(has_erased, stage.log(FIRMS_WALLET))
         need(lambda: all(stage.status_of(part)["serving"] for part in every), "commits to resume")
+
+    @staged("--history-notes=100000", "--whole-history-mib=0", validators=9)
+    def test_EPOCH_5_a_wallet_goes_on_when_only_the_old_history_is_gone(self, stage: Stage) -> None:
+        stage.start_all()
+        firm, few, most = stage.firm, stage.validators[:4], stage.validators[4:]
+        firm.commit("draw", "OLD", "1000")
+        stage.draw_until_coded(*stage.validators)
+        for number in range(60):  # A wallet reads on from a seal among the last 50.
+            firm.commit("draw", f"KEPT-{number}", "1")
+            firm.catch_up()
+        stage.await_status("--may-fail=4")
+        stage.stop(*few)
+        firm.commit("repay", "LOST", "1060")
+        firm.catch_up()
+        drawn = firm("showBalances")["drawn"]
+        time.sleep(2)
+        stage.kill(*most)
+        for part in few:
+            min((stage.folder / part / "data").glob("shard-*")).unlink()
+        stage.recover(few, "--accept-loss")
+        need(lambda: "goes back to before them" in stage.log(FIRMS_WALLET), "going back")
+        confirm_recovery(firm)
+        firm.commit("draw", "NEW", "5")
+        firm.commit("repay", "NEW", "5")
+        self.assertEqual(firm("showBalances")["drawn"], drawn)
 
     @staged(validators=5)
     def test_EPOCH_7_a_restarted_relay_learns_of_a_recovery(self, stage: Stage) -> None:

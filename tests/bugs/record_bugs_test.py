@@ -7,7 +7,7 @@ from typing import Any
 from bug_case import main, staged
 from local_host import call
 from page_bugs_test import sign_in_at_the_bank
-from stage import BANK, FIRM, Party, Stage, day, need, within
+from stage import BANK, FIRM, Party, Stage, confirm_recovery, day, need, within
 
 
 def outcome(party: Party, operation: str, ref: str) -> Any:
@@ -30,15 +30,6 @@ def ask_in_vain(stage: Stage) -> None:
     stage.bank.commit("return", payment)
     need(lambda: outcome(stage.firm, "pay", "INV-8")["payment"]["status"] == "returned",
          "the return")
-
-
-def confirm_recovery(*parties: Party) -> None:
-    """Each has a few seconds to ask again before the next."""
-    for party in parties:
-        party.await_readiness("recovered")
-        need(lambda: party.attempt("wallet", "confirm-recovery", "--yes").returncode == 0,
-             "the confirmation")
-        time.sleep(4)
 
 
 class Bugs(unittest.TestCase):

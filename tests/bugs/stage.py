@@ -110,6 +110,15 @@ class Party(Client):
         return float(re.findall(rf"(?m)^pledger_wallet_{name} (\S+)", self("showMetrics"))[0])
 
 
+def confirm_recovery(*parties: Party) -> None:
+    """Each has a few seconds to ask again before the next."""
+    for party in parties:
+        party.await_readiness("recovered")
+        need(lambda: party.attempt("wallet", "confirm-recovery", "--yes").returncode == 0,
+             "the confirmation")
+        time.sleep(4)
+
+
 class Stage:
     """A part is named by its folder, such as `relays/00`."""
 

@@ -19,8 +19,9 @@ struct TransferSpot {
   auto operator<=>(const TransferSpot&) const = default;
 };
 
-// A transfer is known again by its sender, operation, amount and reference, so pass each with its
-// Contract::lasting_ref. Both kinds of call come in the ledger's order, and for whole transactions.
+// A transfer is known again by its sender, operation, amount and reference, so pass each in its
+// Contract::lasting_form. Both kinds of call come in the ledger's order, and for whole
+// transactions.
 class Arrivals {
  public:
   using Spot = TransferSpot;

@@ -165,8 +165,8 @@ class Contract {
   // Whether the wallet enters the request by itself, whenever the ledger calls for it.
   virtual bool is_duty(const RequestState& /*state*/) const { return false; }
   // What the transfer is known by when it comes again, at another position.
-  virtual std::string lasting_ref(const Transfer& transfer, const std::string& /*about*/) const {
-    return transfer.ref;
+  virtual Transfer lasting_form(const Transfer& transfer, const std::string& /*about*/) const {
+    return transfer;
   }
   // A transfer that has come again, with the ids of the lost one wherever the two mean the same.
   virtual Transfer with_old_ids(const Transfer& arrived, const Transfer& /*lost*/,
@@ -175,7 +175,7 @@ class Contract {
   }
   // The request that was at that position, with the ids that what it names has now. Fails with
   // Arrivals::kAwaited until that is back, and all else from before that position that must come
-  // first.
+  // first. Fails with `conflict` if no waiting can help it.
   virtual Result<Request> restate(const Request& request, ledger::Position /*was_at*/,
                                   const Arrivals& /*arrivals*/) const {
     return request;

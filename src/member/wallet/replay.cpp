@@ -206,7 +206,7 @@ bool Replay::take_turn(Step& step, const SharedRecord& record, Pass& pass) {
        (obstacle == Obstacle::earlier_try && !wave_.empty()))) {
     return false;
   }
-  if (pass.is_patient &&
+  if (pass.is_patient && obstacle != Obstacle::hopeless &&
       (is_up_to_others || !pass.refs.empty() || arrivals_.awaits_any_before(step.past.position) ||
        contract.has_duties())) {
     pass_over(step, *record, pass);
@@ -234,6 +234,7 @@ Replay::Obstacle Replay::obstacle_to(const Step& step, const RequestRecord& reco
   if (!record.saved.ruling) {
     Result<Request> anew =
         contract.restate(restated, pass.is_patient ? step.past.position : 0, arrivals_);
+    if (!anew && anew.error().code == "conflict") return Obstacle::hopeless;
     if (!anew) return anew.error().code == Arrivals::kAwaited ? Obstacle::awaited : Obstacle::unfit;
     restated = std::move(*anew);
     if (step.past.outcome) contract.backdate(restated, step.past.unix_time_ms);
@@ -293,7 +294,7 @@ void Replay::withdraw_steps_overruled_by(const RequestRecord& newer) {
 }
 
 void Replay::give_up(Step& step, const SharedRecord& record, Obstacle obstacle) {
-  if (obstacle == Obstacle::awaited || obstacle == Obstacle::unfit) {
+  if (obstacle != Obstacle::unprovable && obstacle != Obstacle::earlier_try) {
     parts_.host.rule(*record, Outcome::withdrawn);
     return release(step, record);
   }

@@ -75,6 +75,7 @@ class Replay {
     unprovable,   // The ledger has lost the act that allowed it, and cannot even refuse it.
     earlier_try,  // The round before it is open, or stands.
     unfit,        // Its contract would not take it.
+    hopeless,     // It never will.
     refusal,
   };
 

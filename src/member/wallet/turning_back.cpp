@@ -156,15 +156,27 @@ bool TurningBack::must_read_again(const ledger::ValidatorSet& validators) const 
 }
 
 Result<> TurningBack::forget_feed() {
-  spdlog::warn(
-      "a recovery has left out seals that the wallet read. It needs no restore, and reads the "
-      "ledger again");
-  for (const auto& contract : parts_.contracts) PLEDGER_TRY(contract->forget_feed());
+  GoingBack& going_back = parts_.going_back;
+  spdlog::warn("a recovery has left out seals that the wallet read. It needs no restore, and {}",
+               going_back.has_point() ? "goes back to before them" : "reads the ledger again");
   saved_.is_rereading = true;
-  saved_.first_unchecked = 0;
+  saved_.first_unchecked = going_back.has_point() ? going_back.history_end() : 0;
   save();
   parts_.store.put(kOldMembersTable, {}, encode(members_));
-  return parts_.host.follower().forget_all();
+  // Marks, which have no operations, keep what they have read, and so never go back.
+  const auto forget_in_contracts = [this](bool with_operations) -> Result<> {
+    for (const auto& contract : parts_.contracts) {
+      if (contract->vocabulary().operations.empty() != with_operations)
+        PLEDGER_TRY(contract->forget_feed());
+    }
+    return {};
+  };
+  PLEDGER_TRY(forget_in_contracts(false));
+  Follower& follower = parts_.host.follower();
+  const auto forget = [&] {
+    return forget_in_contracts(true).and_then([&] { return follower.forget_all(); });
+  };
+  return going_back.has_point() ? going_back.go(follower, forget) : forget();
 }
 
 bool TurningBack::check_history(std::span<const HistoryEntry> entries) {
@@ -262,9 +274,8 @@ Result<std::vector<RequestState>> TurningBack::kept_rounds(
 }
 
 Transfer TurningBack::lasting_form(const HistoryEntry& entry) const {
-  Transfer transfer = std::get<Transfer>(entry.what);
-  transfer.ref = contract_of({transfer.operation}).lasting_ref(transfer, entry.about);
-  return transfer;
+  const auto& transfer = std::get<Transfer>(entry.what);
+  return contract_of({transfer.operation}).lasting_form(transfer, entry.about);
 }
 
 void TurningBack::on_entry(HistoryEntry& entry) {

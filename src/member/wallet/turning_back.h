@@ -6,7 +6,8 @@
 // wallet reads it before the new epoch's first seal.
 //
 // Most wallets' seals are the recovered ledger's, and their claims are only quick answers. Any
-// other erases what its contracts derive from the feed, and reads the ledger again. Its history
+// other erases what its contracts derive from the feed, and reads the ledger again. If that cannot
+// be read from the start, it goes back only as far as it must: see GoingBack. Its history
 // stays as far as the ledger agrees with it, and the rest becomes claims.
 // Replay then asks again for what is lost.
 // Each step that changes what the contracts have loaded ends in a reopening of the wallet.
@@ -15,6 +16,7 @@
 #include "wallet/claims.h"
 #include "wallet/contract.h"
 #include "wallet/deeds.h"
+#include "wallet/going_back.h"
 #include "wallet/history/renumbering.h"
 #include "wallet/outage.h"
 #include "wallet/replay.h"
@@ -32,6 +34,7 @@ class TurningBack {
     const Outage& outage;
     Losses& losses;
     Replay& replay;
+    GoingBack& going_back;
     Deeds::Describe describe_act;
   };
 

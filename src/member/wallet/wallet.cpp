@@ -99,10 +99,12 @@ class RunningWallet final : public Wallet, Host {
          .epoch = turning_back_.epoch(),
          .on_recovery = [this] { on_recovery(); },
          .source = feed == FeedMode::light ? light_source : scan_source,
-         .on_tip = [this] { outbox_->on_tip(); }},
+         .on_tip = [this] { outbox_->on_tip(); },
+         .next_start = [this] { return next_start(); }},
         client_.validators().ledger, notes::viewing_key(key_), std::move(listeners));
     PLEDGER_TRY(follower);
     follower_ = std::move(*follower);
+    PLEDGER_TRY(going_back_.load(*follower_));
     outbox_.emplace(Outbox::Parts{ports_, contracts_, store_, client_, *follower_, book_, counters_,
                                   observers_, notes::viewing_key(key_)});
     PLEDGER_TRY(reader_.open(*ports_.storage, *outbox_, *follower_));
@@ -328,8 +330,21 @@ class RunningWallet final : public Wallet, Host {
       awaits_history_ = true;
       is_ready_ = false;
       outbox_->stop();
+      going_back_.begin_at_genesis();
       follower_->when_all_is_readable([this] { store_.when_durable([this] { heed_recovery(); }); });
     });
+  }
+
+  std::optional<DryStart> next_start() {
+    const Client::Validators& validators = client_.validators();
+    return going_back_.next_start(validators.ledger,
+                                  *validators.set()->recovery_after(turning_back_.epoch_read()));
+  }
+
+  std::optional<UndoLog::Label> label_of_batch() const {
+    if (!follower_->can_start_midway() || !follower_->was_level() || turning_back_.is_rereading())
+      return std::nullopt;
+    return UndoLog::Label{follower_->progress().seal, follower_->head()->header.unix_time_ms};
   }
 
   void heed_recovery() {
@@ -428,8 +443,10 @@ class RunningWallet final : public Wallet, Host {
                    return member != nullptr ? member->name : "";
                  }};
   Replay replay_{{*this, store_, contracts_, catalogue_, book_, losses_}};
+  GoingBack going_back_{ports_.loop, ports_.disk, store_, ports_.commons,
+                        [this] { return label_of_batch(); }};
   TurningBack turning_back_{{*this, store_, contracts_, catalogue_, book_, outage_, losses_,
-                             replay_, ports_.describe_act}};
+                             replay_, going_back_, ports_.describe_act}};
   Desk desk_;
   Reader reader_;
   std::unique_ptr<Follower> follower_;

@@ -95,8 +95,8 @@ class Engine final : public wallet::Contract {
   std::string about(const wallet::Request& request) const override;
   Result<> forget_feed() override;
   bool is_duty(const wallet::RequestState& state) const override;
-  std::string lasting_ref(const wallet::Transfer& transfer,
-                          const std::string& about) const override;
+  wallet::Transfer lasting_form(const wallet::Transfer& transfer,
+                                const std::string& about) const override;
   wallet::Transfer with_old_ids(const wallet::Transfer& arrived, const wallet::Transfer& lost,
                                 const wallet::Losses& losses) const override;
   Result<wallet::Request> restate(const wallet::Request& request, ledger::Position was_at,

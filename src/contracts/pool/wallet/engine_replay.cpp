@@ -44,10 +44,9 @@ bool awaits_release(const LineBook& book, MemberId borrower, ledger::Position wa
 bool awaits_cash(const LineBook& book, ledger::Position was_at, const wallet::Arrivals& arrivals) {
   using enum Operation;
   return std::ranges::any_of(book.lines(), [&](const auto& line) {
-    return std::ranges::any_of(
-        std::array{return_payment, cancel, pay, reverse}, [&](Operation theirs) {
-          return arrivals.awaits(line.first.lender, to_wallet(theirs), was_at);
-        });
+    return std::ranges::any_of(std::array{return_payment, pay, reverse}, [&](Operation theirs) {
+      return arrivals.awaits(line.first.lender, to_wallet(theirs), was_at);
+    });
   });
 }
 
@@ -73,12 +72,17 @@ bool Engine::is_duty(const wallet::RequestState& state) const {
           (operation == Operation::release && is_ref_of_due_release(ref)));
 }
 
-std::string Engine::lasting_ref(const wallet::Transfer& transfer, const std::string& about) const {
+// A payment that was accepted too late, and so cancelled, is simply returned the next time.
+wallet::Transfer Engine::lasting_form(const wallet::Transfer& transfer,
+                                      const std::string& about) const {
   const Operation operation = from_wallet(transfer.operation);
   const bool has_id = is_named_by_its_payment(operation) || operation == Operation::refund ||
                       operation == Operation::return_release || is_ref_of_credit(transfer.ref) ||
                       (operation == Operation::release && is_ref_of_due_release(transfer.ref));
-  return has_id ? about : transfer.ref;
+  wallet::Transfer lasting = transfer;
+  if (has_id) lasting.ref = about;
+  if (operation == Operation::cancel) lasting.operation = to_wallet(Operation::return_payment);
+  return lasting;
 }
 
 // The loan that a payment between banks names was its receiver's own payment.
@@ -119,6 +123,10 @@ Result<wallet::Request> Engine::restate(const wallet::Request& request, ledger::
     const Result<Place> id = new_id_of(parse_place(asked.ref).value(), arrivals);
     PLEDGER_TRY(id);
     anew.ref = to_string(*id);
+    if (asked.operation == Operation::accept && was_at != wallet::Past::kUnsent &&
+        book().payments_to_return().contains(*id)) {
+      return fail("conflict", "the payment must go back, and cannot while this is open");
+    }
   }
   Details details = unpack_details(asked.details).value();
   if (details.loan) {

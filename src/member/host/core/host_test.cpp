@@ -5,6 +5,7 @@
 #include <random>
 
 #include "contracts/pool/wallet/test_party.h"
+#include "testing/known_bug.h"
 
 namespace pledger::pool {
 namespace {
@@ -437,6 +438,32 @@ TEST_F(Hosting, ARecoveryTurnsBackTheOpenAndTheSleepingAlike) {
     EXPECT_EQ(host.ask(member, draw("LOST", 20)), Outcome::committed);
     host.expect_as_if_alone(member);
   }
+}
+
+TEST_F(Hosting, AMemberGoesOnThoughARecoveryHasLostTheOldHistoryToo) {
+  TestHost host(*this);
+  host.ask(kMill, draw("OLD", 100));
+  loop.run_for(1s);
+  const ledger::SealNumber gone = ledger.anchor().seal;
+  add_seals(*this, 60);
+  loop.run_for(20s);
+  const ledger::SealNumber kept = ledger.anchor().seal;
+  host.ask(kMill, draw("LOST", 20));
+  loop.run_for(1s);
+  network.recover(kept);
+  for (auto& relay : network.relays) {
+    relay.tamper = [gone](ledger::SealNumber seal, ledger::Part, Bytes& file) {
+      if (seal <= gone) file.clear();
+    };
+  }
+  loop.run_for(120s);
+  const auto has_gone_on = std::make_shared<bool>(false);
+  host->visit(host.seat_of(kMill), [has_gone_on](const Result<host::Guest*>& guest) {
+    *has_gone_on = guest && (*guest)->wallet().ready() && (*guest)->wallet().losses().last() > 0;
+  });
+  loop.run_for(20s);
+  const testing::KnownBug bug("EPOCH-5");
+  EXPECT_TRUE(*has_gone_on);
 }
 
 TEST_F(Hosting, OneMembersFileDelaysAnothersDrawByLessThanAProof) {

@@ -6,7 +6,7 @@
 #include "contracts/pool/wallet/codes.h"
 #include "contracts/pool/wallet/engine.h"
 #include "service/testing/story.h"
-#include "testing/known_bug.h"
+#include "wallet/sync/bookmark.h"
 
 namespace pledger::service::recovery_replay_test {
 namespace {
@@ -82,17 +82,30 @@ struct Line {
   Party bank{consortium::kAlder};
   Party mill{consortium::kMill, bank};
   testing::VirtualLoop& loop = bank.loop;
+  ledger::SealNumber gone = 0;
 
   ledger::SealNumber now() {
     loop.run_for(1s);
     return bank.ledger.anchor().seal;
   }
-  void recover(ledger::SealNumber kept, const wallet::FakeNetwork::Relay& afterwards = {}) {
+  // The next recovery loses it. Only the seals from the wallets' next waypoints on are left.
+  void lose_history_so_far() {
+    gone = now();
+    for (ledger::SealNumber each = 0; each <= wallet::Bookmark::kMostSealsBetweenWaypoints; ++each)
+      bank.ledger.seal(/*even_if_empty=*/true);
+    loop.run_for(20s);
+  }
+  void recover(ledger::SealNumber kept, wallet::FakeNetwork::Relay afterwards = {}) {
+    if (gone > 0) {
+      afterwards.tamper = [this](ledger::SealNumber seal, ledger::Part, Bytes& file) {
+        if (seal <= gone) file.clear();
+      };
+    }
     for (auto& relay : bank.network.relays) relay = {.refuses = true};
     loop.run_for(5s);
     bank.network.recover(kept);
     for (auto& relay : bank.network.relays) relay = afterwards;
-    loop.run_for(20s);
+    loop.run_for(gone > 0 ? 90s : 20s);
   }
   json draw_and_pay(const std::string& ref, bool try_again = false) {
     return mill.post(
@@ -314,6 +327,44 @@ TEST_P(Replayed, ALoanFromALinesLastDayComesBackWithItsDueDateDaysLater) {
   EXPECT_EQ(draw_and_pay("INV-1")["pay"]["status"], "committed");
   EXPECT_EQ(draw_and_pay("NEW")["error"]["code"], "over_line");
   EXPECT_EQ(bank.enter("accept", awaiting())["wire"]["by"], "unknown");
+}
+
+TEST_P(Replayed, APaymentThatWasAcceptedTooLateGoesBackAgainAndHoldsNothingUp) {
+  bank.expect_other_copies();
+  draw_and_pay("INV-1");
+  const std::string id = awaiting();
+  const ledger::SealNumber kept = now();
+  bank.call("enterer", "POST /v1/requests?wait=0", {{"operation", "accept"}, {"ref", id}});
+  loop.run_for(900ms);
+  for (auto& validator : bank.network.validators) validator.extra_delay = 600ms;
+  loop.run_for(300ms);
+  for (auto& validator : bank.network.validators) validator.extra_delay = {};
+  // Another copy's stop overtakes it. That needs a later anchor, or both would draw one hint.
+  bank.ledger.commit(consortium::kPress, {pool::Operation::draw, "NEXT ANCHOR", {1}});
+  for (auto& relay : bank.network.relays) relay.stuck_at = bank.ledger.seals().size() - 1;
+  const pool::Plan stop{.anchor = bank.ledger.anchor(),
+                        .decisions = {{{pool::Operation::stop, "S", {}, consortium::kMill}}}};
+  ASSERT_TRUE(bank.ledger.submit(bank.ledger.prove(consortium::kAlder, stop).value()));
+  loop.run_for(3s);
+  for (auto& relay : bank.network.relays) relay = {};
+  loop.run_for(60s);
+  ASSERT_EQ(bank.get("/v1/requests?operation=cancel&ref=" + id)["status"], "committed");
+  ASSERT_EQ(mill.enter("repay", "INV-1", {{"amount", "3"}})["status"], "committed");
+  to_mill("resume", "R");
+  ASSERT_EQ(draw_and_pay("INV-1", /*try_again=*/true)["pay"]["status"], "committed");
+  ASSERT_EQ(bank.enter("accept", awaiting())["status"], "committed");
+  const std::array before{bank.on_ledger(), mill.on_ledger()};
+  recover(kept);
+  for (Party* party : {GetParam() ? &bank : &mill, GetParam() ? &mill : &bank}) {
+    party->confirm();
+    loop.run_for(90s);
+  }
+  SCOPED_TRACE(bank.story() + "\n" + mill.story());
+  EXPECT_EQ((std::array{bank.on_ledger(), mill.on_ledger()}), before);
+  EXPECT_EQ(bank.payments("returned").size(), 1U);
+  EXPECT_EQ(bank.payments("accepted").size(), 1U);
+  EXPECT_NE(bank.enter("accept", id)["wire"]["by"], "you");
+  for (Party* party : {&bank, &mill}) EXPECT_TRUE(party->context().wallet.pending().empty());
 }
 
 class Replaying : public ::testing::Test, public Line {};
@@ -589,15 +640,34 @@ TEST_F(Replaying, NothingIsErasedWhileTheHistoryCannotBeRead) {
             if (seal == gone) file.clear();
           }});
   mill.cut_power_and_restart();
-  loop.run_for(30s);
+  loop.run_for(200s);
   EXPECT_EQ(leaves(), before);
-  const std::string without_history = mill.call("", "GET /readyz").text;
+  EXPECT_EQ(mill.call("", "GET /readyz").text, "catching_up\n");
   for (auto& relay : bank.network.relays) relay = {};
   loop.run_for(60s);
   mill.confirm();
   EXPECT_EQ(mill.enter("draw", "LOST", {{"amount", "1"}})["status"], "committed");
-  const testing::KnownBug bug("EPOCH-5");
-  EXPECT_EQ(without_history, "recovered\n");
+}
+
+// The parameter says whether the borrower's wallet is light.
+class WithoutOldHistory : public ::testing::TestWithParam<bool>, public Line {};
+INSTANTIATE_TEST_SUITE_P(Recovered, WithoutOldHistory, ::testing::Bool());
+
+TEST_P(WithoutOldHistory, AWalletGoesBackToBeforeTheLostSeals) {
+  if (GetParam()) mill.feed = wallet::FeedMode::light;
+  mill.cut_power_and_restart();
+  draw_and_pay("OLD");
+  bank.enter("accept", awaiting());
+  lose_history_so_far();
+  draw_and_pay("KEPT");
+  const ledger::SealNumber kept = now();
+  bank.enter("accept", awaiting());
+  to_mill("pay", "WIRE", "5");
+  mill.enter("repay", "ALL", {{"amount", to_string(mill.on_ledger().cash)}});
+  mill.cut_power_and_restart();
+  expect_all_back(kept, /*is_bank_first=*/false, /*crash_after=*/700ms);
+  EXPECT_EQ(mill.enter("draw", "REST", {{"amount", to_string(mill.on_ledger().room)}})["status"],
+            "committed");
 }
 
 TEST_F(Replaying, ALostActIsListedAtTheBanksAndALostLockAtItsMember) {
@@ -651,8 +721,9 @@ class RandomHistory : public Line {
  public:
   explicit RandomHistory(uint64_t seed) : dice_(seed) {}
 
-  void play() {
+  void play(bool loses_history) {
     if (below(2) == 0) leave_room(int64_t(below(8)));
+    if (loses_history) lose_history_so_far();
     std::vector<ledger::SealNumber> seals{now()};
     for (int step = 0; step < 16; ++step) {
       act(std::to_string(step));
@@ -744,7 +815,7 @@ TEST(RecoveredHistory, ComesBackWholeAndNobodyIsToldTwiceToWire) {
       GTEST_FLAG_GET(shuffle) ? ::testing::UnitTest::GetInstance()->random_seed() * kSeeds : 0;
   for (uint64_t seed = first; seed < first + kSeeds; ++seed) {
     SCOPED_TRACE(seed);
-    RandomHistory(seed).play();
+    RandomHistory(seed).play(/*loses_history=*/seed % 3 == 0);
   }
 }
 

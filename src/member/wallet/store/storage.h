@@ -75,8 +75,9 @@ struct HistoryQuery {
 // Writes that take effect together or not at all.
 struct WriteBatch {
   using Table = std::map<Bytes, std::optional<Bytes>>;  // No value erases the row.
+  using Tables = std::map<std::string, Table, std::less<>>;
 
-  std::map<std::string, Table, std::less<>> tables;
+  Tables tables;
   std::vector<HistoryRow> history;
 
   bool empty() const { return tables.empty() && history.empty(); }

@@ -1,5 +1,7 @@
 #include "wallet/store/store.h"
 
+#include "base/check.h"
+
 namespace pledger::wallet {
 namespace {
 
@@ -31,22 +33,50 @@ Store::Store(Loop& loop, Workers& disk, std::shared_ptr<Storage> storage, Replic
     : loop_(loop), disk_(disk), storage_(std::move(storage)), replication_(replication) {}
 
 void Store::put(std::string_view table, Bytes key, Bytes value) {
+  if (only_noting_) return void(only_noting_->emplace(table));
   count_write(key.size() + value.size());
   open_table(table).insert_or_assign(std::move(key), std::move(value));
 }
 
 void Store::erase(std::string_view table, Bytes key) {
+  if (only_noting_) return void(only_noting_->emplace(table));
   count_write(key.size());
   open_table(table).insert_or_assign(std::move(key), std::nullopt);
 }
 
 Result<> Store::clear(std::initializer_list<std::string_view> tables) {
   for (const std::string_view table : tables) {
+    if (only_noting_) {
+      only_noting_->emplace(table);
+      continue;
+    }
     auto rows = list(table);
     PLEDGER_TRY(rows);
     for (Row& row : *rows) erase(table, std::move(row.key));
   }
   return {};
+}
+
+Result<WriteBatch::Tables> Store::overwritten(
+    absl::FunctionRef<bool(std::string_view)> is_wanted) const {
+  PLEDGER_CHECK(!writing_);
+  WriteBatch::Tables before;
+  for (const auto& [table, changes] : open_.tables) {
+    if (!is_wanted(table)) continue;
+    for (const auto& [key, value] : changes) {
+      auto old = storage_->get(table, key);
+      PLEDGER_TRY(old);
+      if (*old != value) before[table].emplace(key, std::move(*old));
+    }
+  }
+  return before;
+}
+
+Result<std::set<std::string>> Store::tables_changed_by(absl::FunctionRef<Result<>()> work) {
+  only_noting_.emplace();
+  const Result<> done = work();
+  std::set<std::string> tables = *std::exchange(only_noting_, std::nullopt);
+  return done.map([&] { return std::move(tables); });
 }
 
 void Store::append(HistoryRow row) {
@@ -173,6 +203,7 @@ void Store::set_alarm() {
 }
 
 void Store::write_next() {
+  if (before_batch_ && !open_.empty()) before_batch_(open_);
   due_.reset();
   open_bytes_ = 0;
   writing_ = std::make_shared<const WriteBatch>(std::exchange(open_, {}));

@@ -1,7 +1,10 @@
 // A wallet's tables and history, as its loop sees them.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
+#include <set>
 
 #include "base/codec.h"
 #include "base/slicer.h"
@@ -64,6 +67,16 @@ class Store {
   // With `patience` the sync may start that much later, and so serve more writes.
   void when_durable(Task task, Duration patience = {});
 
+  // `task` runs before each batch is closed, once all earlier ones are durable. It may add to it.
+  void before_each_batch(std::function<void(const WriteBatch&)> task) {
+    before_batch_ = std::move(task);
+  }
+  // What the unsaved writes to those tables replace. No batch may be on its way to the disk.
+  Result<WriteBatch::Tables> overwritten(absl::FunctionRef<bool(std::string_view)> is_wanted) const;
+  // The tables that `work` writes to or clears. None of those writes takes effect.
+  Result<std::set<std::string>> tables_changed_by(absl::FunctionRef<Result<>()> work);
+
+  bool is_writing() const { return writing_ != nullptr; }
   bool is_all_saved() const { return open_.empty() && !writing_; }
   // Whether the unsaved writes are as many as one batch should have. Readers wait while a batch is
   // applied, so long work asks this between its slices, and others need not.
@@ -136,6 +149,8 @@ class Store {
   Duration linger_ = kLinger;
   WriteBatch open_;
   size_t open_bytes_ = 0;
+  std::function<void(const WriteBatch&)> before_batch_;
+  std::optional<std::set<std::string>> only_noting_;  // Within `tables_changed_by`.
   std::vector<Task> open_waiters_;
   std::shared_ptr<const WriteBatch> writing_;
   std::vector<Task> writing_waiters_;

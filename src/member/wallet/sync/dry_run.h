@@ -1,4 +1,5 @@
-// Fetches and checks the seals that a restore would need, and keeps none of them.
+// Fetches and checks the seals that a restore would need, and keeps none of them. When it is stuck,
+// it begins again at FollowerPorts::next_start.
 #pragma once
 
 #include "wallet/sync/feed.h"
@@ -12,7 +13,8 @@ class DryRun {
   DryRun(const FollowerPorts& ports, const notes::Address& member, ledger::Epoch epoch, Task done);
 
  private:
-  void start();
+  void start(const std::optional<DryStart>& from);
+  void start_again_after(Duration delay);
   void receive(const Result<SharedSeal>& seal);
 
   const FollowerPorts& ports_;
@@ -20,6 +22,8 @@ class DryRun {
   const ledger::Epoch epoch_;
   Task done_;
   std::optional<Feed> feed_;
+  ledger::SealHeader cursor_;  // Of the start. The seals must lead through it.
+  Timer next_attempt_;
   std::optional<Lifetime> attempt_;
 };
 

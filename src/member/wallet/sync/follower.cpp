@@ -87,7 +87,7 @@ class FeedFollower final : public Follower {
 
   void stop() override {
     pause();
-    if (head()) applier_.save();
+    if (head() && !has_forgotten_) applier_.save();
   }
   void go_on() override {
     applier_.set_stopped(false);
@@ -96,7 +96,11 @@ class FeedFollower final : public Follower {
   void when_all_is_readable(Task task) override {
     dry_run_.emplace(ports_, keyring_.first_address(), epoch_, std::move(task));
   }
-  Result<> forget_all() override { return applier_.forget_all(); }
+  bool can_start_midway() const override { return true; }
+  Result<> forget_all() override {
+    has_forgotten_ = true;
+    return applier_.forget_all();
+  }
 
   Progress progress() const override {
     Progress progress{.reached = applier_.reached(),
@@ -136,6 +140,7 @@ class FeedFollower final : public Follower {
   std::optional<Error> failure_;
   std::unique_ptr<SealSource> source_;
   std::optional<DryRun> dry_run_;
+  bool has_forgotten_ = false;
   Lifetime lifetime_;
 };
 

@@ -43,6 +43,13 @@ class Listener {
 class SealSource;
 struct SourceParts;
 
+// An earlier state of a store: the seal that it would read on from, and the last that it had
+// applied.
+struct DryStart {
+  SharedSeal waypoint;
+  ledger::SealHeader cursor;
+};
+
 struct FollowerPorts {
   Loop& loop;
   Workers& workers;  // For scanning. Not the provers', or seals would wait behind proofs.
@@ -73,6 +80,8 @@ struct FollowerPorts {
   std::function<std::unique_ptr<SealSource>(const SourceParts&)> source = {};
   // Follower::tip or may_name_tip may have changed, though listeners have seen no seal.
   std::function<void()> on_tip = [] {};
+  // Where `when_all_is_readable` tries next, once it is stuck. None stands for the genesis.
+  std::function<std::optional<DryStart>()> next_start = [] { return std::nullopt; };
 };
 
 struct Progress {
@@ -149,9 +158,10 @@ class Follower {
   // While it is stopped, listeners see nothing and no waiter runs.
   virtual void stop() = 0;
   virtual void go_on() = 0;
-  // Runs `task` once the recovered ledger has proved to be readable from the start, which may be
-  // never. This one must stay stopped.
+  // Runs `task` once the recovered ledger has proved to be readable from the start, or from the
+  // last `next_start`, which may be never. This one must stay stopped.
   virtual void when_all_is_readable(Task task) = 0;
+  virtual bool can_start_midway() const { return false; }  // Whether that asks `next_start`.
   // Has the next follower on this store read from the start. This one must stay stopped.
   virtual Result<> forget_all() = 0;
 

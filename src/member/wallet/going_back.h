@@ -1,0 +1,41 @@
+// Takes a wallet back to before the seals that a recovery has lost, when the ledger's older history
+// is gone too, and cannot be read again. See TurningBack for the usual way.
+#pragma once
+
+#include "wallet/store/undo_log.h"
+#include "wallet/sync/follower.h"
+
+namespace pledger::wallet {
+
+class GoingBack {
+ public:
+  // `label` is as for UndoLog.
+  GoingBack(Loop& loop, Workers& disk, Store& store, std::shared_ptr<Commons> commons,
+            std::function<std::optional<UndoLog::Label>()> label);
+  Result<> load(const Follower& follower) { return log_.load(follower.progress().seal); }
+
+  void begin_at_genesis() { point_.reset(); }
+  // For FollowerPorts::next_start. It alternates between the genesis and earlier states of the
+  // store, which go further back each time, since the histories may have parted at any seal.
+  std::optional<DryStart> next_start(const ledger::LedgerId& ledger, const ledger::Recovery& act);
+  // Whether the last start was such a state, and where its history ended.
+  bool has_point() const { return point_.has_value(); }
+  uint64_t history_end() const { return point_.value().history_end; }
+  // Puts back as they were there the tables that `forget` would change. The follower must have
+  // stopped, and no batch be on its way to the disk.
+  Result<> go(const Follower& follower, absl::FunctionRef<Result<>()> forget);
+
+ private:
+  Result<std::optional<DryStart>> find_start(const ledger::LedgerId& ledger,
+                                             ledger::SealNumber last);
+
+  Loop& loop_;
+  Workers& disk_;
+  Store& store_;
+  std::shared_ptr<Commons> commons_;
+  UndoLog log_;
+  std::optional<UndoLog::Point> point_;
+  ledger::SealNumber further_back_ = 0;
+};
+
+}  // namespace pledger::wallet
