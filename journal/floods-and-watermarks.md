@@ -44,6 +44,8 @@ The changelog already has all copies upgraded together. A bank that lies in a wa
 At first all change went ahead of the head. A queue of 2,000 draws that had been entered before a flood then committed 1,872 more after a cut that was behind that flood, where waiting for change had stopped it at 576.
 So room now stays behind a row that may cut what open requests need. A stop or terms is watermarked as one cent, which holds back a queue of payments and no draw.
 
+A stand-in first went whenever many rows were waiting. Its Confirm then put later rows into the batch of a request that was behind only two. Now only the rows at the entry count.
+
 ## What it costs
 
 A bank works out a key and the counter for each row to an exporter. A long wait costs the ledger as many transactions again as its requests would have taken. A recovery restarts a wallet that has transactions ahead of its head.

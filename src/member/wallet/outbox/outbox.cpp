@@ -101,7 +101,7 @@ void Outbox::on_entered(const SharedRecord& record) {
   record->mail_end = parts_.follower.tip()->header.end;
   if (record->second) record->second->mail_end = record->mail_end;
   parts_.follower.need_mail_before(record->mail_end);
-  stand_ins_.on_entered(record, parts_.follower.head()->header.number);
+  stand_ins_.on_entered(record, parts_.follower.progress());
 }
 
 void Outbox::tell_of_those_ahead() {
@@ -174,7 +174,7 @@ bool Outbox::start_next() {
 // None goes while a request may only be waiting for another's change, as it would without mail.
 bool Outbox::start_stand_in(const SealView& head, const Proving::Core& core) {
   if (!awaits_mail() || ahead_.size() >= kMostAhead) return false;
-  const std::optional<Instant> due = stand_ins_.due_at(parts_.follower.progress());
+  const std::optional<Instant> due = stand_ins_.due_at(parts_.follower.head()->header.number);
   if (!due) return false;
   if (parts_.ports.loop.now() < *due) {
     alarm_.ring_by(*due);

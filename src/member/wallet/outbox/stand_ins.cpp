@@ -11,8 +11,9 @@ constexpr Duration kLongWait = std::chrono::seconds(6);
 
 }  // namespace
 
-void StandIns::on_entered(const RecordView& record, ledger::SealNumber head) {
-  if (std::exchange(head_, head) != head) stuck_since_ = record->pending_since;
+void StandIns::on_entered(const RecordView& record, const Progress& progress) {
+  if (std::exchange(head_, progress.seal) != progress.seal) stuck_since_ = record->pending_since;
+  is_wait_long_ = progress.waiting_rows >= kRowsOfALongWait;
   const RequestState& state = record->state();
   if (!state.is_held && !record->is_from_earlier_run && state.clerk != kWalletsOwnName)
     unshown_.push_back(record);
@@ -23,13 +24,13 @@ void StandIns::on_start() {
     unshown_.pop_front();
 }
 
-std::optional<Instant> StandIns::due_at(const Progress& progress) {
+std::optional<Instant> StandIns::due_at(ledger::SealNumber head) {
   while (!unshown_.empty() && (unshown_.front()->has_attempt || unshown_.front()->is_decided()))
     unshown_.pop_front();
   if (unshown_.empty()) return std::nullopt;
   const Instant entry = unshown_.front()->pending_since;
-  if (progress.waiting_rows >= kRowsOfALongWait) return entry;
-  return (head_ == progress.seal ? std::min(entry, stuck_since_) : entry) + kLongWait;
+  if (is_wait_long_) return entry;
+  return (head_ == head ? std::min(entry, stuck_since_) : entry) + kLongWait;
 }
 
 }  // namespace pledger::wallet
