@@ -14,8 +14,8 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [ANSWER-8: a draw-and-pay races a cut or a repayment](bugs/ANSWER-8-races-of-a-draw-and-pay.md) | Open. [One fix](bugs/ANSWER-8-repaying-unasked.patch) failed |
 | [ANSWER-10: a returned pair's amount, a first upload, and many notes](bugs/ANSWER-10-a-returned-pair-an-upload-and-many-notes.md) | Fixed in part |
 | [ANSWER-12: busy clerks starved at a full limit](bugs/ANSWER-12-clerks-starved-at-a-full-limit.md) | Fixed in part |
-| [ANSWER-20: a copy with a fast clock undoes a later stop](bugs/ANSWER-20-a-fast-copy-undoes-a-later-stop.md) | Open |
 | [ANSWER-21: checks at entry ignore an earlier acceptance or cancellation](bugs/ANSWER-21-checks-ignore-an-earlier-acceptance-or-cancellation.md) | Open |
+| [ANSWER-30: two copies each refuse what the other's commit covers](bugs/ANSWER-30-two-copies-refuse-crosswise.md) | Fixed in part |
 | [BOOK-12: a wire is taken for the repeat of a payback of principal](bugs/BOOK-12-a-wire-repeats-a-payback-of-principal.md) | Fixed in part |
 | [BOOK-17: a fast clock dates a wire in the future](bugs/BOOK-17-a-fast-clock-dates-a-wire-in-the-future.md) | Open |
 | [BOOK-18: a slow clock that is put right dates a waiting wire back](bugs/BOOK-18-a-mended-clock-dates-a-wire-back.md) | Open |
@@ -300,8 +300,10 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [ANSWER-17: after a recovery, a later invoice takes the room of one that was wired](bugs/ANSWER-17-a-recovery-refuses-a-wired-invoice.md) | Fixed |
 | [ANSWER-18: a wire is checked without the requests that its clerk entered before it](bugs/ANSWER-18-checks-at-entry-ignore-earlier-requests.md) | Fixed |
 | [ANSWER-19: an invoice that is returned twice cannot be tried for more](bugs/ANSWER-19-a-second-return-cannot-be-repaid.md) | Fixed |
+| [ANSWER-20: a copy with a fast clock undoes a later stop](bugs/ANSWER-20-a-fast-copy-undoes-a-later-stop.md) | Fixed |
 | [ANSWER-25: a locked wallet took a new file, and the command waited for ever](bugs/ANSWER-25-a-locked-wallet-took-a-file.md) | Fixed |
 | [ANSWER-26: a payment's id had to be typed exactly](bugs/ANSWER-26-a-payments-id-had-to-be-typed-exactly.md) | Fixed |
+| [ANSWER-31: an approved row lost its place in its file](bugs/ANSWER-31-an-approved-row-lost-its-place.md) | Fixed |
 | [BOOK-1: a wire was split at its entry, and never again](bugs/BOOK-1-a-wire-was-split-at-its-entry.md) | Fixed |
 | [BOOK-2: one wire was booked as `WIRE-88` and as `WIRE 88`](bugs/BOOK-2-a-respelt-wire-was-booked-twice.md) | Fixed |
 | [BOOK-3: two copies booked paybacks from the same books](bugs/BOOK-3-two-copies-booked-from-the-same-books.md) | Fixed |

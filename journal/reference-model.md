@@ -101,19 +101,19 @@ It leaves out a request that was waiting for an approval or lost a race, and one
 With these fixes, all but one of 54,000 fresh histories from 94, 95 and 96 million agreed. They were plain ones, `--retries` and `--races`.
 Seed 94016113 is called a second draw, with or without these fixes. Its ledger is right: the invoice was returned, repaid and tried again, and so drew afresh. A file repeats the pair 7 ms after that commits, and the driver took the draw for that row's, since it first showed during the upload.
 The driver now gives no call a transaction that had left before it. The draw is still held to every check, as the retry's.
-It has not been run with smaller limits on floods and slices. Scenes with 300 requests pass those limits instead.
+`judge_sim_tiny` links the same wallet with tiny limits on floods and slices. In 7 of its first 1,500 histories it found [a bug](bugs/ANSWER-31-an-approved-row-lost-its-place.md) that the real limits had hidden.
 
 | It excuses | Because |
 | --- | --- |
 | A commit beyond a bound, if it fitted without what came after the wallet last read | A sent transaction cannot be called back |
-| A refusal that rests on a request of its own transaction, while another copy or a cut acted | The same: each copy may have refused for the sake of its own requests |
+| A refusal that rests on a request of its own transaction, while another copy or a cut acted | The same: each copy may have refused for the sake of its own requests. That is [ANSWER-30](bugs/ANSWER-30-two-copies-refuse-crosswise.md) |
 | A retry behind another copy's simultaneous repayment | [That race](bugs/ANSWER-8-races-of-a-draw-and-pay.md) has no cure. The search must still place the retry first |
-| A request that passes its own lane's, where that changed nothing at the time | [Busy lanes](lanes-in-turn.md) still pass, and rows pass held ones |
+| A request that passes its own lane's, where that changed nothing at the time | [Busy lanes](lanes-in-turn.md) still pass between counterparties, and rows pass held ones |
 | A passed request that lives off a later one, if it awaited approval or lost a race | It held no money, and a refusal after the approval would be false |
 | A switch that is withdrawn, if the opposite one was entered later and went first | The last one entered decides. Entries within a millisecond count as simultaneous |
 | A row that waits for a held one which it would feed, beside another copy | That copy may be spending the whole balance |
 
-The last is new, as is the second half of the one before it. The fixes of ANSWER-7 end none, since busy lanes are exempt.
+The last two are new. The fixes of ANSWER-7 end none, since busy lanes are exempt.
 
 ## Planted faults
 

@@ -55,3 +55,5 @@ A transaction that refuses a draw must therefore commit that many others, and it
 
 [The looser rule](refusals-beside-grants-looser.patch) ends the wait at every rate, and is less code. It also counts what the earlier transactions take, so its refusals are still those of running the requests one by one in real time.
 But it refuses draws that the balance on the ledger has covered ever since their entry, which the manual promises never to do. A weaker promise is no fix, so it was not chosen.
+
+Two ways round the bound were considered, and not built. Answering `busy` once the queue is long only moves the wait to the door. Having banks pause their grants to one borrower works only if all of its banks pause at once, and a relay could see those pauses.

@@ -21,7 +21,8 @@ That includes a stop which another copy's later resumption has overtaken, unless
 | **A series of keys of its own** | Chosen. The ledger's order stays the only one, so borrowers, validators and the format are unchanged |
 
 **Cost.** A switch takes two of a transaction's 64 keys. One that races another copy's on the same line takes a second proof, and must first read the feed. A resumption no longer needs confirmed books.
-The comparison uses the copies' clocks, so entries that are closer than their error can swap. A resumption counts as no later than its seal, so a fast clock cannot withdraw a stop that came after that. A copy of 0.5 makes no stamps.
+[ANSWER-20](ANSWER-20-a-fast-copy-undoes-a-later-stop.md) deals with wrong clocks. A resumption counts as no later than its seal, so a fast clock cannot withdraw a stop that came after that. A copy of 0.5 makes no stamps.
 
 **Tests.** `bug_ANSWER_15_terms_*` and `Scene.AResumptionThatIsOnItsWay…` were expected to fail, and pass. `bug_ANSWER_15_a_stop_*` failed before the first fix. Five more scenes cover both orders, an approval and a restart.
 The model's `is_overruled` is strict again: the other copy's switch must have been entered later. `check_switches_across_copies` no longer excuses a request that was on its way, and `judge_sim --switches` plays such races.
+With the strict check, seed 124000151 of `--races` found one more form. A file had a resumption and then a stop, and another copy got that very stop through. The two rows had one time of entry, so the resumption stayed. Their tickets now order them.

@@ -10,8 +10,13 @@ In the second form a file had a payment that awaited approval, and then a draw. 
 **Fix.** Two requests of a lane that vie for a balance or a line go in one transaction, or else the later is sent once the earlier has committed. Beside another copy, a row that adds to a balance also waits for a held row above it that takes from it.
 [Lanes in turn](../lanes-in-turn.md) has the design and its cost.
 
-**What is left.** A busy lane still lets requests pass, and a wallet knows of another copy only once it has read a request of it. `TwoDraws.OfABusyProgram…` is expected to fail.
+**The second fix.** A busy lane at first let any request pass. It now keeps its turn too, except between requests for different counterparties. So plain draws and repayments, and all requests for one bank, keep their order in a file of any length.
 
-**Tests.** `bug_ANSWER_7_*` and `judge_sim 8900810` failed before the fix. `TwoDraws.GetTheOutcomesOfTheirOrder` and `Scene.AHeldPaymentDoesNotLiveOff…` stage the two forms.
+**What is left.** A busy lane's requests for different banks still pass each other, as do all those of a program that is 4,096 requests behind. And a wallet knows of another copy only once it has read a request of it.
+[The design](../lanes-in-turn.md#what-no-design-can-end) says why. `TwoDraws.OfABusyProgramForTwoBanks…` and `Scene.AHeldPayment…WhenANewCopy…` are expected to fail.
+
+**Tests.** `bug_ANSWER_7_*` and `judge_sim 8900810` failed before the fix. `TwoDraws.GetTheOutcomesOfTheirOrder` and `Scene.AHeldPaymentDoesNotLiveOff…` stage the two forms. `TwoDraws.OfABusyProgramGet…` was expected to fail until the second fix.
 
 **The tester of the fix.** `bug_ANSWER_7_*` fails on the program from before the fix. Random traffic of clerks, files, repeats, approvals and kills, at one copy and at two, gave no hang, crash or wrong cash in 1,433 requests. Three runs of the outside checker found no violation in 23,664 calls. The model's `no_hang` check became weaker: it excuses a wait for an approval if a later request feeds an earlier one and another copy sends anything in that history, even afterwards. The docs state the new wait.
+
+That excuse is now `may_feed_an_earlier_one`. It holds only for the request that feeds, and only if the other copy had acted within ten seconds of when that request could have left.

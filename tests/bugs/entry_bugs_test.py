@@ -44,8 +44,7 @@ class Bugs(unittest.TestCase):
         need(lambda: outcome(copy, "stop", "S-2"), "the copy to read the stop")
         call(copy, "POST", "/v1/approvals/approve", {"requests": [resume]})
         status = outcome(copy, "resume", "R-1")["status"]
-        with known_bug("ANSWER-20"):
-            self.assertEqual(status, "rejected")
+        self.assertEqual(status, "rejected")
 
     @staged()
     def test_ANSWER_21_a_file_may_extend_what_it_accepts(self, stage: Stage) -> None:

@@ -79,7 +79,7 @@ std::vector<Order> Office::with_payment_ids(const std::vector<Order>& orders) {
       known.push_back(order);
       continue;
     }
-    world_.ledger.seal();
+    world_.seal();
     world_.read_ledger();
     world_.loop.run_for(20ms);
     for (const Event& event : world_.record.events) {
@@ -139,7 +139,7 @@ std::optional<Attempt> Office::new_attempt(const Name& name, const json& before,
 
 // A retry's new draw shows in no look-up until it commits, which may be during a later call.
 bool Office::had_left_before(Instant call, const Attempt& attempt) {
-  world_.ledger.seal();
+  world_.seal();
   world_.read_ledger();
   const Event* ending = world_.record.ending(attempt);
   return ending != nullptr && ending->sending->copy == copy_ && ending->sending->at < call;

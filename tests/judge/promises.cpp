@@ -219,7 +219,8 @@ void check_order_of_switches(const Record& record, const Step& step) {
 }
 
 // No switch undoes one that was entered later at another copy. A stop counts from its approval.
-void check_switches_across_copies(const std::vector<Step>& steps, const Step& step) {
+void check_switches_across_copies(const Record& record, const std::vector<Step>& steps,
+                                  const Step& step) {
   if (step.outcome != Outcome::committed) return;
   constexpr Duration kTickOfAClock = std::chrono::milliseconds(1);
   const Instant came =
@@ -229,6 +230,10 @@ void check_switches_across_copies(const std::vector<Step>& steps, const Step& st
         !are_opposite_switches(*other.entry, *step.entry)) {
       continue;
     }
+    const auto is_repeated_by_it = [&](const Entry& first) {
+      return !first.attempts.empty() && record.ending(first.attempts[0]) == other.first;
+    };
+    if (std::any_of(record.entries.data(), step.entry, is_repeated_by_it)) continue;
     require(other.entry->entered < came + kTickOfAClock || other.first > step.first, "order", step,
             "it undid a later switch");
   }
@@ -300,28 +305,33 @@ bool is_far_from_any_limit(const Books& books, const std::set<const Entry*>& ent
   });
 }
 
-// Whether one of them adds to a balance that an earlier one takes, while another copy is at work.
-// That copy may be spending the whole balance, so no limit is far.
-bool may_live_off_a_later_one(const Record& record, const std::set<const Entry*>& entries) {
-  const auto is_anothers = [copy = (*entries.begin())->copy](const Event& event) {
-    return event.sending && event.sending->copy != copy;
+// Whether it adds to a balance that an open one before it takes, and another copy had been at work
+// before it could have left. That copy may be spending the whole balance, so no limit is far.
+bool may_feed_an_earlier_one(const Record& record, const Entry& later) {
+  constexpr Duration kLongestHoldUp = std::chrono::seconds(10);
+  Instant free_from = later.started.value_or(later.entered);
+  for (const size_t index : later.follows) {
+    for (const Attempt& attempt : record.entries[index].attempts) {
+      if (const Event* ending = record.ending(attempt)) free_from = std::max(free_from, ending->at);
+    }
+  }
+  const auto is_anothers = [&](const Event& event) {
+    return event.sending && event.sending->copy != later.copy &&
+           event.at < free_from + kLongestHoldUp;
   };
   const auto change_by = [](const Order& order) {
     const pool::Balances change =
         change_for_sender(order.operation, {1}) + change_for_sender(draw, {order.is_pair ? 1 : 0});
     return std::array{change.room.cents, change.drawn.cents, change.cash.cents};
   };
-  const auto feeds_an_earlier_one = [&](const Entry* later) {
-    return std::ranges::any_of(later->follows, [&](size_t index) {
-      const Entry& earlier = record.entries[index];
-      return entries.contains(&earlier) &&
-             !std::ranges::equal(
-                 change_by(earlier.order), change_by(later->order),
-                 [](int64_t first, int64_t then) { return first >= 0 || then <= 0; });
-    });
+  const auto is_fed = [&](size_t index) {
+    const Entry& earlier = record.entries[index];
+    return record.is_open(earlier) &&
+           !std::ranges::equal(change_by(earlier.order), change_by(later.order),
+                               [](int64_t first, int64_t then) { return first >= 0 || then <= 0; });
   };
   return std::ranges::any_of(record.events, is_anothers) &&
-         std::ranges::any_of(entries, feeds_an_earlier_one);
+         std::ranges::any_of(later.follows, is_fed);
 }
 
 void check_wait(const Record& record, const Entry& entry) {
@@ -341,7 +351,7 @@ void check_wait(const Record& record, const Entry& entry) {
   for (const Event& event : record.events) {
     if (refs.insert(event.ref).second) books.cash -= cash_left_for(record, event.ref, UINT64_MAX);
   }
-  if (is_far_from_any_limit(books, open) && !may_live_off_a_later_one(record, open)) {
+  if (is_far_from_any_limit(books, open) && !may_feed_an_earlier_one(record, entry)) {
     throw Broken{"no_hang",
                  to_string(entry.order) + " waits for an approval that it does not need"};
   }
@@ -396,7 +406,7 @@ void check_outcomes(const Record& record) {
     if (step.deed.is_pair) check_cash_of_retried_pair(record, step);
     check_bounds(record, step);
     check_order_of_switches(record, step);
-    check_switches_across_copies(steps, step);
+    check_switches_across_copies(record, steps, step);
   }
   check_sightings(record, steps);
   check_draws_stand(record);

@@ -199,6 +199,7 @@ class Author {
     for (size_t count = 3 + dice_.below(5); count > 0; --count) {
       std::vector orders{order(dice_.any_of({stop, resume}))};
       if (dice_.one_in(4)) orders.push_back(order(dice_.any_of({stop, resume, grant})));
+      if (!entering_.empty() && dice_.one_in(5)) orders.push_back(earlier().first);
       if (!payments_.empty() && dice_.one_in(6)) orders.push_back(answer(accept, payments_[0]));
       Act& act = add(dice_.one_in(5) ? Verb::upload : Verb::enter, orders);
       if (act.verb == Verb::upload) act.file = fmt::format("file{}.csv", count);

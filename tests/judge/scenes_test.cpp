@@ -302,7 +302,7 @@ class TwoDraws : public Scene {
     std::vector<Order> first;
     for (int64_t number = 1; number <= other_requests; ++number)
       first.push_back({pay, "P" + std::to_string(number), {1'000'000}, kBirch});
-    first.push_back({draw, "EARLIER", {1'000}});
+    first.push_back(earlier);
     add(Verb::enter, first);
     add(Verb::enter, {pair("LATER", 1'000, kAlder)}, 400ms);
     add(Verb::enter, {{draw, "ELSEWHERE", {1'000}}}, 400ms).copy = 1;
@@ -313,14 +313,59 @@ class TwoDraws : public Scene {
     }
     return false;
   }
+
+  Order earlier{draw, "EARLIER", {1'000}};
 };
 
 TEST_F(TwoDraws, GetTheOutcomesOfTheirOrder) { EXPECT_FALSE(can_swap(0)); }
 
-TEST_F(TwoDraws, OfABusyProgramGetTheOutcomesOfTheirOrder) {
+TEST_F(TwoDraws, OfABusyProgramGetTheOutcomesOfTheirOrder) { EXPECT_FALSE(can_swap(64)); }
+
+TEST_F(TwoDraws, ForTwoBanksGetTheOutcomesOfTheirOrder) {
+  earlier = pair("EARLIER", 1'000, kBirch);
+  EXPECT_FALSE(can_swap(0));
+}
+
+TEST_F(TwoDraws, OfABusyProgramForTwoBanksGetTheOutcomesOfTheirOrder) {
+  earlier = pair("EARLIER", 1'000, kBirch);
   const bool are_swapped = can_swap(64);
   const pledger::testing::KnownBug mark("ANSWER-7");
   EXPECT_FALSE(are_swapped);
+}
+
+// A draw adds debt, and a repayment room. So each copy's commit covers what the other refuses.
+class CrossedRefusals : public Scene {
+ protected:
+  bool are_both_refused() {
+    script.party = kMill;
+    script.opening = 2;
+    play_it();
+    const Books& books = record.opening;
+    add(Verb::upload, {{draw, "AZ7", {1'000}}, {draw, "BZ7", books.room}}, 4s);
+    add(Verb::upload, {{repay, "CZ7", {1'000}}, {repay, "DZ7", books.drawn}}).copy = 1;
+    for (const size_t copy : {0, 1}) {
+      Act& blind = add(Verb::blind, {}, 300ms);
+      blind.copy = copy;
+      blind.span = 2s;
+    }
+    for (script.seed = 0; script.seed < 8; ++script.seed) {
+      play_it();
+      if (!last(draw, "BZ7").has_committed() && !last(repay, "DZ7").has_committed()) return true;
+    }
+    return false;
+  }
+};
+
+TEST_F(CrossedRefusals, AreNotGivenByCopiesThatKnowOfEachOther) {
+  for (const size_t copy : {0, 1})
+    add(Verb::enter, {{draw, "HELLO " + std::to_string(copy), {1'000'000}}}).copy = copy;
+  EXPECT_FALSE(are_both_refused());
+}
+
+TEST_F(CrossedRefusals, AreNotGivenByCopiesThatHaveYetToMeet) {
+  const bool are_crossed = are_both_refused();
+  const pledger::testing::KnownBug mark("ANSWER-30");
+  EXPECT_FALSE(are_crossed);
 }
 
 TEST_F(Scene, AHeldPaymentDoesNotLiveOffTheDrawBelowItWhenAnotherCopySpendsItsCash) {
@@ -335,6 +380,23 @@ TEST_F(Scene, AHeldPaymentDoesNotLiveOffTheDrawBelowItWhenAnotherCopySpendsItsCa
   add(Verb::upload, {held, {draw, "BZ7", {1'000}}, {draw, "CZ7", {1'000}}});
   add(Verb::approve, {held}, 5s);
   play_it();
+  EXPECT_EQ(last(pay, held.ref).outcome, no_cash);
+}
+
+// The other copy's first request spends the cash while the draws are on their way.
+TEST_F(Scene, AHeldPaymentDoesNotLiveOffTheDrawBelowItWhenANewCopySpendsItsCash) {
+  script = {.party = kMill, .opening = 2, .approval_above = Amount{1'000}, .cores = 8};
+  play_it();
+  const Order held{pay, "AZ7", {2'000}, kAlder};
+  const Order rival{repay, "RIVAL", record.opening.cash};
+  add(Verb::jam).span = 4s;
+  add(Verb::upload, {held, {draw, "BZ7", {1'000}}, {draw, "CZ7", {1'000}}});
+  add(Verb::enter, {rival}).copy = 1;
+  add(Verb::approve, {rival}).copy = 1;
+  add(Verb::approve, {held}, 8s);
+  play_it();
+  ASSERT_LT(last(repay, rival.ref).position, last(draw, "BZ7").position);
+  const pledger::testing::KnownBug mark("ANSWER-7");
   EXPECT_EQ(last(pay, held.ref).outcome, no_cash);
 }
 

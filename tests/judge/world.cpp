@@ -50,6 +50,11 @@ void World::on_arrival(const Sending& sending) {
   }
 }
 
+void World::seal() {
+  ledger.set_time(loop.unix_time_ms());
+  ledger.seal();
+}
+
 void World::read_ledger() {
   const ledger::Position end = ledger.seals().back().header.end;
   if (read_ == end) return;
@@ -101,6 +106,7 @@ void World::add(Event event) {
 
 void World::set_frozen(bool is_frozen) {
   if (record.books.is_frozen == is_frozen) return;
+  ledger.set_time(loop.unix_time_ms());
   ledger.enact(consortium::SetFrozen{is_frozen});
   read_ledger();
   add({read_ - 1, loop.now(), is_frozen});
@@ -131,7 +137,7 @@ std::optional<pool::LedgerRequest> World::request_for(const Order& order) const 
 }
 
 void World::send_to_party(const Order& order) {
-  ledger.seal();
+  seal();
   read_ledger();
   const auto request = request_for(order);
   if (!request) return;
@@ -145,14 +151,14 @@ bool World::submit(MemberId sender, const std::vector<pool::Decision>& decisions
   pool::Plan plan = ledger.plan(sender, decisions);
   while (plan.inputs.size() == ledger::kNullifiersPerTx) {  // It may have left notes out.
     PLEDGER_CHECK(ledger.apply(ledger.prove(sender, ledger.plan(sender, {})).value()).has_value());
-    ledger.seal();
+    seal();
     plan = ledger.plan(sender, decisions);
   }
   const auto proved = ledger.prove(sender, plan);
   if (!proved) return false;
   arrivals_[leaf_of(proved->statement)] = {loop.now()};
   const bool has_committed = ledger.apply(*proved).value().verdict == ledger::Verdict::committed;
-  ledger.seal();  // The network would not confirm it before then.
+  seal();  // The network would not confirm it before then.
   return has_committed;
 }
 

@@ -19,6 +19,7 @@ class World {
   // The newest envelope that a validator has opened was this one.
   void on_arrival(const Sending& sending);
   // Brings the record up to the last seal.
+  void seal();  // Dated now, as the network dates its own.
   void read_ledger();
 
   // Nothing happens if an honest counterparty could not send the order now.

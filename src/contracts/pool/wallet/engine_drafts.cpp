@@ -62,10 +62,10 @@ std::optional<wallet::Draft> Engine::stand_in(const wallet::SealView& head) {
 
 wallet::Draft Engine::begin(const Job& job, const wallet::SealView& head) {
   late_acceptances_->on_ready();
-  host_->confirm(lifetime_.guard([this, id = job.id] {
+  confirm([this, id = job.id] {
     judge_.on_confirmed(id);
     host_->wake();
-  }));
+  });
   return draft_of(job, head);
 }
 
@@ -83,7 +83,8 @@ wallet::Draft Engine::draft_of(const Job& job, const wallet::SealView& head) {
     if (outcome == Outcome::committed && booked.details != record->request().details)
       draft.items.back().completed = to_wallet(booked);
     if (const auto stamp = job.stamps.find(rank); stamp != job.stamps.end()) {
-      const uint64_t entered_ms = open_->uploads().entry_of(*record).unix_time_ms;
+      const uint64_t entered_ms =
+          clock_error_->by_ledger(open_->uploads().entry_of(*record).unix_time_ms);
       plan.decisions.push_back(decision_of_stamp({*booked.to, stamp->second, entered_ms}));
     }
     if (!record->second) continue;

@@ -155,11 +155,19 @@ void OpenRequests::withdraw_unranked_rivals_of(const wallet::RequestRecord& late
 // A rival that is on its way has the same stamp, so it cannot commit any more.
 void OpenRequests::on_committed_elsewhere(const LedgerRequest& request, uint64_t entered_ms) {
   if (!is_stamped(request.operation)) return;
+  // If this store has the request too, what it took after that one stays. A file's rows share one
+  // time of entry, so their own tickets order them.
+  const auto twin = host_.find_unsealed(to_wallet(request.operation), request.ref);
+  const auto place_of = [this](const wallet::RequestRecord& record) {
+    return std::pair(uploads_.entry_of(record).ticket, record.ticket());
+  };
   EntryTime came{.unix_time_ms = entered_ms};
-  if (const auto twin = host_.find_unsealed(to_wallet(request.operation), request.ref))
-    came.ticket = uploads_.entry_of(*twin).ticket;
+  const std::vector<wallet::RecordView> rivals = overruled_by(request, came);
+  if (twin) came.ticket = place_of(*twin).first;
   uploads_.overrule(request, came);
-  for (const wallet::RecordView& rival : overruled_by(request, came)) withdraw(rival);
+  for (const wallet::RecordView& rival : rivals) {
+    if (!twin || place_of(*rival) < place_of(*twin)) withdraw(rival);
+  }
   save_admissions();
 }
 

@@ -1,4 +1,5 @@
 #include "contracts/pool/api/imports/imports.h"
+#include "contracts/pool/wallet/judge/limits.h"
 
 #include <absl/hash/hash.h>
 
@@ -348,7 +349,7 @@ void Imports::enter_later(const ImportId& id, Duration delay) {
 
 // A wallet may have less room than a whole slice takes.
 Result<> Imports::enter_what_fits(Entering& file) {
-  for (size_t most = ImportTables::kSliceRows;; most /= 2) {
+  for (size_t most = pool::judging::kLimits.rows_entered;; most /= 2) {
     Result<> entered = enter_some(file, most);
     if (entered || entered.error().code != "too_many_pending" || most == 1) return entered;
   }

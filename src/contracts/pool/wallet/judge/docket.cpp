@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "contracts/pool/rules/batch.h"
+#include "contracts/pool/wallet/judge/limits.h"
 
 namespace pledger::pool::judging {
 
@@ -18,7 +19,7 @@ void Docket::add(Want want) {
   const auto [at, is_new] = entries_.emplace(rank, Entry{std::move(want), &lane});
   PLEDGER_CHECK(is_new);
   Entry& entry = at->second;
-  const bool floods = rank > lane.newest && lane.waiting_singles >= kMaxRequestsPerTx;
+  const bool floods = rank > lane.newest && lane.waiting_singles >= kLimits.waiting_singles;
   entry.is_row = entry.want.lane.is_file || floods;
   entry.arrival = ++arrivals_;
   entry.is_resumed = entry.want.admission.has_value();
@@ -62,6 +63,7 @@ void Docket::put_on(Entry& entry) {
   const Want& want = entry.want;
   Lane& lane = *entry.lane;
   entry.is_row |= !lane.rows.empty() && lane.rows.begin()->first < want.rank;
+  if (!want.admission && want.rank <= lane.last_single) entry.is_row = false;
   count(entry, 1);
   if (want.admission) {
     PLEDGER_CHECK(admitted_.emplace(want.admission->turn, &entry).second);
@@ -71,6 +73,7 @@ void Docket::put_on(Entry& entry) {
     if (want.rank < lane.cursor.at) lane.cursor = {};
   } else {
     PLEDGER_CHECK(singles_.emplace(want.rank, &entry).second);
+    lane.last_single = std::max(lane.last_single, std::optional(want.rank));
   }
 }
 
@@ -97,13 +100,12 @@ void Docket::send_back(Entry& entry) {
 }
 
 void Docket::bring_forward(bool has_singles) {
-  constexpr size_t kMostJobsPassingAFile = 16;
   for (const auto lanes = with_rows_; const auto& [id, lane] : lanes) {
     auto& [first, jobs] = lane->passed_over;
     if (std::exchange(first, lane->rows.begin()->first) != lane->rows.begin()->first) jobs = 0;
     jobs += has_singles ? 1 : 0;
-    if (id.is_file && jobs < kMostJobsPassingAFile) continue;
-    while (!lane->rows.empty() && lane->waiting_singles < kMaxRequestsPerTx) {
+    if (id.is_file && jobs < kLimits.jobs_passing_a_file) continue;
+    while (!lane->rows.empty() && lane->waiting_singles < kLimits.waiting_singles) {
       Entry& entry = *lane->rows.begin()->second;
       take_off(entry);
       lane->cursor = {};
@@ -119,6 +121,14 @@ bool Docket::packs_in_turn(const Lane& lane) const {
 }
 
 bool Docket::sends_in_turn(const Lane& lane) { return lane.most_undecided <= kMaxRequestsPerTx; }
+
+// So does all of a program that outruns one full transaction for each commit. A file has an end.
+bool Docket::goes_apart(const Entry& entry, std::optional<MemberId> counterparty) const {
+  constexpr size_t kMostOpenInTurn = 64 * kMaxRequestsPerTx;
+  if (!entry.want.lane.is_file && entry.lane->most_undecided > kMostOpenInTurn) return true;
+  const std::optional<MemberId>& to = entry.want.request.to;
+  return !shares_transactions_ || (to && counterparty && to != counterparty);
+}
 
 void Docket::on_change() {
   for (const auto& [id, lane] : with_rows_) lane->cursor.is_stale = true;

@@ -85,6 +85,7 @@ struct Lane {
   size_t most_undecided = 0;   // Since it was last empty.
   size_t waiting_singles = 0;  // In no job.
   Rank newest;
+  std::optional<Rank> last_single;  // That has waited as one. None up to it waits as a row.
   JobId last_served;
   // Its first row, and how many jobs with single requests have started since that was first.
   std::pair<Rank, size_t> passed_over;
@@ -130,10 +131,14 @@ class Docket {
   uint64_t arrivals() const { return arrivals_; }
 
   // A cut, a freeze or another copy can fail any transaction. So where two requests of a lane vie
-  // for a balance, the later is packed and sent only behind the earlier. A busy lane gives up the
-  // first and then the second, or it would fall ever further behind. See journal/lanes-in-turn.md.
+  // for a balance, the later is packed and sent only behind the earlier. Between counterparties a
+  // busy lane gives up the first and then the second, or it would fall ever further behind. See
+  // journal/lanes-in-turn.md.
   bool packs_in_turn(const Lane& lane) const;
   static bool sends_in_turn(const Lane& lane);
+  // Whether it could share no transaction that has this counterparty.
+  bool goes_apart(const Entry& entry, std::optional<MemberId> counterparty) const;
+  void set_shares_transactions(bool shares) { shares_transactions_ = shares; }
   bool has_other_copies() const { return has_other_copies_; }
   void set_has_other_copies(bool has) { has_other_copies_ = has; }
 
@@ -175,6 +180,7 @@ class Docket {
   // Those that switch a line, and have neither a turn nor a ruling.
   absl::btree_map<std::tuple<MemberId, wallet::Ticket, Rank>, Entry*> switches_;
   bool has_other_copies_ = false;
+  bool shares_transactions_ = true;
   Turn next_turn_;
   uint64_t arrivals_ = 0;
   uint64_t set_back_through_ = 0;

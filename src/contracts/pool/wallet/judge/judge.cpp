@@ -96,9 +96,10 @@ Run Judge::begin(std::span<const JobId> without) {
 }
 
 bool Judge::must_wait(const Run& run) const {
-  return std::ranges::any_of(run.stakes(), [this](const Stake& stake) {
+  const auto waits = [this](const Stake& stake) {
     return review({UINT64_MAX}, stake) != Review::send;
-  });
+  };
+  return std::ranges::any_of(run.stakes(), waits) || follows_a_job_in_a_lane(run);
 }
 
 // A row is admitted only once it or a later one goes, so that single requests stay ahead of it.
@@ -133,6 +134,7 @@ void Judge::start(JobId id, Run run, const Sums& inputs) {
   for (const Entry* entry : job.entries)
     job.last_arrival = std::max(job.last_arrival, entry->arrival);
   job.is_second_try = run.is_second_try_;
+  job.counterparty = run.counterparty_;
   unconfirmed_[id] = docket_.arrivals();
   fix_lacks();
   docket_.bring_forward(!std::ranges::all_of(job.entries, &Entry::is_row));

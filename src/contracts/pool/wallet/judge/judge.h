@@ -27,6 +27,7 @@ class Judge {
 
   void on_books_changed();
   void set_has_other_copies(bool has);  // As far as the wallet knows.
+  void set_shares_transactions(bool shares) { docket_.set_shares_transactions(shares); }
   // Both need a request that is in no job, or unknown.
   void enter(Want want);
   void erase(Rank rank);
@@ -43,6 +44,7 @@ class Judge {
   Run begin(std::span<const JobId> without = {});
   // Whether it could not be sent before some job in flight has committed.
   bool must_wait(const Run& run) const;
+  bool follows_a_job_in_a_lane(const Run& run) const;  // The same, for a busy lane's sake.
   // Whether gains could drop it once more, unless it waits for the seals of the jobs in flight.
   bool is_too_soon(const Run& run) const;
   // Admits the run. The jobs that it began without must have been forgotten. Ids must rise.
@@ -110,6 +112,7 @@ class Judge {
     Stage stage = unsent;
     uint64_t last_arrival = 0;  // Among its requests.
     bool is_second_try = false;
+    std::optional<MemberId> counterparty{};
     std::optional<std::vector<Lack>> lacks{};
 
     bool has_left() const { return stage == sent || stage == committed; }
@@ -132,7 +135,7 @@ class Judge {
   Rulings left_short_by(std::span<Entry* const> passing) const;
   Review review_as_passed(const Job& job) const;
   bool must_follow(const Job& job, const Entry* first) const;
-  static bool vies_with(const Job& job, const Entry* first);
+  bool vies_with(const Job& job, const Entry* first) const;
   bool follows_in_a_lane(const Job& job, const Entry* first) const {
     return vies_with(job, first) || must_follow(job, first);
   }

@@ -11,6 +11,27 @@ bool commits_after(const Entry& later, const Entry& first) {
          outcome_in(later.result) == Outcome::committed;
 }
 
+// Whether a transaction with this counterparty may not go ahead of it, if the two vie.
+bool keeps_its_turn(const Docket& docket, const Entry& first,
+                    std::optional<MemberId> counterparty) {
+  const Lane& lane = *first.lane;
+  return !first.want.ruling &&
+         (Docket::sends_in_turn(lane) || !docket.goes_apart(first, counterparty)) &&
+         lane.undecided.contains(first.want.rank);
+}
+
+std::optional<MemberId> line_taken_by(const LedgerRequest& request) {
+  const bool takes = request.operation == Operation::pay || request.operation == Operation::release;
+  return takes ? request.to : std::nullopt;
+}
+
+// Whether the later one, with that change, moves a balance or a line that `first` takes.
+bool vie(const Entry& first, const Want& later, const Sums& change) {
+  const std::optional<MemberId> line = line_taken_by(first.want.request);
+  return (change.gains() + change.losses()).min(first.change().losses()) != Sums{} ||
+         (line && line == line_taken_by(later.request));
+}
+
 }  // namespace
 
 bool Judge::passes_in_a_lane(const Job& job) {
@@ -51,23 +72,30 @@ void Judge::set_has_other_copies(bool has) {
   docket_.set_has_other_copies(has);
 }
 
-// Whether it has a later request of that lane which moves a balance or a line that `first` takes.
-bool Judge::vies_with(const Job& job, const Entry* first) {
-  const Want& want = first->want;
-  const Lane& lane = *first->lane;
-  if (want.ruling || !Docket::sends_in_turn(lane) || !lane.undecided.contains(want.rank))
-    return false;
-  const auto line_taken_by = [](const LedgerRequest& request) {
-    const bool takes =
-        request.operation == Operation::pay || request.operation == Operation::release;
-    return takes ? request.to : std::nullopt;
-  };
-  const std::optional<MemberId> line = line_taken_by(want.request);
-  return std::ranges::any_of(job.entries, [&](const Entry* entry) {
-    if (!commits_after(*entry, *first)) return false;
-    const Sums moved = entry->change().gains() + entry->change().losses();
-    return moved.min(first->change().losses()) != Sums{} ||
-           (line && line == line_taken_by(entry->want.request));
+// Whether it has a later request of that lane which vies with `first`.
+bool Judge::vies_with(const Job& job, const Entry* first) const {
+  return keeps_its_turn(docket_, *first, job.counterparty) &&
+         std::ranges::any_of(job.entries, [&](const Entry* entry) {
+           return commits_after(*entry, *first) && vie(*first, entry->want, entry->change());
+         });
+}
+
+// Only a busy lane asks, since its jobs must grow fuller once they queue up to be sent.
+bool Judge::follows_a_job_in_a_lane(const Run& run) const {
+  return std::ranges::any_of(run.admitted_, [&](const Run::Admitted& later) {
+    const Want& want = later.entry->want;
+    const Lane& lane = *later.entry->lane;
+    if (Docket::sends_in_turn(lane) || !run.has_taken(*later.entry) ||
+        outcome_in(later.result) != Outcome::committed) {
+      return false;
+    }
+    const auto is_followed = [&](const Entry* first) {
+      return first->lane == &lane && first->want.rank < want.rank &&
+             keeps_its_turn(docket_, *first, run.counterparty_) && vie(*first, want, want.change());
+    };
+    return std::ranges::any_of(std::views::values(jobs_), [&](const Job& job) {
+      return job.stage < Job::committed && std::ranges::any_of(job.entries, is_followed);
+    });
   });
 }
 
@@ -90,14 +118,15 @@ bool Judge::must_follow(const Job& job, const Entry* first) const {
 // The job may wait only for an earlier one, since a later one may need its notes.
 Review Judge::review_in_lanes(JobId id) const {
   const Job& job = jobs_.at(id);
-  Review worst = Review::send;
-  for (const Entry* first : all_admitted()) {
-    if (first->job == id || !follows_in_a_lane(job, first)) continue;
-    const bool is_ahead = first->job && first->job < id && !first->is_doomed;
-    if (!is_ahead && must_follow(job, first)) return Review::drop;
-    if (is_ahead) worst = Review::wait;
+  const auto is_followed = std::bind_front(&Judge::follows_in_a_lane, this, std::cref(job));
+  for (const auto& [other_id, other] : std::ranges::subrange(jobs_.begin(), jobs_.find(id))) {
+    if (other.stage < Job::committed && std::ranges::any_of(other.entries, is_followed))
+      return Review::wait;
   }
-  return worst;
+  const auto is_wrongly_passed = [&](const Entry* first) {
+    return first->job != id && must_follow(job, first);
+  };
+  return std::ranges::any_of(all_admitted(), is_wrongly_passed) ? Review::drop : Review::send;
 }
 
 void Judge::on_surprise(bool is_members_own) {

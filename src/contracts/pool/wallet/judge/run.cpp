@@ -3,14 +3,12 @@
 #include <ranges>
 
 #include "contracts/pool/rules/batch.h"
+#include "contracts/pool/wallet/judge/limits.h"
 
 namespace pledger::pool::judging {
 namespace {
 
-// How many requests a pass goes past. The further it looks, the more it finds for one counterparty.
-constexpr size_t kLookAhead = 1024;
-constexpr size_t kMostRowsLackingNotes = 128;
-constexpr size_t kMostCursorSteps = 2048;
+constexpr int64_t kWeightOfARowLackingNotes = 8;  // Against the look-ahead.
 // A wire keeps its turn among all that books loans on its line, whoever entered that.
 constexpr const Lane* kAnyLane = nullptr;
 
@@ -64,12 +62,12 @@ class Run::Pass {
     for (Lane* lane : lanes) {
       if (has_stopped_) return;
       if (!move_cursor(*lane)) continue;
-      auto left = int64_t(std::max(look_ahead() / lanes.size(), kMaxRequestsPerTx));
+      auto left = int64_t(std::max(look_ahead() / lanes.size(), kLimits.least_look_ahead));
       for (auto row = lane->rows.lower_bound(lane->cursor.at);
            row != lane->rows.end() && left > 0 && !has_stopped_; ++row) {
         const Reply reply = take_up(*row->second);
         if (reply == Reply::take) continue;
-        left -= reply == Reply::lacks_notes ? int64_t{kLookAhead / kMostRowsLackingNotes} : 1;
+        left -= reply == Reply::lacks_notes ? kWeightOfARowLackingNotes : 1;
       }
     }
   }
@@ -90,7 +88,8 @@ class Run::Pass {
   };
 
   size_t look_ahead() const {
-    return kLookAhead - std::min(run_.docket_->admitted().size(), kLookAhead - kMaxRequestsPerTx);
+    const size_t most = kLimits.look_ahead;
+    return most - std::min(run_.docket_->admitted().size(), most - kLimits.least_look_ahead);
   }
 
   Passed& passed(Counter counter) {
@@ -211,6 +210,21 @@ class Run::Pass {
            std::ranges::any_of(verdict.stakes, needs_a_seal);
   }
 
+  // Another copy may be refusing a request for lack of just what this run gives, and no order would
+  // explain both. A long queue or a second try cannot wait for a seal at each refusal.
+  bool must_follow_the_run(const Entry& entry, const Verdict& verdict) {
+    const Docket& docket = *run_.docket_;
+    if (verdict.outcome == Outcome::committed || !docket.has_other_copies() ||
+        docket.waiting() > kMaxRequestsPerTx || entry.arrival <= docket.set_back_through()) {
+      return false;
+    }
+    return std::ranges::any_of(verdict.stakes, [this](const Stake& stake) {
+      const Stake* in_run = run_.stakes_.find(stake.counter);
+      return in_run != nullptr &&
+             now(stake.counter).expected + in_run->taken >= stake.bounds.ceiling;
+    });
+  }
+
   bool is_booking(const Entry& entry) {
     return !entry.want.ruling &&
            books_loans(entry.want.request, std::bind_front(&Pass::in_turn, this));
@@ -243,7 +257,8 @@ class Run::Pass {
                              !(left->second.only_open && only_opens(entry));
     // With a request that is newer than the books, a second try would not be safe from gains.
     const bool is_too_new = run_.is_second_try_ && entry.arrival > run_.docket_->known_through();
-    if (entry.is_doomed || is_too_soon || is_too_new) return Reply::skip;
+    if (entry.is_doomed || is_too_soon || is_too_new || must_follow_the_run(entry, verdict))
+      return Reply::skip;
     const bool is_serial =
         !entry.want.ruling &&
         needs_serial(entry.want.request, *verdict.outcome, std::bind_front(&Pass::in_turn, this));
@@ -264,6 +279,7 @@ class Run::Pass {
     }
     if (verdict.outcome == Outcome::committed) run_.amounts_ += entry.want.request.amount.cents;
     if (is_serial && !run_.serial_) run_.serial_ = {to, take_number({Counter::serial, to})};
+    if (entry.want.request.to) run_.counterparty_ = to;
     if (stamp) take_number({Counter::stamp, to});
     run_.needs_confirming_ |= verdict.needs_confirming;
     run_.is_second_try_ |=
@@ -303,6 +319,8 @@ class Run::Pass {
 
   void leave_amounts_to(const Entry& entry, const Verdict& verdict) {
     const bool bars_gifts = entry.want.bars_later_gifts(std::bind_front(&Pass::in_turn, this));
+    const bool keeps_turn = run_.docket_->packs_in_turn(*entry.lane) ||
+                            !run_.docket_->goes_apart(entry, run_.counterparty_);
     leave_booking_to(entry);
     for (const Stake& stake : verdict.stakes) {
       Passed& all = passed(stake.counter);
@@ -311,7 +329,7 @@ class Run::Pass {
       if (stake.escrow.takes == 0) continue;
       Behind& lane = behind_[{entry.lane, stake.counter}];
       lane.keep = bars_gifts ? kFar : std::max(lane.keep, stake.escrow.keep);
-      lane.is_vied_for |= is_spendable(stake.counter) && run_.docket_->packs_in_turn(*entry.lane);
+      lane.is_vied_for |= is_spendable(stake.counter) && keeps_turn;
     }
   }
 
@@ -334,7 +352,7 @@ class Run::Pass {
       if (!entry.want.is_blocked && (cursor.passed.empty() || run_.replies_.contains(&entry))) {
         return true;
       }
-      if (++steps > kMostCursorSteps) break;
+      if (++steps > kLimits.cursor_steps) break;
       const Verdict verdict = judge(entry);
       if (is_decided(entry, verdict)) return true;
       park(entry, verdict);
@@ -343,7 +361,7 @@ class Run::Pass {
       cursor.has_passed_dependents |= !entry.want.is_blocked;
     }
     run_.is_unfinished_ |=
-        steps > kMostCursorSteps || (cursor.is_stale && cursor.has_passed_dependents);
+        steps > kLimits.cursor_steps || (cursor.is_stale && cursor.has_passed_dependents);
     return false;
   }
 

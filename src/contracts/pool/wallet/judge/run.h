@@ -92,6 +92,7 @@ class Run {
   absl::flat_hash_set<const Entry*> overruled_;       // By one of those, so they may not follow it.
   Stakes stakes_;
   std::optional<Serial> serial_;
+  std::optional<MemberId> counterparty_;
   Cents amounts_ = 0;  // Of the requests that commit.
   bool needs_confirming_ = false;
   bool is_second_try_ = false;  // It refuses a request that a dropped proof has delayed.

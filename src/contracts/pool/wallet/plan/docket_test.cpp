@@ -29,6 +29,60 @@ TEST(Docket, AColleagueDoesNotWaitForRowsThatDrawAndRepayInTurn) {
   }
 }
 
+TEST(Docket, AnApprovedRowStaysAheadOfThoseThatWereBroughtForwardWithIt) {
+  Party party;
+  party.open_room(15, 1);
+  party.rehearsal.open({.cash = {1000}});
+  const Rank held = party.enter(draw, 10, {.lane = kFile, .is_blocked = true});
+  party.enter(draw, 10, {.lane = kFile});
+  for (int count = 0; count < 20; ++count) {
+    party.enter(pay, 1, {.lane = {kColleague}});
+    party.loop.run_for(2s);
+  }
+  party.rehearsal.decide(held, std::nullopt);
+  ASSERT_TRUE(party.settle());
+  EXPECT_EQ(party.outcomes().at(0), Outcome::committed);
+  EXPECT_EQ(party.outcomes().at(1), Outcome::no_room);
+}
+
+// Its transactions wait for each other, so they must grow fuller.
+TEST(Docket, OneClerksStreamKeepsUpWithSlowCommits) {
+  Party party({.commit = 250ms});
+  party.open_room(1'000'000'000, 16);
+  for (int count = 0; count < 9000; ++count) {
+    party.enter(draw, 100);
+    party.loop.run_for(6667us);
+  }
+  ASSERT_TRUE(party.settle());
+  EXPECT_LT(party.longest_wait() / 1.0s, 5);
+}
+
+TEST(Docket, SoDoesAStreamOfMoreThanOneTransactionForEachCommit) {
+  Party party({.cores = 32, .commit = 250ms});
+  party.open_room(1'000'000'000, 64);
+  Rank last;
+  for (int count = 0; count < 30'000; ++count) {
+    last = party.enter(draw, 100);
+    party.loop.run_for(1ms);
+  }
+  ASSERT_TRUE(party.settle());
+  EXPECT_LT(party.wait_of(last) / 1.0s, 3);
+  EXPECT_LT(party.longest_wait() / 1.0s, 10);
+}
+
+TEST(Docket, AColleagueDoesNotWaitForAFilesTransactionsThatQueueUpToBeSent) {
+  Party party({.cores = 32, .commit = 100ms});
+  party.open_room(1'000'000'000, 64);
+  for (int row = 0; row < 10'000; ++row) party.enter(draw, 100, {.lane = kFile});
+  std::vector<Rank> singles;
+  for (int count = 0; count < 6; ++count) {
+    party.loop.run_for(2s);
+    singles.push_back(party.enter(draw, 1, {.lane = {kColleague}}));
+  }
+  ASSERT_TRUE(party.settle());
+  for (const Rank single : singles) EXPECT_LT(party.wait_of(single) / 1.0s, 2.6);
+}
+
 TEST(Docket, AStartLooksAtFewRowsHoweverManyWait) {
   for (const bool in_file : {false, true}) {
     ByHand wallet;

@@ -1,0 +1,18 @@
+# ANSWER-30: two copies each refuse what the other's commit covers
+
+**Found by** the review of what release 0.5 had admitted. The judge's model had always excused it.
+
+**How it showed.** One copy draws a little, and refuses a second draw in the same transaction for lack of just that room. Another copy meanwhile repays a little, and refuses a second repayment for lack of just that debt. Whichever copy came first, its commit covers what the other refused. No money is wrong, and either request can be tried again.
+
+**Cause.** A refusal may rest on the requests of its own transaction. It is then true of no place in the ledger, and two such transactions share no note.
+
+**Fix.** While another copy is at work, such a refusal goes in a later transaction, which is sent once a seal shows the lack (`Run::Pass::must_follow_the_run`).
+
+**Cost.** Such a refusal takes a second transaction, and waits for a seal.
+
+**What is left.** The copies must have read a request of each other. And the rule is off while more than 64 requests wait, or once a dropped proof has delayed the request.
+Near a limit a busy clerk has many refusals a second that each rest on the draw before, and only a few seals a second to wait for. Beside a stream of grants, [only such refusals are ever true](../refusals-beside-grants.md).
+
+A request key that every transaction with a refusal takes would end it, since only one of the two could commit. That was not built. Two busy copies at a full limit would then compete for every key, and the one that keeps losing would starve. Only a bank can send the knock that cures this for serials.
+
+**Tests.** `CrossedRefusals.AreNotGivenByCopiesThatKnowOfEachOther` passes. The same history with no earlier requests is expected to fail.
