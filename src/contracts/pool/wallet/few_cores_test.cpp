@@ -62,7 +62,10 @@ TEST(ManyCores, AWalletThatHasBeenBusyHasNotesForThemAfterARestartAndARest) {
   const auto longest_wait_of_a_file = [&](const std::string& name) {
     std::vector<SharedTold> rows;
     while (rows.size() < 20 * kMaxRequestsPerTx) {
-      rows.push_back(mill.enter(draw(name + std::to_string(rows.size()), 1)));
+      // One clerk's transactions would go in turn, which has nothing to do with notes.
+      wallet::Order order = draw(name + std::to_string(rows.size()), 1);
+      order.clerk = "clerk " + std::to_string(rows.size() / kMaxRequestsPerTx);
+      rows.push_back(mill.enter(order));
     }
     mill.settle();
     return std::ranges::max(rows, {}, &Told::wait)->wait;
