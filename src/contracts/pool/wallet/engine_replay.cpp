@@ -8,10 +8,6 @@
 namespace pledger::pool {
 namespace {
 
-bool is_named_by_its_payment(Operation operation) {
-  return answers_a_payment(operation) || operation == Operation::cancel;
-}
-
 // These decide what becomes of a payment, so the two must come in their old order.
 constexpr std::array kLineChanges{Operation::stop, Operation::resume, Operation::cut,
                                   Operation::terms};
@@ -65,7 +61,7 @@ bool Engine::is_duty(const wallet::RequestState& state) const {
   const Operation operation = from_wallet(state.request.operation);
   const std::string& ref = state.request.ref;
   if (operation == Operation::refund || operation == Operation::return_release) return true;
-  if (state.clerk == wallet::kWalletsOwnName) return !is_named_by_its_payment(operation);
+  if (state.clerk == wallet::kWalletsOwnName) return !names_a_payment(operation);
   return state.clerk.empty() &&
          (is_ref_of_credit(ref) || (operation == Operation::repay && payback_of_repayment(ref)) ||
           (operation == Operation::draw && payback_of_redraw(ref)) ||
@@ -76,7 +72,7 @@ bool Engine::is_duty(const wallet::RequestState& state) const {
 wallet::Transfer Engine::lasting_form(const wallet::Transfer& transfer,
                                       const std::string& about) const {
   const Operation operation = from_wallet(transfer.operation);
-  const bool has_id = is_named_by_its_payment(operation) || operation == Operation::refund ||
+  const bool has_id = names_a_payment(operation) || operation == Operation::refund ||
                       operation == Operation::return_release || is_ref_of_credit(transfer.ref) ||
                       (operation == Operation::release && is_ref_of_due_release(transfer.ref));
   wallet::Transfer lasting = transfer;
@@ -119,7 +115,7 @@ Result<wallet::Request> Engine::restate(const wallet::Request& request, ledger::
   if (asked.operation == Operation::repay && was_at > 0 && is_about_to_spend_a_payback())
     return fail(wallet::Arrivals::kAwaited, "the wallet's own duties before it come first");
   wallet::Request anew = request;
-  if (is_named_by_its_payment(asked.operation)) {
+  if (names_a_payment(asked.operation)) {
     const Result<Place> id = new_id_of(parse_place(asked.ref).value(), arrivals);
     PLEDGER_TRY(id);
     anew.ref = to_string(*id);
