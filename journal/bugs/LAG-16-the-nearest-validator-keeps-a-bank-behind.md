@@ -12,3 +12,5 @@ Checking before passing a file on was not chosen, since a relay lacks the header
 **Test.** `bug_LAG_16_*` failed first. Its wait went from 10 s to the 40 s that the tester watched, since it can now fail a build on a loaded machine.
 
 **The tester of the fix** only read it. The relay doubts one validator at a time, so two near liars may still take turns, which was not tried. With 40 s in place of 10, the test catches a hang, but would pass the delay of 12 s above.
+
+The fix of [LAG-20](LAG-20-false-summaries-keep-a-light-wallet-behind.md) has since replaced this one, and covers several liars.

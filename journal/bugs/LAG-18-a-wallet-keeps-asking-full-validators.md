@@ -6,4 +6,14 @@
 
 **Cause.** A validator with a full disk answers Confirms, so `ValidatorPicker::choose` goes on ranking it as quick. After `busy` it is avoided for only 300 ms. `RetryTimes::busy_delay` allows two retries at once and then pauses for the call's age, by which time the first of the three is chosen again. Each new request's Confirm keeps them in the wallet's memory. Only `unavailable` makes the time of avoidance grow.
 
-**Test.** `bug_LAG_18_*` has real processes, and is expected to fail.
+**Fix.** One rule replaces the growing pause after `unavailable`. A call remembers the validators that gave it no final answer, whatever the error, and goes back to none until all have had their turn.
+After three such tries, being quick no longer counts, since a whole site may be at fault. A validator that did not take a record which another then took is not ranked as quick for ten seconds, however it answers Confirms.
+If every validator had failed the call, nobody is blamed, or an outage would leave all records to the first one back. The pauses between tries are unchanged, so overload gets no more copies.
+
+Letting the pause grow after `busy` too was not chosen. Under overload it would drive a wallet to whichever validator answered first.
+
+The status was true of the validators, since the four with room were a majority that could commit, and those below their reserve still vote. It is now true for wallets too, and the script was also run with three of the four stopped.
+
+**Cost.** While a near site is full, about one record in ten seconds pays for a few refusals. In an election a call also tries validators that had failed before.
+
+**Test.** `bug_LAG_18_*` has real processes. `ClientTest.NearValidatorsThatOnlyConfirmHoldNoRecordLong`, `.OneThatKeepsRefusingGivesWayToThoseThatFailedOnce` and `.AnOutageDoesNotLeaveAllRecordsToTheFirstValidatorBack` failed first.

@@ -6,4 +6,6 @@
 
 **Cause.** The relay passes a validator's status on as its own, in `reply_of`. `Client::on_response` takes 429 for the relay's limit, and so holds nothing against the validator. That stays the quickest, since it answers Confirms, and gets every retry.
 
-**Test.** `bug_LAG_19_*` has real processes, and is expected to fail.
+**Fix.** The rule of [LAG-18](LAG-18-a-wallet-keeps-asking-full-validators.md) covers every status. A relay also turns a validator's 403 or 429 into its own 503, so that no wallet is told that it is barred or past its limit.
+
+**Test.** `bug_LAG_19_*` has real processes, and failed before the fix.

@@ -6,4 +6,21 @@
 
 **Cause.** `Feed::stop_at` doubts a lone signer only if the seal is newer than the newest that validators name. For any older seal it takes one validator's word, and stops. `SummaryFeed::stop_at` has the same rule, which was not tried. A sound relay passes on an old seal on the word of any two validators, so an operator with two may need no relay of its own.
 
-**Test.** `bug_PEER_12_*` has real processes, and is expected to fail.
+**Fix.** No seal stops a wallet on one validator's word. `SealInquiry` follows the headers on from it until a certificate covers it, and the wallet then stops as before. If a source contradicts it, the wallet reads again.
+The full feed, the light feed and the comparison with the genesis share this. A skip to an uncertified state that fails is given up.
+After a seal that announces a newer format, nothing may be readable, so there two operators' signatures are enough to say `needs_upgrade`.
+Two operators' word was not chosen for a bad act, since it would let a minority accuse the banks.
+
+A restore applied uncertified seals at once, so one false seal stopped it with `feed_contradicted`. It now waits for a certificate, as a restart does.
+
+Two leads were true as well. A relay took two validators of one operator for two words, on an old seal and on the newest seal's number, and now counts operators.
+`pledger status` believed whoever claimed to lead in the latest term. Most of the voters that answer must now follow that validator, and it must not be the only one.
+
+**Cost.** A true bad act stops a wallet up to 64 seals of reading later, and a light wallet reads those as scan files. A restore holds as many seals in its queue.
+
+**What is left.** A restore still applies seals once 1,024 in a row have had no certificate, or if its queue has no room, since history from before 0.5 or from earlier voters has none that counts.
+A false seal there stops it, and it must be restored again. The cure is to start over by itself, which needs the erasing that a recovery does. That was not tried.
+
+**Test.** `bug_PEER_12_*` has real processes. `CertifiedFeed.AnOldSealWithABadActStopsAWalletOnlyOnceALaterCertificateCoversIt` and `RelayCoreTest.TwoValidatorsOfOneOperatorAreOneWord` failed first.
+`CertifiedFeed.ARestoreIsNotDoneOnSealsThatNoCertificateCovers` expected the stop, and now expects the restore to end. `Survey.OneValidatorsClaimToLeadCountsForNothing` has the status.
+`CertifiedFeed.ARestoreOfHistoryWithNoCertificatesGetsOverAFalseSeal` is expected to fail.

@@ -143,8 +143,11 @@ def draw_until_a_false_verdict(stage: Stage, verdict: int) -> str:
         stage.stop(FIRMS_WALLET)
         stage.start_all()
         may_lie.set()
+        began = time.monotonic()
         answer = stage.firm.enter("draw", ref := f"INV-{index}", "1", wait=5)
-        if not may_lie.is_set() and answer["receipt"] in (None, {"position": 10**9}):
+        # Another validator's true reply may have come first.
+        was_misled = answer["receipt"] == {"position": 10**9} or time.monotonic() - began > 3
+        if not may_lie.is_set() and was_misled:
             break
     stage.kill(liar)
     return ref
@@ -199,22 +202,19 @@ class Bugs(TestCase):
         time.sleep(5)
         may_lie.clear()
         is_ready = within(30, lambda: stage.bank.readiness() == "ready")
-        with known_bug("PEER-12"):
-            self.assertTrue(is_ready, stage.bank.readiness())
+        self.assertTrue(is_ready, stage.bank.readiness())
 
     @staged(validators=3)
     def test_PEER_13_a_draw_gets_over_a_false_position_in_an_abort(self, stage: Stage) -> None:
         ref = draw_until_a_false_verdict(stage, STALE_ROOT)
         answer = stage.firm.enter("draw", ref, "1", wait=40)
-        with known_bug("PEER-13"):
-            self.assertEqual(answer["status"], "committed")
+        self.assertEqual(answer["status"], "committed")
 
     @staged(validators=3)
     def test_PEER_13_balances_get_over_a_false_position_in_a_commit(self, stage: Stage) -> None:
         draw_until_a_false_verdict(stage, COMMITTED)
         has_balances = within(40, lambda: stage.firm("showBalances"))
-        with known_bug("PEER-13"):
-            self.assertTrue(has_balances, stage.firm.readiness())
+        self.assertTrue(has_balances, stage.firm.readiness())
 
     @staged(validators=7)
     def test_LAG_18_a_wallet_passes_over_near_validators_with_full_disks(
@@ -226,8 +226,7 @@ class Bugs(TestCase):
         stage.start_all()
         time.sleep(5)
         waited = longest_wait(stage.firm, 60, 15)
-        with known_bug("LAG-18"):
-            self.assertLess(waited, 15)
+        self.assertLess(waited, 15)
 
     @staged(validators=3)
     def test_LAG_19_a_wallet_leaves_a_validator_that_answers_429(self, stage: Stage) -> None:
@@ -236,8 +235,7 @@ class Bugs(TestCase):
         place_near(stage, (RELAY,), refuse)
         stage.start_all()
         waited = longest_wait(stage.firm, 60, 15)
-        with known_bug("LAG-19"):
-            self.assertLess(waited, 15)
+        self.assertLess(waited, 15)
 
     @staged(validators=3, relays=2)
     def test_LAG_20_a_light_wallet_catches_up_though_the_nearest_validator_lies(
@@ -274,8 +272,7 @@ class Bugs(TestCase):
         may_lie.set()
         stage.start(FIRMS_WALLET)
         is_ready = within(40, lambda: stage.firm.readiness() == "ready")
-        with known_bug("LAG-20"):
-            self.assertTrue(is_ready, stage.log(FIRMS_WALLET)[-200:])
+        self.assertTrue(is_ready, stage.log(FIRMS_WALLET)[-200:])
 
 
 if __name__ == "__main__":

@@ -26,6 +26,8 @@ net::HttpReply unreachable() {
 }
 
 net::HttpReply reply_of(net::HttpResponse response) {
+  // A wallet takes these for the relay's own word on its member.
+  if (response.status == 403 || response.status == 429) return unreachable();
   net::HttpReply reply{response.status, {}, {net::share(std::move(response.body))}};
   if (reply.status != 200) reply.headers.emplace_back("Content-Type", "application/json");
   for (const char* name : {protocol::kFaultHeader, protocol::kPaceHeader}) {

@@ -20,6 +20,7 @@ Canvass::Canvass(const FeedPorts& ports, Plan plan, OnReply on_reply)
     : ports_(ports),
       plan_(std::move(plan)),
       on_reply_(std::move(on_reply)),
+      failed_(plan_.last),
       retry_(ports.loop, [this] { fill(); }),
       review_(ports.loop, [this] { review(); }) {
   if (plan_.first) ask(*plan_.first);

@@ -29,6 +29,7 @@ class Canvass {
     std::function<bool()> is_due = nullptr;
     std::optional<ValidatorId> first = std::nullopt;
     std::set<ValidatorId> heard = {};  // These are not asked.
+    std::set<ValidatorId> last = {};   // These are asked only once all the others have been.
   };
   // Gets each reply of status 200. If it returns true, that validator is not asked again. It may
   // stop the canvass, but not destroy it.

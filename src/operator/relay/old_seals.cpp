@@ -1,10 +1,9 @@
 #include "relay/old_seals.h"
 
-#include <ranges>
-
 #include "fanout/seal_replies.h"
 #include "ledger/seal_file.h"
 #include "protocol/feed_signature.h"
+#include "protocol/second_word.h"
 #include "protocol/summary_base.h"
 
 namespace pledger::relay {
@@ -76,10 +75,7 @@ void OldSeals::begin(Fetch& fetch) {
     return true;
   };
   Canvass::Plan plan{.range = fetch.range, .patience = kPatienceForOldSeals, .is_due = is_due};
-  if (fetch.range.part == Part::detail) {
-    if (const auto giver = details_.giver_in_doubt(fetch.range.first)) doubted_ = giver;
-    if (doubted_) plan.first = ports_.roster.choose([&](ValidatorId id) { return id == doubted_; });
-  }
+  plan.last = givers_.on_wanted(fetch.range);
   fetch.canvass.emplace(ports_, plan, [this, &fetch](ValidatorId id, net::HttpResponse& reply) {
     fetch.giver = id;
     return on_reply(fetch, reply);
@@ -108,6 +104,7 @@ bool OldSeals::on_reply(Fetch& fetch, net::HttpResponse& reply) {
         (2 * fetch.seals >= range.count || reply.body.size() > protocol::kMaxFeedBytes / 4);
   }
   fetch.canvass->stop();
+  givers_.on_given(range, fetch.seals, fetch.giver);
   fetch.reply = std::move(reply);
   fetch.files = std::move(*files);
   fetch.words.clear();
@@ -132,8 +129,12 @@ void OldSeals::ask_second_word(Fetch& fetch, ledger::SealNumber seal) {
 // True once the last seal's header is settled.
 bool OldSeals::count(Fetch& fetch, const SignedScans& word) {
   fetch.words.emplace(word.signer, word.last);
-  const size_t alike = std::ranges::count(std::views::values(fetch.words), word.last);
-  if (!word.is_certified && alike < words_needed(*ports_.roster.validators())) return false;
+  std::set<ValidatorId> alike;
+  for (const auto& [signer, header] : fetch.words) {
+    if (header == word.last) alike.insert(signer);
+  }
+  if (!word.is_certified && !protocol::has_second_word(*ports_.roster.validators(), alike))
+    return false;
   const ByteView file = fetch.files.back();
   const bool is_true = fetch.range.part == Part::scan
                            ? ledger::read_header(file) == word.last
@@ -161,13 +162,13 @@ void OldSeals::give_up_all() {
 
 void OldSeals::give_up(Fetch& fetch) {
   for (fanout::Reader& reader : fetch.readers)
-    reader.respond(fanout::ask_another("two validators did not give those seals in time"));
+    reader.respond(fanout::ask_another("two operators did not give those seals in time"));
   fetches_.erase(protocol::FeedRange(fetch.range));
 }
 
 void OldSeals::finish(Fetch& fetch) {
   const protocol::FeedRange range = fetch.range;
-  if (range.part == Part::detail) details_.keep(range.first, fetch.files, fetch.giver);
+  if (range.part == Part::detail) details_.keep(range.first, fetch.files);
   if (range.part == Part::scan && !range.is_summary) details_.learn_headers(fetch.files);
   const bool is_complete = fetch.seals == range.count;
   const auto signature = net::find_header(fetch.reply.headers, protocol::kFeedSignatureHeader);

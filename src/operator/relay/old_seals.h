@@ -1,7 +1,7 @@
 #pragma once
 
 #include "fanout/reply_pacer.h"
-#include "relay/canvass.h"
+#include "relay/givers.h"
 #include "relay/passed_details.h"
 #include "relay/signed_scans.h"
 
@@ -12,7 +12,7 @@ namespace pledger::relay {
 // it has passed on lately, which every light wallet reads that was off for as long.
 //
 // Validators keep few old certificates, so most ranges end without one, and a wallet holds such
-// seals until a later one covers them. A second validator's word keeps one from wasting its time.
+// seals until a later one covers them. A second operator's word keeps one from wasting its time.
 class OldSeals {
  public:
   OldSeals(const FeedPorts& ports, fanout::ReplyPacer& pacer, const fanout::RecentSeals& recent)
@@ -56,8 +56,7 @@ class OldSeals {
   std::deque<protocol::FeedRange> kept_summaries_;  // In the order of their coming.
   size_t kept_summary_bytes_ = 0;
   PassedDetails details_;
-  // Its details were wanted again and could not be shown to be true, so others are asked first.
-  std::optional<ValidatorId> doubted_;
+  Givers givers_{ports_};
 };
 
 }  // namespace pledger::relay

@@ -20,8 +20,7 @@ void PassedDetails::learn_headers(std::span<const ByteView> scans) {
     headers_.erase(headers_by_age_.front());
 }
 
-void PassedDetails::keep(ledger::SealNumber first, std::span<const ByteView> files,
-                         uint32_t giver) {
+void PassedDetails::keep(ledger::SealNumber first, std::span<const ByteView> files) {
   ledger::SealNumber seal = first;
   for (const ByteView file : files) {
     Bytes framed;
@@ -33,7 +32,7 @@ void PassedDetails::keep(ledger::SealNumber first, std::span<const ByteView> fil
       files_by_age_.push_back(seal);
     }
     bytes_ += framed.size();
-    kept = {net::share(std::move(framed)), giver};
+    kept = {net::share(std::move(framed))};
     ++seal;
   }
   for (; bytes_ > kMostPassedBytes || files_.size() > kMostPassedSeals; files_by_age_.pop_front())
@@ -51,12 +50,6 @@ std::optional<net::HttpReply> PassedDetails::reply_to(const protocol::FeedRange&
   if (body.empty()) return std::nullopt;
   const bool is_complete = body.size() == range.count;
   return fanout::seals_reply(std::move(body), is_complete, "");
-}
-
-std::optional<uint32_t> PassedDetails::giver_in_doubt(ledger::SealNumber seal) const {
-  const auto found = files_.find(seal);
-  if (found == files_.end() || found->second.is_checked) return std::nullopt;
-  return found->second.giver;
 }
 
 void PassedDetails::forget() {

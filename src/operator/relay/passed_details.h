@@ -19,9 +19,7 @@ class PassedDetails {
 
   // A certificate or two validators must have vouched for the last of these scan files.
   void learn_headers(std::span<const ByteView> scans);
-  void keep(ledger::SealNumber first, std::span<const ByteView> files, uint32_t giver);
-  // The validator that gave this seal's file, if that is kept and has not passed its check.
-  std::optional<uint32_t> giver_in_doubt(ledger::SealNumber seal) const;
+  void keep(ledger::SealNumber first, std::span<const ByteView> files);
   // As much of the range as is kept from its start. None if that is nothing.
   std::optional<net::HttpReply> reply_to(const protocol::FeedRange& range);
   void forget();
@@ -29,7 +27,6 @@ class PassedDetails {
  private:
   struct File {
     net::SharedBytes framed;
-    uint32_t giver = 0;
     bool is_checked = false;
   };
 

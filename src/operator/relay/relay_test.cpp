@@ -464,6 +464,26 @@ TEST_F(RelayCoreTest, AFalseOldDetailFileIsNeverServedAgain) {
   }
 }
 
+TEST_F(RelayCoreTest, ARangeThatIsWantedAgainAndAgainComesFromEveryValidatorInTurn) {
+  for (int seal = 0; seal < 20; ++seal) feed.close_seal(2);
+  validators.fill({.alter = [](auto& files) { files[index_of(Part::detail)].back() ^= 1; }});
+  validators.back() = {.delay = 80ms};
+  start();
+  for (size_t liar = 1; liar < kValidators; ++liar) fetch({2, 3, Part::detail});
+  expect_true_files({3, 2, Part::detail});
+  expect_true_files({7, 2, Part::detail});
+}
+
+TEST_F(RelayCoreTest, TwoValidatorsOfOneOperatorAreOneWord) {
+  feed.charter.validators[1].operator_name = feed.charter.validators[0].operator_name;
+  feed.certifies_every = 64;
+  for (int seal = 0; seal < 20; ++seal) feed.close_seal();
+  validators.fill({.delay = 80ms});
+  validators[0] = validators[1] = {.alter = redate};
+  start();
+  expect_true_files({2});
+}
+
 TEST_F(RelayCoreTest, AnOldRangeThatIsComingSlowlyIsAskedForOnce) {
   for (int seal = 0; seal < 20; ++seal) feed.close_seal();
   start();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "crypto/random.h"
+#include "protocol/second_word.h"
 
 namespace pledger::relay {
 namespace {
@@ -15,10 +16,6 @@ constexpr Duration kAsNear = 25ms;
 constexpr Duration kUnknownDistance = 1min;
 
 }  // namespace
-
-size_t words_needed(const ledger::ValidatorSet& validators) {
-  return std::min<size_t>(2, validators.voters().size());
-}
 
 Roster::Roster(ledger::SharedSet validators) { follow(std::move(validators)); }
 
@@ -62,14 +59,17 @@ bool Roster::reaches_quorum(Instant now) const {
 
 std::optional<ledger::SealNumber> Roster::newest_seal() const {
   const std::scoped_lock lock(mutex_);
-  std::vector<ledger::SealNumber> named;
+  std::vector<std::pair<ledger::SealNumber, ValidatorId>> named;
   for (const ValidatorId id : validators_->members()) {
-    if (const auto seal = standings_[id].newest_seal) named.push_back(*seal);
+    if (const auto seal = standings_[id].newest_seal) named.emplace_back(*seal, id);
   }
-  const size_t needed = words_needed(*validators_);
-  if (named.size() < needed) return std::nullopt;
   std::ranges::sort(named, std::greater());
-  return named[needed - 1];
+  std::set<ValidatorId> namers;
+  for (const auto& [seal, id] : named) {
+    namers.insert(id);
+    if (protocol::has_second_word(*validators_, namers)) return seal;
+  }
+  return std::nullopt;
 }
 
 std::optional<ValidatorId> Roster::choose(

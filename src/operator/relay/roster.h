@@ -31,7 +31,7 @@ class Roster {
   Counts counts() const;
   // Whether some validator has been in a quorum lately. That outlasts an election.
   bool reaches_quorum(Instant now) const;
-  // The newest seal that enough validators name, so that one alone cannot inflate it.
+  // The newest seal that enough validators name, so that one operator cannot inflate it.
   std::optional<ledger::SealNumber> newest_seal() const;
   // A random one of the nearest that are ready, or else of any that are not lost.
   std::optional<ValidatorId> choose(const std::function<bool(ValidatorId)>& is_excluded) const;
@@ -42,8 +42,5 @@ class Roster {
   std::vector<Standing> standings_;  // By id.
   std::optional<Instant> ready_at_;
 };
-
-// How many validators must say a thing that no certificate proves, before the relay goes by it.
-size_t words_needed(const ledger::ValidatorSet& validators);
 
 }  // namespace pledger::relay

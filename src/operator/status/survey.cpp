@@ -90,6 +90,18 @@ size_t count_answering(const Survey& survey) {
   return std::ranges::count_if(survey.validators, [](auto& one) { return !!one; });
 }
 
+bool is_followed(const Standing& leader, const Survey& survey) {
+  size_t answering = 0;
+  size_t following = 0;
+  for (const size_t id : survey.set->voters()) {
+    const Result<Standing>& one = survey.validators[id];
+    answering += one ? 1 : 0;
+    following += one && one->term == leader.term && one->leader == leader.id ? 1 : 0;
+  }
+  return ledger::is_majority(following, answering) &&
+         following >= std::min<size_t>(2, survey.set->voters().size());
+}
+
 bool has_room(const Result<Standing>& one) { return one && one->serving && !one->disk_low; }
 
 bool takes_calls(const Result<Standing>& one) { return has_room(one) && !has_expired(*one); }
@@ -130,6 +142,7 @@ Result<Standing> read_standing(const Result<net::HttpResponse>& response, size_t
     json.emplace("no_link_to", nlohmann::json::array());
     for (const char* count : {"old_disks", "old_disks_wanted", "epoch"}) json.emplace(count, 0);
     auto standing = json.get<Standing>();
+    if (!json["leader"].is_null()) standing.leader = json["leader"].get<uint32_t>();
     // Relays and wallets have left it, whatever it still commits among its old peers.
     if (standing.epoch < epoch) {
       standing.ready = standing.serving = false;
@@ -151,6 +164,7 @@ const Standing* Survey::leader() const {
   const Standing* latest = nullptr;
   for (const Result<Standing>& one : validators) {
     if (!one || one->role != "leader" || one->epoch < set->epoch()) continue;
+    if (!is_followed(*one, *this)) continue;
     if (latest == nullptr || one->term > latest->term) latest = &*one;
   }
   return latest != nullptr && latest->serving && !latest->commits_are_stuck ? latest : nullptr;
@@ -252,6 +266,7 @@ nlohmann::json to_json(const Survey& survey) {
                              {"role", survey.set->is_member(id) ? "down" : "removed"},
                              {"ready", false},
                              {"error", one.error().message}};
+    if (one && one->leader) entry["leader"] = *one->leader;
     entry["name"] = survey.set->ever()[id].info.name;
     entry["address"] = to_string(survey.addresses[id]);
     validators.push_back(std::move(entry));

@@ -40,6 +40,7 @@ struct Standing {
   uint32_t old_disks = 0;
   uint32_t old_disks_wanted = 0;  // More, if the smallest set that has voted caps the bound.
   uint64_t epoch = 0;
+  std::optional<uint32_t> leader;  // As far as it knows.
 };
 
 // From the answer of the validator with this id, in a ledger that has reached this epoch.
@@ -52,6 +53,7 @@ struct Survey {
   std::vector<Result<Standing>> validators;  // By id. Those who were removed are not asked.
 
   // The validator that can commit. A deposed one may not know yet, so the latest term counts.
+  // One may lie, so most of the voters that answer must follow it, and never itself alone.
   const Standing* leader() const;
   // Whether it has such a leader, and a validator with the disk space and the certificate to take a
   // transaction.

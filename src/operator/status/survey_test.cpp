@@ -19,7 +19,8 @@ Survey five_healthy() {
                                             .ready = true,
                                             .serving = true,
                                             .may_fail = 2,
-                                            .phase = "voting"});
+                                            .phase = "voting",
+                                            .leader = 0});
   }
   return survey;
 }
@@ -56,6 +57,17 @@ TEST(Survey, ALeaderOfAnEarlierEpochDoesNotCount) {
   survey.validators[0] = read_back(to_json(survey)["validators"][0], 1);
   EXPECT_FALSE(survey.can_commit());
   EXPECT_THAT(to_text(survey), HasSubstr("has not installed"));
+}
+
+TEST(Survey, OneValidatorsClaimToLeadCountsForNothing) {
+  Survey survey = five_healthy();
+  Standing& liar = *survey.validators[4];
+  liar = {.id = 4, .role = "leader", .term = 9, .serving = true, .phase = "voting", .leader = 4};
+  EXPECT_EQ(to_json(survey)["leader"], 0);
+  for (size_t id = 0; id < 4; ++id) {
+    survey.validators[id] = fail("timeout", "no answer");
+    EXPECT_FALSE(survey.can_commit()) << id;
+  }
 }
 
 TEST(Survey, AValidatorWithAProblemAddsNoMargin) {
@@ -143,6 +155,10 @@ TEST(Survey, SaysWhoRunsWhichRelease) {
 TEST(Survey, ADeposedLeaderDoesNotCount) {
   Survey survey = five_healthy();
   survey.validators[2] = Standing{.id = 2, .role = "leader", .term = 2, .waiting_for = {3, 4}};
+  for (size_t id = 2; id < 5; ++id) {
+    survey.validators[id]->term = 2;
+    survey.validators[id]->leader = 2;
+  }
   EXPECT_THAT(to_text(survey),
               HasSubstr("cannot commit. 5 of 5 validators answer, and they wait for 3, 4"));
   survey.validators[2]->serving = true;

@@ -82,6 +82,15 @@ void answer_move(Context& context, const Call::Ptr& call, Instant until,
                                "the move is made, and shows once the rows before it are fetched; "
                                "send the call again"});
     }
+    // The position is one validator's word, and may never be reached.
+    constexpr std::chrono::seconds kPatienceForSeal{10};
+    context.loop.after(
+        std::max(until - context.loop.now(), Duration{}) + kPatienceForSeal,
+        [waiting = std::weak_ptr(call)] {
+          if (const Call::Ptr late = waiting.lock(); late && !late->is_answered())
+            late->send_error(
+                {"catching_up", "the move is not in the feed yet; send the call again"});
+        });
     return context.wallet.follower().when_reached(
         state.position + 1, context.lifetime.guard([&context, call, move = state.request] {
           reply_with_listing(context, *call, move);

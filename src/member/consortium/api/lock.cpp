@@ -15,11 +15,12 @@ bool goes_by_the_tip(const Context& context) {
          follower.head() != follower.tip();
 }
 
-void look_again(Context& context, const Call::Ptr& call, ledger::Position end) {
+// The position is one validator's word, so it is not awaited for long.
+void look_again(Context& context, const Call::Ptr& call, ledger::Position end, int looks = 30) {
   constexpr std::chrono::milliseconds kBetweenLooks{100};
-  if (goes_by_the_tip(context) && context.wallet.follower().tip()->header.end < end) {
-    return context.loop.after(kBetweenLooks, context.lifetime.guard([&context, call, end] {
-      look_again(context, call, end);
+  if (looks > 0 && goes_by_the_tip(context) && context.wallet.follower().tip()->header.end < end) {
+    return context.loop.after(kBetweenLooks, context.lifetime.guard([&context, call, end, looks] {
+      look_again(context, call, end, looks - 1);
     }));
   }
   if (const Result<> going = try_to_lock(context, call); !going) call->send_error(going.error());
@@ -35,7 +36,8 @@ void submit_lock(Context& context, const Call::Ptr& call, const ledger::Transact
         }
         const bool has_committed = reply.receipt.verdict == ledger::Verdict::committed;
         look_again(context, call, reply.receipt.position + (has_committed ? 1 : 0));
-      }));
+      }),
+      {}, wallet::Client::First::any);
 }
 
 Result<> try_to_lock(Context& context, const Call::Ptr& call) {

@@ -29,7 +29,7 @@ void prove_and_post(const std::shared_ptr<PostingRound>& round, const ledger::Le
       ledger, {built.statement, built.witness},
       context.lifetime.guard([round, on_reply](const Result<ledger::Transaction>& post) {
         if (!post) return round->end_one(fail(post.error()));
-        round->context.wallet.client().submit(*post, on_reply);
+        round->context.wallet.client().submit(*post, on_reply, {}, wallet::Client::First::any);
       }));
 }
 

@@ -252,7 +252,8 @@ void submit(Context& context, const Call::Ptr& call, const ledger::Act& act, Jso
           call->send_error(refusal_of(reply));
         }));
   };
-  context.wallet.client().submit(act, context.lifetime.guard(std::move(conclude)));
+  context.wallet.client().submit(act, context.lifetime.guard(std::move(conclude)), {},
+                                 wallet::Client::First::any);
 }
 
 Routes proposal_routes() {

@@ -104,7 +104,9 @@ void StandingVotes::enact_if_carried(const ProposalHash& proposal) {
     return act_of(view, open.proposal, endorsements_of(view, open));
   });
   // Only a change to the members refuses it, and that brings another look.
-  if (act) context_->wallet.client().submit(*act, [](const protocol::Reply&) {});
+  if (act)
+    context_->wallet.client().submit(
+        *act, [](const protocol::Reply&) {}, {}, wallet::Client::First::any);
 }
 
 }  // namespace pledger::service

@@ -45,12 +45,13 @@ Client::~Client() {
     routes_->on_returned(route++, copies);
 }
 
-Client::CallId Client::submit(ledger::Record record, Done done, OnPath on_path) {
+Client::CallId Client::submit(ledger::Record record, Done done, OnPath on_path, First first) {
   const auto* transaction = std::get_if<ledger::Transaction>(&record);
   const bool has_hint =
       transaction != nullptr && transaction->statement.format >= ledger::Format::v3;
   const CallId id = begin(std::move(record), std::move(done));
   if (has_hint) calls_.at(id).on_path = on_path ? std::move(on_path) : [](auto&&...) {};
+  calls_.at(id).first = first;
   ++open_records_;
   if (is_in_outage()) {  // Even a first copy is then paid for, so new records do not add to it.
     overdue_.emplace_back(id, calls_.at(id).timer);
@@ -63,6 +64,7 @@ Client::CallId Client::submit(ledger::Record record, Done done, OnPath on_path) 
 
 Client::CallId Client::confirm(Done done, protocol::Confirm call) {
   const CallId id = begin(call, std::move(done));
+  calls_.at(id).first = First::any;
   send_copy(id, calls_.at(id));
   routes_->survey_if_due();
   return id;
@@ -246,8 +248,7 @@ void Client::send_copy(CallId id, OpenCall& open) {
   }
   const CallKind kind = kind_of(*open.call);
   const uint32_t route = next_route(open);
-  const bool explores = kind == CallKind::confirm && open.copies == 0;
-  const uint32_t validator = explores ? picker_.explore(now) : picker_.choose(now, open.waiting_on);
+  const uint32_t validator = next_validator(open);
   if (open.copies++ == 0) open.first_route = route;
   open.last_sent = now;
   open.last_route = route;
@@ -262,6 +263,15 @@ void Client::send_copy(CallId id, OpenCall& open) {
       std::bind_front(&Client::on_response, this,
                       Copy{id, kind, validator, route, now, set_->epoch(), open.on_path}));
   send_after(id, open, hedge_delay(open));
+}
+
+uint32_t Client::next_validator(OpenCall& open) const {
+  if (open.copies == 0 && open.first == First::any) return picker_.explore(loop_.now());
+  if (!picker_.has_untried(open.waiting_on, open.tried)) {
+    open.tried.clear();
+    open.has_tried_all = true;
+  }
+  return picker_.choose(loop_.now(), open.waiting_on, open.tried);
 }
 
 // Silence or an error may be the relay's as well as the validator's, unless it has carried a reply

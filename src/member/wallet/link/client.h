@@ -47,7 +47,10 @@ class Client {
   // The answer is `judged` or `invalid`. Each verdict on a transaction of format 3 is followed by a
   // Fetch of its path. For a commit, `on_path` gets whatever comes back, unchecked.
   using OnPath = std::function<void(ledger::Position, const std::vector<ledger::TreeHash>&)>;
-  CallId submit(ledger::Record record, Done done, OnPath on_path = {});
+  // The quickest validator may call a record committed and drop it. So one whose answer has proved
+  // false begins at `any`, and so does one whose caller would only submit it afresh.
+  enum class First : uint8_t { quick, any };
+  CallId submit(ledger::Record record, Done done, OnPath on_path = {}, First first = First::quick);
   // It is sent once. `done` gets nothing unless the validator replies.
   using OnFetched = Callback<const std::optional<protocol::Fetched>&>;
   void fetch(uint32_t route, uint32_t validator, const protocol::Fetch& call, OnFetched done);
@@ -107,6 +110,9 @@ class Client {
     Instant last_sent;
     Instant due_at;                    // Of its timer.
     std::vector<uint32_t> waiting_on;  // The validators that hold a copy.
+    std::vector<uint32_t> tried;       // In vain, since all last had their turn.
+    bool has_tried_all = false;
+    First first = First::quick;
     uint32_t copies = 0;
     size_t on_lost_route = 0;  // How many of `waiting_on` were out when a relay was lost.
     uint32_t first_route = 0;
@@ -139,6 +145,7 @@ class Client {
   bool is_in_outage() const;
   void send_oldest_first(CallId id, OpenCall& open);
   void send_copy(CallId id, OpenCall& open);
+  uint32_t next_validator(OpenCall& open) const;
   uint32_t next_route(OpenCall& open) const;
   Duration hedge_delay(const OpenCall& open) const;
   void send_after(CallId id, OpenCall& open, Duration delay);

@@ -48,8 +48,7 @@ void Client::on_response(const Copy& copy, const crypto::Key& reply_key, const R
   if (copy.on_path && reply->answer == Answer::judged) fetch_path(copy, reply->receipt);
   if (is_final(copy.kind, reply->answer)) return on_answer(copy, *reply);
   obstacles_.on_declined(reply->answer, loop_.now());
-  reply->answer == Answer::unavailable ? picker_.on_unavailable(copy.validator, loop_.now())
-                                       : picker_.on_declined(copy.validator, loop_.now());
+  picker_.on_declined(copy.validator, loop_.now());
   on_copy_failed(copy, reply->answer == Answer::busy);
 }
 
@@ -83,6 +82,14 @@ void Client::on_answer(const Copy& copy, const protocol::Reply& reply) {
     if (earlier == copy.validator) break;
     picker_.on_overdue(earlier);
   }
+  if (copy.kind == CallKind::record) {
+    // After an outage nobody is to blame, or the first to come back would get all the records.
+    if (!call->has_tried_all) {
+      for (const uint32_t earlier : call->tried) picker_.on_passed_over(earlier, loop_.now());
+    }
+    if (reply.answer == Answer::invalid || reply.receipt.verdict != ledger::Verdict::committed)
+      picker_.on_aborted(copy.validator, loop_.now());
+  }
   routes_->on_answer(call->first_route, copy.route);
   budget_.on_answer();
   if (copy.kind == CallKind::record) record_answered_at_ = loop_.now();
@@ -111,6 +118,7 @@ void Client::on_copy_failed(const Copy& copy, bool is_busy) {
   const auto held = std::ranges::find(open.waiting_on, copy.validator);
   PLEDGER_CHECK(held != open.waiting_on.end());
   open.waiting_on.erase(held);
+  if (!routes_->is_down(copy.route)) open.tried.push_back(copy.validator);
   if (!was_newest) return;  // A later copy has already taken its place.
   if (is_busy && copy.kind == CallKind::record) refused_.insert(copy.call);
   const Duration age = now - open.began;

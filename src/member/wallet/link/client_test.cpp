@@ -95,18 +95,51 @@ TEST_F(ClientTest, AQuietWalletIsQuickWith29ValidatorsRefusing) {
   EXPECT_LE(p99_of_one_a_minute(), 100ms);
 }
 
-TEST(ValidatorChoice, OneThatKeepsRefusingGivesWayToThoseThatFailedOnce) {
-  const testing::VirtualLoop loop;
-  Instant now = loop.now();
-  ValidatorPicker picker(3);
-  picker.on_failed(0, now);
-  picker.on_failed(1, now);
-  int tries = 0;
-  for (; tries < 30 && picker.choose(now, {}) == 2; ++tries, now += 200ms) {
-    picker.on_unavailable(2, now);
+TEST_F(ClientTest, OneThatKeepsRefusingGivesWayToThoseThatFailedOnce) {
+  FakeNetwork three(loop, ledger, 3);
+  three.validators = {{refusing}, {refusing}, {unavailable}};
+  Client wallet(loop, three, three.directory());
+  wallet.submit(draw, [](const protocol::Reply&) {});
+  loop.run_for(5s);
+  ASSERT_GE(three.called.size(), 12U);
+  for (auto turn = three.called.begin(); three.called.end() - turn >= 3; turn += 3)
+    EXPECT_EQ(std::set(turn, turn + 3).size(), 3U);
+}
+
+TEST_F(ClientTest, NearValidatorsThatOnlyConfirmHoldNoRecordLong) {
+  network.one_way = 50ms;
+  set_first(60, {up, 80ms});
+  set_first(29, {short_of_room});
+  std::vector<Duration> waits;
+  for (int call = 0; call < 300; ++call) {
+    loop.after(call * 300ms, [&] { client.confirm([](const auto&) {}); });
+    if (call % 5 != 0) continue;
+    loop.after(call * 300ms, [&] {
+      client.submit(draw,
+                    [&, sent = loop.now()](const auto&) { waits.push_back(loop.now() - sent); });
+    });
   }
-  EXPECT_GT(tries, 1);
-  EXPECT_LT(tries, 8);
+  ASSERT_TRUE(loop.run_until([&] { return waits.size() == 60; }, 5min));
+  EXPECT_LT(std::ranges::max(waits), 8s);
+}
+
+TEST_F(ClientTest, AnOutageDoesNotLeaveAllRecordsToTheFirstValidatorBack) {
+  FakeNetwork three(loop, ledger, 3);
+  three.validators.assign(3, {unavailable});
+  Client wallet(loop, three, three.directory());
+  wallet.submit(draw, [](const protocol::Reply&) {});
+  loop.run_for(1s);
+  three.validators.assign(3, {up});
+  loop.run_for(1s);
+  std::set<uint32_t> takers;
+  for (int count = 0; count < 30; ++count) {
+    wallet.confirm([](const protocol::Reply&) {});
+    loop.run_for(100ms);
+    wallet.submit(draw, [](const protocol::Reply&) {});
+    takers.insert(three.called.back());
+    loop.run_for(100ms);
+  }
+  EXPECT_EQ(takers.size(), 3U);
 }
 
 TEST_F(ClientTest, AQuietWalletIsQuickWithASiteAndItsRelaySilent) {

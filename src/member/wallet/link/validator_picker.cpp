@@ -16,8 +16,12 @@ constexpr Duration kAvoidedAfterDeclining = 300ms;
 constexpr size_t kEnoughToCompare = 4;
 // A busy wallet tries other validators before it gives one more than this at once.
 constexpr uint32_t kFairShare = 4;
+// After this many tries in vain, being quick no longer counts. A whole site may be at fault, and a
+// relay that saw a wallet leave a validator at the first abort would learn the verdict.
+constexpr uint32_t kTriesNearby = 3;
+constexpr Duration kAbortCountsFor = 1min;  // Longer than a pause after a fault, and a proof.
 
-enum class Rank : uint8_t { quick, other, avoided };
+enum class Rank : uint8_t { quick, other, avoided, tried, taken };
 
 // The time orders a rank: the quick that have just answered come first, since the rest may be in a
 // site that has been lost, and so do the avoided whose time is up first.
@@ -25,7 +29,7 @@ using Place = std::pair<Rank, Instant>;
 
 template <class PlaceOf>
 uint32_t draw_from_best(std::span<const uint32_t> validators, PlaceOf place_of) {
-  Place best{Rank::avoided, Instant::max()};
+  Place best{Rank::taken, Instant::max()};
   std::vector<uint32_t> candidates;
   candidates.reserve(validators.size());
   for (const uint32_t validator : validators) {
@@ -67,19 +71,35 @@ uint32_t ValidatorPicker::explore(Instant now) const {
   });
 }
 
-uint32_t ValidatorPicker::choose(Instant now, std::span<const uint32_t> taken) const {
-  const Duration slow = slow_above(lower_tercile(expected_waits(kShortMemory, now)));
+uint32_t ValidatorPicker::choose(Instant now, std::span<const uint32_t> taken,
+                                 std::span<const uint32_t> tried) const {
+  std::vector<Duration> waits;
+  for (const Standing& standing : standings_) {
+    if (standing.answered_within(kShortMemory, now) && now >= standing.slow_until)
+      waits.push_back(standing.expected_wait);
+  }
+  const Duration slow = slow_above(lower_tercile(std::move(waits)));
   return draw_from_best(choices_, [&](uint32_t validator) -> Place {
     const Standing& standing = standings_[validator];
-    if (std::ranges::count(taken, validator) > 0) return {Rank::avoided, Instant::max()};
+    if (std::ranges::count(taken, validator) > 0) return {Rank::taken, {}};
+    if (std::ranges::count(tried, validator) > 0) return {Rank::tried, {}};
     if (now < standing.avoided_until) return {Rank::avoided, standing.avoided_until};
     if (!standing.answered_within(kShortMemory, now)) {
       // It may be dead, so one copy at a time is enough to find out.
       return standing.copies_out > 0 ? Place{Rank::avoided, now} : Place{Rank::other, {}};
     }
-    if (standing.expected_wait > slow || standing.copies_out >= kFairShare)
+    if (standing.expected_wait > slow || standing.copies_out >= kFairShare ||
+        now < standing.slow_until || tried.size() >= kTriesNearby) {
       return {Rank::other, {}};
+    }
     return {Rank::quick, standing.answered_within(kFresh, now) ? Instant::min() : now};
+  });
+}
+
+bool ValidatorPicker::has_untried(std::span<const uint32_t> taken,
+                                  std::span<const uint32_t> tried) const {
+  return std::ranges::any_of(choices_, [&](uint32_t validator) {
+    return std::ranges::count(taken, validator) + std::ranges::count(tried, validator) == 0;
   });
 }
 
@@ -131,13 +151,16 @@ void ValidatorPicker::on_declined(uint32_t validator, Instant now) {
   standings_[validator].avoided_until = now + kAvoidedAfterDeclining;
 }
 
-// Otherwise one whose disk hangs would always be tried before sound ones that had failed once.
-void ValidatorPicker::on_unavailable(uint32_t validator, Instant now) {
+void ValidatorPicker::on_passed_over(uint32_t validator, Instant now) {
+  Instant& until = standings_[validator].slow_until;
+  until = std::max(until, now + kShortMemory);
+}
+
+// The record's successor is a new call, which would otherwise begin at the same validator for ever.
+void ValidatorPicker::on_aborted(uint32_t validator, Instant now) {
   Standing& standing = standings_[validator];
-  if (now > standing.avoided_until + kShortMemory) standing.last_pause = {};
-  standing.last_pause =
-      std::clamp<Duration>(2 * standing.last_pause, kAvoidedAfterDeclining, kShortMemory);
-  standing.avoided_until = now + standing.last_pause;
+  if (std::exchange(standing.aborted_at, now) < now - kAbortCountsFor) standing.aborts = 0;
+  if (++standing.aborts >= kTriesNearby) standing.slow_until = now + kAbortCountsFor;
 }
 
 void ValidatorPicker::on_failed(uint32_t validator, Instant now) {

@@ -12,7 +12,8 @@ namespace pledger::wallet {
 // There are three ranks: validators that have lately been quick, those that have lately declined or
 // failed, and the others between them. Every choice is drawn at random from the best rank, and none
 // depends on what is sent. All that are about as quick share a rank, so a validator gains little by
-// claiming to be the quickest.
+// claiming to be the quickest. Being quick counts only while it gets a call somewhere: a call goes
+// back to no validator until all have had their turn.
 class ValidatorPicker {
  public:
   explicit ValidatorPicker(size_t validators);  // All are chosen among, at first.
@@ -22,8 +23,11 @@ class ValidatorPicker {
 
   // Any validator that has not failed lately.
   uint32_t explore(Instant now) const;
-  // Prefers a quick validator that has just answered, if there is one outside `taken`.
-  uint32_t choose(Instant now, std::span<const uint32_t> taken) const;
+  // Prefers a quick validator that has just answered. Those that hold a copy are `taken`, and come
+  // last, after those that have been `tried` in vain.
+  uint32_t choose(Instant now, std::span<const uint32_t> taken,
+                  std::span<const uint32_t> tried = {}) const;
+  bool has_untried(std::span<const uint32_t> taken, std::span<const uint32_t> tried) const;
 
   bool trusts_any(Instant now) const;
   // Whether the few that have answered lately are all slower than validators used to be.
@@ -39,7 +43,10 @@ class ValidatorPicker {
   void on_overdue(uint32_t validator) { standings_[validator].answered_at.reset(); }
   // It replied that it cannot serve just now.
   void on_declined(uint32_t validator, Instant now);
-  void on_unavailable(uint32_t validator, Instant now);
+  // It did not take a record that another then took. Its answers to Confirms do not undo this.
+  void on_passed_over(uint32_t validator, Instant now);
+  // Its final answer was that a record did not commit, which may be a lie.
+  void on_aborted(uint32_t validator, Instant now);
   // No reply came.
   void on_failed(uint32_t validator, Instant now);
   // Validators that were nearer than `way` have probably been lost together with their relays.
@@ -51,7 +58,9 @@ class ValidatorPicker {
     Duration expected_wait{};
     Duration way = Duration::max();
     Instant avoided_until = Instant::min();
-    Duration last_pause{};  // It doubles while the validator keeps saying `unavailable`.
+    Instant slow_until = Instant::min();  // However quickly it answers.
+    Instant aborted_at = Instant::min();
+    uint32_t aborts = 0;  // With no long pause between them.
     uint32_t copies_out = 0;
 
     bool answered_within(Duration span, Instant now) const {

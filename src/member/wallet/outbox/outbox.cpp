@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kPauseAfterFault = std::chrono::seconds(10);
 constexpr Duration kTooLongForARoot = std::chrono::seconds(15);
+constexpr Duration kPatienceForPosition = std::chrono::seconds(3);
 // Two hints match by chance, or because another copy of the wallet drew the same counter.
 constexpr size_t kMostIdleClashes = 4;
 // A light wallet's attempts pile up until its head comes. Beyond this it waits for that.
@@ -349,9 +350,35 @@ void Outbox::send(Attempt& attempt) {
   attempt.stage = Stage::sent;
   attempt.unused_turn.reset();
   attempt.sent_at = parts_.ports.loop.now();
+  submit(attempt, Client::First::quick);
+}
+
+// The seals show that its receipt was false. A verdict is final, so the same bytes are safe.
+void Outbox::send_again(Attempt& attempt) {
+  if (!is_stopped_ && !ahead_.contains(attempt.id)) submit(attempt, Client::First::any);
+}
+
+// The position is one validator's word, and may never be reached. So if the feed is slow to show
+// it, a position that was confirmed after the verdict will do, since a true one lies before that.
+void Outbox::await_position(Attempt& attempt, ledger::Position end,
+                            std::function<void(Attempt&)> step) {
+  const auto once = with_attempt(attempt.id, [ended = attempt.waits_ended, step](Attempt& waiting) {
+    if (waiting.waits_ended != ended) return;
+    ++waiting.waits_ended;
+    step(waiting);
+  });
+  parts_.follower.when_reached(end, once);
+  parts_.ports.loop.after(kPatienceForPosition,
+                          with_attempt(attempt.id, [this, end, once](Attempt&) {
+                            const SharedSeal& tip = parts_.follower.tip();
+                            if (!tip || tip->header.end < end) confirm(once);
+                          }));
+}
+
+void Outbox::submit(Attempt& attempt, Client::First first) {
   attempt.call = parts_.client.submit(
       attempt.transaction, with_attempt(attempt.id, std::bind_front(&Outbox::on_reply, this)),
-      with_attempt(attempt.id, std::bind_front(&Outbox::on_path, this)));
+      with_attempt(attempt.id, std::bind_front(&Outbox::on_path, this)), first);
 }
 
 void Outbox::on_path(Attempt& attempt, ledger::Position position,
@@ -367,17 +394,24 @@ void Outbox::on_path(Attempt& attempt, ledger::Position position,
 }
 
 void Outbox::on_reply(Attempt& attempt, const protocol::Reply& reply) {
-  PLEDGER_CHECK(attempt.stage == Stage::sent);
+  PLEDGER_CHECK(attempt.stage >= Stage::sent && attempt.stage != Stage::failed);
   attempt.call.reset();
+  if (ahead_.contains(attempt.id)) return;  // A certified seal has it, whatever this says.
+  // The pool's judge cannot yet take back a draft that it has counted as committed.
+  const bool has_committed = reply.answer == protocol::Answer::judged &&
+                             reply.receipt.verdict == ledger::Verdict::committed;
+  if (attempt.position && !has_committed) return;
   wake();
   if (reply.answer == protocol::Answer::invalid) {
     return on_fault(attempt, {"invalid", "a validator found a transaction or its proof invalid"});
   }
   const ledger::Receipt& receipt = reply.receipt;
   if (receipt.verdict == ledger::Verdict::committed) {
+    await_position(attempt, receipt.position + 1, std::bind_front(&Outbox::send_again, this));
+    if (attempt.stage != Stage::sent) return;
     // Nobody waits for a merge. If a recovery lost one that counted as committed, nothing would
     // free its notes.
-    if (attempt.items.empty()) return await_certified_seal(attempt, receipt.position);
+    if (attempt.items.empty()) return await_certified_seal(attempt);
     const bool moves_real_money = std::ranges::any_of(attempt.items, [&](const auto& item) {
       return parts_.book.clerk_acts_on({item.first->request(), item.second});
     });
@@ -386,7 +420,7 @@ void Outbox::on_reply(Attempt& attempt, const protocol::Reply& reply) {
     const ledger::SignedUpdate* link = validators->last_recovery();
     const bool may_be_lost =
         link != nullptr && receipt.position < link->recovery->terms.first_position;
-    return moves_real_money || may_be_lost ? await_certified_seal(attempt, receipt.position)
+    return moves_real_money || may_be_lost ? await_certified_seal(attempt)
                                            : on_commit(attempt, receipt.position);
   }
   if (receipt.verdict == ledger::Verdict::stale_root && !attempt.items.empty() &&
@@ -396,21 +430,22 @@ void Outbox::on_reply(Attempt& attempt, const protocol::Reply& reply) {
   // Proving again before the wallet has read the cause would only fail again.
   // A newer tip would cure a stale root, but the mail that the wallet has missed may hold a cut.
   attempt.stage = Stage::failed;
-  parts_.follower.when_reached(
-      receipt.position,
-      with_attempt(attempt.id, [this, verdict = receipt.verdict](Attempt& failed) {
-        // Reading a transaction of the member's that won would have dropped this attempt.
-        verdict == ledger::Verdict::spent ? on_unexplained_spend(failed) : drop(failed.id);
-      }));
+  await_position(attempt, receipt.position, [this, verdict = receipt.verdict](Attempt& failed) {
+    // Reading a transaction of the member's that won would have dropped this attempt.
+    verdict == ledger::Verdict::spent ? on_unexplained_spend(failed) : drop(failed.id);
+  });
 }
 
 void Outbox::on_commit(Attempt& attempt, ledger::Position position) {
-  if (attempt.stage == Stage::committed) return;
+  if (std::exchange(attempt.position, position)) {
+    for (const auto& [record, outcome] : attempt.items) record->saved.state.position = position;
+    return;
+  }
   fault_.reset();
   idle_clashes_ = 0;
   ++parts_.counters.transactions;
-  committed_end_ = std::max(committed_end_, position + 1);
   for (const auto& [record, outcome] : attempt.items) {
+    attempt.states_before.push_back(record->state());
     const auto completed = attempt.completed.extract(record.get());
     parts_.book.decide({completed ? completed.mapped() : record->request(), outcome}, position);
   }
@@ -420,16 +455,20 @@ void Outbox::on_commit(Attempt& attempt, ledger::Position position) {
   if (!in_review_.empty()) wake();
 }
 
-// `on_sealed` gives the outcomes. Nothing more is sent, unless the seals show the claim to be
-// false.
-void Outbox::await_certified_seal(Attempt& attempt, ledger::Position claimed) {
+ledger::Position Outbox::committed_end() const {
+  ledger::Position end = sealed_end_;
+  for (const auto& [id, attempt] : attempts_) {
+    if (attempt.position) end = std::max(end, *attempt.position + 1);
+  }
+  return end;
+}
+
+// `on_sealed` gives the outcomes.
+void Outbox::await_certified_seal(Attempt& attempt) {
   time_commit(attempt);
   attempt.stage = Stage::claimed;
   attempt.contract->on_claimed(attempt.draft);
   if (!in_review_.empty()) wake();
-  parts_.follower.when_reached(claimed + 1, with_attempt(attempt.id, [this](Attempt& unsealed) {
-                                 if (!ahead_.contains(unsealed.id)) send(unsealed);
-                               }));
 }
 
 void Outbox::time_commit(const Attempt& attempt) {
@@ -477,6 +516,7 @@ std::optional<Outbox::Made> Outbox::on_sealed(const ledger::TreeHash& leaf,
   const Id id = found->second;
   PLEDGER_CHECK(attempts_.at(id).stage >= Stage::sent);
   on_commit(attempts_.at(id), position);
+  sealed_end_ = std::max(sealed_end_, position + 1);
   const Attempt attempt = remove(id);
   return Made{attempt.contract, attempt.draft, detail_row_of(attempt.transaction.statement)};
 }
@@ -508,6 +548,10 @@ void Outbox::drop_rival(const RequestRecord& answered) {
 void Outbox::drop(Id id) {
   ++parts_.counters.proofs_again;
   const Attempt attempt = remove(id);
+  if (!attempt.states_before.empty())
+    spdlog::error("a validator's quick answer was false; its requests are pending again");
+  for (size_t item = 0; const RequestState& before : attempt.states_before)
+    parts_.book.undecide(attempt.items[item++].first, before);
   attempt.contract->on_dropped(attempt.draft);
 }
 

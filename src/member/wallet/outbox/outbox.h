@@ -60,7 +60,7 @@ class Outbox {
   void drop_rival(const RequestRecord& answered);
 
   // The records that hold every outcome given so far end here.
-  ledger::Position committed_end() const { return committed_end_; }
+  ledger::Position committed_end() const;
   bool is_empty() const { return attempts_.empty(); }
   // Whether a contract may be spending what lies beyond the head, which a recovery could lose.
   bool has_any_ahead() const { return !ahead_.empty(); }
@@ -87,6 +87,10 @@ class Outbox {
     Stage stage = Stage::building;
     ledger::Transaction transaction;  // Its statement once it is built, and then its proof.
     std::optional<Client::CallId> call;
+    // Set once its outcomes have been given. Until the seal, that rests on one validator's word.
+    std::optional<ledger::Position> position;
+    std::vector<RequestState> states_before;  // Of its items, in case that word is false.
+    uint32_t waits_ended = 0;                 // See `await_position`.
     Instant started_at;
     Instant oldest;  // The entry of its oldest request.
     Instant sent_at;
@@ -115,11 +119,14 @@ class Outbox {
   void review(Attempt& attempt);
   bool follows_one_under_way(const Attempt& attempt) const;
   void send(Attempt& attempt);
+  void submit(Attempt& attempt, Client::First first);
+  void send_again(Attempt& attempt);
+  void await_position(Attempt& attempt, ledger::Position end, std::function<void(Attempt&)> step);
   void on_reply(Attempt& attempt, const protocol::Reply& reply);
   void on_path(Attempt& attempt, ledger::Position position,
                const std::vector<ledger::TreeHash>& siblings);
   void on_commit(Attempt& attempt, ledger::Position position);
-  void await_certified_seal(Attempt& attempt, ledger::Position claimed);
+  void await_certified_seal(Attempt& attempt);
   void time_commit(const Attempt& attempt);
   void on_unexplained_spend(Attempt& attempt);
   void on_fault(Attempt& attempt, Error error);
@@ -149,7 +156,7 @@ class Outbox {
   bool is_resuming_ = false;  // Until the first dispatch, if requests were pending at the start.
   bool will_dispatch_ = false;
   bool was_unsettled_ = false;  // At the last dispatch.
-  ledger::Position committed_end_ = 0;
+  ledger::Position sealed_end_ = 0;
   std::optional<Error> fault_;
   Alarm alarm_{parts_.ports.loop, [this] { dispatch(); }};
   Lifetime lifetime_;

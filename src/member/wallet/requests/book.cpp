@@ -249,6 +249,12 @@ void Book::decide(const Decision& decision, ledger::Position position) {
   on_outcome_(record);
 }
 
+void Book::undecide(const SharedRecord& record, RequestState before) {
+  record->saved.state = std::move(before);
+  const SharedRecord first = record->first.lock();
+  if (!pending_.contains(record->ticket())) list(first ? first : record);
+}
+
 RequestState Book::archive(const Decision& decision, const Source& source) {
   const Request& request = decision.request;
   SharedRecord record = find_unsealed(request);

@@ -14,7 +14,7 @@ class Book {
  public:
   using ByTicket = RecordsByTicket;
 
-  // `on_outcome` is told once of each request that gets one. `on_hold_ended` may be empty.
+  // `on_outcome` is told whenever a request gets one. `on_hold_ended` may be empty.
   Book(const Loop& loop, Store& store, const Catalogue& catalogue,
        Callback<SharedRecord> on_outcome, std::function<void(const RequestState&)> on_hold_ended)
       : loop_(loop),
@@ -65,6 +65,8 @@ class Book {
   bool clerk_acts_on(const Decision& decision) const;
   // The ledger committed this decision. Nothing is written: a restart reads it from the feed.
   void decide(const Decision& decision, ledger::Position position);
+  // That rested on a false receipt. The request is pending again, as it would be after a restart.
+  void undecide(const SharedRecord& record, RequestState before);
   // The transaction of the seal at hand that holds a decision.
   struct Source {
     ledger::TreeHash leaf;

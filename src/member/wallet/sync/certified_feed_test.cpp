@@ -1,5 +1,6 @@
 // What relays and a minority of validators can make a wallet believe, when they lie together.
 #include "contracts/pool/wallet/test_viewer.h"
+#include "testing/known_bug.h"
 
 namespace pledger::wallet {
 namespace {
@@ -53,8 +54,59 @@ TEST_F(CertifiedFeed, ARestoreIsNotDoneOnSealsThatNoCertificateCovers) {
   EXPECT_FALSE(viewer->follower->is_certified());
 
   network.relays = {{}, {}};
-  EXPECT_FALSE(catches_up(*viewer, 60s));
-  EXPECT_EQ(viewer->follower->failure().value().code, "feed_contradicted");
+  EXPECT_TRUE(catches_up(*viewer, 2min));
+  EXPECT_EQ(viewer->follower->head()->header, ledger.seals().back().header);
+}
+
+TEST_F(CertifiedFeed, ARestoreOfHistoryWithNoCertificatesGetsOverAFalseSeal) {
+  network.keeps_certificate = [](ledger::SealNumber) { return false; };
+  add_strangers(1100, 1);
+  forge_next_seal({.helpers = 1, .drops_certificates = true});
+  const auto viewer = open(kAlder);
+  EXPECT_FALSE(catches_up(*viewer));
+
+  network.relays = {{}, {}};
+  const bool has_caught_up = catches_up(*viewer, 2min);
+  const testing::KnownBug bug("PEER-12");
+  EXPECT_TRUE(has_caught_up);
+}
+
+TEST_F(CertifiedFeed, AnOldSealWithABadActStopsAWalletOnlyOnceALaterCertificateCoversIt) {
+  network.keeps_certificate = [](ledger::SealNumber seal) { return seal % 64 == 0; };
+  for (const bool is_true : {false, true}) {
+    auto viewer = open(kAlder);
+    expect_complete(*viewer, kAlder);
+    const auto storage = viewer->storage;
+    viewer.reset();
+    add_strangers(20, 1);
+    const ledger::SealNumber bad = ledger.anchor().seal + 1;
+    const ledger::Script script{pool::contract(), {ledger::Clear{pool::kOpenersField}}};
+    if (is_true) ledger.force({.steps = {script}});
+    add_strangers(30, 1);
+    network.max_reply_bytes = 1;
+    const auto tamper = [&](ledger::SealNumber number, ledger::Part part, Bytes& file) {
+      if (is_true || number != bad || part != ledger::Part::scan) return;
+      ledger::Seal seal = ledger.seals().at(number - 1);
+      seal.scan.acts.emplace_back();
+      file = ledger::encode_seal(seal)[0];
+    };
+    network.relays.assign(2, {.feed_delay = 500ms, .tamper = tamper, .helpers = 1});
+    viewer = open(kAlder, storage);
+    loop.run_for(90s);
+    EXPECT_EQ(viewer->follower->failure().value_or(Error{}).code, is_true ? "bad_act" : "");
+    network.relays = {{}, {}};
+    EXPECT_EQ(catches_up(*viewer, 10min), !is_true);
+  }
+}
+
+TEST_F(CertifiedFeed, AValidatorThatNamesTooEarlyASealDoesNotKeepARestoreGoingRound) {
+  add_strangers(100, 1);
+  trade(2);
+  network.validators.assign(5, {.lie = [](protocol::Reply& reply) { reply.seal = 0; }});
+  const auto viewer = open(kMill);
+  loop.run_for(100ms);
+  network.validators.assign(5, {});
+  EXPECT_TRUE(catches_up(*viewer, 60s));
 }
 
 TEST_F(CertifiedFeed, ANearRelayThatLeavesOutCertificatesHoldsNoSealBack) {

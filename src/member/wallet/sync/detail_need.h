@@ -44,8 +44,11 @@ class DetailNeed {
 
   // The member's earlier keys may have made transactions up to this seal.
   void on_new_key(ledger::SealNumber seal) { for_others_ = std::max(for_others_, seal); }
-  // The store was an old copy. Call `on_confirmed` again.
-  void on_old_store() { for_others_ = kOpen; }
+  // The store was an old copy. `newest` is as for `on_confirmed`, and `scanned` is the seal at
+  // which the wallet found its start, since a validator may have named too early a one.
+  void on_old_store(ledger::SealNumber newest, ledger::SealNumber scanned) {
+    for_others_ = std::max(newest + ledger::kWindowSeals + kValidatorsLag, scanned);
+  }
   // A second copy of the wallet is at work. Reading never stops again, since each new beginning
   // would show about when that copy sent a transaction.
   void on_other_copy() { for_others_ = kForGood; }

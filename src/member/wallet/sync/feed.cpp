@@ -70,8 +70,8 @@ void Feed::watch_uncertified() {
 }
 
 void Feed::drop_uncertified() {
-  spdlog::warn("no certificate covers what validator {} signed before seal {}; reading it again",
-               lone_signer_.value(), chain_->next());
+  spdlog::warn("no certificate covers what validator {} signed last; reading it again",
+               lone_signer_.value());
   client_.seal_check().doubt(*lone_signer_);
   chain_.reset();
   give(fail(kUncertified, "no certificate covers the last seals"));
@@ -122,9 +122,10 @@ void Feed::on_state(FetchedSeal seal) {
   }
   const std::shared_ptr<const Backing> backing = seal.backing;
   const auto view = chain_->skip_to(std::move(seal), *before);
-  if (!view && view.error().code == "bad_seal") return;
+  // If an uncertified seal is true, reading will come to the same fault.
+  if (!view && (view.error().code == "bad_seal" || !backing->certifies(number))) return;
+  if (!view) return stop(view.error());
   note_backing(number, *backing);
-  if (!view) return stop_at(number, view.error());
   readings_.clear();
   rows_handed_out_ += weight_of(**view);
   give(view);
@@ -138,7 +139,10 @@ void Feed::compare_with_genesis() {
   if (!file) return;
   const Result<FetchedSeal> genesis = read_files(*file, std::nullopt);
   const Result<> compared = genesis ? chain_->compare_with_genesis(*genesis) : Result<>{};
-  if (!compared && compared.error().code != "bad_seal") return stop(compared.error());
+  if (!compared && compared.error().code != "bad_seal") {
+    note_backing(1, *genesis->backing);
+    return stop_at(genesis->header, compared.error());
+  }
   if (chain_->needs_genesis()) scans_.reject(1);
 }
 
@@ -180,12 +184,12 @@ void Feed::link_next() {
   if (!fetched) return reject(fetched.error());
   if (fetched->header.previous != chain_->last_hash()) return on_unlinked(*fetched);
   const SharedSeal before = chain_->last();
-  const ledger::SealNumber number = chain_->next();
+  const ledger::SealHeader header = fetched->header;
   const std::shared_ptr<const Backing> backing = fetched->backing;
   const auto seal = chain_->extend(std::move(*fetched));
   if (!seal && seal.error().code == "bad_seal") return reject(seal.error());
-  note_backing(number, *backing);
-  if (!seal) return stop_at(number, seal.error());
+  note_backing(header.number, *backing);
+  if (!seal) return stop_at(header, seal.error());
   rows_handed_out_ += weight_of(**seal);
   give(seal);
   learn_from(**seal);
@@ -220,7 +224,7 @@ void Feed::search_again() {
 void Feed::learn_from(const SealView& seal) {
   if (newcomer_) chain_->abridge_for(*newcomer_);
   const Result<> learnt = learn_from_seal(client_, seal);
-  if (!learnt) stop_at(seal.header.number, learnt.error());
+  if (!learnt) stop_at(seal.header, learnt.error());
 }
 
 void Feed::give(Result<SharedSeal> seal) {
@@ -234,10 +238,15 @@ void Feed::reject(const Error& error) {
   scans_.reject(seal);
 }
 
-// One validator's word on a new seal must not stop a wallet. An old seal seldom has a certificate
-// of its own, and nothing after it can be read.
-void Feed::stop_at(ledger::SealNumber seal, const Error& error) {
-  lone_signer_&& seal > client_.newest_seal() ? drop_uncertified() : stop(error);
+// One validator's word must not stop a wallet.
+void Feed::stop_at(const ledger::SealHeader& seal, const Error& error) {
+  if (!lone_signer_) return stop(error);
+  if (seal.number > client_.newest_seal()) return drop_uncertified();
+  inquiry_.emplace(loop_, client_, seal, error, [this, error](bool is_true) {
+    inquiry_.reset();
+    is_true ? stop(error) : drop_uncertified();
+  });
+  chain_.reset();
 }
 
 void Feed::stop(const Error& error) {

@@ -4,6 +4,7 @@
 #include "wallet/link/confirm_loop.h"
 #include "wallet/sync/chain.h"
 #include "wallet/sync/seal_fetch.h"
+#include "wallet/sync/seal_inquiry.h"
 
 namespace pledger::wallet {
 
@@ -44,7 +45,7 @@ class Feed {
   void note_backing(ledger::SealNumber seal, const Backing& backing);
   void watch_uncertified();
   void drop_uncertified();
-  void stop_at(ledger::SealNumber seal, const Error& error);
+  void stop_at(const ledger::SealHeader& seal, const Error& error);
   void on_reply(const protocol::Reply& reply);
   bool may_skip_to(ledger::SealNumber seal) const;
   void look_for_state();
@@ -70,6 +71,7 @@ class Feed {
   std::optional<SealFetch> state_fetch_;
   std::optional<uint32_t> lone_signer_;  // Of the chain's last seal, unless that is certified.
   int asks_without_certificate_ = 0;
+  std::optional<SealInquiry> inquiry_;
   ConfirmLoop asking_;
   std::optional<Chain> chain_;  // While it runs.
 };

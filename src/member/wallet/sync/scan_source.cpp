@@ -19,6 +19,9 @@ constexpr Duration kRound = std::chrono::seconds(30);
 constexpr Duration kPause = std::chrono::seconds(5);
 // At each end of a pause, for the requests that are out, and for the last seal and its writes.
 constexpr Duration kPauseMargin = std::chrono::seconds(1);
+// Validators keep a certificate far more often. History with none for so long is from before there
+// were any, or from earlier voters, and a restore cannot wait for years of it.
+constexpr uint64_t kMostAwaitingCertificate = 1024;
 
 class ScanSource final : public SealSource {
  public:
@@ -64,6 +67,7 @@ class ScanSource final : public SealSource {
     applier_.rewind();
     mode_ = Mode::applying;
     has_rival_ = false;
+    certified_seal_ = uncertified_seals_ = 0;
     if (applier_.waypoint() && !applier_.bookmark().is_certified()) {
       waypoints_certificate_.emplace(ports_.loop, ports_.client, applier_.waypoint()->header,
                                      [this] {
@@ -117,10 +121,15 @@ class ScanSource final : public SealSource {
     while (const SealScanner::Scanned* scanned = doubts_backlog() ? nullptr : scanner_->front()) {
       if (mode_ == Mode::applying && backlog_->is_full()) break;
       const SharedSeal seal = scanned->seal;
-      if (seal->is_certified) applier_.on_certified(seal->header.number);
+      ++uncertified_seals_;
+      if (seal->is_certified) {
+        applier_.on_certified(certified_seal_ = seal->header.number);
+        uncertified_seals_ = 0;
+      }
       if (mode_ == Mode::applying && parts_.keyring.lacks_keys(*seal)) start_over(seal);
       if (mode_ == Mode::applying) take_or_put_off(seal, scanned->found());
       scanned_ = seal->header.end;
+      scanned_seal_ = seal->header.number;
       feed_->acknowledge(*seal);
       scanner_->pop();
     }
@@ -132,11 +141,18 @@ class ScanSource final : public SealSource {
   void take_or_put_off(const SharedSeal& seal, std::vector<FoundRow> found) {
     if (applier_.needs_details(*seal, found)) return on_unknown_transaction(*seal);
     if (ports_.needs_every_row ||
-        (backlog_->empty() && may_apply(seal->header.end) &&
-         applier_.may_take(seal->header.number) && !applier_.needs_disk(seal->header.number))) {
+        (backlog_->empty() && may_apply(seal->header.end) && may_take(seal->header.number) &&
+         !applier_.needs_disk(seal->header.number))) {
       return take(seal, found);
     }
     backlog_->push(PutOffSeal::of(*seal, std::move(found)));
+  }
+
+  // A false seal that has been applied stops the wallet, so even a restore waits while it can.
+  bool may_take(ledger::SealNumber seal) const {
+    return applier_.may_take(seal) &&
+           (seal <= certified_seal_ || uncertified_seals_ > kMostAwaitingCertificate ||
+            backlog_->is_stuck() || parts_.failure);
   }
 
   bool is_fetching_past(ledger::Position scanned) const {
@@ -178,7 +194,7 @@ class ScanSource final : public SealSource {
       // does.
       const ledger::SealNumber next = applier_.taken() ? applier_.taken()->header.number + 1 : 1;
       if (backlog_->is_stuck() && !applier_.may_take(next)) applier_.give_up_certificates();
-      if (!may_apply(scanned_) || !applier_.may_take(next)) return;
+      if (!may_apply(scanned_) || !may_take(next)) return;
       if (applier_.needs_disk(next)) return wait_for_disk();
       const std::optional<PutOffSeal> oldest = backlog_->pop<PutOffSeal>();
       if (!oldest) return;
@@ -238,9 +254,8 @@ class ScanSource final : public SealSource {
 
   void turn_back_if_at_head() {
     if (mode_ != Mode::scanning_to_head || !parts_.is_after_start(scanned_)) return;
-    turn_back_after({}, [this] {
-      details_.on_old_store();
-      details_.on_confirmed(parts_.first_confirmed->seal);
+    turn_back_after({}, [this, scanned = scanned_seal_] {
+      details_.on_old_store(parts_.first_confirmed->seal, scanned);
     });
   }
 
@@ -282,6 +297,9 @@ class ScanSource final : public SealSource {
   bool waits_for_disk_ = false;
   Mode mode_ = Mode::applying;
   ledger::Position scanned_ = 0;
+  ledger::SealNumber scanned_seal_ = 0;
+  ledger::SealNumber certified_seal_ = 0;
+  uint64_t uncertified_seals_ = 0;  // That have been scanned since that one.
   // Whether the seals since the waypoint have another one in the cursor's place.
   bool has_rival_ = false;
 };

@@ -41,7 +41,8 @@ SummaryFeed::SummaryFeed(Loop& loop, Workers& workers, Client& client, const Sha
 }
 
 void SummaryFeed::read_next() {
-  std::optional<FeedFile> file = is_reading_ || is_stopped_ ? std::nullopt : files_.take();
+  std::optional<FeedFile> file =
+      is_reading_ || is_stopped_ || inquiry_ ? std::nullopt : files_.take();
   if (!file) return;
   is_reading_ = true;
   const bool is_quick = file->bytes.size() <= kQuickSummaryBytes;
@@ -64,12 +65,13 @@ void SummaryFeed::on_read(Reading reading) {
   const bool is_certified = file.backing->certifies(file.seal);
   lone_signer_ = is_certified ? std::nullopt : std::optional(file.backing->signer);
   asks_without_certificate_ = is_certified ? 0 : asks_without_certificate_;
-  if (!searched) return stop_at(file.seal, searched.error());
+  const ledger::SealHeader header = ledger::read_header(file.bytes).value();
+  if (!searched) return stop_at(header, searched.error());
   last_ = {searched->view, std::move(search)};
   if (is_certified) certified_ = last_;
   const Result<> learnt = learn_from_seal(client_, last());
   receiver_.on_summary(std::move(*searched), is_certified);
-  if (!learnt) stop_at(file.seal, learnt.error());
+  if (!learnt) stop_at(header, learnt.error());
 }
 
 // Either this summary or the last is false. The signed header of a single seal shows which.
@@ -92,7 +94,8 @@ void SummaryFeed::on_bad(const FeedFile& file, const Error& error) {
 
 void SummaryFeed::watch_uncertified() {
   const ledger::SealNumber newest = client_.newest_seal();
-  if (is_stopped_ || is_reading_ || !lone_signer_ || newest == 0 || last().header.number < newest)
+  if (is_stopped_ || is_reading_ || inquiry_ || !lone_signer_ || newest == 0 ||
+      last().header.number < newest)
     return;
   if (++asks_without_certificate_ > 1) drop_uncertified();
 }
@@ -108,8 +111,13 @@ void SummaryFeed::drop_uncertified() {
 }
 
 // As in Feed::stop_at.
-void SummaryFeed::stop_at(ledger::SealNumber seal, const Error& error) {
-  lone_signer_&& seal > client_.newest_seal() ? drop_uncertified() : stop(error);
+void SummaryFeed::stop_at(const ledger::SealHeader& seal, const Error& error) {
+  if (!lone_signer_) return stop(error);
+  if (seal.number > client_.newest_seal()) return drop_uncertified();
+  inquiry_.emplace(loop_, client_, seal, error, [this, error](bool is_true) {
+    inquiry_.reset();
+    is_true ? stop(error) : drop_uncertified();
+  });
 }
 
 void SummaryFeed::stop(const Error& error) {

@@ -5,6 +5,7 @@
 #include "wallet/link/confirm_loop.h"
 #include "wallet/sync/file_stream.h"
 #include "wallet/sync/hint_search.h"
+#include "wallet/sync/seal_inquiry.h"
 
 namespace pledger::wallet {
 
@@ -45,7 +46,7 @@ class SummaryFeed {
   void on_bad(const FeedFile& file, const Error& error);
   void watch_uncertified();
   void drop_uncertified();
-  void stop_at(ledger::SealNumber seal, const Error& error);
+  void stop_at(const ledger::SealHeader& seal, const Error& error);
   void stop(const Error& error);
 
   Loop& loop_;
@@ -59,6 +60,7 @@ class SummaryFeed {
   bool is_reading_ = false;
   bool is_stopped_ = false;
   FileStream files_;
+  std::optional<SealInquiry> inquiry_;  // Nothing is read meanwhile.
   ConfirmLoop asking_;
   Lifetime lifetime_;
 };
