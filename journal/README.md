@@ -31,11 +31,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [LAG-3: a light wallet threw its proofs away, and requests starved behind mail](bugs/LAG-3-requests-starved-behind-mail.md) | Fixed in part |
 | [LAG-17: a lender's flood silences its borrower's light wallet](bugs/LAG-17-a-flood-silences-a-light-wallet.md) | Fixed in part |
 | [PEER-4: two old disks of five reversed a draw](bugs/PEER-4-two-old-disks-of-five-reversed-a-draw.md) | Fixed in part |
-| [PEER-12: one uncertified seal stops a bank's wallet, and accuses the banks](bugs/PEER-12-an-uncertified-seal-stops-a-bank.md) | Open |
-| [PEER-13: one false position in a verdict hangs a wallet](bugs/PEER-13-a-false-position-in-a-verdict-hangs-a-wallet.md) | Open |
-| [LAG-18: a wallet keeps asking the near validators whose disks are full](bugs/LAG-18-a-wallet-keeps-asking-full-validators.md) | Open |
-| [LAG-19: one validator's status 429 holds a wallet's transactions](bugs/LAG-19-one-validators-429-holds-a-wallet.md) | Open |
-| [LAG-20: the relays' nearest validator can keep a light wallet from catching up](bugs/LAG-20-false-summaries-keep-a-light-wallet-behind.md) | Open |
+| [PEER-12: one uncertified seal stops a bank's wallet, and accuses the banks](bugs/PEER-12-an-uncertified-seal-stops-a-bank.md) | Fixed in part |
 | [POOL-14: returns starved a bank's clerks, a later file an earlier one, and small repayments a large one](bugs/POOL-14-starvation.md) | Fixed, but for requests that need thousands of notes |
 | [REC-52: draw-and-pays overshot a line that had shrunk](bugs/REC-52-pairs-overshot-a-line-that-had-shrunk.md) | Fixed, but for a race with what has been sent |
 | [TEST-4: checks that could fail for the wrong reason](bugs/TEST-4-fragile-checks.md) | Fixed in part |
@@ -431,6 +427,9 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [LAG-14: a wallet polls without a pause when a relay says at once that it has no seal](bugs/LAG-14-polls-without-a-pause.md) | Fixed |
 | [LAG-15: a handshake shows the length of a member's name](bugs/LAG-15-a-handshake-shows-the-length-of-a-name.md) | Fixed |
 | [LAG-16: the relays' nearest validator can keep a bank from catching up](bugs/LAG-16-the-nearest-validator-keeps-a-bank-behind.md) | Fixed |
+| [LAG-18: a wallet keeps asking the near validators whose disks are full](bugs/LAG-18-a-wallet-keeps-asking-full-validators.md) | Fixed |
+| [LAG-19: one validator's status 429 holds a wallet's transactions](bugs/LAG-19-one-validators-429-holds-a-wallet.md) | Fixed |
+| [LAG-20: the relays' nearest validator can keep a light wallet from catching up](bugs/LAG-20-false-summaries-keep-a-light-wallet-behind.md) | Fixed |
 | [LOAD-3: other programs could starve a validator's verifiers](bugs/LOAD-3-starved-verifiers.md) | Fixed |
 | [LOAD-4: banks that fell behind together never caught up](bugs/LOAD-4-banks-that-never-caught-up.md) | Fixed |
 | [LOSS-1: a wallet acknowledged requests while every sync failed](bugs/LOSS-1-failed-syncs.md) | Fixed |
@@ -550,6 +549,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [PEER-7: joiners that cannot serve replace sound validators](bugs/PEER-7-unfit-joiners-replace-sound-validators.md) | Fixed |
 | [PEER-8: a recovery believes a certificate that nobody signed](bugs/PEER-8-a-recovery-believes-an-unsigned-certificate.md) | Fixed |
 | [PEER-9: one false log makes a recovery drop a commit, and say that nothing is lost](bugs/PEER-9-one-false-log-drops-a-commit.md) | Fixed |
+| [PEER-13: one false position in a verdict hangs a wallet](bugs/PEER-13-a-false-position-in-a-verdict-hangs-a-wallet.md) | Fixed |
 | [PEER-15: a disk that hung while nothing was written counted in the margin](bugs/PEER-15-an-idle-hung-disk-counted.md) | Fixed |
 | [PEER-10: one witness of a recovery moves the ledger's time](bugs/PEER-10-one-witness-moves-the-ledgers-time.md) | Fixed |
 | [PEER-11: one witness names the last term, and the recovered ledger never commits](bugs/PEER-11-one-witness-names-the-last-term.md) | Fixed |

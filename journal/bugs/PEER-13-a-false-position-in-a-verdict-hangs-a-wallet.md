@@ -7,8 +7,8 @@
 **Cause.** This is the mistake of [LAG-13](LAG-13-one-false-confirm-hangs-a-wallet.md), whose fix covers only replies to a Confirm. `Outbox::on_reply` waits for the feed to reach an abort's position, and never asks again. `Outbox::on_commit` raises `committed_end_`, for which reads wait, and the certified seal with the true position never lowers it. `await_certified_seal` waits in the same way, which was not tried.
 
 **Fix.** `Outbox::await_position` is the one wait after any verdict. If the feed has not shown the position in three seconds, a position that is confirmed afterwards will do.
-A transaction that was called committed, and is not in the feed by then, is sent again to a validator drawn at random.
-Reads wait only for the positions of open attempts, and the seal corrects a receipt.
+A transaction that was called committed, and is not in the feed by then, is sent again to a validator drawn at random. If it can no longer commit, its requests are pending again and are proved again, as after a restart.
+Before, a second copy's transaction that beat such a one aborted the wallet. Reads wait only for the positions of open attempts, and the seal corrects a receipt.
 
 The other things that a wallet takes from one validator were gone through:
 
@@ -20,8 +20,6 @@ The other things that a wallet takes from one validator were gone through:
 | Too early a newest seal, at a restore | Make it turn back for ever | It then reads details as far as it has scanned |
 | Too late a one | Make a new store fetch detail files that it does not need, or fail one call for a fresh seal | Unchanged, since answers stay right |
 | The pace, its waits and the seal with a state | Cost only time | Unchanged |
-
-**What is left.** If it can no longer commit, it stays in flight until a restart, and a second copy's transaction that beats it aborts the wallet. `Book::undecide` is ready for that, but `Judge::on_failed` must take back a committed job.
 
 **Cost.** A wallet whose feed is three seconds behind sends up to two more Confirms a second. A nearest validator that always says `committed` delays each seal of that wallet's by three seconds or more.
 

@@ -1,6 +1,5 @@
 // Nothing that one validator says of a transaction keeps its request from the ledger.
 #include "contracts/pool/wallet/test_party.h"
-#include "testing/known_bug.h"
 
 namespace pledger::pool {
 namespace {
@@ -73,9 +72,17 @@ TEST_P(FalseVerdict, ADrawThatWasCalledCommittedIsProvedAgainIfItsRootHasGoneSta
   ASSERT_EQ(mill.ask(draw("A", 10)).outcome(), Outcome::committed);
   ASSERT_EQ(lies, 1U);
   for (size_t seal = 0; seal <= ledger::kWindowSeals; ++seal) ledger.seal(true);
-  const testing::KnownBug bug("PEER-13");
   expect_on_ledger("A", 10);
   EXPECT_GT(mill->counters().proofs_again, 0U);
+}
+
+TEST_P(FalseVerdict, ADrawThatWasCalledCommittedGivesWayToAnotherCopys) {
+  drop_and_say(Answer::judged, {Verdict::committed, kFar});
+  loop.run_for(10s);
+  ASSERT_EQ(mill.ask(draw("A", 10)).outcome(), Outcome::committed);
+  ledger.commit(kMill, {Operation::draw, "B", {5}});
+  drawn += 5;
+  expect_on_ledger("A", 10);
 }
 
 TEST_P(FalseVerdict, TheSealCorrectsAFalsePosition) {

@@ -397,10 +397,6 @@ void Outbox::on_reply(Attempt& attempt, const protocol::Reply& reply) {
   PLEDGER_CHECK(attempt.stage >= Stage::sent && attempt.stage != Stage::failed);
   attempt.call.reset();
   if (ahead_.contains(attempt.id)) return;  // A certified seal has it, whatever this says.
-  // The pool's judge cannot yet take back a draft that it has counted as committed.
-  const bool has_committed = reply.answer == protocol::Answer::judged &&
-                             reply.receipt.verdict == ledger::Verdict::committed;
-  if (attempt.position && !has_committed) return;
   wake();
   if (reply.answer == protocol::Answer::invalid) {
     return on_fault(attempt, {"invalid", "a validator found a transaction or its proof invalid"});

@@ -221,6 +221,11 @@ void Judge::on_sent(JobId id) {
 
 void Judge::on_failed(JobId id) {
   const auto found = jobs_.find(id);
+  if (found != jobs_.end() && found->second.stage == Job::committed) {  // Its receipt was false.
+    for (const Entry* entry : found->second.entries)
+      entry->lane->undecided.emplace(entry->want.rank, entry);
+    found->second.stage = Job::sent;
+  }
   if (found == jobs_.end() || found->second.stage != Job::sent) return;
   found->second.stage = Job::unsent;
   found->second.is_claimed = false;
