@@ -45,6 +45,7 @@ At first all change went ahead of the head. A queue of 2,000 draws that had been
 So room now stays behind a row that may cut what open requests need. A stop or terms is watermarked as one cent, which holds back a queue of payments and no draw.
 
 A stand-in first went whenever many rows were waiting. Its Confirm then put later rows into the batch of a request that was behind only two. Now only the rows at the entry count.
+That Confirm also comes half a second after the entry, so in 3 rounds of 20 a batch had begun without its rows, and a pair waited for the next. A batch may now grow in its first second.
 
 ## What it costs
 

@@ -71,6 +71,15 @@ void Slots::want(ledger::Position position, bool goes_first) {
   errands_[position] = {.goes_first = goes_first};
 }
 
+// A request's confirmed position comes a moment after its entry. If a batch began in between, the
+// request would otherwise wait for all of the next one too.
+void Slots::need_before(ledger::Position end) {
+  needed_end_ = end;
+  const auto beyond = errands_.lower_bound(end);
+  if (loop_.now() < batch_may_grow_until_ && beyond != errands_.begin())
+    last_of_batch_ = std::max(last_of_batch_, std::prev(beyond)->first);
+}
+
 void Slots::forget(ledger::Position first, ledger::Position end) {
   errands_.erase(errands_.lower_bound(first), errands_.lower_bound(end));
 }
@@ -115,6 +124,7 @@ std::optional<ledger::Position> Slots::due_errand() {
   if (others.front() > last_of_batch_) {
     if (others.front() < needed_end_)
       others.erase(std::ranges::lower_bound(others, needed_end_), others.end());
+    batch_may_grow_until_ = now + kLongestGap;
     last_of_batch_before_ =
         std::exchange(last_of_batch_, others[std::min(others.size(), kLargestBatch) - 1]);
   }

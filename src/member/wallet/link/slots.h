@@ -31,7 +31,7 @@ class Slots {
   void want(ledger::Position position, bool goes_first);
   // The next batch leaves out the rows from `end` on. Only the last call counts, or frequent
   // requests would have the rows fetched in order.
-  void need_before(ledger::Position end) { needed_end_ = end; }
+  void need_before(ledger::Position end);
   void forget(ledger::Position first, ledger::Position end);
 
   // The oldest position that validators say they serve. One of them cannot raise it.
@@ -79,6 +79,7 @@ class Slots {
   ledger::Position last_of_batch_ = 0;
   ledger::Position last_of_batch_before_ = 0;
   ledger::Position needed_end_ = 0;
+  Instant batch_may_grow_until_ = Instant::min();
   std::map<uint32_t, Failures> failures_;  // By validator.
   std::vector<Silences> silences_;         // By route.
   Hearsay<ledger::Position> served_from_;
