@@ -14,3 +14,5 @@ Seeds 1 to 1,000 of three validators pass. With the rule from before PEER-4, whi
 
 `Snapshot.AValidatorThatTakesOneStillCountsInTheQuorum` failed with 4 of 20 other random streams, and a change of timing elsewhere made its own stream one of them. A validator that had just become ready took a call, then applied a seal that it had fetched earlier, and answered `unknown` to everything that waited.
 It now gives up only the batches that it sent before that seal arrived, since no later one can be in it. The test is unchanged, and passed with all 20 streams. Going by the end of its log did not help, since the log can be behind a fetched seal.
+
+**The tester of the fix** read the change, and ran no sweep of it. No check of the simulator was touched, and the fault is harsher, since two founders now always go back. The case in which only one goes back is gone, which the random faults can still make.

@@ -17,7 +17,7 @@ After a recovery, an empty disk also prefers a snapshot however small the histor
 
 **Tried, and not kept.** We first made each checkpoint wait for a saved certificate, which passed the same test. It cannot help a disk that release 0.5 wrote, or a survivor that was fetching seals, and it adds a sync to each checkpoint.
 
-**Cost.** A survivor that is behind waits for the returning validators, if the history can be decoded only with their shards.
+**What was left.** A survivor that was behind waited for the returning validators, if the history could be decoded only with their shards. That could stop the whole ledger, which is [EPOCH-15](EPOCH-15-a-recovery-waits-for-the-returning.md).
 
 **Tests.** `NewEpoch.GoesOnFromASnapshotThatWasSavedJustBeforeTheDisaster`, `GoesOnFromTwoSurvivorsOfWhichOneNeedsHistoryThatIsGone`, `GoesOnThoughOnlyTheLeaderHasASnapshotToGive` and `ReadsHistoryFromTheShardsOfThoseThatHaveYetToVoteAgain` were each seen to fail without their fix. `TakesNoUncertifiedSnapshotOnTheWordOfFewerThanSurvived` guards the first. `bug_EPOCH_5_*` now waits until all nine serve.
 The tester's script with added validators passed even before these fixes, since an earlier one let two survivors vouch for a snapshot.
@@ -34,3 +34,5 @@ It is now dropped once the wallet has caught up, so it is listed before the firs
 A request that needs a lost format still waits its day, since that may be every loan of a bank. If it is then dropped, it is listed, and the wallet does not stop.
 
 **The tester of the fix** only read it. Its test asserts the same, and waits up to 120 s where it waited 20 s for the failure.
+
+**The tester of the fix** of the blank disks ran eight recoveries of nine real validators, with two to four survivors, and half of them on disks of release 0.5. Seven committed within seconds, and the eighth showed EPOCH-15. The staged test gained a check, and lost none. Where a survivor is behind, fewer disks now vouch for the nullifiers than before, and it may be one. The act and the manual say so.

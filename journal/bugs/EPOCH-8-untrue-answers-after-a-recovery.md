@@ -16,3 +16,5 @@ An `epoch` beside the cursor was not built, since no program that follows the ma
 - A cursor from the lost seals can still skip an entry at a store that never read them, such as a restored one. That store cannot know which numbers were shown. `RivalEnding` shows it.
 
 **The tester of the fix** only read it. Its test asserts the same, and waits up to 120 s where it waited 10 s for the failure.
+
+**The tester of the fix** of the date killed all validators just after a draw, in eight recoveries, and recovered from the logs. No draw was dated over a second before its entry. The staged test only lost its mark.

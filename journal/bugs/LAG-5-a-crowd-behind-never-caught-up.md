@@ -20,3 +20,5 @@ Requests and connections would both miscount: a wallet waits for its replies, an
 **Cost.** The relay keeps a hash for each such wallet in memory. Copies of one wallet that share a certificate and an address count as one.
 
 **Tests.** `RecentSeals.ACrowdThatFellBehindAsTheLedgerTurnedBusyGainsOnIt` was seen to fail without the fix. It replaces the pacer's test of that name, whose readers had no names, and adds an upper bound. `OneRestoreDoesNotRaiseTheRate` guards the cap.
+
+**The tester of the fix** ran the script once, with one bank that did not stall and whose calls used the same relay. While the crowd caught up, that bank was at most 6 seals behind, and its slowest read took 50 ms. The link had no limit, so this cannot show how calls fare on a full one. The new test has the old one's lower bound, and an upper one too.

@@ -19,3 +19,6 @@ Two more lies of a witness had the same root.
 **Cost.** A drafter whose clock is over two minutes slow may have to set it right.
 
 **Tests.** `AFalseWitness.CannotDateTheLedgerAhead`, `CannotMakeUpAStartOrAChangeOfTheVoters`, `CannotPretendThatAFalseProofWasOrdered`, `HidesNoLaterRequestBehindTheEndOfItsLog` and `AValidatorThatAnActAdds` were seen to fail without the fixes. `bug_PEER_10_*` now requires the refusal, and recovers without the liar.
+
+**The tester of the fix** looked for a sound log that the new checks refuse. In eight recoveries the drafter had missed draws, restarts or a replaced disk, and two of them began from disks of release 0.5. No log was refused, and no draw was lost or moved. Three more runs upgraded from 0.5 in the middle of a recovery, and passed the audit.
+The staged test is stricter, since it also requires the refusal. One suspicion was not staged: `later_requests` takes entries from logs that the act does not follow. So a liar that holds a committed and uncertified request might list it in a log that fits nowhere, and `recovery install` would then pass over it at a validator that returns.

@@ -9,3 +9,5 @@
 **Fix.** Among [the checks of a witness's log](PEER-10-one-witness-moves-the-ledgers-time.md), its terms may not fall, or be more than 2^32 after the last seal's. A smaller false term does no harm, and 10,000 epochs cannot use up the numbers. Asking for the term's signed votes would refuse sound logs, since a term that came with a fetched seal has none.
 
 **Tests.** `AFalseWitness.CannotLeaveTheNewEpochWithoutTerms` was seen to fail without the fix. `bug_PEER_11_*` now requires the refusal, and recovers without the liar.
+
+**The tester of the fix** read it, and ran the sound logs of [PEER-10](PEER-10-one-witness-moves-the-ledgers-time.md). Its test now waits up to 120 s for a commit where it waited 30 s for the failure, and also requires the refusal.

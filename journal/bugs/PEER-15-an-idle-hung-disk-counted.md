@@ -16,3 +16,5 @@
 **Cost.** An idle node syncs one block every two seconds, and a hang shows within about five. An idle member whose disk fails now stands down at once, and not at the next request. No message or file changes its format.
 
 **Tests.** `StuckDisk.ADiskThatHangsWhileTheLedgerIsIdleCountsInNoMargin` failed before. The tests of the same case at a validator and in a group, and `OrderLog.AWriteThatChangesNothingReachesTheDiskAndTakesNoRoom`, were run only with the fix. On real processes both forms failed before, and pass now.
+
+**The tester of the fix** ran idle validators and an idle group on slow disks. With every sync at 3.5 s both kept their leaders and answered every read, and a leader whose disk hung was replaced. Uneven disks showed [PEER-17](PEER-17-one-slow-sync-moved-an-idle-lead.md). No existing test was changed.

@@ -17,3 +17,6 @@
 **Tests.** `StuckDisk.AFollowerThatCannotSyncOneSealUsesUpTheMargin` and `ASlowClock.LearnsTheDateFromACertifiedSealOnceTheMajorityHasLostAMember`. Both were seen to fail without the fix.
 
 **The tester of the fix** made every sync of seals take 2.5 s at all three validators. The ledger committed as many transactions as 0.5 did, and all were ready afterwards.
+
+**The tester of the fix** of signed clocks ran 15 rounds on three or four real validators. The slow one was paused or down, another died as a draw was ordered, and in some rounds the rest restarted. Each committed within a second, where the code before the fix stalled. A cluster that went from 0.5 to 0.6 one validator at a time kept its leader through an idle minute at each step.
+A lying leader was only read, and the changed tests and planted patches are as strict as before. A voter of release 0.5 signs no clock, so the stall remains possible until the upgrade is complete. So it may, by reading, if the voter that dies was fetching a snapshot, since it then reports its clock and does not sign it.

@@ -18,3 +18,5 @@ Nor would `unknown` go away: under any timeout, a call that is taken between a s
 
 **After a pause, it is fixed.** All three seeds of the simulator that met this (9107655 at 1fef465, 12006302 at 29f4184, and 310117 just before 3f7b3d6b) had a follower that slept, was cut off meanwhile, and on waking took its leader's waiting messages for new ones.
 A node knows of its own pause, so it now dates what it reads in the next heartbeat from the pause's beginning. `Election.AFollowerThatWakesDoesNotTakeWaitingHeartbeatsAsFresh` tests that.
+
+**The tester of the fix** read the argument, and agrees that no follower can tell the two runs apart. It rules out a fix that keeps a congested follower in service. It does not rule out the echo, which would pay for a timely `unavailable` with that availability. The test is unchanged.

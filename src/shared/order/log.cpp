@@ -144,8 +144,9 @@ void Log::rewrite_from(Index index) {
 std::optional<Write> Log::take_write(Instant now) {
   if (!last_synced_at_) last_synced_at_ = now;
   const bool is_due = unsynced_.empty() && now - *last_synced_at_ >= kLongestWithoutWrite;
-  if (!is_due && !hard_state_changed_ && !mandate_changed_ && !base_changed_ && !entries_changed_)
-    return std::nullopt;
+  const bool changes_nothing =
+      !hard_state_changed_ && !mandate_changed_ && !base_changed_ && !entries_changed_;
+  if (changes_nothing && !is_due) return std::nullopt;
   Write write{.sequence = ++sequence_, .first = std::max(written_index_, base_.index) + 1};
   if (std::exchange(mandate_changed_, false)) write.hard_state = hard_state_;
   if (std::exchange(hard_state_changed_, false)) {
@@ -159,7 +160,7 @@ std::optional<Write> Log::take_write(Instant now) {
   write.entries.assign(entries_.begin() + (write.first - base_.index - 1), entries_.end());
   entries_changed_ = false;
   written_index_ = last().index;
-  unsynced_.push_back({sequence_, written_index_, now});
+  unsynced_.push_back({sequence_, written_index_, now, changes_nothing});
   return write;
 }
 
@@ -177,6 +178,18 @@ Duration Log::unsynced_for(Instant now) const {
   return unsynced_.empty() ? Duration{} : now - unsynced_.front().taken_at;
 }
 
-Duration Log::sync_time(Instant now) const { return std::max(last_sync_time_, unsynced_for(now)); }
+// A write that changes nothing holds up nobody, so it counts only once it has ended or is overdue.
+bool Log::awaits_write(Instant now) const {
+  return !unsynced_.empty() &&
+         (!unsynced_.back().changes_nothing || unsynced_for(now) >= kLongestWithoutWrite);
+}
+
+Duration Log::sync_time(Instant now) const {
+  return std::max(last_sync_time_, awaits_write(now) ? unsynced_for(now) : Duration{});
+}
+
+std::optional<uint64_t> Log::settled_write(Instant now) const {
+  return awaits_write(now) ? std::nullopt : std::optional(synced_sequence_);
+}
 
 }  // namespace pledger::order

@@ -55,20 +55,20 @@ class Log {
   void synced(uint64_t sequence, Instant now);
   // How long the oldest unfinished write has taken, or zero.
   Duration unsynced_for(Instant now) const;
-  // How long the last write took, or the oldest unfinished one has taken if that is longer.
+  // How long the last write took, or the oldest awaited one has taken if that is longer.
   Duration sync_time(Instant now) const;
-  // The sequence of the last write, unless one is unfinished.
-  std::optional<uint64_t> settled_write() const {
-    return unsynced_.empty() ? std::optional(sequence_) : std::nullopt;
-  }
+  // The sequence of the last finished write, unless another is awaited.
+  std::optional<uint64_t> settled_write(Instant now) const;
 
  private:
   struct Unsynced {
     uint64_t sequence;
     Index last;  // How much of today's log that write makes durable.
     Instant taken_at;
+    bool changes_nothing;
   };
 
+  bool awaits_write(Instant now) const;
   void rewrite_from(Index index);
   void begin_with(const Roll& roll);
   Roll roll_at_base() const;

@@ -33,7 +33,7 @@ void Succession::advance(bool is_slow, const Peers& peers, Instant now) {
   if (now - lost_at_ >= kGoodSpell) probation_until_ = std::min(probation_until_, now);
   if (own_ && ((own_->result() && rivals_) || now - began_at_ >= kLongestTrial)) end_trial(now);
   // Until the disk is written again, a trial would only count the same slow write once more.
-  if (blamed_write_ && blamed_write_ == local_.log.settled_write()) return;
+  if (blamed_write_ && blamed_write_ == local_.log.settled_write(now)) return;
   if (!own_ && now >= next_trial_at_ && (is_slow || losses_ > 0)) begin_trial(peers, now);
 }
 
@@ -57,8 +57,9 @@ void Succession::end_trial(Instant now) {
   const bool is_lost =
       own_->result() && rivals_ && *own_->result() > kTimesQuicker * *rivals_ + kMargin;
   if (is_lost) lost_at_ = now;
-  const bool is_lost_by_disk = is_lost && local_.log.sync_time(now) >= *own_->result();
-  blamed_write_ = is_lost_by_disk ? local_.log.settled_write() : std::nullopt;
+  // The result also has the cost of waiting for a CPU, which is never quite zero.
+  const bool is_lost_by_disk = is_lost && 2 * local_.log.sync_time(now) >= *own_->result();
+  blamed_write_ = is_lost_by_disk ? local_.log.settled_write(now) : std::nullopt;
   losses_ = is_lost && now >= probation_until_ ? losses_ + 1 : 0;
   next_trial_at_ = began_at_ + (losses_ > 0 ? kAfterLoss : kAfterDraw);
   own_.reset();

@@ -116,6 +116,32 @@ TEST(Succession, OneSlowWriteAndThenQuietMovesNothing) {
   }
 }
 
+TEST(Succession, AStallOfAnIdleLeadersDiskMovesNothing) {
+  for (const Duration sync : {400ms, 1500ms}) {
+    Running cluster(3, 1, kNearby);
+    const NodeId leader = *cluster.leader();
+    const Term term = term_of(cluster);
+    cluster.touch(leader).timer_was_late(1ms);  // No real thread is always on time.
+    for (int stall = 0; stall < 5; ++stall) {
+      cluster.extra_sync = [&](NodeId id) { return id == leader ? sync : 0ms; };
+      cluster.run_for(2100ms);
+      cluster.extra_sync = {};
+      cluster.run_for(7s);
+    }
+    EXPECT_EQ(term_of(cluster), term);
+  }
+}
+
+TEST(Succession, AnIdleLeaderWhoseDiskHangsOrStaysSlowHandsOver) {
+  for (const Duration sync : {Duration(400ms), Duration(1h)}) {
+    Running cluster(3, 1, kNearby);
+    const NodeId slow = *cluster.leader();
+    cluster.extra_sync = [&](NodeId id) { return id == slow ? sync : 0ms; };
+    cluster.run_for(12s);
+    EXPECT_NE(cluster.leader().value_or(slow), slow);
+  }
+}
+
 TEST(Succession, ALeaderWhoseFewWritesAreAllSlowHandsOver) {
   Running cluster(3, 1, kNearby);
   const NodeId slow = *cluster.leader();

@@ -302,14 +302,16 @@ class Drafter {
     return id == setup_.self || (!log.blank && std::ranges::any_of(log.certificates, is_later));
   }
 
-  // The newest seal that the witnesses cannot decode, even with so many more shards, or 0.
-  ledger::SealNumber newest_undecodable(size_t more_shards) const {
+  // The newest seal that the witnesses cannot decode, even with so many more shards, or 0. One
+  // that is behind `out_of_reach` will set its seals aside, and so does not count.
+  ledger::SealNumber newest_undecodable(size_t more_shards, ledger::SealNumber out_of_reach) const {
     ledger::SealNumber newest = 0;
     for (store::SegmentIndex index = 0; const auto segment = store::load_segment(disk_, index);
          ++index) {
       const store::SegmentPlan& plan = segment->plan;
-      const size_t shards = std::ranges::count_if(
-          testimonies_, [&](const auto& one) { return has_reached(one.first, plan.last); });
+      const size_t shards = std::ranges::count_if(testimonies_, [&](const auto& one) {
+        return has_reached(one.first, std::max(plan.last, out_of_reach));
+      });
       if (plan.first < archive().first() && shards + more_shards < plan.needed)
         newest = std::min(plan.last, archive().first() - 1);
     }
@@ -317,12 +319,11 @@ class Drafter {
   }
 
   // One that needs a seal which cannot be decoded must itself fetch a snapshot.
-  uint16_t count_vouchers() const {
-    const ledger::SealNumber undecodable = newest_undecodable(0);
+  uint16_t count_vouchers(ledger::SealNumber out_of_reach) const {
     return std::ranges::count_if(testimonies_, [&](const auto& one) {
       const auto& [id, log] = one;
       return known().phase_of(id) == ledger::Phase::voting &&
-             (undecodable == 0 ? !log.blank : has_reached(id, undecodable));
+             (out_of_reach == 0 ? !log.blank : has_reached(id, out_of_reach));
     });
   }
 
@@ -350,8 +351,10 @@ class Drafter {
     const ledger::SetUpdate update = successors_of(*before);
     PLEDGER_TRY(check_successors(setup_.genesis->charter, *before, update));
     act.findings.lapsed = lapsed_by(update, *before);
-    act.findings.undecodable = newest_undecodable(update.members.size() - update.voters.size());
-    act.findings.vouchers = count_vouchers();
+    const ledger::SealNumber out_of_reach = act.findings.out_of_reach = newest_undecodable(0, 0);
+    act.findings.undecodable =
+        newest_undecodable(update.members.size() - update.voters.size(), out_of_reach);
+    act.findings.vouchers = count_vouchers(out_of_reach);
     const ledger::Epoch epoch = inquiry_.epoch.value_or(newest_epoch_ + 1);
     if (epoch <= newest_epoch_)
       return fail("bad_epoch", fmt::format("the ledger is in epoch {} already", newest_epoch_));

@@ -61,7 +61,7 @@ ledger::SealNumber last_in_common(const store::Archive& archive, const RecoveryA
   return undisputed < certified.number ? undisputed : 0;
 }
 
-Result<> take_seals_back(store::FileSystem& disk, const RecoveryAct& act,
+Result<> take_seals_back(store::FileSystem& disk, ValidatorId self, const RecoveryAct& act,
                          const ledger::SealVote& own, bool was_blank) {
   const auto archive = store::Archive::open(disk);
   PLEDGER_TRY(archive);
@@ -76,7 +76,11 @@ Result<> take_seals_back(store::FileSystem& disk, const RecoveryAct& act,
                                         : own.number > 0 || was_blank   ? own.number
                                                                         : UINT64_MAX;
   // If the seal after its last is gone, nothing could ever show that its own are the ledger's.
-  const bool is_cut_off = (*archive)->last() < act.declared().undecodable;
+  // Nor may a voter wait for returning validators to bring that seal: empty disks would copy its
+  // seals, and wait too.
+  const bool votes = std::ranges::binary_search(act.link().update.voters, self);
+  const bool is_cut_off =
+      (*archive)->last() < (votes ? act.declared().out_of_reach : act.declared().undecodable);
   const ledger::SealNumber common = is_cut_off ? 0 : last_in_common(**archive, act, undisputed);
   if (common == (*archive)->last()) return {};
   return store::set_seals_aside(disk, shelf_of(act.terms()), common);
@@ -175,7 +179,7 @@ Result<> install_act(store::FileSystem& disk, ValidatorId self, const ledger::Va
   if (epoch < act.terms().epoch) {
     PLEDGER_TRY(check_losses(disk, self, known, act, std::move(others), accepts_loss));
     PLEDGER_TRY(begin_log(disk, ledger, act));
-    PLEDGER_TRY(take_seals_back(disk, act, *certified, identity->blank));
+    PLEDGER_TRY(take_seals_back(disk, self, act, *certified, identity->blank));
   } else if (accepts_loss) {
     PLEDGER_TRY(drop_seals_short_of_act(disk, act.terms()));
   }

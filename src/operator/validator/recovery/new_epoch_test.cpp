@@ -240,6 +240,39 @@ TEST(NewEpoch, GoesOnFromTwoSurvivorsOfWhichOneNeedsHistoryThatIsGone) {
   expect_commits(story, disaster);
 }
 
+TEST(NewEpoch, GoesOnThoughASurvivorNeedsHistoryThatAwaitsReturningValidators) {
+  CodedStory story(9);
+  Disaster disaster(story);
+  ASSERT_TRUE(story.fill_seals(8, 2) && story.settle());
+  story.loop.run_for(3s);
+  story.cluster.kill(7);
+  const ledger::SealNumber left_at = story.status(8).seal;
+  ASSERT_TRUE(story.settle());
+  while (story.status(8).history.whole_from < left_at + 5) ASSERT_TRUE(story.grow_old());
+  const ledger::SealNumber last = story.status(8).seal;
+  const auto history = story.read_feed(8, last);
+
+  const std::vector<ValidatorId> blank{3, 4, 5, 6};
+  for (const ValidatorId id : {0, 1, 2, 3, 4, 5, 6, 8}) story.cluster.kill(id);
+  for (const ValidatorId id : blank) story.cluster.disk(id) = {};
+  for (const ValidatorId id : {3, 4, 5, 6, 7}) story.cluster.start(id);
+  const RecoveryAct act =
+      disaster.draft(8, {.returning = {"validator-0", "validator-1", "validator-2"}});
+  ASSERT_FALSE(act.findings.loses_anything());
+  for (const ValidatorId id : {3, 4, 5, 6, 7}) story.cluster.kill(id);
+  // The empty disks hear first from the one that is behind.
+  for (const ValidatorId id : {7, 3, 4, 5, 6}) disaster.install(id, act);
+  story.loop.run_for(2s);
+  disaster.install(8, act);
+  const auto serves = [&](ValidatorId id) { return story.status(id).serving; };
+  ASSERT_TRUE(story.loop.run_until(
+      [&] { return std::ranges::all_of(std::array{3, 4, 5, 6, 7, 8}, serves); }, 60s));
+
+  for (const ValidatorId id : {0, 1, 2}) disaster.install(id, act);
+  expect_commits(story, disaster);
+  EXPECT_EQ(story.read_feed(7, last), history);
+}
+
 TEST(NewEpoch, GoesOnThoughOnlyTheLeaderHasASnapshotToGive) {
   CodedStory story(9);
   Disaster disaster(story);

@@ -29,6 +29,8 @@ struct Findings {
   std::vector<EntryHash> later_requests;
   // The voters that have the ledger's state or can get it from the history that is left.
   uint16_t vouchers = 0;
+  // The newest seal that cannot be decoded without the returning validators, or 0.
+  ledger::SealNumber out_of_reach = 0;
 
   bool could_all_miss_a_commit() const { return logs <= (voters - 1) / 2; }
   bool is_loss_certain() const { return unkept != 0 || met_bad_proof; }
