@@ -374,6 +374,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [EPOCH-9: a repeat that names a loan by its old id is told that nothing was entered](bugs/EPOCH-9-a-repeat-names-a-loan-by-its-old-id.md) | Fixed |
 | [EPOCH-10: a lost loan is judged by a later day](bugs/EPOCH-10-a-lost-loan-is-judged-by-a-later-day.md) | Fixed |
 | [EPOCH-11: an acceptance between banks is not made again after a recovery](bugs/EPOCH-11-an-acceptance-between-banks-is-not-made-again.md) | Fixed |
+| [EPOCH-15: a recovery waits for the validators that it was to do without](bugs/EPOCH-15-a-recovery-waits-for-the-returning.md) | Fixed |
 | [FILE-1: another column was taken for the reference](bugs/FILE-1-another-reference-column.md) | Fixed |
 | [FILE-2: an export that was saved again was drawn twice](bugs/FILE-2-respelt-references.md) | Fixed |
 | [FILE-3: rows were dropped in silence](bugs/FILE-3-rows-dropped-in-silence.md) | Fixed |
@@ -551,6 +552,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [PEER-9: one false log makes a recovery drop a commit, and say that nothing is lost](bugs/PEER-9-one-false-log-drops-a-commit.md) | Fixed |
 | [PEER-13: one false position in a verdict hangs a wallet](bugs/PEER-13-a-false-position-in-a-verdict-hangs-a-wallet.md) | Fixed |
 | [PEER-15: a disk that hung while nothing was written counted in the margin](bugs/PEER-15-an-idle-hung-disk-counted.md) | Fixed |
+| [PEER-17: one slow sync moved the lead of an idle cluster](bugs/PEER-17-one-slow-sync-moved-an-idle-lead.md) | Fixed |
 | [PEER-10: one witness of a recovery moves the ledger's time](bugs/PEER-10-one-witness-moves-the-ledgers-time.md) | Fixed |
 | [PEER-11: one witness names the last term, and the recovered ledger never commits](bugs/PEER-11-one-witness-names-the-last-term.md) | Fixed |
 | [POOL-1: a draw-and-pay that was tried again at once was judged by the failed try](bugs/POOL-1-new-try-judged-as-the-old.md) | Fixed |

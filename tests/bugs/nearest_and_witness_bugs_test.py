@@ -13,7 +13,6 @@ from unittest import TestCase
 
 from bug_case import main, staged
 from false_front import Forward, Reply, false_front
-from known_bug import known_bug
 from promises.chain import HEADER_BYTES
 from promises.envelope import SODIUM, encrypt, multiply
 from promises.wire import FORMAT, MARK, Reader, counted, digest, number
