@@ -6,8 +6,8 @@
 
 **Cause.** `OpenRequests::on_committed_elsewhere` compares the time of the stop's seal, which the validators give, with the time of entry by the copy's own clock. So a resumption survives if the stop follows it by less than the clock's error. Terms go through the same comparison. This is a further form of ANSWER-15.
 
-**Fix.** A [stamp](ANSWER-15-another-copys-resumption-undoes-a-stop.md) carries its time of entry by the ledger's clock, and each copy converts with its own measured error (`ClockError`).
-A seal is read after it was made, which bounds the error from above. A record that a confirmation lacked was sealed after that was asked for, which bounds it from below. A clock counts as right until a bound proves it wrong by more than a second, and is then corrected by the freshest seal. A switch that awaits approval asks for a confirmation at its entry, so the next seal tests the clock that dated it.
+**Fix.** A [stamp](ANSWER-15-another-copys-resumption-undoes-a-stop.md) carries its time of entry by the ledger's clock, which each copy takes from its [`LedgerClock`](../ledger-clock.md) at the entry.
+The first fix, `ClockError`, bounded the clock's error by seals and confirmations, and converted by the error of the present. So a clock that was set while a switch waited misdated it. Wires needed the ledger's time at their entry too, and one mechanism now serves both.
 
 | Option | Verdict |
 | --- | --- |
@@ -15,6 +15,6 @@ A seal is read after it was made, which bounds the error from above. A record th
 | Take the age of the newest seal for the error | Not built. A copy that had lost its relay would take its right clock for fast, and withdraw a later request |
 | Ask the ledger for a seal at each entry | Not built. A relay could tell a stop from a draw by that call |
 
-**Cost.** A held switch makes one more call for a confirmation. Two entries within about a second of each other can swap if a clock is wrong. The error is that of the present, so a clock that is set while a switch waits misdates that one.
+**Cost.** Two entries within a second or two of each other can swap if a clock is wrong.
 
-**Tests.** `bug_ANSWER_20_*` was expected to fail, and passes. `WrongClock.*` cover a late feed, clocks that are set, and a restart.
+**Tests.** `bug_ANSWER_20_*` was expected to fail, and passes. `BanksClock.*` cover a late feed, clocks that are set, and a restart.

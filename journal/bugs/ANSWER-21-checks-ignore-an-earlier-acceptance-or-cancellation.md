@@ -1,9 +1,22 @@
 # ANSWER-21: checks at entry ignore an earlier acceptance or cancellation
 
-**Found by** the tester of the clients' record, before release 0.6.
+**Fixed in part. Found by** the tester of the clients' record, before release 0.6.
 
 **How it showed.** One file accepted a payment and then extended its loan. The file was refused, since the payment "is no loan". Another file cancelled the acceptance of INV-9 and then had a wire for INV-9. Both rows committed, the command exited 0, and the wire paid the interest of INV-7. With a file for each row, the extension commits and the wire is a bad row. The manual says that rows take effect as they would one by one.
 
 **Cause.** `check_extension` in `loan_rules.cpp` and `loan_of_invoice` in `loan_requests.cpp` go by the books at the upload. The fix of ANSWER-18 added `ComingLoans`, but the first does not ask it, and it knows only the loans that earlier rows open, not those that they end.
 
-**Test.** `bug_ANSWER_21_*`.
+**Fix.** The judge decides in the request's turn whether a payment is a loan, by the counter `is_loan`. An acceptance gives it. An extension, a cancellation and a payback that names a loan need it, or are refused with `no_debt`. So they also wait for an acceptance above them that awaits approval, and a wire behind a rejected acceptance pays no other loan.
+The checks at entry ask `ComingLoans`, which now knows cancellations too.
+At first a cancellation took the counter. But a held wire whose loan is cancelled after its entry is meant to end as one that needed no approval, and a test says so. So only a cancellation that came first keeps a wire out, at its entry.
+
+**Cost.** A request that names a loan waits for that loan's acceptance, if it is under way. Judging it reads the payment from the store.
+
+**What is left.** Two cases depend on more than whether a loan exists. No fix was tried for them.
+
+- A wire names an invoice that an open wire before it will settle. Alone it gets 404, but behind that one it commits, and goes to the next loans as the excess of any wire does. The request keeps the loan's id and not that an invoice named it, and a wire may name a settled loan by its id. A cure must keep that difference, and refuse in `Lending::complete`.
+- A file cannot reverse its own payback, or undo its own write-off. The row is bad and nothing is entered. A reversal states the payback's id, which only a seal gives.
+
+**The same tester's lead.** A retry skipped the rows that had ended as `not_entered`, and a second retry had the id of the first, so such a row could never get in from its file. A retry now takes them, and its id counts the rows that were turned away. They are held against lookalikes again, since a clerk may have entered one by hand. A file shows such a row's outcome once it has come in.
+
+**Tests.** `bug_ANSWER_21_*`, `EarlierRows.*`, of which two are expected to fail, and `RowEndings.ARetryTakesARowThatWasNotEnteredOnceItsCauseHasGone`.

@@ -4,7 +4,6 @@ import time
 import unittest
 
 from bug_case import main, staged
-from known_bug import known_bug
 from local_host import call
 from promises.processes import wrong_clock
 from record_bugs_test import lend, outcome
@@ -52,8 +51,7 @@ class Bugs(unittest.TestCase):
         payment = stage.firm.ask_for("INV-9", "500", details={"due": day(70)})
         code = import_rows(stage, f"{payment},accept,500.00,{FIRM},,",
                            f"X-1,extend-loan,,{FIRM},INV-9,{day(90)}")
-        with known_bug("ANSWER-21"):
-            self.assertEqual(code, 0)
+        self.assertEqual(code, 0)
 
     @staged()
     def test_ANSWER_21_a_wire_for_a_cancelled_invoice_pays_no_other(self, stage: Stage) -> None:
@@ -64,8 +62,7 @@ class Bugs(unittest.TestCase):
         import_rows(stage, f"{payment},cancel-acceptance,500.00,{FIRM},,",
                     f"WIRE-1,pay-wired,500.00,{FIRM},INV-9,")
         instalments = bank("showLoan", id=other)["instalments"]
-        with known_bug("ANSWER-21"):
-            self.assertEqual(instalments, [])
+        self.assertEqual(instalments, [])
 
     @staged()
     def test_BOOK_17_a_fast_clock_dates_no_wire_in_the_future(self, stage: Stage) -> None:
@@ -73,8 +70,7 @@ class Bugs(unittest.TestCase):
         set_clock_ahead(stage, DAYS_WRONG * 86_400, BANKS_WALLET)
         stage.bank.catch_up()
         wire = stage.bank.commit("pay", "WIRE-88", "", FIRM, wired="4000")
-        with known_bug("BOOK-17"):
-            self.assertLessEqual(wire["details"]["value_date"], day(0))
+        self.assertLessEqual(wire["details"]["value_date"], day(0))
 
     @staged()
     def test_BOOK_18_mending_a_slow_clock_dates_no_wire_back(self, stage: Stage) -> None:
@@ -94,8 +90,7 @@ class Bugs(unittest.TestCase):
         bank.catch_up()
         self.assertEqual(call(bank, "POST", "/v1/approvals/approve", {"requests": [wire]})[0], 200)
         dated = outcome(bank, "pay", "WIRE-88")["details"]["value_date"]
-        with known_bug("BOOK-18"):
-            self.assertGreaterEqual(dated, today)
+        self.assertGreaterEqual(dated, today)
 
 
 if __name__ == "__main__":

@@ -28,6 +28,12 @@ void audit_credit(const json& entry, LineModel& line, Counts& counts) {
 void audit_payback(const History& history, const json& entry, LineModel& line, Counts& counts) {
   if (!history.paybacks.contains(entry["ref"])) return audit_credit(entry, line, counts);
   const Payback& asked = history.paybacks.at(entry["ref"]);
+  if (!asked.loan.empty() && !line.was_lent(asked.loan)) {
+    insist(entry["status"] != "committed",
+           "a payback that names an unaccepted payment pays no other", entry);
+    ++counts["paybacks that named no loan"];
+    return;
+  }
   const LineModel::Split split = line.split(asked);
   if (entry["status"] != "committed") {
     insist(entry["status"] != "refused" || entry["reason"]["code"] != "no_debt" || !split.parts,
@@ -69,6 +75,10 @@ void audit_entry(const History& history, const json& entry, LineModel& line, Cou
   const std::string operation = entry["operation"];
   ++counts[operation + " " + std::string(entry["status"])];
   if (operation == "pay") return audit_payback(history, entry, line, counts);
+  if (operation == "extend" && (entry["status"] == "committed" || entry["status"] == "refused")) {
+    insist((entry["status"] == "committed") == line.was_lent(entry["details"]["loan"]),
+           "an extension commits just if it names an accepted payment", entry);
+  }
   if (entry["status"] != "committed") return;
   if (operation == "accept") line.book(history.payments.at(entry["ref"]));
   if (operation == "reverse" || operation == "cancel") line.undo(entry["ref"]);

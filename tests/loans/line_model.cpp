@@ -108,6 +108,7 @@ void LineModel::undo(const std::string& loan_or_payback) {
 
 void LineModel::apply(const Event& event) {
   if (const auto* loan = std::get_if<Loan>(&event)) {
+    ever_lent_.insert(loan->id);
     const Parts set_off{.principal = take(surplus_, loan->amount)};
     if (!is_between_banks_) {
       loans_.emplace_back(*loan).instalments.emplace_back(loan->value_date, set_off);

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 #include <variant>
 #include <vector>
@@ -81,6 +82,7 @@ class LineModel {
   Split split(const Payback& asked);
 
   const std::vector<Loan>& loans() const { return loans_; }
+  bool was_lent(const std::string& id) const { return ever_lent_.contains(id); }
   const Loan& loan(const std::string& id) const;
   Parts received() const;
 
@@ -95,7 +97,8 @@ class LineModel {
   bool is_between_banks_;
   std::vector<Event> events_;
   std::vector<Loan> loans_;
-  int64_t surplus_ = 0;  // Principal that has found no loan, until the next one.
+  std::set<std::string> ever_lent_;  // Cancelled ones too.
+  int64_t surplus_ = 0;              // Principal that has found no loan, until the next one.
 };
 
 }  // namespace pledger::loan_sim

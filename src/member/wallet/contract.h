@@ -16,6 +16,7 @@
 
 namespace pledger::wallet {
 
+class LedgerClock;
 class Losses;
 class Replay;
 
@@ -53,6 +54,7 @@ class Host {
   virtual StoreId store_id() const = 0;
   virtual uint64_t restored_ms() const = 0;  // When a restore gave the store that id, or zero.
   virtual Follower& follower() = 0;
+  virtual LedgerClock& clock() = 0;  // No draft is asked for unless it is sure.
   virtual const Replay& replay() const = 0;
   // Whether it has caught up since it opened.
   virtual bool ready() const = 0;

@@ -10,7 +10,8 @@ namespace pledger::wallet {
 namespace {
 
 constexpr size_t kMaxClerkBytes = 256;
-constexpr size_t kMaxWaiters = 10'000;  // For one request.
+constexpr int64_t kLeastCorrectionMs = 1'000;  // A smaller one is not worth a row in the store.
+constexpr size_t kMaxWaiters = 10'000;         // For one request.
 
 Result<> check_can_wait_for(const SharedRecord& record) {
   if (!record || record->waiters.size() < kMaxWaiters) return {};
@@ -243,7 +244,10 @@ Desk::Entered Desk::take(Checked checked, FileId file) {
   const std::optional<Ticket>& after = request.saved.after;
   const bool holds_nothing_up = file == kNoFile && (request.saved.state.is_held ||
                                                     (after && parts_.book.held().contains(*after)));
-  const SharedRecord record = parts_.book.add(std::move(request), !holds_nothing_up);
+  const int64_t correction_ms = int64_t(parts_.ledger_now_ms() - request.saved.state.entered_ms);
+  const SharedRecord record =
+      parts_.book.add(std::move(request), !holds_nothing_up,
+                      std::abs(correction_ms) < kLeastCorrectionMs ? 0 : correction_ms);
   entered.record = record->second ? record->second : record;
   parts_.on_entered(record);
   return entered;

@@ -20,6 +20,7 @@ class Desk {
     std::function<Result<>()> check_may_act;
     std::function<Result<>(const Request&)> check;  // The contract's check.
     std::function<void(const SharedRecord&)> on_entered;
+    std::function<uint64_t()> ledger_now_ms;
   };
 
   explicit Desk(Parts parts) : parts_(std::move(parts)) {}

@@ -126,7 +126,7 @@ bool TurningBack::needs_a_mark(const RequestRecord& record) const {
 
 uint64_t TurningBack::time_of_sending(const RequestRecord& record) const {
   const SharedSeal& head = parts_.host.follower().head();
-  return std::max(record.state().entered_ms, head ? head->header.unix_time_ms : 0);
+  return std::max(record.ledger_entered_ms(), head ? head->header.unix_time_ms : 0);
 }
 
 void TurningBack::on_caught_up(bool is_sole_witness) {

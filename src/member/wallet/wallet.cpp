@@ -8,6 +8,7 @@
 #include "wallet/marks.h"
 #include "wallet/outage.h"
 #include "wallet/reader.h"
+#include "wallet/sync/ledger_clock.h"
 #include "wallet/sync/light_source.h"
 #include "wallet/sync/scan_source.h"
 #include "wallet/upgrade/left_host.h"
@@ -38,6 +39,17 @@ Marks* marks_among(const Contracts& contracts) {
   return nullptr;
 }
 
+// The clock learns most from a seal that has just come.
+struct ClocksEar final : Listener {
+  explicit ClocksEar(std::optional<LedgerClock>& clock) : clock(clock) {}
+  bool made(const ledger::ScanRow&) const override { return false; }
+  void on_seal(const SealView&, std::span<const Finding>) override {
+    if (clock) clock->look();
+  }
+
+  std::optional<LedgerClock>& clock;
+};
+
 class RunningWallet final : public Wallet, Host {
  public:
   RunningWallet(const notes::Seed& seed, std::shared_ptr<const Client::Validators> ledger,
@@ -63,7 +75,8 @@ class RunningWallet final : public Wallet, Host {
                  });
                },
                std::bind_front(&RunningWallet::check, this),
-               std::bind_front(&RunningWallet::on_entered, this)}),
+               std::bind_front(&RunningWallet::on_entered, this),
+               [this] { return clock_->now_ms(); }}),
         reader_({ports_.loop, *this, contracts_, catalogue_, store_, book_, observers_,
                  turning_back_, replay_, [this] { reopen(); }}) {}
 
@@ -86,6 +99,7 @@ class RunningWallet final : public Wallet, Host {
     client_.observe_outages([this] { on_stall(); }, may_hear);
     std::vector<Listener*> listeners = ports_.listeners;
     listeners.push_back(&reader_);
+    listeners.push_back(&clocks_ear_);
     auto follower = ports_.open_follower(
         {.loop = ports_.loop,
          .workers = ports_.scanning,
@@ -105,8 +119,9 @@ class RunningWallet final : public Wallet, Host {
     PLEDGER_TRY(follower);
     follower_ = std::move(*follower);
     PLEDGER_TRY(going_back_.load(*follower_));
-    outbox_.emplace(Outbox::Parts{ports_, contracts_, store_, client_, *follower_, book_, counters_,
-                                  observers_, notes::viewing_key(key_)});
+    clock_.emplace(ports_.loop, client_, *follower_, [this] { outbox_->wake(); });
+    outbox_.emplace(Outbox::Parts{ports_, contracts_, store_, client_, *follower_, *clock_, book_,
+                                  counters_, observers_, notes::viewing_key(key_)});
     PLEDGER_TRY(reader_.open(*ports_.storage, *outbox_, *follower_));
     for (const auto& contract : contracts_) PLEDGER_TRY(contract->open(*this));
     for (const auto& [ticket, record] : *unanswered) {
@@ -256,6 +271,7 @@ class RunningWallet final : public Wallet, Host {
   }
 
   Follower& follower() override { return *follower_; }
+  LedgerClock& clock() override { return *clock_; }
   Client& client() override { return client_; }
   Store& store() override { return store_; }
 
@@ -304,6 +320,7 @@ class RunningWallet final : public Wallet, Host {
   void on_ready() {
     if (is_closing_) return;
     if (!knows_its_losses()) return follower_->catch_up([this] { on_ready(); });
+    clock_->start();
     outage_.on_caught_up(/*is_store_old=*/!check_may_act_());
     is_ready_ = true;
     book_.on_caught_up();
@@ -449,7 +466,9 @@ class RunningWallet final : public Wallet, Host {
                              replay_, going_back_, ports_.describe_act}};
   Desk desk_;
   Reader reader_;
+  ClocksEar clocks_ear_{clock_};
   std::unique_ptr<Follower> follower_;
+  std::optional<LedgerClock> clock_;
   std::optional<Outbox> outbox_;
   bool is_ready_ = false;
   bool is_closing_ = false;

@@ -208,6 +208,7 @@ class Wallet {
 
   // For progress and the member's own record, other records such as acts, and other tables.
   virtual Follower& follower() = 0;
+  virtual LedgerClock& clock() = 0;
   virtual Client& client() = 0;
   virtual Store& store() = 0;
 };

@@ -19,6 +19,8 @@ bool is_ahead_of_new_ones(const wallet::RequestRecord& record) {
 
 void ComingLoans::add(const pool::LedgerRequest& request) {
   using enum pool::Operation;
+  if (request.operation == cancel)
+    cancelled_.insert(pool::parse_place(request.ref).value_or(pool::Place{}));
   if ((request.operation != accept && request.operation != reverse) || !request.to) return;
   const pool::Details details = pool::unpack_details(request.details).value_or(pool::Details());
   Line& line = lines_[*request.to];
@@ -30,6 +32,7 @@ void ComingLoans::add(const pool::LedgerRequest& request) {
   const auto payment = open.find(pool::parse_place(request.ref).value_or(pool::Place{}));
   if (payment == open.end() || payment->second.objection) return;
   line.accepted[payment->second.ref] = payment->first;
+  line.payments.insert(payment->first);
   if (details.value_date) keep_least(line.first_value_date, *details.value_date);
 }
 
@@ -49,8 +52,10 @@ Result<std::optional<pool::Place>> ComingLoans::find(const pool::LoanBook& book,
                                                      notes::MemberId borrower,
                                                      const std::string& invoice) {
   const Line& line = line_of(borrower);
-  if (const auto found = line.accepted.find(invoice); found != line.accepted.end())
+  if (const auto found = line.accepted.find(invoice);
+      found != line.accepted.end() && !is_being_cancelled(found->second)) {
     return found->second;
+  }
   if (!line.first_reversed) return std::nullopt;
   const auto loans = book.find_all({true, borrower}, invoice);
   PLEDGER_TRY(loans);
@@ -58,9 +63,21 @@ Result<std::optional<pool::Place>> ComingLoans::find(const pool::LoanBook& book,
     return !paid.undone_ms && paid.step.position >= line.first_reversed;
   };
   for (const pool::Loan& loan : *loans) {
-    if (std::ranges::any_of(loan.instalments, may_be_undone)) return loan.id;
+    if (std::ranges::any_of(loan.instalments, may_be_undone) && !is_being_cancelled(loan.id))
+      return loan.id;
   }
   return std::nullopt;
+}
+
+bool ComingLoans::is_being_accepted(notes::MemberId borrower, const pool::Place& payment) {
+  return line_of(borrower).payments.contains(payment);
+}
+
+// Every request that names a loan asks this, so it does not read all the open ones.
+bool ComingLoans::is_being_cancelled(const pool::Place& loan) const {
+  const wallet::RecordView record =
+      wallet_.find_unsealed(to_wallet(pool::Operation::cancel), to_string(loan));
+  return cancelled_.contains(loan) || (record && is_ahead_of_new_ones(*record));
 }
 
 bool ComingLoans::has_one_out_on(notes::MemberId borrower, pool::Date day) {

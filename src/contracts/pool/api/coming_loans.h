@@ -1,5 +1,5 @@
-// The loans that earlier requests are about to open, or to open again. A new payback is checked
-// against these too, since it is booked after them.
+// The loans that earlier requests are about to open, to open again or to cancel. A new request
+// about loans is checked against these too, since it is booked after them.
 #pragma once
 
 #include "contracts/pool/wallet/engine.h"
@@ -17,12 +17,15 @@ class ComingLoans {
 
   Result<std::optional<pool::Place>> find(const pool::LoanBook& book, notes::MemberId borrower,
                                           const std::string& invoice);
+  bool is_being_accepted(notes::MemberId borrower, const pool::Place& payment);
+  bool is_being_cancelled(const pool::Place& loan) const;
   // Whether any may have been paid out by that day.
   bool has_one_out_on(notes::MemberId borrower, pool::Date day);
 
  private:
   struct Line {
     std::map<std::string, pool::Place> accepted;  // By invoice.
+    std::set<pool::Place> payments;               // All of those.
     std::optional<pool::Date> first_value_date;
     std::optional<ledger::Position> first_reversed;
   };
@@ -32,6 +35,7 @@ class ComingLoans {
   const wallet::Wallet& wallet_;
   bool has_read_wallet_ = false;
   std::map<notes::MemberId, Line> lines_;
+  std::set<pool::Place> cancelled_;
 };
 
 }  // namespace pledger::service

@@ -58,7 +58,7 @@ Result<pool::Place> loan_of_invoice(const Context& context, notes::MemberId borr
   if (*payment && notes::plain_ref((*payment)->ref) == *ref) return (*payment)->place;
   const auto loan = (*book)->find_unsettled({true, borrower}, *ref);
   PLEDGER_TRY(loan);
-  if (*loan) return (*loan)->id;
+  if (*loan && !coming.is_being_cancelled((*loan)->id)) return (*loan)->id;
   const auto id = coming.find(**book, borrower, *ref);
   PLEDGER_TRY(id);
   if (*id) return **id;
@@ -108,18 +108,31 @@ Result<> check_was_paid_out(const pool::LoanBook& book, notes::MemberId borrower
               "the value date is before the loan was paid out, on " + to_string(*first));
 }
 
+// A colleague may be accepting a payback's payment just now. If an acceptance then fails, the judge
+// refuses whatever names its loan.
+Result<> check_will_be_a_loan(const pool::Engine& engine, const wallet::Request& request,
+                              const pool::Place& id, ComingLoans& coming) {
+  const auto payment = engine.book().payments().find(id);
+  PLEDGER_TRY(payment);
+  if (!*payment || !(*payment)->is_received) return {};
+  const bool is_cancellation = request.operation == to_wallet(Operation::cancel);
+  if (!is_cancellation &&
+      ((*payment)->status == pool::PaymentStatus::returned || coming.is_being_cancelled(id))) {
+    return fail("conflict", to_string(id) + " is no loan, since it was returned or cancelled");
+  }
+  if (!(*payment)->is_open() || request.operation == to_wallet(Operation::pay) ||
+      coming.is_being_accepted((*payment)->line.borrower, id)) {
+    return {};
+  }
+  return fail("conflict", to_string(id) + " is no loan, since it is " +
+                              std::string(to_string((*payment)->status)));
+}
+
 // The books take these, since a correction can make any request such a one. But in a new request
-// they are slips. A payment that awaits may be accepted just ahead of it.
+// they are slips.
 Result<> check_for_slips(const pool::Engine& engine, const wallet::Request& request,
                          const Details& details, ComingLoans& coming) {
-  if (details.loan) {
-    const auto payment = engine.book().payments().find(*details.loan);
-    PLEDGER_TRY(payment);
-    if (*payment && (*payment)->status == pool::PaymentStatus::returned) {
-      return fail("conflict",
-                  to_string(*details.loan) + " is no loan, since it was returned or cancelled");
-    }
-  }
+  if (details.loan) PLEDGER_TRY(check_will_be_a_loan(engine, request, *details.loan, coming));
   if (request.operation != to_wallet(Operation::pay) || !details.value_date) return {};
   return engine.lending().loans_of({true, *request.to}).and_then([&](const pool::LoanBook* book) {
     const Result<> was_out = check_was_paid_out(*book, *request.to, details);
@@ -155,6 +168,12 @@ Result<> complete_about_loans(const Context& context, Input& stated, const Retry
     PLEDGER_TRY(name_payback(context, request, details));
   } else if (request.operation == to_wallet(Operation::write_back)) {
     PLEDGER_TRY(mistake_named(context, Operation::write_off, "write-off", request));
+  } else if (const auto id = pool::parse_place(request.ref);
+             id && request.operation == to_wallet(Operation::cancel)) {
+    const auto earlier = repeated_by(context, request, retry);
+    PLEDGER_TRY(earlier);
+    if (earlier->ref.empty())
+      PLEDGER_TRY(check_will_be_a_loan(engine_of(context), request, *id, coming));
   }
   const bool is_dated_payback =
       details.value_date && request.operation == to_wallet(Operation::pay);

@@ -8,6 +8,7 @@
 #include "contracts/pool/rules/details_json.h"
 #include "contracts/pool/wallet/line_rules.h"
 #include "service/api/orders.h"
+#include "wallet/sync/ledger_clock.h"
 
 namespace pledger::service {
 
@@ -66,7 +67,7 @@ void PoolPlugin::add_metrics(const Context& context, const AddMetric& add) const
   // A wallet that is catching up has not read the banks' answers yet.
   if (!context.wallet.ready() || context.wallet.follower().self() == nullptr) return;
   const auto& open = engine_of(context).book().payments().open();
-  const uint64_t now_ms = context.loop.unix_time_ms();
+  const uint64_t now_ms = context.wallet.clock().now_ms();
   const uint64_t made_ms = open.empty() ? now_ms : open.begin()->second.unix_time_ms;
   add("oldest_payment_seconds", static_cast<double>(now_ms - std::min(now_ms, made_ms)) / 1000,
       "The age of the oldest payment, sent or received, that its bank has not decided.");
@@ -166,7 +167,7 @@ bool is_fresh_enough(const Context& context, const Call& call) {
   constexpr uint64_t kOldestSealMs = 1'000;
   const wallet::Follower& follower = context.wallet.follower();
   const auto [earlier, later] =
-      std::minmax({follower.head()->header.unix_time_ms, context.loop.unix_time_ms()});
+      std::minmax({follower.head()->header.unix_time_ms, context.wallet.clock().now_ms()});
   return net::find_header(call.request.headers, "Cache-Control") == "max-stale=1" &&
          follower.has_applied_head() && later - earlier <= kOldestSealMs;
 }

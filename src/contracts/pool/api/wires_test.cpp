@@ -11,6 +11,16 @@ using consortium::kAlder;
 using consortium::kMill;
 using enum pool::Operation;
 
+// On a new store, since its first start may have saved that it was restored from the seed.
+void start_as_a_copy(TestService& copy) {
+  copy.storage = std::make_shared<wallet::MemoryStorage>();
+  for (const auto& [name, role] : {std::pair("viewer", Role::view), {"enterer", Role::enter}})
+    ASSERT_TRUE(Staff::install(*copy.storage, {name, {role}, "", hash_token(name)}));
+  ASSERT_TRUE(Provenance{.has_place = true}.save(*copy.storage));
+  copy.cut_power_and_restart();
+  copy.wait_until_ready();
+}
+
 // The mill's line has a fee of 1%, and its rate comes to 0.1% a day.
 class Wires : public ::testing::Test, public TestService {
  protected:
@@ -223,9 +233,7 @@ TEST_F(Wires, ARespeltReferenceIsALookalikeBeforeTheSplitAndAfterIt) {
 TEST_F(Wires, OneThatCameToNothingStaysAWireAtEveryCopy) {
   const std::string id = lend("A", 20);
   TestService other(kAlder, *this);
-  ASSERT_TRUE(Provenance{.has_place = true}.save(*other.storage));
-  other.cut_power_and_restart();
-  other.wait_until_ready();
+  start_as_a_copy(other);
   const json order = wire("W", "500.00", {{"loan", id}});
   EXPECT_EQ(enter(order).json()["details"], order["details"]);
   ASSERT_EQ(split_of("W"), "no_debt");
@@ -392,9 +400,7 @@ TEST_F(WiresOfAnOldBorrower, ItsFirstPaymentAfterItsUpgradeLetsAWirePassForGood)
 TEST_F(Wires, OneThatAnotherCopysAcceptanceOvertakesPaysThatLoan) {
   lend("A", 20);
   TestService copy(kAlder, *this);
-  ASSERT_TRUE(Provenance{.has_place = true}.save(*copy.storage));
-  copy.cut_power_and_restart();
-  copy.wait_until_ready();
+  start_as_a_copy(copy);
   const std::string sooner = ask_for("SOONER", day(5));
   loop.run_for(15s);
   network.commit_time = 900ms;

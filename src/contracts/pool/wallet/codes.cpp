@@ -51,7 +51,10 @@ wallet::Vocabulary make_vocabulary() {
              "The payment is over the line, or the line is stopped.");
   refusal_of(Operation::cut, Outcome::no_room,
              "The amount is more than is left of the line's limit.");
+  refusal_of(Operation::extend, Outcome::no_debt,
+             "The payment is no loan, since it was not accepted.");
   refusal_of(Operation::pay, Outcome::no_debt,
+             "A loan that it names must have been accepted. "
              "A payback cannot exceed what is paid out on the line, less the paybacks under way "
              "and any loan that came after its value date. If the borrower's wallet may be older "
              "than 0.6, "
@@ -61,8 +64,10 @@ wallet::Vocabulary make_vocabulary() {
              "A line takes nothing beyond its tenor or its expiry.");
   refusal_of(Operation::write_off, Outcome::no_debt,
              "The amount is more than is paid out on the line and not yet written off.");
-  refusal_of(Operation::cancel, Outcome::no_debt,
-             "The line has less paid out than this payment, so a payback must be reversed first.");
+  refusal_of(
+      Operation::cancel, Outcome::no_debt,
+      "The payment was not accepted, or the line has less paid out than it, so that a payback "
+      "must be reversed first.");
   refusal_of({}, Outcome::no_room, "The amount is more than the unused limit.");
   refusal_of({}, Outcome::no_debt, "The amount is more than what is drawn.");
   refusal_of({}, Outcome::no_cash, "The amount is more than the cash held in the pool.");

@@ -117,8 +117,6 @@ Result<> Engine::open(wallet::Host& host) {
         read_old_dealings(host.store()).map([&](auto read) { old_dealings_ = std::move(read); }));
   }
   PLEDGER_TRY(other_copies_.emplace(host).load());
-  opened_ms_ = host.loop().unix_time_ms();
-  PLEDGER_TRY(clock_error_.emplace(host.store()).load());
   PLEDGER_TRY(stamps_.emplace(host.store()).load());
   PLEDGER_TRY(returned_cash_.emplace(host).load());
   const auto busy_cores = host.store().get_as<uint32_t>(kBusyCoresTable, {0});
@@ -142,18 +140,6 @@ void Engine::on_entered(const wallet::RecordView& record) {
     repeated_refs_.insert(judging::number_of(record->request().ref));
   lending_->stated_principal().on_entered(*record);
   open_->on_entered(record);
-  // It may wait for long, and the next seal then shows whether the clock that dated it is fast.
-  const wallet::RequestState& state = record->state();
-  if (state.is_held && is_stamped(from_wallet(state.request.operation)) && host_->ready())
-    confirm([] {});
-}
-
-void Engine::confirm(Task task) {
-  host_->confirm(lifetime_.guard(
-      [this, asked_ms = host_->loop().unix_time_ms(), task = std::move(task)]() mutable {
-        clock_error_->on_confirmed(asked_ms);
-        task();
-      }));
 }
 
 void Engine::on_settled(const wallet::RequestRecord& record) {

@@ -6,7 +6,6 @@
 
 #include <map>
 
-#include "contracts/pool/wallet/clock_error.h"
 #include "contracts/pool/wallet/completing.h"
 #include "contracts/pool/wallet/holdings.h"
 #include "contracts/pool/wallet/late_acceptances.h"
@@ -122,7 +121,6 @@ class Engine final : public wallet::Contract {
   void on_committed(wallet::Draft::Id draft) override { judge_.on_committed({draft}); }
   bool on_ahead(wallet::Draft::Id draft, const wallet::Finding& finding) override;
   void on_dropped(wallet::Draft::Id draft) override;
-  void on_seal(const wallet::SealView& seal) override;
   std::optional<std::vector<wallet::HistoryLine>> read(
       const wallet::SealView& seal, const wallet::Finding& finding,
       std::optional<wallet::Draft::Id> draft) override;
@@ -143,7 +141,6 @@ class Engine final : public wallet::Contract {
   Sent how_sent(const wallet::SealView& seal, const wallet::Finding& finding,
                 const Effects& effects) const;
   void heed_other_store(const wallet::Origin& origin, const Effects& effects, uint64_t sealed_ms);
-  void confirm(Task task);
   void remember_pairs(std::span<const Decision> decisions);
   void note_corrections(std::span<const wallet::HistoryLine> lines);
   void move_notes(ledger::Position position, const Effects& effects);
@@ -171,8 +168,6 @@ class Engine final : public wallet::Contract {
   std::optional<LateAcceptances> late_acceptances_;
   std::optional<OtherCopies> other_copies_;
   std::optional<Stamps> stamps_;
-  std::optional<ClockError> clock_error_;
-  uint64_t opened_ms_ = 0;  // Zero once the first confirmation has been noted.
 
   // A look at the judge may move its cursors.
   mutable judging::Judge judge_{std::bind_front(&Engine::sealed, this)};
@@ -183,6 +178,7 @@ class Engine final : public wallet::Contract {
   std::optional<GivingWay> giving_way_;
   State::Ptr judged_under_;
   bool were_loans_behind_ = false;
+  uint64_t clock_corrections_ = 0;
   bool will_go_on_ = false;
   bool is_time_to_tidy_ = false;
   Lifetime lifetime_;

@@ -6,6 +6,7 @@
 #include "crypto/random.h"
 #include "notes/earlier_keys.h"
 #include "wallet/requests/authorship.h"
+#include "wallet/sync/ledger_clock.h"
 
 namespace pledger::pool {
 
@@ -22,6 +23,8 @@ std::optional<wallet::Draft> Engine::next_or_replace(const wallet::SealView& hea
   }
   if (std::exchange(judged_under_, state_of(head)) != state_of(head)) judge_.on_books_changed();
   if (std::exchange(were_loans_behind_, lending_->are_loans_behind())) judge_.on_books_changed();
+  const uint64_t corrections = host_->clock().corrections();
+  if (std::exchange(clock_corrections_, corrections) != corrections) judge_.on_books_changed();
   judge_.set_has_other_copies(other_copies_->are_at_work(head.header.unix_time_ms));
   planner_.set_anchor(head.anchor());
   planner_.set_reserve(book().reserve().cash);
@@ -62,10 +65,10 @@ std::optional<wallet::Draft> Engine::stand_in(const wallet::SealView& head) {
 
 wallet::Draft Engine::begin(const Job& job, const wallet::SealView& head) {
   late_acceptances_->on_ready();
-  confirm([this, id = job.id] {
+  host_->confirm(lifetime_.guard([this, id = job.id] {
     judge_.on_confirmed(id);
     host_->wake();
-  });
+  }));
   return draft_of(job, head);
 }
 
@@ -83,8 +86,7 @@ wallet::Draft Engine::draft_of(const Job& job, const wallet::SealView& head) {
     if (outcome == Outcome::committed && booked.details != record->request().details)
       draft.items.back().completed = to_wallet(booked);
     if (const auto stamp = job.stamps.find(rank); stamp != job.stamps.end()) {
-      const uint64_t entered_ms =
-          clock_error_->by_ledger(open_->uploads().entry_of(*record).unix_time_ms);
+      const uint64_t entered_ms = open_->uploads().entry_of(*record).unix_time_ms;
       plan.decisions.push_back(decision_of_stamp({*booked.to, stamp->second, entered_ms}));
     }
     if (!record->second) continue;

@@ -9,14 +9,6 @@ namespace pledger::pool {
 
 using plan::Piece;
 
-// Only a bank switches lines. A wallet is ready once it has read what a quorum had at its start.
-void Engine::on_seal(const wallet::SealView& seal) {
-  const notes::Member* self = host_->follower().self();
-  if (self == nullptr || self->role != notes::Role::bank) return;
-  if (host_->ready()) clock_error_->on_confirmed(std::exchange(opened_ms_, 0));
-  clock_error_->on_seal(seal.header.unix_time_ms, seal.header.end, host_->loop().unix_time_ms());
-}
-
 std::optional<std::vector<wallet::HistoryLine>> Engine::read(
     const wallet::SealView& seal, const wallet::Finding& finding,
     std::optional<wallet::Draft::Id> draft) {
@@ -133,8 +125,7 @@ void Engine::heed_other_store(const wallet::Origin& origin, const Effects& effec
     // A clock that is fast must not let a resumption withdraw a stop that came after its seal.
     const LedgerRequest& request = decisions.at(index).request;
     const uint64_t latest_ms = request.operation == Operation::resume ? sealed_ms : UINT64_MAX;
-    open_->on_committed_elsewhere(
-        request, clock_error_->by_own_clock(std::min(stamp.entered_ms, latest_ms)));
+    open_->on_committed_elsewhere(request, std::min(stamp.entered_ms, latest_ms));
   }
 }
 

@@ -120,10 +120,11 @@ class Engine::PoolTrial final : public wallet::Trial {
            value_of({Counter::other_cash}) < engine_.payback_cash_after(was_at).cents;
   }
 
-  // An acceptance counts as if its payment were back.
+  // An acceptance counts as if its payment were back, and so does a request that names its loan.
   Effect effect_of(const wallet::RequestRecord& record) const {
     const judging::Want want = engine_.open_->want_of(record, {}, {});
     const auto values = [&](Counter counter) {
+      if (counter.kind == Counter::is_loan) return Cents(1);
       return counter.kind == Counter::acceptable ? record.request().amount.cents
                                                  : value_of(counter);
     };

@@ -49,6 +49,12 @@ Amount value_in(const LineBook& book, judging::Counter counter) {
     const bool awaits = found != open.end() && found->second.status == PaymentStatus::awaiting;
     return awaits ? found->second.amount : Amount{};
   }
+  if (counter.kind == Counter::is_loan) {
+    // If the store cannot say, the check at the request's entry stands.
+    const auto payment =
+        book.payments().find(judging::place_numbered(counter.of)).value_or(std::nullopt);
+    return {!payment || payment->before(0).status == PaymentStatus::accepted ? 1 : 0};
+  }
   const auto other = MemberId(counter.of);
   const CreditLine line =
       counter.kind <= Counter::available ? book.borrowed_from(other) : book.lent_to(other);

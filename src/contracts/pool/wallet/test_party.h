@@ -6,6 +6,7 @@
 #include "consortium/act_check.h"
 #include "contracts/pool/wallet/engine.h"
 #include "wallet/store/memory_storage.h"
+#include "wallet/sync/ledger_clock.h"
 #include "wallet/testing/fake_network.h"
 
 namespace pledger::pool {
@@ -84,7 +85,8 @@ class TestParty {
   Wallet* operator->() { return wallet_.get(); }
 
   void wait_until_ready() {
-    EXPECT_TRUE(world_.loop.run_until([&] { return wallet_->ready(); }, 60s));
+    EXPECT_TRUE(world_.loop.run_until(
+        [&] { return wallet_->ready() && !wallet_->clock().is_worth_awaiting(); }, 60s));
   }
   // Until the restart.
   void cut_power() {

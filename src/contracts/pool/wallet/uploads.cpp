@@ -1,6 +1,7 @@
 #include "contracts/pool/wallet/uploads.h"
 
 #include "contracts/pool/wallet/judge/rules.h"
+#include "wallet/sync/ledger_clock.h"
 
 namespace pledger::pool {
 namespace {
@@ -27,7 +28,7 @@ Result<> Uploads::load() {
 
 // After a restart tickets go on from the open requests, which may all be older than the file.
 void Uploads::expect(wallet::FileId file) {
-  const EntryTime now{{host_.take_rank().value}, host_.loop().unix_time_ms()};
+  const EntryTime now{{host_.take_rank().value}, host_.clock().now_ms()};
   Upload& upload = all_.try_emplace(file, Upload{file, now}).first->second;
   upload.saved.ticket = std::min(upload.saved.ticket, now.ticket);
   expected_.push_back(file);
@@ -43,7 +44,7 @@ void Uploads::on_whole(wallet::FileId file) {
 EntryTime Uploads::entry_of(const wallet::RequestRecord& record) const {
   const auto upload = all_.find(record.saved.file);
   return upload != all_.end() ? upload->second.saved
-                              : EntryTime{record.ticket(), record.state().entered_ms};
+                              : EntryTime{record.ticket(), record.ledger_entered_ms()};
 }
 
 void Uploads::overrule(const LedgerRequest& request, const EntryTime& came) {

@@ -1,5 +1,7 @@
 #include "service/api/service.h"
 
+#include "wallet/sync/ledger_clock.h"
+
 namespace pledger::service {
 
 Result<std::unique_ptr<Service>> Service::open(Setup setup, Plugins plugins, wallet::Ports ports) {
@@ -59,6 +61,14 @@ std::optional<net::HttpReply> Service::screen(const net::HttpRequest& head) cons
 }
 
 void Service::handle(net::HttpRequest request, std::unique_ptr<Channel> channel) {
+  // Any call to the API may depend on the date.
+  if (wallet::LedgerClock& clock = wallet_->clock();
+      request.path().starts_with("/v1/") && clock.is_worth_awaiting()) {
+    return clock.await(context_->lifetime.guard(
+        [this, request = std::move(request), channel = std::move(channel)]() mutable {
+          handle(std::move(request), std::move(channel));
+        }));
+  }
   router_.dispatch(*context_, std::move(request), std::move(channel));
   context_->handover.save();
 }

@@ -1,6 +1,7 @@
 #include "service/testing/test_service.h"
 
 #include "plugins/plugins.h"
+#include "wallet/sync/ledger_clock.h"
 
 namespace pledger::service {
 namespace {
@@ -42,7 +43,9 @@ class Recorder final : public Channel {
 std::string Response::code() const { return status < 300 ? "" : json()["error"]["code"]; }
 
 TestService::TestService(notes::MemberId member, consortium::TestGenesis genesis, size_t cores)
-    : TestService(std::make_shared<World>(std::move(genesis)), member, cores) {}
+    : TestService(std::make_shared<World>(std::move(genesis)), member, cores) {
+  wait_until_ready();
+}
 
 TestService::TestService(std::shared_ptr<World> world, notes::MemberId member, size_t cores)
     : world_(std::move(world)), member_(member), proving_(loop, loop, ledger.prover(), cores, 1s) {
@@ -58,7 +61,8 @@ TestService::TestService(std::shared_ptr<World> world, notes::MemberId member, s
     PLEDGER_CHECK(Staff::install(*storage, {name, roles, "", hash_token(name)}).has_value());
   }
   open();
-  wait_until_ready();
+  // A further store must be able to get its place before it has saved anything of the past.
+  PLEDGER_CHECK(loop.run_until([&] { return service_->wallet().ready(); }, 60s));
 }
 
 std::shared_ptr<Response> TestService::begin(net::HttpRequest request) {
@@ -128,7 +132,10 @@ net::HttpRequest TestService::confirmation_of_restore(const std::string& token) 
 }
 
 void TestService::wait_until_ready() {
-  PLEDGER_CHECK(loop.run_until([&] { return service_->wallet().ready(); }, 60s));
+  const auto is_ready = [this] {
+    return service_->wallet().ready() && !service_->wallet().clock().is_worth_awaiting();
+  };
+  PLEDGER_CHECK(loop.run_until(is_ready, 60s));
 }
 
 void TestService::open() {

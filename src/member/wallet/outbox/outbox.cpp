@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "notes/channel.h"
+#include "wallet/sync/ledger_clock.h"
 
 namespace pledger::wallet {
 namespace {
@@ -131,6 +132,7 @@ void Outbox::dispatch() {
   was_unsettled_ ? tell_of_those_ahead() : stand_ins_.on_mail_read();
   for (const Id id : std::exchange(in_review_, {})) review(attempts_.at(id));
   tend_parked();
+  if (!parts_.clock.is_sure()) return;
   Loop& loop = parts_.ports.loop;
   std::optional<Duration> wait;
   const bool is_resuming = std::exchange(is_resuming_, false);

@@ -23,6 +23,7 @@ class Outbox {
     Store& store;
     Client& client;
     Follower& follower;
+    LedgerClock& clock;
     Book& book;
     Counters& counters;
     const Observers& observers;

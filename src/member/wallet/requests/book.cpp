@@ -15,6 +15,12 @@ constexpr std::string_view kLeavesTable = "attempt_leaves.1";  // By ticket, fro
 constexpr std::string_view kFailuresTable = "shared_failures.1";
 constexpr std::string_view kRefusalsTable = "drafted_refusals.1";  // By ticket.
 constexpr std::string_view kClerksSeatsTable = "clerks_seats.1";   // By ticket.
+constexpr std::string_view kClocksTable = "clock_corrections.1";   // By ticket, unless it is zero.
+
+struct ClockCorrection {
+  Ticket ticket;
+  int64_t ms = 0;
+};
 
 struct ClerksSeats {
   Ticket ticket;
@@ -45,6 +51,7 @@ SharedRecord split(const SharedRecord& half) {
   second->saved.admission = first->saved.admission;
   second->saved.seats = first->saved.seats;
   second->clerks_seats = first->clerks_seats;
+  second->clock_correction_ms = first->clock_correction_ms;
   return half == first ? second : first;
 }
 
@@ -69,6 +76,11 @@ Result<Book::ByTicket> Book::load() {
   PLEDGER_TRY(refusals);
   for (const auto& [ticket, outcome] : *refusals) {
     if (all.contains(ticket)) all.at(ticket)->drafted_refusal = outcome;
+  }
+  const auto corrections = store_.list_as<ClockCorrection>(kClocksTable);
+  PLEDGER_TRY(corrections);
+  for (const auto& [ticket, ms] : *corrections) {
+    if (all.contains(ticket)) all.at(ticket)->clock_correction_ms = ms;
   }
   auto seated = store_.list_as<ClerksSeats>(kClerksSeatsTable);
   PLEDGER_TRY(seated);
@@ -163,10 +175,11 @@ Result<SharedRecord> Book::find_round_before(Request request) const {
   return find_sealed(request.operation, request.ref);
 }
 
-SharedRecord Book::add(OpenRequest request, bool has_rank) {
+SharedRecord Book::add(OpenRequest request, bool has_rank, int64_t clock_correction_ms) {
   request.saved.ticket = next_ticket_;
   if (has_rank) request.saved.rank = Rank{next_ticket_.value};
   SharedRecord record = remember(std::move(request));
+  record->clock_correction_ms = clock_correction_ms;
   save(*record);
   return record;
 }
@@ -233,6 +246,7 @@ void Book::erase_saved(const RequestRecord& record) {
   store_.erase(kPendingTable, key);
   if (record.drafted_refusal) store_.erase(kRefusalsTable, key);
   if (!record.clerks_seats.empty()) store_.erase(kClerksSeatsTable, key);
+  if (record.clock_correction_ms != 0) store_.erase(kClocksTable, key);
 }
 
 void Book::decide(const Decision& decision, ledger::Position position) {
@@ -448,6 +462,8 @@ void Book::save(const RequestRecord& record) {
   store_.put(kPendingTable, key, encode(record.saved, second));
   if (!record.clerks_seats.empty())
     store_.put(kClerksSeatsTable, key, encode(ClerksSeats{record.ticket(), record.clerks_seats}));
+  if (const int64_t ms = record.clock_correction_ms; ms != 0)
+    store_.put(kClocksTable, key, encode(ClockCorrection{record.ticket(), ms}));
 }
 
 }  // namespace pledger::wallet

@@ -50,7 +50,7 @@ class Book {
   Rank take_rank() { return {next_ticket_.take().value}; }
 
   // It gives the ticket and the rank. These and the rest take the first half of a pair, for both.
-  SharedRecord add(OpenRequest request, bool has_rank);
+  SharedRecord add(OpenRequest request, bool has_rank, int64_t clock_correction_ms = 0);
   // In the order of that file, or else of that clerk. Returns whether it lacked one and needs it.
   bool add_seat(RequestRecord& record, FileId file, const std::string& clerk);
   void place(RequestRecord& record, std::optional<Rank> rank, std::optional<Admission> admission);

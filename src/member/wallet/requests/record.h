@@ -64,6 +64,8 @@ struct RequestRecord {
   bool is_asked_again = false;
   std::optional<Outcome> drafted_refusal;  // In its newest transaction. It survives a restart.
   std::vector<ClerksSeat> clerks_seats;    // So do these.
+  // And this: how far the ledger's time at its entry was after `entered_ms`.
+  int64_t clock_correction_ms = 0;
   // The leaves of the attempts that release 0.3 saved. Only where its clerk acts on it.
   std::vector<ledger::TreeHash> earlier_attempts;
   // The seal at which the ledger first called its key spent, though the member had not used it.
@@ -74,6 +76,8 @@ struct RequestRecord {
   bool is_row() const { return saved.file != kNoFile; }
   bool is_decided() const { return state().outcome || (second && second->state().outcome); }
   bool awaits_confirmation() const { return is_unconfirmed && !saved.ruling; }
+  // The ledger's time at its entry, by which all goes that decides money or an outcome.
+  uint64_t ledger_entered_ms() const { return state().entered_ms + clock_correction_ms; }
   const RequestState& state() const { return saved.state; }
   // What the clerk said, until it has an outcome. From then on it is what the ledger has, which may
   // be another copy's request.

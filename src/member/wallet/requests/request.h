@@ -68,7 +68,7 @@ inline constexpr const char* kUnknownClerk = "(unknown)";
 struct RequestState {
   Request request;
   std::string clerk;               // Who entered it first. Empty if another copy of the wallet did.
-  uint64_t entered_ms = 0;         // Unix time. For another copy's request, that of its seal.
+  uint64_t entered_ms = 0;         // By this machine's calendar, or another copy's seal.
   std::optional<Outcome> outcome;  // None until the ledger has given one. It never changes.
   ledger::Position position = 0;   // With an outcome: the receipt.
   bool is_held = false;            // It awaits approval.

@@ -13,9 +13,11 @@ void FreshSeal::await(Duration patience, Callback<Result<uint64_t>> done) {
   const auto wait = waits_.emplace(waits_.end());
   wait->give_up_at = loop_.now() + patience;
   wait->done = std::move(done);
-  const auto on_answer = [wait](const protocol::Reply& reply) {
+  const SharedSeal& known = follower_.tip();
+  const auto on_answer = [wait,
+                          old = known ? known->header.number : 0](const protocol::Reply& reply) {
     if (wait->wanted != 0) return kAskGap;
-    wait->wanted = reply.seal + 1;
+    wait->wanted = std::max(reply.seal, old) + 1;  // The validator may be behind.
     // A busy ledger closes the next seal unasked, but asking at once costs it only a message.
     return Duration{};
   };

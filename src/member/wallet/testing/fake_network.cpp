@@ -34,7 +34,7 @@ FakeNetwork::FakeNetwork(testing::VirtualLoop& loop, consortium::TestLedger& led
 
 void FakeNetwork::keep_sealing() {
   loop_.after(kSealInterval, [this] {
-    ledger_.set_time(loop_.unix_time_ms());
+    ledger_.set_time(loop_.unix_time_ms() - (error_of_wallets_clocks / 1ms));
     ledger_.seal(wanted_seal_ == ledger_.seals().size() + 1);
     keep_sealing();
   });

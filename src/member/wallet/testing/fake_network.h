@@ -87,6 +87,7 @@ class FakeNetwork final : public Transport {
   Duration one_way = std::chrono::milliseconds(2);
   Duration commit_time = std::chrono::milliseconds(20);
   Duration confirm_time{};
+  Duration error_of_wallets_clocks{};  // How far the loop's calendar is ahead of the validators'.
   // Each record's envelope takes its turn for this long, in one queue.
   Duration verifying_time{};
   // Past this, the queue refuses with `busy`.

@@ -1,6 +1,8 @@
 // Every row of a saved file ends, and the file's counts say what its result says.
 #include <fmt/format.h>
 
+#include "contracts/pool/api/imports/imports.h"
+#include "contracts/pool/api/plugin.h"
 #include "service/testing/story.h"
 
 namespace pledger::service::import_endings_test {
@@ -93,6 +95,37 @@ TEST(RowEndings, ARowThatHasGrownTooOldEndsAloneAndHoldsUpNoFile) {
   EXPECT_EQ(bank.get(stops)["committed"], 1);
   EXPECT_EQ(json({bank.get(retry)["refused"], bank.get(retry)["committed"]}), json({1, 1}));
   EXPECT_EQ(bank.get(retry + "/setbacks")["rows"][0]["reason"]["code"], "not_entered");
+}
+
+// The row is saved behind the checks of an upload, as if a recovery had then lost its payment.
+TEST(RowEndings, ARetryTakesARowThatWasNotEnteredOnceItsCauseHasGone) {
+  const std::string id = "P20-0";
+  Filer bank(kAlder);
+  Import import{{}, "accept.csv", "enterer", bank.loop.unix_time_ms()};
+  const std::vector<sheets::Row> rows{{2, {pool::Operation::accept, id, {5'000}, kMill}}};
+  add_to(import.sums, rows[0].request);
+  imports_of(bank.context()).tables().put_rows(import.id, rows, 0);
+  imports_of(bank.context()).tables().put(import);
+  imports_of(bank.context()).tables().put_source(import.id, {});
+  bank.call("administrator", "PUT /v1/policy", {{"approval_above", "1000"}});  // It saves all.
+  bank.cut_power_and_restart();
+  bank.wait_until_ready();
+  bank.loop.run_for(2s);
+  const std::string file =
+      "/v1/imports/" + std::string(bank.get("/v1/imports")["imports"][0]["id"]);
+  const auto retry = [&] {
+    const std::string path = Filer::path_of(bank.call("enterer", "POST " + file + "/retry"));
+    bank.loop.run_for(10s);
+    return path;
+  };
+  EXPECT_EQ(bank.get(retry() + "/setbacks")["rows"][0]["reason"]["code"], "not_entered");
+
+  while (bank.ledgers_end() < 20)
+    bank.ledger.commit(kMill, {pool::Operation::draw, std::to_string(bank.ledgers_end()), {1}});
+  ASSERT_EQ(bank.receive_a_payment(), id);
+  EXPECT_EQ(bank.get(retry())["committed"], 1);
+  EXPECT_EQ(json({bank.get(file)["refused"], bank.get(file)["committed"]}), json({0, 1}));
+  EXPECT_EQ(bank.call("enterer", "POST " + file + "/retry").code(), "no_change");
 }
 
 TEST(RowEndings, AFileEndsInAWalletThatHasRoomForFewRows) {

@@ -218,7 +218,14 @@ struct RetriedRows {
 
   bool visit(const Reading& file, const WholeRow& whole) {
     const auto& [row, is_pair, state, why_turned_away] = whole;
-    if (why_turned_away) return true;
+    if (why_turned_away) {
+      const auto holder = context.approvals.find(filing_name(to_wallet(row.request)));
+      const bool is_taken =
+          holder && *holder && ending_of(row.request, **holder) == Ending::conflict;
+      if (kinds.contains(is_taken ? "corrected" : "refused"))
+        add(whole, holder && *holder ? (*holder)->request.round : 0);
+      return true;
+    }
     if (!state) return false;  // The rows below it would overtake it.
     if (!under_way && !whole.ending()) {
       under_way = imports_of(context).retry_that_awaits(*state);
@@ -230,11 +237,16 @@ struct RetriedRows {
             ? context.approvals.find(name_of(state->request)).value_or(state).value()
             : *state;
     const auto kind = kind_of_retry(context, row, holder);
-    if (!kind || !kinds.contains(*kind)) return true;
-    if (is_pair) rows.push_back({row.number, pool::halves_of({row.request}, 0).first.request});
-    rows.push_back(row);
-    rounds.resize(rows.size(), holder.request.round);
+    if (kind && kinds.contains(*kind)) add(whole, holder.request.round);
     return true;
+  }
+
+  void add(const WholeRow& whole, uint16_t last_round) {
+    const sheets::Row& row = whole.row;
+    if (whole.is_pair)
+      rows.push_back({row.number, pool::halves_of({row.request}, 0).first.request});
+    rows.push_back(row);
+    rounds.resize(rows.size(), last_round);
   }
 
   Result<> finish(const Call::Ptr& call, const Import& import) {
@@ -250,10 +262,12 @@ struct RetriedRows {
     Import retry{
         {}, import.name, call->clerk.name, context.audit_trail.date_entry_by(call->clerk.name)};
     retry.is_retry = true;
-    auto name_it = [retry, rows = std::move(rows), rounds = std::move(rounds)]() mutable {
+    auto name_it = [retry, rows = std::move(rows), rounds = std::move(rounds),
+                    turned_away = uint64_t{imports_of(context).rows_turned_away()}]() mutable {
       crypto::Hasher hasher("pledger.import.retry");
       encode_to(hasher, id_of(rows));
       encode_to(hasher, rounds);
+      if (turned_away > 0) encode_to(hasher, turned_away);  // Such a failure has no round.
       retry.id = {hasher.finish()};
       for (const sheets::Row& row : rows) add_to(retry.sums, row.request);
       return std::tuple(retry, std::move(rows), std::move(rounds));

@@ -274,14 +274,23 @@ Result<WholeRow> Imports::look_up(const ImportId& id, size_t index,
     PLEDGER_TRY(own);
     whole->state = std::move(*own);
   }
-  if (const auto why = turned_away_.find({id, whole->row.number}); why != turned_away_.end())
+  if (const auto why = turned_away_.find({id, whole->row.number});
+      why != turned_away_.end() && !has_come_in_since(id, *whole)) {
     whole->why_turned_away = why->second;
+  }
   // Until a retry's row is entered, its reference shows the round before.
   const auto file = entering_.find(id);
   const bool is_ahead =
       file != entering_.end() && file->second.import.is_retry && index >= file->second.entered;
   if (is_ahead || whole->why_turned_away) whole->state.reset();
   return whole;
+}
+
+// The reference of a retry's row shows the round before until then, which came to nothing.
+bool Imports::has_come_in_since(const ImportId& id, const WholeRow& turned_away) const {
+  if (!turned_away.state || turned_away.ending() == Ending::conflict) return false;
+  return !retries_.contains(file_of(id)) ||
+         !wallet_.contract<pool::Engine>().may_try_again(*turned_away.state);
 }
 
 Result<WholeRow> Imports::look_up(std::span<const sheets::Row> rows) const {
@@ -360,12 +369,17 @@ void Imports::turn_away(const ImportId& id, const sheets::Row& row, const std::s
     tables_.put(ImportTables::TurnedAway{id, row.number, why});
 }
 
-// An old image sought the file's lookalikes in books that lacked some requests.
-void Imports::turn_away_if_forgotten(const Import& import, std::span<const sheets::Row> halves) {
-  if (!context_.audit_trail.was_restored_since(import.entered_ms)) return;
+// An old image sought the file's lookalikes in books that lacked some requests. And a clerk may
+// have entered a row that was turned away, spelt otherwise, before its retry.
+void Imports::turn_away_if_alike(const Import& import, std::span<const sheets::Row> halves) {
+  if (!import.is_retry && !context_.audit_trail.was_restored_since(import.entered_ms)) return;
   for (const sheets::Row& half : halves) {
     const auto state = look_up(half);
-    if (state && !*state && may_repeat_a_forgotten_one(wallet_, to_wallet(half.request))) {
+    if (!state || *state) continue;
+    if (import.is_retry) {
+      const Result<> unlike = check_unlike_others(context_, to_wallet(half.request));
+      if (!unlike) turn_away(import.id, half, unlike.error().message);
+    } else if (may_repeat_a_forgotten_one(wallet_, to_wallet(half.request))) {
       turn_away(import.id, half,
                 "it may repeat a request from before the restore, whose reference differs only in "
                 "spacing or punctuation");
@@ -412,7 +426,7 @@ Result<> Imports::enter_some(Entering& file, size_t most) {
         import.is_retry ? has_moved_on(import, file.entered + index, row) : true;
     PLEDGER_TRY(is_done);
     turn_away_if_spoilt(import.id, row, /*try_again=*/!*is_done);
-    turn_away_if_forgotten(import, std::span(*rows).first(index + 1).last(is_pair ? 2 : 1));
+    turn_away_if_alike(import, std::span(*rows).first(index + 1).last(is_pair ? 2 : 1));
     if (turned_away_.contains({import.id, row.number})) continue;
     wallet::Order& order = ask_for(row);
     order.is_pair = is_pair;

@@ -101,6 +101,8 @@ class Imports {
   // pair.
   bool is_held_as_its_own(const Import& import, const WholeRow& row) const;
 
+  size_t rows_turned_away() const { return turned_away_.size(); }  // Of all files.
+
   ImportTables& tables() { return tables_; }
 
   const Slots check_slots{4};     // For uploads that have been read and are being checked.
@@ -125,8 +127,9 @@ class Imports {
   void join_queue(const Entering& file);
   Result<> enter_what_fits(Entering& file);
   Result<> enter_some(Entering& file, size_t most);
+  bool has_come_in_since(const ImportId& id, const WholeRow& turned_away) const;
   void turn_away(const ImportId& id, const sheets::Row& row, const std::string& why);
-  void turn_away_if_forgotten(const Import& import, std::span<const sheets::Row> halves);
+  void turn_away_if_alike(const Import& import, std::span<const sheets::Row> halves);
   void turn_away_if_spoilt(const ImportId& id, const sheets::Row& row, bool try_again);
   Result<std::vector<sheets::Row>> open_rows_among(std::vector<sheets::Row>& rows,
                                                    const ImportId& retry, size_t& read) const;

@@ -239,6 +239,7 @@ void accept(Transcript& books, const Place& place, MemberId borrower) {
   books.need({unstopped, borrower}, 1, Outcome::no_room);
   books.need({uncut, borrower}, 1, std::nullopt);
   yield_cash(books, amount);
+  books.move({is_loan, payment.of}, 1);
   books.move({paid_out, borrower}, amount);
   books.move({exposure, borrower}, amount);
   set_off(books, amount, borrower);
@@ -292,6 +293,11 @@ void cancel_acceptance(Transcript& books, Cents amount, MemberId borrower) {
   mend_exposure(books, -amount, borrower);
 }
 
+// The books would pass over a name that is no loan, and give a payback to another one.
+void need_named_loan(Transcript& books, const Details& details) {
+  if (details.loan) books.need({is_loan, number_of(*details.loan)}, 1, Outcome::no_debt);
+}
+
 void pay(Transcript& books, const LedgerRequest& request, PayKind kind) {
   const Cents amount = request.amount.cents;
   const MemberId to = request.to.value();
@@ -299,6 +305,7 @@ void pay(Transcript& books, const LedgerRequest& request, PayKind kind) {
   const Due due{details.due.value_or(Date{}), details.is_asked_again ? was_open : is_open};
   if (kind == PayKind::with_draw) return draw_and_pay(books, request, due);
   if (kind == PayKind::again) return try_pair_again(books, request, due);
+  need_named_loan(books, details);
   if (books.glance({is_bank, to}) == 0) return pay_back(books, amount, to, kind);
   spend_cash(books, amount, request.ref);
   pay_bank(books, amount, to, due);
@@ -342,6 +349,7 @@ void apply_rule(Transcript& books, const LedgerRequest& request, PayKind kind) {
     case Operation::terms:
       return books.keep_order_on({unstopped, other});
     case Operation::extend:
+      need_named_loan(books, unpack_details(request.details).value());
       books.move({steady, other}, -1);
       return books.keep_order_on({unstopped, other});
     case Operation::cut:
@@ -353,6 +361,7 @@ void apply_rule(Transcript& books, const LedgerRequest& request, PayKind kind) {
     case Operation::reverse:
       return reverse_payback(books, amount, other);
     case Operation::cancel:
+      books.need({is_loan, number_of(parse_place(request.ref).value())}, 1, Outcome::no_debt);
       return cancel_acceptance(books, amount, other);
     case Operation::write_back:
       return mend_exposure(books, amount, other);

@@ -42,6 +42,7 @@ struct Counter {
     stamp,   // Likewise for its next Stamp.
 
     acceptable,  // The amount of the payment `of`, or 0 unless it awaits an answer.
+    is_loan,     // 1 once that payment has been accepted, even if that is cancelled later.
 
     // Of the reference `of`, whose payment came back or failed. See ReturnedCash.
     returned_cash,  // The cash that is left for it.

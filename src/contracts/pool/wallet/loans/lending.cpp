@@ -3,6 +3,7 @@
 #include "contracts/pool/rules/wire.h"
 #include "contracts/pool/wallet/loans/lost_refunds.h"
 #include "contracts/pool/wallet/state_of.h"
+#include "wallet/sync/ledger_clock.h"
 
 namespace pledger::pool {
 namespace {
@@ -134,10 +135,7 @@ Result<const LoanBook*> Lending::loans_of(const Account& account) const {
               "the wallet is booking this line again after a correction; try again in a moment");
 }
 
-uint64_t Lending::now_ms() const {
-  const wallet::SharedSeal& head = host_.follower().head();
-  return std::max(host_.loop().unix_time_ms(), head ? head->header.unix_time_ms : 0);
-}
+uint64_t Lending::now_ms() const { return host_.clock().now_ms(); }
 
 const Payment* Lending::payment_of(const LedgerRequest& acceptance) const {
   if (acceptance.operation != Operation::accept) return nullptr;
@@ -162,12 +160,9 @@ void Lending::expect(const LedgerRequest& request, LoanBook::Draft& draft) const
   }
 }
 
-// Loans are dated by their seals, so a clock that is behind those must not put a wire before them.
 LoanBook::Completion Lending::complete(const wallet::RequestRecord& payback,
                                        const LoanBook::Draft& draft) const {
-  const uint64_t clock_ms = host_.loop().unix_time_ms();
-  const uint64_t entered_ms =
-      now_ms() - (clock_ms - std::min(clock_ms, payback.state().entered_ms));
+  const uint64_t entered_ms = std::min(payback.ledger_entered_ms(), now_ms());
   const LedgerRequest asked = from_wallet(payback.request());
   const Posting posting = as_next_payback(asked, is_wire(asked) ? entered_ms : now_ms());
   // What had committed before a recovery must commit again, though the greeting is lost too.

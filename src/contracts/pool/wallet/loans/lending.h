@@ -33,8 +33,7 @@ class Lending {
   // Likewise while a correction of this line is.
   Result<const LoanBook*> loans_of(const Account& account) const;
   bool are_loans_behind() const { return !upgrade_.is_done() || loans_.is_mending(); }
-  // The present by this machine's clock, since an idle ledger makes no seals.
-  uint64_t now_ms() const;
+  uint64_t now_ms() const;  // The ledger's.
   // Adds a request to an exporter that is to commit, and is in no seal. It is no correction of
   // loans.
   void expect(const LedgerRequest& request, LoanBook::Draft& draft) const;

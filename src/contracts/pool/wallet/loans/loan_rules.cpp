@@ -4,6 +4,7 @@
 #include "contracts/pool/wallet/line_rules.h"
 #include "contracts/pool/wallet/loans/lending.h"
 #include "contracts/pool/wallet/state_of.h"
+#include "wallet/sync/ledger_clock.h"
 
 namespace pledger::pool {
 namespace {
@@ -42,15 +43,17 @@ Result<Payment> payment_by(const LineBook& lines, const Place& id, MemberId borr
   return fail("bad_counterparty", to_string(id) + " came from another member");
 }
 
-Result<Payment> accepted_payment(const LineBook& lines, const Place& id, MemberId borrower) {
+// One that is undecided may have been accepted by the request's turn, in which the judge decides.
+Result<Payment> possible_loan(const LineBook& lines, const Place& id, MemberId borrower) {
   Result<Payment> payment = payment_by(lines, id, borrower);
-  if (!payment || payment->before(0).status == PaymentStatus::accepted) return payment;
+  if (!payment || payment->is_open() || payment->before(0).status == PaymentStatus::accepted)
+    return payment;
   return fail("conflict", to_string(id) + " is no loan, since it is " +
                               std::string(to_string(payment->status)));
 }
 
 Result<> check_extension(const LineBook& lines, MemberId borrower, const Details& details) {
-  const Result<Payment> payment = accepted_payment(lines, *details.loan, borrower);
+  const Result<Payment> payment = possible_loan(lines, *details.loan, borrower);
   PLEDGER_TRY(payment);
   const std::optional<Date> agreed = unpack_details(payment->details).value().due;
   if (!agreed) return fail("conflict", "this loan has no due date to extend");
@@ -59,7 +62,7 @@ Result<> check_extension(const LineBook& lines, MemberId borrower, const Details
 }
 
 Result<> check_cancellation(const LineBook& lines, const LedgerRequest& request) {
-  const auto payment = accepted_payment(lines, parse_place(request.ref).value(), *request.to);
+  const auto payment = possible_loan(lines, parse_place(request.ref).value(), *request.to);
   PLEDGER_TRY(payment);
   if (payment->predates_lines()) {
     return fail("conflict", request.ref + " is from before format 2, and has no acceptance");
@@ -106,6 +109,7 @@ Result<> Lending::check(const wallet::SealView& head, const LedgerRequest& reque
   PLEDGER_TRY(check_has_loans(state_of(head)->format()));
   const Details details = unpack_details(request.details).value();
   if (is_wire(request)) PLEDGER_TRY(check_wire(head.registry(), request));
+  if (details.value_date || is_wire(request)) PLEDGER_TRY(host_.clock().check_is_sure());
   if (details.value_date) {
     PLEDGER_TRY(check_value_date(request.operation, *details.value_date, now_ms(), is_for_later));
   }
