@@ -80,9 +80,11 @@ judging::Cents Engine::sealed(judging::Counter counter) const {
     case Counter::steady:
       return lending_->loans_of({true, MemberId(counter.of)}) ? 1 : 0;
     case Counter::serial:
-      return lending_->next_serial(MemberId(counter.of));
+      return old_numbers_->first_free(
+          Serial{MemberId(counter.of), lending_->next_serial(MemberId(counter.of))});
     case Counter::stamp:
-      return stamps_->next_number(MemberId(counter.of));
+      return old_numbers_->first_free(
+          Stamp{MemberId(counter.of), stamps_->next_number(MemberId(counter.of))});
     case Counter::other_cash:
       return in_range(sealed({Counter::cash}) - returned_cash_->total().cents).cents;
     case Counter::all_returned:
@@ -103,6 +105,7 @@ judging::Cents Engine::sealed(judging::Counter counter) const {
 
 Result<> Engine::open(wallet::Host& host) {
   host_ = &host;
+  old_numbers_.emplace(host);
   PLEDGER_TRY(open_.emplace(host, judge_, planner_).uploads().load());
   planner_.set_mail(mail_.emplace(host, judge_, *open_));
   giving_way_.emplace(host, planner_.in_flight());

@@ -18,6 +18,7 @@
 #include "contracts/pool/wallet/returned_cash.h"
 #include "contracts/pool/wallet/stamps.h"
 #include "contracts/pool/wallet/unread_mail.h"
+#include "contracts/pool/wallet/upgrade/old_numbers.h"
 #include "wallet/wallet.h"
 
 namespace pledger::pool {
@@ -166,6 +167,7 @@ class Engine final : public wallet::Contract {
   std::set<uint64_t> repeated_refs_;  // See Counter::is_repeated.
   mutable std::optional<Lending> lending_;
   std::optional<LateAcceptances> late_acceptances_;
+  mutable std::optional<OldNumbers> old_numbers_;
   std::optional<OtherCopies> other_copies_;
   std::optional<Stamps> stamps_;
 

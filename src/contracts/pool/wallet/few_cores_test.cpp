@@ -77,5 +77,22 @@ TEST(ManyCores, AWalletThatHasBeenBusyHasNotesForThemAfterARestartAndARest) {
   EXPECT_LT(longest_wait_of_a_file("C"), 1500ms);
 }
 
+// Its transactions go one for each commit only until it is 4,096 behind.
+TEST(ManyCores, OneProgramOnASlowLinkFallsOnlySoFarBehind) {
+  TestWorld world(consortium::sample_consortium(), 32);
+  for (auto& validator : world.network.validators) validator.extra_delay = 200ms;
+  TestParty mill(world, consortium::kMill);
+  std::vector<SharedTold> all;
+  for (int tenth = 0; tenth < 300; ++tenth) {
+    for (int each = 0; each < 60; ++each)
+      all.push_back(mill.enter(draw(std::to_string(all.size()), 1)));
+    world.loop.run_for(100ms);
+  }
+  mill.settle();
+  EXPECT_EQ(all.back()->outcome(), Outcome::committed);
+  EXPECT_LT(std::ranges::max(all, {}, &Told::wait)->wait, 12s);
+  EXPECT_LT(all.back()->wait, 3s);
+}
+
 }  // namespace
 }  // namespace pledger::pool
