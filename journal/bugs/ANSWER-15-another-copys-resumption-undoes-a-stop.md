@@ -26,3 +26,7 @@ That includes a stop which another copy's later resumption has overtaken, unless
 **Tests.** `bug_ANSWER_15_terms_*` and `Scene.AResumptionThatIsOnItsWay…` were expected to fail, and pass. `bug_ANSWER_15_a_stop_*` failed before the first fix. Five more scenes cover both orders, an approval and a restart.
 The model's `is_overruled` is strict again: the other copy's switch must have been entered later. `check_switches_across_copies` no longer excuses a request that was on its way, and `judge_sim --switches` plays such races.
 With the strict check, seed 124000151 of `--races` found one more form. A file had a resumption and then a stop, and another copy got that very stop through. The two rows had one time of entry, so the resumption stayed. Their tickets now order them.
+
+**The tester of the fix.** On the real programs, two copies entered about 3,000 random switches while they were killed and cut off, and the last entry decided in all 42 rounds. Stamps held across a new key, a restore, and three recoveries that lost switches of both copies. A borrower on 0.5 saw the switches and no stamp. A copy on 0.5 gave [ANSWER-32](ANSWER-32-a-copy-that-was-upgraded-late-hangs.md).
+`check_switches_across_copies` is stricter than before, and its one excuse is for a repeat of a request that was entered earlier. `is_overruled` is stricter for a resumption. It now excuses a withdrawn stop too, as the manual does, but does not check the manual's exception for one that awaits approval, so `PausedCopy.KeepsAnEarlierStopThatAwaitsApproval` does. The driver's `had_left_before` drops only an attempt whose transaction had left before the call.
+One promise is weaker on purpose, and the changelog says so: a stop can be withdrawn, and then returns no payments.

@@ -9,3 +9,5 @@
 **Fix.** A lane remembers the last request that has waited as a single one, and none before that becomes a row (`Docket::put_on`).
 
 **Tests.** `Docket.AnApprovedRowStaysAhead…` and seed 262 of `judge_sim_tiny` failed before the fix.
+
+**The tester of the fix** read the change, and found no fault in it. It was not tried on the real programs.

@@ -20,3 +20,14 @@ In the second form a file had a payment that awaited approval, and then a draw. 
 **The tester of the fix.** `bug_ANSWER_7_*` fails on the program from before the fix. Random traffic of clerks, files, repeats, approvals and kills, at one copy and at two, gave no hang, crash or wrong cash in 1,433 requests. Three runs of the outside checker found no violation in 23,664 calls. The model's `no_hang` check became weaker: it excuses a wait for an approval if a later request feeds an earlier one and another copy sends anything in that history, even afterwards. The docs state the new wait.
 
 That excuse is now `may_feed_an_earlier_one`. It holds only for the request that feeds, and only if the other copy had acted within ten seconds of when that request could have left.
+
+**The tester of the second fix.** No backlog grew without bound, but one program on a slow link pays more than the design's figures show. These are single runs of the real programs on a loaded machine, with a round trip of 200 ms and proofs of 100 ms.
+
+| Workload | Release 0.5 | Now |
+| --- | --- | --- |
+| 450 draws a second, the longest wait in the first 30 s | 1.3 s | 9.4 s, and 1.5 s once the program had been 4,096 behind |
+| 3,000 grants to one exporter | 14 s | 55 s, since a transaction holds far fewer of those than 64 |
+| A colleague's three stops beside those grants | 1.1 to 1.4 s | 0.7 to 3.2 s |
+
+A light wallet with a round trip of 50 ms kept up with 450 draws a second as 0.5 did. The manual's table of cores had not stated this cost, and does now.
+The test of notes for many cores was given a clerk for each transaction. It still tests the notes as strictly, but was the only one to time one clerk's burst, so `ManyCores.OneProgramOnASlowLink…` now bounds that. `may_feed_an_earlier_one` excuses less than the check that it replaces.

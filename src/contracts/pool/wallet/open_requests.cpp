@@ -58,6 +58,7 @@ wallet::Rank OpenRequests::first_rank_of(const wallet::RequestRecord& record) {
 
 void OpenRequests::on_entered(const wallet::RecordView& record) {
   const wallet::RequestRecord::Saved& saved = record->saved;
+  uploads_.on_entered(*record);
   if (uploads_.is_overruled(*record)) host_.rule(*record, wallet::Outcome::withdrawn);
   const bool awaits_draw = saved.after && !saved.ruling && open_.contains(*saved.after);
   const bool awaits_approval = saved.state.is_held || awaits_held_draw(*record);
@@ -92,6 +93,7 @@ void OpenRequests::on_settled(const wallet::RequestRecord& record) {
   if (const auto pair = pool::pair_of(record)) remember_half(host_.store(), request, *pair);
   const auto open = open_.extract(record.ticket());
   if (!open) return;  // It is the second half of a pair that this wallet sent.
+  uploads_.on_settled(record);
   count(open.mapped(), -1);
   for (const auto& [rank, lane] : seats_of(record)) judge_.erase(rank);
   if (const std::optional<wallet::Rank> rank = record.saved.rank) {

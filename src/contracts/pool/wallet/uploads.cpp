@@ -7,6 +7,7 @@ namespace pledger::pool {
 namespace {
 
 constexpr std::string_view kUploadsTable = "switching_files.1";  // By file.
+constexpr std::string_view kLateStopsTable = "late_stops.1";     // An EntryTime, by ticket.
 
 }  // namespace
 
@@ -21,6 +22,9 @@ bool would_undo(const wallet::RequestRecord& earlier, Operation later) {
 }
 
 Result<> Uploads::load() {
+  const auto stops = host_.store().list_as<EntryTime>(kLateStopsTable);
+  PLEDGER_TRY(stops);
+  for (const auto& [ticket, unix_time_ms] : *stops) late_stops_[ticket] = unix_time_ms;
   return host_.store().list_as<Upload>(kUploadsTable).map([this](const auto& saved) {
     for (const Upload& upload : saved) all_[upload.file] = upload;
   });
@@ -41,10 +45,26 @@ void Uploads::on_whole(wallet::FileId file) {
   save(all_.at(file));
 }
 
+void Uploads::on_entered(const wallet::RequestRecord& record) {
+  if (from_wallet(record.request().operation) != Operation::stop || record.is_asked_again) return;
+  const EntryTime latest{record.ticket(), host_.clock().latest_ms()};
+  if (latest.unix_time_ms <= host_.clock().now_ms()) return;
+  if (late_stops_.emplace(latest.ticket, latest.unix_time_ms).second)
+    host_.store().put(kLateStopsTable, encode(latest.ticket), encode(latest));
+}
+
+void Uploads::on_settled(const wallet::RequestRecord& record) {
+  if (late_stops_.erase(record.ticket()) > 0)
+    host_.store().erase(kLateStopsTable, encode(record.ticket()));
+}
+
 EntryTime Uploads::entry_of(const wallet::RequestRecord& record) const {
   const auto upload = all_.find(record.saved.file);
-  return upload != all_.end() ? upload->second.saved
-                              : EntryTime{record.ticket(), record.ledger_entered_ms()};
+  EntryTime entry = upload != all_.end() ? upload->second.saved
+                                         : EntryTime{record.ticket(), record.ledger_entered_ms()};
+  if (const auto late = late_stops_.find(record.ticket()); late != late_stops_.end())
+    entry.unix_time_ms = std::max(entry.unix_time_ms, late->second);
+  return entry;
 }
 
 void Uploads::overrule(const LedgerRequest& request, const EntryTime& came) {

@@ -32,6 +32,11 @@ class Uploads {
   void expect(wallet::FileId file);
   void on_whole(wallet::FileId file);
 
+  // A stop that is entered while the ledger's time is in doubt counts as entered as late as it may
+  // have been, so that no earlier resumption withdraws it.
+  void on_entered(const wallet::RequestRecord& record);
+  void on_settled(const wallet::RequestRecord& record);
+
   // Its place in the order of entry.
   EntryTime entry_of(const wallet::RequestRecord& record) const;
   // For a stop, terms or another copy's resumption, which then has the last word over the rows that
@@ -56,6 +61,7 @@ class Uploads {
   wallet::Host& host_;
   std::map<wallet::FileId, Upload> all_;
   std::vector<wallet::FileId> expected_;
+  std::map<wallet::Ticket, uint64_t> late_stops_;  // Their times of entry.
 };
 
 }  // namespace pledger::pool

@@ -33,6 +33,7 @@ void LedgerClock::look() {
   if (!has_started_ || !is_at_a_bank()) return;
   if (const int64_t lead_ms = calendar_lead_ms();
       !lead_ms_ || std::abs(lead_ms - *lead_ms_) > kSlackMs) {
+    if (lead_ms_ && !correction_before_jump_ms_) correction_before_jump_ms_ = correction_ms_;
     correct_by(correction_ms_ + lead_ms_.value_or(lead_ms) - lead_ms);
     lead_ms_ = lead_ms;
     doubt();
@@ -49,6 +50,12 @@ uint64_t LedgerClock::now_ms() {
   look();
   const SharedSeal& head = follower_.head();
   return std::max<int64_t>(unbounded_ms(), head ? int64_t(head->header.unix_time_ms) : 0);
+}
+
+uint64_t LedgerClock::latest_ms() {
+  const uint64_t guess_ms = now_ms();
+  if (!correction_before_jump_ms_) return guess_ms;
+  return std::max(guess_ms, loop_.unix_time_ms() + *correction_before_jump_ms_);
 }
 
 bool LedgerClock::is_sure() {
@@ -109,6 +116,7 @@ void LedgerClock::end_waiting() {
 
 void LedgerClock::settle() {
   checked_at_ = loop_.now();
+  correction_before_jump_ms_.reset();
   if (!std::exchange(is_in_doubt_, false)) return;
   if (waiting_.empty()) is_awaited_ = false;
   loop_.post(lifetime_.guard([this] {

@@ -23,6 +23,8 @@ class LedgerClock {
 
   // Unix time. It is a guess unless `is_sure`, but never before the newest seal.
   uint64_t now_ms();
+  // The latest that it may be. That is later while a jump of the calendar may have been a pause.
+  uint64_t latest_ms();
   bool is_sure();
   // Fails with `catching_up` unless it is sure.
   Result<> check_is_sure();
@@ -55,6 +57,7 @@ class LedgerClock {
   std::vector<Task> waiting_;
   int64_t correction_ms_ = 0;       // Added to the calendar, it gives the ledger's time.
   std::optional<int64_t> lead_ms_;  // The calendar's over the steady clock, which a jump changes.
+  std::optional<int64_t> correction_before_jump_ms_;  // Until the doubt has ended.
   Instant checked_at_{};
   ledger::SealNumber heeded_ = 0;
   uint64_t corrections_ = 0;
