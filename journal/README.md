@@ -16,6 +16,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [ANSWER-12: busy clerks starved at a full limit](bugs/ANSWER-12-clerks-starved-at-a-full-limit.md) | Fixed in part |
 | [ANSWER-21: checks at entry ignore an earlier acceptance or cancellation](bugs/ANSWER-21-checks-ignore-an-earlier-acceptance-or-cancellation.md) | Fixed in part |
 | [ANSWER-30: two copies each refuse what the other's commit covers](bugs/ANSWER-30-two-copies-refuse-crosswise.md) | Fixed in part |
+| [ANSWER-33: a copy that had been paused withdrew a later stop](bugs/ANSWER-33-a-paused-copy-withdraws-a-later-stop.md) | Fixed in part |
 | [BOOK-12: a wire is taken for the repeat of a payback of principal](bugs/BOOK-12-a-wire-repeats-a-payback-of-principal.md) | Fixed in part |
 | [BOOK-17: a fast clock dates a wire in the future](bugs/BOOK-17-a-fast-clock-dates-a-wire-in-the-future.md) | Fixed in part |
 | [CELL-5: rows whose remark said "already paid" were financed with no question](bugs/CELL-5-remarks-were-ignored-unasked.md) | Fixed in part |
@@ -300,6 +301,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [ANSWER-25: a locked wallet took a new file, and the command waited for ever](bugs/ANSWER-25-a-locked-wallet-took-a-file.md) | Fixed |
 | [ANSWER-26: a payment's id had to be typed exactly](bugs/ANSWER-26-a-payments-id-had-to-be-typed-exactly.md) | Fixed |
 | [ANSWER-31: an approved row lost its place in its file](bugs/ANSWER-31-an-approved-row-lost-its-place.md) | Fixed |
+| [ANSWER-32: a copy that was upgraded after another could not stop a line or accept a payment](bugs/ANSWER-32-a-copy-that-was-upgraded-late-hangs.md) | Fixed |
 | [BOOK-1: a wire was split at its entry, and never again](bugs/BOOK-1-a-wire-was-split-at-its-entry.md) | Fixed |
 | [BOOK-2: one wire was booked as `WIRE-88` and as `WIRE 88`](bugs/BOOK-2-a-respelt-wire-was-booked-twice.md) | Fixed |
 | [BOOK-3: two copies booked paybacks from the same books](bugs/BOOK-3-two-copies-booked-from-the-same-books.md) | Fixed |
