@@ -3,11 +3,32 @@
 import shutil
 import time
 import unittest
+from collections.abc import Iterator
+from contextlib import contextmanager
 from datetime import datetime
 
 from bug_case import main, staged
 from local_cluster import validator_name
-from stage import FIRM, FIRMS_WALLET, RELAY, Party, Stage, confirm_recovery, need, within
+from stage import (BANKS_WALLET, FIRM, FIRMS_WALLET, RELAY, Party, Stage, confirm_recovery, need,
+                   within)
+
+
+@contextmanager
+def lost_with_the_old_history(stage: Stage, firm: Party) -> Iterator[None]:
+    """Four of nine validators miss the block, lose their first shards, and recover."""
+    few, most = stage.validators[:4], stage.validators[4:]
+    stage.draw_until_coded(*stage.validators)
+    for number in range(60):  # A wallet reads on from a seal among the last 50.
+        firm.commit("draw", f"KEPT-{number}", "1")
+        firm.catch_up()
+    stage.await_status("--may-fail=4")
+    stage.stop(*few)
+    yield
+    time.sleep(2)
+    stage.kill(*most)
+    for part in few:
+        min((stage.folder / part / "data").glob("shard-*")).unlink()
+    stage.recover(few, "--accept-loss")
 
 
 class Bugs(unittest.TestCase):
@@ -33,27 +54,51 @@ class Bugs(unittest.TestCase):
     @staged("--history-notes=100000", "--whole-history-mib=0", validators=9)
     def test_EPOCH_5_a_wallet_goes_on_when_only_the_old_history_is_gone(self, stage: Stage) -> None:
         stage.start_all()
-        firm, few, most = stage.firm, stage.validators[:4], stage.validators[4:]
+        firm = stage.firm
         firm.commit("draw", "OLD", "1000")
-        stage.draw_until_coded(*stage.validators)
-        for number in range(60):  # A wallet reads on from a seal among the last 50.
-            firm.commit("draw", f"KEPT-{number}", "1")
+        with lost_with_the_old_history(stage, firm):
+            firm.commit("repay", "LOST", "1060")
             firm.catch_up()
-        stage.await_status("--may-fail=4")
-        stage.stop(*few)
-        firm.commit("repay", "LOST", "1060")
-        firm.catch_up()
-        drawn = firm("showBalances")["drawn"]
-        time.sleep(2)
-        stage.kill(*most)
-        for part in few:
-            min((stage.folder / part / "data").glob("shard-*")).unlink()
-        stage.recover(few, "--accept-loss")
+            drawn = firm("showBalances")["drawn"]
         need(lambda: "goes back to before them" in stage.log(FIRMS_WALLET), "going back")
         confirm_recovery(firm)
         firm.commit("draw", "NEW", "5")
         firm.commit("repay", "NEW", "5")
         self.assertEqual(firm("showBalances")["drawn"], drawn)
+
+    @staged("--history-notes=100000", "--whole-history-mib=0", validators=9)
+    def test_EPOCH_17_a_wallet_that_goes_back_forgets_lost_acts(self, stage: Stage) -> None:
+        stage.start_all()
+        bank = stage.bank
+        stage.enact("deploy", "auction/1")
+        with lost_with_the_old_history(stage, stage.firm):
+            stage.enact("end-period")
+            need(lambda: bank("listPeriods")["periods"], "the period's end")
+        need(lambda: "goes back to before them" in stage.log(BANKS_WALLET), "going back")
+        confirm_recovery(bank)
+        self.assertEqual(bank("listPeriods")["periods"], [])
+        self.assertEqual([one["description"] for one in bank("listClosedProposals")["proposals"]],
+                         ["Deploy the contract auction/1"])
+
+    @staged("--history-notes=100000", "--whole-history-mib=0", validators=9)
+    def test_EPOCH_18_a_wallet_that_goes_back_replaces_no_copy(self, stage: Stage) -> None:
+        stage.start_all()
+        stage.firm.commit("draw", "OLD", "1")
+        stage.stop(FIRMS_WALLET)
+        rebuilt = stage.start_firms_copy("rebuilt", "init")
+        rebuilt.commit("draw", "REBUILT", "1")
+        copy = stage.start_firms_copy()
+        with lost_with_the_old_history(stage, rebuilt):
+            rebuilt.commit("draw", "LOST", "1")
+            rebuilt.catch_up()
+            need(lambda: copy("showRequest", operation="draw", ref="LOST"), "the copy to read it")
+        need(lambda: "goes back to before them" in stage.log("wallets/rebuilt"), "going back")
+        confirm_recovery(copy, rebuilt)
+        rebuilt.hire("ann", "enter")  # Its answer waits for a mark.
+        rebuilt.commit("draw", "NEW", "1")
+        need(lambda: copy.readiness() == "restored"
+             or copy("showRequest", operation="draw", ref="NEW"), "the copy to read on")
+        self.assertEqual(copy.readiness(), "ready")
 
     @staged(validators=5)
     def test_EPOCH_7_a_restarted_relay_learns_of_a_recovery(self, stage: Stage) -> None:

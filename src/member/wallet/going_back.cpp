@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "wallet/chronicle_tables.h"
+#include "wallet/marks.h"
 #include "wallet/sync/bookmark.h"
 
 namespace pledger::wallet {
@@ -18,9 +20,9 @@ bool is_logged(std::string_view table) {
   return std::ranges::none_of(kPrefixes, [&](auto prefix) { return table.starts_with(prefix); });
 }
 
-void write(Store& store, const std::string& table, WriteBatch::Table& rows) {
-  for (auto& [key, value] : rows)
-    value ? store.put(table, key, std::move(*value)) : store.erase(table, key);
+void write(Store& store, const std::string& table, const WriteBatch::Table& rows) {
+  for (const auto& [key, value] : rows)
+    value ? store.put(table, key, *value) : store.erase(table, key);
 }
 
 }  // namespace
@@ -38,13 +40,14 @@ std::optional<DryStart> GoingBack::next_start(const ledger::LedgerId& ledger,
   if (std::exchange(point_, std::nullopt) || store_.is_writing()) return std::nullopt;
   const ledger::SealNumber agreed = std::min(act.kept.number, act.certificate.seal.number);
   std::optional<DryStart> start =
-      find_start(ledger, agreed - std::min(agreed, further_back_)).value_or(std::nullopt);
+      find_start(ledger, agreed - std::min(agreed, further_back_), /*may_step_back=*/true)
+          .value_or(std::nullopt);
   further_back_ = start ? 2 * further_back_ + 1 : 0;
   return start;
 }
 
 Result<std::optional<DryStart>> GoingBack::find_start(const ledger::LedgerId& ledger,
-                                                      ledger::SealNumber last) {
+                                                      ledger::SealNumber last, bool may_step_back) {
   const auto point = log_.last_point_at(last);
   PLEDGER_TRY(point);
   if (!*point) return std::nullopt;
@@ -57,21 +60,31 @@ Result<std::optional<DryStart>> GoingBack::find_start(const ledger::LedgerId& le
   const Result<SharedSeal> waypoint = bookmark.load(ledger);
   PLEDGER_TRY(waypoint);
   if (!*waypoint) return std::nullopt;
+  const ledger::SealHeader cursor = bookmark.cursor();
+  // The seals after the saved cursor have left traces too, and the dry run cannot vouch for them.
+  if (may_step_back && cursor.number < (*point)->label.seal) {
+    auto earlier = find_start(ledger, cursor.number, /*may_step_back=*/false);
+    PLEDGER_TRY(earlier);
+    if (*earlier) return DryStart{(*earlier)->waypoint, cursor};
+  }
   point_ = *point;
-  return DryStart{*waypoint, bookmark.cursor()};
+  return DryStart{*waypoint, cursor};
 }
 
-Result<> GoingBack::go(const Follower& follower, absl::FunctionRef<Result<>()> forget) {
+Result<> GoingBack::go(const Follower& follower, Marks* marks,
+                       absl::FunctionRef<Result<>()> forget) {
   const ledger::LedgerId ledger = follower.head()->ledger;
   const ledger::SealNumber read = follower.progress().seal;
-  const auto tables = store_.tables_changed_by(forget);
+  auto tables = store_.tables_changed_by(forget);
   PLEDGER_TRY(tables);
+  for (const std::string_view table : kChronicleTables) tables->emplace(table);
   PLEDGER_CHECK(std::ranges::all_of(*tables, is_logged));
   auto way = log_.way_back_to(point_.value());
   PLEDGER_TRY(way);
-  for (auto& [table, rows] : *way) {
-    if (tables->contains(table)) write(store_, table, rows);
-  }
+  Store as_then(loop_, disk_, store_.storage());  // For the tables that stay as they are.
+  for (const auto& [table, rows] : *way)
+    write(tables->contains(table) ? store_ : as_then, table, rows);
+  if (marks != nullptr) PLEDGER_TRY(marks->skip_to(as_then));
   // Any seal that it had read may hold a transaction of the member's.
   Bookmark bookmark(store_, commons_);
   PLEDGER_TRY(bookmark.load(ledger));

@@ -7,6 +7,8 @@
 
 namespace pledger::wallet {
 
+class Marks;
+
 class GoingBack {
  public:
   // `label` is as for UndoLog.
@@ -21,13 +23,13 @@ class GoingBack {
   // Whether the last start was such a state, and where its history ended.
   bool has_point() const { return point_.has_value(); }
   uint64_t history_end() const { return point_.value().history_end; }
-  // Puts back as they were there the tables that `forget` would change. The follower must have
-  // stopped, and no batch be on its way to the disk.
-  Result<> go(const Follower& follower, absl::FunctionRef<Result<>()> forget);
+  // Puts back as they were there the chronicle, and the tables that `forget` would change. The
+  // follower must have stopped, and no batch be on its way to the disk. `marks` may be null.
+  Result<> go(const Follower& follower, Marks* marks, absl::FunctionRef<Result<>()> forget);
 
  private:
   Result<std::optional<DryStart>> find_start(const ledger::LedgerId& ledger,
-                                             ledger::SealNumber last);
+                                             ledger::SealNumber last, bool may_step_back);
 
   Loop& loop_;
   Workers& disk_;

@@ -220,6 +220,12 @@ void Marks::read_again(const Finding& finding) {
     save({saved_.store, *said->replaces});
 }
 
+Result<> Marks::skip_to(const Store& as_then) {
+  return as_then.get_as<Declaration>(kDeclarationTable, kOnlyRow).map([this](const auto& then) {
+    if (then && then->store == saved_.store) save(*then);
+  });
+}
+
 void Marks::save(const Declaration& declaration) {
   declaration_ = declaration;
   host_->store().put(kDeclarationTable, kOnlyRow, encode(declaration_));

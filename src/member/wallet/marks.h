@@ -72,6 +72,8 @@ class Marks final : public Contract {
   // The ledger may have lost the last mark, or the declaration.
   Result<> forget_feed() override;
   void read_again(const Finding& finding) override;
+  // Stands for `read_again` of all that the store had read in that earlier state.
+  Result<> skip_to(const Store& as_then);
   void on_entered(const RecordView&) override {}
   void on_settled(const RequestRecord&) override {}
   std::optional<Draft> next(const SealView& head) override;

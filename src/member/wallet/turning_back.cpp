@@ -176,7 +176,7 @@ Result<> TurningBack::forget_feed() {
   const auto forget = [&] {
     return forget_in_contracts(true).and_then([&] { return follower.forget_all(); });
   };
-  return going_back.has_point() ? going_back.go(follower, forget) : forget();
+  return going_back.has_point() ? going_back.go(follower, parts_.marks, forget) : forget();
 }
 
 bool TurningBack::check_history(std::span<const HistoryEntry> entries) {

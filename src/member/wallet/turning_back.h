@@ -35,6 +35,7 @@ class TurningBack {
     Losses& losses;
     Replay& replay;
     GoingBack& going_back;
+    Marks* marks;  // Or null.
     Deeds::Describe describe_act;
   };
 

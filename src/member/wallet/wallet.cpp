@@ -463,7 +463,7 @@ class RunningWallet final : public Wallet, Host {
   GoingBack going_back_{ports_.loop, ports_.disk, store_, ports_.commons,
                         [this] { return label_of_batch(); }};
   TurningBack turning_back_{{*this, store_, contracts_, catalogue_, book_, outage_, losses_,
-                             replay_, going_back_, ports_.describe_act}};
+                             replay_, going_back_, marks_, ports_.describe_act}};
   Desk desk_;
   Reader reader_;
   ClocksEar clocks_ear_{clock_};

@@ -3,11 +3,12 @@
 #include "consortium/api/chronicle.h"
 #include "contracts/pool/wallet/state_of.h"
 #include "ledger/period_end.h"
+#include "wallet/chronicle_tables.h"
 
 namespace pledger::consortium {
 namespace {
 
-constexpr std::string_view kTable = "proposal_fates.1";  // By hash.
+using wallet::kFatesTable;
 
 struct Saved {
   Bytes proposal;
@@ -43,7 +44,7 @@ std::string_view to_string(Fate fate) {
 Result<> Fates::attach(wallet::Store& store, const wallet::Follower* follower) {
   follower_ = follower;
   store_ = &store;
-  const auto rows = store.list_as<Saved>(kTable);
+  const auto rows = store.list_as<Saved>(kFatesTable);
   PLEDGER_TRY(rows);
   for (const Saved& saved : *rows) {
     const Result<Proposal> proposal = decode_proposal(saved.proposal);
@@ -71,7 +72,7 @@ void Fates::on_seal(const wallet::SealView& seal, std::span<const wallet::Findin
   // The wallet reads the ledger again, perhaps because a recovery has left out some acts.
   if (seal.header.number == 1) {
     for (const auto& [hash, entry] : std::exchange(entries_, {}))
-      store_->erase(kTable, encode(hash));
+      store_->erase(kFatesTable, encode(hash));
   }
   if (!changes_the_agenda(seal)) return;
   const uint64_t now_ms = seal.header.unix_time_ms;
@@ -104,7 +105,7 @@ void Fates::put(const Entry& entry) {
   const bool is_bank = self != nullptr && self->role == notes::Role::bank;
   if (!is_bank && admit != nullptr && admit->members.size() > kManyFirms) return;
   const ProposalHash hash = hash_of(entry.proposal);
-  store_->put(kTable, encode(hash),
+  store_->put(kFatesTable, encode(hash),
               encode(Saved{encode_proposal(entry.proposal), entry.fate, entry.unix_time_ms}));
   entries_.insert_or_assign(hash, entry);
 }
@@ -116,7 +117,7 @@ void Fates::forget_oldest() {
   }
   std::ranges::sort(closed, std::greater());
   for (size_t at = kMostKept; at < closed.size(); ++at) {
-    store_->erase(kTable, encode(closed[at].second));
+    store_->erase(kFatesTable, encode(closed[at].second));
     entries_.erase(closed[at].second);
   }
 }

@@ -2,22 +2,18 @@
 
 #include <algorithm>
 
+#include "wallet/chronicle_tables.h"
+
 namespace pledger::wallet {
-namespace {
 
 using consortium::PeriodEnd;
 
-constexpr std::string_view kTable = "period_ends";
-constexpr std::string_view kMissedTable = "period_ends.missed";
-
-}  // namespace
-
 Result<> PeriodEnds::attach(Store& store) {
-  const auto missed = store.get_as<uint64_t>(kMissedTable, {});
+  const auto missed = store.get_as<uint64_t>(kMissedPeriodTable, {});
   PLEDGER_TRY(missed);
   missed_act_ = *missed;
   store_ = &store;
-  return store.list_as<PeriodEnd>(kTable).map([&](std::vector<PeriodEnd>&& ends) {
+  return store.list_as<PeriodEnd>(kPeriodEndsTable).map([&](std::vector<PeriodEnd>&& ends) {
     ends_ = std::move(ends);
     std::ranges::sort(ends_, {}, &PeriodEnd::seal);
   });
@@ -33,13 +29,14 @@ Result<PeriodEnd> PeriodEnds::find(ledger::SealNumber seal) const {
 void PeriodEnds::on_seal(const SealView& seal, std::span<const Finding>) {
   // A wallet with a member's new key reads the ledger a second time, and skips less of it.
   if (seal.header.number == 1) {
-    for (const PeriodEnd& end : std::exchange(ends_, {})) store_->erase(kTable, encode(end.act));
-    if (std::exchange(missed_act_, {})) store_->erase(kMissedTable, {});
+    for (const PeriodEnd& end : std::exchange(ends_, {}))
+      store_->erase(kPeriodEndsTable, encode(end.act));
+    if (std::exchange(missed_act_, {})) store_->erase(kMissedPeriodTable, {});
   }
   const auto end = consortium::period_ended_by(seal.header, seal.fields, ends_);
   if (end && end->act != missed_act_) {
     ends_.push_back(*end);
-    store_->put(kTable, encode(end->act), encode(*end));
+    store_->put(kPeriodEndsTable, encode(end->act), encode(*end));
   }
 }
 

@@ -670,6 +670,27 @@ TEST_P(WithoutOldHistory, AWalletGoesBackToBeforeTheLostSeals) {
             "committed");
 }
 
+// The seal with the act moves no saved cursor, so the store's own cursor does not show the fork.
+TEST_F(Replaying, AWalletThatGoesBackKeepsNoActOfARivalSeal) {
+  mill.enter("draw", "OLD", {{"amount", "1"}});
+  lose_history_so_far();
+  mill.enter("draw", "KEPT", {{"amount", "1"}});
+  const ledger::SealNumber common = now();
+  bank.ledger.enact(consortium::SetSuspended{"press", true});
+  loop.run_for(5s);
+  ASSERT_EQ(mill.get("/v1/governance/closed")["proposals"].size(), 1U);
+  mill.enter("draw", "LOST", {{"amount", "1"}});
+  now();
+  for (auto& relay : bank.network.relays) relay = {.refuses = true};
+  loop.run_for(5s);
+  bank.ledger.go_back_to(common);
+  bank.ledger.commit(consortium::kPress, {pool::Operation::draw, "RIVAL", {1}});
+  recover(bank.ledger.anchor().seal);
+  loop.run_for(200s);
+  mill.confirm();
+  EXPECT_EQ(mill.get("/v1/governance/closed")["proposals"], json::array());
+}
+
 TEST_F(Replaying, ALostActIsListedAtTheBanksAndALostLockAtItsMember) {
   bank.ledger.enact(consortium::SetSuspended{"press", true});
   const ledger::SealNumber kept = now();
@@ -817,6 +838,11 @@ TEST(RecoveredHistory, ComesBackWholeAndNobodyIsToldTwiceToWire) {
     SCOPED_TRACE(seed);
     RandomHistory(seed).play(/*loses_history=*/seed % 3 == 0);
   }
+}
+
+// Here a payment that did not wait for a lost reversal would be returned.
+TEST(RecoveredHistory, APaymentWaitsForTheReversalBeforeIt) {
+  RandomHistory(10379).play(/*loses_history=*/false);
 }
 
 }  // namespace

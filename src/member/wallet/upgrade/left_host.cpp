@@ -1,5 +1,7 @@
 #include "wallet/upgrade/left_host.h"
 
+#include "wallet/chronicle_tables.h"
+
 namespace pledger::wallet {
 namespace {
 
@@ -30,7 +32,7 @@ Result<> read_again_if_it_was_hosted(Store& store, Bookmark bookmark,
   if (!*waypoint) return {};  // It reads from the admission anyway.
   const notes::Member* record = (*waypoint)->registry().find(member);
   if (record != nullptr && record->role == notes::Role::bank) return {};  // No host takes one.
-  PLEDGER_TRY(store.clear({"period_ends", "period_ends.missed", "proposal_fates.1"}));
+  for (const std::string_view table : kChronicleTables) PLEDGER_TRY(store.clear({table}));
   return bookmark.forget_waypoint();
 }
 
