@@ -41,3 +41,6 @@ Which cash a lost request spent is not on the ledger. So until that cash is gone
 
 **Tests.** `ARefundLeavesTheRoomOfALostInvoice`, `ALaterCutLeavesTheRoomOfALostDraw`, `NorDoesAnotherBanksCutWhileTheDrawWaitsForItsGrant` and `AReleaseDoesNotPayOffALaterCut` were seen to fail without the fix.
 The comparison `deeds` again demands every draw, the debt and the cash as they were. It still counts a cut as released, since cuts that had waited for room together may come back apart. It demands that a cut is released where there is room.
+
+**The tester of the fix** ran over 700 fresh seeds of `RecoveredHistory`, which passed. `deeds` is stricter than before: it compares room, debt and cash apart, and every draw. `ARefundLeavesTheRoomOfALostInvoice` lost its mark and gained that comparison.
+`APaymentDoesNotSlipBetweenAWrongPaybackAndItsReversal` passes without its fix, so it does not guard it. Seed 10379 does fail without it, and is now the test `APaymentWaitsForTheReversalBeforeIt`.

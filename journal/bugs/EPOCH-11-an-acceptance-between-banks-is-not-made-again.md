@@ -10,3 +10,5 @@ A clerk can accept it by hand, and `wire.by` is then `unknown`. A payment that n
 **Fix.** Before it compares them, the payee gives the payment its old loan id back, if both ids name one loan. That loan was the payee's own payment, which `Arrivals` does not follow. So `Engine::with_old_ids` finds the old id among the losses, and compares the references.
 
 **Test.** `bug_EPOCH_11_*`, which was expected to fail until this fix.
+
+**The tester of the fix** only read it. Its test asserts the same without its mark, and waits up to 120 s where it waited 15 s for the failure.

@@ -34,3 +34,7 @@ The store now keeps an [undo log](../turning-back.md#undoing-the-lost-seals). Wh
 **The tester of the fix** reran the scripts of this row, which pass, and tried no other form of it.
 
 **The tester of the fix** saw full, light and hosted wallets pass the dry run and go on. Its test lost only its mark. Lost history was not staged again.
+
+**The tester of the fix** of going back ran one recovery twice from the same disks, with and without the old history. Two banks and a light or a full borrower had loans, returns, reversals, cuts, pledges and sales, and some runs killed each wallet as it went back. Fourteen routes gave the same answers both ways, apart from the newest certificate, and a request that awaited approval stayed.
+A group that lost leaders, stores of release 0.5, a restore within the lost seals and a real fork went back with the right books, and so did two recoveries in a row. It found [EPOCH-17](EPOCH-17-going-back-kept-lost-acts.md), [EPOCH-18](EPOCH-18-going-back-replaced-a-second-copy.md) and [EPOCH-19](EPOCH-19-no-margin-after-history-is-lost.md). The log's size and cost were not measured.
+`NothingIsErasedWhileTheHistoryCannotBeRead` had been turned round to expect `catching_up`, though its case is still open: the missing seal is one of the last before the lost ones. It has its mark again, and the README names that case.

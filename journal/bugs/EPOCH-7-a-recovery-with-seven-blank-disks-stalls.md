@@ -36,3 +36,5 @@ A request that needs a lost format still waits its day, since that may be every 
 **The tester of the fix** only read it. Its test asserts the same, and waits up to 120 s where it waited 20 s for the failure.
 
 **The tester of the fix** of the blank disks ran eight recoveries of nine real validators, with two to four survivors, and half of them on disks of release 0.5. Seven committed within seconds, and the eighth showed EPOCH-15. The staged test gained a check, and lost none. Where a survivor is behind, fewer disks now vouch for the nullifiers than before, and it may be one. The act and the manual say so.
+
+**The tester of the fix** of the lost contract only read it and its new test.

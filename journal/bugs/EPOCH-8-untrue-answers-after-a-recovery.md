@@ -18,3 +18,5 @@ An `epoch` beside the cursor was not built, since no program that follows the ma
 **The tester of the fix** only read it. Its test asserts the same, and waits up to 120 s where it waited 10 s for the failure.
 
 **The tester of the fix** of the date killed all validators just after a draw, in eight recoveries, and recovered from the logs. No draw was dated over a second before its entry. The staged test only lost its mark.
+
+**The tester of the fix** of the stream only read it. `RivalEnding` kept all its checks, and gained an ending and three checks. Only the new check at a restored store is marked as expected to fail.

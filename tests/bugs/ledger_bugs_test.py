@@ -8,6 +8,7 @@ from contextlib import contextmanager
 from datetime import datetime
 
 from bug_case import main, staged
+from known_bug import known_bug
 from local_cluster import validator_name
 from stage import (BANKS_WALLET, FIRM, FIRMS_WALLET, RELAY, Party, Stage, confirm_recovery, need,
                    within)
@@ -99,6 +100,21 @@ class Bugs(unittest.TestCase):
         need(lambda: copy.readiness() == "restored"
              or copy("showRequest", operation="draw", ref="NEW"), "the copy to read on")
         self.assertEqual(copy.readiness(), "ready")
+
+    @staged("--history-notes=100000", "--whole-history-mib=0", validators=9)
+    def test_EPOCH_19_a_ledger_that_lost_history_gets_its_margin_back(self, stage: Stage) -> None:
+        stage.start_all()
+        every = stage.validators
+        stage.draw_until_coded(*every)
+        stage.kill(*every)
+        for part in every[2:]:
+            shutil.rmtree(stage.folder / part / "data")
+        stage.recover(every, "--accept-loss")
+        need(lambda: all(stage.status_of(part)["serving"] for part in every), "commits to resume")
+        within(45, lambda: "4 more may fail" in stage.status())
+        status = stage.status()
+        with known_bug("EPOCH-19"):
+            self.assertIn("4 more may fail", status)
 
     @staged(validators=5)
     def test_EPOCH_7_a_restarted_relay_learns_of_a_recovery(self, stage: Stage) -> None:

@@ -6,6 +6,7 @@
 #include "contracts/pool/wallet/codes.h"
 #include "contracts/pool/wallet/engine.h"
 #include "service/testing/story.h"
+#include "testing/known_bug.h"
 #include "wallet/sync/bookmark.h"
 
 namespace pledger::service::recovery_replay_test {
@@ -642,11 +643,14 @@ TEST_F(Replaying, NothingIsErasedWhileTheHistoryCannotBeRead) {
   mill.cut_power_and_restart();
   loop.run_for(200s);
   EXPECT_EQ(leaves(), before);
-  EXPECT_EQ(mill.call("", "GET /readyz").text, "catching_up\n");
+  const std::string without_history = mill.call("", "GET /readyz").text;
+  EXPECT_THAT(without_history, ::testing::AnyOf("catching_up\n", "recovered\n"));
   for (auto& relay : bank.network.relays) relay = {};
   loop.run_for(60s);
   mill.confirm();
   EXPECT_EQ(mill.enter("draw", "LOST", {{"amount", "1"}})["status"], "committed");
+  const testing::KnownBug bug("EPOCH-5");
+  EXPECT_EQ(without_history, "recovered\n");
 }
 
 // The parameter says whether the borrower's wallet is light.
