@@ -190,8 +190,8 @@ Result<> complete_about_loans(const Context& context, Input& stated, const Retry
     }
     if (earlier->ref.empty())
       PLEDGER_TRY(check_for_slips(engine_of(context), request, details, coming));
-    if (wired &&
-        engine_of(context).lending().stated_principal().contains(earlier->ref, earlier->round)) {
+    if (wired && !earlier->ref.empty() &&
+        engine_of(context).lending().stated_principal().contains(pool::from_wallet(*earlier))) {
       return fail("conflict", "this reference was already used for a payback of principal");
     }
     if (wired) PLEDGER_TRY(make_wire(*wired, request, details));

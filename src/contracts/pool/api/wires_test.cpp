@@ -282,6 +282,21 @@ TEST_F(WiresAtTwoCopies, EachKnowsADatedPaybackOfPrincipalFromAWireThatPaidNoCha
   }
 }
 
+TEST_F(WiresAtTwoCopies, OneThatTookTheReferenceOfAHeldPaybackOfPrincipalIsRepeatedAtBoth) {
+  lend("A", 20);
+  hold_above("5");
+  hand_in({{"operation", "pay"},
+           {"ref", "W"},
+           {"amount", "9.00"},
+           {"counterparty", "mill"},
+           {"details", on(-1)}});
+  const json order = wire("W", "9.00", on(-1));
+  ASSERT_EQ(neighbour->call("enterer", "POST /v1/requests?wait=30", order).status, 200);
+  ASSERT_EQ(split_of("W"), "1.00 1.90 6.10");
+  const Response answer = enter(order);
+  EXPECT_EQ(answer.status, 200) << answer.text;
+}
+
 TEST_F(WiresAtTwoCopies, OneIsNoRepeatOfAPaybackOfPrincipalThatWasRefusedAtTheOther) {
   lend("A", 20);
   enter({{"operation", "pay"},
@@ -618,6 +633,16 @@ TEST_F(WiresAfterACredit, AnUndatedPaybackOfPrincipalPassesALoanThatOwesNothing)
   hand_in(all_of_a_new_loan(json::object()));
   ASSERT_EQ(split_of("NEXT"), "1.00 0.00 100.00");
   EXPECT_EQ(loan(next)["owed"], "0.00");
+}
+
+TEST_F(WiresAfterACredit, OneIsNoRepeatOfAPaybackOfPrincipalThatHasJustBeenGivenItsDay) {
+  lend_through_the_wallet("B");
+  hand_in(wire("REST", "49.00"));
+  const json paid =
+      enter({{"operation", "pay"}, {"ref", "NEXT"}, {"amount", "9.00"}, {"counterparty", "mill"}})
+          .json();
+  ASSERT_TRUE(paid.contains("/details/value_date"_json_pointer)) << paid;
+  EXPECT_EQ(enter(wire("NEXT", "9.00")).code(), "conflict");
 }
 
 TEST_F(WiresAfterACredit, NoClerkCanSpendOneThatSettlesNothing) {

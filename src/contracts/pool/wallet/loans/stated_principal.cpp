@@ -40,15 +40,18 @@ void StatedPrincipal::on_entered(const wallet::RequestRecord& record) {
 }
 
 void StatedPrincipal::mark(Serial& serial, std::span<const Decision> decisions,
-                           std::span<const wallet::RecordView> records) const {
+                           std::span<const wallet::RecordView> records) {
   for_each_bit(decisions, [&](const LedgerRequest& booked, uint32_t bit) {
     const auto is_its_record = [&](const wallet::RecordView& record) {
       return from_wallet(record->request()).identity() == booked.identity();
     };
     const LedgerRequest asked =
         from_wallet((*std::ranges::find_if(records, is_its_record))->request());
-    if (!is_wire(asked) && (!is_dated(asked) || contains(asked.ref, asked.round)))
-      serial.stated_principal |= bit;
+    if (is_wire(asked) || (is_dated(asked) && !contains(asked))) return;
+    serial.stated_principal |= bit;
+    // Its receipt shows the day that it has been given before any seal shows the serial.
+    if (!is_dated(asked) && is_dated(booked))
+      store_.put(kStatedPrincipalTable, encode(asked.ref, asked.round), {0});
   });
 }
 
@@ -60,9 +63,12 @@ void StatedPrincipal::on_read(const Serial& serial, std::span<const Decision> de
   });
 }
 
-// After a read that fails the store saves nothing more.
-bool StatedPrincipal::contains(const std::string& ref, uint16_t round) const {
-  return store_.get(kStatedPrincipalTable, encode(ref, round)).value_or(std::nullopt).has_value();
+// Another copy's wire may have taken the reference since the row was saved. After a read that fails
+// the store saves nothing more.
+bool StatedPrincipal::contains(const LedgerRequest& payback) const {
+  const Bytes key = encode(payback.ref, payback.round);
+  return is_principal_alone(payback) &&
+         store_.get(kStatedPrincipalTable, key).value_or(std::nullopt).has_value();
 }
 
 }  // namespace pledger::pool

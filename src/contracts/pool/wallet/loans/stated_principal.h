@@ -16,10 +16,10 @@ class StatedPrincipal {
   void on_entered(const wallet::RequestRecord& record);
   // For a transaction with these decisions, the requests of which were entered as `records` say.
   void mark(Serial& serial, std::span<const Decision> decisions,
-            std::span<const wallet::RecordView> records) const;
+            std::span<const wallet::RecordView> records);
   void on_read(const Serial& serial, std::span<const Decision> decisions);
 
-  bool contains(const std::string& ref, uint16_t round) const;
+  bool contains(const LedgerRequest& payback) const;
 
  private:
   wallet::Store& store_;
