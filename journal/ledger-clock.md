@@ -18,7 +18,7 @@ While it is in doubt, calls wait up to two seconds, no transaction is planned, a
 | Check every member's clock | Each start of an exporter's wallet cost a seal, a host needed one check for all of its wallets, and a flooded light wallet's draw waited 9.7 s where its test allows 4. Only banks date money and stamp lines |
 | Put the check off on a ledger that has only its founding seal | The doubt then began in the middle of an upload, which got `catching_up` |
 
-**Cost.** A bank's wallet that starts on an idle ledger has one empty seal closed, and its first call and transaction wait for that. While it is in use it has one more closed after each idle hour.
+**Cost.** A bank's wallet that starts on an idle ledger has one empty seal closed, and its first call and transaction wait for that. While it is in use it has one more closed after each idle hour, or [each minute if its calendar looks fast](bugs/BOOK-19-a-bank-keeps-a-time-that-was-held-back.md).
 After a jump in an outage, wires and value dates get `catching_up` until the outage ends. A wrong clock costs one more row in the store for each open request.
 A stop is never turned away. One that is entered in doubt is dated by the steady clock after a jump, and by the calendar if the ledger was lost just after a start.
 

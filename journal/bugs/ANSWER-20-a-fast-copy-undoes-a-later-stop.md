@@ -20,3 +20,5 @@ The first fix, `ClockError`, bounded the clock's error by seals and confirmation
 **Tests.** `bug_ANSWER_20_*` was expected to fail, and passes. `BanksClock.*` cover a late feed, clocks that are set, and a restart.
 
 **The tester of the fix.** A copy's clock was set while its relay was down. With `ClockError`, a later stop was withdrawn in one case, and an earlier resumption undid a stop in two. All three pass with `LedgerClock`, which is the only mechanism left. A paused machine gave [ANSWER-33](ANSWER-33-a-paused-copy-withdraws-a-later-stop.md).
+
+Another tester ran two copies whose clocks were up to five minutes fast, and put one right while a resumption waited. The later entry decided each time, in both orders and across the loss of the relay.

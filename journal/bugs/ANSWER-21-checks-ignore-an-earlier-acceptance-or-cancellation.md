@@ -20,3 +20,5 @@ At first a cancellation took the counter. But a held wire whose loan is cancelle
 **The same tester's lead.** A retry skipped the rows that had ended as `not_entered`, and a second retry had the id of the first, so such a row could never get in from its file. A retry now takes them, and its id counts the rows that were turned away. They are held against lookalikes again, since a clerk may have entered one by hand. A file shows such a row's outcome once it has come in.
 
 **Tests.** `bug_ANSWER_21_*`, `EarlierRows.*`, of which two are expected to fail, and `RowEndings.ARetryTakesARowThatWasNotEnteredOnceItsCauseHasGone`.
+
+**The tester of the fix** had a recovery lose an acceptance at one copy and a wire for that loan at another. The wire came back on the right loan, though its copy confirmed first. Random loads with faults and across the upgrade showed nothing new.

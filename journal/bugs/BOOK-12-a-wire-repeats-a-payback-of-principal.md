@@ -21,3 +21,8 @@ The check is made at entry, so a wire that is already waiting at another copy, o
 **Tests.** `bug_BOOK_12_*`, `Wires.OneIsNoRepeatOfAPaybackOfPrincipal`, which lost its mark, and `WiresAtTwoCopies.*`.
 
 **The tester of the fix** repeated wires and tried them again at two copies and across the upgrade, and found nothing new. The staged test lost only its mark.
+
+**The tester of the second fix** found two faults on the real programs, which the code before it did not have. Both are repaired.
+
+- An undated payback that [is given a value date](BOOK-15-a-payback-overtakes-a-credit.md) was noted only at its seal. From its receipt until then, a wire under its reference got `committed` and booked nothing. It is now noted when its transaction is drafted (`WiresAfterACredit.OneIsNoRepeatOf…`).
+- The note of a payback outlived it, if another copy's wire with a charge took the reference. That wire's true repeat then got `conflict` at this copy for good. A note now counts only if the request that holds the reference is principal alone (`WiresAtTwoCopies.OneThatTookTheReference…`).

@@ -13,3 +13,8 @@ If she waited a few seconds for the credit, both loans were repaid.
 
 **Tests.** `WiresAfterACredit.AnUndatedPaybackOfPrincipalPassesALoanThatOwesNothing` lost its mark, and the model of `loan_sim` its excuse.
 The plain line of `tests/sim/loan_check.cpp` knew no payback that passes, and failed on seed 10 once the greeting had changed the simulator's timing. It now asks the wallet's loan how much such a payback passes, and still works out the order and the sums itself.
+
+**The tester of the fix** repeated a steered payback at two copies, after a recovery and at a wallet from the seed, and got one answer. The fix reopened [BOOK-12](BOOK-12-a-wire-repeats-a-payback-of-principal.md) until the seal, which is repaired. Behind ten extensions a second a plain payback took up to 1.5 s, where it had taken 0.5 s. A correction that awaits approval holds up only the rows below it in its file.
+
+The checks were read too. `loan_check.cpp` is as strict as before for a plain payback. For one that passes it borrows the wallet's `payable_on`, so only the model of `loan_sim` checks that function. That model has lost every excuse that it had, though it states the wallet's rules for credits a second time and cannot show that those are wrong.
+The simulator's books allow only the cancellation of an acceptance that they themselves found late, and only once. `lines_property_test.cpp` takes the wallet's word that it was late. Neither demands that a late acceptance is cancelled, and neither did before.

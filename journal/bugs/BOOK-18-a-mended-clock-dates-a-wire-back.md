@@ -9,3 +9,5 @@
 **Fix.** The desk saves the ledger's time with each request, as a correction to `entered_ms`, and nothing corrects it later. A wire is not taken while the wallet is unsure of that time. See [the design](../ledger-clock.md), which has the cost.
 
 **Tests.** `bug_BOOK_18_*` and `Days/WrongClock.AWireKeepsTheDayOfItsEntry*`.
+
+**The tester of the fix** put a slow clock right in two steps on an idle ledger, and had held wires approved after a group's members with other clocks had been killed. Every wire had the right day.

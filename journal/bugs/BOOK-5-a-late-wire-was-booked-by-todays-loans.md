@@ -24,3 +24,7 @@ The test and the model are stricter, since the model no longer excuses a refusal
 **Cost.** Until a borrower has paid its bank from 0.6, a payback that passes a loan on its way to several others is refused with `no_debt`, and the clerk enters it loan by loan. All copies of a borrower must be upgraded together, since one of them speaks for the rest.
 
 **Tests.** `WiresOfAnOldBorrower.*`, of which the first fails if every borrower is taken to read the bits. With the real program of 0.5 as the borrower, a wire of 110.00 left the two sides with different loans before the fix. After it the wire was refused, two wires agreed to the cent, and the borrower's first payment from 0.6 lifted the refusal.
+
+**The tester of the third fix** sent some 680 random paybacks, among reversals and extensions, to a borrower on the real 0.5. Both sides had the same principal on every loan after each burst. The greeting held for light and hosted wallets, refunds, new keys at either side, restarts and a wallet from the seed. It is missed by [a bank that upgrades last](BOOK-20-a-bank-that-upgrades-last-misses-greetings.md).
+By reading, nobody without a viewing key of the two can tell a greeting. The shorter nonce matters only where two attempts at the same entries draw the same 24 bits. Under one root their boxes then share a key.
+The change of a loan's last index from 255 to 63 in `details_test.cpp` is right, since a transaction holds 64 requests and a static assertion says so. The real wallet refuses `P9-64`.

@@ -197,6 +197,30 @@ TEST(BanksClock, ARightOneCostsASealAtAStartOnAnIdleLedgerAndAnExportersNone) {
   }
 }
 
+// While a slow validator is needed for a majority, the bank's right clock looks fast.
+json day_of_a_wire_after_the_ledger_was_held_back(Bank& bank, Duration later) {
+  bank.set_clock(20 * 24h);
+  bank.restart();
+  bank.loop.run_for(10min);
+  bank.network.error_of_wallets_clocks = {};
+  bank.loop.run_for(later);
+  EXPECT_EQ(bank.hand_in(Bank::wire()).status, 202);
+  return bank.ending_of("pay", "W")["details"]["value_date"];
+}
+
+TEST(BanksClock, FollowsAnIdleLedgerWhoseTimeIsNoLongerHeldBack) {
+  Bank bank;
+  const json day = day_of_a_wire_after_the_ledger_was_held_back(bank, 65s);
+  EXPECT_EQ(day, bank.day(0));
+}
+
+TEST(BanksClock, FollowsSuchALedgerAtOnce) {
+  Bank bank;
+  const json day = day_of_a_wire_after_the_ledger_was_held_back(bank, 0s);
+  const testing::KnownBug bug("BOOK-19");
+  EXPECT_EQ(day, bank.day(0));
+}
+
 TEST(EarlierRows, AFileMayExtendOrCancelWhatItAccepts) {
   for (const bool cancels : {false, true}) {
     Bank bank;

@@ -350,6 +350,21 @@ TEST_F(Wires, ALateOnePassesANewerLoanOnItsWayToTwoOlderOnes) {
   EXPECT_EQ(enter(wire("LATE", "110.00", on(-10))).json()["repeat"], true);
 }
 
+// A store that release 0.5 wrote has no note of the greetings that it read.
+TEST_F(Wires, ALateOnePassesALoanOfABorrowerThatWasUpgradedBeforeItsBank) {
+  lend("A", 20);
+  lend("B", 20);
+  lend("NEW", 0, day(5));
+  ASSERT_TRUE(context().wallet.store().clear({"readers_of_passing.1"}));
+  enter({{"operation", "draw"}, {"ref", "SAVED"}, {"amount", "1.00"}});
+  cut_power_and_restart();
+  wait_until_ready();
+  enter(wire("LATE", "110.00", on(-10)));
+  const std::string split = split_of("LATE");
+  const testing::KnownBug bug("BOOK-20");
+  EXPECT_EQ(split, "2.00 2.00 106.00");
+}
+
 // Its loan that is due first came today, from a wallet that sends no greeting.
 class WiresOfAnOldBorrower : public Wires {
  protected:

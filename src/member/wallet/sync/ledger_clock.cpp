@@ -10,6 +10,7 @@ constexpr int64_t kSlackMs = 1'000;
 // The seal of a check takes a while to come, so a correction may prove too low by some seconds.
 constexpr int64_t kUsualDelayMs = 10'000;
 constexpr Duration kLifeOfCheck = 1h;  // A machine's clock drifts by less than the slack in that.
+constexpr Duration kGapOfWatch = 30s;  // It asks at every other look, so once a minute.
 constexpr Duration kWorthAwaiting = 2s;
 // The longer a seal took, the less it says. So a slow one is asked for again, with more patience.
 constexpr Duration kFirstPatience = 10s;
@@ -117,11 +118,23 @@ void LedgerClock::end_waiting() {
 void LedgerClock::settle() {
   checked_at_ = loop_.now();
   correction_before_jump_ms_.reset();
+  watch();
   if (!std::exchange(is_in_doubt_, false)) return;
   if (waiting_.empty()) is_awaited_ = false;
   loop_.post(lifetime_.guard([this] {
     on_sure_();
     if (!is_in_doubt_) end_waiting();
+  }));
+}
+
+// A calendar that looks fast may be right, since a slow validator can hold the ledger's time back.
+// That can end at any moment, and an idle ledger makes no seal that would show it.
+void LedgerClock::watch() {
+  if (correction_ms_ >= -kUsualDelayMs || std::exchange(is_watching_, true)) return;
+  loop_.after(kGapOfWatch, lifetime_.guard([this] {
+    is_watching_ = false;
+    if (!is_asking_ && loop_.now() - checked_at_ > kGapOfWatch) ask(kFirstPatience);
+    watch();
   }));
 }
 

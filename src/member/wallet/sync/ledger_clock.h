@@ -8,8 +8,9 @@ namespace pledger::wallet {
 
 // At a bank it is the machine's calendar, corrected by what a seal that had just been closed said.
 // On a busy ledger any new seal will do. On an idle one it has one closed: at the start, after the
-// calendar has jumped, and at most once an hour besides. None of that depends on what a clerk has
-// entered. Only banks date money and stamp lines, so any other member takes its calendar as it is.
+// calendar has jumped, each minute while that looks fast, and at most once an hour besides. None of
+// that depends on what a clerk has entered. Only banks date money and stamp lines, so any other
+// member takes its calendar as it is.
 // Used from one loop. Callbacks run later than the call, and never after destruction.
 class LedgerClock {
  public:
@@ -44,6 +45,7 @@ class LedgerClock {
   void doubt();
   void end_waiting();
   void settle();
+  void watch();
   void ask(Duration patience);
 
   Loop& loop_;
@@ -52,6 +54,7 @@ class LedgerClock {
   FreshSeal fresh_seal_;
   bool has_started_ = false;
   bool is_asking_ = false;
+  bool is_watching_ = false;
   bool is_in_doubt_ = false;
   bool is_awaited_ = false;
   std::vector<Task> waiting_;

@@ -1,0 +1,16 @@
+# BOOK-19: a bank keeps a time that a slow validator held back
+
+**Fixed in part. Found by** the tester of the fix of [BOOK-17](BOOK-17-a-fast-clock-dates-a-wire-in-the-future.md), which caused it.
+
+**How it showed.** Of three validators one was down, and another's clock was 20 days slow, which holds the ledger's time back. A bank's wallet with a right clock started. Then the third validator returned, and the ledger stayed idle.
+A wire of 50,000.00 was dated 20 days before its entry and its own seal, and paid 900.00 of interest in place of 1,500.00. That day's value date was refused as one in the future.
+
+**Cause.** `LedgerClock` cannot tell a fast calendar from a ledger that is held back, and corrects the calendar in both cases. Only a new seal ended that correction, and an idle ledger makes none.
+
+**Fix.** While the calendar looks over ten seconds fast, the wallet has a seal closed each minute, unless one has come anyway.
+
+**Cost.** An idle ledger gets an empty seal each minute for as long as a bank's clock is fast.
+
+**What is left.** A wire that is entered on an idle ledger within a minute of the validator's return can still get the old day. A seal for each wire would cure that, but [would show a relay what is entered](../ledger-clock.md).
+
+**Tests.** `BanksClock.FollowsAnIdleLedgerWhoseTimeIsNoLongerHeldBack` failed before the fix. `BanksClock.FollowsSuchALedgerAtOnce` is expected to fail.
