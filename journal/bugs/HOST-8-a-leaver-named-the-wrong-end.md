@@ -19,3 +19,5 @@ Having every wallet of 0.5 read again would need no guess, but would stop the ba
 **Cost.** That start takes as long as a restore, once. An exporter that was never hosted, and has had `reset-admin` twice, pays it for nothing.
 
 **Test.** `left_host_test` opens a fixture that 0.5 wrote, as a full and as a light wallet. It failed before the second fix.
+
+**The tester of the fix** upgraded stores that the real 0.5 wrote: a leaver, a late member, one that is still at a host, a group and a backup. Some were light, had pending requests, were killed ten times, or started in an outage or after a recovery. Each then agreed with the bank, and no request counted twice. But the fix stopped a wallet for good where a recovery had lost old history, which is [HOST-16](HOST-16-an-upgrade-reads-a-history-that-is-gone.md).

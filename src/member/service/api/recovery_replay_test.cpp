@@ -695,6 +695,52 @@ TEST_F(Replaying, AWalletThatGoesBackKeepsNoActOfARivalSeal) {
   EXPECT_EQ(mill.get("/v1/governance/closed")["proposals"], json::array());
 }
 
+class UpgradeAfterARecovery : public ::testing::Test, public Line {
+ protected:
+  UpgradeAfterARecovery() { mill.enter("draw", "OLD", {{"amount", "1"}}); }
+
+  // Starts the borrower on that store, as one of release 0.5 that a host has made.
+  void upgrade(const std::shared_ptr<wallet::MemoryStorage>& store) {
+    ASSERT_TRUE(AuditTrail::add(*store, "made this wallet"));
+    ASSERT_TRUE(store->apply_and_sync(
+        {.tables = {{"wallet_format", {{encode(uint8_t{0}), encode(uint8_t{4})}}}}}));
+    mill.storage = store;
+    mill.cut_power_and_restart();
+    loop.run_for(200s);
+  }
+};
+
+TEST_F(UpgradeAfterARecovery, AWalletThatWasHostedGoesOnWithoutTheOldHistory) {
+  lose_history_so_far();
+  recover(now());
+  ASSERT_EQ(mill.enter("draw", "BEFORE", {{"amount", "1"}})["status"], "committed");
+  upgrade(mill.storage->after_power_cut());
+  ASSERT_EQ(mill.call("", "GET /readyz").text, "ready\n");
+  EXPECT_EQ(mill.enter("draw", "AFTER", {{"amount", "1"}})["status"], "committed");
+}
+
+TEST_F(UpgradeAfterARecovery, SoDoesOneThatWasStoppedMeanwhile) {
+  lose_history_so_far();
+  const auto stopped = mill.storage->after_power_cut();
+  recover(now());
+  upgrade(stopped);
+  const testing::KnownBug bug("HOST-16");
+  EXPECT_EQ(mill.call("", "GET /readyz").text, "ready\n");
+}
+
+TEST_F(UpgradeAfterARecovery, AWalletThatWasHostedLearnsTheEndsOfPeriods) {
+  bank.ledger.enact(consortium::EndPeriod{});
+  recover(now());
+  const auto store = mill.storage->after_power_cut();
+  const std::vector ends = store->list("period_ends", {}).value();
+  ASSERT_EQ(ends.size(), 1U);
+  ASSERT_TRUE(store->apply_and_sync({.tables = {{"period_ends", {{ends[0].key, std::nullopt}}}}}));
+  upgrade(store);
+  const json periods = mill.get("/v1/totals");
+  const testing::KnownBug bug("HOST-16");
+  EXPECT_EQ(periods, bank.get("/v1/totals"));
+}
+
 TEST_F(Replaying, ALostActIsListedAtTheBanksAndALostLockAtItsMember) {
   bank.ledger.enact(consortium::SetSuspended{"press", true});
   const ledger::SealNumber kept = now();

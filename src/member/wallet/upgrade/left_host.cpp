@@ -27,6 +27,10 @@ Result<> read_again_if_it_was_hosted(Store& store, Bookmark bookmark,
   const Result<bool> is_suspect = may_have_been_hosted(store);
   PLEDGER_TRY(is_suspect);
   if (!*is_suspect) return {};
+  // A recovery may have lost old history, and a wallet that needed it would never catch up.
+  const auto recovery_heard_of = store.get("epoch.1", {});
+  PLEDGER_TRY(recovery_heard_of);
+  if (*recovery_heard_of) return {};
   const Result<SharedSeal> waypoint = bookmark.load(ledger);
   PLEDGER_TRY(waypoint);
   if (!*waypoint) return {};  // It reads from the admission anyway.

@@ -8,7 +8,8 @@
 namespace pledger::wallet {
 
 // Has such a store forget what it noted of governance, and read the ledger again from its member's
-// admission. It keeps all else. Call it only for a store of release 0.5.
+// admission, unless it has heard of a recovery. It keeps all else. Call it only for a store of
+// release 0.5.
 Result<> read_again_if_it_was_hosted(Store& store, Bookmark bookmark,
                                      const ledger::LedgerId& ledger, const notes::Address& member);
 
