@@ -9,3 +9,5 @@
 **Fix.** A new file or a retry is refused with `locked` before it is saved. An earlier file still gets its answer. The command asks whether the party is locked once a file makes no progress, as it does for a single request, and then exits 3.
 
 **Tests.** The two `bug_ANSWER_25_*` timed out before the fix.
+
+**The tester of the fix** read that a replaced key ends the command as a lock does, and ran no other form. No existing test changed.

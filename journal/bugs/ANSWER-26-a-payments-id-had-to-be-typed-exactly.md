@@ -9,3 +9,5 @@
 **Fix.** `respell_id` is applied wherever a clerk gives an id: as a reference, in a list of answers, in a file and as a `loan`.
 
 **Test.** `bug_ANSWER_26_*` failed before the fix.
+
+**The tester of the fix** typed an id in two ways in one call and in one file, and both were refused as repeats. Repeats, receipts and results found the same request. In an address such as `/v1/payments/ID` an id must still be exact. No existing test changed.

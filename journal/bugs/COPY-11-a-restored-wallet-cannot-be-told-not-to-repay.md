@@ -10,3 +10,5 @@ That command gets 409 `restored`, and so does `import-policy`. The administrator
 **Fix.** A restored wallet takes a change of any policy, a contract's too. The consent that such a change needs is still asked for.
 
 **Test.** `bug_COPY_11_*` was expected to fail, and now passes. `Unconfirmed.EveryRouteThatWrites…` had required both routes to be refused, and now lists them among those that put a wallet right.
+
+**The tester of the fix** changed another policy first, and the wallet still repaid nothing before its confirmation. The change to `Unconfirmed.EveryRouteThatWrites…` is right: the confirmation restates both settings, so they belong with `PUT /v1/policy`. Turning a safeguard off still needs consent, and every other route is checked as before.

@@ -11,3 +11,5 @@
 **Cost.** The command is refused while its member is still starting.
 
 **Test.** `test_a_blank_member_that_cannot_call_its_own_address_replaces_nobody` failed before.
+
+**The tester of the fix** ran the command on members that listen on `0.0.0.0` and on `[::]`, and both answered it. No existing test changed.

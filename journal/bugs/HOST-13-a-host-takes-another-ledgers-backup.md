@@ -10,3 +10,5 @@ The member then has the problem `storage`, answers every call with 503, and gets
 **Fix.** `MemberFolder::create` checks the backup's ledger with the function that a lone wallet uses, before the member exists.
 
 **Test.** `bug_HOST_13_*` was expected to fail, and now passes.
+
+**The tester of the fix** gave a host a backup that 0.5 had made on the right ledger, which it took. The test lost only its mark.

@@ -10,3 +10,5 @@ The host rightly writes nothing there. But if the disk has the other members' ne
 **Fix.** A folder that is left alone is still compared. While it lacks a removal or a step of an invitation, the lag grows.
 
 **Test.** `bug_HOST_14_*` was expected to fail, and now passes.
+
+**The tester of the fix** rebuilt a host from a level folder with an open and a revoked invitation, and its lag stayed near one second. The test lost only its mark.

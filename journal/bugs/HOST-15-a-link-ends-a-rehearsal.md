@@ -12,3 +12,5 @@ A real successor must back up a firm that joins, so it may be the manual's list 
 Refusing links until the operator has changed something would have kept the old sentence. It would also have turned invited firms away after a real loss, for a mistake that needs a live link at a trial machine and raises an alert.
 
 **Test.** The tester's test required that no backups stop, which no host can give while it also backs that firm up. Its successor, `bug_HOST_15_*`, checks that looking at a link takes nothing over, and that joining gets a backup and raises the old host's alert.
+
+**The tester of the fix** judges the new test right, and not turned round. The old one forbade a real successor to back up a firm that joins, and a host cannot tell a rehearsal from a loss. The new one still fails if a look at a link takes the folder over. The manual does promise less than the sentence that this release had first added, while 0.5 promised nothing about rehearsals.

@@ -10,3 +10,5 @@ The command says that the first bank's old file "is forged, or is for another ac
 **Fix.** As for other acts, a bad signature is left out if the sound ones are a majority, and is named otherwise.
 
 **Test.** `bug_TOOL_13_*` was expected to fail, and now passes.
+
+**The tester of the fix** read the change, and found no fault. A file that cannot be read still stops the command. The test lost only its mark.

@@ -11,3 +11,5 @@
 Refusing every file that exists would have been simpler, but the manual's steps may be run again. Going by the file's mode would refuse those too for an operator whose files are all private.
 
 **Test.** `bug_TOOL_14_*` was expected to fail, and now passes.
+
+**The tester of the fix** gave `--out` a copy of each kind of file in a cluster's folders. No seed, key or passphrase was replaced, nor one behind a symbolic link. It still replaces a login, a setting, `mail.db`, a store's log and a validator's data. The test is stricter than before.

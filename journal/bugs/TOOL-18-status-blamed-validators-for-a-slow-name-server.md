@@ -11,3 +11,5 @@
 **Cost.** A name that no server answers delays the first status by that much. With `--wait`, later rounds do not wait for it again.
 
 **Test.** `bug_TOOL_18_*` failed before the fix.
+
+**The tester of the fix** read the change, and found no fault. No existing test changed.

@@ -11,3 +11,5 @@
 **Test.** `bug_TOOL_19_*` failed before the fix.
 
 That tester also read that `pledger status --gone NAME` never passes if a joiner has taken the leaver's name. That errs on the safe side, since the next step destroys a disk, and the runbook now asks for another name.
+
+**The tester of the fix** tried fourteen more spellings, such as `010`, `+1`, `inf` and `1e400`. Each was read as a decimal or refused. No existing test changed.
