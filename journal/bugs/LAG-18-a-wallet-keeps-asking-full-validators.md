@@ -17,3 +17,6 @@ The status was true of the validators, since the four with room were a majority 
 **Cost.** While a near site is full, about one record in ten seconds pays for a few refusals. In an election a call also tries validators that had failed before.
 
 **Test.** `bug_LAG_18_*` has real processes. `ClientTest.NearValidatorsThatOnlyConfirmHoldNoRecordLong`, `.OneThatKeepsRefusingGivesWayToThoseThatFailedOnce` and `.AnOutageDoesNotLeaveAllRecordsToTheFirstValidatorBack` failed first.
+
+**The tester of the fix** ran five honest validators under kills, pauses, cuts, stray 429s and 503s, and feeds up to 20 s late. All of 2,603 requests were answered. Sustained overload was not tried.
+`OneThatKeepsRefusingGivesWayToThoseThatFailedOnce` is stricter within one call, since every validator must have a turn in each three tries. It no longer checks a choice across calls, which `NearValidatorsThatOnlyConfirmHoldNoRecordLong` does for `busy`.

@@ -9,3 +9,5 @@
 **Fix.** The rule of [LAG-18](LAG-18-a-wallet-keeps-asking-full-validators.md) covers every status. A relay also turns a validator's 403 or 429 into its own 503, so that no wallet is told that it is barred or past its limit.
 
 **Test.** `bug_LAG_19_*` has real processes, and failed before the fix.
+
+**The tester of the fix** had a relay get 429 or 503 for one transaction in twenty, in the runs of [LAG-18](LAG-18-a-wallet-keeps-asking-full-validators.md), and found nothing. The staged test only lost its mark.

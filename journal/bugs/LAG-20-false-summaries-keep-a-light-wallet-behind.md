@@ -12,3 +12,5 @@ So the relay need not know why a wallet refused a file, and several near liars c
 **Cost.** Two wallets that read the same old seals look like one that asks again, so the relay then fetches from distant validators too.
 
 **Test.** `bug_LAG_20_*` has real processes. `RelayCoreTest.ARangeThatIsWantedAgainAndAgainComesFromEveryValidatorInTurn` failed first.
+
+**The tester of the fix** only read it, and found nothing. The staged test only lost its mark.

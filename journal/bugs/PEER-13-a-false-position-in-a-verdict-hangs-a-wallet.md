@@ -14,7 +14,7 @@ The other things that a wallet takes from one validator were gone through:
 
 | Its word | What it could do | Now |
 | --- | --- | --- |
-| An abort or `invalid`, each time | Keep a request pending, since each new proof went to the same quick validator | Three in a row cost it its rank for a minute. Leaving at the first would show a relay the verdict |
+| An abort or `invalid`, each time | Keep a request pending, since each new proof went to the same quick validator | Three that the seals do not explain make the wallet choose at random for a minute |
 | `committed`, for a lock, a post or an act | The same | These begin at a validator drawn at random |
 | The position of a lock, or of a move in an auction | Hang that call | The wait is bounded |
 | Too early a newest seal, at a restore | Make it turn back for ever | It then reads details as far as it has scanned |
@@ -24,3 +24,12 @@ The other things that a wallet takes from one validator were gone through:
 **Cost.** A wallet whose feed is three seconds behind sends up to two more Confirms a second. A nearest validator that always says `committed` delays each seal of that wallet's by three seconds or more.
 
 **Test.** `bug_PEER_13_*` has real processes. `FalseVerdict.*` and `CertifiedFeed.AValidatorThatNamesTooEarlyASealDoesNotKeepARestoreGoingRound` failed first. The lock's and the auction's waits have no test of their own.
+
+**The tester of the fix** saw no answer taken back, and nothing drawn twice, in the honest runs of [LAG-18](LAG-18-a-wallet-keeps-asking-full-validators.md). A quick answer that a recovery lost was listed, and drawn once.
+A false `committed` ended well for a pair, a file, a light wallet and requests that relied on it, though a file's counts keep the false answer until the true one comes. Hosts were not tried.
+A false receipt for a refusal did not end well: see [PEER-20](PEER-20-a-false-refusal-that-was-tried-again-draws-twice.md) and [PEER-21](PEER-21-a-late-refusal-hides-a-commit.md).
+
+Leaving a validator after any three aborts showed a relay true verdicts, and so weakened the privacy page. `FalseAborts` now counts only those that the seals do not explain, and a wallet then begins at a random validator for a minute.
+`FalseVerdict.TrueAbortsDoNotMoveAWalletFromItsNearestValidator` failed first. A request key that clashes by chance still looks like a lie, since a wallet cannot see its cause.
+
+The staged tests' helper could run out of tries without having misled the wallet, and the tests then passed. It now fails. On a slow machine it may still take three seconds' wait for a sign of the lie.

@@ -148,6 +148,8 @@ def draw_until_a_false_verdict(stage: Stage, verdict: int) -> str:
         was_misled = answer["receipt"] == {"position": 10**9} or time.monotonic() - began > 3
         if not may_lie.is_set() and was_misled:
             break
+    else:
+        raise AssertionError("the wallet never took the false verdict")
     stage.kill(liar)
     return ref
 

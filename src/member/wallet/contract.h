@@ -122,7 +122,7 @@ class Contract {
 
   // A request was entered, or was loaded at a start. One that is held comes again once it has been
   // approved or declined, and may not be in a draft before then. One also comes again when it
-  // starts or stops awaiting confirmation.
+  // starts or stops awaiting confirmation, or gets a ruling because its receipt was false.
   virtual void on_entered(const RecordView& record) = 0;
   virtual void on_seated(const RecordView& /*record*/) {}  // It has got one more seat.
   // The request's outcome is in a seal. No draft has the request any more. If it was half of a

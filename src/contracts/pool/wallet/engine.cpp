@@ -142,6 +142,9 @@ void Engine::on_entered(const wallet::RecordView& record) {
   if (host_->replay().repeats(*record))
     repeated_refs_.insert(judging::number_of(record->request().ref));
   lending_->stated_principal().on_entered(*record);
+  // A job whose receipt was false would otherwise be proved again without the new ruling.
+  if (const auto rank = record->saved.rank; rank && record->saved.ruling && !record->has_attempt)
+    planner_.forget_job_of(*rank);
   open_->on_entered(record);
 }
 

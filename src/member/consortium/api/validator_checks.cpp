@@ -72,7 +72,8 @@ Result<> reply_if_addresses_are_free(Context& context, const Call::Ptr& call,
                       "a validator that stays has one of these addresses; give the joiner its "
                       "own, or remove that validator in the same act"});
   };
-  context.wallet.client().submit(ledger::Act{*motion}, context.lifetime.guard(std::move(conclude)));
+  context.wallet.client().submit(ledger::Act{*motion}, context.lifetime.guard(std::move(conclude)),
+                                 {}, wallet::Client::First::any);
   return {};
 }
 

@@ -82,13 +82,9 @@ void Client::on_answer(const Copy& copy, const protocol::Reply& reply) {
     if (earlier == copy.validator) break;
     picker_.on_overdue(earlier);
   }
-  if (copy.kind == CallKind::record) {
-    // After an outage nobody is to blame, or the first to come back would get all the records.
-    if (!call->has_tried_all) {
-      for (const uint32_t earlier : call->tried) picker_.on_passed_over(earlier, loop_.now());
-    }
-    if (reply.answer == Answer::invalid || reply.receipt.verdict != ledger::Verdict::committed)
-      picker_.on_aborted(copy.validator, loop_.now());
+  // After an outage nobody is to blame, or the first to come back would get all the records.
+  if (copy.kind == CallKind::record && !call->has_tried_all) {
+    for (const uint32_t earlier : call->tried) picker_.on_passed_over(earlier, loop_.now());
   }
   routes_->on_answer(call->first_route, copy.route);
   budget_.on_answer();

@@ -16,10 +16,8 @@ constexpr Duration kAvoidedAfterDeclining = 300ms;
 constexpr size_t kEnoughToCompare = 4;
 // A busy wallet tries other validators before it gives one more than this at once.
 constexpr uint32_t kFairShare = 4;
-// After this many tries in vain, being quick no longer counts. A whole site may be at fault, and a
-// relay that saw a wallet leave a validator at the first abort would learn the verdict.
+// After this many tries in vain, being quick no longer counts. A whole site may be at fault.
 constexpr uint32_t kTriesNearby = 3;
-constexpr Duration kAbortCountsFor = 1min;  // Longer than a pause after a fault, and a proof.
 
 enum class Rank : uint8_t { quick, other, avoided, tried, taken };
 
@@ -152,15 +150,7 @@ void ValidatorPicker::on_declined(uint32_t validator, Instant now) {
 }
 
 void ValidatorPicker::on_passed_over(uint32_t validator, Instant now) {
-  Instant& until = standings_[validator].slow_until;
-  until = std::max(until, now + kShortMemory);
-}
-
-// The record's successor is a new call, which would otherwise begin at the same validator for ever.
-void ValidatorPicker::on_aborted(uint32_t validator, Instant now) {
-  Standing& standing = standings_[validator];
-  if (std::exchange(standing.aborted_at, now) < now - kAbortCountsFor) standing.aborts = 0;
-  if (++standing.aborts >= kTriesNearby) standing.slow_until = now + kAbortCountsFor;
+  standings_[validator].slow_until = now + kShortMemory;
 }
 
 void ValidatorPicker::on_failed(uint32_t validator, Instant now) {

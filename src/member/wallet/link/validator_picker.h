@@ -45,8 +45,6 @@ class ValidatorPicker {
   void on_declined(uint32_t validator, Instant now);
   // It did not take a record that another then took. Its answers to Confirms do not undo this.
   void on_passed_over(uint32_t validator, Instant now);
-  // Its final answer was that a record did not commit, which may be a lie.
-  void on_aborted(uint32_t validator, Instant now);
   // No reply came.
   void on_failed(uint32_t validator, Instant now);
   // Validators that were nearer than `way` have probably been lost together with their relays.
@@ -59,8 +57,6 @@ class ValidatorPicker {
     Duration way = Duration::max();
     Instant avoided_until = Instant::min();
     Instant slow_until = Instant::min();  // However quickly it answers.
-    Instant aborted_at = Instant::min();
-    uint32_t aborts = 0;  // With no long pause between them.
     uint32_t copies_out = 0;
 
     bool answered_within(Duration span, Instant now) const {

@@ -352,7 +352,7 @@ void Outbox::send(Attempt& attempt) {
   attempt.stage = Stage::sent;
   attempt.unused_turn.reset();
   attempt.sent_at = parts_.ports.loop.now();
-  submit(attempt, Client::First::quick);
+  submit(attempt, false_aborts_.first(attempt.sent_at));
 }
 
 // The seals show that its receipt was false. A verdict is final, so the same bytes are safe.
@@ -401,6 +401,7 @@ void Outbox::on_reply(Attempt& attempt, const protocol::Reply& reply) {
   if (ahead_.contains(attempt.id)) return;  // A certified seal has it, whatever this says.
   wake();
   if (reply.answer == protocol::Answer::invalid) {
+    false_aborts_.on_unexplained(parts_.ports.loop.now());
     return on_fault(attempt, {"invalid", "a validator found a transaction or its proof invalid"});
   }
   const ledger::Receipt& receipt = reply.receipt;
@@ -429,6 +430,8 @@ void Outbox::on_reply(Attempt& attempt, const protocol::Reply& reply) {
   // A newer tip would cure a stale root, but the mail that the wallet has missed may hold a cut.
   attempt.stage = Stage::failed;
   await_position(attempt, receipt.position, [this, verdict = receipt.verdict](Attempt& failed) {
+    if (!explains(*parts_.follower.tip(), verdict, failed.transaction.statement))
+      false_aborts_.on_unexplained(parts_.ports.loop.now());
     // Reading a transaction of the member's that won would have dropped this attempt.
     verdict == ledger::Verdict::spent ? on_unexplained_spend(failed) : drop(failed.id);
   });
@@ -520,6 +523,7 @@ std::optional<Outbox::Made> Outbox::on_sealed(const ledger::TreeHash& leaf,
 }
 
 void Outbox::drop_rivals(const ledger::Nullifiers& spent) {
+  false_aborts_.on_rival();
   std::vector<Id> beaten;
   for (const auto& [id, attempt] : attempts_) {
     // The two may share a request key that is their contract's own, which explains a spend.
@@ -546,11 +550,14 @@ void Outbox::drop_rival(const RequestRecord& answered) {
 void Outbox::drop(Id id) {
   ++parts_.counters.proofs_again;
   const Attempt attempt = remove(id);
-  if (!attempt.states_before.empty())
-    spdlog::error("a validator's quick answer was false; its requests are pending again");
+  if (attempt.states_before.empty()) return attempt.contract->on_dropped(attempt.draft);
+  spdlog::error("a validator's quick answer was false; its requests are pending again");
   for (size_t item = 0; const RequestState& before : attempt.states_before)
     parts_.book.undecide(attempt.items[item++].first, before);
   attempt.contract->on_dropped(attempt.draft);
+  for (const auto& [record, outcome] : attempt.items) {
+    if (parts_.book.keep_refused_if_replaced(*record)) attempt.contract->on_entered(record);
+  }
 }
 
 Outbox::Attempt Outbox::remove(Id id) {

@@ -5,6 +5,7 @@
 
 #include "base/alarm.h"
 #include "wallet/outbox/confirmer.h"
+#include "wallet/outbox/false_aborts.h"
 #include "wallet/outbox/pacer.h"
 #include "wallet/outbox/stand_ins.h"
 #include "wallet/requests/book.h"
@@ -147,6 +148,7 @@ class Outbox {
   std::set<Id> in_review_;
   std::set<Id> ahead_;  // As in Contract::on_ahead.
   StandIns stand_ins_;
+  FalseAborts false_aborts_;
   std::set<Id> silent_;  // Attempts that have yet to ask for a confirmed position, dropped or not.
   bool is_drafting_ = false;
   bool has_joined_ = false;  // A contract asked for a confirmed position while drafting.

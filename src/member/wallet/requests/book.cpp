@@ -77,6 +77,7 @@ Result<Book::ByTicket> Book::load() {
   for (const auto& [ticket, outcome] : *refusals) {
     if (all.contains(ticket)) all.at(ticket)->drafted_refusal = outcome;
   }
+  for (const auto& [ticket, record] : all) keep_refused_if_replaced(*record);
   const auto corrections = store_.list_as<ClockCorrection>(kClocksTable);
   PLEDGER_TRY(corrections);
   for (const auto& [ticket, ms] : *corrections) {
@@ -98,7 +99,15 @@ SharedRecord Book::find_unsealed(Operation operation, const std::string& ref) co
   auto newest = unsealed_.upper_bound(Identity{refs, ref, kLastRound});
   if (newest == unsealed_.begin()) return nullptr;
   const Request& found = (*--newest)->request();
-  return catalogue_.refs_of(found.operation) == refs && found.ref == ref ? *newest : nullptr;
+  if (catalogue_.refs_of(found.operation) != refs || found.ref != ref) return nullptr;
+  const SharedRecord first = (*newest)->first.lock();
+  const bool is_refusal = (first ? first : *newest)->drafted_refusal.has_value();
+  return is_refusal && is_overtaken(found) ? nullptr : *newest;
+}
+
+bool Book::is_overtaken(const Request& request) const {
+  const SharedRecord sealed = find_sealed(request.operation, request.ref).value_or(nullptr);
+  return sealed && sealed->request().round > request.round;
 }
 
 SharedRecord Book::find_unsealed(const Request& request) const {
@@ -269,6 +278,20 @@ void Book::undecide(const SharedRecord& record, RequestState before) {
   if (!pending_.contains(record->ticket())) list(first ? first : record);
 }
 
+bool Book::keep_refused_if_replaced(RequestRecord& record) {
+  if (!record.drafted_refusal || record.saved.ruling) return false;
+  const auto is_replaced = [this](const RequestRecord& half) {
+    const Request& request = half.request();
+    // If the store cannot say, a refusal is the safe answer.
+    return !find_sealed(request.operation, request.ref) ||
+           find_unsealed(request.operation, request.ref).get() != &half;
+  };
+  if (!is_replaced(record) && !(record.second && is_replaced(*record.second))) return false;
+  for_each_half(record,
+                [&](RequestRecord::Saved& saved) { saved.ruling = record.drafted_refusal; });
+  return true;
+}
+
 RequestState Book::archive(const Decision& decision, const Source& source) {
   const Request& request = decision.request;
   SharedRecord record = find_unsealed(request);
@@ -301,6 +324,7 @@ RequestState Book::archive(const Decision& decision, const Source& source) {
 
 void Book::save_answer(const RequestState& answer) {
   const Request& request = answer.request;
+  if (answer.outcome != Outcome::committed && is_overtaken(request)) return;
   if (const SharedRecord standing = standing_before(request).value_or(nullptr))
     store_.put(kStandingTable, encode(request.operation, request.ref), encode(standing->state()));
   store_.put(kAnswersTable, encode(catalogue_.refs_of(request.operation), request.ref),

@@ -67,6 +67,9 @@ class Book {
   void decide(const Decision& decision, ledger::Position position);
   // That rested on a false receipt. The request is pending again, as it would be after a restart.
   void undecide(const SharedRecord& record, RequestState before);
+  // A refusal whose receipt was false may have been tried again, and only one round may commit.
+  // Returns whether the request has got a ruling.
+  bool keep_refused_if_replaced(RequestRecord& record);
   // The transaction of the seal at hand that holds a decision.
   struct Source {
     ledger::TreeHash leaf;
@@ -113,6 +116,8 @@ class Book {
   Result<SharedRecord> find_sealed(Operation operation, const std::string& ref) const;
   // Null unless it is the first half of a pair, and an earlier round of it has committed.
   Result<SharedRecord> standing_before(Request request) const;
+  // A round that a validator dropped can be sealed after the next.
+  bool is_overtaken(const Request& request) const;
   void save_answer(const RequestState& answer);
   SharedRecord remember(OpenRequest request);
   SharedRecord remember(RequestRecord::Saved saved);

@@ -48,8 +48,12 @@ const Piece* Planner::note_for(const Run::Offer& offer) const {
 }
 
 void Planner::settle(Rank rank) {
-  if (const std::optional<JobId> job = judge_.job_of(rank)) forget(*job);
+  forget_job_of(rank);
   judge_.erase(rank);
+}
+
+void Planner::forget_job_of(Rank rank) {
+  if (const std::optional<JobId> job = judge_.job_of(rank)) forget(*job);
 }
 
 void Planner::forget(JobId id, bool is_replaced) {

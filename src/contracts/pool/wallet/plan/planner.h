@@ -69,6 +69,7 @@ class Planner {
   void add(const Piece& piece) { till_.add(piece); }
   void remove(const Piece& piece);
   void settle(Rank rank);
+  void forget_job_of(Rank rank);
   // The job is in a seal that the books have yet to reach. Add its notes now, and finish it then.
   void on_ahead(JobId id) { ahead_.insert(jobs_.extract(id)); }
   // The cash that only the returns of payments may spend.
