@@ -562,6 +562,8 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [PEER-13: one false position in a verdict hangs a wallet](bugs/PEER-13-a-false-position-in-a-verdict-hangs-a-wallet.md) | Fixed |
 | [PEER-15: a disk that hung while nothing was written counted in the margin](bugs/PEER-15-an-idle-hung-disk-counted.md) | Fixed |
 | [PEER-17: one slow sync moved the lead of an idle cluster](bugs/PEER-17-one-slow-sync-moved-an-idle-lead.md) | Fixed |
+| [PEER-20: a refusal with a false receipt draws twice if it is tried again](bugs/PEER-20-a-false-refusal-that-was-tried-again-draws-twice.md) | Fixed |
+| [PEER-21: a refusal that is sealed late hides the next try's commit](bugs/PEER-21-a-late-refusal-hides-a-commit.md) | Fixed |
 | [PEER-10: one witness of a recovery moves the ledger's time](bugs/PEER-10-one-witness-moves-the-ledgers-time.md) | Fixed |
 | [PEER-11: one witness names the last term, and the recovered ledger never commits](bugs/PEER-11-one-witness-names-the-last-term.md) | Fixed |
 | [POOL-1: a draw-and-pay that was tried again at once was judged by the failed try](bugs/POOL-1-new-try-judged-as-the-old.md) | Fixed |
