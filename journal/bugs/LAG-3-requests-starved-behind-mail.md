@@ -39,8 +39,7 @@ So each round waits for a slot, and the burst lasts about as long as its 55 rows
 The log of that last burst shows its cause. The wallet waited 43 times for mail, for 35.6 s in all, with never more than four rows waiting. Proving and verdicts took 15.6 s, its own seals 3.1 and the judge 2.8.
 The ledger's record of the burst of 712 agrees. Its transactions come several to a seal, and each pause of a second or more has rows of mail in it or just before it. So a burst's time grows with its returns, and its size is set by how long the storm kept that party locked.
 
-**The other broken promises are other matters, and their causes are not known.** In 913203 a hosted wallet was not ready within 120 s, and the check left 76 requests unanswered. In 604494 the bench's busiest exporter has a full wallet and sends each request alone. It left 2,022 and 1,554 requests unanswered when the bench's patience ended. In the second run it was still being answered, slowly. In the first it had one answer after the 76th second.
-A full wallet runs none of the new paths, but the one finished run without them passed.
+**The other broken promises are other matters:** [LAG-27](LAG-27-a-restore-was-not-confirmed-in-a-storm.md) and [LAG-25](LAG-25-reviews-kept-a-wallet-from-its-seals.md). In 913203 a hosted wallet was not ready within 120 s, and the check left 76 requests unanswered. In 604494 the bench's busiest exporter has a full wallet and sends each request alone. It left 2,022 and 1,554 requests unanswered when the bench's patience ended. In the second run it was still being answered, slowly. In the first it had one answer after the 76th second.
 
 **What failed.** A pause after each fetch that shrinks while slots hurry gained nothing that we could measure, so it was taken out.
 
@@ -51,3 +50,5 @@ A full wallet runs none of the new paths, but the one finished run without them 
 
 **The tester of the fix** took out a shortcut for stale roots, which [missed a cut](LAG-2-a-light-wallet-drew-on-a-cut-limit.md). The figures above were not measured again. The pledge's test allows 120 s in place of 30, but its mail never ends, so it still catches starvation.
 With their longer waits, on release 0.5, the pledge's test gave up waiting and the pair's counted 188 proofs made again.
+
+**The tester of the fix** that spends change ahead of the head found no second spend and no lost note: [the runs](LAG-17-a-flood-silences-a-light-wallet.md). Storm 604494 broke `requests_end_soon` in each of three more runs, at loads of 70 to 170. One light wallet's 789 to 1,050 requests took 33 to 57 s.

@@ -1,5 +1,7 @@
 // What a lender's flood changes on a light wallet's link, and what its draws then heed.
 #include "contracts/pool/wallet/test_light.h"
+#include "notes/channel.h"
+#include "notes/watermark.h"
 #include "testing/known_bug.h"
 
 namespace pledger::pool::light_flood_test {
@@ -184,6 +186,24 @@ TEST_F(LightFlood, OfWatermarksHidesNoCutThatHasNone) {
   EXPECT_EQ(drawn->outcome(), Outcome::no_room);
 }
 
+// A copy of release 0.5 draws its counter at random, and this one passes for a grant's watermark.
+TEST_F(LightFlood, OfWatermarksHidesNoCutThatBearsOneByChance) {
+  flood();
+  const notes::Member& receiver = *mill->follower().self();
+  const notes::ViewingKey key = notes::viewing_key(ledger.key(kAlder));
+  const notes::Watermark chance(notes::Channel::to(key, kAlder, kMill, receiver.keys)->tag_key(),
+                                ledger.anchor().seal, /*peer_counter=*/0, /*most_cut=*/{});
+  Plan cut = ledger.plan(kAlder, {{{Operation::cut, "CUT", {kLine + 100}, kMill}}});
+  cut.counters = {chance.own_counter(notes::Channel::own(key).tag_key(), 0, {}).value(), 0};
+  ASSERT_EQ(ledger.submit(ledger.prove(kAlder, cut).value())->verdict, ledger::Verdict::committed);
+  ledger.seal();
+  loop.run_for(1s);
+  const SharedTold drawn = mill.enter(next_draw());
+  mill.settle(200s);
+  const pledger::testing::KnownBug mark("LAG-26");
+  EXPECT_EQ(drawn->outcome(), Outcome::no_room);
+}
+
 TEST_F(LightFlood, WithoutWatermarksDelaysNoDrawOnOtherRoom) {
   for (const char* ref : {"A", "B", "C"})
     ledger.commit(kBirch, {Operation::grant, ref, {60'000}, kMill});
@@ -212,6 +232,23 @@ TEST_F(LightFlood, OfAFewRowsAddsNoTransaction) {
   network.envelopes.clear();
   EXPECT_GT(mill.ask(next_draw()).wait, 2s);
   EXPECT_EQ(calls<ledger::Record>(), 1);
+}
+
+// A relay could match a call with the row that has just come.
+TEST_F(LightFlood, OfAFewRowsAddsNoCallWhileADrawWaits) {
+  alder.cut_power();
+  fetches_fail(true);
+  grant(kMill);
+  loop.run_for(10s);
+  const auto calls_in_a_while = [&] {
+    network.envelopes.clear();
+    loop.run_for(3s);
+    return calls<protocol::Confirm>() + calls<ledger::Record>();
+  };
+  const int64_t usual = calls_in_a_while();
+  const SharedTold drawn = mill.enter(next_draw());
+  EXPECT_LE(calls_in_a_while(), usual);
+  EXPECT_FALSE(drawn->final);
 }
 
 TEST_F(LightFlood, OfOneRowThatARelayWithholdsSilencesNoWallet) {

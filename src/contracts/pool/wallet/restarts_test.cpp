@@ -2,6 +2,7 @@
 #include <random>
 
 #include "contracts/pool/wallet/test_party.h"
+#include "crypto/random.h"
 #include "testing/seeded_random.h"
 #include "testing/seeds.h"
 

@@ -127,10 +127,24 @@ bool Outbox::reaches_those_ahead() const {
   });
 }
 
+// Each review weighs all the other attempts, and every seal and reply asks for a round of them.
+// With hundreds held back, rounds without a rest would keep the wallet from reading its seals, and
+// every root would go stale.
+void Outbox::review_those_held_back() {
+  constexpr int kRestForWork = 3;
+  constexpr Duration kLongestRest = std::chrono::seconds(3);  // The machine may have stalled.
+  if (in_review_.empty()) return;
+  const Instant began = parts_.ports.loop.now();
+  if (began < reviews_rest_until_) return alarm_.ring_by(reviews_rest_until_);
+  for (const Id id : std::exchange(in_review_, {})) review(attempts_.at(id));
+  const Instant now = parts_.ports.loop.now();
+  reviews_rest_until_ = now + std::min(kRestForWork * (now - began), kLongestRest);
+}
+
 void Outbox::dispatch() {
   was_unsettled_ = awaits_mail();
   was_unsettled_ ? tell_of_those_ahead() : stand_ins_.on_mail_read();
-  for (const Id id : std::exchange(in_review_, {})) review(attempts_.at(id));
+  review_those_held_back();
   tend_parked();
   if (!parts_.clock.is_sure()) return;
   Loop& loop = parts_.ports.loop;

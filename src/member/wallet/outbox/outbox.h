@@ -106,6 +106,7 @@ class Outbox {
   auto with_attempt(Id id, Step step);
 
   Pacer::Conditions conditions() const;
+  void review_those_held_back();
   void dispatch();
   bool start_next();
   bool start_stand_in(const SealView& head, const Proving::Core& core);
@@ -146,6 +147,7 @@ class Outbox {
   ledger::SealNumber wanted_seal_ = 0;  // The last one that parked attempts asked for.
   size_t idle_clashes_ = 0;             // Unexplained spends in a row, of attempts with no request.
   std::set<Id> in_review_;
+  Instant reviews_rest_until_ = Instant::min();
   std::set<Id> ahead_;  // As in Contract::on_ahead.
   StandIns stand_ins_;
   FalseAborts false_aborts_;
