@@ -9,11 +9,19 @@ In the last of them it had one pause of 70 s before that. Its worst lag was 68 s
 The wallet fell further behind than a root lasts, so each new proof was stale, and the pile never shrank.
 A build that logs the outbox's state showed it under the storm's bench, with one validator that was paused now and then. It held back over 700 proofs, was 40 to 200 seals behind, and committed about 20 requests in six minutes on an idle ledger.
 
-The changes for light wallets did not cause it, since they leave a full wallet's reviews as they were. Nor did the busy lanes' new turn, which came after the first two runs. It takes a pile of that size, and a loaded machine lowers the size. Two runs of the storm with that log had piles of under 300, and their benches ended.
+Neither the changes for light wallets nor the busy lanes' new turn caused it, since 96657a46 is older than both and stalls too. It takes a large pile, and a loaded machine lowers the size. Three runs of the storm with that log had piles of under 300, and their benches ended.
 
 **Fix.** After a round of reviews the outbox rests three times as long as the round took, and for at most three seconds, before the next. A proof that has just been made is still reviewed at once.
 
-**What it gains.** The busiest exporter's requests were entered five times as fast, through pauses of the validator and then of the wallet. That left over 1,000 proofs held back. The wallet then committed 8 or fewer requests a second in three runs without the rest, and about 25 in three with it. None of those runs stalled outright.
+**What it gains.** The busiest exporter's 2,433 requests were entered five times as fast, through pauses of the validator and then one of 20 s of the wallet. That left over 1,000 proofs held back. The load was 60 to 170.
+
+| Code | Last answer | Longest time with none |
+| --- | --- | --- |
+| 96657a46 | The bench gave up on 1,817 | 120 s |
+| 0af28091 | After 380 s | 99 s |
+| With the rest, twice | After 126 and 118 s | 26 and 20 s |
+
+With the rest, storm 604494 ran once, unchanged, and kept every promise. It has passed by chance before.
 
 **Cost.** A proof that is held back can wait up to three rounds' time longer. With a few of them a round takes microseconds. A proof whose root has gone stale in the pile is still sent, refused and made again in its turn, so a pile drains slowly.
 

@@ -51,4 +51,4 @@ The ledger's record of the burst of 712 agrees. Its transactions come several to
 **The tester of the fix** took out a shortcut for stale roots, which [missed a cut](LAG-2-a-light-wallet-drew-on-a-cut-limit.md). The figures above were not measured again. The pledge's test allows 120 s in place of 30, but its mail never ends, so it still catches starvation.
 With their longer waits, on release 0.5, the pledge's test gave up waiting and the pair's counted 188 proofs made again.
 
-**The tester of the fix** that spends change ahead of the head found no second spend and no lost note: [the runs](LAG-17-a-flood-silences-a-light-wallet.md). Storm 604494 broke `requests_end_soon` in each of three more runs, at loads of 70 to 170. One light wallet's 789 to 1,050 requests took 33 to 57 s.
+**The tester of the fix** that spends change ahead of the head found no second spend and no lost note: [the runs](LAG-17-a-flood-silences-a-light-wallet.md). Storm 604494 broke `requests_end_soon` in four of five more runs, at loads of 60 to 170. One light wallet's 789 to 1,398 requests took 33 to 63 s.
