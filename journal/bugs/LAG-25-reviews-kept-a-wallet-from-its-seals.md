@@ -21,7 +21,7 @@ Neither the changes for light wallets nor the busy lanes' new turn caused it, si
 | 0af28091 | After 380 s | 99 s |
 | With the rest, twice | After 126 and 118 s | 26 and 20 s |
 
-With the rest, storm 604494 ran once, unchanged, and kept every promise. It has passed by chance before.
+With the rest, storms 604494 and 913203 each ran once, unchanged, and kept every promise. Both have passed without it too.
 
 **Cost.** A proof that is held back can wait up to three rounds' time longer. With a few of them a round takes microseconds. A proof whose root has gone stale in the pile is still sent, refused and made again in its turn, so a pile drains slowly.
 
