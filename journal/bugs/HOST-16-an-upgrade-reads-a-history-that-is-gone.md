@@ -6,9 +6,9 @@
 
 **Cause.** The upgrade dropped the wallet's waypoint, so that it would read the ledger again, and did not ask whether the validators still have it.
 
-**Fix.** A store that has heard of a recovery keeps its waypoint and its chronicle. An act of 0.5 does not say whether it lost history, so every recovery counts.
+**Fix.** The wallet first catches up, and only then drops its waypoint and starts again. If the ledger has had a recovery, it keeps its waypoint and its chronicle. The first repair asked only what the store had heard of, and so missed a wallet that was stopped during the recovery. An act of 0.5 does not say whether it lost history, so every recovery counts.
 
-**What is left.** Such a store keeps the wrong lists of HOST-8, which a wallet from its seed puts right where the history is whole. A wallet that was stopped during such a recovery, and is upgraded before it has heard of it, is still stuck.
-A cure for both would let the wallet catch up first, and drop its waypoint only after a [dry run](EPOCH-5-notes-erased-for-a-history-that-is-gone.md#the-wallets-part). That was not tried.
+**What is left.** Such a store keeps the wrong lists of HOST-8, which a wallet from its seed puts right where the history is whole.
+A [dry run](EPOCH-5-notes-erased-for-a-history-that-is-gone.md#the-wallets-part) could tell whether it is, but needs the wallet to stand still, for good if it is not.
 
-**Tests.** `UpgradeAfterARecovery.AWalletThatWasHostedGoesOnWithoutTheOldHistory` failed before. The other two of that suite are expected to fail.
+**Tests.** `UpgradeAfterARecovery.AWalletThatWasHostedGoesOnWithoutTheOldHistory` failed before, and `SoDoesOneThatWasStoppedMeanwhile` was expected to fail. The third of that suite still is.

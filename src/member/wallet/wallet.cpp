@@ -84,11 +84,9 @@ class RunningWallet final : public Wallet, Host {
     const Result<bool> is_of_05 = is_of_release_05(store_);
     PLEDGER_TRY(is_of_05);
     PLEDGER_TRY(upgrade_tables(store_));
-    if (*is_of_05) {
-      PLEDGER_TRY(read_again_if_it_was_hosted(store_, Bookmark(store_, ports_.commons),
-                                              client_.validators().ledger,
-                                              notes::address_of(notes::viewing_key(key_))));
-    }
+    PLEDGER_TRY(left_host_.open(*is_of_05, Bookmark(store_, ports_.commons),
+                                client_.validators().ledger,
+                                notes::address_of(notes::viewing_key(key_))));
     const auto unanswered = book_.load();
     PLEDGER_TRY(unanswered);
     PLEDGER_TRY(outage_.load());
@@ -320,6 +318,7 @@ class RunningWallet final : public Wallet, Host {
   void on_ready() {
     if (is_closing_) return;
     if (!knows_its_losses()) return follower_->catch_up([this] { on_ready(); });
+    if (left_host_.on_caught_up(client_.validators().set()->epoch() > 0)) return reopen();
     clock_->start();
     outage_.on_caught_up(/*is_store_old=*/!check_may_act_());
     is_ready_ = true;
@@ -462,6 +461,7 @@ class RunningWallet final : public Wallet, Host {
   Replay replay_{{*this, store_, contracts_, catalogue_, book_, losses_}};
   GoingBack going_back_{ports_.loop, ports_.disk, store_, ports_.commons,
                         [this] { return label_of_batch(); }};
+  LeftHost left_host_{store_};
   TurningBack turning_back_{{*this, store_, contracts_, catalogue_, book_, outage_, losses_,
                              replay_, going_back_, marks_, ports_.describe_act}};
   Desk desk_;

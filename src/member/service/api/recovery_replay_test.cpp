@@ -724,7 +724,6 @@ TEST_F(UpgradeAfterARecovery, SoDoesOneThatWasStoppedMeanwhile) {
   const auto stopped = mill.storage->after_power_cut();
   recover(now());
   upgrade(stopped);
-  const testing::KnownBug bug("HOST-16");
   EXPECT_EQ(mill.call("", "GET /readyz").text, "ready\n");
 }
 

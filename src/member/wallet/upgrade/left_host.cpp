@@ -5,6 +5,8 @@
 namespace pledger::wallet {
 namespace {
 
+constexpr std::string_view kLeftHostTable = "left_host.1";  // At most one row, with no key.
+
 // Only the audit trail shows it. A host made the store, or it got new credentials at least when it
 // was made, when it went to the host and when it left.
 Result<bool> may_have_been_hosted(const Store& store) {
@@ -22,22 +24,39 @@ Result<bool> may_have_been_hosted(const Store& store) {
 
 }  // namespace
 
-Result<> read_again_if_it_was_hosted(Store& store, Bookmark bookmark,
-                                     const ledger::LedgerId& ledger, const notes::Address& member) {
-  const Result<bool> is_suspect = may_have_been_hosted(store);
+Result<> LeftHost::open(bool is_of_05, Bookmark bookmark, const ledger::LedgerId& ledger,
+                        const notes::Address& member) {
+  const auto saved = store_.get_as<Stage>(kLeftHostTable, {});
+  PLEDGER_TRY(saved);
+  stage_ = saved->value_or(Stage::none);
+  const Result<bool> is_suspect = is_of_05 ? may_have_been_hosted(store_) : false;
   PLEDGER_TRY(is_suspect);
-  if (!*is_suspect) return {};
-  // A recovery may have lost old history, and a wallet that needed it would never catch up.
-  const auto recovery_heard_of = store.get("epoch.1", {});
-  PLEDGER_TRY(recovery_heard_of);
-  if (*recovery_heard_of) return {};
+  if (!*is_suspect && stage_ != Stage::due) return {};
   const Result<SharedSeal> waypoint = bookmark.load(ledger);
   PLEDGER_TRY(waypoint);
+  if (stage_ == Stage::due) {
+    enter(Stage::none);
+    for (const std::string_view table : kChronicleTables) PLEDGER_TRY(store_.clear({table}));
+    return bookmark.forget_waypoint();
+  }
   if (!*waypoint) return {};  // It reads from the admission anyway.
   const notes::Member* record = (*waypoint)->registry().find(member);
-  if (record != nullptr && record->role == notes::Role::bank) return {};  // No host takes one.
-  for (const std::string_view table : kChronicleTables) PLEDGER_TRY(store.clear({table}));
-  return bookmark.forget_waypoint();
+  const bool is_bank =
+      record != nullptr && record->role == notes::Role::bank;  // No host takes one.
+  if (!is_bank) enter(Stage::catching_up);
+  return {};
+}
+
+// An act of 0.5 does not say whether it lost history, so any recovery may have.
+bool LeftHost::on_caught_up(bool has_had_recovery) {
+  if (stage_ == Stage::catching_up) enter(has_had_recovery ? Stage::none : Stage::due);
+  return stage_ == Stage::due;
+}
+
+void LeftHost::enter(Stage stage) {
+  stage_ = stage;
+  stage == Stage::none ? store_.erase(kLeftHostTable, {})
+                       : store_.put(kLeftHostTable, {}, encode(stage));
 }
 
 }  // namespace pledger::wallet
