@@ -11,3 +11,5 @@
 **Cost.** Those requests stay in that copy's history, as rejected `return-release` entries. A stamp's shows its time as a huge amount, which moves nothing.
 
 **Tests.** `LateUpgrade.*` failed before the fix. So did the run with the real 0.5, which passes now.
+
+**The tester of the repair** ran the finder's case with the real 0.5. A second run then had both copies stop, resume and accept in turn, with two restarts of the late one. Everything committed, and the copies agreed on the line.

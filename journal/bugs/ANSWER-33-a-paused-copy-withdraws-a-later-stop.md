@@ -14,3 +14,5 @@
 Dating them once the doubt has ended would be exact, but the other copy's stamp is read before that, and would have to be kept until then. That was not tried.
 
 **Tests.** `PausedCopy.KeepsALaterStop*` failed before the fix. `PausedCopy.KeepsALaterResumption` is expected to fail.
+
+**The tester of the repair** read it, and ran the finder's case once on the real programs. The stop committed. No new case was tried.

@@ -10,3 +10,5 @@
 A returning validator keeps its seals, since the act counts on them.
 
 **Test.** `NewEpoch.GoesOnThoughASurvivorNeedsHistoryThatAwaitsReturningValidators` was seen to fail without the fix. On real processes the seven now commit, and all nine pass the audit once the two are back.
+
+**The tester of the repair** ran the finder's case, and one with two survivors behind and four empty disks. In both the seven served without the two returning validators, and all nine then passed the audit. A third run, with a survivor behind and another choice of validators, also served without the returning. Each ran once.

@@ -12,3 +12,7 @@
 A [dry run](EPOCH-5-notes-erased-for-a-history-that-is-gone.md#the-wallets-part) could tell whether it is, but needs the wallet to stand still, for good if it is not.
 
 **Tests.** `UpgradeAfterARecovery.AWalletThatWasHostedGoesOnWithoutTheOldHistory` failed before, and `SoDoesOneThatWasStoppedMeanwhile` was expected to fail. The third of that suite still is.
+
+**The tester of the repair** upgraded a single wallet, a hosted one and a group of three from the real 0.5, while clerks entered and read requests. That ran once without faults, and twice with a kill about every second, once with light wallets.
+Every accepted request was drawn once, no old answer went missing, and the periods and proposals agreed with the bank's. The finder's case passed too, as did an upgrade with no relay, and three runs with a wallet that was stopped during a recovery that lost its answers.
+A recovery that loses history after the waypoint has been dropped was not tried.

@@ -28,3 +28,5 @@ With the rest, storms 604494 and 913203 each ran once, unchanged, and kept every
 **What failed.** At first the rest had no limit. A pause of the process for 20 s in the middle of a round then stopped the wallet for a minute more.
 
 **Test.** `SlowReviews.LeaveMostOfTheTimeForReadingSealsAndNoneIsForgotten` failed without the rest.
+
+**The tester of the repair** read it, and found nothing. A real wallet committed 1,600 draws once each through three pauses of the validator and one of its own. It made only three proofs at once, so that run probably held few back, and says little about the rest.

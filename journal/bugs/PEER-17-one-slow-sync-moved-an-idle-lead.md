@@ -14,3 +14,5 @@
 **Cost.** An idle leader whose disk stays slow hands over after four writes, which is about ten seconds.
 
 **Tests.** `Succession.AStallOfAnIdleLeadersDiskMovesNothing` was seen to fail without each half of the fix. `AnIdleLeaderWhoseDiskHangsOrStaysSlowHandsOver` guards the other direction.
+
+**The tester of the repair** slowed half of all syncs by 400 ms for 50 s, once at idle validators and once at an idle group of wallets. Neither changed its term, and every read was answered. A disk that hangs was not tried.

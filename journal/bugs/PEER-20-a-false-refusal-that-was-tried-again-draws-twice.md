@@ -13,3 +13,6 @@ Nothing new is stored, since the drafted refusal and the later round are both on
 **Cost.** A start reads the store twice for each open refusal.
 
 **Test.** The three tests `FalseVerdict.ARefus*ThatWasTriedAgain*` failed first, with a full and a light wallet.
+
+**The tester of the repair** ran the finder's cases again on the real programs: a pause, a restart, and a light wallet's pair. New cases were two false refusals in a row, a draw that was tried again as a pair, and a pair whose payment was tried again alone. Each ran once, and nothing was drawn or paid twice.
+Files, groups and hosts were not tried, and neither was `FalseAborts`.

@@ -12,3 +12,5 @@ Three seconds later the wallet sent the refusal again, and it was sealed. From t
 **Cost.** Each refusal costs one more read of the store.
 
 **Test.** `FalseVerdict.ARefusalThatIsSealedAfterTheNextTryDoesNotHideIt` failed first.
+
+**The tester of the repair** ran the finder's case once on the real programs, and the request stayed `committed`. A restored wallet's reading of the rounds was not tried.
