@@ -22,3 +22,5 @@ At first a cancellation took the counter. But a held wire whose loan is cancelle
 **Tests.** `bug_ANSWER_21_*`, `EarlierRows.*`, of which two are expected to fail, and `RowEndings.ARetryTakesARowThatWasNotEnteredOnceItsCauseHasGone`.
 
 **The tester of the fix** had a recovery lose an acceptance at one copy and a wire for that loan at another. The wire came back on the right loan, though its copy confirmed first. Random loads with faults and across the upgrade showed nothing new.
+
+**The tester of the repair** uploaded an acceptance that awaited approval and a wire for its invoice, and killed the wallet. After an approval the wire paid that loan. After a rejection it got `no_debt`, and paid no other. Entered singly, such a wire passes the held acceptance, and gets 404 by invoice or `no_debt` by the loan's id.

@@ -26,3 +26,5 @@ The check is made at entry, so a wire that is already waiting at another copy, o
 
 - An undated payback that [is given a value date](BOOK-15-a-payback-overtakes-a-credit.md) was noted only at its seal. From its receipt until then, a wire under its reference got `committed` and booked nothing. It is now noted when its transaction is drafted (`WiresAfterACredit.OneIsNoRepeatOf…`).
 - The note of a payback outlived it, if another copy's wire with a charge took the reference. That wire's true repeat then got `conflict` at this copy for good. A note now counts only if the request that holds the reference is principal alone (`WiresAtTwoCopies.OneThatTookTheReference…`).
+
+**The tester of the repair** sent a wire under the reference of an undated payback that had been steered: at once, after a kill of the wallet, and at a copy from the seed. Each got `conflict`, and each true repeat got `committed`. So did the true repeat of another copy's wire.

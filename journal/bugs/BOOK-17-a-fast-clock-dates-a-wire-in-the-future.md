@@ -14,3 +14,5 @@ Checking every exporter's clock was built, and cost too much. A cure might ask f
 **Tests.** `bug_BOOK_17_*`, `BanksClock.*`, and `Days/WrongClock.*` for a clock that is fast or slow, on an idle ledger. The borrower's is expected to fail.
 
 **The tester of the fix** tried clocks from 20 days slow to 20,000 days fast, jumps in an outage and under a file of 3,000 wires, a light wallet, validators of 0.5, and a group with three different clocks. Every wire had the right day. The fix caused [BOOK-19](BOOK-19-a-bank-keeps-a-time-that-was-held-back.md).
+
+**The tester of the repair** entered a wire that had to wait at a wallet that was 20 days fast, killed the wallet, and started it with a right clock. The wire had the right day. That was one run, with no slow clock.

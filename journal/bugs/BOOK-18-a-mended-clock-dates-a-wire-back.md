@@ -11,3 +11,5 @@
 **Tests.** `bug_BOOK_18_*` and `Days/WrongClock.AWireKeepsTheDayOfItsEntry*`.
 
 **The tester of the fix** put a slow clock right in two steps on an idle ledger, and had held wires approved after a group's members with other clocks had been killed. Every wire had the right day.
+
+**The tester of the repair** changed a wallet's clock across a kill while a wire waited, and the wire kept the day of its entry. That was from 20 days fast to right. A start with a slow clock was not staged, since that wallet reached no relay, probably because the certificates were newer.

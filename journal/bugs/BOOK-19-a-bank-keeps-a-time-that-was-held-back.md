@@ -14,3 +14,5 @@ A wire of 50,000.00 was dated 20 days before its entry and its own seal, and pai
 **What is left.** A wire that is entered on an idle ledger within a minute of the validator's return can still get the old day. A seal for each wire would cure that, but [would show a relay what is entered](../ledger-clock.md).
 
 **Tests.** `BanksClock.FollowsAnIdleLedgerWhoseTimeIsNoLongerHeldBack` failed before the fix. `BanksClock.FollowsSuchALedgerAtOnce` is expected to fail.
+
+**The tester of the repair** ran the case again with the time held back for about ten seconds. Some 70 s after the validator's return, that day's value date was taken, and a wire had the right day and 1,500.00 of interest. No new case was tried.

@@ -15,3 +15,5 @@ The wallet now takes the last state that had read nothing beyond the checked sea
 **Cost.** That state may have the waypoint before, so the wallet can then need up to 100 seals before the lost ones. If the log has no such state, the wallet takes the later one, as it did.
 
 **Tests.** `bug_EPOCH_17_*` on real processes, and `AWalletThatGoesBackKeepsNoActOfARivalSeal`. Each was seen to fail without its fix.
+
+**The tester of the repair** had a bank's wallet go back past a lost grant, and killed it before its confirmation. A period's end and a deployment that the recovery had kept were still shown as before. Lost acts and forks were not tried again.

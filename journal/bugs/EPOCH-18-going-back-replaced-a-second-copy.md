@@ -9,3 +9,5 @@
 **Fix.** `Marks::skip_to` takes the declaration as it was in the state that the wallet goes back to. One that came later is still looked for, and made again if it is lost.
 
 **Test.** `bug_EPOCH_18_*` on real processes, which was seen to fail without the fix.
+
+**The tester of the repair** had a rebuilt wallet and its second copy each lose a draw. Both went back, and were killed before their confirmations. After a new clerk and a new draw, both were `ready` and had the same amount drawn.
