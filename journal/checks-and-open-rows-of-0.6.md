@@ -12,9 +12,9 @@ A test on real processes can always miss a race, so it counts as skipped then.
 
 The README's known issues have what is left of each row. These parts have had no attempt:
 
-- CHECK-2: the judge's model has not run on 6dd86d6d or with tiny limits. [The fuzzers](fuzzers-that-keep-state.md) find all three of HOST-1's aborts that a clerk can cause.
-- CHECK-3: the storms end late when a light wallet gets a long burst near its limit, and the bench did not finish in two runs of 604494. [LAG-3](bugs/LAG-3-requests-starved-behind-mail.md) has every run.
-- CHECK-4, [parts of CHECK-5](what-the-records-admitted.md), and most of the promises that contradict each other. The manual now agrees with itself on proving again, on a wallet's p99 and on upgrades.
+- CHECK-2: the judge's model has not run on 6dd86d6d. [The fuzzers](fuzzers-that-keep-state.md) find all three of HOST-1's aborts that a clerk can cause.
+- CHECK-3: the storms can end late when a light wallet gets a long burst near its limit. Both passed once after the fix of LAG-25, and both have passed without it. [LAG-3](bugs/LAG-3-requests-starved-behind-mail.md) has every run.
+- [Parts of CHECK-5](what-the-records-admitted.md). For CHECK-4, [the contradictions are settled](promises-that-disagreed.md), and a promise that is still narrower than it was has its row in the README.
 
 | Seeded check | Fresh seeds so far | Result |
 | --- | --- | --- |
@@ -46,14 +46,12 @@ The last approves half of a pair, which [ANSWER-2](bugs/ANSWER-2-approval-covere
 
 None of these has been staged.
 
-- With no approval amount and no required figures, an administrator can set the approver aside and turn on `repay-unasked`.
-- A file's retry may skip rows that ended as `not_entered`.
-- A lost request that is dropped after its day's wait may stop the wallet until someone confirms again.
-- A late acceptance whose cash is spent at once, one between banks, and one that a recovery loses.
-- A full hosted member's quota may not cover its posts of proposals.
-- A held wire may keep naming a cancelled loan after its invoice is accepted again. After a recovery, a withdrawn acceptance was seen with the amount 0.00.
-- Shares for a period's end that a recovery lost could open two totals, whose difference shows the lost draws.
 - Under a heavier workload of the simulator, one seed of 600 gave a release `no_room` behind a larger release, and broke `refusal_is_true`.
+- Shares for a period's end that a recovery lost could open two totals, whose difference shows the lost draws.
+- A lying witness might hide a committed but uncertified request through `later_requests`. A slow clock may still stall a majority if the dead voter ran 0.5, or was fetching a snapshot.
+- A stop could starve behind another copy's stream of terms. Nobody has looked at what a validator sees of a stamp.
+- The dry run starts again after any stall of 30 s, which could starve a slow wallet. The undo log's size has not been measured.
+- Proofs that were held back and have gone stale drain one turn at a time. LAG-5 was not tried on a full link.
+- A full hosted member's quota may not cover its posts of proposals.
 - Wallets and hosts take a `server.pem` for the wrong host. A lock that turns posted signatures into a majority enacts nothing until a bank approves again.
-- A member that is added to a rehearsed rebuild is adopted by the live host.
-- Two near liars may defeat the fix of LAG-16.
+- `--out` still replaces a store's log, `mail.db` or a validator's data, and an id in a URL must be exact.

@@ -15,4 +15,24 @@ Each run drew a new seed and used the `delay` prover. Every answer was right. Th
 No cost stands out from the noise. The first run of 6dd86d6d waited 236 s for its host's processors, against 12 to 48 s in the others, so its 1.667 s shows no gain.
 One line's paybacks now commit in turn, and their own p99 was 1.52, 1.91 and 1.59 s, against 1.61, 1.60 and 1.46 s.
 
+## With the fixes of rank 2
+
+We ran `bench/one-machine roomy paybacks light one-wallet` in the same way on 6dd86d6d and 0af28091. That has lanes in turn, the undo log, checkpoints that are read back, watermarks and stand-ins. It lacks the bank's clock and the testers' later repairs.
+Every run exited 0, which it does only if every answer is right.
+
+| Case | Commit | Seeds | p99 of the answer, s | Longest answer, s |
+| --- | --- | --- | --- | --- |
+| `roomy` | 6dd86d6d | 25169, 6434, 7542 | 1.175, 1.405, 1.199 | 1.91, 2.61, 2.34 |
+| | 0af28091 | 31156, 10811, 17471 | 1.278, 1.318, 1.179 | 1.79, 1.66, 2.53 |
+| `paybacks` | 6dd86d6d | 32571, 26007, 24924 | 1.235, 1.264, 1.287 | 5.10, 4.07, 4.90 |
+| | 0af28091 | 16559, 3016, 19478 | 1.264, 1.264, 1.281 | 4.50, 4.98, 4.72 |
+| `light`, at the light wallets | 6dd86d6d | 29525, 3858, 17486 | 1.134, 1.169, 1.138 | 1.89, 2.17, 2.21 |
+| | 0af28091 | 11375, 12077, 23020 | **1.489, 1.480, 1.464** | 3.24, 3.08, 2.63 |
+| `one-wallet` | 6dd86d6d | 24010, 30906, 8640 | 1.258, 1.291, 1.248 | 1.68, 1.82, 1.62 |
+| | 0af28091 | 20055, 5536, 12965 | **1.542, 1.733, 1.786** | 1.67, 1.85, 1.93 |
+
+Three costs stand out. A light wallet's p99 is a third of a second longer, and that of one program at 1,800 requests a second is up to half a second longer.
+The likely causes are the wait for mail and lanes in turn, but no run took either alone. In `roomy` a wallet also takes 1.30 to 1.40 MB, against 1.18 to 1.26.
+The p99 of `roomy` follows how long each run waited for its host's processors, which was 22, 192 and 41 s for 6dd86d6d, and 100, 152 and 43 s for 0af28091.
+
 Each bug's file has the costs that these cases do not meet, such as those in an outage.
