@@ -12,6 +12,7 @@ A new one, `business`, has a bank, an exporter and a second copy of each. Its by
 | A call id that is used twice | Yes |
 
 Ten of 2,000 random inputs abort `business` on 6dd86d6d. Of the six that were traced, three are the long id and three the call id, which pass once their calls carry no id. One of each is now a seed.
+The call id's seed aborted 0.6 too. Its listener drops that header, but the fuzzer calls the service directly, as a group's member does. A call's mark now also says whether it entered a pair, which ends the cause.
 We first reported that it missed the call id. Both aborts print the same words, and the tally went by those.
 
 The runs on 6dd86d6d had today's `TestService`, which can put several wallets on one ledger.

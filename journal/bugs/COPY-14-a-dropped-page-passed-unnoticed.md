@@ -25,3 +25,5 @@ A cure needs each page's version in a tree whose root is saved with every commit
 **Tests.** `ARewrittenPageThatTheDiskDropsInSilenceLosesNothingThatWasAcknowledged` failed before. On real processes all ten pages that were tried with the fix lost nothing. `APageThatGoesBackToAnEarlierStateIsNoticed` is expected to fail.
 
 **The tester of the fix** entered 30,000 rows each at a lone, a hosted and a grouped wallet, with backups and kills. The lone one was on a small disk that was filled twice. No sound write was taken for a dropped one, and every row counted once. No device that drops writes was staged again. No existing test changed.
+
+The read-back kept one buffer for each thread. A store that was closed as its process ended then wrote into a buffer that had been freed, which the sanitizers found in the host's fuzzer. Each read-back now has its own.

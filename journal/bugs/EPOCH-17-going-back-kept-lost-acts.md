@@ -17,3 +17,6 @@ The wallet now takes the last state that had read nothing beyond the checked sea
 **Tests.** `bug_EPOCH_17_*` on real processes, and `AWalletThatGoesBackKeepsNoActOfARivalSeal`. Each was seen to fail without its fix.
 
 **The tester of the repair** had a bank's wallet go back past a lost grant, and killed it before its confirmation. A period's end and a deployment that the recovery had kept were still shown as before. Lost acts and forks were not tried again.
+
+**Two tests then failed by chance,** since each store draws the phase of its waypoints at random. The seeded histories left 51 seals before the lost ones, which was enough before this fix and is half of what it needs. Ten runs of twelve failed, and none of forty once they leave 101.
+`NothingIsErased…` missed its case once in forty runs, when a waypoint fell just behind the seal that it takes away. The stories of recoveries now draw all their randomness from a seed.

@@ -50,8 +50,7 @@ ReadBack::Pieces ReadBack::take() {
 
 ReadBack::Found ReadBack::look_for(const Pieces& pieces) const {
   if (direct_.get() < 0 || pieces.empty()) return Found::all;
-  // One for each thread, since a log syncs hundreds of times a second.
-  thread_local const auto buffer = std::make_unique_for_overwrite<DirectBuffer>();
+  const auto buffer = std::make_unique_for_overwrite<DirectBuffer>();
   const size_t most_blocks = buffer->bytes.size() / kDiskBlockBytes;
   for (auto first = pieces.begin(); first != pieces.end();) {
     auto end = std::next(first);

@@ -130,7 +130,7 @@ Result<> enter_within_quota(Context& context, const Call& call, const wallet::Re
       return {};
     }
   }
-  const Bytes name = encode(request.operation, request.ref);
+  const Bytes name = encode(request.operation, request.ref, is_pair);
   if (*known && context.recent_calls.has_entered(call, name)) {
     auto as_first_try = [clerk, done = std::move(done)](wallet::Answer answer) mutable {
       // Another copy of the wallet may have got the request through meanwhile.

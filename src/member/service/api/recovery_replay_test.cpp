@@ -7,6 +7,7 @@
 #include "contracts/pool/wallet/engine.h"
 #include "service/testing/story.h"
 #include "testing/known_bug.h"
+#include "testing/seeded_random.h"
 #include "wallet/sync/bookmark.h"
 
 namespace pledger::service::recovery_replay_test {
@@ -80,6 +81,10 @@ struct Party : TestService {
 };
 
 struct Line {
+  explicit Line(uint64_t seed = 1) : seeded(seed) {}
+
+  // How far a wallet can go back depends on its waypoints, which each store draws at random.
+  const testing::SeededRandom seeded;
   Party bank{consortium::kAlder};
   Party mill{consortium::kMill, bank};
   testing::VirtualLoop& loop = bank.loop;
@@ -89,10 +94,12 @@ struct Line {
     loop.run_for(1s);
     return bank.ledger.anchor().seal;
   }
-  // The next recovery loses it. Only the seals from the wallets' next waypoints on are left.
+  // The next recovery loses it. Only the two stretches between waypoints that a wallet may need
+  // are left.
   void lose_history_so_far() {
     gone = now();
-    for (ledger::SealNumber each = 0; each <= wallet::Bookmark::kMostSealsBetweenWaypoints; ++each)
+    for (ledger::SealNumber each = 0; each <= 2 * wallet::Bookmark::kMostSealsBetweenWaypoints;
+         ++each)
       bank.ledger.seal(/*even_if_empty=*/true);
     loop.run_for(20s);
   }
@@ -789,7 +796,7 @@ TEST_P(ReplayedRefusal, StaysOneThoughItsSealWasNeverReadOrACrashForgotIt) {
 // Any suffix of a random history is lost, and either side confirms first.
 class RandomHistory : public Line {
  public:
-  explicit RandomHistory(uint64_t seed) : dice_(seed) {}
+  explicit RandomHistory(uint64_t seed) : Line(seed), dice_(seed) {}
 
   void play(bool loses_history) {
     if (below(2) == 0) leave_room(int64_t(below(8)));
