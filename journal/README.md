@@ -17,6 +17,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [ANSWER-21: checks at entry ignore an earlier acceptance or cancellation](bugs/ANSWER-21-checks-ignore-an-earlier-acceptance-or-cancellation.md) | Fixed in part |
 | [ANSWER-30: two copies each refuse what the other's commit covers](bugs/ANSWER-30-two-copies-refuse-crosswise.md) | Fixed in part |
 | [ANSWER-33: a copy that had been paused withdrew a later stop](bugs/ANSWER-33-a-paused-copy-withdraws-a-later-stop.md) | Fixed in part |
+| [ANSWER-37: six histories that the judge's model rejects](bugs/ANSWER-37-histories-that-the-model-rejects.md) | Open |
 | [BOOK-12: a wire is taken for the repeat of a payback of principal](bugs/BOOK-12-a-wire-repeats-a-payback-of-principal.md) | Fixed in part |
 | [BOOK-17: a fast clock dates a wire in the future](bugs/BOOK-17-a-fast-clock-dates-a-wire-in-the-future.md) | Fixed in part |
 | [BOOK-19: a bank keeps a time that a slow validator held back](bugs/BOOK-19-a-bank-keeps-a-time-that-was-held-back.md) | Fixed in part |

@@ -23,7 +23,7 @@ The README's known issues have what is left of each row. These parts have had no
 | Loans | 4,200, and 2,800 after the repairs | All pass, with BOOK-15 excused |
 | Recoveries | 3,000 | Eight show what is left of ANSWER-17. One made a refund that had been stuck |
 
-None of those runs had all of the later repairs.
+None of those runs had all of the later repairs. At b7f596b7, 8,040 fresh histories of loans passed, and [six of the judge's 35,100 failed](bugs/ANSWER-37-histories-that-the-model-rejects.md).
 
 ## The testers' scripts
 
@@ -37,6 +37,13 @@ The fix of ANSWER-6 has since outdated those that enter a request at a wallet wh
 
 Of the 163 scripts of earlier bugs, 159 passed at ed7ffaa0, and one more after the repair of TOOL-1. Two expect no question about an unused column, which [CELL-5](bugs/CELL-5-remarks-were-ignored-unasked.md) now asks.
 The last approves half of a pair, which [ANSWER-2](bugs/ANSWER-2-approval-covered-an-unseen-payment.md) now refuses.
+
+At b7f596b7, 189 of the 207 passed, and 158 of the 163. Beside the three above and PEER-4's, `stress/result_too_large_to_upload` could not stage, since its file did not finish on a loaded machine. That was not traced.
+
+## Two tests that failed by chance
+
+`bug_HOST_10_a_wallet_that_wakes…` failed in about one run of eight. The wallet began an idle merge during the outage, and so rightly stayed open. The test now first leaves it no notes to merge, and asserts what it did.
+`RecoverySheetTest.test_a_restore_points…` once lost its session just after signing in, on a heavily loaded machine. Eight more runs passed, and its cause is not known.
 
 ## A check that was too loose
 

@@ -131,6 +131,8 @@ class Bugs(unittest.TestCase):
     def test_HOST_10_a_wallet_that_wakes_in_an_outage_is_not_ready(self, stage: Stage) -> None:
         host = stage.start_with_host(linger_ms=3000)
         firm = add_member(host)
+        # That leaves no notes to merge. A merge starts at random, and would keep the wallet open.
+        firm.commit("draw", "EVERY-NOTE", firm("showBalances")["available"])
         await_backups(host)
         host.await_all_asleep()
         stage.stop(RELAY)
