@@ -428,6 +428,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [HOST-13: a host takes another ledger's backup](bugs/HOST-13-a-host-takes-another-ledgers-backup.md) | Fixed |
 | [HOST-14: a rebuilt host shows no lag for a disk that lacks a removal](bugs/HOST-14-a-rebuilt-host-shows-no-lag.md) | Fixed |
 | [HOST-15: a link that is opened at a rehearsal stops the live host's backups](bugs/HOST-15-a-link-ends-a-rehearsal.md) | Fixed |
+| [HOST-23: an idle restored wallet signed its clerks out](bugs/HOST-23-an-idle-restored-wallet-signed-its-clerks-out.md) | Fixed |
 | [LAG-5: a crowd that fell behind as the ledger turned busy never caught up](bugs/LAG-5-a-crowd-behind-never-caught-up.md) | Fixed |
 | [LAG-10: the feed stops at a change of voters after many removals](bugs/LAG-10-the-feed-stops-after-many-removals.md) | Fixed |
 | [LAG-1: steady mail kept a light wallet from locking itself](bugs/LAG-1-mail-kept-a-light-wallet-from-locking.md) | Fixed |

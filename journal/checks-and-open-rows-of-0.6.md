@@ -43,7 +43,7 @@ At b7f596b7, 189 of the 207 passed, and 158 of the 163. Beside the three above a
 ## Two tests that failed by chance
 
 `bug_HOST_10_a_wallet_that_wakes…` failed in about one run of eight. The wallet began an idle merge during the outage, and so rightly stayed open. The test now first leaves it no notes to merge, and asserts what it did.
-`RecoverySheetTest.test_a_restore_points…` once lost its session just after signing in, on a heavily loaded machine. Eight more runs passed, and its cause is not known.
+`RecoverySheetTest.test_a_restore_points…` once lost its session just after signing in, on a heavily loaded machine. That was a bug of the host, [HOST-23](bugs/HOST-23-an-idle-restored-wallet-signed-its-clerks-out.md).
 
 ## A check that was too loose
 

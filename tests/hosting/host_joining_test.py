@@ -4,6 +4,7 @@ import csv
 import json
 import os
 import shutil
+import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -104,6 +105,20 @@ class JoiningTest(JoiningCase):
         self.assertIn("no confirmed firm",
                       self.host.operate("propose", "--out", self.host.home / "none.json", exits=1))
 
+    def test_an_idle_restored_wallet_keeps_its_administrator_signed_in(self) -> None:
+        self.new_member("idle")
+        self.await_no_lag()
+        self.host.operate("restore", "idle")
+        recovery = {"sheet": self.seed.read_text(), "new_password": PASSWORD}
+        eventually(lambda: stranger_at(self.host, "idle").refusal(
+            "recoverPassword", recovery)["code"] is None, "a new password")
+        browser = self.sign_in("idle")
+        for _ in range(3):
+            time.sleep(2)  # Ten times as long as this host lets a wallet linger.
+            self.assertEqual(call(browser, "GET", "/v1/session")[0], 200)
+        self.assertEqual(call(browser, "DELETE", "/v1/session")[0] // 100, 2)
+        self.host.await_all_asleep()
+
     def test_a_list_with_a_name_that_the_ledger_would_refuse_invites_nobody(self) -> None:
         with self.assertRaisesRegex(RuntimeError, "bank-01"):
             self.invite("Spindle", "bank-O1")
@@ -111,7 +126,7 @@ class JoiningTest(JoiningCase):
 
 
 class LostMidwayTest(JoiningCase):
-    settings = {"linger_ms": 120_000}  # As usual. A restored wallet keeps no session if it closes.
+    settings = {"linger_ms": 120_000}  # As usual.
 
     def test_firms_at_every_stage_finish_joining_after_the_host_is_lost(self) -> None:
         firms = {firm["Label"]: firm

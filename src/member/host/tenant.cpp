@@ -94,10 +94,11 @@ Result<> Tenant::open(service::Plugins plugins, wallet::Ports ports) {
 
 bool Tenant::is_in_use() const {
   const service::Context& context = service_->context();
-  // A file goes on only once a restore is confirmed, and that call opens the wallet.
-  return holders_.use_count() > 1 || !hashing_.is_idle() || !sheets_.is_idle() ||
-         (!service_->awaits_confirmation() &&
-          std::ranges::any_of(context.plugins.all(), &service::Plugin::has_work));
+  if (holders_.use_count() > 1 || !hashing_.is_idle() || !sheets_.is_idle()) return true;
+  // Until a restore is confirmed, a wallet trusts no session that its store has kept, so closing
+  // would sign its clerks out. A file goes on only after that call, which opens the wallet.
+  if (service_->awaits_confirmation()) return context.sessions.is_anyone_signed_in();
+  return std::ranges::any_of(context.plugins.all(), &service::Plugin::has_work);
 }
 
 void Tenant::report_now_and_then() {

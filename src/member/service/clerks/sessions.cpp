@@ -1,5 +1,7 @@
 #include "service/clerks/sessions.h"
 
+#include <algorithm>
+
 #include "crypto/hash.h"
 
 namespace pledger::service {
@@ -25,8 +27,7 @@ std::string Sessions::begin(const std::string& clerk) {
   });
   std::multimap<std::pair<bool, Instant>, TokenHash> own;  // Those that have ended go first.
   for (const auto& [hash, session] : sessions_) {
-    const bool is_live = !is_over(session) && session.why_ended.empty();
-    if (session.clerk == clerk) own.emplace(std::pair(is_live, session.began), hash);
+    if (session.clerk == clerk) own.emplace(std::pair(is_live(session), session.began), hash);
   }
   if (own.size() >= kMaxPerClerk) sessions_.erase(own.begin()->second);
 
@@ -39,9 +40,7 @@ std::string Sessions::begin(const std::string& clerk) {
 std::optional<std::string> Sessions::resume(std::string_view secret) {
   const std::scoped_lock lock(mutex_);
   const auto found = sessions_.find(hash_token(secret));
-  if (found == sessions_.end() || is_over(found->second) || !found->second.why_ended.empty()) {
-    return std::nullopt;
-  }
+  if (found == sessions_.end() || !is_live(found->second)) return std::nullopt;
   if (floor<Coarse>(found->second.used) != floor<Coarse>(loop_.now())) note_change();
   found->second.used = loop_.now();
   return found->second.clerk;
@@ -73,12 +72,18 @@ std::string Sessions::why_ended(std::string_view secret) {
                                                  : "the page was not in use for 30 minutes";
 }
 
+bool Sessions::is_anyone_signed_in() const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(sessions_, [this](const auto& each) { return is_live(each.second); });
+}
+
 std::string Sessions::csrf_token(std::string_view secret) {
   return to_hex(crypto::hash<TokenHash>("pledger.csrf", as_bytes(secret)));
 }
 
-bool Sessions::is_over(const Session& session) const {
-  return loop_.now() - session.used > kIdleLimit || loop_.now() - session.began > kLifetime;
+bool Sessions::is_live(const Session& session) const {
+  return session.why_ended.empty() && loop_.now() - session.used <= kIdleLimit &&
+         loop_.now() - session.began <= kLifetime;
 }
 
 HandoverPart::Rows Sessions::rows(const Calendar& calendar) {

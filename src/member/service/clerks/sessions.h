@@ -26,6 +26,7 @@ class Sessions final : public HandoverPart {
   void end_all_of(const std::string& clerk, std::string_view why);
   // The same for a secret that `resume` does not take.
   std::string why_ended(std::string_view secret);
+  bool is_anyone_signed_in() const;
 
   // What the page must send beside the cookie. Another site cannot learn it.
   static std::string csrf_token(std::string_view secret);
@@ -41,10 +42,10 @@ class Sessions final : public HandoverPart {
     std::string why_ended;  // Empty unless `end_all_of` ended it.
   };
 
-  bool is_over(const Session& session) const;
+  bool is_live(const Session& session) const;
 
   const Loop& loop_;
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::map<TokenHash, Session> sessions_;
 };
 
