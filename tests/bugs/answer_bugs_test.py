@@ -34,7 +34,7 @@ class Bugs(unittest.TestCase):
                 firm.enter("draw", ref, "1000", wait=0)
                 time.sleep(0.3)
             with gate.shut():  # While both are being proved.
-                copy.commit("draw", f"ELSEWHERE-{turn}", "1000")
+                copy.enter("draw", f"ELSEWHERE-{turn}", "1000")  # It may come too late for both.
                 time.sleep(2)
             outcomes.append([firm.enter("draw", ref, "1000")["status"] for ref in refs])
             if outcomes[-1] != ["committed", "refused"]:
@@ -96,8 +96,7 @@ class Bugs(unittest.TestCase):
         stage.stop(BANKS_WALLET)
         stage.start_all()
         said = command.communicate()[0]
-        self.assertEqual(bank("showRequest", operation="accept", ref=payment, wait=60)["status"],
-                         "committed")
+        self.assertEqual(bank.outcome("accept", payment)["status"], "committed")
         self.assertEqual(command.returncode, 0, said)
 
     @staged(banks=2)

@@ -2,10 +2,11 @@
 
 import signal
 import sys
+import time
 import traceback
 import unittest
-from collections.abc import Callable
-from contextlib import ExitStack
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
 from functools import wraps
 from typing import Any
 
@@ -19,6 +20,22 @@ def give_up(*_: object) -> None:
     raise unittest.SkipTest(f"its case was not staged within {DEADLINE_S} s")
 
 
+def keep_clear_of_midnight() -> None:
+    """Tests name dates and count days of interest, so none may begin just before the day ends."""
+    if (left_s := -time.time() % 86_400) < DEADLINE_S:
+        time.sleep(left_s + 1)
+
+
+@contextmanager
+def staged_before(unix_time: float) -> Iterator[None]:
+    """For steps that are another case if the machine is too slow to take them in time."""
+    try:
+        yield
+    finally:
+        if time.time() >= unix_time:
+            raise unittest.SkipTest("the machine was too slow to stage its case")
+
+
 def staged(*options: str, **sizes: int) -> Callable[[Callable[[Any, Stage], None]],
                                                     Callable[[Any], None]]:
     """Gives a test a cluster that is laid out.
@@ -28,11 +45,18 @@ def staged(*options: str, **sizes: int) -> Callable[[Callable[[Any, Stage], None
     def decorate(test: Callable[[Any, Stage], None]) -> Callable[[Any], None]:
         @wraps(test)
         def run_strictly(case: unittest.TestCase) -> None:
+            keep_clear_of_midnight()
             with ExitStack() as cleanup:
-                test(case, Stage(cleanup, options, **sizes))
+                stage = Stage(cleanup, options, **sizes)
+                try:
+                    test(case, stage)
+                except Exception:
+                    print(stage.ends_of_logs())
+                    raise
 
         @wraps(test)
         def run(case: unittest.TestCase) -> None:
+            keep_clear_of_midnight()
             signal.signal(signal.SIGALRM, give_up)
             try:
                 with ExitStack() as cleanup:

@@ -58,7 +58,7 @@ class Bugs(unittest.TestCase):
         copy.await_readiness("restored")
         stage.reset_and_confirm("copy").commit("draw", "INV-2", "1")
         need(lambda: rebuilt("showRequest", operation="draw", ref="INV-2"), "the copy's draw")
-        self.assertEqual(rebuilt.readiness(), "ready")
+        self.assertEqual(rebuilt.standing(), "ready")
 
     @staged(exporters=0)
     def test_COPY_7_a_backup_of_another_ledger_fails_its_check(self, stage: Stage) -> None:

@@ -4,10 +4,9 @@ import time
 import unittest
 
 from bug_case import main, staged
-from local_host import call
 from promises.processes import wrong_clock
-from record_bugs_test import lend, outcome
-from stage import BANKS_WALLET, FIRM, FIRMS_WALLET, RELAY, Stage, day, need
+from record_bugs_test import lend
+from stage import BANKS_WALLET, FIRM, FIRMS_WALLET, RELAY, Stage, call, day, need
 
 DAYS_WRONG = 20
 HEADINGS = "Reference,Operation,Amount,Counterparty,Invoice,Due Date\n"
@@ -40,9 +39,9 @@ class Bugs(unittest.TestCase):
         ann("enterRequest", resume := {"operation": "resume", "ref": "R-1", "counterparty": FIRM})
         time.sleep(2)
         bank.commit("stop", "S-2", "", FIRM)
-        need(lambda: outcome(copy, "stop", "S-2"), "the copy to read the stop")
+        need(lambda: copy.outcome("stop", "S-2"), "the copy to read the stop")
         call(copy, "POST", "/v1/approvals/approve", {"requests": [resume]})
-        status = outcome(copy, "resume", "R-1")["status"]
+        status = copy.outcome("resume", "R-1")["status"]
         self.assertEqual(status, "rejected")
 
     @staged()
@@ -89,7 +88,7 @@ class Bugs(unittest.TestCase):
         set_clock_ahead(stage, ahead_s, BANKS_WALLET)
         bank.catch_up()
         self.assertEqual(call(bank, "POST", "/v1/approvals/approve", {"requests": [wire]})[0], 200)
-        dated = outcome(bank, "pay", "WIRE-88")["details"]["value_date"]
+        dated = bank.outcome("pay", "WIRE-88")["details"]["value_date"]
         self.assertGreaterEqual(dated, today)
 
 

@@ -12,6 +12,7 @@ from bug_case import main, staged
 from false_front import Forward, Reply, false_front
 from local_cluster import pledger
 from promises.envelope import decrypt, encrypt, multiply
+from promises.program import PATIENCE_S
 from promises.wire import Reader, counted, digest, number
 from stage import BANKS_WALLET, FIRMS_WALLET, RELAY, Stage, attempt, need, within
 
@@ -131,8 +132,7 @@ class Bugs(unittest.TestCase):
         stage.recover(survivors)
         need(lambda: (shown := stage.firm("showRecovery"))["epoch"] == 1 and not shown["checking"],
              "the wallet to check its answers")
-        stage.firm.await_readiness("ready", "recovered")
-        self.assertEqual(stage.firm.readiness(), "ready", stage.log(FIRMS_WALLET))
+        self.assertEqual(stage.firm.standing(), "ready", stage.log(FIRMS_WALLET))
 
     @staged(validators=3)
     def test_LAG_13_a_wallet_gets_over_one_false_confirm(self, stage: Stage) -> None:
@@ -144,7 +144,7 @@ class Bugs(unittest.TestCase):
             if not within(3, lambda: stage.firm.readiness() == "ready"):
                 break
         stage.kill(liar)
-        is_ready = within(90, lambda: stage.firm.readiness() == "ready")
+        is_ready = within(PATIENCE_S, lambda: stage.firm.readiness() == "ready")
         self.assertTrue(is_ready, stage.log(FIRMS_WALLET)[-200:])
 
     @staged(validators=3)
@@ -219,7 +219,7 @@ class Bugs(unittest.TestCase):
         time.sleep(3)
         may_lie.set()
         stage.start(BANKS_WALLET)
-        is_ready = within(40, lambda: stage.bank.readiness() == "ready")
+        is_ready = within(PATIENCE_S, lambda: stage.bank.readiness() == "ready")
         self.assertTrue(is_ready, stage.log(BANKS_WALLET)[-200:])
 
 

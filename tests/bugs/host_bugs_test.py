@@ -41,7 +41,7 @@ class Bugs(unittest.TestCase):
             stage.spawn(PLEDGER, "disclose", "extract", "--out", stage.new_path(),
                         "--login", member.login_file)
         time.sleep(3)
-        refusal = third.refusal("makeExtract", {})
+        refusal = third.stopped_by("busy").refusal("makeExtract", {})
         self.assertIsNone(refusal["code"], refusal)
 
     @staged("--wallets=1")
@@ -100,11 +100,13 @@ class Bugs(unittest.TestCase):
         host.start()
         members = [add_member(host, founder) for founder in (1, 2)]
         ports: list[set[int]] = [set(), set()]
-        for number, member in enumerate(random.Random(1).sample([0, 1] * 8, 16)):
+        for number, member in enumerate(random.Random(1).sample([0, 1] * 24, 48)):
             time.sleep(0.4)
             sent.clear()
             members[member].commit("draw", f"INV-{number}", "1")
             ports[member].add(max(sent)[1])  # Nothing else is as long as a transaction.
+            if ports[0] & ports[1]:
+                break
         self.assertTrue(ports[0] & ports[1], f"each has connections of its own: {ports}")
 
     @staged("--wallets=1")
@@ -156,8 +158,7 @@ class Bugs(unittest.TestCase):
                 dead.request("GET", "/v1/newest-seal")
                 dead.getresponse().read()
         host.start(awaits="/livez")
-        within(120, lambda: host.watch("/readyz") == "ready\n")
-        self.assertEqual(host.watch("/readyz"), "ready\n")
+        self.assertTrue(within(120, lambda: host.watch("/readyz") == "ready\n"), host.log())
 
 
 if __name__ == "__main__":

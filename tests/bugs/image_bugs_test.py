@@ -10,7 +10,7 @@ from bug_case import main, staged
 from host_bugs_test import add_member, await_backups
 from known_bug import known_bug
 from local_host import LocalHost, call
-from stage import FIRMS_WALLET, RELAY, Stage, need
+from stage import FIRMS_WALLET, RELAY, Stage, attempt, need
 
 HOST = "hosts/host/host"
 
@@ -45,9 +45,10 @@ class Bugs(unittest.TestCase):
         stage.start(FIRMS_WALLET)
         need(lambda: "backup failed: cannot read" in stage.log(FIRMS_WALLET)
              and stage.firm.readiness(), "the wallet to miss the folder")
-        self.assertIn("may be older", stage.firm.attempt("wallet", "backup").stdout)
+        by_hand = ("wallet", "backup", "--login", str(stage.firm.login_file))
+        self.assertIn("may be older", attempt(*by_hand).stdout)
         away.rename(place)
-        self.assertIn("does not know the backup", stage.firm.attempt("wallet", "backup").stdout)
+        self.assertIn("does not know the backup", attempt(*by_hand).stdout)
 
     @staged("--wallets=1")
     def test_HOST_10_the_metrics_of_a_wallet_that_wakes_show_an_outage(self, stage: Stage) -> None:

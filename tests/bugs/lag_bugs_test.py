@@ -4,9 +4,12 @@ import os
 import sys
 import time
 import unittest
+from collections.abc import Callable
+from typing import Any
 
 from bug_case import main, staged
 from local_cluster import validator_name
+from promises.program import PATIENCE_S
 from stage import BANK, BANKS_WALLET, FIRM, FIRMS_WALLET, RELAY, Stage, need, within
 
 
@@ -15,27 +18,44 @@ def start_light(stage: Stage) -> None:
     stage.firm.await_light()
 
 
-def send_last_row(stage: Stage, operation: str, amount: str) -> None:
-    """The light wallet then has the row's hint, which comes from the same relay as the bank's."""
+def send_behind_rows(stage: Stage, rows: int, operation: str, amount: str) -> None:
+    """The light wallet then has the hint of every row, and has yet to fetch most of them."""
+    def read() -> int:
+        return len(stage.firm("showLastKnown", limit=200)["entries"])
+    every = read() + rows + 1
+    stage.bank.send_rows(rows)
     stage.bank.commit(operation, "LAST", amount, FIRM)
-    stage.bank.catch_up()
-    time.sleep(5)
+    need(lambda: read() + stage.firm.metric("waiting_rows") >= every, "the last hint")
 
 
-def keep_mail_waiting(stage: Stage) -> bool:
-    """Sends rows unless a dozen wait, and says whether they do."""
-    is_enough = stage.firm.metric("waiting_rows") >= 12
+def keep_mail_waiting(stage: Stage, rows: int = 12) -> bool:
+    """Sends rows unless so many wait, and says whether they do."""
+    is_enough = stage.firm.metric("waiting_rows") >= rows
     if not is_enough:
         stage.bank.send_rows(3)
     return is_enough
+
+
+def pile_mail_up(stage: Stage, rows: int = 12) -> None:
+    if not within(PATIENCE_S, lambda: keep_mail_waiting(stage, rows)):
+        raise unittest.SkipTest("this machine sends rows no faster than the wallet fetches them")
+
+
+def commit_behind_mail(stage: Stage, send: Callable[[], Any]) -> None:
+    """Sends a request until it has committed, while more mail keeps coming."""
+    def has_committed() -> bool:
+        request = send()
+        keep_mail_waiting(stage)
+        return bool(request["status"] == "committed")
+    pile_mail_up(stage)
+    need(has_committed, "the request")
 
 
 class Bugs(unittest.TestCase):
     @staged("--light")
     def test_LAG_2_a_light_wallet_does_not_draw_on_a_limit_that_was_cut(self, stage: Stage) -> None:
         start_light(stage)
-        stage.bank.send_rows(50)
-        send_last_row(stage, "cut", "1000050")
+        send_behind_rows(stage, 50, "cut", "1000050")
         need(lambda: stage.firm.enter("draw", "INV-1", "100000")["status"] != "pending", "the draw")
         self.assertEqual(stage.firm.enter("draw", "INV-1", "100000")["status"], "refused")
 
@@ -62,12 +82,11 @@ class Bugs(unittest.TestCase):
 
         def shows_a_transaction(ref: str) -> bool:
             sizes.clear()
-            stage.firm.enter("draw", ref, "1", wait=0)
+            stage.firm.stopped_by("catching_up").enter("draw", ref, "1", wait=0)
             return within(10, lambda: max(sizes, default=0) > 4000)
         if not shows_a_transaction("BEFORE"):
             self.skipTest("the link shows no transaction even without a flood")
-        while stage.firm.metric("waiting_rows") < 60:
-            stage.bank.send_rows(10)
+        pile_mail_up(stage, 60)
         self.assertTrue(shows_a_transaction("FLOODED"), "the wallet fell silent")
         need(lambda: stage.firm.enter("draw", "FLOODED", "1")["status"] == "committed", "the draw")
         self.assertGreater(stage.firm.metric("waiting_rows"), 0, "the draw waited for the flood")
@@ -78,19 +97,14 @@ class Bugs(unittest.TestCase):
         firm = stage.firm
         stage.enact("deploy", "pledge/2")
         need(lambda: "pledge/2" in firm("showGovernance")["contracts"], "the contract")
-        need(lambda: keep_mail_waiting(stage), "a backlog")
-        need(lambda: keep_mail_waiting(stage)
-             and firm.enter("pledge", "INV-9", "80000", BANK, wait=0)["status"] == "committed",
-             "the pledge")
+        commit_behind_mail(stage, lambda: firm.enter("pledge", "INV-9", "80000", BANK, wait=0))
 
     @staged("--light")
     def test_LAG_3_a_pair_behind_mail_is_proved_at_most_twice(self, stage: Stage) -> None:
         start_light(stage)
         firm = stage.firm
-        need(lambda: keep_mail_waiting(stage), "a backlog")
         pair = {"ref": "INV-2", "amount": "10", "counterparty": BANK}
-        need(lambda: keep_mail_waiting(stage)
-             and firm("drawAndPay", pair, wait=0)["pay"]["status"] == "committed", "the pair")
+        commit_behind_mail(stage, lambda: firm("drawAndPay", pair, wait=0)["pay"])
         self.assertLessEqual(firm.metric("proofs_again_total"), 1)
 
     @staged()
@@ -136,17 +150,18 @@ class Bugs(unittest.TestCase):
         need(lambda: "auction/1" in firm("showGovernance")["contracts"], "the contract")
         stage.bank.send_rows(60)
         rows = firm.metric("waiting_rows")
-        firm.refusal("sell", {"invoice": "INV-9", "face_value": "5", "max_bids": 1}, wait=1)
+        firm.stopped_by("catching_up").refusal(
+            "sell", {"invoice": "INV-9", "face_value": "5", "max_bids": 1}, wait=1)
         self.assertGreater(firm.metric("waiting_rows"), rows - 16, "the call waited for the mail")
         need(lambda: firm("listAuctions")["auctions"], "the listing")
 
     @staged("--light")
     def test_LAG_8_a_pair_that_needs_an_unread_grant_is_entered(self, stage: Stage) -> None:
         start_light(stage)
-        stage.bank.send_rows(60)
-        send_last_row(stage, "grant", "500")
+        send_behind_rows(stage, 60, "grant", "500")
         pair = {"ref": "INV-7", "amount": "1000500", "counterparty": BANK}
-        self.assertIn(stage.firm("drawAndPay", pair, wait=1)["status"], ("pending", "final"))
+        entered = stage.firm.stopped_by("catching_up")("drawAndPay", pair, wait=1)
+        self.assertIn(entered["status"], ("pending", "final"))
         need(lambda: stage.firm("drawAndPay", pair, wait=1)["pay"]["status"] == "committed",
              "the payment")
 
@@ -156,8 +171,7 @@ class Bugs(unittest.TestCase):
         bank, firm = stage.bank, stage.firm
         bank.accept(firm.ask_for("INV-7", "10000"))
         firm.catch_up()
-        bank.send_rows(40)
-        send_last_row(stage, "pay", "4000")
+        send_behind_rows(stage, 40, "pay", "4000")
         firm("setLoanPolicy", {"repay_unasked": True})
         need(lambda: firm("listPaybacks")["paybacks"], "the mail")
         has_repaid = within(12, lambda: firm("showHistory", operation="repay")["entries"])

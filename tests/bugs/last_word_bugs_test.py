@@ -4,9 +4,7 @@ import time
 import unittest
 
 from bug_case import main, staged
-from local_host import call
-from record_bugs_test import outcome
-from stage import FIRM, Party, Stage, need
+from stage import FIRM, Party, Stage, call, need
 
 
 def start_both(stage: Stage) -> tuple[Party, Party]:
@@ -29,9 +27,9 @@ class Bugs(unittest.TestCase):
             held.append({**terms, "details": shown["details"]})
             time.sleep(2)
         call(bank, "POST", "/v1/approvals/approve", {"requests": held[:1]})
-        need(lambda: outcome(copy, "terms", "T-1"), "the copy to read the first terms")
+        need(lambda: copy.outcome("terms", "T-1"), "the copy to read the first terms")
         call(copy, "POST", "/v1/approvals/approve", {"requests": held[1:]})
-        status = outcome(copy, "terms", "T-9")["status"]
+        status = copy.outcome("terms", "T-9")["status"]
         self.assertEqual(status, "committed")
 
 

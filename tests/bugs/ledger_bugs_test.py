@@ -9,7 +9,7 @@ from datetime import datetime
 
 from bug_case import main, staged
 from known_bug import known_bug
-from local_cluster import validator_name
+from local_cluster import await_leader, validator_name
 from stage import (BANKS_WALLET, FIRM, FIRMS_WALLET, RELAY, Party, Stage, confirm_recovery, need,
                    within)
 
@@ -23,6 +23,7 @@ def lost_with_the_old_history(stage: Stage, firm: Party) -> Iterator[None]:
         firm.commit("draw", f"KEPT-{number}", "1")
         firm.catch_up()
     stage.await_status("--may-fail=4")
+    stage.await_level()
     stage.stop(*few)
     yield
     time.sleep(2)
@@ -99,7 +100,7 @@ class Bugs(unittest.TestCase):
         rebuilt.commit("draw", "NEW", "1")
         need(lambda: copy.readiness() == "restored"
              or copy("showRequest", operation="draw", ref="NEW"), "the copy to read on")
-        self.assertEqual(copy.readiness(), "ready")
+        self.assertEqual(copy.standing(), "ready")
 
     @staged("--history-notes=100000", "--whole-history-mib=0", validators=9)
     def test_EPOCH_19_a_ledger_that_lost_history_gets_its_margin_back(self, stage: Stage) -> None:
@@ -146,9 +147,8 @@ class Bugs(unittest.TestCase):
         time.sleep(3)
         host.close()
         host.start()
-        within(120, lambda: host.members()["loom"]["problem"])
-        problem = host.members()["loom"]["problem"]
-        self.assertEqual(problem, "recovered")
+        is_listed = within(120, lambda: host.members()["loom"]["problem"] == "recovered")
+        self.assertTrue(is_listed, host.members())
 
     @staged("--verifiers=0", validators=5)
     def test_EPOCH_8_a_kept_draw_is_not_dated_before_its_entry(self, stage: Stage) -> None:
@@ -156,7 +156,7 @@ class Bugs(unittest.TestCase):
         firm = stage.firm
         firm.commit("draw", "OLD", "1")
         time.sleep(15)
-        leader = next(one for one in stage.validators if stage.status_of(one)["role"] == "leader")
+        leader = validator_name(await_leader(lambda: stage.status_of(stage.validators[0])))
         follower, *most = (part for part in stage.validators if part != leader)
         stage.kill(*most)
         order = {"operation": "draw", "ref": "INV-1", "amount": "5"}

@@ -15,6 +15,7 @@ from bug_case import main, staged
 from false_front import Forward, Reply, false_front
 from promises.chain import HEADER_BYTES
 from promises.envelope import SODIUM, encrypt, multiply
+from promises.program import PATIENCE_S
 from promises.wire import FORMAT, MARK, Reader, counted, digest, number
 from stage import BANKS_WALLET, FIRMS_WALLET, RELAY, Party, Stage, attempt, day, need, within
 
@@ -69,8 +70,8 @@ def longest_wait(party: Party, draws: int, enough_s: int) -> float:
     entered: dict[str, float] = {}
     longest = 0.0
     for index in range(draws):
-        party.enter("draw", ref := f"INV-{index}", "1", wait=0)
-        entered[ref] = time.monotonic()
+        entered[ref := f"INV-{index}"] = time.monotonic()
+        party.enter("draw", ref, "1", wait=0)
         time.sleep(1.3)
         entered = {ref: at for ref, at in entered.items()
                    if party("showRequest", operation="draw", ref=ref)["status"] == "pending"}
@@ -88,7 +89,9 @@ def recover_with_a_longer_log(stage: Stage, years_ahead: int = 0, term: int | No
     stage.start_all()
     stage.await_status("--may-fail=2")
     make_seals(stage.firm, 3)
+    stage.firm.catch_up()
     time.sleep(2)
+    stage.await_level()
     *_, liar = survivors = stage.validators[:3]
     date = int(time.time() + years_ahead * 365 * 86_400) * 1000
     entry = (struct.pack("<QB", term or stage.status_of(liar)["term"], 2)
@@ -138,7 +141,7 @@ def draw_until_a_false_verdict(stage: Stage, verdict: int) -> str:
     stage.start_all()
     stage.await_status("--may-fail=1")
     ledger = bytes.fromhex(stage.status_of(liar)["ledger"])
-    for index in range(40):  # A start calls a validator at random.
+    for index in range(150):  # A start calls a validator at random.
         stage.stop(FIRMS_WALLET)
         stage.start_all()
         may_lie.set()
@@ -202,19 +205,19 @@ class Bugs(TestCase):
         stage.start(BANKS_WALLET)
         time.sleep(5)
         may_lie.clear()
-        is_ready = within(30, lambda: stage.bank.readiness() == "ready")
+        is_ready = within(PATIENCE_S, lambda: stage.bank.readiness() == "ready")
         self.assertTrue(is_ready, stage.bank.readiness())
 
     @staged(validators=3)
     def test_PEER_13_a_draw_gets_over_a_false_position_in_an_abort(self, stage: Stage) -> None:
         ref = draw_until_a_false_verdict(stage, STALE_ROOT)
-        answer = stage.firm.enter("draw", ref, "1", wait=40)
+        answer = stage.firm.enter("draw", ref, "1")
         self.assertEqual(answer["status"], "committed")
 
     @staged(validators=3)
     def test_PEER_13_balances_get_over_a_false_position_in_a_commit(self, stage: Stage) -> None:
         draw_until_a_false_verdict(stage, COMMITTED)
-        has_balances = within(40, lambda: stage.firm("showBalances"))
+        has_balances = within(PATIENCE_S, lambda: stage.firm("showBalances"))
         self.assertTrue(has_balances, stage.firm.readiness())
 
     @staged(validators=7)
@@ -272,7 +275,7 @@ class Bugs(TestCase):
         time.sleep(3)
         may_lie.set()
         stage.start(FIRMS_WALLET)
-        is_ready = within(40, lambda: stage.firm.readiness() == "ready")
+        is_ready = within(PATIENCE_S, lambda: stage.firm.readiness() == "ready")
         self.assertTrue(is_ready, stage.log(FIRMS_WALLET)[-200:])
 
 

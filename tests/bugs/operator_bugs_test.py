@@ -5,10 +5,10 @@ import shutil
 import time
 import unittest
 
-from bug_case import main, staged
+from bug_case import main, staged, staged_before
 from local_cluster import pledger
 from local_host import LocalHost
-from stage import FIRMS_WALLET, RELAY, Stage, need, within
+from stage import FIRMS_WALLET, RELAY, Stage, attempt, confirm_recovery, need, within
 
 
 def await_no_lag(host: LocalHost) -> None:
@@ -21,27 +21,26 @@ class Bugs(unittest.TestCase):
     def test_EPOCH_10_a_lost_loan_comes_back_as_it_was_after_midnight(self, stage: Stage) -> None:
         stage.start_all()
         bank = stage.bank
-        midnight = (int(time.time()) + 80) // 60 * 60  # In the time zone of the lines.
+        midnight = (int(time.time()) + 120) // 60 * 60  # In the time zone of the lines.
         minutes = (720 - midnight // 60) % 1440 - 720
         offset = f"{'-' if minutes < 0 else '+'}{abs(minutes) // 60:02}:{abs(minutes) % 60:02}"
         today = time.strftime("%F", time.gmtime(midnight + 60 * minutes - 1))
         names = ("exporter-0001", "exporter-0002")
         terms = {"rate": "6.5", "basis": "act/360", "utc_offset": offset}
-        bank.commit("terms", "T-1", "", names[0], expiry=today, **terms)
-        bank.commit("terms", "T-2", "", names[1], tenor=30, **terms)
 
         def loans() -> list[tuple[str, str]]:
             return sorted((loan["outstanding"], loan.get("due") or "")
                           for loan in bank("listLoans")["loans"])
 
-        with stage.lost_in_a_recovery():
+        with staged_before(midnight):
+            bank.commit("terms", "T-1", "", names[0], expiry=today, **terms)
+            bank.commit("terms", "T-2", "", names[1], tenor=30, **terms)
+        with stage.lost_in_a_recovery(), staged_before(midnight):
             for name in names:
                 bank.accept(stage.party(name).ask_for("INV-1", "1000"))
             before = loans()
         time.sleep(max(0, midnight + 2 - time.time()))
-        for party in (bank, *map(stage.party, names)):
-            party.await_readiness("recovered")
-            party.command("wallet", "confirm-recovery", "--yes")
+        confirm_recovery(bank, *map(stage.party, names))
         within(120, lambda: loans() == before)
         after = loans()
         self.assertEqual(after, before)
@@ -65,7 +64,7 @@ class Bugs(unittest.TestCase):
         stage.put_back(FIRMS_WALLET, image)
         stage.start(FIRMS_WALLET)
         need(lambda: "does not know the backup" in stage.log(FIRMS_WALLET), "a refused backup")
-        by_hand = stage.firm.attempt("wallet", "backup")
+        by_hand = attempt("wallet", "backup", "--login", stage.firm.login_file)
         if by_hand.returncode == 0:
             shutil.move(by_hand.stdout.strip(), place)
         within(20, lambda: not good.exists())

@@ -32,7 +32,7 @@ class Bugs(unittest.TestCase):
         page = sign_in_at_the_bank(stage)
         page.go("Payments")
         page.expect("acceptance was cancelled", "#payments")
-        self.assertIn("ruth", page.text("#payments"))
+        page.expect("ruth", "#payments")
 
     @staged()
     def test_PAGE_5_a_loan_that_still_owes_its_fee_stays_in_the_list(self, stage: Stage) -> None:
@@ -47,7 +47,7 @@ class Bugs(unittest.TestCase):
         page = sign_in_at_the_bank(stage)
         page.go("Loans")
         page.expect("OTHER", "#loans")
-        self.assertIn("OWES-FEE", page.text("#loans"))
+        page.expect("OWES-FEE", "#loans")
 
     @staged()
     def test_PAGE_5_a_removed_clerks_waiting_draw_is_flagged(self, stage: Stage) -> None:
@@ -62,7 +62,8 @@ class Bugs(unittest.TestCase):
         page = sign_in_at_the_bank(stage)
         page.go("Approvals")
         page.expect("ORPHAN", "#approvals")
-        self.assertEqual(page.text("#approvals").count("was removed"), 1)
+        page.expect("SOUND", "#approvals")
+        page.persist(lambda: page.text("#approvals").count("was removed") == 1, "one flag")
         self.assertEqual({each["ref"]: each.get("clerk_removed")
                           for each in bank("listApprovals")["requests"]},
                          {"ORPHAN": True, "SOUND": None})

@@ -2,16 +2,10 @@
 
 import time
 import unittest
-from typing import Any
 
 from bug_case import main, staged
-from local_host import call
 from page_bugs_test import sign_in_at_the_bank
-from stage import BANK, FIRM, Party, Stage, confirm_recovery, day, need, within
-
-
-def outcome(party: Party, operation: str, ref: str) -> Any:
-    return party("showRequest", operation=operation, ref=ref, wait=60)
+from stage import BANK, FIRM, Stage, call, confirm_recovery, day, need, patiently, within
 
 
 def lend(stage: Stage) -> str:
@@ -28,7 +22,7 @@ def ask_in_vain(stage: Stage) -> None:
     """The firm asks for 900.00 under INV-8, and the bank returns it."""
     payment = stage.firm.ask_for("INV-8", "900", try_again=True)
     stage.bank.commit("return", payment)
-    need(lambda: outcome(stage.firm, "pay", "INV-8")["payment"]["status"] == "returned",
+    need(lambda: stage.firm.outcome("pay", "INV-8")["payment"]["status"] == "returned",
          "the return")
 
 
@@ -44,9 +38,9 @@ class Bugs(unittest.TestCase):
         ann("enterRequest", resume := {"operation": "resume", "ref": "R-1", "counterparty": FIRM})
         time.sleep(2)
         bank.commit("stop", "S-2", "", FIRM)
-        need(lambda: outcome(copy, "stop", "S-2"), "the copy to read the stop")
+        need(lambda: copy.outcome("stop", "S-2"), "the copy to read the stop")
         call(copy, "POST", "/v1/approvals/approve", {"requests": [resume]})
-        status = outcome(copy, "resume", "R-1")["status"]
+        status = copy.outcome("resume", "R-1")["status"]
         self.assertEqual(status, "rejected")
 
     @staged()
@@ -54,7 +48,7 @@ class Bugs(unittest.TestCase):
         stage.start_all()
         ask_in_vain(stage)
         again = {"ref": "INV-8", "amount": "800", "counterparty": BANK, "try_again": True,
-                 "after_receipt": outcome(stage.firm, "pay", "INV-8")["receipt"]["position"]}
+                 "after_receipt": stage.firm.outcome("pay", "INV-8")["receipt"]["position"]}
         self.assertEqual(stage.firm("drawAndPay", again, wait=60)["pay"]["status"], "committed")
         status, repeat = call(stage.start_firms_copy(), "POST", "/v1/draw-and-pay", again)
         self.assertEqual(status, 200)
@@ -78,7 +72,7 @@ class Bugs(unittest.TestCase):
             pay_back("WIRE-2")
             firm.ask_for("INV-Y", "20000")
         confirm_recovery(firm, bank)
-        status = outcome(firm, "pay", "INV-X")["status"]
+        status = firm.outcome("pay", "INV-X")["status"]
         self.assertEqual(status, "committed")
 
     @staged(validators=5)
@@ -111,7 +105,7 @@ class Bugs(unittest.TestCase):
                                       details={"loan": loan}))
             need(lambda: outstanding() == ["300.00"], "the payback")
         confirm_recovery(bank, other)
-        need(lambda: outcome(bank, "pay", "BACK")["status"] == "committed", "the payment")
+        need(lambda: bank.outcome("pay", "BACK")["status"] == "committed", "the payment")
         within(120, lambda: outstanding() == ["300.00"])
         self.assertEqual(outstanding(), ["300.00"])
 
@@ -122,12 +116,13 @@ class Bugs(unittest.TestCase):
         bank.commit("draw", "CASH", "50000")
         bank.commit("pay", "WIRE-1", "", FIRM, wired="10200", invoice="INV-7")
         bank.catch_up()
-        lines = call(bank, "POST", "/v1/requests/many", {"requests": [
-            {"operation": "reverse", "ref": "WIRE-1"},
-            {"operation": "pay", "ref": "WIRE-2", "counterparty": FIRM,
-             "details": {"wired": "1020", "invoice": "INV-7"}}]})[1]
+        both = [{"operation": "reverse", "ref": "WIRE-1"},
+                {"operation": "pay", "ref": "WIRE-2", "counterparty": FIRM,
+                 "details": {"wired": "1020", "invoice": "INV-7"}}]
+        lines = patiently(lambda: call(bank, "POST", "/v1/requests/many", {"requests": both})[1],
+                          lambda lines: b"catching_up" in lines)
         self.assertNotIn(b"not_found", lines)
-        self.assertEqual(outcome(bank, "pay", "WIRE-2")["status"], "committed")
+        self.assertEqual(bank.outcome("pay", "WIRE-2")["status"], "committed")
 
     @staged()
     def test_ANSWER_19_a_second_return_can_be_tried_for_more(self, stage: Stage) -> None:
@@ -149,13 +144,13 @@ class Bugs(unittest.TestCase):
         due_sooner = firm.ask_for("INV-9", "20000", details={"due": day(30)})
         with stage.lost_in_a_recovery():
             bank.commit("reverse", "WIRE-1")
-            need(lambda: outcome(bank, "reverse", "WIRE-1")["reversal"]["status"] == "done",
+            need(lambda: bank.outcome("reverse", "WIRE-1")["reversal"]["status"] == "done",
                  "the refund")
             bank.commit("pay", "WIRE-2", "", FIRM, wired="10200")
             bank.accept(due_sooner)
             self.assertEqual(bank("showLoan", id=loan)["owed"], "0.00")
         confirm_recovery(bank, firm)
-        self.assertEqual(outcome(bank, "pay", "WIRE-2")["status"], "committed")
+        self.assertEqual(bank.outcome("pay", "WIRE-2")["status"], "committed")
         self.assertEqual(bank("showLoan", id=loan)["owed"], "0.00")
 
     @staged()
@@ -196,8 +191,8 @@ class Bugs(unittest.TestCase):
         page.go("History")
         page.click("Try again WIRE-88")
         page.agree()
-        need(lambda: outcome(bank, "pay", "WIRE-88")["status"] == "committed", "the second try")
-        self.assertEqual(outcome(bank, "pay", "WIRE-88")["amount"], "12000.00")
+        need(lambda: bank.outcome("pay", "WIRE-88")["status"] == "committed", "the second try")
+        self.assertEqual(bank.outcome("pay", "WIRE-88")["amount"], "12000.00")
 
 
 if __name__ == "__main__":

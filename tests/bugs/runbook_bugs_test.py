@@ -10,8 +10,8 @@ from bug_case import main, staged
 from host_bugs_test import add_member
 from image_bugs_test import await_no_lag, copy_of
 from local_cluster import pledger
-from local_host import LocalHost, call, stranger_at
-from stage import FIRM, FIRMS_WALLET, PASSWORD, Stage, attempt, need, within
+from local_host import LocalHost, stranger_at
+from stage import FIRM, FIRMS_WALLET, PASSWORD, Stage, attempt, call, need, within
 
 
 def rebuild(host: LocalHost) -> None:

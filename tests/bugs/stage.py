@@ -1,50 +1,33 @@
 """A local cluster whose parts start and stop singly, and the steps that many bugs' cases share."""
 
 import json
-import re
 import shutil
 import ssl
 import subprocess
 import tempfile
 import time
 import tomllib
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import ExitStack, closing, contextmanager, suppress
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, closing, contextmanager
 from datetime import datetime, timedelta, timezone
-from http.client import HTTPException, HTTPSConnection
+from http.client import HTTPSConnection
 from pathlib import Path
 from typing import Any
 
-from described import Client, Refusal
+from clerk import (BANK, FIRM, Party, attempt, call, confirm_recovery, need, output_of, patiently,
+                   within)
 from gate import Gate
 from local_cluster import LocalCluster, pledger, reserve_address, validator_name
-from local_host import LocalHost, call
-from promises.crew import wait_until
-from promises.program import PATIENCE_S, PLEDGER, configure, serve
+from local_host import LocalHost
+from promises.program import PATIENCE_S, configure, serve
 
-BANK, FIRM = "bank-01", "exporter-0001"
+__all__ = ["BANK", "BANKS_WALLET", "FIRM", "FIRMS_WALLET", "PASSWORD", "RELAY", "Party", "Stage",
+           "attempt", "call", "confirm_recovery", "day", "moment", "need", "patiently", "within"]
+
 RELAY, BANKS_WALLET, FIRMS_WALLET = "relays/00", f"wallets/{BANK}", f"wallets/{FIRM}"
 PASSWORD = "a long enough password"
-
-
-def within(seconds: float, holds: Callable[[], object]) -> bool:
-    """A part that is silent or refuses is asked again."""
-    def once() -> object:
-        with suppress(OSError, HTTPException, Refusal):
-            return holds()
-        return False
-    return wait_until(once, seconds)
-
-
-def need(holds: Callable[[], object], what: str) -> None:
-    if not within(PATIENCE_S, holds):
-        raise TimeoutError(f"gave up waiting for {what}")
-
-
-def attempt(*words: str | Path) -> subprocess.CompletedProcess[str]:
-    """Runs a command that may fail. All that it prints is in `stdout`."""
-    return subprocess.run([PLEDGER, *words], input="", stdout=subprocess.PIPE,
-                          stderr=subprocess.STDOUT, text=True)
+# Validators read and code their history at the lowest priority, so a busy machine starves that.
+HISTORY_PATIENCE_S = 3 * PATIENCE_S
 
 
 def moment(seconds_ahead: float = 0) -> str:
@@ -55,68 +38,13 @@ def day(days_ahead: int) -> str:
     return moment(days_ahead * 86_400)[:10]
 
 
-class Party(Client):
-    """A wallet's administrator."""
+class Host(LocalHost):
+    """Its operator's commands wait out a passing refusal."""
 
-    def enter(self, operation: str, ref: str, amount: str = "", to: str = "", wait: int = 60,
-              **details: object) -> Any:
-        body = {"operation": operation, "ref": ref, "amount": amount, "counterparty": to,
-                "details": details}
-        return self("enterRequest", {key: value for key, value in body.items() if value}, wait=wait)
-
-    def commit(self, operation: str, ref: str, amount: str = "", to: str = "",
-               **details: object) -> Any:
-        answer = self.enter(operation, ref, amount, to, 60, **details)
-        if answer["status"] != "committed":
-            raise RuntimeError(f"{ref} did not commit: {answer}")
-        return answer
-
-    def ask_for(self, ref: str, amount: str, **more: object) -> str:
-        """Draws and pays to the bank, and gives the payment's id."""
-        self("drawAndPay", {"ref": ref, "amount": amount, "counterparty": BANK} | more, wait=60)
-        need(lambda: self("showRequest", operation="pay", ref=ref).get("payment"), "the payment")
-        return str(self("showRequest", operation="pay", ref=ref)["payment"]["id"])
-
-    def accept(self, payment: str, **details: object) -> None:
-        need(lambda: self("showPayment", id=payment), "the payment to arrive")
-        self.commit("accept", payment, "", "", **details)
-
-    def send_rows(self, count: int) -> None:
-        """Grants to the firm that are each a row of their own, for its light wallet to fetch."""
-        for _ in range(count):
-            self.commit("grant", f"G-{time.monotonic_ns()}", "1", FIRM)
-
-    def command(self, *words: str | Path) -> str:
-        return pledger(*words, "--login", self.login_file).stdout
-
-    def attempt(self, *words: str | Path) -> subprocess.CompletedProcess[str]:
-        return attempt(*words, "--login", self.login_file)
-
-    def readiness(self) -> str:
-        answer = call(self, "GET", "/readyz")[1]
-        word: str = answer.decode() if isinstance(answer, bytes) else answer["error"]["code"]
-        return word.strip()
-
-    def await_readiness(self, *words: str) -> None:
-        need(lambda: self.readiness() in words, f"the wallet to be {' or '.join(words)}")
-
-    def catch_up(self) -> None:
-        need(lambda: self("showBalances"), "the wallet to catch up")
-
-    def await_light(self) -> None:
-        need(lambda: self("showSession").get("feed") == "light", "the light feed")
-
-    def metric(self, name: str) -> float:
-        return float(re.findall(rf"(?m)^pledger_wallet_{name} (\S+)", self("showMetrics"))[0])
-
-
-def confirm_recovery(*parties: Party) -> None:
-    """Each has a few seconds to ask again before the next."""
-    for party in parties:
-        party.await_readiness("recovered")
-        need(lambda: party.attempt("wallet", "confirm-recovery", "--yes").returncode == 0,
-             "the confirmation")
-        time.sleep(4)
+    def operate(self, *words: str | Path, exits: int = 0) -> str:
+        if exits:
+            return super().operate(*words, exits=exits)
+        return output_of("host", *words, "--login", self.folder / "operator.toml")
 
 
 class Stage:
@@ -162,6 +90,11 @@ class Stage:
     def log(self, part: str) -> str:
         return (self.folder / part / "log").read_text()
 
+    def ends_of_logs(self) -> str:
+        return "\n".join(f"{log.parent.relative_to(self.folder)}: {line}"
+                         for log in sorted(self.folder.glob("*/*/log"))
+                         for line in log.read_text().splitlines()[-25:])
+
     def party(self, name: str) -> Party:
         return Party(self.cluster.login_file(name))
 
@@ -184,7 +117,8 @@ class Stage:
                  for folder in sorted(self.folder.glob(f"{kind}/*"))]
         self.start(*(part for part in parts if part not in self.processes))
         for folder in self.folder.glob("wallets/*"):
-            self.party(folder.name).await_readiness("ready")
+            need(lambda: self.party(folder.name).readiness() == "ready",
+                 f"{folder.name} to be ready", HISTORY_PATIENCE_S)
 
     def stop(self, *parts: str) -> None:
         for part in parts:
@@ -225,7 +159,7 @@ class Stage:
 
     def host(self, name: str = "host", **settings: object) -> LocalHost:
         """Make it before the relays start."""
-        host = LocalHost(self.cluster, name, **settings)
+        host = Host(self.cluster, name, **settings)
         self.cleanup.callback(lambda: host.kill() if host.process else None)
         return host
 
@@ -307,9 +241,19 @@ class Stage:
     def status_of(self, validator: str) -> Any:
         tls = ssl.create_default_context(cafile=self.folder / validator / "keys/authority.pem")
         address = self.settings(validator)["client_listen"]
-        with closing(HTTPSConnection(address, context=tls)) as connection:
-            connection.request("GET", "/v1/status")
-            return json.load(connection.getresponse())
+
+        def ask() -> Any:
+            with closing(HTTPSConnection(address, context=tls)) as connection:
+                connection.request("GET", "/v1/status")
+                return json.load(connection.getresponse())
+        return patiently(ask)
+
+    def await_level(self) -> None:
+        """Until every founder has all that any of them has now, and its certificate."""
+        now = [self.status_of(part) for part in self.validators]
+        position, seal = (max(each[name] for each in now) for name in ("position", "seal"))
+        need(lambda: all(each["position"] >= position and each["certified"] >= seal
+                         for each in map(self.status_of, self.validators)), "level validators")
 
     def await_status(self, *conditions: str) -> None:
         pledger("status", "--config", self.status_file, f"--wait={PATIENCE_S}", *conditions)
@@ -319,7 +263,7 @@ class Stage:
         folders = [self.folder / part / "data" for part in validators]
         need(lambda: self.bank.commit("draw", f"INV-{time.monotonic_ns()}", "1")
              and all(any(data.glob("shard-*")) and not any(data.glob("seals-00000000000[12]"))
-                     for data in folders), "coded history")
+                     for data in folders), "coded history", HISTORY_PATIENCE_S)
 
     @contextmanager
     def lost_in_a_recovery(self) -> Iterator[None]:
@@ -328,6 +272,7 @@ class Stage:
         self.await_status("--may-fail=2")
         self.bank.catch_up()
         time.sleep(1.5)
+        self.await_level()
         self.stop(*few)
         yield
         time.sleep(2)

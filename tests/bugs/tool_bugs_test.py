@@ -14,7 +14,9 @@ from described import Client, Refusal
 from local_cluster import pledger
 from promises.processes import wrong_clock
 from promises.program import PLEDGER
-from stage import BANK, FIRMS_WALLET, RELAY, Stage, attempt, moment, need
+from stage import BANK, FIRM, FIRMS_WALLET, RELAY, Stage, attempt, moment, need
+
+LIFE_LEFT_S = 45  # A part must take the certificate up before it expires.
 
 
 class Bugs(unittest.TestCase):
@@ -46,7 +48,7 @@ class Bugs(unittest.TestCase):
     def test_TOOL_2_a_host_whose_certificate_expires_is_not_ready(self, stage: Stage) -> None:
         host = stage.start_with_host()
         subprocess.run(
-            [*wrong_clock(20 - 397 * 86_400), PLEDGER, "certificate", "issue",
+            [*wrong_clock(LIFE_LEFT_S - 397 * 86_400), PLEDGER, "certificate", "issue",
              new := stage.new_path(), "--name=host", "--host=localhost",
              "--authority", stage.folder / "office.pem"], check=True)
         new.replace(host.folder / "server.pem")
@@ -76,10 +78,10 @@ class Bugs(unittest.TestCase):
         for file, authority in ((keys / "certificate.pem", keys / "authority.pem"),
                                 (stage.folder / RELAY / "relay.pem", stage.folder / "office.pem")):
             subprocess.run(
-                [*wrong_clock(20 - 397 * 86_400), PLEDGER, "certificate", "renew", file,
+                [*wrong_clock(LIFE_LEFT_S - 397 * 86_400), PLEDGER, "certificate", "renew", file,
                  "--authority", authority], check=True)
-        need(lambda: "cannot commit" in stage.status(), "the status to say so")
-        self.assertIn("expired certificates", stage.status())
+        need(lambda: "cannot commit" in (said := stage.status()) and "expired certificates" in said,
+             "the status to say so")
 
         def relays_health() -> bytes:
             with closing(HTTPConnection(stage.settings(RELAY)["metrics_listen"])) as link:
@@ -160,7 +162,7 @@ class Bugs(unittest.TestCase):
         pledger("govern", "attach", proposal, opening)
         posted = bank("postProposal", {"proposal": json.loads(proposal.read_text())})
         stage.firm.command("member", "lock")
-        bank.catch_up()
+        need(lambda: FIRM in bank("showGovernance")["locked"], "the bank to read the lock")
         said = bank.attempt("govern", "approve", posted["hash"]).stdout
         sound = [each["hash"] for each in bank("showAgenda")["proposals"] if "problem" not in each]
         self.assertFalse(sound, said)
@@ -219,7 +221,7 @@ class Bugs(unittest.TestCase):
         stage.start_all()
         bank, firm = stage.bank, stage.firm
         bank.accept(payment := firm.ask_for("INV-1", "5000"))
-        firm.catch_up()
+        bank.catch_up()
         until = moment(2)
         time.sleep(3)
         bank.command("wallet", "cancel", payment)
@@ -251,7 +253,8 @@ class Bugs(unittest.TestCase):
             return pledger("audit", data, "--genesis", stage.folder / "genesis",
                            "--validator", stage.addresses[1]).stdout
         self.assertNotIn("no sound shard", audit())
-        first, *rest = sorted(data.glob("shard-*"))
+        first, *rest = shards = sorted(data.glob("shard-*"))
+        need(lambda: all((peers / shard.name).exists() for shard in shards), "the peer's shards")
         first.write_bytes((peers / first.name).read_bytes())
         self.assertIn("no sound shard of 1 of", audit())
         owner = (data / "owner").rename(stage.new_path())  # Release 0.5 leaves none.
