@@ -18,11 +18,18 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [ANSWER-30: two copies each refuse what the other's commit covers](bugs/ANSWER-30-two-copies-refuse-crosswise.md) | Fixed in part |
 | [ANSWER-33: a copy that had been paused withdrew a later stop](bugs/ANSWER-33-a-paused-copy-withdraws-a-later-stop.md) | Fixed in part |
 | [ANSWER-37: six histories that the judge's model rejects](bugs/ANSWER-37-histories-that-the-model-rejects.md) | Open |
+| [ANSWER-40: a corrected try passes the check for lookalikes](bugs/ANSWER-40-a-corrected-try-passes-the-check-for-lookalikes.md) | Open |
+| [ANSWER-41: a failed try hides a committed repayment](bugs/ANSWER-41-a-failed-try-hides-a-committed-repayment.md) | Open |
+| [ANSWER-42: a row that books a loan passes one that awaits approval](bugs/ANSWER-42-a-row-that-books-a-loan-passes-a-held-one.md) | Open |
 | [BOOK-12: a wire is taken for the repeat of a payback of principal](bugs/BOOK-12-a-wire-repeats-a-payback-of-principal.md) | Fixed in part |
 | [BOOK-17: a fast clock dates a wire in the future](bugs/BOOK-17-a-fast-clock-dates-a-wire-in-the-future.md) | Fixed in part |
 | [BOOK-19: a bank keeps a time that a slow validator held back](bugs/BOOK-19-a-bank-keeps-a-time-that-was-held-back.md) | Fixed in part |
 | [BOOK-20: a bank that upgrades last misses its borrowers' greetings](bugs/BOOK-20-a-bank-that-upgrades-last-misses-greetings.md) | Open |
+| [BOOK-26: a late wire is said to be dated before its loan](bugs/BOOK-26-a-late-wire-is-said-to-be-before-its-loan.md) | Open |
 | [CELL-5: rows whose remark said "already paid" were financed with no question](bugs/CELL-5-remarks-were-ignored-unasked.md) | Fixed in part |
+| [CELL-11: a row's invoice is ignored beside its loan](bugs/CELL-11-an-invoice-beside-a-loan-is-ignored.md) | Open |
+| [CELL-12: one file draws an invoice in two spellings](bugs/CELL-12-one-file-draws-an-invoice-in-two-spellings.md) | Open |
+| [CELL-13: a due date beside terms is dropped unasked](bugs/CELL-13-a-due-date-beside-terms-is-dropped.md) | Open |
 | [COPY-1: an old image let ended credentials act](bugs/COPY-1-old-credentials-in-an-image.md) | Fixed in part |
 | [COPY-3: an image lost a request that awaited approval, and said `ready`](bugs/COPY-3-images-lost-held-requests-unnoticed.md) | Fixed in part |
 | [COPY-4: sound copies ended each other's tokens](bugs/COPY-4-sound-copies-ended-each-others-tokens.md) | Fixed in part |
@@ -41,6 +48,8 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [LAG-26: a cut from a bank's copy of 0.5 can pass for a watermark](bugs/LAG-26-an-old-copys-cut-passes-for-a-watermark.md) | Open |
 | [LAG-27: a restored hosted wallet was not ready for minutes in one storm](bugs/LAG-27-a-restore-was-not-confirmed-in-a-storm.md) | Open |
 | [PAGE-5: smaller faults of the page](bugs/PAGE-5-smaller-faults-of-the-page.md) | Fixed in part. [One fix](keeping-refusals-in-place.patch) failed |
+| [PAGE-9: an approved wire reads "Too late"](bugs/PAGE-9-an-approved-wire-reads-too-late.md) | Open |
+| [PAGE-10: two dialogs show a wire as $0.00](bugs/PAGE-10-two-dialogs-show-a-wire-as-nothing.md) | Open |
 | [PEER-4: two old disks of five reversed a draw](bugs/PEER-4-two-old-disks-of-five-reversed-a-draw.md) | Fixed in part |
 | [PEER-12: one uncertified seal stops a bank's wallet, and accuses the banks](bugs/PEER-12-an-uncertified-seal-stops-a-bank.md) | Fixed in part |
 | [POOL-14: returns starved a bank's clerks, a later file an earlier one, and small repayments a large one](bugs/POOL-14-starvation.md) | Fixed, but for requests that need thousands of notes |

@@ -1,0 +1,9 @@
+# ANSWER-40: a corrected try passes the check for lookalikes
+
+**Open. Found by** the tester of the clients.
+
+**How it showed.** A draw under `INV-7` was refused for a mistyped amount. A colleague drew the right 1,250.00 as `INV 7`. The first clerk then corrected her amount and tried again, and that committed too, so one invoice was financed twice. A corrected file with `--try-again` did the same. Without her first try, the call gets 409 `lookalike`.
+
+**Cause.** Any earlier request under the reference exempts a call from the check, even one that failed with other content. `check_unlike_others` does so for single requests, and `Checks::check` and `Imports::turn_away_if_alike` do so for rows.
+
+**Test.** `bug_ANSWER_40_` in `tests/bugs/clerk_bugs_test.py` is expected to fail.
