@@ -1,12 +1,13 @@
-"""Cases of a host's commands that are cut short."""
+"""Cases of a host that is cut short, or put back from an image."""
 
 import re
+import shutil
 import unittest
 
 from bug_case import main, staged
 from known_bug import known_bug
 from local_host import call, stranger_at
-from stage import PASSWORD, Stage, attempt, need
+from stage import FIRM, PASSWORD, Party, Stage, attempt, confirm_recovery, need
 
 
 class Bugs(unittest.TestCase):
@@ -28,6 +29,30 @@ class Bugs(unittest.TestCase):
         stages = {label: member["stage"] for label, member in host.members().items()}
         with known_bug("HOST-19"):
             self.assertEqual(stages, {})
+
+    @staged("--wallets=1", validators=5)
+    def test_HOST_20_an_image_of_lost_seals_notices_the_next_mark(self, stage: Stage) -> None:
+        host = stage.start_with_host()
+        firm = Party(host.add("loom", host.seed_of_founder(1)).login_file)
+        ana = firm.hire("ana", "enter")
+        with stage.lost_in_a_recovery():
+            stage.bank.commit("grant", "LOST", "10", FIRM)
+            need(lambda: firm("showHistory", search="LOST")["entries"], "the grant")
+            host.close()
+            shutil.copytree(host.folder, image := stage.new_path())
+            host.start()
+        firm.await_readiness("recovered")
+        firm.attempt("wallet", "clerks", "remove", "ana")
+        confirm_recovery(firm)
+        need(lambda: firm("listClerks")["recorded"], "the mark")
+        need(lambda: ana.refusal("showBalances")["code"] == "not_signed_in", "her removal")
+        host.close()
+        stage.put_back("hosts/host/host", image)
+        host.start()
+        firm.await_readiness("recovered", "restored")
+        code = ana.refusal("showBalances")["code"]
+        with known_bug("HOST-20"):
+            self.assertEqual(code, "not_signed_in")
 
 
 if __name__ == "__main__":
