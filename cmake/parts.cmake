@@ -53,7 +53,7 @@ function(pledger_part name)
     add_executable(${name}_test ${tests})
     pledger_join_sources(${name}_test 5 ${tests})
     target_link_libraries(${name}_test PRIVATE pledger_${name} pledger_testing ${ARG_TEST_DEPS}
-                          GTest::gmock_main ${RAPIDCHECK})
+                          pledger_test_main ${RAPIDCHECK})
     gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
                          PROPERTIES TIMEOUT 900 ENVIRONMENT RC_PARAMS=seed=1)
   endif()

@@ -1,7 +1,10 @@
 pledger_part(testing DEPS pledger_base)
 
-# Round 0 of the property tests' seeds runs with all other tests.
 if(PLEDGER_TESTS)
+  add_library(pledger_test_main STATIC test_main.cpp)
+  target_link_libraries(pledger_test_main PUBLIC pledger_testing GTest::gmock PkgConfig::sodium)
+
+  # Round 0 of the property tests' seeds runs with all other tests.
   foreach(round 1 2)
     add_test(NAME properties_in_round_${round} COMMAND ${PROJECT_SOURCE_DIR}/scripts/properties ${round})
     set_tests_properties(properties_in_round_${round} PROPERTIES TIMEOUT 1500
