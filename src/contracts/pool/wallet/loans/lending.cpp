@@ -74,7 +74,13 @@ void Lending::apply(const LineBook::Occasion& occasion, std::span<wallet::Histor
   }
 }
 
-Result<MemberId> Lending::bank_of(const Place& payback) const {
+// What another bank pays back is a payment, and is posted only where that is accepted.
+Result<std::optional<MemberId>> Lending::bank_of(const Place& payback) const {
+  const auto payment = lines_.payments().find(payback);
+  PLEDGER_TRY(payment);
+  if (*payment) return (*payment)->line.borrower;
+  if (const auto reversed = lines_.reversals().find(payback); reversed != lines_.reversals().end())
+    return reversed->second.line.lender;
   for (const auto& [id, line] : lines_.lines()) {
     const Account account{false, id.lender};
     const auto made = lines_.postings().read({Postings::key(account, {payback.position}),
@@ -83,7 +89,7 @@ Result<MemberId> Lending::bank_of(const Place& payback) const {
     PLEDGER_TRY(made);
     if (!made->empty()) return id.lender;
   }
-  return fail(wallet::damaged_store());
+  return std::nullopt;
 }
 
 // A repayment under the reference of a draw that was never paid out gives that draw's cash back.

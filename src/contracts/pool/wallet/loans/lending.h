@@ -68,7 +68,7 @@ class Lending {
                        std::vector<wallet::Request>& requests) const;
   void add_refund(const LineBook::Reversal& reversal, std::vector<wallet::Request>& requests,
                   Balances& free, PaybackCash::Shares& earmarked) const;
-  Result<MemberId> bank_of(const Place& payback) const;
+  Result<std::optional<MemberId>> bank_of(const Place& payback) const;
   bool is_sealed_as_committed(Operation operation, const std::string& ref) const;
 
   wallet::Host& host_;

@@ -40,15 +40,16 @@ std::optional<Place> payback_of_redraw(std::string_view ref) {
   return place_after(kRedrawWord, ref);
 }
 
-Result<> PaybackCash::load(absl::FunctionRef<Result<MemberId>(const Place&)> bank_of) {
+Result<> PaybackCash::load(
+    absl::FunctionRef<Result<std::optional<MemberId>>(const Place&)> bank_of) {
   const auto all = store_.list_as<SavedCash>(kPaybackCashTable);
   PLEDGER_TRY(all);
   for (const SavedCash& saved : *all) {
     if (saved.bank) {
       remember(saved.payback, {saved.unspent, *saved.bank});
     } else {
-      PLEDGER_TRY(bank_of(saved.payback).map([&](MemberId bank) {
-        add(saved.payback, bank, saved.unspent);
+      PLEDGER_TRY(bank_of(saved.payback).map([&](std::optional<MemberId> bank) {
+        add(saved.payback, bank.value_or(0), bank ? saved.unspent : Amount{});
       }));
     }
   }

@@ -33,8 +33,9 @@ class PaybackCash {
 
   explicit PaybackCash(wallet::Store& store) : store_(store) {}
 
-  // Release 0.5 did not save which bank a payback came from.
-  Result<> load(absl::FunctionRef<Result<MemberId>(const Place&)> bank_of);
+  // Release 0.5 did not save which bank a payback came from. It also kept the cash of any draw
+  // whose reference was spelt like a reversal's, which has no bank and is plain cash.
+  Result<> load(absl::FunctionRef<Result<std::optional<MemberId>>(const Place&)> bank_of);
   Result<> erase_saved();
   void add(const Place& payback, MemberId bank, Amount amount);
   // Takes a transaction's lines, and the cash that is then left for paybacks to be part of.
