@@ -1,6 +1,6 @@
 # COPY-18: a bank that lent to another bank under 0.5 does not start on 0.6
 
-**Open. Found by** the tester of the operator's tools.
+**Fixed. Found by** the tester of the operator's tools.
 
 **How it showed.** A cluster of 0.5 was upgraded under load, with no fault. One bank's wallet then exited, and said that its store was damaged and that a backup should be restored. Its backups passed `wallet check --backup`, and failed in the same way.
 In a group each member resigned in turn for that reason, while `/groupz` said that one may fail. One accepted payment between two banks is enough, as long as the bank that accepted it still has its cash.
@@ -9,4 +9,6 @@ So it strikes the lender, and the borrower once it has accepted a repayment. Onl
 **Cause.** Release 0.5 did not save which bank a payback's cash came from, so `PaybackCash::load` asks `Lending::bank_of`. That looks for a posting at the payback's position, and calls the store damaged if it finds none.
 Between banks every acceptance also posts a payback on the line the other way. Its id is the place of the payment, but it is posted at the later acceptance. No fixture had two banks.
 
-**Test.** `between_banks_test` opens the lender's wallet in the fixture `between-banks/0.5`.
+**Fix.** `bank_of` first looks for a payment at that place, and then for a reversal, before it reads the postings. Cash for which it finds no bank counts as plain cash, and no longer as damage. Release 0.5 kept such an entry for any draw whose reference was spelt like a reversal's.
+
+**Test.** `between_banks_test` opens the lender's wallet in the fixture `between-banks/0.5`. It failed before the fix.
