@@ -21,6 +21,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [ANSWER-40: a corrected try passes the check for lookalikes](bugs/ANSWER-40-a-corrected-try-passes-the-check-for-lookalikes.md) | Open |
 | [ANSWER-41: a failed try hides a committed repayment](bugs/ANSWER-41-a-failed-try-hides-a-committed-repayment.md) | Open |
 | [ANSWER-42: a row that books a loan passes one that awaits approval](bugs/ANSWER-42-a-row-that-books-a-loan-passes-a-held-one.md) | Open |
+| [ANSWER-43: a file's stop waits for terms that await approval](bugs/ANSWER-43-a-files-stop-waits-for-held-terms.md) | Open |
 | [BOOK-12: a wire is taken for the repeat of a payback of principal](bugs/BOOK-12-a-wire-repeats-a-payback-of-principal.md) | Fixed in part |
 | [BOOK-17: a fast clock dates a wire in the future](bugs/BOOK-17-a-fast-clock-dates-a-wire-in-the-future.md) | Fixed in part |
 | [BOOK-19: a bank keeps a time that a slow validator held back](bugs/BOOK-19-a-bank-keeps-a-time-that-was-held-back.md) | Fixed in part |

@@ -67,6 +67,20 @@ class Bugs(unittest.TestCase):
             self.assertEqual(instalments, [])
 
     @staged()
+    def test_ANSWER_43_a_files_stop_passes_terms_that_await_approval(self, stage: Stage) -> None:
+        stage.start_all()
+        bank = stage.bank
+        ana = bank.hire("ana", "approve")
+        bank("setPolicy", {"approval_above": "1000"})
+        rows = f"{HEADINGS},Rate\nT-1,set-terms,{FIRM},,15\nS-1,stop,{FIRM},,"
+        need(lambda: call(bank, "POST", "/v1/imports", rows.encode())[0] < 300, "the upload")
+        ana("approve", {"requests": [{"operation": "stop", "ref": "S-1", "counterparty": FIRM}]})
+        bank.commit("draw", "LATER", "1")
+        stop = bank("showRequest", operation="stop", ref="S-1", wait=15)
+        with known_bug("ANSWER-43"):
+            self.assertEqual(stop["status"], "committed")
+
+    @staged()
     def test_BOOK_26_a_late_wire_pays_a_loan_that_owes_only_charges(self, stage: Stage) -> None:
         lend(stage)
         bank = stage.bank
