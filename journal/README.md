@@ -44,6 +44,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [HOST-16: an upgrade had a wallet read a history that is gone](bugs/HOST-16-an-upgrade-reads-a-history-that-is-gone.md) | Fixed in part |
 | [HOST-19: a revoke that is cut short leaves the wrong holder's wallet as `confirmed`](bugs/HOST-19-a-revoke-that-is-cut-short.md) | Open |
 | [HOST-20: a host's image overlooks the first mark after a recovery](bugs/HOST-20-an-image-overlooks-the-first-mark.md) | Open |
+| [HOST-21: a host does not back up the entry of a download](bugs/HOST-21-a-download-is-not-backed-up.md) | Open |
 | [LAG-3: a light wallet threw its proofs away, and requests starved behind mail](bugs/LAG-3-requests-starved-behind-mail.md) | Fixed in part |
 | [LAG-17: a lender's flood silences its borrower's light wallet](bugs/LAG-17-a-flood-silences-a-light-wallet.md) | Fixed in part |
 | [LAG-26: a cut from a bank's copy of 0.5 can pass for a watermark](bugs/LAG-26-an-old-copys-cut-passes-for-a-watermark.md) | Open |

@@ -1,7 +1,8 @@
-"""Cases of a host that is cut short, or put back from an image."""
+"""Cases of a host that is cut short, put back from an image, or rebuilt."""
 
 import re
 import shutil
+import time
 import unittest
 
 from bug_case import main, staged
@@ -53,6 +54,26 @@ class Bugs(unittest.TestCase):
         code = ana.refusal("showBalances")["code"]
         with known_bug("HOST-20"):
             self.assertEqual(code, "not_signed_in")
+
+    @staged("--wallets=1")
+    def test_HOST_21_a_download_reaches_the_backups(self, stage: Stage) -> None:
+        host = stage.start_with_host(backup_interval_ms=1000)
+
+        def await_no_lag() -> None:
+            since = time.monotonic()
+            need(lambda: time.monotonic() - since > host.metric("backup_lag_seconds"), "a backup")
+
+        firm = host.add("loom", host.seed_of_founder(1))
+        await_no_lag()
+        firm("downloadBackup")
+        time.sleep(1)  # A change is counted just after its call.
+        await_no_lag()
+        host.operate("restore", "loom")
+        host.operate("reset-admin", "loom", "--out", login := stage.new_path())
+        (firm := Party(login)).catch_up()
+        trail = firm.command("wallet", "audit-trail")
+        with known_bug("HOST-21"):
+            self.assertIn("downloaded a backup", trail)
 
 
 if __name__ == "__main__":
