@@ -18,7 +18,6 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [ANSWER-30: two copies each refuse what the other's commit covers](bugs/ANSWER-30-two-copies-refuse-crosswise.md) | Fixed in part |
 | [ANSWER-33: a copy that had been paused withdrew a later stop](bugs/ANSWER-33-a-paused-copy-withdraws-a-later-stop.md) | Fixed in part |
 | [ANSWER-37: six histories that the judge's model rejects](bugs/ANSWER-37-histories-that-the-model-rejects.md) | Open |
-| [ANSWER-40: a corrected try passes the check for lookalikes](bugs/ANSWER-40-a-corrected-try-passes-the-check-for-lookalikes.md) | Open |
 | [ANSWER-41: a failed try hides a committed repayment](bugs/ANSWER-41-a-failed-try-hides-a-committed-repayment.md) | Open |
 | [ANSWER-42: a row that books a loan passes one that awaits approval](bugs/ANSWER-42-a-row-that-books-a-loan-passes-a-held-one.md) | Open |
 | [ANSWER-43: a file's stop waits for terms that await approval](bugs/ANSWER-43-a-files-stop-waits-for-held-terms.md) | Open |
@@ -26,11 +25,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [BOOK-17: a fast clock dates a wire in the future](bugs/BOOK-17-a-fast-clock-dates-a-wire-in-the-future.md) | Fixed in part |
 | [BOOK-19: a bank keeps a time that a slow validator held back](bugs/BOOK-19-a-bank-keeps-a-time-that-was-held-back.md) | Fixed in part |
 | [BOOK-20: a bank that upgrades last misses its borrowers' greetings](bugs/BOOK-20-a-bank-that-upgrades-last-misses-greetings.md) | Open |
-| [BOOK-26: a late wire is said to be dated before its loan](bugs/BOOK-26-a-late-wire-is-said-to-be-before-its-loan.md) | Open |
 | [CELL-5: rows whose remark said "already paid" were financed with no question](bugs/CELL-5-remarks-were-ignored-unasked.md) | Fixed in part |
-| [CELL-11: a row's invoice is ignored beside its loan](bugs/CELL-11-an-invoice-beside-a-loan-is-ignored.md) | Open |
-| [CELL-12: one file draws an invoice in two spellings](bugs/CELL-12-one-file-draws-an-invoice-in-two-spellings.md) | Open |
-| [CELL-13: a due date beside terms is dropped unasked](bugs/CELL-13-a-due-date-beside-terms-is-dropped.md) | Open |
 | [COPY-1: an old image let ended credentials act](bugs/COPY-1-old-credentials-in-an-image.md) | Fixed in part |
 | [COPY-3: an image lost a request that awaited approval, and said `ready`](bugs/COPY-3-images-lost-held-requests-unnoticed.md) | Fixed in part |
 | [COPY-4: sound copies ended each other's tokens](bugs/COPY-4-sound-copies-ended-each-others-tokens.md) | Fixed in part |
@@ -50,8 +45,6 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [LAG-26: a cut from a bank's copy of 0.5 can pass for a watermark](bugs/LAG-26-an-old-copys-cut-passes-for-a-watermark.md) | Open |
 | [LAG-27: a restored hosted wallet was not ready for minutes in one storm](bugs/LAG-27-a-restore-was-not-confirmed-in-a-storm.md) | Open |
 | [PAGE-5: smaller faults of the page](bugs/PAGE-5-smaller-faults-of-the-page.md) | Fixed in part. [One fix](keeping-refusals-in-place.patch) failed |
-| [PAGE-9: an approved wire reads "Too late"](bugs/PAGE-9-an-approved-wire-reads-too-late.md) | Open |
-| [PAGE-10: two dialogs show a wire as $0.00](bugs/PAGE-10-two-dialogs-show-a-wire-as-nothing.md) | Open |
 | [PEER-4: two old disks of five reversed a draw](bugs/PEER-4-two-old-disks-of-five-reversed-a-draw.md) | Fixed in part |
 | [PEER-12: one uncertified seal stops a bank's wallet, and accuses the banks](bugs/PEER-12-an-uncertified-seal-stops-a-bank.md) | Fixed in part |
 | [POOL-14: returns starved a bank's clerks, a later file an earlier one, and small repayments a large one](bugs/POOL-14-starvation.md) | Fixed, but for requests that need thousands of notes |
@@ -324,6 +317,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [ANSWER-26: a payment's id had to be typed exactly](bugs/ANSWER-26-a-payments-id-had-to-be-typed-exactly.md) | Fixed |
 | [ANSWER-31: an approved row lost its place in its file](bugs/ANSWER-31-an-approved-row-lost-its-place.md) | Fixed |
 | [ANSWER-32: a copy that was upgraded after another could not stop a line or accept a payment](bugs/ANSWER-32-a-copy-that-was-upgraded-late-hangs.md) | Fixed |
+| [ANSWER-40: a corrected try passes the check for lookalikes](bugs/ANSWER-40-a-corrected-try-passes-the-check-for-lookalikes.md) | Fixed |
 | [BOOK-1: a wire was split at its entry, and never again](bugs/BOOK-1-a-wire-was-split-at-its-entry.md) | Fixed |
 | [BOOK-2: one wire was booked as `WIRE-88` and as `WIRE 88`](bugs/BOOK-2-a-respelt-wire-was-booked-twice.md) | Fixed |
 | [BOOK-3: two copies booked paybacks from the same books](bugs/BOOK-3-two-copies-booked-from-the-same-books.md) | Fixed |
@@ -341,6 +335,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [BOOK-15: an undated payback of principal overtakes a credit](bugs/BOOK-15-a-payback-overtakes-a-credit.md) | Fixed |
 | [BOOK-16: a credit that awaited its reversal misled a wire](bugs/BOOK-16-a-stale-credit-misled-a-wire.md) | Fixed |
 | [BOOK-18: a slow clock that is put right dates a waiting wire back](bugs/BOOK-18-a-mended-clock-dates-a-wire-back.md) | Fixed |
+| [BOOK-26: a late wire is said to be dated before its loan](bugs/BOOK-26-a-late-wire-is-said-to-be-before-its-loan.md) | Fixed |
 | [BUILD-1: a program that had linked could not load](bugs/BUILD-1-a-linked-program-could-not-load.md) | Fixed |
 | [CELL-1: a saved answer outranked the file](bugs/CELL-1-saved-answers-outranked-the-file.md) | Fixed |
 | [CELL-2: loan columns had a second, laxer reader](bugs/CELL-2-loan-columns-had-a-laxer-reader.md) | Fixed |
@@ -348,6 +343,9 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [CELL-4: an invoice's number as a payback's reference, and document numbers as amounts](bugs/CELL-4-invoice-numbers-and-document-numbers.md) | Fixed |
 | [CELL-6: Enter took other requests than the preview showed](bugs/CELL-6-enter-took-other-rows-than-the-preview.md) | Fixed |
 | [CELL-7: a host invited firms that were struck out](bugs/CELL-7-a-list-of-firms-was-read-laxly.md) | Fixed |
+| [CELL-11: a row's invoice is ignored beside its loan](bugs/CELL-11-an-invoice-beside-a-loan-is-ignored.md) | Fixed |
+| [CELL-12: one file draws an invoice in two spellings](bugs/CELL-12-one-file-draws-an-invoice-in-two-spellings.md) | Fixed |
+| [CELL-13: a due date beside terms is dropped unasked](bugs/CELL-13-a-due-date-beside-terms-is-dropped.md) | Fixed |
 | [CHECK-3: the simulator never struck a growth of the validators](bugs/CHECK-3-a-growth-that-was-never-struck.md) | Fixed |
 | [CLIENT-1: a restored wallet said that another copy's clerk wires](bugs/CLIENT-1-no-clerk-after-a-restore.md) | Fixed |
 | [CLIENT-2: the page followed an entry that a restore had lost for good](bugs/CLIENT-2-lost-entries-on-the-page.md) | Fixed |
@@ -572,6 +570,8 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [PAGE-3: an approver did not see all that she approved](bugs/PAGE-3-an-approver-did-not-see-all.md) | Fixed |
 | [PAGE-6: Try again turns a dated payback of principal into a wire](bugs/PAGE-6-try-again-turns-principal-into-a-wire.md) | Fixed |
 | [PAGE-4: old passwords came back unseen, and the recovery sheet's screens misled](bugs/PAGE-4-passwords-and-the-recovery-sheet.md) | Fixed |
+| [PAGE-9: an approved wire reads "Too late"](bugs/PAGE-9-an-approved-wire-reads-too-late.md) | Fixed |
+| [PAGE-10: two dialogs show a wire as $0.00](bugs/PAGE-10-two-dialogs-show-a-wire-as-nothing.md) | Fixed |
 | [PEER-1: one operator's false snapshot got a second spend certified](bugs/PEER-1-a-false-snapshot-certified-a-second-spend.md) | Fixed |
 | [PEER-2: one request from a follower aborted every other validator](bugs/PEER-2-one-request-aborted-every-peer.md) | Fixed |
 | [PEER-3: one holder's false shards made sound validators serve false seals](bugs/PEER-3-false-shards-were-served.md) | Fixed |

@@ -36,6 +36,7 @@ export function describe(request) {
 
 // A payback's amount is only its principal, and a clerk knows it by all that was wired.
 export function wholeSum({ amount, details }) {
+  if (details?.wired) return details.wired;
   const charges = [details?.interest, details?.fees].filter((charge) => charge);
   return charges.length === 0 ? amount : sumOf([amount, ...charges]);
 }
@@ -43,7 +44,8 @@ export function wholeSum({ amount, details }) {
 export function particulars(request) {
   const { amount, details, subject } = request;
   const each = ([name, value]) => `${capitalise(name)}: ${value ?? "none"}`;
-  const all = { ...details, ...(amount && wholeSum(request) !== amount && { principal: amount }) };
+  const isSplit = amount && !details?.wired && wholeSum(request) !== amount;
+  const all = { ...details, ...(isSplit && { principal: amount }) };
   const isLate = details?.due && hasPassed(details.due, request.entered_at ?? request.time);
   return [
     details && h("div", { class: "detail" }, Object.entries(all).map(each).join(", ")),

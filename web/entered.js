@@ -39,7 +39,7 @@ function explainConflict(holder) {
 }
 
 function draw(line, request, remark, action) {
-  const amount = parseAmount(request.details?.wired ?? wholeSum(request));
+  const amount = parseAmount(wholeSum(request));
   const ref = column.ref.cell({ ref: request.ref });
   const needsALook = hasFailed(request) || request.repeat;
   line.classList.toggle("failed", hasFailed(request));

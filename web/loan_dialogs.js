@@ -1,6 +1,6 @@
 // What a bank enters about loans: terms, paybacks and corrections.
 import { currentSession } from "./api.js";
-import { describe, figures } from "./columns.js";
+import { describe, figures, wholeSum } from "./columns.js";
 import { ask } from "./dialog.js";
 import { button, dayField, field, h, hint, input, select, valuesIn } from "./dom.js";
 import { money, requireAmount } from "./format.js";
@@ -86,10 +86,11 @@ export function askForExtension(loan) {
 }
 
 // `ref` names the mistake to the wallet, and `name` to the clerk.
-export function undoButton(operation, { ref, name = ref, amount, counterparty }) {
+export function undoButton(operation, { ref, name = ref, amount, details, counterparty }) {
   const order = { operation, ref, amount, counterparty };
   const { label, effect } = undoings[operation];
-  const title = [`${describe(order)}: `, h("bdi", {}, name), ` for ${money(amount)}?`];
+  const sum = money(wholeSum({ amount, details }));
+  const title = [`${describe(order)}: `, h("bdi", {}, name), ` for ${sum}?`];
   const words = hint(`${effect} Nobody wires anything.`);
   const confirm = () => ask(title, label, () => retryHooks.enter(order), words);
   return (

@@ -1,7 +1,7 @@
 // What a clerk's decisions on this visit came to, since the ledger may still refuse one. They are
 // followed in the history, so a whole file costs a call for each thousand rows.
 import { currentSession, get, getHistory, newestEntry, unlessCatchingUp } from "./api.js";
-import { answersPayment, column, contentOf } from "./columns.js";
+import { answersPayment, column, contentOf, wholeSum } from "./columns.js";
 import { button, card, h, hint, live, table } from "./dom.js";
 import { count } from "./format.js";
 import { letOrdersLapse } from "./orders_to_wire.js";
@@ -71,11 +71,20 @@ function whyOvertaken(entry) {
   return `It was returned first, ${earlierEntryOf(entry)}. Do not wire it.`;
 }
 
+// The wallet splits a wire in its turn, and may name the loan of a payback that has a value date.
+function asksTheSame(request, entry) {
+  const { wired, value_date: day } = request.details ?? {};
+  const isCompleted = request.operation === "pay" && (wired || day);
+  const gist = (one) =>
+    isCompleted ? [one.operation, one.counterparty, wholeSum(one)] : contentOf(one);
+  return JSON.stringify(gist(request)) === JSON.stringify(gist(entry));
+}
+
 // `decider` is the clerk whose entry this one stands for. The request may by now be another's, and
 // the history does not say when that clerk entered it.
 function settle(request, answer) {
   const entry = request.operation === "draw-and-pay" ? asWhole(answer) : answer;
-  if (JSON.stringify(contentOf(entry)) !== JSON.stringify(contentOf(request))) {
+  if (!asksTheSame(request, entry)) {
     const reason = { message: whyOvertaken(entry) };
     return Object.assign(request, { status: "too_late", reason, wire: undefined });
   }

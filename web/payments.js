@@ -86,10 +86,10 @@ function summarise(payments) {
 }
 
 function paybacksList({ party }, signal, filters) {
-  const reversalOf = ({ from, to, ref, amount, reversal }) =>
+  const reversalOf = ({ from, to, ref, amount, details, reversal }) =>
     reversal
       ? h("span", { class: "badge" }, reversal === "done" ? "Reversed" : "Reversal pending")
-      : from === party.name && undoButton("reverse", { ref, amount, counterparty: to });
+      : from === party.name && undoButton("reverse", { ref, amount, details, counterparty: to });
   const columns = [
     column.time,
     { title: "From", class: "words", cell: (payback) => payback.from },

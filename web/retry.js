@@ -63,7 +63,7 @@ function detailFields(request) {
 
 function openDialog(request) {
   const amount = input("amount", {
-    value: money(request.amount),
+    value: money(request.details?.wired ?? request.amount),
     inputmode: "decimal",
     readonly: answersPayment(request),
   });

@@ -1,9 +1,11 @@
 # CELL-11: a row's invoice is ignored beside its loan
 
-**Open. Found by** the tester of the clients.
+**Fixed. Found by** the tester of the clients.
 
 **How it showed.** A wire's row named one invoice under Invoice, and another's id under Loan. The clerk confirmed that both columns were to be booked, and the wire went to the loan with no word. The result of a file that names invoices has both columns, with only `loan` filled in. So a clerk who corrected a refused row's `invoice` there paid the old loan. A single request with both gets 400.
 
 **Cause.** `pack_stated` and `Checks::complete` look at the invoice only if the row has no loan.
 
-**Test.** `bug_CELL_11_` in `tests/bugs/clerk_bugs_test.py` is expected to fail.
+**Fix.** A row with both is bad unless its loan is that invoice's. A result has both columns, so refusing every such row, as a single request is refused, would have made results unfit to upload.
+
+**Test.** `bug_CELL_11_` in `tests/bugs/clerk_bugs_test.py` failed before.

@@ -1,9 +1,11 @@
 # PAGE-10: two dialogs show a wire as $0.00
 
-**Open. Found by** the tester of the clients.
+**Fixed. Found by** the tester of the clients.
 
 **How it showed.** Reverse, beside a wire of 800.00 that had paid only interest, asked to reverse it "for $0.00". And after a refused wire was entered again under Pay back with a corrected sum, its Try again had $0.00 as the amount, which the wallet did not enter.
 
 **Cause.** `undoButton` shows the payback's amount, which is only its principal. `askForDetails` gives a wire the amount 0 beside `wired`, and the dialog of Try again reads only the amount.
 
-**Test.** `bug_PAGE_10_` in `tests/bugs/clerk_bugs_test.py` is expected to fail.
+**Fix.** Both dialogs show the whole sum.
+
+**Test.** `bug_PAGE_10_` in `tests/bugs/clerk_bugs_test.py` failed before.

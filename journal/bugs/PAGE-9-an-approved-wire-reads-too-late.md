@@ -1,9 +1,11 @@
 # PAGE-9: an approved wire reads "Too late"
 
-**Open. Found by** the tester of the clients.
+**Fixed. Found by** the tester of the clients.
 
 **How it showed.** In Chromium, an approver approved a wire, and it committed. Under "Approved by you" the page showed it as a failure: "Too late. Another request used this reference first." A clerk might book it again under a new reference. A payback of principal was shown as committed.
 
 **Cause.** `settle` in `web/outcomes.js` compares the content of the held request with that of its entry in the history. The first has the whole sum and `wired`, and the second has the parts and a value date.
 
-**Test.** `bug_PAGE_9_` in `tests/bugs/clerk_bugs_test.py` is expected to fail.
+**Fix.** A wire, or a payback with a value date, is known again by its counterparty and its whole sum. The row then shows the details that the history has.
+
+**Test.** `bug_PAGE_9_` in `tests/bugs/clerk_bugs_test.py` failed before.

@@ -30,8 +30,7 @@ class Bugs(unittest.TestCase):
         firm.commit("draw", "INV 7", "1250")
         corrected = {"operation": "draw", "ref": "INV-7", "amount": "1250", "try_again": True}
         status, _ = call(firm, "POST", "/v1/requests?wait=60", corrected)
-        with known_bug("ANSWER-40"):
-            self.assertEqual(status, 409)
+        self.assertEqual(status, 409)
 
     @staged()
     def test_ANSWER_41_a_failed_try_leaves_a_repayment_committed(self, stage: Stage) -> None:
@@ -90,8 +89,7 @@ class Bugs(unittest.TestCase):
         wire = {"operation": "pay", "ref": "W-2", "counterparty": FIRM,
                 "details": {"wired": "150", "value_date": day(-3)}}
         _, answer = call(bank, "POST", "/v1/requests?wait=60", wire)
-        with known_bug("BOOK-26"):
-            self.assertEqual(answer.get("status"), "committed", answer)
+        self.assertEqual(answer.get("status"), "committed", answer)
 
     @staged()
     def test_CELL_11_a_row_whose_loan_and_invoice_disagree_is_bad(self, stage: Stage) -> None:
@@ -99,24 +97,21 @@ class Bugs(unittest.TestCase):
         stage.bank.accept(stage.firm.ask_for("INV-8", "5000"))
         code = import_file(stage, stage.bank, f"{HEADINGS},Invoice,Loan",
                            f"W-1,pay-wired,{FIRM},1000.00,INV-8,{loan}")
-        with known_bug("CELL-11"):
-            self.assertEqual(code, 1)
+        self.assertEqual(code, 1)
 
     @staged()
     def test_CELL_12_a_row_that_respells_one_above_it_is_bad(self, stage: Stage) -> None:
         stage.start_all()
         code = import_file(stage, stage.firm, HEADINGS, "2027/417,draw,,1250.00",
                            "2027/418,draw,,10.00", "2027-417,draw,,1250.00")
-        with known_bug("CELL-12"):
-            self.assertEqual(code, 1)
+        self.assertEqual(code, 1)
 
     @staged()
     def test_CELL_13_a_maturity_date_beside_terms_is_asked_about(self, stage: Stage) -> None:
         stage.start_all()
         rows = f"{HEADINGS},Rate,Maturity Date\nT-1,set-terms,{FIRM},,6.5,{day(30)}"
         status, _ = call(stage.bank, "POST", "/v1/import-previews", rows.encode())
-        with known_bug("CELL-13"):
-            self.assertEqual(status, 422)
+        self.assertEqual(status, 422)
 
     @staged()
     def test_PAGE_9_an_approved_wire_is_shown_as_committed(self, stage: Stage) -> None:
@@ -131,8 +126,7 @@ class Bugs(unittest.TestCase):
         page.agree()
         page.expect("Committed|Too late", "#outcomes")
         shown = page.text("#outcomes")
-        with known_bug("PAGE-9"):
-            self.assertIn("Committed", shown)
+        self.assertIn("Committed", shown)
 
     @staged()
     def test_PAGE_10_a_reversal_asks_about_the_whole_wire(self, stage: Stage) -> None:
@@ -143,8 +137,7 @@ class Bugs(unittest.TestCase):
         page.click("Reverse W-1")
         page.expect("W-1", "dialog")
         question = page.text("dialog")
-        with known_bug("PAGE-10"):
-            self.assertIn("$150.00", question)
+        self.assertIn("$150.00", question)
 
 
 if __name__ == "__main__":

@@ -192,7 +192,8 @@ bool DetailColumns::takes(const Line& line, size_t column) const {
 bool DetailColumns::knows(const Line& line, size_t column) const {
   return std::ranges::count(line.details, column, &DetailCell::column) > 0 ||
          std::ranges::any_of(columns_, [&](const Found& found) {
-           return found.place == column && found.detail->is_in_any_list;
+           return found.place == column && found.detail->is_in_any_list &&
+                  (found.detail->uses_that_may_mean_it & rules_.uses_of(line)) == 0;
          });
 }
 

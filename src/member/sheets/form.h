@@ -53,7 +53,9 @@ struct Detail {
   unsigned doubtful_uses = 0;     // In these a clerk confirms that the column means this detail.
   double most_usual_percent = 0;  // A bare number above this may be a sum of money.
   std::string heading_of_sums{};  // One of its headings that may as well be over amounts.
-  bool is_in_any_list = false;    // So it is no surprise in a row that does not take it.
+  // If it is in any list, it is no surprise in a row that does not take it, but for these uses.
+  bool is_in_any_list = false;
+  unsigned uses_that_may_mean_it = 0;
 };
 
 // Headings and words, by the names of the options that state them. None is empty.

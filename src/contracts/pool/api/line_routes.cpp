@@ -148,8 +148,8 @@ Result<> draw_and_pay(Context& context, const Call::Ptr& call) {
   }
   const wallet::Request draw{to_wallet(Operation::draw), pay->ref, pay->amount};
   if (!is_different) {
-    PLEDGER_TRY(check_unlike_others(context, draw));
-    PLEDGER_TRY(check_unlike_others(context, *pay));
+    PLEDGER_TRY(check_unlike_others(context, draw, retry));
+    PLEDGER_TRY(check_unlike_others(context, *pay, retry));
   }
   return enter_pair(context, call, {draw, *pay, retry, wait});
 }

@@ -86,18 +86,27 @@ Result<wallet::Request> repeated_by(const Context& context, const wallet::Reques
   });
 }
 
+// The oldest first, so that a search for an old one ends early.
+Result<std::vector<pool::Place>> unsettled_loans(const pool::LoanBook& book,
+                                                 notes::MemberId borrower) {
+  const auto charged = book.owing_only_charges(pool::keys_of(true, borrower), SIZE_MAX);
+  PLEDGER_TRY(charged);
+  std::vector<pool::Place> ids;
+  for (const pool::LoanTurn& turn : *charged) ids.push_back(turn.id());
+  for (const auto& line : book.open().of_lines(true, borrower)) {
+    for (const auto& open : line.second) ids.push_back(open.first.id());
+  }
+  std::ranges::sort(ids);
+  return ids;
+}
+
 // A payback that is dated before its loan, as by a wrong year, would forgive all the interest.
 Result<> check_was_paid_out(const pool::LoanBook& book, notes::MemberId borrower,
                             const Details& details) {
-  constexpr size_t kMostLoansToRead = 100;
-  std::vector<pool::Place> ids;
-  for (const auto& line : book.open().of_lines(true, borrower)) {
-    for (const auto& open : line.second | std::views::take(kMostLoansToRead))
-      ids.push_back(open.first.id());
-  }
-  if (details.loan) ids = {*details.loan};
+  const auto ids = details.loan ? std::vector{*details.loan} : unsettled_loans(book, borrower);
+  PLEDGER_TRY(ids);
   std::optional<pool::Date> first;
-  for (const pool::Place& id : ids) {
+  for (const pool::Place& id : *ids) {
     const auto loan = book.find({true, borrower}, id);
     PLEDGER_TRY(loan);
     if (!*loan || (*loan)->value_date <= details.value_date) return {};

@@ -172,6 +172,15 @@ Result<json> watch(const Caller& caller, json import) {
   return import;
 }
 
+Result<> print_setbacks(const Caller& caller, const json& import, bool (*is_wanted)(const json&)) {
+  const auto setbacks = look_up(caller, path_of(import) + "/setbacks");
+  PLEDGER_TRY(setbacks);
+  for (const json& row : (*setbacks)["rows"]) {
+    if (is_wanted(row)) fmt::print(stderr, "row {}: {}\n", text_of(row, "row"), describe(row));
+  }
+  return {};
+}
+
 Result<json> try_again(const Caller& caller, const std::vector<std::string>& kinds, json import) {
   if (is_success(import)) return import;
   const std::string target =
@@ -194,9 +203,13 @@ Result<json> try_again(const Caller& caller, const std::vector<std::string>& kin
           });
   if (!retry && retry.error().code == "no_change") return import;
   PLEDGER_TRY(retry);
-  const auto watched = watch(caller, *retry);
-  const auto newer =
-      watched.and_then([&](const json&) { return look_up(caller, path_of(import)); });
+  PLEDGER_TRY(watch(caller, *retry));
+  // The file itself goes on showing the round before for a row that was turned away.
+  PLEDGER_TRY(print_setbacks(caller, *retry, [](const json& row) {
+    return row.contains("reason") && row["reason"].is_object() &&
+           row["reason"]["code"] == "not_entered";
+  }));
+  const auto newer = look_up(caller, path_of(import));
   PLEDGER_TRY(newer);
   import.update(*newer);
   return watch(caller, std::move(import));  // A row may have just been approved.
@@ -217,13 +230,8 @@ Result<> save_result(const Caller& caller, const json& import, const std::string
 }
 
 Result<> report(const Caller& caller, const json& import) {
-  if (!is_success(import)) {
-    const auto setbacks = look_up(caller, path_of(import) + "/setbacks");
-    PLEDGER_TRY(setbacks);
-    for (const json& row : (*setbacks)["rows"]) {
-      fmt::print(stderr, "row {}: {}\n", text_of(row, "row"), describe(row));
-    }
-  }
+  if (!is_success(import))
+    PLEDGER_TRY(print_setbacks(caller, import, [](const json&) { return true; }));
   PLEDGER_TRY(caller.print(import, [](const json& shown) {
     if (shown["repeat"] == true) {
       fmt::print("These rows were imported before: none is entered twice.\n");

@@ -11,6 +11,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "notes/spelling.h"
 #include "notes/utf8.h"
 #include "sheets/text.h"
 
@@ -191,32 +192,45 @@ void Lookalikes::add(uint32_t row, const pool::LedgerRequest& request,
   for (const Likeness other : remains) mark(Role::other, other);
   for (const Likeness other : other_cells) mark(Role::other, other);
 
-  // A list may have been pasted under itself, after a spreadsheet had dropped its zeros. One file
-  // has one encoding, so here a letter or a sign that differs is meant to.
-  static const RE2 kPlain(R"([\d.,]+|\d[-\d]*|[A-Z][-A-Z\d./ _]*\d)");
-  if (!RE2::FullMatch(ref, kPlain)) return;
-  const auto object_to = [&](Role role, Likeness text) {
-    const auto first = firsts_.find(absl::HashOf(content, role, text));
-    if (first == firsts_.end()) return;
-    const auto& [first_row, first_ref] = plain_refs_[first->second];
+  const auto object_to_row = [&](size_t first) {
+    const auto& [first_row, first_ref] = refs_[first];
     problems_[place] =
         fmt::format("it may repeat row {}, which has {} and the same {}: {}", first_row,
                     in_quotes(first_ref), what_is_alike(request.operation), kPutItRight);
   };
+  // What would be asked of two requests is asked of two rows. Only the grouping of their digits
+  // keeps these apart, so a file has few of them unless it was made to be slow.
+  constexpr size_t kMostGroupings = 64;
+  auto& spellings = spellings_[absl::HashOf(content, notes::letters_and_digits(ref))];
+  for (const uint32_t first : spellings) {
+    if (notes::are_spelt_alike(ref, refs_[first].second)) object_to_row(first);
+  }
+  const auto own = static_cast<uint32_t>(refs_.size());
+  refs_.emplace_back(row, ref);
+  if (spellings.size() < kMostGroupings) spellings.push_back(own);
+
+  // A list may have been pasted under itself, after a spreadsheet had dropped its zeros. One file
+  // has one encoding, so here a letter that differs is meant to.
+  static const RE2 kPlain(R"([\d.,]+|\d[-\d]*|[A-Z][-A-Z\d./ _]*\d)");
+  if (!RE2::FullMatch(ref, kPlain)) return;
+  const auto object_to = [&](Role role, Likeness text) {
+    const auto first = firsts_.find(absl::HashOf(content, role, text));
+    if (first != firsts_.end()) object_to_row(first->second);
+  };
   for (const Likeness other : remains) object_to(Role::reference, other);
   object_to(Role::other, likeness);
   object_to(Role::reference, likeness);
-  firsts_.try_emplace(absl::HashOf(content, Role::reference, likeness), plain_refs_.size());
+  firsts_.try_emplace(absl::HashOf(content, Role::reference, likeness), own);
   for (const Likeness other : remains) {
-    firsts_.try_emplace(absl::HashOf(content, Role::other, other), plain_refs_.size());
+    firsts_.try_emplace(absl::HashOf(content, Role::other, other), own);
   }
-  plain_refs_.emplace_back(row, ref);
 }
 
 void Lookalikes::finish() {
   std::ranges::sort(marks_);
   firsts_ = {};
-  plain_refs_ = {};
+  spellings_ = {};
+  refs_ = {};
 }
 
 std::span<const Lookalikes::Mark> Lookalikes::find(const pool::LedgerRequest& request, Role role,

@@ -4,6 +4,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <absl/container/inlined_vector.h>
 
 #include <map>
 #include <span>
@@ -50,8 +51,10 @@ class Lookalikes {
   bool has_only_stops_ = true;
   std::vector<Mark> marks_;
   absl::flat_hash_set<uint64_t> contents_;
-  std::vector<std::pair<uint32_t, std::string>> plain_refs_;  // With their rows.
-  absl::flat_hash_map<uint64_t, size_t> firsts_;              // Places in those.
+  std::vector<std::pair<uint32_t, std::string>> refs_;  // With their rows.
+  // These two give places in those.
+  absl::flat_hash_map<uint64_t, uint32_t> firsts_;
+  absl::flat_hash_map<uint64_t, absl::InlinedVector<uint32_t, 2>> spellings_;
   std::map<Place, std::string> problems_;  // Empty for one that is known by its own reference.
 };
 

@@ -33,7 +33,8 @@ bool may_repeat_a_forgotten_one(const wallet::Wallet& wallet, const wallet::Requ
   });
 }
 
-Result<> check_unlike_others(const Context& context, const wallet::Request& request) {
+Result<> check_unlike_others(const Context& context, const wallet::Request& request,
+                             const Retry& retry) {
   const wallet::Wallet& wallet = context.wallet;
   auto others = lookalikes_of(wallet, request);
   const auto rows =
@@ -46,7 +47,10 @@ Result<> check_unlike_others(const Context& context, const wallet::Request& requ
   if (others->empty()) return {};
   const auto own = wallet.find(request.operation, request.ref);
   PLEDGER_TRY(own);
-  if (*own) return {};
+  // If it asks what it asked before, the clerk of the later of the two has had the question.
+  if (*own &&
+      (!retry.starts_afresh(context, *own) || ask_the_same(wallet, request, (*own)->request)))
+    return {};
   return fail(
       "lookalike",
       fmt::format("this may repeat the {} \"{}\", which differs only in spacing or "

@@ -1,7 +1,7 @@
 // A clerk who is unsure whether an entry went through types it again, and not always alike.
 #pragma once
 
-#include "service/api/context.h"
+#include "service/api/orders.h"
 
 namespace pledger::service {
 
@@ -13,7 +13,8 @@ Result<std::vector<RequestState>> lookalikes_of(const wallet::Wallet& wallet,
 // no clerk.
 bool may_repeat_a_forgotten_one(const wallet::Wallet& wallet, const wallet::Request& request);
 
-// Fails with `lookalike` if the request is new, and has one.
-Result<> check_unlike_others(const Context& context, const wallet::Request& request);
+// Fails with `lookalike` if the request has one, and is new or a try again with other content.
+Result<> check_unlike_others(const Context& context, const wallet::Request& request,
+                             const Retry& retry);
 
 }  // namespace pledger::service

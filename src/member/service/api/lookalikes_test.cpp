@@ -38,5 +38,22 @@ TEST_F(TypedAgain, OneThatWasStatedToBeDifferentIsAnOrdinaryRequestFromThenOn) {
   EXPECT_EQ(drawn(), "310.00");
 }
 
+TEST_F(TypedAgain, ATryAgainAsksOnlyIfItsCorrectionMakesItALookalike) {
+  ASSERT_EQ(enter(draw("INV-7", "125000000")).json()["status"], "refused");
+  enter(draw("INV 7", "5"));
+  nlohmann::json corrected = draw("INV-7", "5");
+  EXPECT_EQ(enter(corrected).code(), "conflict");
+  corrected["try_again"] = true;
+  EXPECT_EQ(enter(corrected).code(), "lookalike");
+  EXPECT_EQ(drawn(), "305.00");
+
+  nlohmann::json too_large = draw("INV.7", "125000000");
+  too_large["different"] = true;
+  ASSERT_EQ(enter(too_large).json()["status"], "refused");
+  too_large.erase("different");
+  too_large["try_again"] = true;
+  EXPECT_EQ(enter(too_large).json()["status"], "refused");
+}
+
 }  // namespace
 }  // namespace pledger::service

@@ -31,7 +31,7 @@ Result<> enter_from(Context& context, const Call::Ptr& call, Input body, Duratio
   const bool is_different = body.flag("different");
   const auto request = read_request(context, body, /*may_be_pair=*/false, retry);
   PLEDGER_TRY(request);
-  if (!is_different) PLEDGER_TRY(check_unlike_others(context, *request));
+  if (!is_different) PLEDGER_TRY(check_unlike_others(context, *request, retry));
   const auto earlier = retry.is_asked ? find_answer(context, name_of(*request)) : std::nullopt;
   PLEDGER_TRY(earlier);
   PLEDGER_TRY(retry.check_books(context, *call, *earlier));

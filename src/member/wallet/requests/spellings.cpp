@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "notes/ref.h"
+#include "notes/spelling.h"
 
 namespace pledger::wallet {
 namespace {
@@ -30,34 +31,7 @@ std::string with_digits_of(std::string_view ref, std::string pattern) {
   return pattern;
 }
 
-// How many digits come before each place where only spacing or punctuation parts two of them.
-std::vector<size_t> breaks_in(std::string_view ref) {
-  std::vector<size_t> breaks;
-  size_t digits = 0;
-  for (size_t at = 0, after_digit = 0; at < ref.size(); ++at) {
-    if (!absl::ascii_isdigit(ref[at])) continue;
-    const std::string between(ref.substr(after_digit, at - after_digit));
-    if (digits > 0 && !between.empty() && notes::letters_and_digits("0" + between) == "0") {
-      breaks.push_back(digits);
-    }
-    ++digits;
-    after_digit = at + 1;
-  }
-  return breaks;
-}
-
-bool are_grouped_alike(std::string_view one, std::string_view other) {
-  const std::vector<size_t> ones = breaks_in(one);
-  const std::vector<size_t> others = breaks_in(other);
-  return ones.empty() || others.empty() || ones == others;
-}
-
 }  // namespace
-
-bool are_spelt_alike(const std::string& one, const std::string& other) {
-  return one != other && notes::letters_and_digits(one) == notes::letters_and_digits(other) &&
-         are_grouped_alike(one, other);
-}
 
 Result<const Spellings::Patterns*> Spellings::patterns_in(const Bytes& family) const {
   constexpr size_t kMostFamilies = 1024;  // References with random letters have one each.
@@ -87,7 +61,7 @@ Result<std::vector<std::string>> Spellings::like(Operation operation,
   std::vector<std::string> found;
   for (const std::string& pattern : **patterns) {
     std::string other = with_digits_of(ref, pattern);
-    if (are_spelt_alike(ref, other)) found.push_back(std::move(other));
+    if (notes::are_spelt_alike(ref, other)) found.push_back(std::move(other));
   }
   return found;
 }

@@ -12,10 +12,6 @@
 
 namespace pledger::wallet {
 
-// Whether two references differ, but only in spacing or punctuation. Those whose digits are grouped
-// in two different ways, as 1-11 and 11-1 are, are not alike.
-bool are_spelt_alike(const std::string& one, const std::string& other);
-
 // It keeps the patterns that it has read in memory, so use only one at a time for a store.
 class Spellings {
  public:

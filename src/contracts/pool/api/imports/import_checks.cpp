@@ -139,10 +139,29 @@ class Checks {
                               to_string(request.amount), to_string(row.request.amount)));
     }
     const pool::LedgerRequest whole = pool::from_wallet(request);
+    PLEDGER_TRY(check_names_one_loan(row.number, whole));
     if (whole.details != row.request.details) completed_[row.number] = whole;
     if (state && pool::vocabulary().same_content(request, state->request)) return {};
     return engine_.lending().check(*context_.wallet.follower().head(), whole,
                                    /*is_for_later=*/true);
+  }
+
+  // A result has both columns, so a clerk may correct one and leave the other.
+  Result<> check_names_one_loan(uint32_t row, const pool::LedgerRequest& whole) const {
+    const auto stated = sheet_.details.find(row);
+    const std::optional<pool::Place> loan = pool::unpack_details(whole.details).value().loan;
+    if (!loan || stated == sheet_.details.end()) return {};
+    const auto invoice = std::ranges::find(stated->second, "invoice", &sheets::StatedDetail::name);
+    if (invoice == stated->second.end()) return {};
+    const auto ref = notes::normalise_ref(invoice->value).map(notes::plain_ref);
+    const auto payment = engine_.book().payments().find(*loan);
+    PLEDGER_TRY(ref);
+    PLEDGER_TRY(payment);
+    if (!*payment || notes::plain_ref((*payment)->ref) == *ref) return {};
+    return fail("bad_request",
+                fmt::format("the loan {} is for the invoice {}, and not {}: clear one of the two",
+                            to_string(*loan), sheets::in_quotes((*payment)->ref),
+                            sheets::in_quotes(invoice->value)));
   }
 
   void note_new(const sheets::Row& row) {

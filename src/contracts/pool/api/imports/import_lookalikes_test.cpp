@@ -143,6 +143,23 @@ TEST_F(Lookalike, ListsThatWerePastedTogetherAreComparedUntilBothAreEntered) {
   EXPECT_EQ(drawn(), "302.00");
 }
 
+TEST_F(Lookalike, TwoRowsOfOneFileAreAlikeIfTwoRequestsWouldBe) {
+  EXPECT_EQ(alike_in("2027/417,draw,1\n2027-417,draw,1\nSI-417-A,draw,2\nSI 417 A,draw,2\n"
+                     "24EXP/417,draw,3\n24EXP-417,draw,3\nSI#417,draw,4\nSI 417,draw,4\n"),
+            "3,5,7,9");
+  EXPECT_EQ(alike_in("1/11 A,draw,1\n11/1 A,draw,1\n11-1-A,draw,1\n1-11-A,draw,2\n"), "4");
+}
+
+TEST_F(Lookalike, ACorrectedRowIsNotTriedAgainIfAColleagueHasEnteredItMeanwhile) {
+  upload("INV-7,draw,125000000\nINV-8,draw,125000000\n");
+  ASSERT_EQ(drawn(), "300.00");
+  enter(draw("INV 7", "5"));
+  const std::string id = upload("INV-7,draw,5\nINV-8,draw,6\n").json().at("id");
+  ASSERT_EQ(call("enterer", "POST /v1/imports/" + id + "/retry?rows=corrected").status, 202);
+  loop.run_for(10s);
+  EXPECT_EQ(drawn(), "311.00");
+}
+
 TEST_F(Lookalike, TwoFormsOfARowThatAreUploadedAtOneMomentAreDrawnOnce) {
   const auto one = begin(request_by("enterer", "POST /v1/imports", "ref,type,amount\n0517,draw,1"));
   const auto two = begin(request_by("enterer", "POST /v1/imports", "ref,type,amount\n517,draw,1"));

@@ -10,9 +10,9 @@
 #include "contracts/pool/api/wiring.h"
 #include "contracts/pool/wallet/engine.h"
 #include "notes/ref.h"
+#include "notes/spelling.h"
 #include "service/api/lookalikes.h"
 #include "service/api/orders.h"
-#include "wallet/requests/spellings.h"
 
 namespace pledger::service {
 namespace {
@@ -167,7 +167,7 @@ Result<std::vector<wallet::Request>> Imports::unentered_like(const wallet::Reque
     return std::views::values(std::ranges::subrange(begin, end));
   };
   const auto add_if_alike = [&](const pool::LedgerRequest& row) {
-    if (wallet::are_spelt_alike(notes::plain_ref(request.ref), notes::plain_ref(row.ref)))
+    if (notes::are_spelt_alike(notes::plain_ref(request.ref), notes::plain_ref(row.ref)))
       found.push_back(to_wallet(row));
   };
   for (const auto& each : announced_) {
@@ -370,16 +370,17 @@ void Imports::turn_away(const ImportId& id, const sheets::Row& row, const std::s
 }
 
 // An old image sought the file's lookalikes in books that lacked some requests. And a clerk may
-// have entered a row that was turned away, spelt otherwise, before its retry.
-void Imports::turn_away_if_alike(const Import& import, std::span<const sheets::Row> halves) {
+// have entered a row that was turned away or corrected, spelt otherwise, before its retry.
+void Imports::turn_away_if_alike(const Import& import, std::span<const sheets::Row> halves,
+                                 bool try_again) {
   if (!import.is_retry && !context_.audit_trail.was_restored_since(import.entered_ms)) return;
   for (const sheets::Row& half : halves) {
     const auto state = look_up(half);
-    if (!state || *state) continue;
+    if (!state) continue;
     if (import.is_retry) {
-      const Result<> unlike = check_unlike_others(context_, to_wallet(half.request));
+      const Result<> unlike = check_unlike_others(context_, to_wallet(half.request), {try_again});
       if (!unlike) turn_away(import.id, half, unlike.error().message);
-    } else if (may_repeat_a_forgotten_one(wallet_, to_wallet(half.request))) {
+    } else if (!*state && may_repeat_a_forgotten_one(wallet_, to_wallet(half.request))) {
       turn_away(import.id, half,
                 "it may repeat a request from before the restore, whose reference differs only in "
                 "spacing or punctuation");
@@ -426,7 +427,8 @@ Result<> Imports::enter_some(Entering& file, size_t most) {
         import.is_retry ? has_moved_on(import, file.entered + index, row) : true;
     PLEDGER_TRY(is_done);
     turn_away_if_spoilt(import.id, row, /*try_again=*/!*is_done);
-    turn_away_if_alike(import, std::span(*rows).first(index + 1).last(is_pair ? 2 : 1));
+    turn_away_if_alike(import, std::span(*rows).first(index + 1).last(is_pair ? 2 : 1),
+                       /*try_again=*/!*is_done);
     if (turned_away_.contains({import.id, row.number})) continue;
     wallet::Order& order = ask_for(row);
     order.is_pair = is_pair;

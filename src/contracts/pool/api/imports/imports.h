@@ -129,7 +129,8 @@ class Imports {
   Result<> enter_some(Entering& file, size_t most);
   bool has_come_in_since(const ImportId& id, const WholeRow& turned_away) const;
   void turn_away(const ImportId& id, const sheets::Row& row, const std::string& why);
-  void turn_away_if_alike(const Import& import, std::span<const sheets::Row> halves);
+  void turn_away_if_alike(const Import& import, std::span<const sheets::Row> halves,
+                          bool try_again);
   void turn_away_if_spoilt(const ImportId& id, const sheets::Row& row, bool try_again);
   Result<std::vector<sheets::Row>> open_rows_among(std::vector<sheets::Row>& rows,
                                                    const ImportId& retry, size_t& read) const;
