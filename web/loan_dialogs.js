@@ -86,7 +86,7 @@ export function askForExtension(loan) {
 }
 
 // `ref` names the mistake to the wallet, and `name` to the clerk.
-export function undoButton(operation, { ref, name = ref, amount, details, counterparty }) {
+export function undoButton(operation, { ref, name = ref, amount, details = {}, counterparty }) {
   const order = { operation, ref, amount, counterparty };
   const { label, effect } = undoings[operation];
   const sum = money(wholeSum({ amount, details }));
