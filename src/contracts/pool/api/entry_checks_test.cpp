@@ -181,6 +181,50 @@ TEST(BanksClock, IsNotSuspectedBecauseSealsComeLate) {
   EXPECT_EQ(bank.error_of_its_ledger_time_ms(), 0);
 }
 
+// Another member's draw closes a seal, and the feed is this late with it.
+void read_a_seal(Bank& bank, Duration lag) {
+  for (auto& relay : bank.network.relays) relay.stuck_at = bank.ledger.anchor().seal;
+  bank.loop.run_for(1s);
+  bank.ledger.commit(consortium::kPress,
+                     {pool::Operation::draw, fmt::format("D{}", bank.ledger.anchor().seal), {1}});
+  bank.loop.run_for(lag);
+  for (auto& relay : bank.network.relays) relay.stuck_at.reset();
+  bank.loop.run_for(10s);
+}
+
+TEST(BanksClock, IsNotSuspectedBecauseTheFeedIsTenMinutesLate) {
+  Bank bank;
+  for (int seal = 0; seal < 7; ++seal) {  // That outlasts the hourly check.
+    read_a_seal(bank, 10min);
+    EXPECT_EQ(bank.error_of_its_ledger_time_ms(), 0) << seal;
+  }
+}
+
+TEST(BanksClock, IsMeasuredAgainThoughMostSealsComeLate) {
+  Bank bank;
+  for (const Duration error : {60s, 0s, -60s, 600s, 5s, -5s, 0s}) {
+    bank.set_clock(error);
+    for (const Duration lag : {9000ms, 9000ms, 50ms, 9000ms}) {
+      for (auto& relay : bank.network.relays) relay.feed_delay = lag;
+      bank.loop.run_for(10s);
+      bank.error_of_its_ledger_time_ms();
+      read_a_seal(bank, {});
+    }
+    EXPECT_LT(std::abs(bank.error_of_its_ledger_time_ms()), 500) << error / 1s;
+  }
+}
+
+TEST(BanksClock, IsNotMisledByTheOldSealsThatARestartedWalletReads) {
+  Bank bank;
+  bank.set_clock(60s);
+  for (auto& relay : bank.network.relays) relay.stuck_at = bank.ledger.anchor().seal;
+  bank.ledger.commit(consortium::kPress, {pool::Operation::draw, "D", {1}});
+  bank.loop.run_for(1h);
+  for (auto& relay : bank.network.relays) relay.stuck_at.reset();
+  bank.restart();
+  EXPECT_LT(std::abs(bank.error_of_its_ledger_time_ms()), 500);
+}
+
 TEST(BanksClock, ARightOneCostsASealAtAStartOnAnIdleLedgerAndAnExportersNone) {
   for (const notes::MemberId member : {kAlder, kMill}) {
     Party party(member);
