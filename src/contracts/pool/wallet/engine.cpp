@@ -34,7 +34,6 @@ Standing Engine::standing() const {
   const Balances& sealed = holdings_->total();
   const Balances reserve = book().reserve();
   return {.balances = sealed,
-          .change_in_flight = change.balances(),
           .in_flight = in_range(amounts),
           .available = std::max(Amount{}, sealed.room + change.balances().room - reserve.room),
           .reserve = reserve};

@@ -26,9 +26,7 @@ namespace pledger::pool {
 struct Standing {
   // As of the newest seal, so the member really had them at one place in the ledger's order.
   Balances balances;
-  // What the covered requests that are not in `balances` yet will add to them, beyond the reserve.
-  Balances change_in_flight;
-  Amount in_flight;  // The sum of their amounts.
+  Amount in_flight;  // The sum of the covered requests that are not in `balances` yet.
   Amount available;  // The largest draw that would be covered now.
   Balances reserve;  // Kept for returns and cuts. Its room may be more than the member has.
 };

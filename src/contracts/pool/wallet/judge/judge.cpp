@@ -162,11 +162,6 @@ void Judge::on_confirmed(JobId id) {
   fix_lacks();
 }
 
-void Judge::on_known_through(uint64_t arrival) {
-  docket_.on_known_through(arrival);
-  fix_lacks();
-}
-
 void Judge::confirm_if_known(JobId id) {
   if (const auto found = jobs_.find(id); found != jobs_.end())
     found->second.is_confirmed |= found->second.last_arrival <= docket_.known_through();

@@ -60,9 +60,8 @@ class Judge {
 
   // The wallet has read all that a quorum had committed when the job started.
   void on_confirmed(JobId id);
-  // The same, for the time when the requests up to this arrival had come.
-  void on_known_through(uint64_t arrival);
-  // Lets that do for the job, since a light wallet would need later mail for its own confirmation.
+  // Lets an earlier confirmation do for the job, if all its requests had come by then. A light
+  // wallet would need later mail for the job's own.
   void confirm_if_known(JobId id);
   // Whether a job that has been proved may be sent.
   Review review(JobId id) const;
