@@ -40,9 +40,6 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [GUARD-6: a replaced key showed later bids and pledges](bugs/GUARD-6-what-a-replaced-key-shows.md) | Fixed under `pledge/2` |
 | [HOST-12: an old image of a host rewrites the list of members in its backups](bugs/HOST-12-an-old-image-rewrites-the-members-in-the-backups.md) | Fixed in part |
 | [HOST-16: an upgrade had a wallet read a history that is gone](bugs/HOST-16-an-upgrade-reads-a-history-that-is-gone.md) | Fixed in part |
-| [HOST-19: a revoke that is cut short leaves the wrong holder's wallet as `confirmed`](bugs/HOST-19-a-revoke-that-is-cut-short.md) | Open |
-| [HOST-20: a host's image overlooks the first mark after a recovery](bugs/HOST-20-an-image-overlooks-the-first-mark.md) | Open |
-| [HOST-21: a host does not back up the entry of a download](bugs/HOST-21-a-download-is-not-backed-up.md) | Open |
 | [LAG-3: a light wallet threw its proofs away, and requests starved behind mail](bugs/LAG-3-requests-starved-behind-mail.md) | Fixed in part |
 | [LAG-17: a lender's flood silences its borrower's light wallet](bugs/LAG-17-a-flood-silences-a-light-wallet.md) | Fixed in part |
 | [LAG-26: a cut from a bank's copy of 0.5 can pass for a watermark](bugs/LAG-26-an-old-copys-cut-passes-for-a-watermark.md) | Open |
@@ -447,6 +444,9 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [HOST-13: a host takes another ledger's backup](bugs/HOST-13-a-host-takes-another-ledgers-backup.md) | Fixed |
 | [HOST-14: a rebuilt host shows no lag for a disk that lacks a removal](bugs/HOST-14-a-rebuilt-host-shows-no-lag.md) | Fixed |
 | [HOST-15: a link that is opened at a rehearsal stops the live host's backups](bugs/HOST-15-a-link-ends-a-rehearsal.md) | Fixed |
+| [HOST-19: a revoke that is cut short leaves the wrong holder's wallet as `confirmed`](bugs/HOST-19-a-revoke-that-is-cut-short.md) | Fixed |
+| [HOST-20: a host's image overlooks the first mark after a recovery](bugs/HOST-20-an-image-overlooks-the-first-mark.md) | Fixed |
+| [HOST-21: a host does not back up the entry of a download](bugs/HOST-21-a-download-is-not-backed-up.md) | Fixed |
 | [HOST-23: an idle restored wallet signed its clerks out](bugs/HOST-23-an-idle-restored-wallet-signed-its-clerks-out.md) | Fixed |
 | [LAG-5: a crowd that fell behind as the ledger turned busy never caught up](bugs/LAG-5-a-crowd-behind-never-caught-up.md) | Fixed |
 | [LAG-10: the feed stops at a change of voters after many removals](bugs/LAG-10-the-feed-stops-after-many-removals.md) | Fixed |

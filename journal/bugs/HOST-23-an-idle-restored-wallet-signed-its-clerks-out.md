@@ -11,4 +11,4 @@ The other way was to mark the sessions that began after the restore, and to trus
 
 **Cost.** A restored wallet holds its place at the host for up to 30 minutes after its clerk's last call, until the restore is confirmed. Only a clerk who has signed in can cause that.
 
-**Test.** `JoiningTest.test_an_idle_restored_wallet_keeps_its_administrator_signed_in` got 401 before the fix. It also checks that the wallet closes once the clerk has signed out.
+**Test.** `RestoredTest.test_an_idle_restored_wallet_keeps_its_administrator_signed_in` got 401 before the fix. It also checks that the wallet closes once the clerk has signed out.

@@ -6,7 +6,6 @@ import time
 import unittest
 
 from bug_case import main, staged
-from known_bug import known_bug
 from local_host import call, stranger_at
 from stage import FIRM, PASSWORD, Party, Stage, attempt, confirm_recovery, need
 
@@ -28,8 +27,7 @@ class Bugs(unittest.TestCase):
         host.start()
         attempt("host", "revoke", "loom", "--login", host.folder / "operator.toml")
         stages = {label: member["stage"] for label, member in host.members().items()}
-        with known_bug("HOST-19"):
-            self.assertEqual(stages, {})
+        self.assertEqual(stages, {})
 
     @staged("--wallets=1", validators=5)
     def test_HOST_20_an_image_of_lost_seals_notices_the_next_mark(self, stage: Stage) -> None:
@@ -52,8 +50,7 @@ class Bugs(unittest.TestCase):
         host.start()
         firm.await_readiness("recovered", "restored")
         code = ana.refusal("showBalances")["code"]
-        with known_bug("HOST-20"):
-            self.assertEqual(code, "not_signed_in")
+        self.assertEqual(code, "not_signed_in")
 
     @staged("--wallets=1")
     def test_HOST_21_a_download_reaches_the_backups(self, stage: Stage) -> None:
@@ -72,8 +69,7 @@ class Bugs(unittest.TestCase):
         host.operate("reset-admin", "loom", "--out", login := stage.new_path())
         (firm := Party(login)).catch_up()
         trail = firm.command("wallet", "audit-trail")
-        with known_bug("HOST-21"):
-            self.assertIn("downloaded a backup", trail)
+        self.assertIn("downloaded a backup", trail)
 
 
 if __name__ == "__main__":

@@ -237,7 +237,7 @@ class NeighbourTest(HostCase):
             file.write_bytes(b"\1" + bytes(file.stat().st_size - 1))
             self.host.start()
             self.assertEqual(damaged.refusal("showBalances")["code"], "storage")
-            self.assertEqual(self.host.metric("members_failing"), 1)
+            eventually(lambda: self.host.metric("members_failing") == 1, "the alert")
             self.assertEqual(self.host.members()["damaged"]["problem"], "storage")
             self.commit(neighbour, name)
 

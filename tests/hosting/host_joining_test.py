@@ -105,6 +105,13 @@ class JoiningTest(JoiningCase):
         self.assertIn("no confirmed firm",
                       self.host.operate("propose", "--out", self.host.home / "none.json", exits=1))
 
+    def test_a_list_with_a_name_that_the_ledger_would_refuse_invites_nobody(self) -> None:
+        with self.assertRaisesRegex(RuntimeError, "bank-01"):
+            self.invite("Spindle", "bank-O1")
+        self.assertNotIn("spindle", self.host.members())
+
+
+class RestoredTest(JoiningCase):
     def test_an_idle_restored_wallet_keeps_its_administrator_signed_in(self) -> None:
         self.new_member("idle")
         self.await_no_lag()
@@ -118,11 +125,6 @@ class JoiningTest(JoiningCase):
             self.assertEqual(call(browser, "GET", "/v1/session")[0], 200)
         self.assertEqual(call(browser, "DELETE", "/v1/session")[0] // 100, 2)
         self.host.await_all_asleep()
-
-    def test_a_list_with_a_name_that_the_ledger_would_refuse_invites_nobody(self) -> None:
-        with self.assertRaisesRegex(RuntimeError, "bank-01"):
-            self.invite("Spindle", "bank-O1")
-        self.assertNotIn("spindle", self.host.members())
 
 
 class LostMidwayTest(JoiningCase):

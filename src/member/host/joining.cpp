@@ -110,11 +110,18 @@ Result<> Joining::revoke(const std::string& label) {
     return fail("not_allowed",
                 "this firm is confirmed, so the banks may have admitted it; `remove` it instead");
   }
+  // The link ends first and the invitation last, so a revocation that is cut short can be repeated.
+  const Invitation spent{invitation->name, service::random_token()};
   PLEDGER_TRY(invitations_.change([&](Invitations::ByLabel& all) {
-    all.erase(label);
+    all[label] = spent;
     return Result<>();
   }));
-  return roster_.find(label) ? roster_.remove(label) : Result<>();
+  if (roster_.find(label)) PLEDGER_TRY(roster_.remove(label));
+  return invitations_.change([&](Invitations::ByLabel& all) {
+    std::erase_if(all,
+                  [&](const auto& each) { return each.second.link_secret == spent.link_secret; });
+    return Result<>();
+  });
 }
 
 Result<> Joining::confirm(const std::string& label, std::string_view fingerprint) {
@@ -196,13 +203,20 @@ Result<json> Joining::show_invitation(const std::string& label, std::string_view
 
 Result<json> Joining::accept(const std::string& label, std::string_view link,
                              std::string_view password) {
-  PLEDGER_TRY(open_link(label, link));
+  const Result<Invitation> invitation = open_link(label, link);
+  PLEDGER_TRY(invitation);
   PLEDGER_TRY(service::check_new_password(password));
   const service::Clerk administrator{
       .name = service::kFirstAdministrator,
       .roles = {service::kAllRoles.begin(), service::kAllRoles.end()},
       .password_hash = service::hash_password(password)};
   PLEDGER_TRY(roster_.add(label, notes::random_seed(), administrator));
+  // A revocation that came while the password was hashed found no wallet to remove.
+  const auto now = invitations_.find(label);
+  if (!now || now->link_secret != invitation->link_secret) {
+    PLEDGER_TRY(roster_.remove(label));
+    return fail("not_found", "this link was withdrawn; ask its sender for another");
+  }
   return json{{"clerk", administrator.name}};
 }
 

@@ -85,6 +85,8 @@ Result<> Tenant::open(service::Plugins plugins, wallet::Ports ports) {
                                         std::move(plugins), std::move(ports));
   PLEDGER_TRY(service);
   service_ = std::move(*service);
+  // Even a call that only reads may leave an entry, which the backups must get.
+  service_->context().audit_trail.set_observer([account = account_] { account->note_change(); });
   report_now_and_then();
   const std::scoped_lock lock(account_->mutex);
   account_->authenticator = &service_->context().authenticator;

@@ -32,6 +32,7 @@ void Reader::on_seal(const SealView& seal, std::span<const Finding> findings) {
   if (seal.header.end > seal.tree.first()) parts_.book.on_new_root(seal.header.number);
   for (const auto& contract : parts_.contracts) contract->on_seal(seal);
   const bool must_reopen = parts_.turning_back.on_seal(seal);
+  has_read_seal_before_ = is_rereading_ && !must_reopen;
   if (is_rereading_) {
     read_again(seal, findings);
   } else {
@@ -47,7 +48,7 @@ void Reader::on_seal(const SealView& seal, std::span<const Finding> findings) {
 void Reader::record(const SealView& seal, const Finding& finding, std::vector<HistoryLine> lines) {
   const Book::Source source = source_of(seal, finding, lines);
   // The book of a wallet that has turned back lacks the rounds before a request's last.
-  if (source.origin.is_forgotten && !is_rereading_ && parts_.observers.on_forgotten)
+  if (source.origin.is_forgotten && !has_read_seal_before_ && parts_.observers.on_forgotten)
     parts_.observers.on_forgotten(finding.position);
   for (HistoryLine& line : lines) {
     HistoryEntry& entry = history_.add(seal.header, finding.position, std::move(line));
@@ -69,7 +70,7 @@ std::vector<HistoryLine> Reader::read(const SealView& seal, Finding finding) {
   for (const auto& contract : parts_.contracts) {
     if (made && made->contract != contract.get()) continue;
     // Marks, which have no operations, keep what they have read.
-    if (is_rereading_ && contract->vocabulary().operations.empty()) {
+    if (has_read_seal_before_ && contract->vocabulary().operations.empty()) {
       contract->read_again(finding);
       continue;
     }

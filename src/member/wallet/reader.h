@@ -46,6 +46,9 @@ class Reader final : public Listener {
   Outbox* outbox_ = nullptr;
   const Follower* follower_ = nullptr;
   bool is_rereading_ = false;  // Until the wallet reopens.
+  // The seal that ends a rereading is new, and may show that the store is stale. At a host, which
+  // gives a wallet only the seals with its mail, that seal has its first row after the recovery.
+  bool has_read_seal_before_ = false;
   HistoryBuilder history_;
   std::optional<Error> fault_;
   Lifetime lifetime_;

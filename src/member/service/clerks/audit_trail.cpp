@@ -45,6 +45,7 @@ void AuditTrail::add(std::string clerk, std::string action) {
     store_.put(kRedatedTable, wallet::ordered_key(entry.number), encode(entry));
   }
   note(entry);
+  on_entry_();
 }
 
 uint64_t AuditTrail::date_entry_by(std::string_view name) {

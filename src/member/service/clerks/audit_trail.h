@@ -1,6 +1,7 @@
 // Who changed the clerks or the policy, or took the viewing key, and when. Nothing is ever removed.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "wallet/store/store.h"
@@ -32,6 +33,7 @@ class AuditTrail {
 
   // `action` is in words, in the past tense, and never holds a password or a token.
   void add(std::string clerk, std::string action);
+  void set_observer(std::function<void()> on_entry) { on_entry_ = std::move(on_entry); }
   // For the operator's change to a wallet that is not running. Call it first, so that a crash
   // cannot leave a change with no entry.
   static Result<> add(wallet::Storage& storage, std::string action);
@@ -58,6 +60,7 @@ class AuditTrail {
 
   const Loop& loop_;
   wallet::Store& store_;
+  std::function<void()> on_entry_ = [] {};
   uint64_t count_ = 0;
   std::map<std::string, uint64_t, std::less<>> last_removed_ms_;
   std::map<std::string, uint64_t, std::less<>> last_removal_numbers_;  // Only those since `load`.
