@@ -49,7 +49,6 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [PEER-12: one uncertified seal stops a bank's wallet, and accuses the banks](bugs/PEER-12-an-uncertified-seal-stops-a-bank.md) | Fixed in part |
 | [PEER-24: a new disk never learns of a recovery that lost a change of the voters](bugs/PEER-24-a-new-disk-never-learns-of-the-act.md) | Open |
 | [PEER-25: `pledger status` follows a change of the voters that a recovery lost](bugs/PEER-25-status-follows-a-lost-change.md) | Open |
-| [PEER-26: the office's lists of addresses slip when a recovery loses a joiner](bugs/PEER-26-the-offices-lists-slip.md) | Open |
 | [POOL-14: returns starved a bank's clerks, a later file an earlier one, and small repayments a large one](bugs/POOL-14-starvation.md) | Fixed, but for requests that need thousands of notes |
 | [REC-52: draw-and-pays overshot a line that had shrunk](bugs/REC-52-pairs-overshot-a-line-that-had-shrunk.md) | Fixed, but for a race with what has been sent |
 | [TEST-4: checks that could fail for the wrong reason](bugs/TEST-4-fragile-checks.md) | Fixed in part |
@@ -594,6 +593,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [PEER-21: a refusal that is sealed late hides the next try's commit](bugs/PEER-21-a-late-refusal-hides-a-commit.md) | Fixed |
 | [PEER-10: one witness of a recovery moves the ledger's time](bugs/PEER-10-one-witness-moves-the-ledgers-time.md) | Fixed |
 | [PEER-11: one witness names the last term, and the recovered ledger never commits](bugs/PEER-11-one-witness-names-the-last-term.md) | Fixed |
+| [PEER-26: the office's lists of addresses slip when a recovery loses a joiner](bugs/PEER-26-the-offices-lists-slip.md) | Fixed |
 | [POOL-1: a draw-and-pay that was tried again at once was judged by the failed try](bugs/POOL-1-new-try-judged-as-the-old.md) | Fixed |
 | [POOL-2: a later request took the cash of a draw-and-pay](bugs/POOL-2-later-request-takes-the-cash.md) | Fixed |
 | [POOL-3: a corrected result split a draw-and-pay, and the wallet refused its own result](bugs/POOL-3-result-splits-a-pair.md) | Fixed |

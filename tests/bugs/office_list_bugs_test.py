@@ -4,7 +4,6 @@ import json
 import unittest
 
 from bug_case import main, staged
-from known_bug import known_bug
 from local_cluster import validator_name
 from stage import Stage, need
 
@@ -24,18 +23,17 @@ class Bugs(unittest.TestCase):
         stage.recover(survivors)
         stage.await_status()
         stage.bank.await_readiness("recovered")
+        self.assertIn("validator-05", stage.bank.command("wallet", "recovery"))
         need(lambda: stage.bank.attempt("wallet", "confirm-recovery", "--yes").returncode == 0,
              "the confirmation")
         stage.enact("validators", *second)
         stage.start(validator_name(6))
         stage.await_status("--ready=validator-06")
-        # As the runbook says, each joiner is appended and no line is taken out.
-        addresses = json.dumps([*stage.addresses, first[-1], second[-1]])
+        # As the runbook says, the office takes the lost joiner out, and appends the next.
+        addresses = json.dumps([*stage.addresses, second[-1]])
         stage.status_file = stage.write(
             f'charter = "{stage.folder}/charter"\nvalidators = {addresses}\n')
-        status = stage.status()
-        with known_bug("PEER-26"):
-            self.assertIn("3 of 3 validators answer", status)
+        need(lambda: "3 of 3 validators answer" in stage.status(), "the joiner to be seen")
 
 
 if __name__ == "__main__":
