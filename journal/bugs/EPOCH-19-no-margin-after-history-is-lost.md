@@ -1,12 +1,21 @@
 # EPOCH-19: after a recovery has lost coded history, no validator may ever fail
 
-**Open. Found by** the tester of the fix of [EPOCH-5](EPOCH-5-notes-erased-for-a-history-that-is-gone.md), before release 0.6.
+**Fixed. Found by** the tester of the fix of [EPOCH-5](EPOCH-5-notes-erased-for-a-history-that-is-gone.md), before release 0.6.
 
 **How it showed.** Nine validators were recovered with `--accept-loss`, seven of them on blank disks. The ledger committed, but `pledger status` went on showing those seven as `rebuilding`, and said that 0 more may fail. Where only the oldest segment was lost, all nine were still `rebuilding` after two minutes.
 The runbook's restart waits for `--may-fail 1`, so an operator who follows it can never restart or upgrade a validator. Changes of the set and of the bound on old disks wait for the same, which was read and not run.
 
-**Cause.** A validator counts as a lost disk until it holds all its shards, and seems to go on counting those that nobody can rebuild. That was not traced in the code.
+**Cause.** `ShardKeeper::holds_all` counted every missing shard, including those of segments that nobody can rebuild. Readiness, the margin and changes of the set all go by it.
 
-**A fix to try.** The act would name the stretches that it gives up, and validators would stop counting those. It was not tried, since it changes the act's format.
+**Fix.** On a ledger that has had a recovery, validators that lack shards tell one another which, once a second. If a rebuild has just failed, and fewer than `k` members may still hold a shard, `ShardCensus` calls the segment gone, and it no longer counts. That holds only for a segment that began before the last recovery.
+A member that says nothing is taken to hold its shard, so one that is down, returning or on 0.5 makes nobody give up. A validator that restarts while another is down could not count for itself, so it also takes the word of half of the voters.
+Nothing is saved or erased. A segment that is gone is tried again every 30 s, and `pledger status` and the metric `segments_gone` show how many there are. The slow check of the nullifiers against the seals stays off meanwhile, as it was, since it needs all of them.
 
-**Test.** `bug_EPOCH_19_*`, which is expected to fail.
+**Not chosen.** The act already names the newest seal that it expects to lose. But its drafter does not see the shards, a second act forgets the first one's loss, an act of 0.5 names none, and a machine that is replaced later never gets the act. Putting the loss into the link would reach every machine, but changes what relays and wallets decode.
+
+**Cost.** One more kind of message, which a validator on 0.5 counts as a bad one. After a start, a validator tries each lost segment once before it is ready.
+If all validators restart while one stays down, and that one could hold the last shard needed, they are `rebuilding` until it is started or replaced.
+
+**Tests.** `bug_EPOCH_19_*` was expected to fail, and now passes. `NewEpoch.GetsItsMarginBackThoughHistoryIsLostAndKeepsItAcrossRestarts` and `RebuildsLostHistoryOnceAnotherShardOfItTurnsUp` fail without the fix. `GivesUpNoHistoryOfWhichAValidatorThatIsDownHasTheLastShardNeeded` guards it.
+
+**A lead.** A survivor may still have a coded segment's seals whole, as it does for the cache of rows. The draft then declares no loss of it, yet shards are rebuilt only from shards, and the survivor later drops those seals. That was read, and not staged.

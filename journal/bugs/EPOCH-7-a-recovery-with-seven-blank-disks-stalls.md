@@ -13,7 +13,7 @@
 | Only the leader has a snapshot that the others can vouch for, and it offers none | It offers one while nothing is being certified |
 | Returning validators count as joiners, whom nobody asked for shards | They are asked |
 
-After a recovery, an empty disk also prefers a snapshot however small the history is. That has no test, since it needs a genesis twenty times the size of all later seals.
+After a recovery, an empty disk also prefers a snapshot however small the history is. `AnEmptyDiskTakesASnapshotHoweverSmallTheLostHistoryIs` has a history of empty seals, and fails without that.
 
 **Tried, and not kept.** We first made each checkpoint wait for a saved certificate, which passed the same test. It cannot help a disk that release 0.5 wrote, or a survivor that was fetching seals, and it adds a sync to each checkpoint.
 

@@ -112,10 +112,7 @@ class Bugs(unittest.TestCase):
             shutil.rmtree(stage.folder / part / "data")
         stage.recover(every, "--accept-loss")
         need(lambda: all(stage.status_of(part)["serving"] for part in every), "commits to resume")
-        within(45, lambda: "4 more may fail" in stage.status())
-        status = stage.status()
-        with known_bug("EPOCH-19"):
-            self.assertIn("4 more may fail", status)
+        self.assertTrue(within(120, lambda: "4 more may fail" in stage.status()), stage.status())
 
     @staged(validators=5)
     def test_EPOCH_7_a_restarted_relay_learns_of_a_recovery(self, stage: Stage) -> None:

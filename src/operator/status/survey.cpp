@@ -15,7 +15,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standing, id, role, term, trusted, ready, ser
                                    coding, may_fail, waiting_for, disk_low, clock_error_ms,
                                    certificate_expiry, problem, phase, change, format_awaits,
                                    commits_are_stuck, release, no_link_to, needs_recovery,
-                                   old_disks, old_disks_wanted, epoch)
+                                   old_disks, old_disks_wanted, epoch, segments_gone)
 
 namespace {
 
@@ -40,6 +40,9 @@ std::string warnings_of(const Standing& standing, const Survey& survey) {
   std::string warnings;
   if (standing.shards_missing > 0) {
     warnings += fmt::format("  it lacks {} shards", standing.shards_missing);
+  }
+  if (standing.segments_gone > 0) {
+    warnings += fmt::format("  {} segments of history are lost", standing.segments_gone);
   }
   std::vector<uint32_t> unlinked = standing.no_link_to;
   std::erase_if(unlinked, [&](uint32_t id) {  // One that is down has its own row.
@@ -140,7 +143,8 @@ Result<Standing> read_standing(const Result<net::HttpResponse>& response, size_t
     // A validator that is not upgraded yet lacks these.
     json.emplace("commits_are_stuck", false);
     json.emplace("no_link_to", nlohmann::json::array());
-    for (const char* count : {"old_disks", "old_disks_wanted", "epoch"}) json.emplace(count, 0);
+    for (const char* count : {"old_disks", "old_disks_wanted", "epoch", "segments_gone"})
+      json.emplace(count, 0);
     auto standing = json.get<Standing>();
     if (!json["leader"].is_null()) standing.leader = json["leader"].get<uint32_t>();
     // Relays and wallets have left it, whatever it still commits among its old peers.

@@ -23,6 +23,7 @@ struct Standing {
   uint64_t coded_through = 0;
   bool holds_all_shards = true;  // Until it does, its disk counts as lost.
   uint64_t shards_missing = 0;
+  uint64_t segments_gone = 0;
   bool coding = false;
   uint32_t may_fail = 0;              // Known only to a leader.
   std::vector<uint32_t> waiting_for;  // The validators without which it has no quorum.

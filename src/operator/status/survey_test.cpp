@@ -128,6 +128,13 @@ TEST(Survey, AValidatorThatLacksShardsCountsAsALostDiskEvenIfItLeads) {
   EXPECT_THAT(to_text(survey), HasSubstr("can commit. 5 of 5 validators answer, and 1 more may"));
 }
 
+TEST(Survey, SaysThatHistoryIsLostThoughItTakesNothingFromTheMargin) {
+  Survey survey = five_healthy();
+  survey.validators[0]->segments_gone = 3;
+  EXPECT_THAT(to_text(survey), HasSubstr("3 segments of history are lost"));
+  EXPECT_EQ(survey.may_fail(), 2);
+}
+
 TEST(Survey, AJoinerAddsNoMarginAndTheLeaderSaysWhatItsChangeWaitsFor) {
   Survey survey = five_healthy();
   survey.validators[4]->phase = "joining";

@@ -74,6 +74,7 @@ void Metrics::show(const Status& status, const Setup& setup) {
   gauge("voters", "How many validators vote").Set(status.validators->voters().size());
   gauge("coded_through", "The last seal that is coded").Set(status.history.coded_through);
   gauge("shards_missing", "Shards that it has yet to rebuild").Set(status.history.shards_missing);
+  gauge("segments_gone", "Segments that nobody can rebuild").Set(status.history.segments_gone);
   gauge("disk_free_bytes", "Free space in the data folder").Set(status.disk_free_bytes);
   gauge("checks_syncs", "Whether each sync is read back from the disk").Set(status.checks_syncs);
   gauge("disk_reserve_bytes", "With less free space, it takes no transactions")
@@ -86,7 +87,7 @@ void Metrics::show(const Status& status, const Setup& setup) {
       .Set(status.needs_recovery.has_value());
   gauge("diverged", "1 if it has halted since a certificate contradicts its seals")
       .Set(status.has_diverged);
-  gauge("position", "Committed records").Set(status.position);
+  gauge("position", "Where the next record goes. A recovery skips some").Set(status.position);
 }
 
 std::string Metrics::text() const {

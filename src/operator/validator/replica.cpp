@@ -216,7 +216,9 @@ void Replica::tick() {
   commits_.certifier.set_has_readers(feed_.has_readers());
   commits_.tick(now);
   old_seals_.tick();
-  if (is_current() && old_seals_.status().holds_all_shards) repairs_.spent_auditor().tick();
+  const HistoryStatus history = old_seals_.status();
+  if (is_current() && history.holds_all_shards && history.segments_gone == 0)
+    repairs_.spent_auditor().tick();
   reconfiguration_.tick();
 }
 

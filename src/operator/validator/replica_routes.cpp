@@ -35,6 +35,7 @@ void Replica::receive(ValidatorId from, Message message) {
           [&](const HoldingWanted& wanted) { old_seals_.receive(from, wanted); },
           [&](const HoldingReport& report) { old_seals_.receive(from, report); },
           [&](SegmentCopies& copies) { old_seals_.receive(std::move(copies)); },
+          [&](ShardsLacking& report) { old_seals_.receive(from, std::move(report)); },
           [&](BlocksCopy& copy) { old_seals_.receive(from, std::move(copy)); },
           [&](const SnapshotWanted& wanted) { repairs_.snapshot_server().serve(from, wanted); },
           [&](const SpentWanted& wanted) { repairs_.snapshot_server().serve(from, wanted); },

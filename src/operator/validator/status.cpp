@@ -63,6 +63,7 @@ std::string to_json(const Status& status, const Setup& setup, const ledger::Ledg
       {"whole_from", status.history.whole_from},
       {"holds_all_shards", status.history.holds_all_shards},
       {"shards_missing", status.history.shards_missing},
+      {"segments_gone", status.history.segments_gone},
       {"coding", status.history.coding},
       {"may_fail", status.may_fail()},
       {"waiting_for", order.waiting_for},

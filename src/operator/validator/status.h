@@ -11,6 +11,7 @@ struct HistoryStatus {
   ledger::SealNumber whole_from = 1;  // The oldest seal that is whole on this disk.
   bool holds_all_shards = false;      // Until it does, its disk counts as lost.
   size_t shards_missing = 0;          // As far as it has looked.
+  size_t segments_gone = 0;           // Their shards are too few to rebuild, and do not count.
   bool coding = false;                // It has shards to make, or whole seals to drop.
   // Counting only validators that hold all their shards. None while nothing is coded.
   std::optional<order::NodeId> may_fail;

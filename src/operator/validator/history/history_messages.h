@@ -38,6 +38,17 @@ struct SegmentCopies {
   std::vector<store::Segment> segments;
 };
 
+struct SegmentRun {
+  store::SegmentIndex first = 0;
+  store::SegmentIndex last = 0;
+};
+
+// From a validator to all, for as long as it lacks shards on a ledger that has had a recovery.
+struct ShardsLacking {
+  std::vector<SegmentRun> lacking;
+  std::vector<SegmentRun> gone;  // Those among them that it has found nobody can rebuild.
+};
+
 // Asks for one chunk of the receiver's shard.
 struct BlocksWanted {
   uint64_t request = 0;

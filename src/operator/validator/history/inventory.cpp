@@ -8,6 +8,15 @@ namespace pledger::validator {
 namespace {
 
 constexpr size_t kSegmentsInStep = 256;
+constexpr size_t kMaxRunsInReport = 1024;
+
+void add_to(std::vector<SegmentRun>& runs, store::SegmentIndex index) {
+  if (!runs.empty() && runs.back().last + 1 == index) {
+    runs.back().last = index;
+  } else if (runs.size() < kMaxRunsInReport) {
+    runs.push_back({index, index});
+  }
+}
 
 }  // namespace
 
@@ -34,26 +43,47 @@ Result<> ChainWalk::step(store::FileSystem& disk, ledger::HolderId self,
   return {};
 }
 
+void SegmentSet::insert(store::SegmentIndex index) {
+  if (contains(index)) return;
+  if (index >= bits_.size()) bits_.resize(index + 1);
+  bits_[index] = true;
+  ++size_;
+}
+
+void SegmentSet::erase(store::SegmentIndex index) {
+  if (!contains(index)) return;
+  bits_[index] = false;
+  --size_;
+}
+
+store::SegmentIndex SegmentSet::next() {
+  PLEDGER_CHECK(size_ > 0);
+  while (!contains(turn_ %= bits_.size())) ++turn_;
+  return turn_++;
+}
+
 void Inventory::note_codable(const ChainWalk::Absent& absent) {
-  if (!is_lost(absent.index)) codable_.emplace(absent.index, absent.first);
+  if (!needs_peers(absent.index)) codable_.emplace(absent.index, absent.first);
 }
 
 void Inventory::note_lost(store::SegmentIndex index) {
-  note_held(index);
-  if (index >= lost_.size()) lost_.resize(index + 1);
-  lost_[index] = true;
-  ++lost_count_;
+  codable_.erase(index);
+  if (!is_gone(index)) lost_.insert(index);
+}
+
+void Inventory::note_gone(store::SegmentIndex index) {
+  lost_.erase(index);
+  gone_.insert(index);
 }
 
 void Inventory::note_held(store::SegmentIndex index) {
   codable_.erase(index);
-  if (!is_lost(index)) return;
-  lost_[index] = false;
-  --lost_count_;
+  lost_.erase(index);
+  gone_.erase(index);
 }
 
 bool Inventory::is_missing(store::SegmentIndex index) const {
-  return is_lost(index) || codable_.contains(index);
+  return needs_peers(index) || codable_.contains(index);
 }
 
 std::optional<ChainWalk::Absent> Inventory::oldest_codable() const {
@@ -61,10 +91,13 @@ std::optional<ChainWalk::Absent> Inventory::oldest_codable() const {
   return ChainWalk::Absent{codable_.begin()->first, codable_.begin()->second};
 }
 
-store::SegmentIndex Inventory::next_lost() {
-  PLEDGER_CHECK(lost_count_ > 0);
-  while (!is_lost(turn_ %= lost_.size())) ++turn_;
-  return turn_++;
+ShardsLacking Inventory::report() const {
+  ShardsLacking report;
+  for (store::SegmentIndex index = 0; index < std::max(lost_.limit(), gone_.limit()); ++index) {
+    if (needs_peers(index)) add_to(report.lacking, index);
+    if (is_gone(index)) add_to(report.gone, index);
+  }
+  return report;
 }
 
 }  // namespace pledger::validator

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "store/coded/segment.h"
+#include "validator/history/history_messages.h"
 
 namespace pledger::validator {
 
@@ -29,31 +30,53 @@ struct ChainWalk {
                 std::span<const store::Segment> copies);
 };
 
-// It takes one bit of memory for each segment.
+// A set that takes one bit of memory for each segment.
+class SegmentSet {
+ public:
+  bool contains(store::SegmentIndex index) const { return index < bits_.size() && bits_[index]; }
+  size_t size() const { return size_; }
+  void insert(store::SegmentIndex index);
+  void erase(store::SegmentIndex index);
+  // Each in turn, so that one that cannot be rebuilt now holds up no other. Needs size() > 0.
+  store::SegmentIndex next();
+  store::SegmentIndex limit() const { return bits_.size(); }  // All are below it.
+
+ private:
+  std::vector<bool> bits_;
+  size_t size_ = 0;
+  store::SegmentIndex turn_ = 0;
+};
+
 class Inventory {
  public:
   const ledger::CodedHistory& checked() const { return checked_; }
   void note_checked(ledger::CodedHistory checked) { checked_ = std::move(checked); }
 
-  // A missing shard is codable while its seals are whole on this disk, and otherwise lost.
+  // A missing shard is codable while its seals are whole on this disk, and otherwise lost. A lost
+  // one becomes gone once it is known that too few validators have theirs to rebuild it.
   void note_codable(const ChainWalk::Absent& absent);
   void note_lost(store::SegmentIndex index);
+  void note_gone(store::SegmentIndex index);
   void note_held(store::SegmentIndex index);
 
   bool is_missing(store::SegmentIndex index) const;
-  size_t lost() const { return lost_count_; }
+  size_t lost() const { return lost_.size(); }
+  size_t gone() const { return gone_.size(); }
+  bool is_gone(store::SegmentIndex index) const { return gone_.contains(index); }
   std::optional<ChainWalk::Absent> oldest_codable() const;
-  // Each in turn, so that one that cannot be rebuilt now holds up no other. Needs lost() > 0.
-  store::SegmentIndex next_lost();
+  // One that is lost, or else one that is gone. There must be one.
+  store::SegmentIndex next_to_rebuild() { return lost() > 0 ? lost_.next() : gone_.next(); }
+  ShardsLacking report() const;
 
  private:
-  bool is_lost(store::SegmentIndex index) const { return index < lost_.size() && lost_[index]; }
+  bool needs_peers(store::SegmentIndex index) const {
+    return lost_.contains(index) || gone_.contains(index);
+  }
 
   ledger::CodedHistory checked_;
   std::map<store::SegmentIndex, ledger::SealNumber> codable_;
-  std::vector<bool> lost_;
-  size_t lost_count_ = 0;
-  store::SegmentIndex turn_ = 0;
+  SegmentSet lost_;
+  SegmentSet gone_;
 };
 
 }  // namespace pledger::validator

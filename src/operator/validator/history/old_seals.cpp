@@ -45,6 +45,7 @@ HistoryStatus OldSeals::status() const {
       .whole_from = archive_->first(),
       .holds_all_shards = keeper_.holds_all(),
       .shards_missing = keeper_.inventory().lost(),
+      .segments_gone = keeper_.inventory().gone(),
       .coding = keeper_.has_work() || rounds_.has_work() || stored_->checkpoint_awaits()};
   if (head_.coded.segments == 0) return status;
   status.may_fail =

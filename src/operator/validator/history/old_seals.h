@@ -26,6 +26,7 @@ class OldSeals {
   void receive(ValidatorId from, const HoldingWanted& wanted);
   void receive(ValidatorId from, const HoldingReport& report) { rounds_.receive(from, report); }
   void receive(SegmentCopies copies) { keeper_.receive(std::move(copies)); }
+  void receive(ValidatorId from, ShardsLacking report) { keeper_.receive(from, std::move(report)); }
   void receive(ValidatorId from, BlocksCopy copy) { fetch_.receive(from, std::move(copy)); }
   void suspect_shard(store::SegmentIndex index, const store::Stripes& stripes) {
     keeper_.suspect_shard(index, stripes);

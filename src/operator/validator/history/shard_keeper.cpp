@@ -13,6 +13,8 @@ constexpr size_t kMaxSuspects = 16;  // The scrub finds any others.
 constexpr Duration kPause = 500ms;
 constexpr Duration kAskGap = 200ms;
 constexpr Duration kComplaintGap = 10s;
+// A segment that is gone is still tried now and then, in case a disk with its shard turns up.
+constexpr Duration kGoneRetryGap = 30s;
 // A step that seems longer has mostly waited for the thread's other work.
 constexpr Duration kLongestStep = 25ms;
 
@@ -65,6 +67,11 @@ void ShardKeeper::suspect_description(store::SegmentIndex index) {
   if (index < inventory_.checked().segments) recheck_ = std::min(index, recheck_.value_or(index));
 }
 
+void ShardKeeper::tick() {
+  census_.tick();
+  work();
+}
+
 // A job that has begun is finished first, so that a stream of plans cannot starve a rebuild.
 void ShardKeeper::work() {
   if (working_) return;
@@ -76,7 +83,8 @@ void ShardKeeper::work() {
   if (droppable_through() > dropped_through_) return drop_whole_seals();
   if (const auto codable = inventory_.oldest_codable()) return start_coding(codable->index, {});
   if (can_code_plan()) return start_coding(plan_->index, plan_);
-  if (inventory_.lost() > 0) start_rebuilding();
+  const bool retries_gone = inventory_.gone() > 0 && context_.now() >= retry_gone_at_;
+  if (inventory_.lost() > 0 || retries_gone) start_rebuilding();
 }
 
 template <class Job, class Done>
@@ -208,7 +216,7 @@ void ShardKeeper::coded(const CodingJob& job,
 }
 
 void ShardKeeper::start_rebuilding() {
-  const store::SegmentIndex index = inventory_.next_lost();
+  const store::SegmentIndex index = inventory_.next_to_rebuild();
   run([own = own_, index] { return RebuildJob::start(own, index); },
       [this, index](Result<std::shared_ptr<RebuildJob>> job) {
         if (job) rebuilding_ = std::move(*job);
@@ -220,11 +228,23 @@ void ShardKeeper::fetch_for_rebuild() {
   working_ = true;
   fetch_.fetch(rebuilding_->segment(), rebuilding_->wanted(),
                lifetime_.guard([this](Result<std::vector<store::Chunk>> chunks) {
-                 if (chunks) return rebuild(std::move(*chunks));
-                 working_ = false;
-                 rebuilding_.reset();
-                 pause_after(chunks.error());
+                 chunks ? rebuild(std::move(*chunks)) : fetch_failed(chunks.error());
                }));
+}
+
+void ShardKeeper::fetch_failed(const Error& error) {
+  working_ = false;
+  const store::SegmentPlan plan = std::exchange(rebuilding_, nullptr)->segment().plan;
+  retry_gone_at_ = context_.now() + kGoneRetryGap;
+  if (inventory_.is_gone(plan.index)) return;
+  if (!census_.is_gone(plan)) return pause_after(error);
+  inventory_.note_gone(plan.index);
+  if (inventory_.lost() == 0) {
+    spdlog::warn("{} segments of history are lost, since too few validators have shards of them",
+                 inventory_.gone());
+    events_.changed();
+  }
+  work();
 }
 
 // A rebuild reads k times what it writes, so its pace is set by the network as well.
@@ -241,7 +261,7 @@ void ShardKeeper::rebuild(std::vector<store::Chunk> chunks) {
         if (!is_done.value_or(false)) return;
         context_.metrics.shards_rebuilt.Increment();
         inventory_.note_held(index);
-        if (inventory_.lost() == 0) spdlog::info("every shard is rebuilt");
+        if (inventory_.lost() + inventory_.gone() == 0) spdlog::info("every shard is rebuilt");
         events_.changed();
       });
 }

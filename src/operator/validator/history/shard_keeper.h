@@ -1,6 +1,7 @@
 #pragma once
 
 #include "validator/history/inventory.h"
+#include "validator/history/shard_census.h"
 #include "validator/history/shard_fetch.h"
 #include "validator/history/shard_jobs.h"
 #include "validator/timing.h"
@@ -24,7 +25,8 @@ class ShardKeeper {
               const ledger::CodedHistory& recorded, ShardFetch& fetch, Events events);
 
   const Inventory& inventory() const { return inventory_; }
-  // Whether the disk has, for every recorded segment, its shard or the whole seals.
+  // Whether the disk has, for every recorded segment that is not gone, its shard or the whole
+  // seals.
   bool holds_all() const;
   bool has_work() const;
 
@@ -34,10 +36,11 @@ class ShardKeeper {
   std::optional<CodedSegment> coded_plan() const { return coded_plan_; }
 
   void receive(SegmentCopies copies);
+  void receive(ValidatorId from, ShardsLacking report) { census_.receive(from, std::move(report)); }
   // These stripes could not be read. With none, the whole shard is known to be wrong.
   void suspect_shard(store::SegmentIndex index, const std::optional<store::Stripes>& stripes);
   void suspect_description(store::SegmentIndex index);
-  void tick() { work(); }
+  void tick();
 
  private:
   void work();
@@ -57,6 +60,7 @@ class ShardKeeper {
   void coded(const CodingJob& job, const Result<std::optional<ledger::SegmentHash>>& hash);
   void start_rebuilding();
   void fetch_for_rebuild();
+  void fetch_failed(const Error& error);
   void rebuild(std::vector<store::Chunk> chunks);
   ledger::SealNumber droppable_through() const;
   void drop_whole_seals();
@@ -69,6 +73,7 @@ class ShardKeeper {
   const store::HolderDisk own_;
 
   Inventory inventory_;
+  ShardCensus census_{context_, inventory_};
   std::optional<ChainWalk> walk_;
   std::vector<store::Segment> copies_;          // From a peer, for the walk.
   std::optional<store::SegmentIndex> recheck_;  // The oldest description that is in doubt.
@@ -81,6 +86,7 @@ class ShardKeeper {
 
   bool working_ = false;
   Instant resume_at_;
+  Instant retry_gone_at_;
   Instant complain_at_;
   Alarm alarm_;
   Lifetime lifetime_;

@@ -185,6 +185,86 @@ void expect_commits(Story& story, Disaster& disaster) {
   disaster.confirm(0);
 }
 
+bool has_margin(Story& story, ValidatorId may_fail) {
+  const auto is_there = [&] {
+    const auto leader = story.cluster.leader();
+    return leader && story.status(*leader).may_fail() == may_fail;
+  };
+  return story.loop.run_until(is_there, 60s);
+}
+
+TEST(NewEpoch, GetsItsMarginBackThoughHistoryIsLostAndKeepsItAcrossRestarts) {
+  CodedStory story(9);
+  Disaster disaster(story);
+  ASSERT_TRUE(story.grow_old());
+  recover_without_history(story, disaster, 2);
+  expect_commits(story, disaster);
+  ASSERT_TRUE(has_margin(story, 4));
+  EXPECT_GT(story.status(0).history.segments_gone, 0U);
+  EXPECT_EQ(story.status(8).history.segments_gone, 0U);
+
+  // The one that is down might hold a third shard, for all that a new machine can see.
+  story.cluster.kill(1);
+  story.wipe(0);
+  ASSERT_TRUE(story.loop.run_until([&] { return story.status(0).ready; }, 60s));
+  EXPECT_TRUE(has_margin(story, 3));
+  story.cluster.start(1);
+
+  disaster.cut_power(9);
+  ASSERT_TRUE(has_margin(story, 4));
+  // What is coded from now on is rebuilt as ever.
+  ASSERT_TRUE(story.grow_old());
+  const auto shards = story.shards(2);
+  ASSERT_THAT(shards, Not(IsEmpty()));
+  story.wipe(2);
+  ASSERT_TRUE(story.settle_coding());
+  EXPECT_EQ(story.shards(2), shards);
+}
+
+TEST(NewEpoch, GivesUpNoHistoryOfWhichAValidatorThatIsDownHasTheLastShardNeeded) {
+  CodedStory story(9);
+  Disaster disaster(story);
+  ASSERT_TRUE(story.grow_old());
+  const ledger::SealNumber last = story.status(8).seal;
+  const auto history = story.read_feed(8, last);
+  story.cluster.set_network([](ValidatorId from, ValidatorId, ByteView bytes) {
+    const bool is_lost = from == 6 && is_a<BlocksCopy>(EpochLink::message_in(bytes));
+    return is_lost ? std::nullopt : std::optional<Duration>(1ms);
+  });
+  recover_without_history(story, disaster, 3);
+  expect_commits(story, disaster);
+  story.cluster.kill(6);
+  story.loop.run_for(40s);
+  for (ValidatorId id = 0; id < 6; ++id) {
+    EXPECT_FALSE(story.status(id).history.holds_all_shards);
+    EXPECT_EQ(story.status(id).history.segments_gone, 0U);
+  }
+  story.cluster.heal();
+  story.cluster.start(6);
+  ASSERT_TRUE(has_margin(story, 4));
+  EXPECT_EQ(story.read_feed(0, last), history);
+}
+
+TEST(NewEpoch, RebuildsLostHistoryOnceAnotherShardOfItTurnsUp) {
+  CodedStory story(9);
+  Disaster disaster(story);
+  ASSERT_TRUE(story.grow_old());
+  const ledger::SealNumber last = story.status(8).seal;
+  const auto history = story.read_feed(8, last);
+  const auto found = story.shards(0);
+  recover_without_history(story, disaster, 2);
+  expect_commits(story, disaster);
+  ASSERT_TRUE(has_margin(story, 4));
+  story.cluster.kill(0);
+  for (const auto& [name, bytes] : found)
+    ASSERT_TRUE(store::replace_whole(story.cluster.disk(0), name, bytes));
+  story.cluster.start(0);
+  ASSERT_TRUE(story.loop.run_until([&] { return story.shards(1).size() >= found.size(); }, 60s));
+  ASSERT_TRUE(story.settle_coding());
+  EXPECT_EQ(story.status(1).history.segments_gone, 0U);
+  EXPECT_EQ(story.read_feed(1, last), history);
+}
+
 // No disk then has a certificate of it.
 void run_until_next_snapshot(Story& story, Disaster& disaster) {
   const auto snapshot = [&] { return store::load_snapshot(story.cluster.disk(8)).value().coded; };
@@ -225,6 +305,22 @@ TEST(NewEpoch, TakesNoUncertifiedSnapshotOnTheWordOfFewerThanSurvived) {
   story.loop.run_for(30s);
   for (ValidatorId id = 0; id < 7; ++id) EXPECT_EQ(story.status(id).seal, 1U);
   story.cluster.heal();
+  expect_commits(story, disaster);
+}
+
+// Its seals are empty, so a snapshot would be no less to fetch than they are.
+TEST(NewEpoch, AnEmptyDiskTakesASnapshotHoweverSmallTheLostHistoryIs) {
+  CodedStory story(9);
+  Disaster disaster(story);
+  const ledger::Position genesis_end = story.status(8).position;
+  while (story.status(8).history.whole_from < 10) {
+    ASSERT_LT(story.status(8).seal, 2000U);
+    story.call(8, protocol::Confirm{story.status(8).seal + 1});
+    story.loop.run_for(500ms);
+  }
+  ASSERT_TRUE(story.settle_coding());
+  ASSERT_EQ(story.status(8).position, genesis_end);
+  recover_without_history(story, disaster, 2);
   expect_commits(story, disaster);
 }
 
