@@ -1,5 +1,6 @@
 #include "host/monitor.h"
 
+#include "ledger/record_count.h"
 #include "service/api/metric_list.h"
 
 namespace pledger::host {
@@ -17,6 +18,7 @@ std::string metrics_of(Premises& premises, const Roster& roster, BackupRound& ba
   service::MetricList metrics{"pledger_host_"};
   const auto add = std::bind_front(&service::MetricList::add, &metrics);
   const Mailroom::Status status = premises.status();
+  const ledger::SharedSet validators = premises.validators->set();
   const Tally& tally = premises.host->tally();
   const std::vector<Account::Ptr> accounts = roster.all();
   Account::Meter sum;
@@ -32,8 +34,10 @@ std::string metrics_of(Premises& premises, const Roster& roster, BackupRound& ba
   add("members_failing", tally.failing + roster.unreadable().size(),
       "Wallets that do not open, or have a fault.");
   add("members_awaiting_past", status.awaiting_past, "Wallets for which old seals are being read.");
-  add("past_records_read", status.past_reached, "How far that reading has got.");
-  add("records_read", status.head ? status.head->header.end : 0, "How far the host has read.");
+  add("past_records_read", records_before(status.past_reached, *validators),
+      "How far that reading has got.");
+  add("records_read", status.head ? records_before(status.head->header.end, *validators) : 0,
+      "How far the host has read.");
   add("wallets_open", tally.open.load(), "Wallets that are open.");
   add("wallets_awaiting_room", tally.awaiting_room.load(), "Closed wallets with rows or work.");
   add("openings_total", tally.openings.load(), "Times that a wallet was opened.");

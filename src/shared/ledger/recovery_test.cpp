@@ -6,6 +6,7 @@
 
 #include "crypto/random.h"
 #include "ledger/old_disks.h"
+#include "ledger/record_count.h"
 #include "ledger/sample_recovery.h"
 
 namespace pledger::ledger {
@@ -51,6 +52,17 @@ TEST_F(Recoveries, NeedAMajorityOfTheBanksThatTheVotersVouchFor) {
   SignedUpdate own_banks = link();
   own_banks.recovery->terms.governors = {sample::governor(7).key()};
   EXPECT_FALSE(is_taken(sample::endorsed(founders_->ledger(), own_banks, {7})));
+}
+
+TEST_F(Recoveries, SkipPositionsThatAreNoRecords) {
+  const Position kept = chain_.ledger.head().end;
+  const Position first = link().recovery.value().terms.first_position;
+  const SharedSet recovered = advanced(founders_, std::array{link()});
+  EXPECT_EQ(records_before(kept + 5, *founders_), kept + 5);
+  EXPECT_EQ(records_before(0, *recovered), 0U);
+  EXPECT_EQ(records_before(kept + 5, *recovered), kept);
+  EXPECT_EQ(records_before(first, *recovered), kept);
+  EXPECT_EQ(records_before(first + 7, *recovered), kept + 7);
 }
 
 TEST_F(Recoveries, FailWithAnyByteChanged) {

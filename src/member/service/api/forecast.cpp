@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "ledger/record_count.h"
 #include "wallet/link/slots.h"
 
 namespace pledger::service {
@@ -13,6 +14,14 @@ constexpr Duration kSpeedIsTakenOver = std::chrono::minutes(1);
 bool is_fetching(const wallet::Progress& progress) { return progress.fetched < progress.confirmed; }
 
 }  // namespace
+
+wallet::Progress counted(wallet::Progress progress, const ledger::ValidatorSet& validators) {
+  for (ledger::Position* position : {&progress.reached, &progress.fetched, &progress.confirmed})
+    *position = ledger::records_before(*position, validators);
+  // It may have read past the last position that it asked a quorum for.
+  progress.confirmed = std::max(progress.confirmed, progress.fetched);
+  return progress;
+}
 
 void Forecast::note(Instant now, const wallet::Progress& progress) {
   std::erase_if(samples_, [&](const Sample& sample) {

@@ -3,9 +3,13 @@
 
 #include <deque>
 
+#include "ledger/validator_set.h"
 #include "wallet/sync/follower.h"
 
 namespace pledger::service {
+
+// With counts of records in place of positions, as a Forecast needs.
+wallet::Progress counted(wallet::Progress progress, const ledger::ValidatorSet& validators);
 
 class Forecast {
  public:

@@ -44,7 +44,8 @@ std::optional<Error> Health::problem() const {
     if (has_heard) return Error{"no_quorum", "no quorum of validators answers"};
     return Error{"catching_up", "waiting for a quorum of validators"};
   }
-  if (!wallet_.ready()) return Error{"catching_up", "catching up: " + forecast_.describe(progress)};
+  if (!wallet_.ready())
+    return Error{"catching_up", "catching up: " + forecast_.describe(records())};
   if (progress.reached < overdue()) {
     if (progress.waiting_rows > 0 && progress.fetched >= overdue()) {
       return Error{
@@ -66,7 +67,7 @@ std::optional<std::string> Health::lag() const {
   const wallet::Follower& follower = wallet_.follower();
   const wallet::Progress progress = follower.progress();
   if (!wallet_.ready() && progress.confirmed > 0) {
-    return "the wallet is catching up: " + forecast_.describe(progress);
+    return "the wallet is catching up: " + forecast_.describe(records());
   }
   const Duration wait = time_to_fetch(progress.waiting_rows);
   if (wait <= kLongestLag) return std::nullopt;
@@ -93,9 +94,13 @@ void Health::when_probed(Task task) {
   waiters_.push_back(std::move(task));
 }
 
+wallet::Progress Health::records() const {
+  return counted(wallet_.follower().progress(), *wallet_.client().validators().set());
+}
+
 void Health::watch() {
   const bool is_waiting = wallet_.client().longest_wait() > kBetweenLooks;
-  if (!wallet_.ready()) forecast_.note(loop_.now(), wallet_.follower().progress());
+  if (!wallet_.ready()) forecast_.note(loop_.now(), records());
   if (is_waiting || !is_hosted_)
     probe_if_older_than(is_waiting ? kBetweenProbes : kBetweenIdleProbes);
   if (!is_hosted_) log_changes();

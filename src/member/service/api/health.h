@@ -27,6 +27,7 @@ class Health {
   void when_probed(Task task);
 
  private:
+  wallet::Progress records() const;
   void watch();
   void probe_if_older_than(Duration age);
   void note_confirmed(ledger::Position position);

@@ -101,6 +101,40 @@ TEST_F(Readiness, AFloodedLightWalletLocksItselfWithoutWaitingForItsMail) {
   EXPECT_FALSE(get("/v1/session")["party"]["locked"]) << "its head should still be behind";
 }
 
+TEST_F(Readiness, AFloodedLightWalletsLockDoesNotWaitForAFalsePosition) {
+  feed = wallet::FeedMode::light;
+  cut_power_and_restart();
+  loop.run_for(3s);
+  for (int count = 0; count < 240; ++count) {
+    ledger.commit(consortium::kBirch,
+                  {pool::Operation::grant, std::to_string(count), {1}, consortium::kMill});
+  }
+  loop.run_for(5s);
+  size_t lies = 0;
+  for (auto& validator : network.validators) {
+    validator.lie = [&](protocol::Reply& reply) {
+      if (reply.answer == protocol::Answer::judged && lies++ == 0) reply.receipt.position += 1000;
+    };
+  }
+  const auto lock = begin(request_by("administrator", "POST /v1/governance/lock"));
+  loop.run_for(10s);
+  EXPECT_GT(lies, 0U);
+  EXPECT_EQ(lock->status, 200);
+  EXPECT_FALSE(get("/v1/session")["party"]["locked"]) << "its head should still be behind";
+}
+
+TEST_F(Readiness, AWalletCountsRecordsAndNotPositionsAfterARecovery) {
+  loop.run_for(1s);
+  const ledger::Position records = ledgers_end();
+  network.recover(ledger.anchor().seal);
+  ledger.commit(consortium::kBirch, {pool::Operation::grant, "NEW", {1}, consortium::kMill});
+  for (auto& relay : network.relays) relay.stuck_at = 1;
+  cut_power_and_restart();
+  loop.run_for(20s);
+  EXPECT_THAT(context().health.lag().value_or(""),
+              HasSubstr(" of " + std::to_string(records + 1) + " records read"));
+}
+
 TEST_F(Readiness, ValidatorsWithNoRoomAreCalledBusyThoughTheyAnswerOtherCalls) {
   set_validators(Validator::short_of_room);
   for (int asked = 0; asked < 20; ++asked) {

@@ -72,8 +72,8 @@ std::string metrics_text(Context& context) {
       "The age of the newest backup in backup_folder. It is infinite if there is none.");
   add("backup_failing", context.backups.status().problem.has_value(),
       "Whether the last scheduled backup failed.");
-  add("position", progress.reached, "The ledger records that it has read.");
-  add("confirmed_position", progress.confirmed, "The ledger records that a quorum confirmed.");
+  add("position", progress.reached, "The position up to which it has read. A recovery skips some.");
+  add("confirmed_position", progress.confirmed, "The newest position that a quorum confirmed.");
   add("light", progress.is_light, "Whether it is reading the light feed.");
   add("waiting_rows", progress.waiting_rows, "Rows that a light wallet has yet to fetch.");
   add("pending_requests", wallet.pending().size(), "Requests with no answer yet.");
