@@ -6,12 +6,16 @@ import os
 import subprocess
 import time
 import unittest
+from collections.abc import Callable
 from contextlib import closing, suppress
+from functools import partial
 from http.client import HTTPConnection
+from pathlib import Path
 
 from bug_case import main, staged
 from described import Client, Refusal
 from local_cluster import pledger
+from local_host import DOMAIN
 from promises.processes import wrong_clock
 from promises.program import PLEDGER
 from stage import BANK, FIRM, FIRMS_WALLET, RELAY, Stage, attempt, moment, need
@@ -49,10 +53,33 @@ class Bugs(unittest.TestCase):
         host = stage.start_with_host()
         subprocess.run(
             [*wrong_clock(LIFE_LEFT_S - 397 * 86_400), PLEDGER, "certificate", "issue",
-             new := stage.new_path(), "--name=host", "--host=localhost",
+             new := stage.new_path(), "--name=host", f"--host={DOMAIN}", f"--host=*.{DOMAIN}",
              "--authority", stage.folder / "office.pem"], check=True)
         new.replace(host.folder / "server.pem")
         need(lambda: host.watch("/readyz") == "certificate_expired\n", "the host to say so")
+
+    @staged()
+    def test_TOOL_23_wallets_and_hosts_keep_their_certificates_for_another_hosts(
+            self, stage: Stage) -> None:
+        host = stage.start_with_host()
+
+        def is_taken(folder: Path, log: Callable[[], str], *hosts: str) -> bool:
+            def looks() -> list[str]:
+                return [line for line in log().splitlines() if "server.pem" in line]
+
+            before = len(looks())
+            pledger("certificate", "issue", new := stage.new_path(), "--name=company",
+                    *(f"--host={one}" for one in hosts), "--authority", stage.folder / "office.pem")
+            new.replace(folder / "server.pem")
+            need(lambda: len(looks()) > before, "a look at the new file")
+            return "now use" in looks()[-1]
+
+        at_wallet = partial(is_taken, stage.folder / FIRMS_WALLET, lambda: stage.log(FIRMS_WALLET))
+        self.assertEqual([at_wallet("wallet.example"), at_wallet("mail.example"),
+                          at_wallet("wallet.example", "www.example")], [True, False, True])
+        at_host = partial(is_taken, host.folder, host.log)
+        self.assertEqual([at_host("mail.example"), at_host(DOMAIN), at_host(f"*.{DOMAIN}"),
+                          at_host(DOMAIN, f"*.{DOMAIN}")], [False, False, False, True])
 
     @staged()
     def test_TOOL_2_parts_keep_their_certificates_for_another_authoritys(

@@ -182,7 +182,8 @@ class MendingHost final : public Server {
 
 Result<std::unique_ptr<Server>> Server::start(const Config& config) {
   PLEDGER_TRY(check_settings(config));
-  auto materials = service::read_materials_but_store(config.common);
+  auto materials = service::read_materials_but_store(
+      config.common, {config.domain, "any-member." + config.domain});
   PLEDGER_TRY(materials);
   service::begin_process(config.common, *materials);
   auto host = std::make_unique<MendingHost>(config, std::move(*materials));

@@ -88,7 +88,8 @@ Result<Materials> read_materials(const Config& config) {
   return materials;
 }
 
-Result<Materials> read_materials_but_store(const Config& config) {
+Result<Materials> read_materials_but_store(const Config& config,
+                                           const std::vector<std::string>& hosts) {
   const auto charter = read_file(config.charter).and_then(ledger::decode_charter);
   PLEDGER_TRY(charter);
   const auto endpoints = read_endpoints(config, *charter);
@@ -96,8 +97,11 @@ Result<Materials> read_materials_but_store(const Config& config) {
   const auto feed = read_feed_mode(config);
   PLEDGER_TRY(feed);
   const auto server_tls =
-      net::IdentityFile::follow(config.certificate).and_then([](const auto& identity) {
+      net::IdentityFile::follow(config.certificate).and_then([&](const auto& identity) {
         identity.file->keep_serving();
+        // The company's certificate may have other names than the one that the wallet made.
+        identity.file->keep_a_host(kOwnCertificateName);
+        for (const std::string& host : hosts) identity.file->keep_host(host);
         return net::Tls::make({.identity = identity});
       });
   PLEDGER_TRY(server_tls);

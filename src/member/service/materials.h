@@ -22,8 +22,10 @@ struct Materials {
 };
 
 Result<Materials> read_materials(const Config& config);
-// The same for a host, which has a seed and no wallet of its own.
-Result<Materials> read_materials_but_store(const Config& config);
+// The same for a host, which has a seed and no wallet of its own. A new certificate must go on
+// naming each of `hosts`.
+Result<Materials> read_materials_but_store(const Config& config,
+                                           const std::vector<std::string>& hosts = {});
 // Has its certificates renewed when they are due, for as long as they are in use.
 void begin_renewing(const Config& config, const Materials& materials);
 Result<wallet::Endpoints> read_endpoints(const Config& config, const ledger::Charter& charter);

@@ -67,11 +67,20 @@ void IdentityFile::keep_issuer(std::string authority_pem) {
   });
 }
 
-void IdentityFile::keep_a_host() {
-  keep([this](const std::string& pem) -> Result<> {
+void IdentityFile::keep_host(std::string host) {
+  keep([host = std::move(host)](const std::string& pem) -> Result<> {
+    if (names_host(pem, host)) return {};
+    return fail("bad_certificate", "it is not for " + host + "; if that is meant, restart");
+  });
+}
+
+void IdentityFile::keep_a_host(std::optional<std::string> stopgap) {
+  keep([this, stopgap = std::move(stopgap)](const std::string& pem) -> Result<> {
     const auto chain = parse_certificates(pem);
     PLEDGER_TRY(chain);
     const auto in_use = newest();
+    const auto facts = facts_of(to_identity(*in_use).certificate_pem);
+    if (facts && facts->name == stopgap) return {};
     // Either may have a wildcard.
     if (covers_a_host_of(chain->front().get(), in_use->certificate()) ||
         covers_a_host_of(in_use->certificate(), chain->front().get()))

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <thread>
 
 #include "base/latest.h"
@@ -33,7 +34,9 @@ class IdentityFile {
   void keep_serving();
   void keep_issuer(std::string authority_pem);
   // A new one must name some host that the one in use names, or no client would accept it.
-  void keep_a_host();
+  // That does not hold for one that replaces a certificate with this name.
+  void keep_a_host(std::optional<std::string> stopgap = std::nullopt);
+  void keep_host(std::string host);  // If the one in use names it, so must a new one.
 
   std::shared_ptr<const ParsedIdentity> newest() const { return newest_.get(); }
   std::chrono::sys_seconds expiry() const { return expiry_; }

@@ -82,9 +82,9 @@ Result<Certificates> Certificates::make(const Config& config,
   std::set<std::string> hosts(more_hosts.begin(), more_hosts.end());
   hosts.insert({"localhost", local_address(config.listen).host});
   const std::vector<std::string> names(hosts.begin(), hosts.end());
-  const auto authority = net::make_authority_for("pledger wallet", names);
+  const auto authority = net::make_authority_for(kOwnCertificateName, names);
   PLEDGER_TRY(authority);
-  const auto server = net::issue(*authority, {.name = "pledger wallet", .hosts = names});
+  const auto server = net::issue(*authority, {.name = kOwnCertificateName, .hosts = names});
   PLEDGER_TRY(server);
   return Certificates{*authority, *server};
 }

@@ -13,6 +13,7 @@ inline constexpr const char* kConfigFile = "wallet.toml";
 inline constexpr const char* kAdminLoginFile = "admin.toml";  // A Login, with every role.
 inline constexpr const char* kAuthorityFile = "authority.pem";
 inline constexpr const char* kAuthorityKeyFile = "authority-key.pem";
+inline constexpr const char* kOwnCertificateName = "pledger wallet";
 
 struct NewWallet {
   // Relative paths are taken from the folder. A passphrase file that is absent gets a random one.
