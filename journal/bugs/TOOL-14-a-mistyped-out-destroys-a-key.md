@@ -12,4 +12,4 @@ Refusing every file that exists would have been simpler, but the manual's steps 
 
 **Test.** `bug_TOOL_14_*` was expected to fail, and now passes.
 
-**The tester of the fix** gave `--out` a copy of each kind of file in a cluster's folders. No seed, key or passphrase was replaced, nor one behind a symbolic link. It still replaces a login, a setting, `mail.db`, a store's log and a validator's data. The test is stricter than before.
+**The tester of the fix** gave `--out` a copy of each kind of file in a cluster's folders. No seed, key or passphrase was replaced, nor one behind a symbolic link. It still replaced a login, a setting, `mail.db`, a store's log and a validator's data, which is [TOOL-22](TOOL-22-a-mistyped-out-destroys-a-store.md). The test is stricter than before.

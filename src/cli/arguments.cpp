@@ -2,11 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "base/files.h"
-#include "service/folder/seed_file.h"
-#include "service/folder/store_file.h"
-#include "validator/server/keys.h"
-
 namespace pledger::cli {
 namespace {
 
@@ -22,23 +17,6 @@ std::string to_plain_decimal(std::string& count) {
 std::string refusal_of_number(const std::string& number) {
   return number.find_first_not_of("0123456789.eE+-") == number.npos ? ""
                                                                     : number + " is not a number";
-}
-
-bool holds_a_secret(const std::filesystem::path& file) {
-  constexpr size_t kLargestWithKey = 1 << 20;
-  constexpr std::array kUnmarked{service::kSeedFile, service::kStoreFile, validator::kSecretsFile,
-                                 "passphrase"};
-  std::error_code is_none;
-  const uintmax_t size = file_size(file, is_none);
-  if (is_none) return false;
-  if (std::ranges::count(kUnmarked, file.filename().string()) > 0) return true;
-  const Bytes content = size > kLargestWithKey ? Bytes() : read_file(file).value_or(Bytes());
-  const std::string_view text = as_text(content);
-  return text.find("pledger-seed-") != text.npos || text.find("PRIVATE KEY-----") != text.npos;
-}
-
-std::string refusal_of_output(const std::string& file) {
-  return holds_a_secret(file) ? file + " holds a seed or a key, so choose another name" : "";
 }
 
 }  // namespace
@@ -67,15 +45,6 @@ void read_counts_as_decimals(CLI::App& verb) {
     if (option->get_type_name().starts_with("FLOAT")) option->check(refusal_of_number);
   }
   for (CLI::App* below : verb.get_subcommands({})) read_counts_as_decimals(*below);
-}
-
-void keep_outputs_off_secrets(CLI::App& verb) {
-  for (CLI::Option* option : verb.get_options()) {
-    if (option->check_lname("out") || option->check_lname("result")) {
-      option->check(refusal_of_output);
-    }
-  }
-  for (CLI::App* below : verb.get_subcommands({})) keep_outputs_off_secrets(*below);
 }
 
 }  // namespace pledger::cli

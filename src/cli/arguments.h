@@ -16,8 +16,4 @@ CLI::Validator plain_decimal();
 // Makes every number among the options of `verb`, and of the verbs below it, take only decimals.
 void read_counts_as_decimals(CLI::App& verb);
 
-// Makes every `--out` and `--result` of those verbs refuse a file that holds a secret which nothing
-// could bring back. Any other file is replaced, so that a step can be run again.
-void keep_outputs_off_secrets(CLI::App& verb);
-
 }  // namespace pledger::cli

@@ -1,6 +1,7 @@
 #include <fmt/chrono.h>
 
 #include "base/files.h"
+#include "cli/output_files.h"
 #include "cli/stop_signal.h"
 #include "cli/verbs.h"
 #include "net/certifying.h"
@@ -163,6 +164,7 @@ void add_certificate_verb(CLI::App& app) {
       ->needs(request);
   add("request", "Make a key, and a request for the office to sign", make_request)
       ->add_option("--out", options->request, "The request, which is no secret")
+      ->type_name(kRequestOutput)
       ->required();
   add("accept", "Put the office's certificate with its key", accept_certificate)
       ->add_option("certificate", options->public_file, "What the office sent")

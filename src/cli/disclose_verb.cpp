@@ -2,6 +2,7 @@
 #include <absl/strings/str_join.h>
 #include <fmt/format.h>
 
+#include "cli/output_files.h"
 #include "cli/seed_calls.h"
 #include "cli/verbs.h"
 #include "disclosure/statement_file.h"
@@ -188,7 +189,9 @@ void add_disclose_verb(CLI::App& app) {
   };
   const char* key_help = "A file with the party's viewing key; the wallet's own by default";
 
-  add("key", "Write the viewing key, which reads everything and spends nothing", "--out", give_key);
+  add("key", "Write the viewing key, which reads everything and spends nothing", "--out", give_key)
+      .get_option("--out")
+      ->type_name(kViewingKeyOutput);
   CLI::App& statement = add("statement", "Write a party's whole history, read from the ledger",
                             "--out", make_statement);
   statement.add_option("--viewing-key", options->viewing_key, key_help);

@@ -5,6 +5,7 @@
 
 #include "cli/member_files.h"
 #include "cli/options.h"
+#include "cli/output_files.h"
 #include "cli/stop_signal.h"
 #include "host/folder.h"
 #include "host/server.h"
@@ -209,6 +210,7 @@ void add_errands(CLI::App& host) {
   add("members", "List the members and invited firms, with what each has used", list_members);
   CLI::App* inviting = with_out(add("invite", "Make a link for each firm in a spreadsheet", invite),
                                 "The CSV file for the links");
+  inviting->get_option("--out")->type_name(kSheetOutput);
   inviting->add_option("list", errand->input, "It has the column Name")->required();
   inviting->add_option("--days", errand->days, "How long the links last")
       ->check(CLI::Range(1, 90))

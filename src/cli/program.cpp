@@ -10,6 +10,7 @@
 #include "base/release.h"
 #include "cli/arguments.h"
 #include "cli/output.h"
+#include "cli/output_files.h"
 #include "cli/verbs.h"
 #include "contracts/list.h"
 
@@ -78,7 +79,7 @@ int run_program(int argc, char** argv, const std::function<void(CLI::App&)>& add
   add_verbs(app, std::move(before_wallet));
   add_lab_verbs(app);
   read_counts_as_decimals(app);
-  keep_outputs_off_secrets(app);
+  guard_output_files(app);
   return with_output_checked([&] {
     try {
       refuse_empty_arguments({argv + 1, argv + argc});

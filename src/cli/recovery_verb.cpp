@@ -4,6 +4,7 @@
 
 #include "cli/member_files.h"
 #include "cli/options.h"
+#include "cli/output_files.h"
 #include "consortium/documents.h"
 #include "net/http_client.h"
 #include "proof/mock.h"
@@ -235,7 +236,7 @@ void add_recovery_draft(CLI::App& parent, const std::shared_ptr<RecoveryOptions>
       parent, "draft", "At a stopped validator, draft the act from what the others can show",
       [options](const fs::path& file) { return draft_act(*options, file); });
   verb.footer("The validators that answer become those of the new epoch.");
-  verb.add_option("--out", options->act, "The act to write")->required();
+  verb.add_option("--out", options->act, "The act to write")->type_name(kActOutput)->required();
   verb.add_option("--status", options->status, "Names the validators")->capture_default_str();
   verb.add_option("--shown", options->shown, "What wallets printed for `wallet recovery --json`");
   add_addresses(verb, "--relays", options->relays, "Relays to ask for their newest certificate")

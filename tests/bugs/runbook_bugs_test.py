@@ -2,8 +2,10 @@
 
 import re
 import shutil
+import subprocess
 import time
 import unittest
+from collections.abc import Callable
 from pathlib import Path
 
 from bug_case import main, staged
@@ -11,6 +13,11 @@ from host_bugs_test import add_member
 from image_bugs_test import await_no_lag, copy_of
 from local_cluster import pledger
 from local_host import LocalHost, stranger_at
+from promises.https import Server
+from promises.parties import PARTIES
+from promises.processes import Place
+from promises.record import Tape
+from promises.wallets import Wallet
 from stage import FIRM, FIRMS_WALLET, PASSWORD, Stage, attempt, call, need, within
 
 
@@ -131,6 +138,54 @@ class Bugs(unittest.TestCase):
         attempt("certificate", "request", stage.new_path(), "--out", keys / "secrets")
         destroyed = [file for file, content in before.items() if file.read_bytes() != content]
         self.assertEqual(destroyed, [])
+
+    @staged()
+    def test_LAG_27_the_check_of_promises_confirms_a_restore_on_a_slow_ledger(
+            self, stage: Stage) -> None:
+        stage.start_all()
+        stage.firm.hire("ann", "enter")
+        stage.stop(FIRMS_WALLET)
+        pledger("wallet", "reset-admin", "--restored", "--config", stage.config(FIRMS_WALLET))
+        stage.configure(FIRMS_WALLET, proving_ms=5000)  # Each mark then takes that long to commit.
+        stage.start(FIRMS_WALLET)
+        stage.firm.await_readiness("restored")
+        folder, address = stage.folder / FIRMS_WALLET, stage.settings(FIRMS_WALLET)["listen"]
+        wallet = Wallet(PARTIES[0], folder, Place.on_loopback(), Tape(stage.new_path()), False)
+        wallet.server = Server(address, (folder / "authority.pem").read_text())
+        wallet.take_new_token()
+        self.assertTrue(within(120, wallet.confirm_restore))
+        for connection in wallet.server.idle:
+            connection.close()
+        stage.firm.await_readiness("ready")
+
+    @staged()
+    def test_TOOL_22_a_mistyped_out_destroys_no_store(self, stage: Stage) -> None:
+        host = stage.start_with_host()
+        stage.firm.commit("draw", "INV-1", "100")
+        data = stage.folder / FIRMS_WALLET / "data"
+        log, empty = data / "wallet.db-wal", data / "empty-wal"
+        empty.touch()
+        ledger = stage.folder / stage.validators[0]
+        stores = [log, empty, min(host.folder.rglob("mail.db")), ledger / "data" / "identity",
+                  min((ledger / "data").glob("seals-*")), ledger / "keys" / "validator.json",
+                  stage.config(FIRMS_WALLET), stage.folder / FIRMS_WALLET / "admin.toml"]
+        rows = stage.write("operation,ref,amount\ndraw,INV-2,1\n")
+        commands: list[Callable[[Path], subprocess.CompletedProcess[str]]] = [
+            lambda out: attempt("certificate", "request", stage.new_path(), "--out", out),
+            lambda out: stage.firm.attempt("disclose", "key", "--out", out),
+            lambda out: stage.firm.attempt("disclose", "statement", "--out", out),
+            lambda out: stage.firm.attempt("import", rows, "--result", out)]
+        for command in commands:
+            for file in stores:
+                self.assertIn("not what this command writes", command(file).stdout, file)
+        # Each replaces a script's temporary file, and then its own output, but not another's.
+        outputs = [stage.write("") for _ in commands]
+        for command, own in zip(commands, outputs):
+            for _ in range(2):
+                done = command(own)
+                self.assertEqual(done.returncode, 0, done.stdout)
+        for command, other in zip(commands, outputs[1:] + outputs[:1]):
+            self.assertIn("not what this command writes", command(other).stdout, other)
 
     @staged()
     def test_TOOL_19_a_draft_takes_only_decimal_numbers(self, stage: Stage) -> None:

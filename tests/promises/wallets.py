@@ -19,6 +19,7 @@ from promises.record import BalanceRead, HistoryRead, Knock, LinesRead, Start, S
 NEWEST_PAGE = 12
 IN_FORCE = (200, 202)  # A change of clerks holds whether or not the ledger has its mark yet.
 TOKENS_TRIED = 3
+FOR_A_MARK_S = 15  # The answer to a change of clerks may wait ten seconds for its mark.
 
 
 def issue_certificate(office: Path, name: str, file: Path) -> None:
@@ -100,13 +101,13 @@ class Wallet(Part):
             self.knocked("unconfirmed", self.send("POST", "/v1/requests", draw)[0])
         clerks = [{"name": one["name"], "roles": one["roles"]} for one in listed["clerks"]]
         for name in {clerk["name"] for clerk in clerks} - {"admin"}:
-            status, issued = self.send("POST", f"/v1/clerks/{name}/token")
+            status, issued = self.send("POST", f"/v1/clerks/{name}/token", timeout_s=FOR_A_MARK_S)
             if status not in IN_FORCE:
                 return False
             self.tokens[name] = issued["token"]
         stated = {"clerks": clerks, **self.send("GET", "/v1/policy")[1]}
         self.must_refuse = False
-        return self.send("POST", "/v1/restore/confirm", stated)[0] in IN_FORCE
+        return self.send("POST", "/v1/restore/confirm", stated, timeout_s=FOR_A_MARK_S)[0] in IN_FORCE
 
     def knocked(self, what: str, status: int) -> None:
         if status != LOST and status < 500:
