@@ -28,7 +28,7 @@ The store now keeps an [undo log](../turning-back.md#undoing-the-lost-seals). Wh
 ## What is left
 
 - A hosted wallet still waits for as long as the history is gone, which `AMemberGoesOnThoughARecoveryHasLostTheOldHistoryToo` shows. The host would have to go back itself, and keep the mail that its members have read. That was read, and not tried.
-- So does a wallet that had read lost seals for longer than its log reaches, or under release 0.5, or that needs one of the 50 seals before them.
+- So does a wallet that had read lost seals for longer than its log reaches, or under release 0.5, or that needs one of the 50 seals before them. `UndoReach` has a test that is expected to fail for a day of lost seals, and one for more writes than the log holds.
 - History that is lost after the dry run is not noticed, nor is a stretch that a host skips for itself and fetches later for a member.
 
 **The tester of the fix** reran the scripts of this row, which pass, and tried no other form of it.

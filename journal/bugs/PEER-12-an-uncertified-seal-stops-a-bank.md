@@ -23,7 +23,7 @@ A false seal there stops it, and it must be restored again. The cure is to start
 
 **Test.** `bug_PEER_12_*` has real processes. `CertifiedFeed.AnOldSealWithABadActStopsAWalletOnlyOnceALaterCertificateCoversIt` and `RelayCoreTest.TwoValidatorsOfOneOperatorAreOneWord` failed first.
 `CertifiedFeed.ARestoreIsNotDoneOnSealsThatNoCertificateCovers` expected the stop, and now expects the restore to end. `Survey.OneValidatorsClaimToLeadCountsForNothing` has the status.
-`CertifiedFeed.ARestoreOfHistoryWithNoCertificatesGetsOverAFalseSeal` is expected to fail.
+`CertifiedFeed.ARestoreOfHistoryWithNoCertificatesGetsOverAFalseSeal` and `ARestoreWithNoRoomToQueueSealsGetsOverAFalseSeal` are expected to fail.
 
 **The tester of the fix** restored wallets on a coded ledger whose validators had changed several times, and on one of 1,100 seals whose voters had all been replaced, and found nothing. `needs_upgrade` on an uncertified seal was only read.
 `ARestoreIsNotDoneOnSealsThatNoCertificateCovers` is stricter, since it keeps its first checks and now demands the true head. A restore's stop, which it used to expect, is now reached only by the test that is expected to fail, and that does not check the code.

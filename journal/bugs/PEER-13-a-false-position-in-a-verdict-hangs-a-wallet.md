@@ -23,7 +23,7 @@ The other things that a wallet takes from one validator were gone through:
 
 **Cost.** A wallet whose feed is three seconds behind sends up to two more Confirms a second. A nearest validator that always says `committed` delays each seal of that wallet's by three seconds or more.
 
-**Test.** `bug_PEER_13_*` has real processes. `FalseVerdict.*` and `CertifiedFeed.AValidatorThatNamesTooEarlyASealDoesNotKeepARestoreGoingRound` failed first. The lock's and the auction's waits have no test of their own.
+**Test.** `bug_PEER_13_*` has real processes. `FalseVerdict.*` and `CertifiedFeed.AValidatorThatNamesTooEarlyASealDoesNotKeepARestoreGoingRound` failed first. `Readiness.AFloodedLightWalletsLockDoesNotWaitForAFalsePosition` and `AuctionApi.AFalsePositionForASaleDoesNotHangItsCall` each fail without their bound.
 
 **The tester of the fix** saw no answer taken back, and nothing drawn twice, in the honest runs of [LAG-18](LAG-18-a-wallet-keeps-asking-full-validators.md). A quick answer that a recovery lost was listed, and drawn once.
 A false `committed` ended well for a pair, a file, a light wallet and requests that relied on it, though a file's counts keep the false answer until the true one comes. Hosts were not tried.

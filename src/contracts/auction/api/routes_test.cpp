@@ -72,6 +72,21 @@ TEST_F(AuctionApi, ALargeSaleWaitsForASecondClerkAcrossARestartAndIsThenAnEvent)
   EXPECT_THAT(later->text, ::testing::HasSubstr(R"("operation":"list")"));
 }
 
+TEST_F(AuctionApi, AFalsePositionForASaleDoesNotHangItsCall) {
+  for (auto& validator : network.validators) {
+    validator.lie = [](protocol::Reply& reply) {
+      if (reply.answer == protocol::Answer::judged) reply.receipt.position += 1000;
+    };
+  }
+  const auto sale = begin(request_by("enterer", "POST /v1/auctions?wait=5",
+                                     R"({"invoice": "inv-9", "face_value": "8", "max_bids": 3})"));
+  loop.run_for(20s);
+  ASSERT_TRUE(sale->is_whole);
+  EXPECT_EQ(sale->code(), "catching_up");
+  EXPECT_EQ(sell("8").json()["face_value"], "8.00");
+  EXPECT_EQ(auction::all_listings(ledger.fields()).size(), 1U);
+}
+
 TEST_F(AuctionApi, ARejectedSaleStaysRejectedUntilItIsTriedAgain) {
   sell("800");
   decide("approver", "reject", awaiting());

@@ -71,6 +71,25 @@ TEST_F(CertifiedFeed, ARestoreOfHistoryWithNoCertificatesGetsOverAFalseSeal) {
   EXPECT_TRUE(has_caught_up);
 }
 
+TEST_F(CertifiedFeed, ARestoreWithNoRoomToQueueSealsGetsOverAFalseSeal) {
+  trade(3);
+  forge_next_seal({.helpers = 1, .drops_certificates = true});
+  const auto open_with = [this](const Scratch& scratch) {
+    return std::make_unique<Viewer>(loop, network, notes::viewing_key(ledger.key(kAlder)),
+                                    std::make_shared<MemoryStorage>(), false, scratch);
+  };
+  const auto roomy = open_with({});
+  const auto cramped = open_with({.chunk_bytes = 1});
+  EXPECT_FALSE(catches_up(*roomy));
+  EXPECT_FALSE(catches_up(*cramped));
+
+  network.relays = {{}, {}};
+  EXPECT_TRUE(catches_up(*roomy, 2min));
+  const bool has_caught_up = catches_up(*cramped, 2min);
+  const testing::KnownBug bug("PEER-12");
+  EXPECT_TRUE(has_caught_up);
+}
+
 TEST_F(CertifiedFeed, AnOldSealWithABadActStopsAWalletOnlyOnceALaterCertificateCoversIt) {
   network.keeps_certificate = [](ledger::SealNumber seal) { return seal % 64 == 0; };
   for (const bool is_true : {false, true}) {
