@@ -8,7 +8,6 @@ from contextlib import contextmanager
 from datetime import datetime
 
 from bug_case import main, staged
-from known_bug import known_bug
 from local_cluster import await_leader, validator_name
 from stage import (BANKS_WALLET, FIRM, FIRMS_WALLET, RELAY, Party, Stage, confirm_recovery, need,
                    within)

@@ -107,7 +107,8 @@ class Wallet(Part):
             self.tokens[name] = issued["token"]
         stated = {"clerks": clerks, **self.send("GET", "/v1/policy")[1]}
         self.must_refuse = False
-        return self.send("POST", "/v1/restore/confirm", stated, timeout_s=FOR_A_MARK_S)[0] in IN_FORCE
+        status, _ = self.send("POST", "/v1/restore/confirm", stated, timeout_s=FOR_A_MARK_S)
+        return status in IN_FORCE
 
     def knocked(self, what: str, status: int) -> None:
         if status != LOST and status < 500:
