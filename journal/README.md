@@ -43,7 +43,6 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [LAG-3: a light wallet threw its proofs away, and requests starved behind mail](bugs/LAG-3-requests-starved-behind-mail.md) | Fixed in part |
 | [LAG-17: a lender's flood silences its borrower's light wallet](bugs/LAG-17-a-flood-silences-a-light-wallet.md) | Fixed in part |
 | [LAG-26: a cut from a bank's copy of 0.5 can pass for a watermark](bugs/LAG-26-an-old-copys-cut-passes-for-a-watermark.md) | Open |
-| [LAG-27: a restored hosted wallet was not ready for minutes in one storm](bugs/LAG-27-a-restore-was-not-confirmed-in-a-storm.md) | Open |
 | [PAGE-5: smaller faults of the page](bugs/PAGE-5-smaller-faults-of-the-page.md) | Fixed in part. [One fix](keeping-refusals-in-place.patch) failed |
 | [PEER-4: two old disks of five reversed a draw](bugs/PEER-4-two-old-disks-of-five-reversed-a-draw.md) | Fixed in part |
 | [PEER-12: one uncertified seal stops a bank's wallet, and accuses the banks](bugs/PEER-12-an-uncertified-seal-stops-a-bank.md) | Fixed in part |
@@ -404,7 +403,8 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [EPOCH-15: a recovery waits for the validators that it was to do without](bugs/EPOCH-15-a-recovery-waits-for-the-returning.md) | Fixed |
 | [EPOCH-17: a wallet that went back kept the acts that a recovery had lost](bugs/EPOCH-17-going-back-kept-lost-acts.md) | Fixed |
 | [EPOCH-18: a wallet that went back replaced its member's second copy](bugs/EPOCH-18-going-back-replaced-a-second-copy.md) | Fixed |
-| [EPOCH-19: after a recovery has lost coded history, no validator may ever fail](bugs/EPOCH-19-no-margin-after-history-is-lost.md) | Open |
+| [EPOCH-19: after a recovery has lost coded history, no validator may ever fail](bugs/EPOCH-19-no-margin-after-history-is-lost.md) | Fixed |
+| [EPOCH-29: after a recovery, positions were shown as counts of records](bugs/EPOCH-29-positions-were-shown-as-counts.md) | Fixed |
 | [FILE-1: another column was taken for the reference](bugs/FILE-1-another-reference-column.md) | Fixed |
 | [FILE-2: an export that was saved again was drawn twice](bugs/FILE-2-respelt-references.md) | Fixed |
 | [FILE-3: rows were dropped in silence](bugs/FILE-3-rows-dropped-in-silence.md) | Fixed |
@@ -466,6 +466,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [LAG-19: one validator's status 429 holds a wallet's transactions](bugs/LAG-19-one-validators-429-holds-a-wallet.md) | Fixed |
 | [LAG-20: the relays' nearest validator can keep a light wallet from catching up](bugs/LAG-20-false-summaries-keep-a-light-wallet-behind.md) | Fixed |
 | [LAG-25: reviewing hundreds of waiting proofs kept a wallet from reading its seals](bugs/LAG-25-reviews-kept-a-wallet-from-its-seals.md) | Fixed |
+| [LAG-27: a restored hosted wallet was not ready for minutes in one storm](bugs/LAG-27-a-restore-was-not-confirmed-in-a-storm.md) | Fixed |
 | [LOAD-3: other programs could starve a validator's verifiers](bugs/LOAD-3-starved-verifiers.md) | Fixed |
 | [LOAD-4: banks that fell behind together never caught up](bugs/LOAD-4-banks-that-never-caught-up.md) | Fixed |
 | [LOSS-1: a wallet acknowledged requests while every sync failed](bugs/LOSS-1-failed-syncs.md) | Fixed |
@@ -734,6 +735,8 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [TOOL-14: a mistyped `--out` destroys a seed or a private key](bugs/TOOL-14-a-mistyped-out-destroys-a-key.md) | Fixed |
 | [TOOL-18: the status blamed the validators for a slow name server](bugs/TOOL-18-status-blamed-validators-for-a-slow-name-server.md) | Fixed |
 | [TOOL-19: a draft of the genesis took numbers that are none](bugs/TOOL-19-a-draft-took-numbers-that-are-none.md) | Fixed |
+| [TOOL-22: a mistyped `--out` destroys a store's log or a validator's data](bugs/TOOL-22-a-mistyped-out-destroys-a-store.md) | Fixed |
+| [TOOL-23: a running wallet or host takes a `server.pem` for another host](bugs/TOOL-23-a-certificate-for-the-wrong-host.md) | Fixed |
 | [TRUST-1: one validator made all others store a seal that it had made up](bugs/TRUST-1-one-validator-made-up-a-seal.md) | Fixed |
 | [TRUST-11: a wallet's list of lost answers is wrong after a recovery behind a partition](bugs/TRUST-11-wrong-losses-after-a-recovery.md) | Fixed |
 | [TOOL-12: this release's command cannot confirm a restore at a wallet of 0.5](bugs/TOOL-12-a-new-command-cannot-confirm-an-old-wallets-restore.md) | Ended by the upgrade and its steps |

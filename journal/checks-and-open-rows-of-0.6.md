@@ -60,5 +60,5 @@ None of these has been staged.
 - The dry run starts again after any stall of 30 s, which could starve a slow wallet. The undo log's size has not been measured.
 - Proofs that were held back and have gone stale drain one turn at a time. LAG-5 was not tried on a full link.
 - A full hosted member's quota may not cover its posts of proposals.
-- Wallets and hosts take a `server.pem` for the wrong host. A lock that turns posted signatures into a majority enacts nothing until a bank approves again.
-- `--out` still replaces a store's log, `mail.db` or a validator's data, and an id in a URL must be exact.
+- A lock that turns posted signatures into a majority enacts nothing until a bank approves again.
+- An id in a URL must be exact.
