@@ -27,6 +27,11 @@ def await_backups(host: LocalHost) -> None:
                      for member in host.members().values()), "the backups")
 
 
+def await_first_backups(host: LocalHost) -> None:
+    """By default the next is a quarter of an hour away, whatever has changed since."""
+    need(lambda: all(member.get("backup") for member in host.members().values()), "the backups")
+
+
 class Bugs(unittest.TestCase):
     @staged("--wallets=1", exporters=3)
     def test_HOST_5_two_members_extracts_leave_a_third_its_own(self, stage: Stage) -> None:
@@ -135,7 +140,7 @@ class Bugs(unittest.TestCase):
         firm = add_member(host)
         # That leaves no notes to merge. A merge starts at random, and would keep the wallet open.
         firm.commit("draw", "EVERY-NOTE", firm("showBalances")["available"])
-        await_backups(host)
+        await_first_backups(host)
         host.await_all_asleep()
         stage.stop(RELAY)
         need(lambda: host.watch("/readyz") == "unreachable\n", "the host to notice")

@@ -7,7 +7,7 @@ import unittest
 from pathlib import Path
 
 from bug_case import main, staged
-from host_bugs_test import add_member, await_backups
+from host_bugs_test import add_member, await_backups, await_first_backups
 from known_bug import known_bug
 from local_host import LocalHost, call
 from stage import FIRMS_WALLET, RELAY, Stage, attempt, need
@@ -54,7 +54,7 @@ class Bugs(unittest.TestCase):
     def test_HOST_10_the_metrics_of_a_wallet_that_wakes_show_an_outage(self, stage: Stage) -> None:
         host = stage.start_with_host()
         firm = add_member(host)
-        await_backups(host)
+        await_first_backups(host)
         host.await_all_asleep()
         stage.stop(RELAY)
         need(lambda: not firm("showBalances")["ledger_reachable"], "the host to notice")

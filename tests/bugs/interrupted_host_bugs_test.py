@@ -6,8 +6,8 @@ import time
 import unittest
 
 from bug_case import main, staged
-from local_host import call, stranger_at
-from stage import FIRM, PASSWORD, Party, Stage, attempt, confirm_recovery, need
+from local_host import stranger_at
+from stage import FIRM, PASSWORD, Party, Stage, attempt, call, confirm_recovery, need
 
 
 class Bugs(unittest.TestCase):

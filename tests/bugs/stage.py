@@ -243,6 +243,8 @@ class Stage:
         address = self.settings(validator)["client_listen"]
 
         def ask() -> Any:
+            if validator in self.processes and self.processes[validator].poll() is not None:
+                raise ChildProcessError(f"{validator} has ended")
             with closing(HTTPSConnection(address, context=tls)) as connection:
                 connection.request("GET", "/v1/status")
                 return json.load(connection.getresponse())
