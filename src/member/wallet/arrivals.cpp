@@ -18,6 +18,14 @@ Request as_request(const Transfer& one) {
 }  // namespace
 
 Result<> Arrivals::load() {
+  const auto moves = store_.list(kMovesTable);
+  PLEDGER_TRY(moves);
+  for (const Row& row : *moves) {
+    const auto was = decode<Spot>(row.key);
+    const auto move = decode<Move>(row.value);
+    if (!was || !move) return fail(damaged_store());
+    moved_from_[move->to] = *was;
+  }
   return store_.list_as<Lost>(kArrivalsTable).map([this](std::vector<Lost>&& all) {
     for (Lost& lost : all) index(std::move(lost));
   });
@@ -40,8 +48,10 @@ void Arrivals::on_arrived(ledger::Position position, const Transfer& transfer,
   came_from_[spot] = lost.was;
   lost.has_changed =
       !catalogue_.same_content(as_request(lost.transfer), as_request(as_then(lost.transfer)));
-  if (!lost.has_changed && lost.was != spot)
+  if (!lost.has_changed && lost.was != spot) {
     store_.put(kMovesTable, encode(lost.was), encode(Move{lost.epoch, spot}));
+    moved_from_[spot] = lost.was;
+  }
   save(lost);
   awaited_in_order_.erase(oldest->second);
   awaited_.erase(oldest);
@@ -75,6 +85,15 @@ Result<Arrivals::Spot> Arrivals::last_known(const Store& store, Spot was) {
     last = (*move)->epoch;
     was = (*move)->to;
   }
+}
+
+std::vector<Arrivals::Spot> Arrivals::spots_of(Spot now) const {
+  std::vector spots{now};
+  for (auto from = moved_from_.find(now); from != moved_from_.end(); from = moved_from_.find(now)) {
+    spots.push_back(from->second);
+    if (std::exchange(now, from->second) <= from->second) break;  // The survivors moved it up.
+  }
+  return spots;
 }
 
 ledger::Position Arrivals::origin_of(Spot now) const {

@@ -43,6 +43,8 @@ class Arrivals {
   Result<Spot> find(Spot was) const;
   // The same for good, as far as the transfer has come back unchanged.
   static Result<Spot> last_known(const Store& store, Spot was);
+  // The other way: this spot, and then each that the transfer had before, back to its first.
+  std::vector<Spot> spots_of(Spot now) const;
   // The position that the transfer which is now there had first. A new one has only its own.
   ledger::Position origin_of(Spot now) const;
   bool awaits_any_before(ledger::Position position) const;
@@ -76,6 +78,7 @@ class Arrivals {
   std::set<std::pair<Likeness, Name>> awaited_;
   std::set<Name> awaited_in_order_;
   std::map<Spot, Spot> came_from_;
+  std::map<Spot, Spot> moved_from_;  // Unlike that, it is kept for good.
   std::optional<Spot> last_lost_;
   std::optional<Spot> last_arrived_;
 };

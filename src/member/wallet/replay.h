@@ -45,6 +45,7 @@ class Replay {
   const Losses& losses() const { return parts_.losses; }
   // Where the request had committed, if it is on its way again and was found to fit as it did then.
   std::optional<ledger::Position> repeats(const RequestRecord& record) const;
+  bool is_step(const RequestRecord& record) const { return steps_.contains(record.ticket()); }
   // Duties may follow only from what had come before this position. See Arrivals::origin_of.
   ledger::Position duties_end() const { return duties_end_; }
 

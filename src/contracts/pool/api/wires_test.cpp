@@ -350,6 +350,21 @@ TEST_F(Wires, ALateOnePassesANewerLoanOnItsWayToTwoOlderOnes) {
   EXPECT_EQ(enter(wire("LATE", "110.00", on(-10))).json()["repeat"], true);
 }
 
+TEST_F(Wires, TheFeeThatALatePaybackStatesPassesANewerLoanToo) {
+  lend("FIRST", 20, day(5));
+  const std::string newer = lend("NEWER", 0, day(10));
+  const std::string last = lend("LAST", 20, day(15));
+  json details = on(-10);
+  details["fees"] = "1.40";
+  enter({{"operation", "pay"},
+         {"ref", "LATE"},
+         {"amount", "100.00"},
+         {"counterparty", "mill"},
+         {"details", details}});
+  EXPECT_EQ(loan(newer)["fee_paid"], "0.00");
+  EXPECT_EQ(loan(last)["fee_paid"], "0.40");
+}
+
 // A store that release 0.5 wrote has no note of the greetings that it read.
 TEST_F(Wires, ALateOnePassesALoanOfABorrowerThatWasUpgradedBeforeItsBank) {
   lend("A", 20);

@@ -52,7 +52,8 @@ void Engine::tidy_later() {
 // Only the timer calls this. A prompt answer would let a relay link it to what it answers.
 // Each slice works the requests out afresh, since a seal may have come in between.
 void Engine::enter_unasked(size_t slices_left) {
-  if (!host_->ready() || slices_left == 0) return;
+  // What was worked out during a wave of lost requests would go after it, and be out of date.
+  if (!host_->ready() || slices_left == 0 || host_->replay().holds_new_requests()) return;
   const auto withdraw = [this](const wallet::RecordView& record) {
     if (!record) return;
     host_->rule(*record, wallet::Outcome::withdrawn);

@@ -50,8 +50,17 @@ std::optional<Place> cause_of(const wallet::Request& duty, const LineBook& book)
 
 }  // namespace
 
+// Nothing else becomes of a payback while its lost repayment is being asked for again.
 bool Engine::is_premature(const wallet::Request& duty) const {
   const wallet::Replay& replay = host_->replay();
+  if (const std::optional<Place> payback = payback_behind(duty)) {
+    for (const auto [position, index] :
+         replay.arrivals().spots_of({payback->position, payback->index})) {
+      const wallet::RecordView lost =
+          host_->find_unsealed(to_wallet(Operation::repay), ref_of_repayment({position, index}));
+      if (lost && replay.is_step(*lost)) return true;
+    }
+  }
   const std::optional<Place> cause = cause_of(duty, book());
   return cause &&
          replay.arrivals().origin_of({cause->position, cause->index}) >= replay.duties_end();

@@ -52,19 +52,35 @@ Result<Place> new_id_of(const Place& payment, const wallet::Arrivals& arrivals) 
   });
 }
 
+// An unasked repayment is named after its payback, so every copy gives it the same new reference.
+// A copy that has not waited for it may have made it anew by then, or closed it for a refund.
+Result<wallet::Request> restate_repayment(wallet::Request repayment, const Place& payback,
+                                          const wallet::Host& host,
+                                          const wallet::Arrivals& arrivals) {
+  const Result<Place> id = new_id_of(payback, arrivals);
+  PLEDGER_TRY(id);
+  if (*id == payback) return repayment;
+  repayment.ref = ref_of_repayment(*id);
+  const auto rival = host.find_record(repayment.operation, repayment.ref);
+  PLEDGER_TRY(rival);
+  if (*rival) return fail("conflict", "the payback has been seen to");
+  return repayment;
+}
+
 }  // namespace
 
 // Another copy's entries name no clerk, so its duties are known by their references.
 // A payment that was sent back must go back again even if the line would take it now, since its
 // payer may have tried another bank. So no return or cancellation is left to the ledger's state.
+// Nor is a repayment, whose room and cash may have been used before its payback was reversed.
 bool Engine::is_duty(const wallet::RequestState& state) const {
   const Operation operation = from_wallet(state.request.operation);
   const std::string& ref = state.request.ref;
   if (operation == Operation::refund || operation == Operation::return_release) return true;
+  if (operation == Operation::repay) return false;
   if (state.clerk == wallet::kWalletsOwnName) return !names_a_payment(operation);
   return state.clerk.empty() &&
-         (is_ref_of_credit(ref) || (operation == Operation::repay && payback_of_repayment(ref)) ||
-          (operation == Operation::draw && payback_of_redraw(ref)) ||
+         (is_ref_of_credit(ref) || (operation == Operation::draw && payback_of_redraw(ref)) ||
           (operation == Operation::release && is_ref_of_due_release(ref)));
 }
 
@@ -81,13 +97,12 @@ wallet::Transfer Engine::lasting_form(const wallet::Transfer& transfer,
   return lasting;
 }
 
-// The loan that a payment between banks names was its receiver's own payment.
+// The loan that a payment between banks names was its receiver's own payment. An exporter answers
+// no payback, so only its sum matters there.
 wallet::Transfer Engine::with_old_ids(const wallet::Transfer& arrived, const wallet::Transfer& lost,
                                       const wallet::Losses& losses) const {
-  if (arrived.operation != to_wallet(Operation::pay) ||
-      host_->follower().self()->role != notes::Role::bank) {
-    return arrived;
-  }
+  if (arrived.operation != to_wallet(Operation::pay)) return arrived;
+  if (host_->follower().self()->role != notes::Role::bank) return lost;
   Details details = unpack_details(arrived.details).value();
   const std::optional<Place> old_id = unpack_details(lost.details).value().loan;
   if (!details.loan || !old_id || details.loan == old_id) return arrived;
@@ -110,6 +125,9 @@ Result<wallet::Request> Engine::restate(const wallet::Request& request, ledger::
       (asked.operation == Operation::cut && awaits_release(book(), *asked.to, was_at, arrivals))) {
     return fail(wallet::Arrivals::kAwaited, "the other side of the line comes first");
   }
+  if (const std::optional<Place> payback = payback_of_repayment(asked.ref);
+      asked.operation == Operation::repay && payback && asked.ref == ref_of_repayment(*payback))
+    return restate_repayment(request, *payback, *host_, arrivals);
   if (asked.operation == Operation::repay && awaits_cash(book(), was_at, arrivals))
     return fail(wallet::Arrivals::kAwaited, "the returns and paybacks before it come first");
   if (asked.operation == Operation::repay && was_at > 0 && is_about_to_spend_a_payback())

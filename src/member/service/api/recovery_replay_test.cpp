@@ -41,6 +41,10 @@ struct Party : TestService {
     const json seen{{"last", get("/v1/recovery").at("last")}};
     EXPECT_EQ(call("administrator", "POST /v1/recovery/confirm", seen).status, 200);
   }
+  void repay_unasked(bool does) {
+    wait_until_ready();
+    context().wallet.contract<pool::Engine>().lending().set_repays_unasked(does);
+  }
   std::vector<json> payments(const std::string& status) {
     return get("/v1/payments?limit=1000&status=" + status).at("payments");
   }
@@ -66,8 +70,10 @@ struct Party : TestService {
     std::multiset<std::string> all{
         fmt::format("room {}, drawn {}, cash {}", room.cents, held.drawn.cents, held.cash.cents)};
     for (const json loans = get("/v1/loans?limit=1000"); json loan : loans.at("loans")) {
-      all.insert(fmt::format("loan {} {} {} {}", loan["ref"].dump(), loan["status"].dump(),
-                             loan["due"].dump(), loan["outstanding"].dump()));
+      std::string text = "loan";
+      for (const char* field : {"ref", "status", "due", "outstanding", "fee_paid", "interest_paid"})
+        text += " " + loan.at(field).dump();
+      all.insert(text);
     }
     for (const json history = get("/v1/history?limit=1000"); json entry : history.at("entries")) {
       const std::string ref = entry["ref"].is_null() ? "" : entry["ref"];
@@ -123,6 +129,9 @@ struct Line {
   std::string in_days(uint64_t days) const {
     return to_string(pool::date_at(loop.unix_time_ms() + days * 86'400'000, {}));
   }
+  std::string days_ago(uint64_t days) const {
+    return to_string(pool::date_at(loop.unix_time_ms() - days * 86'400'000, {}));
+  }
   json borrow(const std::string& ref, const char* amount, uint64_t days) {
     return mill.post("/v1/draw-and-pay", {{"ref", ref},
                                           {"amount", amount},
@@ -148,6 +157,16 @@ struct Line {
     json order{{"counterparty", "mill"}, {"try_again", true}};
     if (amount != nullptr) order["amount"] = amount;
     return bank.enter(operation, ref, order, clerk);
+  }
+  void lend(const std::string& ref, const char* amount, uint64_t days_to_run, uint64_t age) {
+    borrow(ref, amount, days_to_run);
+    for (const json& payment : bank.payments("awaiting")) {
+      if (payment["ref"] == ref)
+        bank.enter("accept", payment["id"], {{"details", {{"value_date", days_ago(age)}}}});
+    }
+  }
+  json wire(const std::string& ref, const json& details) {
+    return bank.enter("pay", ref, {{"counterparty", "mill"}, {"details", details}});
   }
   std::string awaiting() { return bank.payments("awaiting").at(0).at("id"); }
 
@@ -475,9 +494,94 @@ TEST_P(Replayed, ALoanKeepsItsTermsItsExtensionAndTheSplitOfItsWire) {
   EXPECT_EQ(bank.get("/v1/loans")["loans"][0]["due"], in_days(60));
 }
 
+TEST_P(Replayed, ALateWireStillPassesOverTheFeeOfANewerLoan) {
+  set_terms({.fee = {10'000}});
+  lend("FIRST", "100", 10, 20);
+  lend("NEWER", "100", 20, 1);
+  lend("LAST", "100", 30, 20);
+  const ledger::SealNumber kept = now();
+  ASSERT_EQ(wire("W", {{"wired", "101.40"}, {"value_date", days_ago(8)}})["amount"], "100.00");
+  expect_all_back(kept, GetParam());
+}
+
+// The borrower has a loan of 90.00, and the cash of a returned payment of 100.00.
+class ReplayedRepayments : public Replayed {
+ protected:
+  ReplayedRepayments() {
+    leave_room(200);
+    lend("LOAN", "90", 30, 0);
+    borrow("RETURNED", "100", 30);
+    bank.enter("return", awaiting());
+  }
+  void pay_back(const std::string& ref, const char* amount) {
+    ASSERT_EQ(to_mill("pay", ref, amount)["status"], "committed");
+    loop.run_for(20s);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Recovered, ReplayedRepayments, ::testing::Bool());
+
+TEST_P(ReplayedRepayments, AClerksDoesNotSpendAPaybackThatHadBeenRepaidUnasked) {
+  mill.repay_unasked(true);
+  const ledger::SealNumber kept = now();
+  pay_back("WRONG", "40");
+  ASSERT_EQ(mill.enter("repay", "R", {{"amount", "30"}})["status"], "committed");
+  ASSERT_EQ(bank.enter("reverse", "WRONG")["status"], "committed");
+  expect_all_back(kept, GetParam());
+}
+
+TEST_P(ReplayedRepayments, AnUnaskedOneGivesADrawItsRoomThoughThePaybackWasReversedLater) {
+  mill.repay_unasked(true);
+  const ledger::SealNumber kept = now();
+  pay_back("WRONG", "40");
+  ASSERT_EQ(borrow("NEXT", "45", 30)["pay"]["status"], "committed");
+  ASSERT_EQ(bank.enter("reverse", "WRONG")["status"], "committed");
+  expect_all_back(kept, GetParam());
+}
+
+TEST_P(ReplayedRepayments, APaybackIsRepaidByTheChoiceThatHeldWhenItFirstCame) {
+  const ledger::SealNumber kept = now();
+  pay_back("BEFORE", "7");
+  mill.repay_unasked(true);
+  pay_back("AFTER", "8");
+  expect_all_back(kept, GetParam());
+}
+
+TEST_P(ReplayedRepayments, AnUnaskedOneComesBackThoughTheChoiceHasEnded) {
+  mill.repay_unasked(true);
+  const ledger::SealNumber kept = now();
+  pay_back("W", "8");
+  mill.repay_unasked(false);
+  expect_all_back(kept, GetParam());
+}
+
+TEST_P(Replayed, AnUnaskedRepaymentComesBackOnceThroughTwoCopiesAndTwoRecoveries) {
+  Party copy(consortium::kMill, bank);
+  for (Party* party : {&mill, &copy}) {
+    party->expect_other_copies();
+    party->repay_unasked(true);
+  }
+  lend("LOAN", "90", 30, 0);
+  const ledger::SealNumber kept = now();
+  to_mill("pay", "W", "8");
+  loop.run_for(20s);
+  ASSERT_EQ(mill.enter("repay", "R", {{"amount", "3"}})["status"], "committed");
+  ASSERT_EQ(bank.enter("reverse", "W")["status"], "committed");
+  loop.run_for(60s);
+  const std::multiset<std::string> before = mill.deeds();
+  recover(kept);
+  for (const ledger::SealNumber kept_again = now(); const bool is_last : {false, true}) {
+    for (Party* party :
+         GetParam() ? std::array{&bank, &copy, &mill} : std::array{&mill, &copy, &bank})
+      party->confirm();
+    loop.run_for(90s);
+    for (Party* party : {&mill, &copy}) expect_same(before, party->deeds());
+    if (!is_last) recover(kept_again);
+  }
+}
+
 TEST_F(Replaying, ANewWireDoesNotPayWhatALostOneHadPaid) {
   const auto wire = [this](const char* ref, const char* sum) {
-    return bank.enter("pay", ref, {{"counterparty", "mill"}, {"details", {{"wired", sum}}}});
+    return Line::wire(ref, {{"wired", sum}});
   };
   draw_and_pay("INV-1");
   bank.enter("accept", awaiting());
@@ -796,14 +900,23 @@ TEST_P(ReplayedRefusal, StaysOneThoughItsSealWasNeverReadOrACrashForgotIt) {
 // Any suffix of a random history is lost, and either side confirms first.
 class RandomHistory : public Line {
  public:
-  explicit RandomHistory(uint64_t seed) : Line(seed), dice_(seed) {}
+  // With charges, the line has a fee and interest, money is booked late, and the borrower's wallet
+  // may repay unasked.
+  explicit RandomHistory(uint64_t seed, bool has_charges = false)
+      : Line(seed), dice_(seed), has_charges_(has_charges) {}
 
   void play(bool loses_history) {
+    if (has_charges_) {
+      set_terms({.rate = {below(2) == 0 ? 0U : 360'000U}, .fee = {100'000}});
+      for (const char* ref : {"A", "B", "C", "D"}) lend_late(ref);
+      mill.repay_unasked(below(3) > 0);
+    }
     if (below(2) == 0) leave_room(int64_t(below(8)));
     if (loses_history) lose_history_so_far();
     std::vector<ledger::SealNumber> seals{now()};
     for (int step = 0; step < 16; ++step) {
-      act(std::to_string(step));
+      has_charges_&& below(2) == 0 ? act_with_charges(std::to_string(step))
+                                   : act(std::to_string(step));
       seals.push_back(now());
     }
     const ledger::SealNumber kept = seals[below(seals.size())];
@@ -882,18 +995,54 @@ class RandomHistory : public Line {
     acts[below(acts.size())]();
   }
 
+  void lend_late(const std::string& ref) { lend(ref, "4", 10 + below(50), below(2) * 20); }
+  void act_with_charges(const std::string& number) {
+    const std::string ref = "W" + std::to_string(below(4));
+    json details = json::object();
+    if (below(3) > 0) details["value_date"] = days_ago(8);
+    if (const json one = any_payment("accepted"); below(4) == 0 && !one.is_null())
+      details["loan"] = one["id"];
+    const std::vector<std::function<void()>> acts{
+        [&] { lend_late("L" + number); },
+        [&] {
+          details["wired"] = std::array{"0.30", "2", "4.50", "4.70", "9"}[below(5)];
+          wire(ref, details);
+        },
+        [&] {  // It ends in the charges of the second loan.
+          details["wired"] = "4.60";
+          wire("V" + number, details);
+        },
+        [&] {
+          details["fees"] = "0.50";
+          bank.enter("pay", ref, {{"counterparty", "mill"}, {"amount", "4"}, {"details", details}});
+        },
+        [&] { bank.enter("reverse", ref); },
+        [&] { mill.enter("repay", "R" + number, {{"amount", below(2) == 0 ? "1" : "4"}}); },
+        [&] { mill.enter("pay", "P" + number, {{"amount", "2"}, {"counterparty", "alder"}}); },
+        [&] { mill.repay_unasked(below(3) > 0); }};
+    acts[below(acts.size())]();
+    if (below(2) == 0) loop.run_for(10s);  // For what the wallets do unasked.
+  }
+
   std::mt19937_64 dice_;
+  bool has_charges_;
 };
 
 // Run it with `--gtest_shuffle --gtest_repeat=N` for fresh seeds.
-TEST(RecoveredHistory, ComesBackWholeAndNobodyIsToldTwiceToWire) {
+void play_random_histories(bool has_charges) {
   constexpr uint64_t kSeeds = 10;
   const uint64_t first =
       GTEST_FLAG_GET(shuffle) ? ::testing::UnitTest::GetInstance()->random_seed() * kSeeds : 0;
   for (uint64_t seed = first; seed < first + kSeeds; ++seed) {
     SCOPED_TRACE(seed);
-    RandomHistory(seed).play(/*loses_history=*/seed % 3 == 0);
+    RandomHistory(seed, has_charges).play(/*loses_history=*/seed % 3 == 0);
   }
+}
+
+TEST(RecoveredHistory, ComesBackWholeAndNobodyIsToldTwiceToWire) { play_random_histories(false); }
+
+TEST(RecoveredHistory, SoDoesOneWithChargesLateWiresAndUnaskedRepayments) {
+  play_random_histories(true);
 }
 
 // Here a payment that did not wait for a lost reversal would be returned.

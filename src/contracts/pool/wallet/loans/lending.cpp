@@ -3,6 +3,7 @@
 #include "contracts/pool/rules/wire.h"
 #include "contracts/pool/wallet/loans/lost_refunds.h"
 #include "contracts/pool/wallet/state_of.h"
+#include "wallet/replay.h"
 #include "wallet/sync/ledger_clock.h"
 
 namespace pledger::pool {
@@ -96,8 +97,9 @@ Result<std::optional<MemberId>> Lending::bank_of(const Place& payback) const {
 // Nor does a clerk repay with the paybacks that the wallet repays by itself.
 void Lending::follow_cash(std::span<const wallet::HistoryLine> lines, Amount cash,
                           PaybackCash::IsLater is_later) {
+  const auto is_kept = [this](const Place& payback) { return is_repaid_unasked(payback); };
   payback_cash_.apply(
-      lines, lines_, cash, is_later, [this](const wallet::Request& repayment) -> ledger::Position {
+      lines, lines_, cash, is_later, is_kept, [this](const wallet::Request& repayment) {
         const auto pay =
             host_.find_record(to_wallet(Operation::pay), repayment.ref).value_or(nullptr);
         const auto payment = pay ? lines_.payments()
@@ -106,9 +108,15 @@ void Lending::follow_cash(std::span<const wallet::HistoryLine> lines, Amount cas
                                  : std::nullopt;
         const bool is_paid_out = payment && payment->status != PaymentStatus::returned &&
                                  !host_.find_unsealed(to_wallet(Operation::pay), repayment.ref);
-        if (!is_paid_out && was_drawn(host_, repayment.ref)) return 0;
-        return repays_from_.value_or(UINT64_MAX);
+        return !is_paid_out && was_drawn(host_, repayment.ref);
       });
+}
+
+// A payback that a recovery has lost is not new when it comes back.
+bool Lending::is_repaid_unasked(const Place& payback) const {
+  return repays_from_ &&
+         host_.replay().arrivals().spots_of({payback.position, payback.index}).back().position >=
+             *repays_from_;
 }
 
 void Lending::on_taken(const Serial& serial, std::span<const Decision> decisions) {
@@ -171,10 +179,9 @@ LoanBook::Completion Lending::complete(const wallet::RequestRecord& payback,
   const uint64_t entered_ms = std::min(payback.ledger_entered_ms(), now_ms());
   const LedgerRequest asked = from_wallet(payback.request());
   const Posting posting = as_next_payback(asked, is_wire(asked) ? entered_ms : now_ms());
-  // What had committed before a recovery must commit again, though the greeting is lost too.
-  const bool did_pass = unpack_details(asked.details).value().passing != Passing::nothing;
-  const bool may_pass = did_pass || readers_of_passing_.contains(*asked.to);
+  const bool may_pass = readers_of_passing_.contains(*asked.to);
   const LoanBook::Completion completion = loans_.complete(posting, now_ms(), draft, may_pass);
+  // What had committed before a recovery must commit again, though the greeting is lost too.
   return completion.fits || !payback.is_asked_again
              ? completion
              : loans_.complete(posting, now_ms(), draft, /*may_pass=*/true);
@@ -206,6 +213,7 @@ void Lending::add_unasked(std::vector<wallet::Request>& requests, Balances free,
        std::ranges::subrange(unspent.lower_bound({*repays_from_}), unspent.end())) {
     const Amount amount = std::min(left.amount, free.drawn);
     if (requests.size() >= most || amount == Amount{}) return;
+    if (!is_repaid_unasked(payback)) continue;
     std::string ref = ref_of_repayment(payback);
     if (amount > free.cash || earmarked.contains(payback) || lines_.reversals().contains(payback) ||
         is_sealed_as_committed(Operation::repay, ref)) {

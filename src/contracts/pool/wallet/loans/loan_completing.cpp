@@ -18,12 +18,17 @@ LoanBook::Shares LoanBook::shares_of(const Posting& payback, const Draft& draft)
   const Details details = unpack_details(payback.details).value();
   Shares shares{.left = payback.amount};
   Charge covered;
+  Parts stated{details.fees, details.interest};  // They go as far as `allot_once` takes them.
   const auto pay = [&](const Loan& loan, const LoanStanding& owed) {
     const std::optional<Payable> due = payable_on(loan, owed, payback.step, details.passing);
     shares.passes_over |= due != payable_on(loan, owed, payback.step, Passing::nothing);
     if (!due || (owed.outstanding == Amount{} && *due == Payable{})) return true;
     covered += Charge::of(owed.outstanding) - due->principal;
-    const Amount before = shares.left;
+    const std::pair before(shares.left, stated);
+    const bool is_past_principal =
+        payback.amount > Amount{} && shares.left == Amount{} && due->principal != Charge{};
+    take_from(stated.fees, due->fee);
+    take_from(stated.interest, due->interest);
     if (details.wired != Amount{}) {
       shares.total.fees += take_from(shares.left, due->fee);
       shares.total.interest += take_from(shares.left, due->interest);
@@ -31,10 +36,12 @@ LoanBook::Shares LoanBook::shares_of(const Posting& payback, const Draft& draft)
     const Amount principal = take_from(shares.left, due->principal);
     shares.total.principal += principal;
     if (principal > Amount{} || (!shares.last && *due != Payable{})) shares.last = loan.id;
-    if (shares.left != before || (payback.amount == Amount{} && *due != Payable{}))
+    if (std::pair(shares.left, stated) != before ||
+        (payback.amount == Amount{} && shares.paid.empty() && *due != Payable{})) {
       shares.paid.insert(loan.id);
+    }
     shares.days.insert(owed.day);
-    return shares.left > Amount{};
+    return shares.left > Amount{} || (stated != Parts{} && !is_past_principal);
   };
   in_turn(payback, details.wired + details.interest + details.fees != Amount{}, draft, pay);
   // A wire that is more than is owed repays what credits cover too.
@@ -69,12 +76,13 @@ LoanBook::Completion LoanBook::complete(Posting payback, uint64_t now_ms, const 
   const Completion as_asked{true, payback.amount, asked};
   if (credit_spent_by(payback)) return has_its_credit(payback, draft) ? as_asked : Completion{};
   const bool is_wire = asked.wired != Amount{};
-  // One that a recovery has lost comes back with its parts, and passes over what it did before.
   Details details = asked;
   details.passing = std::max(asked.passing, is_wire ? Passing::credits_too : Passing::newer_loans);
   payback.details = pack(details);
   Shares shares = shares_of(payback, draft);
-  const bool is_steered = is_wire || asked.value_date || asked.passing != Passing::nothing;
+  // Only one that a recovery has lost says already what it passes over. It keeps that form.
+  if (asked.passing != Passing::nothing) return shares.left == Amount{} ? as_asked : Completion{};
+  const bool is_steered = is_wire || asked.value_date;
   if (!is_steered && (!shares.passes_over || shares.left > Amount{})) return as_asked;
 
   if (!details.value_date && !shares.days.empty()) {

@@ -102,7 +102,7 @@ PaybackCash::Shares PaybackCash::shares_for(const LineBook::Reversal& reversal,
 }
 
 void PaybackCash::apply(std::span<const wallet::HistoryLine> lines, const LineBook& book,
-                        Amount cash, IsLater is_later, Reach reach) {
+                        Amount cash, IsLater is_later, IsKept is_kept, HasOwnCash has_own_cash) {
   const auto reversal_of = [&](std::optional<Place> payback) -> const LineBook::Reversal* {
     const auto found = payback ? book.reversals().find(*payback) : book.reversals().end();
     return found != book.reversals().end() ? &found->second : nullptr;
@@ -112,7 +112,7 @@ void PaybackCash::apply(std::span<const wallet::HistoryLine> lines, const LineBo
     if (own == nullptr || own->outcome != wallet::Outcome::committed) continue;
     const wallet::Request& request = own->request;
     if (request.operation == to_wallet(Operation::repay)) {
-      spend(request, is_later, reach);
+      spend(request, is_later, is_kept, has_own_cash);
     } else if (request.operation == to_wallet(Operation::refund)) {
       const LineBook::Reversal* reversal = reversal_of(parse_place(request.ref));
       if (reversal == nullptr) continue;
@@ -127,7 +127,8 @@ void PaybackCash::apply(std::span<const wallet::HistoryLine> lines, const LineBo
   while (!unspent_.empty() && total_ > cash) take(unspent_.begin()->first, total_ - cash);
 }
 
-void PaybackCash::spend(const wallet::Request& repayment, IsLater is_later, Reach reach) {
+void PaybackCash::spend(const wallet::Request& repayment, IsLater is_later, IsKept is_kept,
+                        HasOwnCash has_own_cash) {
   Amount left = repayment.amount;
   auto like = by_amount_.lower_bound({left, {}});
   while (like != by_amount_.end() && like->first == left && is_later(repayment, like->second))
@@ -136,12 +137,10 @@ void PaybackCash::spend(const wallet::Request& repayment, IsLater is_later, Reac
     take(*named, left);
   } else if (like != by_amount_.end() && like->first == left) {
     take(like->second, left);
-  } else if (!unspent_.empty()) {
-    const ledger::Position end = reach(repayment);
-    for (auto next = unspent_.begin();
-         left > Amount{} && next != unspent_.end() && next->first.position < end;) {
+  } else if (!unspent_.empty() && !has_own_cash(repayment)) {
+    for (auto next = unspent_.begin(); left > Amount{} && next != unspent_.end();) {
       const Place payback = next->first;
-      if (!is_later(repayment, payback)) left -= take(payback, left);
+      if (!is_kept(payback) && !is_later(repayment, payback)) left -= take(payback, left);
       next = unspent_.upper_bound(payback);
     }
   }

@@ -26,8 +26,9 @@ class PaybackCash {
     MemberId bank = 0;
   };
   using Shares = std::map<Place, Amount>;  // By payback.
-  // The position from which on a repayment is for no payback that it does not match.
-  using Reach = absl::FunctionRef<ledger::Position(const wallet::Request&)>;
+  // These say of a payback, and of a repayment, that the two belong together only if they match.
+  using IsKept = absl::FunctionRef<bool(const Place&)>;
+  using HasOwnCash = absl::FunctionRef<bool(const wallet::Request&)>;
   // Whether a payback had come after a repayment, before a recovery changed their order.
   using IsLater = absl::FunctionRef<bool(const wallet::Request&, const Place&)>;
 
@@ -40,7 +41,7 @@ class PaybackCash {
   void add(const Place& payback, MemberId bank, Amount amount);
   // Takes a transaction's lines, and the cash that is then left for paybacks to be part of.
   void apply(std::span<const wallet::HistoryLine> lines, const LineBook& book, Amount cash,
-             IsLater is_later, Reach reach);
+             IsLater is_later, IsKept is_kept, HasOwnCash has_own_cash);
 
   const absl::btree_map<Place, Unspent>& unspent() const { return unspent_; }
   // The cash that the refund of this reversal would spend. `kept` gives what it may not have of
@@ -52,7 +53,8 @@ class PaybackCash {
   void remember(const Place& payback, Unspent unspent);
   // Returns how much of the amount was there.
   Amount take(Place payback, Amount amount);
-  void spend(const wallet::Request& repayment, IsLater is_later, Reach reach);
+  void spend(const wallet::Request& repayment, IsLater is_later, IsKept is_kept,
+             HasOwnCash has_own_cash);
 
   wallet::Store& store_;
   absl::btree_map<Place, Unspent> unspent_;
