@@ -4,8 +4,7 @@ import time
 import unittest
 
 from bug_case import main, staged
-from known_bug import known_bug
-from stage import FIRM, Stage, confirm_recovery, day, need, within
+from stage import FIRM, Stage, confirm_recovery, day, need
 
 
 class Bugs(unittest.TestCase):
@@ -32,10 +31,9 @@ class Bugs(unittest.TestCase):
         confirm_recovery(bank, firm)
         need(lambda: bank("showRequest", operation="reverse", ref="WRONG")["reversal"]["status"]
              == "done", "the refund to come back")
-        within(3, lambda: drawn_and_cash() == ("1600.00", "700.00"))
-        after = drawn_and_cash()
-        with known_bug("EPOCH-21"):
-            self.assertEqual(after, ("1600.00", "700.00"))
+        need(lambda: firm("showRequest", operation="repay", ref="LOST")["status"] == "committed",
+             "the repayment to come back")
+        self.assertEqual(drawn_and_cash(), ("1600.00", "700.00"))
 
     @staged(validators=5)
     def test_EPOCH_22_a_lost_wire_pays_the_fees_that_it_had(self, stage: Stage) -> None:
@@ -56,9 +54,7 @@ class Bugs(unittest.TestCase):
             need(lambda: fees_paid() == ["10.00", "0.00", "4.00"], "the wire to be booked")
         confirm_recovery(bank)
         need(lambda: fees_paid()[0] == "10.00", "the wire to come back")
-        after = fees_paid()
-        with known_bug("EPOCH-22"):
-            self.assertEqual(after, ["10.00", "0.00", "4.00"])
+        self.assertEqual(fees_paid(), ["10.00", "0.00", "4.00"])
 
 
 if __name__ == "__main__":

@@ -5,6 +5,7 @@ namespace {
 
 constexpr std::string_view kArrivalsTable = "arrivals.1";     // By old spot and epoch.
 constexpr std::string_view kMovesTable = "arrivals_moves.1";  // By old spot.
+constexpr std::string_view kLateTable = "arrivals_late.1";    // By old spot.
 
 struct Move {
   ledger::Epoch epoch = 0;
@@ -26,6 +27,9 @@ Result<> Arrivals::load() {
     if (!was || !move) return fail(damaged_store());
     moved_from_[move->to] = *was;
   }
+  const auto late = store_.list_as<Lost>(kLateTable);
+  PLEDGER_TRY(late);
+  for (const Lost& lost : *late) late_.emplace(likeness_of(lost.transfer), lost);
   return store_.list_as<Lost>(kArrivalsTable).map([this](std::vector<Lost>&& all) {
     for (Lost& lost : all) index(std::move(lost));
   });
@@ -41,25 +45,37 @@ void Arrivals::on_arrived(ledger::Position position, const Transfer& transfer,
                           const std::function<Transfer(const Transfer& lost)>& as_then) {
   const Spot spot = advance(last_arrived_, position);
   const Likeness likeness = likeness_of(transfer);
-  const auto oldest = awaited_.lower_bound({likeness, {}});
-  if (oldest == awaited_.end() || oldest->first != likeness) return;
-  Lost& lost = lost_.at(oldest->second);
-  lost.now = spot;
-  came_from_[spot] = lost.was;
-  lost.has_changed =
-      !catalogue_.same_content(as_request(lost.transfer), as_request(as_then(lost.transfer)));
-  if (!lost.has_changed && lost.was != spot) {
+  const auto arrive = [&](Lost& lost) {
+    lost.now = spot;
+    lost.has_changed =
+        !catalogue_.same_content(as_request(lost.transfer), as_request(as_then(lost.transfer)));
+    if (lost.has_changed || lost.was == spot) return;
     store_.put(kMovesTable, encode(lost.was), encode(Move{lost.epoch, spot}));
     moved_from_[spot] = lost.was;
+  };
+  if (const auto oldest = awaited_.lower_bound({likeness, {}});
+      oldest != awaited_.end() && oldest->first == likeness) {
+    Lost& lost = lost_.at(oldest->second);
+    arrive(lost);
+    came_from_[spot] = lost.was;
+    save(lost);
+    awaited_in_order_.erase(oldest->second);
+    awaited_.erase(oldest);
+  } else if (const auto late = late_.lower_bound(likeness);
+             late != late_.end() && late->first == likeness) {
+    arrive(late->second);
+    store_.erase(kLateTable, ordered_key(late->second.was.position, late->second.was.index));
+    late_.erase(late);
   }
-  save(lost);
-  awaited_in_order_.erase(oldest->second);
-  awaited_.erase(oldest);
 }
 
 void Arrivals::clear() {
-  for (const auto& [name, lost] : std::exchange(lost_, {}))
+  for (const auto& [name, lost] : std::exchange(lost_, {})) {
     store_.erase(kArrivalsTable, encode(lost.was, lost.epoch));
+    if (lost.now) continue;
+    store_.put(kLateTable, ordered_key(lost.was.position, lost.was.index), encode(lost));
+    late_.emplace(likeness_of(lost.transfer), lost);
+  }
   awaited_.clear();
   awaited_in_order_.clear();
   came_from_.clear();
@@ -120,6 +136,16 @@ bool Arrivals::awaits(MemberId from, Operation operation, ledger::Position befor
     if (lost.was.position < before && is_meant(lost.transfer)) return true;
   }
   return false;
+}
+
+bool Arrivals::lacks(MemberId from, Operation operation,
+                     absl::FunctionRef<bool(const Transfer&)> is_meant) const {
+  for (auto each = late_.lower_bound({from, operation, {}, {}}); each != late_.end(); ++each) {
+    const Transfer& transfer = each->second.transfer;
+    if (transfer.from != from || transfer.operation != operation) break;
+    if (is_meant(transfer)) return true;
+  }
+  return awaits(from, operation, UINT64_MAX, is_meant);
 }
 
 void Arrivals::for_each_awaited(

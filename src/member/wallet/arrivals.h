@@ -36,6 +36,7 @@ class Arrivals {
   // `as_then` gives the transfer with the ids by which a lost one had named the same things.
   void on_arrived(ledger::Position position, const Transfer& transfer,
                   const std::function<Transfer(const Transfer& lost)>& as_then);
+  // From then on none is awaited, but one that does come is still known for what it is.
   void clear();
 
   // Where the transfer that was there is now. One that was never lost has not moved. Fails with
@@ -52,6 +53,10 @@ class Arrivals {
   // Only those of which `is_meant` holds.
   bool awaits(MemberId from, Operation operation, ledger::Position before,
               absl::FunctionRef<bool(const Transfer&)> is_meant) const;
+  // These two count those that are no longer awaited too.
+  bool lacks_any() const { return !awaited_.empty() || !late_.empty(); }
+  bool lacks(MemberId from, Operation operation,
+             absl::FunctionRef<bool(const Transfer&)> is_meant) const;
   void for_each_awaited(const std::function<void(ledger::Position, const Transfer&)>& visit) const;
 
  private:
@@ -77,6 +82,7 @@ class Arrivals {
   std::map<Name, Lost> lost_;
   std::set<std::pair<Likeness, Name>> awaited_;
   std::set<Name> awaited_in_order_;
+  std::multimap<Likeness, Lost> late_;
   std::map<Spot, Spot> came_from_;
   std::map<Spot, Spot> moved_from_;  // Unlike that, it is kept for good.
   std::optional<Spot> last_lost_;

@@ -279,8 +279,7 @@ Transfer TurningBack::lasting_form(const HistoryEntry& entry) const {
 }
 
 void TurningBack::on_entry(HistoryEntry& entry) {
-  if (parts_.replay.arrivals().awaits_any_before(UINT64_MAX) &&
-      std::holds_alternative<Transfer>(entry.what)) {
+  if (parts_.replay.arrivals().lacks_any() && std::holds_alternative<Transfer>(entry.what)) {
     const Transfer arrived = lasting_form(entry);
     parts_.replay.arrivals().on_arrived(entry.position, arrived, [&](const Transfer& lost) {
       return contract_of({arrived.operation}).with_old_ids(arrived, lost, parts_.losses);

@@ -36,13 +36,18 @@ bool awaits_release(const LineBook& book, MemberId borrower, ledger::Position wa
       });
 }
 
-// A repayment that passed one of these could spend a payback's cash, whose refund would then draw.
-bool awaits_cash(const LineBook& book, ledger::Position was_at, const wallet::Arrivals& arrivals) {
-  using enum Operation;
+bool awaits_from_a_bank(std::initializer_list<Operation> operations, const LineBook& book,
+                        ledger::Position was_at, const wallet::Arrivals& arrivals) {
   return std::ranges::any_of(book.lines(), [&](const auto& line) {
-    return std::ranges::any_of(std::array{return_payment, pay, reverse}, [&](Operation theirs) {
+    return std::ranges::any_of(operations, [&](Operation theirs) {
       return arrivals.awaits(line.first.lender, to_wallet(theirs), was_at);
     });
+  });
+}
+
+bool owes_a_refund(const LineBook& book) {
+  return std::ranges::any_of(book.reversals(), [&](const auto& one) {
+    return !one.second.is_refunded && !book.account_of(one.second.line).is_lent;
   });
 }
 
@@ -128,9 +133,19 @@ Result<wallet::Request> Engine::restate(const wallet::Request& request, ledger::
   if (const std::optional<Place> payback = payback_of_repayment(asked.ref);
       asked.operation == Operation::repay && payback && asked.ref == ref_of_repayment(*payback))
     return restate_repayment(request, *payback, *host_, arrivals);
-  if (asked.operation == Operation::repay && awaits_cash(book(), was_at, arrivals))
-    return fail(wallet::Arrivals::kAwaited, "the returns and paybacks before it come first");
-  if (asked.operation == Operation::repay && was_at > 0 && is_about_to_spend_a_payback())
+  // A repayment that passed one of these could spend a payback's cash, whose refund would then
+  // draw. A draw or a payment could take what a refund needs, and so hold up the paybacks behind
+  // that.
+  using enum Operation;
+  const bool is_repayment = asked.operation == repay;
+  const bool takes = asked.operation == draw || asked.operation == pay;
+  if ((is_repayment &&
+       awaits_from_a_bank({return_payment, pay, reverse}, book(), was_at, arrivals)) ||
+      (takes && awaits_from_a_bank({reverse}, book(), was_at, arrivals))) {
+    return fail(wallet::Arrivals::kAwaited, "what its banks had sent before it comes first");
+  }
+  if ((is_repayment || (takes && owes_a_refund(book()))) && was_at > 0 &&
+      is_about_to_spend_a_payback())
     return fail(wallet::Arrivals::kAwaited, "the wallet's own duties before it come first");
   wallet::Request anew = request;
   if (names_a_payment(asked.operation)) {

@@ -36,14 +36,14 @@ class Engine::PoolTrial final : public wallet::Trial {
     return true;
   }
 
-  // Only a seal tells whose cash was spent, and which duties are due before a repayment or a cut.
+  // Only a seal tells whose cash was spent, and which duties are due before a request.
   bool needs_a_new_wave(const wallet::RequestRecord& record,
                         const wallet::Past& past) const override {
     const wallet::Request& request = record.request();
     if (may_have_dipped_) return true;
     if (request.operation == to_wallet(Operation::cut))
       return changes_.contains({Counter::uncut, *request.to});
-    return request.operation == to_wallet(Operation::repay) && first_ < past.duties_end &&
+    return competes_with_duties(record) && first_ < past.duties_end &&
            past.duties_end < past.position;
   }
 

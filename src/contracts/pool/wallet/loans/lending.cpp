@@ -119,6 +119,16 @@ bool Lending::is_repaid_unasked(const Place& payback) const {
              *repays_from_;
 }
 
+// Whether a recovery has lost its reversal, which its bank has yet to ask for again.
+bool Lending::lacks_its_reversal(const Place& payback, MemberId bank) const {
+  const wallet::Arrivals& arrivals = host_.replay().arrivals();
+  return arrivals.lacks(bank, to_wallet(Operation::reverse), [&](const wallet::Transfer& reversal) {
+    const Place named = unpack_details(reversal.details).value().payback.value_or(Place{});
+    return std::ranges::count(arrivals.spots_of({payback.position, payback.index}),
+                              wallet::TransferSpot{named.position, named.index}) > 0;
+  });
+}
+
 void Lending::on_taken(const Serial& serial, std::span<const Decision> decisions) {
   stated_principal_.on_read(serial, decisions);
   last_serials_[serial.borrower] = serial.number;
@@ -213,7 +223,7 @@ void Lending::add_unasked(std::vector<wallet::Request>& requests, Balances free,
        std::ranges::subrange(unspent.lower_bound({*repays_from_}), unspent.end())) {
     const Amount amount = std::min(left.amount, free.drawn);
     if (requests.size() >= most || amount == Amount{}) return;
-    if (!is_repaid_unasked(payback)) continue;
+    if (!is_repaid_unasked(payback) || lacks_its_reversal(payback, left.bank)) continue;
     std::string ref = ref_of_repayment(payback);
     if (amount > free.cash || earmarked.contains(payback) || lines_.reversals().contains(payback) ||
         is_sealed_as_committed(Operation::repay, ref)) {

@@ -63,6 +63,7 @@ class Lending {
  private:
   void add_credits(std::vector<wallet::Request>& requests, Amount& cash, size_t most) const;
   bool is_repaid_unasked(const Place& payback) const;
+  bool lacks_its_reversal(const Place& payback, MemberId bank) const;
   bool may_draw() const;
   const Payment* payment_of(const LedgerRequest& acceptance) const;
   bool close_repayment(const LineBook::Reversal& reversal,
