@@ -34,7 +34,7 @@ Where one side can see the order, it keeps it: a cut waits for a release, a payb
 **What failed.** At first a cut waited for every lost release. But a release may have been entered just before an earlier cut was read. Both cuts then come back together, there is no room for their sum, and the third cut waited for a day (seed 8081). It now waits for the wallet's own release only if that is for all that is cut.
 Tracing the cash was not enough either. A repayment may have committed between the entry of a refund and its seal, so that the old refund spent other cash than the rule gives it (seed 7332). That is why the old refund's draw is looked up.
 A payment could also slip between a wrong payback and its reversal, and was then returned (seed 10379).
-Asking again for the duties themselves would be exact. It was not built, since another copy's wallet would make them a second time under the new ids.
+Asking again for the duties themselves would be exact. It was not built, since another copy's wallet would make them a second time under the new ids. [Repayments are asked again](EPOCH-21-a-lost-repayment-spends-other-cash.md) by now.
 
 **Cost.** A borrower's release, refund or unasked repayment can wait for up to a day behind its lost request, even for a cut that is new. A lost cut or payback can wait as long for its borrower.
 Which cash a lost request spent is not on the ledger. So until that cash is gone, a restored wallet may draw for a retry or a refund where this one would not, or the other way round. The net debt is the same.

@@ -1,13 +1,31 @@
 # EPOCH-21: a lost repayment spends other cash than it had
 
-**Open. Found by** the testers of the loans' fixes, before release 0.6.
+**Fixed. Found by** the testers of the loans' fixes, before release 0.6.
 
 **How it showed.** A borrower with `repay-unasked` on had 1,000.00 of cash from a returned payment. A recovery lost a payback of 339.96, its unasked repayment, a clerk's repayment of 300.00, and the payback's reversal.
 The borrower had had 1,600.00 drawn and 700.00 in cash. The bank confirmed first, and the borrower ended with 1,900.00 and 1,000.00. If the recovery loses nothing, both stay.
-Under random load, three recoveries of three changed such a borrower's drawn amount and cash alike, by 339.96, 249.70 and -29.62. The last had no reversal. The net debt was the same each time, and a repayment or a draw puts it right.
+Under random load, three recoveries of three changed such a borrower's drawn amount and cash alike, by 339.96, 249.70 and -29.62. The last had no reversal. The net debt was the same each time.
+A worse form turned up during the fix. An invoice had been drawn on the room of an unasked repayment, and the payback was reversed later. After the recovery that confirmed invoice was refused.
 
-**Cause.** Unasked repayments are made anew, and not asked again. So a payback's cash can still be there when a clerk's lost repayment comes back, though it had been repaid by then.
-The last line of `PaybackCash::apply` takes whatever the other cash does not cover from the oldest payback, and the cash of returned payments is kept apart. So the repayment spends the payback, whose refund then draws again. The reverse happens where a repayment had spent a payback's cash.
-This is a form that the fix of [ANSWER-17](ANSWER-17-a-recovery-refuses-a-wired-invoice.md) missed. No fix was tried.
+**Cause.** Unasked repayments were made anew, and not asked again. A payback whose reversal was back already was then never repaid. So its cash was there for a clerk's lost repayment to spend, and its room was missing for a lost draw.
+This is a form that the fix of [ANSWER-17](ANSWER-17-a-recovery-refuses-a-wired-invoice.md) missed.
 
-**Test.** `bug_EPOCH_21_*`, which is expected to fail.
+**Fix.** A lost repayment of a payback is asked again in its old turn and for its old sum, as a clerk's request is. As with an acceptance, it is withdrawn under the payback's old id and made under the new one, so every copy gives it the same key. Until then the wallet does nothing else about that payback.
+
+**Not chosen.** Counting the payback's cash as gone for later requests would have mended the balances, but not the refused invoice.
+Keeping the old reference would need no withdrawal, but a wallet from the seed does not know the old id, and would repay the payback a second time.
+
+**What the seeded check then found.** `RecoveredHistory` now turns `repay-unasked` on and off. Of its first 400 histories, 8 still failed, in three ways.
+
+| What went wrong | Cure |
+| --- | --- |
+| A payback that had been reversed before its repayment came back ahead of its reversal, and was repaid | A payback whose lost reversal is still to come is not repaid |
+| A payback from before the choice came back after it, and was repaid | The choice goes by where a payback first stood. `Arrivals` forgot what was still missing once the wallet's own requests were back, and now keeps that apart, only to know it when it comes |
+| A later draw took the room of a refund. The bank's next payback waited for that refund, and all else for the payback | A lost draw or payment waits for the reversals before it and for their refunds, as a repayment did |
+
+The timer also enters no duty during a wave of lost requests any more. By the code, one could be worked out from the books before the wave and sent after it. No test has shown that.
+
+**Cost.** Each lost unasked repayment leaves one withdrawn entry in the history. It waits for up to a day for its payback, and so does a new request that needs its cash. A lost draw can wait as long for a bank whose reversal was lost.
+A clerk's own repayment under exactly `PAYBACK` and a lost id moves to the new id too, since another copy cannot tell whose it was.
+
+**Tests.** `bug_EPOCH_21_*`, `ReplayedRepayments.*`, `Replayed.AnUnaskedRepaymentComesBackOnceThroughTwoCopiesAndTwoRecoveries` and `RecoveredHistory.SoDoesOneWithChargesLateWiresAndUnaskedRepayments`.
