@@ -12,14 +12,15 @@ At first a cancellation took the counter. But a held wire whose loan is cancelle
 
 **Cost.** A request that names a loan waits for that loan's acceptance, if it is under way. Judging it reads the payment from the store.
 
-**What is left.** Two cases depend on more than whether a loan exists. No fix was tried for them.
+**The second fix.** A wire named an invoice that an open wire before it would settle. Alone it gets 404, but behind that one it committed, and paid the next loans. The request kept the loan's id and not that an invoice had named it, and a wire may name a settled loan by its id.
+A payback's request now keeps that, as `Details::is_by_invoice`, and `Lending::complete` refuses it with `no_debt` if its loan is settled by its turn. The ledger, a file's id and the comparison of repeats never see the mark.
+Foreseeing it at entry was not chosen. The earlier wire may yet be rejected, and another copy's is not known there.
 
-- A wire names an invoice that an open wire before it will settle. Alone it gets 404, but behind that one it commits, and goes to the next loans as the excess of any wire does. The request keeps the loan's id and not that an invoice named it, and a wire may name a settled loan by its id. A cure must keep that difference, and refuse in `Lending::complete`.
-- A file cannot reverse its own payback, or undo its own write-off. The row is bad and nothing is entered. A reversal states the payback's id, which only a seal gives.
+**What is left.** No fix was tried for this. A file cannot reverse its own payback, or undo its own write-off. The row is bad and nothing is entered. A reversal states the payback's id, which only a seal gives.
 
 **The same tester's lead.** A retry skipped the rows that had ended as `not_entered`, and a second retry had the id of the first, so such a row could never get in from its file. A retry now takes them, and its id counts the rows that were turned away. They are held against lookalikes again, since a clerk may have entered one by hand. A file shows such a row's outcome once it has come in.
 
-**Tests.** `bug_ANSWER_21_*`, `EarlierRows.*`, of which two are expected to fail, and `RowEndings.ARetryTakesARowThatWasNotEnteredOnceItsCauseHasGone`.
+**Tests.** `bug_ANSWER_21_*`, `EarlierRows.*`, of which one is expected to fail, `Wires.*ForAnInvoice*`, and `RowEndings.ARetryTakesARowThatWasNotEnteredOnceItsCauseHasGone`.
 
 **The tester of the fix** had a recovery lose an acceptance at one copy and a wire for that loan at another. The wire came back on the right loan, though its copy confirmed first. Random loads with faults and across the upgrade showed nothing new.
 

@@ -15,8 +15,11 @@ The serial of its transaction has a bit for each, which tells the other copies a
 
 **What no wallet can know.** Release 0.5 kept no sign of how a dated payback was entered, so a wire still repeats one of those.
 
-**Left.** Another copy learns how a payback was entered only from its commit. So there a wire gets the refusal of one that failed, in place of `conflict`, which the last test of `WiresAtTwoCopies` marks. Nothing is booked by that.
-The check is made at entry, so a wire that is already waiting at another copy, or in a file, takes the payback's answer. Sending it again gives `conflict`.
+**The third fix.** A payback that fails has no bit, so at another copy a wire got its refusal in place of `conflict`. But the ledger has a wire that failed as a whole sum. So another copy's failed payback of principal alone now counts as stated.
+That is wrong for a dated wire with no charge that was split before it failed, by release 0.5 or before a recovery. Its repeat at another copy gets `conflict` in place of its refusal. Neither books anything, and it can be tried again.
+
+**Left.** The check is made at entry, so a wire that is already waiting at another copy, or in a file, takes the payback's answer. Sending it again gives `conflict`. `WiresAtTwoCopies.NorIsOneThatWasAlreadyWaiting…` is expected to fail.
+A cure would put the serial's bit into the wallet's own form of the payback, where the comparison of repeats can see it. History, disclosures and the check after a recovery all read that form, so it was not tried.
 
 **Tests.** `bug_BOOK_12_*`, `Wires.OneIsNoRepeatOfAPaybackOfPrincipal`, which lost its mark, and `WiresAtTwoCopies.*`.
 

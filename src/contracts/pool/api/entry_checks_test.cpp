@@ -311,8 +311,8 @@ TEST(EarlierRows, ASecondWireForAnInvoiceThatTheFirstSettlesPaysNoOther) {
   bank.loop.run_for(10s);
   const Response begun =
       bank.upload("W-1,pay-wired,100,mill,INV-9,\nW-2,pay-wired,10,mill,INV-9,\n");
-  const testing::KnownBug bug("ANSWER-21");
-  EXPECT_NE(bank.counts_of(begun), json({2, 0}));
+  EXPECT_EQ(bank.counts_of(begun), json({1, 1}));
+  EXPECT_EQ(bank.ending_of("pay", "W-2")["reason"]["code"], "no_debt");
 }
 
 TEST(EarlierRows, AFileMayReverseItsOwnPayback) {

@@ -78,11 +78,18 @@ Result<> make_wire(Amount wired, wallet::Request& request, Details& details) {
   return {};
 }
 
-// An empty one if the call makes a new request.
-Result<wallet::Request> repeated_by(const Context& context, const wallet::Request& request,
-                                    const Retry& retry) {
+bool is_payback(const Context& context, const wallet::Request& request) {
+  const notes::Member* to = context.wallet.follower().head()->registry().find(*request.to);
+  return request.operation == to_wallet(Operation::pay) && to != nullptr &&
+         to->role != notes::Role::bank;
+}
+
+// Nothing if the call makes a new request.
+Result<std::optional<RequestState>> repeated_by(const Context& context,
+                                                const wallet::Request& request,
+                                                const Retry& retry) {
   return context.wallet.find(request.operation, request.ref).map([&](const auto& state) {
-    return retry.starts_afresh(context, state) ? wallet::Request() : state->request;
+    return retry.starts_afresh(context, state) ? std::nullopt : state;
   });
 }
 
@@ -181,8 +188,7 @@ Result<> complete_about_loans(const Context& context, Input& stated, const Retry
              id && request.operation == to_wallet(Operation::cancel)) {
     const auto earlier = repeated_by(context, request, retry);
     PLEDGER_TRY(earlier);
-    if (earlier->ref.empty())
-      PLEDGER_TRY(check_will_be_a_loan(engine_of(context), request, *id, coming));
+    if (!*earlier) PLEDGER_TRY(check_will_be_a_loan(engine_of(context), request, *id, coming));
   }
   const bool is_dated_payback =
       details.value_date && request.operation == to_wallet(Operation::pay);
@@ -191,16 +197,19 @@ Result<> complete_about_loans(const Context& context, Input& stated, const Retry
     if (invoice && details.loan) return fail("bad_request", "give `loan` or `invoice`, not both");
     const auto earlier = repeated_by(context, request, retry);
     PLEDGER_TRY(earlier);
+    const Details before =
+        *earlier ? pool::unpack_details((*earlier)->request.details).value() : Details();
     if (invoice) {
-      const auto before = pool::unpack_details(earlier->details).value().loan;
-      PLEDGER_TRY(loan_of_invoice(context, *request.to, *invoice, before, coming).map([&](auto id) {
-        details.loan = id;
-      }));
+      PLEDGER_TRY(
+          loan_of_invoice(context, *request.to, *invoice, before.loan, coming).map([&](auto id) {
+            details.loan = id;
+          }));
     }
-    if (earlier->ref.empty())
-      PLEDGER_TRY(check_for_slips(engine_of(context), request, details, coming));
-    if (wired && !earlier->ref.empty() &&
-        engine_of(context).lending().stated_principal().contains(pool::from_wallet(*earlier))) {
+    // A repeat or an approval may name the same loan in the other way.
+    details.is_by_invoice =
+        *earlier ? before.is_by_invoice && details.loan : invoice && is_payback(context, request);
+    if (!*earlier) PLEDGER_TRY(check_for_slips(engine_of(context), request, details, coming));
+    if (wired && *earlier && engine_of(context).lending().stated_principal().contains(**earlier)) {
       return fail("conflict", "this reference was already used for a payback of principal");
     }
     if (wired) PLEDGER_TRY(make_wire(*wired, request, details));

@@ -79,10 +79,20 @@ class Wires : public ::testing::Test, public TestService {
     EXPECT_EQ(answer.status, 202) << answer.text;
     return answer.json();
   }
-  std::string upload(const std::string& rows) {
-    const Response answer =
-        send(request_by("enterer", "POST /v1/imports", "ref,type,amount,to\n" + rows));
-    EXPECT_EQ(answer.status, 202) << answer.text;
+  std::string upload(const std::string& rows, const std::string& more_headings = "",
+                     int status = 202) {
+    const std::string file = "ref,type,amount,to" + more_headings + "\n" + rows;
+    Response answer = send(request_by("enterer", "POST /v1/imports", file));
+    if (!more_headings.empty() && answer.status == 422) {
+      const json error = answer.json().at("error");
+      std::string target = "POST /v1/imports?confirm=" + error.value("confirm", "") + "&answers=";
+      for (size_t number = 0; const json& question : error.at("questions")) {
+        target += number > 0 ? "," : "";
+        target += fmt::format("{}%3D{}", ++number, question.at("choices").at(0).get<std::string>());
+      }
+      answer = send(request_by("enterer", target, file));
+    }
+    EXPECT_EQ(answer.status, status) << answer.text;
     return "/v1/imports/" + answer.json().value("id", "");
   }
   void hold_above(const std::string& amount) {
@@ -308,8 +318,64 @@ TEST_F(WiresAtTwoCopies, OneIsNoRepeatOfAPaybackOfPrincipalThatWasRefusedAtTheOt
   const json order = wire("STATED", "500.00", on(-1));
   EXPECT_EQ(enter(order).code(), "conflict");
   const Response answer = neighbour->call("enterer", "POST /v1/requests?wait=30", order);
-  const testing::KnownBug bug("BOOK-12");
   EXPECT_EQ(answer.status, 409);
+}
+
+TEST_F(WiresAtTwoCopies, NorIsOneThatWasAlreadyWaitingWhenTheOtherBookedThePayback) {
+  lend("A", 20);
+  hold_above("5");
+  const std::string file = upload("W,pay-wired,9,mill," + to_string(day(-1)) + "\n", ",value date");
+  loop.run_for(5s);
+  const json principal{{"operation", "pay"},
+                       {"ref", "W"},
+                       {"amount", "9.00"},
+                       {"counterparty", "mill"},
+                       {"details", on(-1)}};
+  ASSERT_EQ(neighbour->call("enterer", "POST /v1/requests?wait=30", principal).status, 200);
+  ASSERT_EQ(split_of("W"), "0.00 0.00 9.00");
+  const json committed = call("viewer", "GET " + file).json().at("committed");
+  const testing::KnownBug bug("BOOK-12");
+  EXPECT_EQ(committed, 0);
+}
+
+TEST_F(Wires, APaybackForAnInvoiceThatIsSettledByItsTurnPaysNoOtherLoan) {
+  const std::string settled = lend("INV", 0);
+  const std::string other = lend("OTHER", 0);
+  const json invoice{{"invoice", "INV"}};
+  const json principal{{"operation", "pay"},
+                       {"ref", "PRINCIPAL"},
+                       {"amount", "10.00"},
+                       {"counterparty", "mill"},
+                       {"details", invoice}};
+  const std::array late{wire("SECOND", "10.00", invoice), principal};
+  hand_in(wire("FIRST", "101.00", invoice));
+  for (json order : late) {
+    hand_in(order);
+    order["details"].erase("invoice");
+    order["details"]["loan"] = settled;
+    EXPECT_EQ(hand_in(order)["repeat"], true);
+  }
+  hand_in(wire("BY-ID", "5.00", {{"loan", settled}}));
+  cut_power_and_restart();
+  wait_until_ready();
+  EXPECT_EQ(split_of("FIRST"), "1.00 0.00 100.00");
+  for (const json& order : late) {
+    EXPECT_EQ(split_of(order["ref"]), "no_debt");
+    EXPECT_EQ(enter(order).json()["repeat"], true);
+  }
+  EXPECT_EQ(split_of("BY-ID"), "1.00 0.00 4.00");
+  EXPECT_EQ(loan(other)["owed"], "96.00");
+}
+
+TEST_F(Wires, OneForAnInvoiceCommitsIfTheOneThatWouldHaveSettledItIsRejected) {
+  lend("INV", 0);
+  hold_above("50");
+  const std::string rows = "W1,pay-wired,101,mill,INV\nW2,pay,10,mill,INV\n";
+  const std::string file = upload(rows, ",invoice");
+  loop.run_for(5s);
+  decide("reject", call("viewer", "GET /v1/requests?operation=pay&ref=W1").json());
+  EXPECT_EQ(split_of("W2"), "0.00 0.00 10.00");
+  EXPECT_EQ(upload(rows, ",invoice", /*status=*/200), file);
 }
 
 TEST_F(Wires, OneThatIsBookedLatePassesOverTheLoansThatCameAfterItsDay) {

@@ -80,7 +80,7 @@ uint8_t Details::fields() const {
                  flag(loan || passing != Passing::nothing || is_asked_again, has_loan) |
                  flag(payback.has_value(), has_payback) | flag(interest.cents != 0, has_interest) |
                  flag(fees.cents != 0, has_fees) | flag(terms.has_value(), has_terms) |
-                 flag(wired.cents != 0, has_wired));
+                 flag(wired.cents != 0 || is_by_invoice, has_wired));
 }
 
 Bytes pack(const Details& details) {
@@ -94,7 +94,8 @@ Bytes pack(const Details& details) {
   if (details.interest.cents != 0) out.number(uint64_t(details.interest.cents));
   if (details.fees.cents != 0) out.number(uint64_t(details.fees.cents));
   if (details.terms) pack_line_terms(out, *details.terms);
-  if (details.wired.cents != 0) out.number(uint64_t(details.wired.cents));
+  if ((details.fields() & Details::has_wired) != 0)
+    out.number(2 * uint64_t(details.wired.cents) + (details.is_by_invoice ? 1 : 0));
   return out.take();
 }
 
@@ -110,7 +111,11 @@ Details read_details(notes::Unpacker& in) {
   if (has(Details::has_interest)) details.interest = charge();
   if (has(Details::has_fees)) details.fees = charge();
   if (has(Details::has_terms)) details.terms = unpack_line_terms(in);
-  if (has(Details::has_wired)) details.wired = charge();
+  if (has(Details::has_wired)) {
+    const uint64_t packed = in.number(2 * kMaxCharge.cents + 1);
+    details.wired = {int64_t(packed / 2)};
+    details.is_by_invoice = packed % 2 == 1;
+  }
   if (details.fields() != fields) in.reject();
   return details;
 }

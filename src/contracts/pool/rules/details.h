@@ -37,6 +37,9 @@ struct Details {
   // Of a payment that its line had taken, or may have, in seals that a recovery lost. The payer's
   // wallet sets it. It is packed as the fourth value of those two bits.
   bool is_asked_again = false;
+  // A payback's clerk named its loan by the invoice, so the loan must still owe something in its
+  // turn. It is packed as the lowest bit of `wired`, and the ledger never has it either.
+  bool is_by_invoice = false;
   bool operator==(const Details&) const = default;
 
   enum Field : uint8_t {

@@ -48,6 +48,14 @@ Amount whole_sum_of(const LedgerRequest& request) {
   return request.amount + details.interest + details.fees;
 }
 
+LedgerRequest by_loan_id(LedgerRequest request) {
+  if (request.details.empty() || (request.details.front() & Details::has_wired) == 0)
+    return request;
+  Details details = payback_details(request);
+  if (std::exchange(details.is_by_invoice, false)) request.details = pack(details);
+  return request;
+}
+
 LedgerRequest as_wire(LedgerRequest payback) { return without_parts(std::move(payback), true); }
 
 LedgerRequest as_one_sum(LedgerRequest payback) { return without_parts(std::move(payback), false); }
@@ -72,8 +80,10 @@ Decision as_entered(Decision decision) {
 
 bool may_be_completed_as(const LedgerRequest& asked, const LedgerRequest& held) {
   if (is_backdated(asked, held)) return true;
-  if (!needs_completing(asked) || held.operation != asked.operation || held.to != asked.to)
+  if (asked.operation != Operation::pay || held.operation != asked.operation || held.to != asked.to)
     return false;
+  if (held.amount == asked.amount && held.details == asked.details) return true;
+  if (!needs_completing(asked)) return false;
   if (is_wire(asked) && !may_have_been_wired(held)) return false;
   const LedgerRequest same_form = is_wire(asked) ? as_wire(held) : held;
   const Details completed = payback_details(same_form);

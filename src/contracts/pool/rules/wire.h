@@ -16,6 +16,9 @@ bool needs_completing(const LedgerRequest& request);
 // The amount, with any interest and fees.
 Amount whole_sum_of(const LedgerRequest& request);
 
+// The same request, as if its clerk had given the id of its loan, and not the invoice.
+LedgerRequest by_loan_id(LedgerRequest request);
+
 // These take a payback, in any form.
 LedgerRequest as_wire(LedgerRequest payback);
 LedgerRequest as_one_sum(LedgerRequest payback);

@@ -44,7 +44,7 @@ inline LedgerRequest from_wallet(const wallet::Request& request) {
   // The wallet gives an acceptance the amount of its payment, for approvers and for history.
   const Operation operation = from_wallet(request.operation);
   const Amount amount = operation == Operation::accept ? Amount{} : request.amount;
-  return {operation, request.ref, amount, request.to, request.round, request.details};
+  return by_loan_id({operation, request.ref, amount, request.to, request.round, request.details});
 }
 inline Decision from_wallet(const wallet::Decision& decision) {
   return as_on_the_ledger({from_wallet(decision.request), from_wallet(decision.outcome)});

@@ -157,7 +157,7 @@ Result<wallet::Request> Engine::restate(const wallet::Request& request, ledger::
       return fail("conflict", "the payment must go back, and cannot while this is open");
     }
   }
-  Details details = unpack_details(asked.details).value();
+  Details details = unpack_details(request.details).value();
   if (details.loan) {
     const Result<Place> id = new_id_of(*details.loan, arrivals);
     PLEDGER_TRY(id);

@@ -27,7 +27,7 @@ wallet::FileId file_of(const ImportId& id) {
 
 ImportId id_of(std::span<const sheets::Row> rows, std::span<const sheets::BadRow> left_out) {
   crypto::Hasher hasher("pledger.import");
-  for (const sheets::Row& row : rows) encode_to(hasher, row.request);
+  for (const sheets::Row& row : rows) encode_to(hasher, by_loan_id(row.request));
   for (const sheets::BadRow& row : left_out) encode_to(hasher, row.number);
   return {hasher.finish()};
 }

@@ -140,7 +140,8 @@ class Checks {
     }
     const pool::LedgerRequest whole = pool::from_wallet(request);
     PLEDGER_TRY(check_names_one_loan(row.number, whole));
-    if (whole.details != row.request.details) completed_[row.number] = whole;
+    if (request.details != row.request.details)
+      (completed_[row.number] = whole).details = request.details;
     if (state && pool::vocabulary().same_content(request, state->request)) return {};
     return engine_.lending().check(*context_.wallet.follower().head(), whole,
                                    /*is_for_later=*/true);

@@ -189,6 +189,9 @@ LoanBook::Completion Lending::complete(const wallet::RequestRecord& payback,
   const uint64_t entered_ms = std::min(payback.ledger_entered_ms(), now_ms());
   const LedgerRequest asked = from_wallet(payback.request());
   const Posting posting = as_next_payback(asked, is_wire(asked) ? entered_ms : now_ms());
+  const Details stated = unpack_details(payback.request().details).value();
+  if (stated.is_by_invoice && loans_.is_settled(posting.account, stated.loan.value(), draft))
+    return {};
   const bool may_pass = readers_of_passing_.contains(*asked.to);
   const LoanBook::Completion completion = loans_.complete(posting, now_ms(), draft, may_pass);
   // What had committed before a recovery must commit again, though the greeting is lost too.

@@ -113,6 +113,11 @@ Result<std::optional<Loan>> LoanBook::find_unsettled(const Account& account,
   return std::nullopt;
 }
 
+bool LoanBook::is_settled(const Account& account, const Place& id, const Draft& draft) const {
+  const std::optional<Loan> loan = drafted(account, id, draft);
+  return loan && !loan->cancelled_ms && final_standing(*loan).unpaid() == Charge{};
+}
+
 Result<std::vector<LoanTurn>> LoanBook::owing_only_charges(const wallet::KeyRange& accounts,
                                                            size_t most) const {
   return store_.range(kChargedTable, accounts, most).and_then(wallet::values_in<LoanTurn>);

@@ -75,6 +75,8 @@ class LoanBook {
   // The first of those that owe only interest or a fee, on one line or on all of one side.
   Result<std::vector<LoanTurn>> owing_only_charges(const wallet::KeyRange& accounts,
                                                    size_t most) const;
+  // Whether paybacks have left nothing to pay on it. A cancelled loan is not settled.
+  bool is_settled(const Account& account, const Place& id, const Draft& draft) const;
   void allot(const Posting& payback, uint64_t now_ms, Draft& draft) const;
   static void expect(const Posting& payout, Draft& draft);
 

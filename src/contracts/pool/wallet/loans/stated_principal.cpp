@@ -47,7 +47,7 @@ void StatedPrincipal::mark(Serial& serial, std::span<const Decision> decisions,
     };
     const LedgerRequest asked =
         from_wallet((*std::ranges::find_if(records, is_its_record))->request());
-    if (is_wire(asked) || (is_dated(asked) && !contains(asked))) return;
+    if (is_wire(asked) || (is_dated(asked) && !is_noted(asked))) return;
     serial.stated_principal |= bit;
     // Its receipt shows the day that it has been given before any seal shows the serial.
     if (!is_dated(asked) && is_dated(booked))
@@ -63,9 +63,17 @@ void StatedPrincipal::on_read(const Serial& serial, std::span<const Decision> de
   });
 }
 
+// Another copy's payback that failed has no bit, but a wire would have failed as a whole sum.
+bool StatedPrincipal::contains(const wallet::RequestState& payback) const {
+  const LedgerRequest request = from_wallet(payback.request);
+  const bool failed_elsewhere =
+      payback.clerk.empty() && payback.outcome > wallet::Outcome::committed;
+  return (failed_elsewhere && is_principal_alone(request)) || is_noted(request);
+}
+
 // Another copy's wire may have taken the reference since the row was saved. After a read that fails
 // the store saves nothing more.
-bool StatedPrincipal::contains(const LedgerRequest& payback) const {
+bool StatedPrincipal::is_noted(const LedgerRequest& payback) const {
   const Bytes key = encode(payback.ref, payback.round);
   return is_principal_alone(payback) &&
          store_.get(kStatedPrincipalTable, key).value_or(std::nullopt).has_value();

@@ -19,9 +19,11 @@ class StatedPrincipal {
             std::span<const wallet::RecordView> records);
   void on_read(const Serial& serial, std::span<const Decision> decisions);
 
-  bool contains(const LedgerRequest& payback) const;
+  bool contains(const wallet::RequestState& payback) const;
 
  private:
+  bool is_noted(const LedgerRequest& payback) const;
+
   wallet::Store& store_;
 };
 
