@@ -9,6 +9,10 @@ Many other tests have their second reading in their bug's file. No file of those
 | --- | --- | --- |
 | `clock_error_test.cpp`, deleted in 0aaa114d | It had a feed that was ten minutes late, seals that were nine seconds late while the clock was set, and a restart that read an hour-old seal. Its successors had 700 ms of latency and no more | `BanksClock.*` has all three again. A `LedgerClock` that believes an old seal passed the successors, and fails `IsNotSuspectedBecauseTheFeedIsTenMinutesLate`. The bound is 500 ms where it was 50, since the whole wallet now runs, with a seal every 250 ms |
 | `lose_history_so_far`, in b7f596b7 | It leaves 101 seals where it left 51, so that its tests pass. The fix of [EPOCH-17](bugs/EPOCH-17-going-back-kept-lost-acts.md) had doubled what a wallet may need, and the manual and the README say so. But no test was left with 51, and the new seed gives most stories one phase of waypoints | `ShortHistory.*` leaves 51 under twelve seeds. It requires that nothing is lost under any of them. Under six the wallet waits for the history, which is marked as EPOCH-5 |
+| The planted fault `tell-colleagues-to-wire` | Its rewritten line no longer told a colleague to wire, since `awaits_fresh_books` checks the name again, and 4,000 histories passed | It gives the order itself, and seed 51 catches it |
+| `pass-a-dropped-transaction`, `pass-a-repayment-of-returned-cash` | Their patches had not changed, but [lanes in turn](lanes-in-turn.md) now hide both. Over 5,000 histories of each passed | Each also takes the turns out. Seed 597 catches the first. Seeds 1823 and 3672 catch the second, and 3,672 was the slowest hunt before. With only the turns taken out, seeds 1 to 1,600 of both workloads pass |
+
+The two guards that those last patches remove now matter only in a busy lane, where the model found no history that needs them. The first was also tried under tiny limits, and 2,000 histories passed.
 
 ## Narrower, by a recorded cost
 
@@ -27,7 +31,7 @@ These follow a change of the product, so the old check would fail on right behav
 | Test | Verdict |
 | --- | --- |
 | `take-any-date`, `date-seals-by-the-leaders-clock` | Only a line number and a constant's name changed. `allows` is still the one place that refuses a date. The first was caught by 2 of 400 seeds, and the second by seed 3 and others of the first 100 |
-| The other planted patches | Each plants the same fault in today's lines. Two of the judge's now name `--invoices`, which is the workload that meets them. They were not hunted again |
+| The other planted patches | Each plants the same fault in today's lines. Two of the judge's now name `--invoices`, which is the workload that meets them. Of the judge's 22, the three above were mended, `refuse-ahead-of-a-gain` was not hunted, and the other 18 were caught. Nor were the simulator's others |
 | `bug_HOST_10_*`, in 3f52e294 | Its checks and waits are the same, and the wallet still sleeps and wakes in the outage. The new draw only keeps an idle merge out. No test has a hosted wallet that merges in an outage |
 | The source changes of b7f596b7 | Each read-back allocates its own buffer, and reads as before. A call's mark is noted and looked up under one name. A mark that 0.5 saved no longer matches, but a group's members restart together at the upgrade, so none of them sends such a call again |
 | `wait_until_ready` of the test wallets | It also waits out the first doubt about the date. `NoWireIsTakenAfterAJump…` tests a call during a doubt |
