@@ -17,12 +17,27 @@ bool may_lack_a_gain(const Stake& stake) {
          (kind == Counter::room || kind == Counter::cash || kind == Counter::available);
 }
 
+// These decide how much a request needs: a release needs less room while its line has a cut, and a
+// retry none while its cash is there.
+bool sets_a_need(const Stake& stake) {
+  const Counter::Kind kind = stake.counter.kind;
+  return kind == Counter::called_back || kind == Counter::kept_room ||
+         kind == Counter::returned_cash;
+}
+
+// A seal shows a lack only if the requests would need as much there as they do in their turn.
+bool needs_as_much(const Stakes& stakes, Values sealed) {
+  return std::ranges::all_of(stakes, [&](const Stake& stake) {
+    return !sets_a_need(stake) || stake.bounds.hold(sealed(stake.counter));
+  });
+}
+
 }  // namespace
 
 void Judge::on_books_changed() {
   docket_.on_change();
   for (auto& [id, job] : jobs_) {
-    if (!job.lacks) continue;
+    if (!job.lacks || !needs_as_much(job.stakes, sealed_)) continue;
     for (Lack& lack : *job.lacks) lack.lowest = std::min(lack.lowest, sealed_(lack.counter));
   }
 }
@@ -52,9 +67,10 @@ void Judge::fix_lacks() {
     if (job.last_arrival > docket_.known_through()) return;
     if (!job.is_second_try || job.lacks || job.stage != Job::unsent) continue;
     job.lacks.emplace();
+    const bool shows_lacks = needs_as_much(job.stakes, sealed_);
     for (const Stake& stake : job.stakes | std::views::filter(may_lack_a_gain)) {
-      job.lacks->push_back(
-          {stake.counter, expected_before(id, stake.counter), sealed_(stake.counter)});
+      job.lacks->push_back({stake.counter, expected_before(id, stake.counter),
+                            shows_lacks ? sealed_(stake.counter) : kFar});
     }
   }
 }

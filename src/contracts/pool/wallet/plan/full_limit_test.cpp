@@ -1,7 +1,7 @@
 // Nobody starves while many clerks keep a limit full.
 #include <gtest/gtest.h>
 
-#include "contracts/pool/wallet/plan/testing/party.h"
+#include "contracts/pool/wallet/plan/testing/by_hand.h"
 #include "testing/known_bug.h"
 #include "testing/seeds.h"
 
@@ -64,6 +64,30 @@ TEST(FullLimit, DrawsDoNotPileUpBesideMoreGrantsThanATransactionCanSpend) {
   const Duration longest = longest_wait_beside_grants(100ms);
   const testing::KnownBug known("ANSWER-12");
   EXPECT_LT(longest / 1.0s, 10);
+}
+
+// A release takes all the room, and the next is to be refused. A dropped proof has delayed both,
+// and a grant then commits ahead of them. Before that little room was free, but the second release
+// could have had what was kept for the cut.
+TEST(FullLimit, AReleaseIsNotRefusedIfItsCutAndThenAGrantHaveAlwaysCoveredIt) {
+  ByHand wallet(/*most_requests=*/1);
+  for (int note = 0; note < 2; ++note) wallet.open({.room = {2'050}});
+  wallet.cut(4'000);
+  for (const int64_t cents : {4'100, 300}) wallet.enter(Operation::release, cents, {{1}});
+  wallet.planner.forget_job_of(wallet.next().value().items.at(0).rank);
+  wallet.open({});  // For the refusal to spend.
+  const Job larger = wallet.next().value();
+  const Job refusal = wallet.next().value();
+  EXPECT_EQ(refusal.items.at(0).outcome, Outcome::no_room);
+  wallet.judge.on_confirmed(refusal.id);
+
+  wallet.open({.room = {3'000}});
+  wallet.judge.on_books_changed();
+  wallet.seal(larger);
+  wallet.cut(-4'000);
+  wallet.judge.on_books_changed();
+  ASSERT_EQ(wallet.planner.review(refusal.id), Review::drop);
+  EXPECT_EQ(wallet.next().value().items.at(0).outcome, Outcome::committed);
 }
 
 // The colleagues fill every transaction, and never fall behind themselves.
