@@ -346,12 +346,14 @@ void apply_rule(Transcript& books, const LedgerRequest& request, PayKind kind) {
       books.move({unstopped, other}, -1);
       return books.keep_order_on({unstopped, other});
     case Operation::resume:
-    case Operation::terms:
+      books.keep_order_on({terms, other});  // Or a payment could come in on the old ones.
       return books.keep_order_on({unstopped, other});
+    case Operation::terms:
+      return books.keep_order_on({terms, other});
     case Operation::extend:
       need_named_loan(books, unpack_details(request.details).value());
       books.move({steady, other}, -1);
-      return books.keep_order_on({unstopped, other});
+      return books.keep_order_on({terms, other});
     case Operation::cut:
       return cut(books, amount, other);
     case Operation::write_off:

@@ -122,8 +122,10 @@ class Run::Pass {
     if (entry.want.is_blocked || !verdict.outcome) return false;
     if (!entry.want.admission && (run_.overruled_.contains(&entry) || awaits_a_rival(entry)))
       return false;
-    return with_parked_.empty() ||
-           std::ranges::all_of(verdict.stakes,
+    if (with_parked_.empty()) return true;
+    const std::optional<Stake> booking = booking_of(entry);
+    if (booking && !booking->ahead_of(behind(entry, booking->counter).parked).hold(0)) return false;
+    return std::ranges::all_of(verdict.stakes,
                                std::bind_front(&Pass::may_pass_parked, this, std::cref(entry)));
   }
 
@@ -233,6 +235,13 @@ class Run::Pass {
     return only_opens_a_loan(entry.want.request, std::bind_front(&Pass::in_turn, this));
   }
 
+  // What keeps a lane's requests in order behind a parked one, if both book loans on one line.
+  std::optional<Stake> booking_of(const Entry& entry) {
+    if (!is_booking(entry)) return std::nullopt;
+    return Stake{.counter = {Counter::serial, *entry.want.request.to},
+                 .escrow = {.gives = 1, .is_ordered = !only_opens(entry)}};
+  }
+
   // Only the run has this stake, so it orders transactions and holds up nothing on the docket.
   uint64_t take_number(Counter counter) {
     const Cents number = now(counter).expected;
@@ -333,12 +342,16 @@ class Run::Pass {
     }
   }
 
-  void park(const Entry& entry, const Verdict& verdict) {
-    for (const Stake& stake : verdict.stakes) {
+  // Returns the stakes that it holds against its lane.
+  Stakes park(const Entry& entry, const Verdict& verdict) {
+    Stakes held = verdict.stakes;
+    if (const std::optional<Stake> booking = booking_of(entry)) held[booking->counter] = *booking;
+    for (const Stake& stake : held) {
       with_parked_.insert(entry.lane);
       behind_[{entry.lane, stake.counter}].parked += stake.escrow;
     }
     if (!verdict.outcome) leave_booking_to(entry);
+    return held;
   }
 
   // Moves it past the rows that are blocked or depend on those. Returns whether it got past all.
@@ -355,8 +368,7 @@ class Run::Pass {
       if (++steps > kLimits.cursor_steps) break;
       const Verdict verdict = judge(entry);
       if (is_decided(entry, verdict)) return true;
-      park(entry, verdict);
-      for (const Stake& stake : verdict.stakes) cursor.passed[stake.counter] += stake.escrow;
+      for (const Stake& stake : park(entry, verdict)) cursor.passed[stake.counter] += stake.escrow;
       cursor.at = row->first.next();
       cursor.has_passed_dependents |= !entry.want.is_blocked;
     }

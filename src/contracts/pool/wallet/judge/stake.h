@@ -36,6 +36,7 @@ struct Counter {
     // These are 1 in every seal, and each stop, cut or correction takes 1 until then.
     unstopped,
     uncut,
+    terms,  // Nothing takes this one. Terms, extensions and resumptions keep their order on it.
     unmended,
     steady,  // Likewise for each correction of loans, and 0 while the loans are being booked again.
     serial,  // The number of the line's next Serial. No rule reads it.
