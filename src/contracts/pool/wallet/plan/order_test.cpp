@@ -1,7 +1,9 @@
 // One clerk's single requests get the outcomes of running them one by one.
 #include <gtest/gtest.h>
 
+#include "contracts/pool/wallet/plan/testing/by_hand.h"
 #include "contracts/pool/wallet/plan/testing/dice.h"
+#include "testing/known_bug.h"
 #include "testing/seeds.h"
 
 namespace pledger::pool::plan {
@@ -24,6 +26,35 @@ TEST(ClerksOrder, ALaterRepaymentDoesNotRescueADrawAtTheCostOfTheNext) {
       EXPECT_EQ(party.outcomes(), (std::vector{committed, no_room, committed, committed}));
     }
   }
+}
+
+// A program enters that many draws at once. Its first transaction is slow, and a freeze comes as
+// soon as any other has committed. Whether a draw is then refused though a later one has committed.
+bool lets_a_later_draw_win(int draws) {
+  ByHand wallet;
+  for (int note = 0; note < 2; ++note) wallet.open({.room = {1'000'000}});
+  for (int count = 0; count < draws; ++count) wallet.enter(draw, 1, {{1}});
+  const Job earlier = wallet.next().value();
+  const Job later = wallet.next().value();
+  EXPECT_LT(earlier.items.back().rank, later.items.front().rank);
+  wallet.judge.on_confirmed(later.id);
+  EXPECT_EQ(wallet.planner.review(earlier.id), Review::send);
+  if (wallet.judge.review(later.id) != Review::send) return false;
+  wallet.seal(later);
+  wallet.set_frozen(true);
+  wallet.planner.fail(earlier.id);
+  const Job::Item first = wallet.next().value().items.front();
+  return first.rank == earlier.items.front().rank && first.outcome == Outcome::frozen;
+}
+
+TEST(ClerksOrder, HoldsAtAFreezeForAProgramThatIsFarBehind) {
+  EXPECT_FALSE(lets_a_later_draw_win(4'096));
+}
+
+TEST(ClerksOrder, HoldsAtAFreezeHoweverFarBehindAProgramIs) {
+  const bool has_won = lets_a_later_draw_win(4'097);
+  const testing::KnownBug mark("ANSWER-7");
+  EXPECT_FALSE(has_won);
 }
 
 // A request that awaits approval counts as entered when it is approved. One that a freeze refuses
