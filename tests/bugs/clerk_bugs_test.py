@@ -3,7 +3,6 @@
 import unittest
 
 from bug_case import main, staged
-from known_bug import known_bug
 from local_host import call
 from page_bugs_test import sign_in_at_the_bank
 from record_bugs_test import ask_in_vain, lend
@@ -43,8 +42,7 @@ class Bugs(unittest.TestCase):
         mistyped = firm("enterRequest", repayment | {"amount": "9000", "try_again": True}, wait=60)
         self.assertEqual(mistyped["status"], "refused")
         _, repeat = call(firm, "POST", "/v1/requests", repayment)
-        with known_bug("ANSWER-41"):
-            self.assertEqual(repeat.get("status"), "committed")
+        self.assertEqual(repeat.get("status"), "committed")
 
     @staged()
     def test_ANSWER_42_an_acceptance_waits_for_a_held_wire_above_it(self, stage: Stage) -> None:
@@ -62,8 +60,7 @@ class Bugs(unittest.TestCase):
         self.assertEqual(bank.outcome("accept", payment)["status"], "committed")
         bank.catch_up()
         instalments = bank("showLoan", id=payment)["instalments"]
-        with known_bug("ANSWER-42"):
-            self.assertEqual(instalments, [])
+        self.assertEqual(instalments, [])
 
     @staged()
     def test_ANSWER_43_a_files_stop_passes_terms_that_await_approval(self, stage: Stage) -> None:
@@ -76,8 +73,7 @@ class Bugs(unittest.TestCase):
         ana("approve", {"requests": [{"operation": "stop", "ref": "S-1", "counterparty": FIRM}]})
         bank.commit("draw", "LATER", "1")
         stop = bank("showRequest", operation="stop", ref="S-1", wait=15)
-        with known_bug("ANSWER-43"):
-            self.assertEqual(stop["status"], "committed")
+        self.assertEqual(stop["status"], "committed")
 
     @staged()
     def test_BOOK_26_a_late_wire_pays_a_loan_that_owes_only_charges(self, stage: Stage) -> None:

@@ -191,6 +191,10 @@ class RunningWallet final : public Wallet, Host {
     return notes::normalise_ref(ref).and_then(
         [&](const std::string& normal) { return book_.find_last_of(operation, normal); });
   }
+  Result<std::optional<RequestState>> find_lasting_commit(const Request& asked) const override {
+    PLEDGER_TRY(check_can_show());
+    return book_.find_lasting_commit(asked);
+  }
   Result<std::vector<std::string>> refs_like(Operation operation,
                                              const std::string& ref) const override {
     return book_.spellings().like(operation, ref);

@@ -150,6 +150,9 @@ class Wallet {
   // gives the newest try. `ref` is as the wallet spells it.
   virtual Result<std::optional<RequestState>> find_last_try(Operation operation,
                                                             const std::string& ref) const = 0;
+  // Of an operation whose commits last: the newest round that committed with this content, even if
+  // `find` gives a later one. The reference is normalised.
+  virtual Result<std::optional<RequestState>> find_lasting_commit(const Request& asked) const = 0;
   // References that differ from this one only in spacing or punctuation, and that `find` may know.
   virtual Result<std::vector<std::string>> refs_like(Operation operation,
                                                      const std::string& ref) const = 0;

@@ -3,6 +3,7 @@
 
 #include "contracts/pool/wallet/engine.h"
 #include "service/testing/story.h"
+#include "testing/known_bug.h"
 #include "wallet/requests/book_tables.h"
 
 namespace pledger::service {
@@ -184,6 +185,75 @@ TEST_F(RetriedPair, EachDrawThatComesBackCanBeRepaidOnceUnderItsReference) {
   loop.run_for(5s);
   EXPECT_EQ(enter(repayment).json()["repeat"], true) << "the bank has this draw's cash";
   EXPECT_EQ(drawn(), "950.00");
+}
+
+// A file has repaid the invoice's first draw, and a second draw has come back.
+class RepaidInvoice : public RetriedPair {
+ protected:
+  RepaidInvoice() {
+    have_returned("400");
+    file = "/v1/imports/" + upload("INV,repay,400\n").json().at("id").get<std::string>();
+    EXPECT_EQ(drawn(), "0.00");
+    first = state_of("repay");
+    have_returned("400");
+  }
+
+  json repay_again(const std::string& amount) {
+    json repayment = order("repay", "INV", amount);
+    repayment["try_again"] = true;
+    return enter(repayment).json();
+  }
+
+  void expect_the_row_to_stand() {
+    for (const bool restarts : {false, true}) {
+      if (restarts) {
+        loop.run_for(20s);
+        cut_power_and_restart();
+        wait_until_ready();
+      }
+      EXPECT_EQ(get(file)["committed"], 1);
+      EXPECT_THAT(call("viewer", "GET " + file + "/result").text,
+                  ::testing::HasSubstr(R"("committed")"));
+      call("enterer", "POST " + file + "/retry?rows=refused,rejected,corrected");
+    }
+  }
+
+  std::string file;
+  json first;
+};
+
+TEST_F(RepaidInvoice, KeepsItsAnswerOnceAnotherAmountIsRepaid) {
+  EXPECT_EQ(repay_again("150")["status"], "committed");
+  expect_the_row_to_stand();
+  json repeat = enter(order("repay", "INV", "400")).json();
+  EXPECT_EQ(json({repeat["status"], repeat["repeat"], repeat["receipt"]}),
+            json({"committed", true, first["receipt"]}));
+  EXPECT_FALSE(repeat.contains("may_repay_again"));
+  EXPECT_EQ(repay_again("400")["error"]["code"], "conflict") << "that try was not entered";
+  EXPECT_EQ(enter(order("repay", "INV", "399")).code(), "conflict");
+  EXPECT_EQ(drawn(), "250.00");
+}
+
+TEST_F(RepaidInvoice, IsNotRepaidByItsFileAgainOnceALaterTryIsRefused) {
+  EXPECT_EQ(repay_again("900")["status"], "refused");
+  expect_the_row_to_stand();
+  EXPECT_EQ(drawn(), "400.00");
+}
+
+TEST_F(RepaidInvoice, IsLookedUpAsCommittedOnceALaterTryIsRefused) {
+  EXPECT_EQ(repay_again("900")["status"], "refused");
+  const json shown = state_of("repay");
+  const pledger::testing::KnownBug mark("ANSWER-41");
+  EXPECT_EQ(shown.at("status"), "committed");
+}
+
+TEST_F(RepaidInvoice, IsNotRepaidByItsFileAgainOnceALaterTryIsRejected) {
+  require_approval_above("100");
+  EXPECT_EQ(repay_again("400")["status"], "awaiting_approval");
+  expect_the_row_to_stand();
+  EXPECT_EQ(decide("approver", "reject", order("repay", "INV", "400")).status, 200);
+  expect_the_row_to_stand();
+  EXPECT_EQ(drawn(), "400.00");
 }
 
 TEST_F(RetriedPair, ARefusalThatRelease04ReadAsAWithdrawalIsShownAsARefusal) {

@@ -42,6 +42,7 @@ wallet::Vocabulary make_vocabulary() {
   }
   words.operations.at(size_t(Operation::pay)).follows = to_wallet(Operation::draw);
   words.operations.at(size_t(Operation::pay)).name_of_pair = kNameOfPair;
+  words.operations.at(size_t(Operation::repay)).commits_last = true;
 
   const auto refusal_of = [&](std::optional<Operation> of, Outcome outcome, const char* message) {
     const auto operation = of ? std::optional(to_wallet(*of)) : std::nullopt;

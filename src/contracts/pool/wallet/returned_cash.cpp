@@ -104,7 +104,12 @@ bool ReturnedCash::has_more_to_repay(const wallet::RequestState& repayment) cons
     return false;
   }
   const auto draw = last_commit(Operation::draw, ref, UINT64_MAX, {});
-  return draw && draw->request.round > 0 && came_before(repayment, *draw);
+  if (!draw || draw->request.round == 0) return false;
+  // The book has a draw from its receipt on. Until its seal, the cash is still an earlier draw's.
+  const auto counted = store_.get_as<uint16_t>(kCountedDrawsTable, encode(ref));
+  const auto newest = last_commit(Operation::repay, ref, UINT64_MAX, {});
+  return counted && *counted == draw->request.round &&
+         came_before(newest.value_or(repayment), *draw);
 }
 
 // The wallet's book lacks the transaction at hand, and has later ones if it is being read again.

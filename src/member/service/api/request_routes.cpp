@@ -26,14 +26,30 @@ Result<Duration> wait_of(const Call& call) {
   return query.check().map([&] { return wait; });
 }
 
+// The commit that a request repeats, if a later round has given its reference other content.
+Result<std::optional<RequestState>> find_replaced_commit(const Context& context,
+                                                         const wallet::Request& request) {
+  if (!context.wallet.catalogue().commits_last(request.operation)) return std::nullopt;
+  const auto newest = context.approvals.find(name_of(request));
+  PLEDGER_TRY(newest);
+  if (!*newest || context.wallet.catalogue().same_content(request, (*newest)->request))
+    return std::nullopt;
+  return context.wallet.find_lasting_commit(request);
+}
+
 Result<> enter_from(Context& context, const Call::Ptr& call, Input body, Duration wait) {
   const Retry retry = read_retry(body);
   const bool is_different = body.flag("different");
   const auto request = read_request(context, body, /*may_be_pair=*/false, retry);
   PLEDGER_TRY(request);
   if (!is_different) PLEDGER_TRY(check_unlike_others(context, *request, retry));
-  const auto earlier = retry.is_asked ? find_answer(context, name_of(*request)) : std::nullopt;
+  const auto earlier = retry.is_asked ? find_answer(context, name_of(*request))
+                                      : find_replaced_commit(context, *request);
   PLEDGER_TRY(earlier);
+  if (*earlier && !retry.is_asked) {
+    reply_once_presentable(context, call, {wallet::Novelty::repeat, **earlier});
+    return {};
+  }
   PLEDGER_TRY(retry.check_books(context, *call, *earlier));
   return enter_and_wait(context, *call, *request,
                         retry.is_asked && retry.starts_afresh(context, *earlier), wait,

@@ -13,9 +13,16 @@ namespace {
 constexpr std::string_view kLeavesTable = "attempt_leaves.1";  // By ticket, from release 0.3.
 // By operation and ref: the last round that failed, of an operation that shares its references.
 constexpr std::string_view kFailuresTable = "shared_failures.1";
+// By operation, ref and round: each commit that lasts, once a later round has taken its answer's
+// row.
+constexpr std::string_view kLastingTable = "lasting_commits.1";
 constexpr std::string_view kRefusalsTable = "drafted_refusals.1";  // By ticket.
 constexpr std::string_view kClerksSeatsTable = "clerks_seats.1";   // By ticket.
 constexpr std::string_view kClocksTable = "clock_corrections.1";   // By ticket, unless it is zero.
+
+Bytes key_of_round(const Request& request) {
+  return encode(request.operation, request.ref, request.round);
+}
 
 struct ClockCorrection {
   Ticket ticket;
@@ -176,6 +183,29 @@ Result<std::optional<RequestState>> Book::find_last_of(Operation operation,
   return store_.get_as<RequestState>(kFailuresTable, encode(operation, round.ref));
 }
 
+Result<std::optional<RequestState>> Book::find_lasting_commit(Request asked) const {
+  if (!catalogue_.commits_last(asked.operation)) return std::nullopt;
+  const auto newest = find(asked.operation, asked.ref);
+  PLEDGER_TRY(newest);
+  if (!*newest) return std::nullopt;
+  asked.ref = (*newest)->request().ref;
+  const auto sealed = find_sealed(asked.operation, asked.ref);
+  PLEDGER_TRY(sealed);
+  for (int round = (*newest)->request().round; round >= 0; --round) {
+    asked.round = uint16_t(round);
+    const bool is_sealed = *sealed && (*sealed)->request().round == round;
+    const SharedRecord record = is_sealed ? *sealed : find_unsealed(asked);
+    auto state = record ? std::optional(record->state())
+                        : store_.get_as<RequestState>(kLastingTable, key_of_round(asked));
+    PLEDGER_TRY(state);
+    if (*state && (*state)->outcome == Outcome::committed &&
+        catalogue_.same_content(asked, (*state)->request)) {
+      return state;
+    }
+  }
+  return std::nullopt;
+}
+
 Result<SharedRecord> Book::find_round_before(Request request) const {
   if (request.round == 0) return nullptr;
   while (request.round-- > 0) {
@@ -327,6 +357,11 @@ void Book::save_answer(const RequestState& answer) {
   if (answer.outcome != Outcome::committed && is_overtaken(request)) return;
   if (const SharedRecord standing = standing_before(request).value_or(nullptr))
     store_.put(kStandingTable, encode(request.operation, request.ref), encode(standing->state()));
+  if (request.round > 0 && catalogue_.commits_last(request.operation)) {
+    const SharedRecord before = find_sealed(request.operation, request.ref).value_or(nullptr);
+    if (before && before->state().outcome == Outcome::committed)
+      store_.put(kLastingTable, key_of_round(before->request()), encode(before->state()));
+  }
   store_.put(kAnswersTable, encode(catalogue_.refs_of(request.operation), request.ref),
              encode_versioned(kAnswerVersion, answer));
   if (answer.outcome != Outcome::committed && catalogue_.shares_refs(request.operation))
@@ -359,6 +394,7 @@ Result<> Book::take_back(std::span<const RequestState> lost, std::span<const Req
       store_.erase(kAnswersTable, encode(catalogue_.refs_of(request.operation), request.ref));
     for (const std::string_view table : {kStandingTable, kFailuresTable})
       store_.erase(table, encode(request.operation, request.ref));
+    store_.erase(kLastingTable, key_of_round(request));
     const Outcome outcome = std::exchange(state.outcome, std::nullopt).value();
     const auto ruling = outcome == Outcome::committed ? std::nullopt : std::optional(outcome);
     const bool is_same_transaction = std::exchange(last_position, state.position) == state.position;

@@ -36,6 +36,8 @@ class Book {
   // As `find`, but it passes over the rounds of another operation that shares the references.
   Result<std::optional<RequestState>> find_last_of(Operation operation,
                                                    const std::string& ref) const;
+  // Of an operation whose commits last: the newest round that committed with this content.
+  Result<std::optional<RequestState>> find_lasting_commit(Request asked) const;
   SharedRecord find_unsealed(Operation operation, const std::string& ref) const;
   // The one with this request's identity, unless its outcome is sealed.
   SharedRecord find_unsealed(const Request& request) const;

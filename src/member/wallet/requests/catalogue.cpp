@@ -9,11 +9,11 @@ namespace pledger::wallet {
 Catalogue::Catalogue(std::vector<const Vocabulary*> vocabularies)
     : vocabularies_(std::move(vocabularies)), entries_(size_t(last_value(Operation{})) + 1) {
   for (size_t contract = 0; contract < vocabularies_.size(); ++contract) {
-    for (const auto& [code, name, shared, clerk_acts_on_it, follows, name_of_pair] :
+    for (const auto& [code, name, shared, clerk_acts_on_it, follows, name_of_pair, commits_last] :
          vocabularies_[contract]->operations) {
       PLEDGER_CHECK(!knows(code) && !find(name));
-      entries_[size_t(code)] = {contract,         name,    shared.value_or(code),
-                                clerk_acts_on_it, follows, name_of_pair};
+      entries_[size_t(code)] = {contract, name,         shared.value_or(code), clerk_acts_on_it,
+                                follows,  name_of_pair, commits_last};
     }
     for (const Vocabulary::Reason& reason : vocabularies_[contract]->refusals) {
       using enum Outcome;

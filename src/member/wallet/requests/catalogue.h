@@ -21,6 +21,8 @@ struct Vocabulary {
     // name.
     std::optional<Operation> follows = std::nullopt;
     std::string_view name_of_pair{};
+    // A round that has committed stays in effect, though a later round may follow it.
+    bool commits_last = false;
   };
   struct Reason {
     Outcome code{};  // Unique within the contract.
@@ -66,6 +68,9 @@ class Catalogue {
     return entry_of(operation).follows;
   }
   bool begins_a_pair(Operation operation) const;
+  bool commits_last(Operation operation) const {
+    return knows(operation) && entry_of(operation).commits_last;
+  }
   std::string_view name_of_pair(Operation second) const { return entry_of(second).name_of_pair; }
   // Whether `asked` repeats `held`. The ledger may have that in a completed form.
   bool same_content(const Request& asked, const Request& held) const {
@@ -90,6 +95,7 @@ class Catalogue {
     bool clerk_acts_on_it = false;
     std::optional<Operation> follows;
     std::string_view name_of_pair;
+    bool commits_last = false;
   };
 
   const Entry& entry_of(Operation operation) const;

@@ -261,7 +261,12 @@ void Imports::walk(const Call::Ptr& call, Rows rows, Pairs pairs, Visit visit, C
 }
 
 Result<std::optional<RequestState>> Imports::look_up(const sheets::Row& row) const {
-  return context_.approvals.find(filing_name(to_wallet(row.request)));
+  const wallet::Request request = to_wallet(row.request);
+  auto newest = context_.approvals.find(filing_name(request));
+  if (!newest || !*newest || (*newest)->request.round == 0) return newest;
+  // A row that has repaid stays so, whatever a clerk has since tried under its reference.
+  auto lasting = wallet_.find_lasting_commit(request);
+  return !lasting || *lasting ? lasting : newest;
 }
 
 Result<WholeRow> Imports::look_up(const ImportId& id, size_t index,
