@@ -167,6 +167,9 @@ int main(int argc, char** argv) {
       "--invoices", [&] { sweep.write = pledger::reference::random_invoices; },
       "Play one clerk's retries twice, with and without waiting for each answer");
   app.add_flag_callback(
+      "--repayments", [&] { sweep.write = pledger::reference::random_repayments; },
+      "Play histories in which one invoice comes back and is repaid again and again");
+  app.add_flag_callback(
       "--grants", [&] { sweep.write = pledger::reference::random_grants; },
       "Play a busy clerk at a full limit, beside a stream of grants");
   app.add_flag_callback(

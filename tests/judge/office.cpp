@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 namespace pledger::reference {
 namespace {
 
@@ -13,11 +15,15 @@ constexpr Duration kTimeToEnterAFile = 100ms;
 bool is_open(const json& view) { return !view.is_null() && view.at("receipt").is_null(); }
 bool is_held(const json& view) { return is_open(view) && view.at("status") == "awaiting_approval"; }
 
+bool is_retry(const Act& act) {
+  return act.verb == Verb::try_again || act.verb == Verb::retry_file;
+}
+
 // Whether the act may start a new round of the request that has this view.
 bool is_free(const json& view, const Act& act) {
   if (view.is_null()) return act.verb != Verb::retry_file;
-  const bool is_retry = act.verb == Verb::try_again || act.verb == Verb::retry_file;
-  return is_retry && !is_open(view) && view.at("status") != "committed";
+  if (view.contains("may_repay_again")) return act.verb == Verb::try_again;
+  return is_retry(act) && !is_open(view) && view.at("status") != "committed";
 }
 
 json body_of(Operation operation, const Order& order) {
@@ -145,6 +151,14 @@ bool Office::had_left_before(Instant call, const Attempt& attempt) {
   return ending != nullptr && ending->sending->copy == copy_ && ending->sending->at < call;
 }
 
+bool Office::has_repaid_before(Instant call, const Order& row) {
+  if (row.operation != Operation::repay) return false;
+  world_.seal();
+  world_.read_ledger();
+  const Event* repayment = world_.record.repayment_of(row);
+  return repayment != nullptr && repayment->at < call;
+}
+
 service::Response Office::offer(const Act& act, const std::vector<Order>& orders,
                                 const std::string& line, const std::string& body) {
   std::vector<Entry>& entries = world_.record.entries;
@@ -156,6 +170,7 @@ service::Response Office::offer(const Act& act, const std::vector<Order>& orders
     if (order.operation == Operation::pay && !order.is_pair) before[draw] = look_up(draw);
   }
   const Instant called = world_.loop.now();
+  const ledger::Position read_before = site.read();
   world_.note(to_string(act));
   service::Response reply = site.call(act.clerk, line, body);
   const Instant answered = world_.loop.now();
@@ -176,7 +191,8 @@ service::Response Office::offer(const Act& act, const std::vector<Order>& orders
       auto attempt = new_attempt(name, before[name], after);
       if (!attempt || (!is_open(after) && had_left_before(called, *attempt))) continue;
       // A retry may follow a refusal at another copy that this one read only during the call.
-      if (act.verb == Verb::try_again && before[name].is_null() && is_open(after)) {
+      if (is_retry(act) && !is_open(before[name]) && is_open(after)) {
+        world_.read_ledger();
         const Event* earlier = world_.record.ending(*attempt);
         if (earlier != nullptr && earlier->position < read && !earlier->has_committed() &&
             earlier->sending->copy != copy_) {
@@ -186,7 +202,8 @@ service::Response Office::offer(const Act& act, const std::vector<Order>& orders
       needs_approval = needs_approval || is_held(after);
       latest_[name] = {entries.size(), entry.attempts.emplace_back(*attempt)};
     }
-    if (was_ignored) throw Broken{"true_answers", to_string(order) + " was not entered"};
+    if (was_ignored && !(is_file && has_repaid_before(called, order)))
+      throw Broken{"true_answers", to_string(order) + " was not entered"};
     if (!entry.attempts.empty() && !reply.code().empty()) {
       throw Broken{"true_answers", to_string(order) + " was entered by a call that was refused"};
     }
@@ -201,6 +218,8 @@ service::Response Office::offer(const Act& act, const std::vector<Order>& orders
     if (!entry.attempts.empty() || reply.code() == "over_line") {
       entry.entered = called;
       entry.answered = answered;
+      entry.is_tried_again = act.verb == Verb::try_again;
+      entry.read = read_before;
       entries.push_back(std::move(entry));
       if (!needs_approval) start(entries.size() - 1, called);
     }
@@ -213,11 +232,22 @@ service::Response Office::offer(const Act& act, const std::vector<Order>& orders
                            (held.operation == order.operation && held.other == order.other));
       if (agrees && (above.empty() || above.back() != holder)) {
         above.push_back(holder);
-        if (is_file && reply.code().empty()) in_files_.insert(holder);
+        if (!reply.code().empty()) continue;
+        if (is_file) in_files_.insert(holder);
+        if (!is_file && !needs_approval && is_open(before[name])) seat(holder, act.clerk);
       }
     }
   }
   return reply;
+}
+
+// A clerk who repeats an open request gives it a place in her own order, unless it awaits a person.
+void Office::seat(size_t index, const std::string& clerk) {
+  const auto is_it = [index](size_t other) { return other == index; };
+  const bool awaits_a_person = !world_.record.entries[index].started ||
+                               std::ranges::any_of(std::views::values(behind_held_draws_), is_it);
+  std::vector<size_t>& own = single_ones_[clerk];
+  if (!awaits_a_person && std::ranges::none_of(own, is_it)) own.push_back(index);
 }
 
 bool Office::is_awaited_by_a_row(size_t index) const {

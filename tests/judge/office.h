@@ -37,6 +37,8 @@ class Office {
   std::optional<Attempt> new_attempt(const Name& name, const nlohmann::json& before,
                                      const nlohmann::json& after) const;
   bool had_left_before(Instant call, const Attempt& attempt);
+  bool has_repaid_before(Instant call, const Order& row);
+  void seat(size_t entry, const std::string& clerk);
   bool is_awaited_by_a_row(size_t entry) const;
   void start(size_t entry, Instant at);
 

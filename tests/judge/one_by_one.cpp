@@ -41,11 +41,18 @@ bool takes_returned_cash(const Record& record, const Step& repayment, const Step
   const std::string& ref = retry.last->ref;
   if (repayment.outcome != Outcome::committed || !repayment.last->is({repay, ref})) return false;
   bool was_paid = false;
+  Place payment;
+  const Event* came_back = record.events.data();
   for (const Event& event : std::span(record.events.data(), retry.last)) {
     if (!event.has_committed()) continue;
     if (event.is({draw, ref}) && &event > repayment.last) return false;
+    if (event.is({pay, ref})) payment = event.deed.payment;
+    if (event.deed.operation == return_payment && event.deed.payment == payment) came_back = &event;
     was_paid = event.is({pay, ref}) || (was_paid && !event.is({draw, ref}));
   }
+  // If the payment came back only after the repayment, that has been taken off the retry's cash.
+  if (was_paid && came_back > repayment.last)
+    return cash_left_for(record, ref, retry.last->position) < retry.deed.amount;
   const Amount left = cash_left_for(record, ref, std::min(repayment.last, retry.last)->position);
   return was_paid && left < repayment.deed.amount + retry.deed.amount;
 }
@@ -189,6 +196,9 @@ class Search {
     if (node.step.entry == nullptr) {
       if (deed.is_received) return is_due;
       if (deed.operation == Operation::return_payment) return books.is_returning(deed.payment);
+      // Its transaction may list it behind requests that were judged after it.
+      if (deed.operation == Operation::cancel && !is_due)
+        return books.accepted_late.contains(deed.payment) && books.objections(deed).empty();
       return is_due || (deed.operation == Operation::release && books.objections(deed).empty() &&
                         deed.amount <= books.borrowed[deed.other].room_kept_for_cut());
     }

@@ -166,7 +166,8 @@ class Player {
     }
     for (size_t index = 0; index < file.rows.size(); ++index) {
       const Order& row = file.rows[index];
-      const Event* last = world_.record.standing(names_of(row).back());
+      const Event* last = world_.record.repayment_of(row);
+      if (last == nullptr) last = world_.record.standing(names_of(row).back());
       const bool has_committed = last && last->has_committed() &&
                                  last->deed.operation == row.operation &&
                                  (last->deed.amount == row.amount || is_answer(row.operation));

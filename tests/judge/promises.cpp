@@ -45,6 +45,23 @@ void check_unasked(const Step& step) {
           "once", step, "nobody asked for it");
 }
 
+// A repayment that has committed gets another round only if a clerk tries it again, while cash is
+// there that its reference has drawn since. A try after a failed round stands in for that round.
+void check_round_of_repayment(const Record& record, const Step& step, const Event& repaid) {
+  const auto is_a_round = [&](const Event& event) { return event.is({repay, repaid.ref}); };
+  if (std::any_of(&repaid + 1, step.last, is_a_round)) return;
+  const Entry& entry = *step.entry;
+  bool has_drawn = false;
+  bool had_cash = false;
+  for (const Event* event = &repaid; event < step.last && event->at <= entry.answered; ++event) {
+    has_drawn = has_drawn || (event->is({draw, repaid.ref}) && event->has_committed());
+    const bool was_outdated = (event + 1)->position < entry.read;
+    had_cash = had_cash || (has_drawn && !was_outdated &&
+                            cash_left_for(record, repaid.ref, event->position + 1) > Amount{});
+  }
+  require(entry.is_tried_again && had_cash, "once", step, "it had taken effect already");
+}
+
 void check_once(const Record& record, const Step& step) {
   const Order& order = step.entry->order;
   require(step.deed.other == order.other &&
@@ -52,7 +69,9 @@ void check_once(const Record& record, const Step& step) {
           "once", step, "it is not what was entered");
   const Event* earlier =
       last_commit_before(record, *step.last, name_of(step.deed.operation, order.ref));
-  if (earlier == nullptr || !step.last->has_committed()) return;
+  if (earlier == nullptr) return;
+  if (order.operation == repay) return check_round_of_repayment(record, step, *earlier);
+  if (!step.last->has_committed()) return;
   require(order.operation == stop || order.operation == resume ||
               (step.deed.operation == pay && return_before(record, *step.last, *earlier)),
           "once", step, "it had taken effect already");
@@ -218,6 +237,28 @@ void check_order_of_switches(const Record& record, const Step& step) {
   }
 }
 
+// Whether the loans of their line depend on which of the two comes first.
+bool book_in_order(const Order& one, const Order& other) {
+  const auto books = [](const Order& order) {
+    return order.operation == accept || (order.operation == pay && !is_bank(order.other));
+  };
+  return books(one) && books(other) && one.other == other.other &&
+         (one.operation == pay || other.operation == pay || is_bank(one.other));
+}
+
+// The model has no loans, so no outcome shows this order either.
+void check_order_of_bookings(const Record& record, const Step& step) {
+  if (step.outcome != Outcome::committed) return;
+  for (const size_t index : step.entry->follows) {
+    const Entry& earlier = record.entries[index];
+    if (earlier.attempts.empty() || !book_in_order(earlier.order, step.entry->order)) continue;
+    const Event* ending = record.ending(earlier.attempts.front());
+    require(!ending->has_committed() || ending->deed.operation != earlier.order.operation ||
+                ending->position <= step.first->position,
+            "order", step, "it booked its loans too soon");
+  }
+}
+
 // No switch undoes one that was entered later at another copy. A stop counts from its approval.
 void check_switches_across_copies(const Record& record, const std::vector<Step>& steps,
                                   const Step& step) {
@@ -345,6 +386,11 @@ void check_wait(const Record& record, const Entry& entry) {
   if (std::ranges::none_of(open, is_held)) {
     throw Broken{"no_hang", to_string(entry.order) + " is open, and follows no approval"};
   }
+  const auto books_first = [&](size_t index) {
+    const Entry& earlier = record.entries[index];
+    return record.is_open(earlier) && book_in_order(earlier.order, entry.order);
+  };
+  if (std::ranges::any_of(entry.follows, books_first)) return;
   // Whether a request spends an invoice's cash decides whether that invoice's retry draws.
   Books books = record.books;
   std::set<std::string> refs;
@@ -406,6 +452,7 @@ void check_outcomes(const Record& record) {
     if (step.deed.is_pair) check_cash_of_retried_pair(record, step);
     check_bounds(record, step);
     check_order_of_switches(record, step);
+    check_order_of_bookings(record, step);
     check_switches_across_copies(record, steps, step);
   }
   check_sightings(record, steps);

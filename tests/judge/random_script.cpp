@@ -164,6 +164,38 @@ class Author {
     return std::move(script_);
   }
 
+  // One invoice comes back again and again. Clerks and a file repay it, and try both again.
+  Script write_repayments() && {
+    using enum Operation;
+    set_the_scene();
+    script_.party = kMill;
+    others_ = {kAlder, kBirch};
+    if (!dice_.one_in(4)) script_.approval_above.reset();
+    const Order invoice = order(pay, true);
+    const Order repayment{repay, invoice.ref, invoice.amount};
+    const auto varied = [this](Order any) {
+      if (dice_.one_in(5)) any.amount = order(draw).amount;
+      return any;
+    };
+    for (size_t round = 0, rounds = 2 + dice_.below(3); round < rounds; ++round) {
+      add(Verb::try_again, {varied(invoice)});
+      if (script_.approval_above) decide();
+      if (dice_.one_in(4)) add(Verb::try_again, {repayment}).pause = dice_.up_to(4s);
+      add(Verb::receive, {answer(return_payment, invoice)}).pause = 4s;
+      if (dice_.one_in(4)) dice_.one_in(2) ? suffer<Verb::restart>() : suffer<Verb::blind>();
+      if (dice_.one_in(4)) enter();
+      if (round == 0 && dice_.one_in(3)) {
+        uploads_.push_back(script_.acts.size());
+        add(Verb::upload, {repayment}).file = "repayment.csv";
+      }
+      if (round > 0 && !uploads_.empty()) retry_file();
+      for (size_t count = 1 + dice_.below(2); count > 0; --count)
+        add(dice_.one_in(4) ? Verb::enter : Verb::try_again, {varied(repayment)});
+      if (script_.approval_above) decide();
+    }
+    return std::move(script_);
+  }
+
   // One clerk draws at a full limit, and each of a stream of grants covers a larger draw than the
   // last.
   Script write_grants() && {
@@ -459,6 +491,7 @@ Script random_races(uint64_t seed) { return Author(seed).write_races(); }
 Script random_passes(uint64_t seed) { return Author(seed).write_passes(); }
 Script random_retries(uint64_t seed) { return Author(seed).write_retries(); }
 Script random_invoices(uint64_t seed) { return Author(seed).write_invoices(); }
+Script random_repayments(uint64_t seed) { return Author(seed).write_repayments(); }
 Script random_switches(uint64_t seed) { return Author(seed).write_switches(); }
 Script random_grants(uint64_t seed) { return Author(seed).write_grants(); }
 

@@ -28,6 +28,15 @@ const Event* Record::standing(const Name& name) const {
   return last(name);
 }
 
+const Event* Record::repayment_of(const Order& row) const {
+  if (row.operation != Operation::repay) return nullptr;
+  const auto found = std::ranges::find_if(events, [&](const Event& event) {
+    return event.is({row.operation, row.ref}) && event.has_committed() &&
+           event.deed.amount == row.amount;
+  });
+  return found != events.end() ? &*found : nullptr;
+}
+
 bool Record::is_open(const Entry& entry) const {
   return std::ranges::any_of(entry.attempts, [&](const Attempt& half) { return !ending(half); });
 }

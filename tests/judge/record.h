@@ -60,7 +60,9 @@ struct Entry {
   std::optional<Instant> started;  // When it was entered, or approved if it needed that.
   bool was_rejected = false;
   Instant entered;
-  Instant answered;  // The end of the call that entered it, or refused it.
+  Instant answered;             // The end of the call that entered it, or refused it.
+  bool is_tried_again = false;  // By its own call, and not by the retry of a file.
+  ledger::Position read = 0;    // As in Sending, when the call began.
 };
 
 // What a clerk was told of a request.
@@ -83,6 +85,8 @@ struct Record {
   const Event* last(const Name& name) const;
   // The one that answers for the name. A draw that has committed outlasts later tries that fail.
   const Event* standing(const Name& name) const;
+  // A commit of this very repayment. Its row keeps that, whatever is tried under its reference.
+  const Event* repayment_of(const Order& row) const;
   bool is_open(const Entry& entry) const;
 };
 

@@ -77,16 +77,23 @@ TEST_F(Scene, APairWaitsToSeeWhatALineTookOfAPaymentThatAGrantOvertook) {
   EXPECT_EQ(last(draw, "NEXT").outcome, no_room);
 }
 
-TEST_F(Scene, APaybackPassesAHeldOneThoughBothRecoverAWriteOff) {
+TEST_F(Scene, APaybackWaitsForAHeldOneOnItsLineButOtherRowsDoNot) {
   script.approval_above = {6'000};
   for (const char* ref : {"FIRST", "SECOND"}) {
     add(Verb::receive, {{pay, ref, {5'000}, kMill}});
     add(Verb::enter, {{accept, ref, {}, kMill}});
   }
   add(Verb::enter, {{write_off, "LOST", {6'000}, kMill}});
-  add(Verb::upload, {{pay, "HELD", {7'000}, kMill}, {pay, "BELOW", {2'000}, kMill}}, 5s);
+  add(Verb::upload,
+      {{pay, "HELD", {7'000}, kMill},
+       {pay, "BELOW", {2'000}, kMill},
+       {grant, "ASIDE", {1'000}, consortium::kPress}},
+      5s);
+  add(Verb::approve, {{pay, "HELD"}}, 10s);
   play_it();
-  EXPECT_LT(last(pay, "BELOW").position, last(pay, "HELD").position);
+  EXPECT_LT(last(grant, "ASIDE").position, last(pay, "HELD").position);
+  EXPECT_TRUE(last(pay, "HELD").has_committed() && last(pay, "BELOW").has_committed());
+  EXPECT_LT(&last(pay, "HELD"), &last(pay, "BELOW"));
 }
 
 TEST_F(Scene, ACutIsReleasedThoughItSentARowsReleaseBackBehindAnApproval) {
@@ -108,6 +115,35 @@ TEST_F(Scene, APaymentThatAFileRepeatsStaysBehindItsApprovedDraw) {
   add(Verb::approve, {payment});
   play_it();
   EXPECT_EQ(last(pay, payment.ref).outcome, committed);
+}
+
+// The wallet has the receipt of the second draw, but no seal. Its books still show the cash that
+// the repayment left of the first.
+TEST_F(Scene, ARepaymentThatIsSentAgainDoesNotRepayForADrawThatHasNotComeBack) {
+  script = {.party = kMill, .opening = 1, .cores = 8};
+  const Order invoice = pair("INVOICE", 2'000, kAlder);
+  const Order repayment{repay, invoice.ref, {1'000}};
+  add(Verb::enter, {invoice});
+  add(Verb::receive, {{return_payment, invoice.ref, {}, kAlder}}, 4s);
+  add(Verb::try_again, {repayment}, 1s);
+  add(Verb::try_again, {invoice}, 4s);
+  add(Verb::blind, {}, 900ms).span = 1s;
+  add(Verb::try_again, {repayment}, 300ms);
+  play_it();
+  EXPECT_LT(last(repay, invoice.ref).position, last(draw, invoice.ref).position);
+  EXPECT_EQ(record.books.drawn, record.opening.drawn + Amount{3'000});
+}
+
+TEST_F(Scene, AClerkWhoRepeatsARowWaitsWithItForTheApprovalAboveIt) {
+  script = {.party = kMill, .opening = 0, .approval_above = Amount{3'000}, .cores = 8};
+  const Order held{draw, "HELD", {5'000}};
+  const Order repayment{repay, "BELOW", {1'000}};
+  add(Verb::upload, {held, repayment});
+  add(Verb::enter, {repayment, {draw, "LATER", {2'000}}});
+  add(Verb::reject, {held}, 20s);
+  play_it();
+  EXPECT_EQ(last(repay, repayment.ref).outcome, no_debt);
+  EXPECT_TRUE(last(draw, "LATER").has_committed());
 }
 
 // The acceptance has to wait for the cut's seal. The row below needs its set-off only once another
@@ -364,6 +400,50 @@ TEST_F(CrossedRefusals, AreNotGivenByCopiesThatKnowOfEachOther) {
 
 TEST_F(CrossedRefusals, AreNotGivenByCopiesThatHaveYetToMeet) {
   const bool are_crossed = are_both_refused();
+  const pledger::testing::KnownBug mark("ANSWER-30");
+  EXPECT_FALSE(are_crossed);
+}
+
+// The copies know of each other. One's draws are held up on their way, while the other repays.
+class CrossedRefusalsOfKnownCopies : public Scene {
+ protected:
+  bool are_both_refused(int rows_below, bool drops_a_proof) {
+    script = {.party = kMill, .opening = 2, .cores = 1};
+    play_it();
+    const Books books = record.opening;
+    for (const size_t copy : {0, 1})
+      add(Verb::enter, {{draw, "HELLO " + std::to_string(copy), {1'000'000}}}).copy = copy;
+    std::vector<Order> rows{{draw, "AZ7", {1'000}}, {draw, "BZ7", books.room}};
+    for (int64_t number = 1; number <= rows_below; ++number)
+      rows.push_back({pay, "P" + std::to_string(number), {1'000'000 + number}, kBirch});
+    add(Verb::jam, {}, 4s).span = 9s;
+    add(Verb::upload, rows);
+    if (drops_a_proof) {
+      add(Verb::freeze, {}, 300ms);
+      add(Verb::thaw, {}, 1s);
+    }
+    add(Verb::upload, {{repay, "CZ7", {1'000}}, {repay, "DZ7", books.drawn}}, 3s).copy = 1;
+    for (script.seed = 0; script.seed < 4; ++script.seed) {
+      play_it();
+      EXPECT_TRUE(last(draw, "AZ7").has_committed() && last(repay, "CZ7").has_committed());
+      if (!last(draw, "BZ7").has_committed() && !last(repay, "DZ7").has_committed()) return true;
+    }
+    return false;
+  }
+};
+
+TEST_F(CrossedRefusalsOfKnownCopies, AreNotGivenWhileFewRequestsWait) {
+  EXPECT_FALSE(are_both_refused(/*rows_below=*/62, /*drops_a_proof=*/false));
+}
+
+TEST_F(CrossedRefusalsOfKnownCopies, AreNotGivenWhileManyRequestsWait) {
+  const bool are_crossed = are_both_refused(/*rows_below=*/63, /*drops_a_proof=*/false);
+  const pledger::testing::KnownBug mark("ANSWER-30");
+  EXPECT_FALSE(are_crossed);
+}
+
+TEST_F(CrossedRefusalsOfKnownCopies, AreNotGivenAfterAProofWasDropped) {
+  const bool are_crossed = are_both_refused(/*rows_below=*/0, /*drops_a_proof=*/true);
   const pledger::testing::KnownBug mark("ANSWER-30");
   EXPECT_FALSE(are_crossed);
 }

@@ -70,6 +70,7 @@ Script random_races(uint64_t seed);
 Script random_passes(uint64_t seed);
 Script random_retries(uint64_t seed);
 Script random_invoices(uint64_t seed);
+Script random_repayments(uint64_t seed);
 Script random_switches(uint64_t seed);
 Script random_grants(uint64_t seed);
 std::string to_string(const Order& order);
