@@ -23,7 +23,7 @@ The README's known issues have what is left of each row. These parts have had no
 | Loans | 4,200, and 2,800 after the repairs | All pass, with BOOK-15 excused |
 | Recoveries | 3,000 | Eight show what is left of ANSWER-17. One made a refund that had been stuck |
 
-None of those runs had all of the later repairs. At b7f596b7, 8,040 fresh histories of loans passed, and [six of the judge's 35,100 failed](bugs/ANSWER-37-histories-that-the-model-rejects.md).
+None of those runs had all of the later repairs. At b7f596b7, 8,040 fresh histories of loans passed, and six of the judge's 35,100 failed, [all through the model's fault](bugs/ANSWER-37-histories-that-the-model-rejects.md).
 
 ## The testers' scripts
 
@@ -53,7 +53,6 @@ At b7f596b7, 189 of the 207 passed, and 158 of the 163. Beside the three above a
 
 None of these has been staged.
 
-- Under a heavier workload of the simulator, one seed of 600 gave a release `no_room` behind a larger release, and broke `refusal_is_true`.
 - Shares for a period's end that a recovery lost could open two totals, whose difference shows the lost draws.
 - A lying witness might hide a committed but uncertified request through `later_requests`. A slow clock may still stall a majority if the dead voter ran 0.5, or was fetching a snapshot.
 - A stop could starve behind another copy's stream of terms. Nobody has looked at what a validator sees of a stamp.

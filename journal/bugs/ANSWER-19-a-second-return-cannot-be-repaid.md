@@ -14,4 +14,4 @@ Two other ways were turned down unbuilt. Calling the first repayment `undone` wo
 
 **Tests.** `bug_ANSWER_19_*` and `RetriedPair.EachDrawThatComesBackCanBeRepaidOnceUnderItsReference`.
 
-**The tester of the fix.** The fix was read, and no other form was staged. The test only lost its mark.
+**The tester of the fix.** The fix was read, and no other form was staged. The test only lost its mark. The fix had [two faults](ANSWER-38-a-second-repayment-hid-the-first.md), which the judge's model found later.

@@ -16,5 +16,6 @@ Near a limit a busy clerk has many refusals a second that each rest on the draw 
 A request key that every transaction with a refusal takes would end it, since only one of the two could commit. That was not built. Two busy copies at a full limit would then compete for every key, and the one that keeps losing would starve. Only a bank can send the knock that cures this for serials.
 
 **Tests.** `CrossedRefusals.AreNotGivenByCopiesThatKnowOfEachOther` passes. The same history with no earlier requests is expected to fail.
+So are two of `CrossedRefusalsOfKnownCopies.*`: one with 65 requests waiting, and one after a dropped proof. With 64 and no drop, the same history passes. It is enough that one of the two copies is exempt.
 
 **The tester of the fix** read the change, and found no fault in it. It was not tried on the real programs.

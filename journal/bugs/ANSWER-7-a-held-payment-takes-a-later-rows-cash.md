@@ -13,7 +13,7 @@ In the second form a file had a payment that awaited approval, and then a draw. 
 **The second fix.** A busy lane at first let any request pass. It now keeps its turn too, except between requests for different counterparties. So plain draws and repayments, and all requests for one bank, keep their order in a file of any length.
 
 **What is left.** A busy lane's requests for different banks still pass each other, as do all those of a program that is 4,096 requests behind. And a wallet knows of another copy only once it has read a request of it.
-[The design](../lanes-in-turn.md#what-no-design-can-end) says why. `TwoDraws.OfABusyProgramForTwoBanks…` and `Scene.AHeldPayment…WhenANewCopy…` are expected to fail.
+[The design](../lanes-in-turn.md#what-no-design-can-end) says why. `TwoDraws.OfABusyProgramForTwoBanks…`, `ClerksOrder.HoldsAtAFreezeHoweverFarBehind…` and `Scene.AHeldPayment…WhenANewCopy…` are expected to fail.
 
 **Tests.** `bug_ANSWER_7_*` and `judge_sim 8900810` failed before the fix. `TwoDraws.GetTheOutcomesOfTheirOrder` and `Scene.AHeldPaymentDoesNotLiveOff…` stage the two forms. `TwoDraws.OfABusyProgramGet…` was expected to fail until the second fix.
 
