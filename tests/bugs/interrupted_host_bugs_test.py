@@ -60,7 +60,7 @@ class Bugs(unittest.TestCase):
             since = time.monotonic()
             need(lambda: time.monotonic() - since > host.metric("backup_lag_seconds"), "a backup")
 
-        firm = host.add("loom", host.seed_of_founder(1))
+        firm = Party(host.add("loom", host.seed_of_founder(1)).login_file)
         await_no_lag()
         firm("downloadBackup")
         time.sleep(1)  # A change is counted just after its call.

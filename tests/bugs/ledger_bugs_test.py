@@ -9,8 +9,8 @@ from datetime import datetime
 
 from bug_case import main, staged
 from local_cluster import await_leader, validator_name
-from stage import (BANKS_WALLET, FIRM, FIRMS_WALLET, RELAY, Party, Stage, confirm_recovery, need,
-                   within)
+from stage import (BANKS_WALLET, FIRM, FIRMS_WALLET, HISTORY_PATIENCE_S, RELAY, Party, Stage,
+                   confirm_recovery, need, within)
 
 
 @contextmanager
@@ -111,7 +111,8 @@ class Bugs(unittest.TestCase):
             shutil.rmtree(stage.folder / part / "data")
         stage.recover(every, "--accept-loss")
         need(lambda: all(stage.status_of(part)["serving"] for part in every), "commits to resume")
-        self.assertTrue(within(120, lambda: "4 more may fail" in stage.status()), stage.status())
+        has_margin = within(HISTORY_PATIENCE_S, lambda: "4 more may fail" in stage.status())
+        self.assertTrue(has_margin, stage.status())
 
     @staged(validators=5)
     def test_EPOCH_7_a_restarted_relay_learns_of_a_recovery(self, stage: Stage) -> None:

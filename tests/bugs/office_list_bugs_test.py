@@ -19,6 +19,7 @@ class Bugs(unittest.TestCase):
         stage.kill(*survivors)
         first, second = stage.make_joiners(5), stage.make_joiners(6)
         stage.enact("validators", *first)
+        need(lambda: stage.bank("listClosedProposals")["proposals"], "the bank to read the act")
         stage.kill(*lost)
         stage.recover(survivors)
         stage.await_status()

@@ -4,7 +4,8 @@ import time
 import unittest
 
 from bug_case import main, staged
-from stage import FIRM, Stage, confirm_recovery, day, need
+from promises.program import PATIENCE_S
+from stage import FIRM, Stage, confirm_recovery, day, need, within
 
 
 class Bugs(unittest.TestCase):
@@ -33,6 +34,8 @@ class Bugs(unittest.TestCase):
              == "done", "the refund to come back")
         need(lambda: firm("showRequest", operation="repay", ref="LOST")["status"] == "committed",
              "the repayment to come back")
+        # The bank may have read the refund before the firm that made it.
+        within(PATIENCE_S, lambda: drawn_and_cash() == ("1600.00", "700.00"))
         self.assertEqual(drawn_and_cash(), ("1600.00", "700.00"))
 
     @staged(validators=5)

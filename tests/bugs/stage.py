@@ -21,8 +21,9 @@ from local_cluster import LocalCluster, pledger, reserve_address, validator_name
 from local_host import LocalHost
 from promises.program import PATIENCE_S, configure, serve
 
-__all__ = ["BANK", "BANKS_WALLET", "FIRM", "FIRMS_WALLET", "PASSWORD", "RELAY", "Party", "Stage",
-           "attempt", "call", "confirm_recovery", "day", "moment", "need", "patiently", "within"]
+__all__ = ["BANK", "BANKS_WALLET", "FIRM", "FIRMS_WALLET", "HISTORY_PATIENCE_S", "PASSWORD",
+           "RELAY", "Party", "Stage", "attempt", "call", "confirm_recovery", "day", "moment",
+           "need", "patiently", "within"]
 
 RELAY, BANKS_WALLET, FIRMS_WALLET = "relays/00", f"wallets/{BANK}", f"wallets/{FIRM}"
 PASSWORD = "a long enough password"
