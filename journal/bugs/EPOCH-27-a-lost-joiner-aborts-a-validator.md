@@ -1,6 +1,6 @@
 # EPOCH-27: a validator aborts when it hears of a recovery that lost a joiner
 
-**Open. Found by** the tester of the core, before release 0.6.
+**Fixed. Found by** the tester of the core, before release 0.6.
 
 **How it showed.** Three of five validators admitted a joiner, and were then lost. The other two recovered the ledger, and named one of the three as returning. It aborted at every start with `broken invariant ... peers.size() >= peers_.size()`, also on a new data disk. With no joiner it halted, and said to install the act.
 
@@ -10,4 +10,18 @@ That also gets round the check for [an act that is out of date](EPOCH-1-a-stale-
 
 If the act gives the lost id to another validator, nothing aborts. But `BodyRules::learn` and `PairKeys::learn` only append, so a validator that goes on running keeps the lost joiner's keys, and refuses the new one's signatures. The ledger still committed in that run.
 
-**Test.** `bug_EPOCH_27_*`, which is expected to fail, covers the abort.
+**Fix.** Each part that goes by id now allows for ids that are taken back or given again.
+
+| Part | Change |
+| --- | --- |
+| The mesh | It takes a shorter list. It closes a connection at once if its id gets another root, since the lost joiner could otherwise have spoken as its successor |
+| Signing keys and pair keys | `ByValidator` follows the set, and replaces or forgets a joiner. It does so only when the new epoch's log is opened, because work on the old log still names the old joiner |
+| The lost joiner itself | It halts, and its status says why. It had read its own name past the end of the list, or taken its successor's place |
+| Introductions | The mesh took the longer list of updates for the newer. A lost admission is longer than an act, so a validator that the act left out could miss the act. Each end now reads the other's |
+| Relays and wallets | A request that was held for a lost id now fails, where it would have ended the process. A lost joiner's word is no second word |
+
+The last three were found by reading.
+
+**Cost.** A validator also decodes the shorter introduction of a stranger, and keeps the replaced keys in memory until it stops.
+
+**Tests.** `bug_EPOCH_27_*` on real processes. `LostJoiner.*` has the keys and the joiner itself. `MeshTest.TheListMayGetShorterAndGrowAgain`, `AnIdThatGetsAnotherRootLosesItsConnectionAtOnce` and `TheEndWithTheLongerIntroductionHearsTheShorter` have the mesh, and `AnIdThatARecoveryTookBack` has the relay. The wallet's case needs a recovery while a worker encrypts, and has no test.

@@ -1,12 +1,21 @@
 # PEER-25: `pledger status` follows a change of the voters that a recovery lost
 
-**Open. Found by** the tester of the core, before release 0.6.
+**Fixed. Found by** the tester of the core, before release 0.6.
 
 **How it showed.** A recovery lost a change of the voters, and the ledger committed again. Validator 0, which the act had left out, was then started. `pledger status` listed the lost set, said that the cluster cannot commit, and advised another recovery. Draws committed meanwhile.
 A relay with an empty scratch folder took the lost set too, in four starts of six. What it then serves was not checked.
 
 **Cause.** `require_updates` in `discovery/discovery.cpp` applies the answers one after another, in the order of the addresses. Once it has the lost update it rejects the act, as in [PEER-24](PEER-24-a-new-disk-never-learns-of-the-act.md).
 
-**A fix to try.** Judge each answer from the set that was known before asking, and take the one with the latest epoch.
+**Fix.** Until a reader has seen a certificate, `ledger::after_hearing` also judges an act by the set that the reader began with. That trusts nothing new, since the reader would have taken the act had it come first. Judging only the answers of one round alike would not have helped `status --wait`, or a relay whose first answer is the lost one.
 
-**Test.** `bug_PEER_25_*`, which is expected to fail.
+| Reader | What it begins with, and what it keeps |
+| --- | --- |
+| `pledger status` | The founders, in every round |
+| A relay | Its saved set. It now saves a set only once it knows the banks, so that a restart does not begin with hearsay |
+| A validator, with `join` and the commands of a recovery | [Its saved grounds](PEER-24-a-new-disk-never-learns-of-the-act.md) |
+| A wallet, a host or a group's member | The founders, or its saved set once it has applied a seal. It saves its grounds with the updates. A new wallet had the same mistake, and kept it over a restart |
+
+**Cost.** A reader with no certificate checks the chain once more for each answer that claims a later recovery.
+
+**Tests.** `bug_PEER_25_*`, `RelayCoreTest.WithNoCertificateItTakesARecoveryThoughItHeardALostChangeFirst` and `SavedUpdates.ANewWalletTakesARecoveryThoughItSavedALostChangeFirst`.

@@ -44,7 +44,7 @@ std::vector<net::Address> looked_up(const status::Config& config, const ledger::
 
 // The survey of the validators that there are now.
 Result<status::Survey> survey_newest(const status::Config& config, ledger::SharedSet& set) {
-  set = discovery::ask_for_updates(set, looked_up(config, *set));
+  set = discovery::ask_for_updates(set, looked_up(config, *set), {.first_version = 0});
   looked_up(config, *set);  // The updates may name joiners.
   return discovery::trust_members(*set, discovery::Expired::admitted).map([&](const net::Tls& tls) {
     return status::take_survey(set, config.validators, tls);

@@ -82,10 +82,9 @@ class Bugs(unittest.TestCase):
         stage.await_status()
         stage.start(returning)
         process = stage.processes[returning]
-        within(20, lambda: process.poll() or stage.status_of(returning)["problem"])
-        with known_bug("EPOCH-27"):
-            self.assertIsNone(process.poll(), stage.log(returning))
-            self.assertIn("recovery install", stage.log(returning))
+        within(120, lambda: process.poll() or "recovery install" in stage.log(returning))
+        self.assertIsNone(process.poll(), stage.log(returning))
+        self.assertIn("recovery install", stage.log(returning))
 
     @staged("--history-notes=50000", validators=7)
     def test_EPOCH_28_a_seal_that_the_act_keeps_outlasts_the_cache(self, stage: Stage) -> None:
@@ -121,9 +120,8 @@ class Bugs(unittest.TestCase):
         shutil.rmtree(stage.folder / returning / "data")
         stage.start(returning)
         need(lambda: stage.status_of(returning), "its start")
-        has_learnt = within(20, lambda: stage.status_of(returning)["epoch"] == 1)
-        with known_bug("PEER-24"):
-            self.assertTrue(has_learnt, stage.log(returning))
+        has_learnt = within(120, lambda: stage.status_of(returning).get("ready"))
+        self.assertTrue(has_learnt, stage.log(returning))
 
     @staged(validators=5)
     def test_PEER_25_status_prefers_the_act_to_a_change_that_it_lost(self, stage: Stage) -> None:
@@ -134,10 +132,8 @@ class Bugs(unittest.TestCase):
         stage.await_status()
         stage.start(left_out)
         need(lambda: stage.status_of(left_out), "its start")
-        within(10, lambda: "can commit" in stage.status())
-        status = stage.status()
-        with known_bug("PEER-25"):
-            self.assertIn("The cluster can commit", status)
+        has_act = within(120, lambda: "The cluster can commit" in stage.status())
+        self.assertTrue(has_act, stage.status())
 
 
 if __name__ == "__main__":

@@ -17,6 +17,10 @@ class HttpsUpstream final : public Upstream {
 
   void request(const ledger::SharedSet& validators, ValidatorId to, const net::HttpRequest& request,
                Duration timeout, net::HttpDone done, const net::SharedControl& control) override {
+    if (to >= validators->ever().size() && (trust_ != Trust::anyone || to >= configured_.size())) {
+      const Error gone{"unreachable", "a recovery has left out this validator's admission"};
+      return loop_.post(std::bind_front(std::move(done), fail(gone)));
+    }
     auto& [epoch, client] = clients_[to];
     // A recovery may have given the id to another validator.
     if (validators->epoch() > std::exchange(epoch, std::max(epoch, validators->epoch())) &&

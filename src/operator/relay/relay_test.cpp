@@ -429,6 +429,19 @@ TEST_F(RelayCoreTest, AfterARecoveryItDropsTheSealsThatWereLeftOutAndTakesNoMore
   expect_true_files({lost});
 }
 
+TEST_F(RelayCoreTest, WithNoCertificateItTakesARecoveryThoughItHeardALostChangeFirst) {
+  const ledger::SealNumber kept = feed.close_seal();
+  announced = feed.with_the_last_leaving();  // These voters have certified nothing.
+  start();
+  loop.run_for(2s);
+  ASSERT_EQ(call(2), 200);
+
+  feed.certifiers = announced = feed.recovered_at(kept);
+  loop.run_for(2s);
+  EXPECT_NE(call(2), 200);
+  EXPECT_EQ(call(1), 200);
+}
+
 TEST_F(RelayCoreTest, TheGenesisIsReadOnceAndOtherOldRangesOnceForAllWhoWait) {
   for (int seal = 0; seal < 20; ++seal) feed.close_seal();
   start();

@@ -81,13 +81,39 @@ std::vector<SharedLoop> loops_for_callers(const Config& config, const SharedLoop
   return loops.empty() ? std::vector{call_loop} : loops;
 }
 
-Mirror::Governors governors_in(const std::filesystem::path& file) {
-  const auto saved = decode<ledger::GovernorsHash>(read_file(file).value_or(Bytes{}));
-  return {saved ? std::optional(*saved) : std::nullopt, [file](const ledger::GovernorsHash& hash) {
-            if (const Result<> written = write_file(file, encode(hash)); !written)
-              spdlog::warn("a restart may now miss a recovery: {}", written.error().message);
-          }};
+std::optional<ledger::GovernorsHash> saved_governors(const Config& config) {
+  const auto saved =
+      decode<ledger::GovernorsHash>(read_file(config.scratch / kGovernorsFile).value_or(Bytes{}));
+  return saved ? std::optional(*saved) : std::nullopt;
 }
+
+// What a restart goes on from. A set is kept only beside the banks of a certificate, which alone
+// could vouch for a recovery that leaves the set out. For the feed's loop.
+class Memory {
+ public:
+  explicit Memory(const Config& config)
+      : folder_(config.scratch), governors_(saved_governors(config)) {}
+
+  const std::optional<ledger::GovernorsHash>& governors() const { return governors_; }
+
+  void keep_governors(const ledger::GovernorsHash& governors) {
+    governors_ = governors;
+    if (const Result<> written = write_file(folder_ / kGovernorsFile, encode(governors)); !written)
+      spdlog::warn("a restart may now miss a recovery: {}", written.error().message);
+    if (set_) keep_set(set_);
+  }
+
+  // If the file is not written, the validators say the same at the next start.
+  void keep_set(const ledger::SharedSet& set) {
+    set_ = set;
+    if (governors_) std::ignore = discovery::save_set(*set, folder_ / kSetFile);
+  }
+
+ private:
+  const std::filesystem::path folder_;
+  std::optional<ledger::GovernorsHash> governors_;
+  ledger::SharedSet set_;
+};
 
 class RunningServer final : public Server {
  public:
@@ -95,17 +121,14 @@ class RunningServer final : public Server {
       : calls_(open_https_upstream(*call_loop_, config.validators, Trust::charter)),
         feed_(open_https_upstream(feed_loop_, config.validators, Trust::charter)),
         anyone_(open_https_upstream(feed_loop_, config.validators, Trust::anyone)) {
-    // If the file is not written, the validators say the same at the next start.
-    const auto save = [file = config.scratch / kSetFile](const ledger::SharedSet& set) {
-      std::ignore = discovery::save_set(*set, file);
-    };
+    const auto memory = std::make_shared<Memory>(config);
     const Ports ports{*call_loop_,
                       *calls_,
                       feed_loop_,
                       *feed_,
                       *anyone_,
-                      save,
-                      governors_in(config.scratch / kGovernorsFile)};
+                      std::bind_front(&Memory::keep_set, memory),
+                      {memory->governors(), std::bind_front(&Memory::keep_governors, memory)}};
     // Both loops are held, so that neither runs a part before the others exist.
     call_loop_->call([&] { feed_loop_.call([&] { relay_.emplace(policy, ports, validators); }); });
   }
@@ -195,7 +218,8 @@ Result<> check(const Config& config) {
   const auto known = load_validators(config);
   PLEDGER_TRY(known);
   PLEDGER_TRY(members_tls(config));
-  const ledger::SharedSet set = discovery::ask_for_updates(*known, config.validators);
+  const ledger::SharedSet set =
+      discovery::ask_for_updates(*known, config.validators, {saved_governors(config)});
   std::vector<std::future<Result<>>> checks;
   checks.reserve(set->members().size());
   for (const size_t id : set->members()) {

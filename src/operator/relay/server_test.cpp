@@ -6,6 +6,8 @@
 #include <future>
 
 #include "protocol/envelope.h"
+#include "protocol/second_word.h"
+#include "relay/https_upstream.h"
 #include "relay/test_rig.h"
 
 namespace {
@@ -268,6 +270,23 @@ TEST_F(RelayTest, UsesAValidatorWhoseNameIsFoundOnlyLaterAndOutlastsAFailureOfDn
   is_name_known = false;
   EXPECT_EQ(send(bank, call("2")).value().status, 200);
   EXPECT_TRUE(serves_a_new_seal(bank));
+}
+
+TEST(AnIdThatARecoveryTookBack, IsNotAskedAndGivesNoSecondWord) {
+  const ledger::SharedSet set = ledger::ValidatorSet::of_founders(TestValidators(3).charter);
+  EXPECT_FALSE(protocol::has_second_word(*set, {0, 3}));
+  net::EventLoop loop("upstream");
+  for (const Trust trust : {Trust::charter, Trust::anyone}) {
+    std::promise<bool> is_answered;
+    const auto upstream = open_https_upstream(loop, {}, trust);
+    loop.call([&] {
+      upstream->request(
+          set, 3, {}, std::chrono::seconds(1),
+          [&](const auto& response) { is_answered.set_value(response.has_value()); }, nullptr);
+    });
+    EXPECT_FALSE(is_answered.get_future().get());
+    loop.call([] {});
+  }
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "ledger/grounds.h"
 #include "ledger/system_fields.h"
 #include "protocol/routes.h"
 
@@ -54,7 +55,7 @@ void SetFollower::ask(ValidatorId id) {
     const ledger::SharedSet before = roster_.validators();
     if (updates && before->phase_of(id) == ledger::Phase::voting) last_answered_ = id;
     const ledger::SharedSet after =
-        updates ? ledger::advanced(before, *updates, governors_) : before;
+        updates ? ledger::after_hearing(before, *updates, {governors_, first_version_}) : before;
     if (after == before) return;
     roster_.follow(after);
     spdlog::info("the validators are now {}", fmt::join(after->members(), ", "));

@@ -13,7 +13,7 @@ class SetFollower {
 
   // Updates prove themselves, so `anyone` need not check who answers. It has addresses for the
   // first `configured` ids, among which may be joiners that the set does not have yet. See
-  // ledger::advanced for `governors`, which is read afresh for each reply.
+  // ledger::Grounds for `governors`, which is read afresh for each reply.
   SetFollower(Loop& loop, Upstream& anyone, size_t configured, Roster& roster,
               const std::optional<ledger::GovernorsHash>& governors, OnChange on_change);
 
@@ -26,6 +26,7 @@ class SetFollower {
   const size_t configured_;
   Roster& roster_;
   const std::optional<ledger::GovernorsHash>& governors_;
+  const uint64_t first_version_ = roster_.validators()->version();
   OnChange on_change_;
   size_t rounds_ = 0;
   std::optional<ValidatorId> last_answered_;  // Of the voters.

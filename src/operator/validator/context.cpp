@@ -17,13 +17,14 @@ Context::Context(Setup given, const Ports& ports)
       signer(setup.secrets.signer),
       pair_keys(setup.genesis->charter, setup.self, setup.secrets.envelope),
       validators_(setup.validators ? setup.validators
-                                   : ledger::ValidatorSet::of_founders(setup.genesis->charter)) {
+                                   : ledger::ValidatorSet::of_founders(setup.genesis->charter)),
+      grounds_(setup.grounds.beginning_with(*validators_)),
+      voter_count_(validators_->voters().size()) {
   PLEDGER_CHECK(self() < validators_->ever().size());
   take_keys();
 }
 
 void Context::take_keys() {
-  voter_count_ = validators_->voters().size();
   rules.learn(*validators_);
   pair_keys.learn(*validators_);
 }
@@ -31,7 +32,8 @@ void Context::take_keys() {
 void Context::adopt(ledger::SharedSet validators) {
   if (validators->version() <= validators_->version()) return;
   const ledger::SharedSet before = std::exchange(validators_, std::move(validators));
-  take_keys();
+  voter_count_ = validators_->voters().size();
+  if (is_in_epoch()) take_keys();  // Work on an ended epoch's log still needs that epoch's keys.
   // Nobody will speak to them again, so this is their last chance to hear why.
   for (const ValidatorId id : before->members()) {
     if (id != self() && !validators_->is_member(id)) send(id, news_since(before->version()));
@@ -39,7 +41,7 @@ void Context::adopt(ledger::SharedSet validators) {
   transport.follow(validators_);
   spdlog::info("the validators are now {}, of whom {} vote",
                fmt::join(validators_->members(), ", "), size());
-  if (!validators_->is_member(self())) {
+  if (!validators_->is_member(self()) || !setup.is_known_to(*validators_)) {
     spdlog::warn("this validator has been removed; stop it, and {}",
                  validators_->epoch() > before->epoch()
                      ? "keep its disk, which may hold what the recovery lost"
@@ -48,7 +50,25 @@ void Context::adopt(ledger::SharedSet validators) {
 }
 
 void Context::learn(std::span<const ledger::SignedUpdate> updates) {
-  adopt(ledger::advanced(validators_, updates, governors));
+  adopt(ledger::after_hearing(validators_, updates, grounds_));
+  // Anyone can send these, so they halt nothing and are logged once.
+  if (ledger::has_later_recovery(updates, *validators_) &&
+      !std::exchange(has_doubted_recovery_, true)) {
+    spdlog::error(
+        "a peer tells of a recovery that this validator cannot check; the runbook's \"After a "
+        "recovery\" has the steps");
+  }
+}
+
+void Context::enter(const ledger::SharedSet& of_log) {
+  transport.enter(*of_log);
+  adopt(of_log);
+  if (is_in_epoch()) take_keys();
+}
+
+void Context::note_governors(const ledger::GovernorsHash& governors) {
+  if (std::exchange(grounds_.governors, governors) != governors)
+    transport.note_governors(governors);
 }
 
 SetNews Context::news_since(uint64_t version) const {

@@ -24,6 +24,9 @@ struct Context {
   const ledger::SharedSet& validators() const { return validators_; }
   void adopt(ledger::SharedSet validators);                   // Unless it is no newer.
   void learn(std::span<const ledger::SignedUpdate> updates);  // From anyone.
+  void enter(const ledger::SharedSet& of_log);                // The log has just been opened.
+  const ledger::Grounds& grounds() const { return grounds_; }
+  void note_governors(const ledger::GovernorsHash& governors);  // Of its newest certificate.
   // Whether its log is of that set's epoch. If not, it hears nothing but news of the set.
   bool is_in_epoch() const { return transport.epoch() == validators_->epoch(); }
   SetNews news_since(uint64_t version) const;
@@ -48,14 +51,15 @@ struct Context {
   PairKeys pair_keys;
   Metrics metrics;
   std::atomic<ledger::SealNumber> uncached_through = 0;  // The cache of rows needs none of these.
-  std::optional<ledger::GovernorsHash> governors;        // Of its newest certificate.
   std::optional<size_t> survivors;  // Of the recovery whose ledger it has yet to fetch.
 
  private:
   void take_keys();
 
   ledger::SharedSet validators_;
+  ledger::Grounds grounds_;
   std::atomic<ValidatorId> voter_count_;
+  bool has_doubted_recovery_ = false;
   Instant next_complaint_;
 };
 

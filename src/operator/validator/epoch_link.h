@@ -27,6 +27,9 @@ class EpochLink final : public Transport {
   bool reaches(ValidatorId peer) const override { return below_.reaches(peer); }
   size_t queued_bytes(ValidatorId peer) const override { return below_.queued_bytes(peer); }
   void follow(const ledger::SharedSet& validators) override { below_.follow(validators); }
+  void note_governors(const ledger::GovernorsHash& governors) override {
+    below_.note_governors(governors);
+  }
 
  private:
   Transport& below_;

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/loop.h"
-#include "ledger/validator_set.h"
+#include "ledger/grounds.h"
 #include "net/shared_bytes.h"
 #include "order/types.h"
 #include "proof/proof.h"
@@ -25,6 +25,8 @@ class Transport {
 
   // The set is newer than the one that the node started with, and its members are the peers now.
   virtual void follow(const ledger::SharedSet& validators) = 0;
+  // Its newest certificate names other banks than before. The next start needs them in its Setup.
+  virtual void note_governors(const ledger::GovernorsHash& /*governors*/) {}
 };
 
 // A simulator may pass one virtual loop for all of these. None may run a task of a node that has

@@ -2,7 +2,7 @@
 
 #include "discovery/joiner_addresses.h"
 #include "ledger/genesis.h"
-#include "ledger/validator_set.h"
+#include "ledger/grounds.h"
 #include "net/process_metrics.h"
 #include "order/config.h"
 #include "store/coded/history_sizes.h"
@@ -62,6 +62,15 @@ struct Setup {
   // The newest that this machine knows of. Null stands for the founders, so a joiner needs one.
   ledger::SharedSet validators;
   discovery::ConfiguredAddresses addresses;  // Only for judging those of joiners.
+  ledger::Grounds grounds;
+
+  // As it was at the start. A recovery may since have left out its admission.
+  const ledger::ValidatorInfo& own_info() const {
+    return validators ? validators->ever().at(self).info : genesis->charter.validators.at(self);
+  }
+  bool is_known_to(const ledger::ValidatorSet& set) const {
+    return self < set.ever().size() && set.ever()[self].info.signer == own_info().signer;
+  }
 };
 
 }  // namespace pledger::validator

@@ -28,13 +28,15 @@ std::optional<std::string> problem_of(const Status& status) {
 std::string to_json(const Status& status, const Setup& setup, const ledger::LedgerId& ledger) {
   const ledger::ValidatorSet& validators = *status.validators;
   const order::Status& order = status.order;
+  const ledger::Phase phase =
+      setup.is_known_to(validators) ? validators.phase_of(status.id) : ledger::Phase::removed;
   const nlohmann::ordered_json json{
       {"id", status.id},
-      {"name", validators.ever()[status.id].info.name},
+      {"name", setup.own_info().name},
       {"release", release()},
       {"ledger", to_hex(ledger)},
       {"validators", validators.voters().size()},
-      {"phase", kPhaseNames[static_cast<size_t>(validators.phase_of(status.id))]},
+      {"phase", kPhaseNames[static_cast<size_t>(phase)]},
       {"set_version", validators.version()},
       {"change", or_null(status.change)},
       {"format_awaits", status.format_awaits},

@@ -11,6 +11,10 @@ namespace {
 
 constexpr Duration kRestartDelay = 500ms;
 
+const Error kAdmissionLost{"admission_lost",
+                           "a recovery has left out the admission of this validator; stop it, and "
+                           "keep its disk, which may hold what the recovery lost"};
+
 // One that has yet to reach the seals of a recovery may be needed for the epoch's first quorum, in
 // which a new disk would not count. A blank one must not install the act, which vouches for a disk.
 const char* cure_for_other_history(const ledger::ValidatorSet& set, const StoredChain& stored,
@@ -112,6 +116,7 @@ void Supervisor::check_log_and_open() {
 }
 
 void Supervisor::open() {
+  if (!context_.setup.is_known_to(*context_.validators())) return restart(kAdmissionLost);
   const store::Doubt doubt = doubt_ ? doubt_->doubt() : store::Doubt::all;
   if (!context_.is_in_epoch()) close_log_too();  // A recovery begins a new one.
   const auto open_disk = [&context = context_, known = context_.validators(), doubt,
@@ -126,6 +131,7 @@ void Supervisor::open() {
 }
 
 void Supervisor::opened(Result<Storage> storage) {
+  if (!context_.setup.is_known_to(*context_.validators())) return restart(kAdmissionLost);
   // While it runs, what cannot be read is only fetched again, or left to the next opening.
   context_.wary_disk.set_doubt(store::Doubt::none);
   if (!storage) {
@@ -143,8 +149,7 @@ void Supervisor::opened(Result<Storage> storage) {
   stored_ = {storage->archive(), storage->certificates, storage->later_hashes};
   if (!voter_) {
     was_blank_ = storage->log_contents.saved.hard_state.blank;
-    context_.transport.enter(*storage->epoch);
-    context_.adopt(storage->epoch);
+    context_.enter(storage->epoch);
   }
   context_.adopt(storage->validators);
   context_.survivors = storage->survivors;
@@ -232,7 +237,8 @@ void Supervisor::restart(const Error& error) {
     after_writes([&disk = context_.disk] { std::ignore = store::remove_checkpoints(disk); });
   }
   // Starting again would only meet these again.
-  if (error.code == ledger::kNeedsUpgrade || error.code == kNeedsRecoveryAct) {
+  if (error.code == ledger::kNeedsUpgrade || error.code == kNeedsRecoveryAct ||
+      error.code == kAdmissionLost.code) {
     close_log_too();
     problem_ = error.message;
     return spdlog::error("halted: {}", error.message);

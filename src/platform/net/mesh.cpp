@@ -79,7 +79,8 @@ class TlsMesh final : public Mesh, MeshLink::Owner {
   }
 
   bool is_connected(PeerId peer) const override {
-    return peer < peers_.size() && peers_[peer].link && peers_[peer].link->is_greeted();
+    return peer < peers_.size() && peers_[peer].link && peers_[peer].link->is_greeted() &&
+           !peers_[peer].link->is_closed();
   }
 
   size_t queued_bytes(PeerId peer) const override {
@@ -91,9 +92,14 @@ class TlsMesh final : public Mesh, MeshLink::Owner {
   }
 
   void set_peers(std::vector<MeshPeer> peers, Bytes introduction) override {
-    PLEDGER_CHECK(peers.size() >= peers_.size());
+    peers.resize(std::max(peers.size(), peers_.size()));  // Links and timers still name the rest.
     options_.introduction = std::move(introduction);
     if (peers == options_.peers) return;
+    for (const Link& link : all_links()) {
+      if (!link->peer()) continue;
+      const std::string& root = peers[*link->peer()].authority_pem;
+      if (!root.empty() && root != options_.peers[*link->peer()].authority_pem) disown(link);
+    }
     options_.peers = std::move(peers);
     peers_.resize(options_.peers.size());
     roots_.clear();
@@ -119,6 +125,16 @@ class TlsMesh final : public Mesh, MeshLink::Owner {
   }
 
   bool is_gone(PeerId peer) const { return options_.peers[peer].authority_pem.empty(); }
+
+  // Nothing more may come from it under its old id, but no handler may run before the next task.
+  void disown(const Link& link) {
+    if (link->is_closed()) return;
+    link->close();
+    loop_.post(lifetime_->guard([this, link] {
+      if (std::ranges::count(all_links(), link) > 0)
+        on_lost(*link, {"closed", "its id is another peer's now"});
+    }));
+  }
 
   void drop_those_gone() {
     for (PeerId peer = 0; peer < peers_.size(); ++peer) {

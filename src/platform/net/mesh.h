@@ -29,8 +29,8 @@ struct MeshOptions {
   std::optional<uint32_t> oldest_version;  // By default, `version`.
   Bytes digest;
   // When one end does not know the other, they exchange these and hang up. It may show anyone who
-  // the peers are now, so it must be public and prove itself. The longer one is taken for the
-  // newer.
+  // the peers are now, so it must be public and prove itself. The longer one surely arrives,
+  // and the shorter one unless the connection is reset.
   Bytes introduction;
   size_t max_frame_bytes = 16 << 20;
   size_t max_queue_bytes = 32 << 20;                 // For each peer.
@@ -66,9 +66,9 @@ class Mesh {
   virtual size_t queued_bytes(PeerId peer) const = 0;
   virtual uint32_t version_for(PeerId peer) const = 0;  // The agreed one, or 0 if not connected.
 
-  // Replaces those two options. The list only grows, and a peer that is in both keeps its
-  // connection. One that has gone keeps it just long enough for what is queued to leave. A root
-  // that cannot be used is logged and left out.
+  // Replaces those two options. A peer that is in both lists keeps its connection. One that has
+  // gone keeps it just long enough for what is queued to leave, unless its id now has another root.
+  // A root that cannot be used is logged and left out.
   virtual void set_peers(std::vector<MeshPeer> peers, Bytes introduction) = 0;
 };
 

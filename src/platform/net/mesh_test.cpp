@@ -239,6 +239,42 @@ TEST_F(MeshTest, ANewcomerIntroducesItselfAndIsAPeerOnlyWhileItIsListed) {
   EXPECT_TRUE(eventually([&] { return !old.reaches(2) && !newcomer.reaches(0); }));
 }
 
+TEST_F(MeshTest, TheListMayGetShorterAndGrowAgain) {
+  Member stayer(options[0]);
+  Member joiner(options[2]);
+  ASSERT_TRUE(eventually([&] { return stayer.reaches(2); }));
+  stayer.set_peers({options[0].peers[0], options[0].peers[1]});
+  ASSERT_TRUE(eventually([&] { return !stayer.reaches(2) && !joiner.reaches(0); }));
+  stayer.set_peers(options[0].peers);
+  EXPECT_TRUE(eventually([&] { return stayer.reaches(2); }));
+}
+
+TEST_F(MeshTest, AnIdThatGetsAnotherRootLosesItsConnectionAtOnce) {
+  const Identity authority = make_authority("validator");
+  MeshOptions successor = options[2];
+  successor.peers[2].authority_pem = authority.certificate_pem;
+  successor.identity = issue(authority, {.name = "validator"}).value();
+  Member stayer(options[0]);
+  {
+    Member former(options[2]);
+    ASSERT_TRUE(eventually([&] { return stayer.reaches(2); }));
+    stayer.set_peers(successor.peers);
+    ASSERT_FALSE(stayer.reaches(2));
+    EXPECT_TRUE(eventually([&] { return stayer.closings == 1 && !former.reaches(0); }));
+  }
+  const Member other(successor);
+  EXPECT_TRUE(eventually([&] { return stayer.reaches(2); }));
+}
+
+TEST_F(MeshTest, TheEndWithTheLongerIntroductionHearsTheShorter) {
+  options[0].peers[2].authority_pem.clear();
+  options[0].introduction = {1};
+  options[2].introduction = {2, 2};
+  const Member stayer(options[0]);
+  Member left_out(options[2]);
+  EXPECT_TRUE(eventually([&] { return left_out.introduction() == options[0].introduction; }));
+}
+
 TEST_F(MeshTest, AMeshThatTakesNoIntroductionsTellsAStrangerNothing) {
   options[0].peers[2].authority_pem.clear();
   options[0].introduction = {1};

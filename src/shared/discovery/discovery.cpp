@@ -14,14 +14,15 @@ namespace pledger::discovery {
 namespace {
 
 constexpr Duration kPatience = std::chrono::seconds(2);
+constexpr uint8_t kGroundsVersion = 1;
 
 ledger::SharedSet advanced_by(const ledger::SharedSet& set, ByteView encoded,
-                              const std::string& source) {
+                              const std::string& source, const ledger::Grounds& grounds = {}) {
   const auto updates = ledger::decode_updates(encoded);
   if (!updates && updates.error().code == ledger::kNeedsUpgrade) {
     spdlog::error("{} says that {}", source, updates.error().message);
   }
-  return updates ? ledger::advanced(set, *updates) : set;
+  return updates ? ledger::after_hearing(set, *updates, grounds) : set;
 }
 
 }  // namespace
@@ -60,12 +61,15 @@ const net::Tls& trust_anyone() {
   return kAnyone;
 }
 
-ledger::SharedSet ask_for_updates(ledger::SharedSet set, std::span<const net::Address> addresses) {
-  return require_updates(set, addresses).value_or(set);
+ledger::SharedSet ask_for_updates(ledger::SharedSet set, std::span<const net::Address> addresses,
+                                  const ledger::Grounds& grounds) {
+  return require_updates(set, addresses, grounds).value_or(set);
 }
 
 Result<ledger::SharedSet> require_updates(ledger::SharedSet set,
-                                          std::span<const net::Address> addresses) {
+                                          std::span<const net::Address> addresses,
+                                          const ledger::Grounds& grounds) {
+  const ledger::Grounds at_first = grounds.beginning_with(*set);
   const net::HttpRequest request{.target = protocol::updates_path(set->version())};
   std::vector<std::future<Result<Bytes>>> bodies;
   bodies.reserve(addresses.size());
@@ -81,7 +85,7 @@ Result<ledger::SharedSet> require_updates(ledger::SharedSet set,
   std::string last_failure = "no address is given";
   for (size_t index = 0; index < bodies.size(); ++index) {
     const Result<Bytes> body = bodies[index].get();
-    if (body) set = advanced_by(set, *body, to_string(addresses[index]));
+    if (body) set = advanced_by(set, *body, to_string(addresses[index]), at_first);
     if (!body) last_failure = body.error().message;
     has_answer |= body.has_value();
   }
@@ -96,6 +100,15 @@ ledger::SharedSet load_set(const ledger::Charter& charter, const std::filesystem
 
 Result<> save_set(const ledger::ValidatorSet& set, const std::filesystem::path& file) {
   return write_file(file, ledger::encode_updates(set.updates_from(0)));
+}
+
+ledger::Grounds load_grounds(const std::filesystem::path& file) {
+  return decode_versioned<ledger::Grounds>(kGroundsVersion, read_file(file).value_or(Bytes{}))
+      .value_or(ledger::Grounds{});
+}
+
+Result<> save_grounds(const ledger::Grounds& grounds, const std::filesystem::path& file) {
+  return write_file(file, encode_versioned(kGroundsVersion, grounds));
 }
 
 }  // namespace pledger::discovery

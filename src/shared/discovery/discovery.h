@@ -3,7 +3,7 @@
 
 #include <filesystem>
 
-#include "ledger/validator_set.h"
+#include "ledger/grounds.h"
 #include "net/address.h"
 #include "net/tls.h"
 
@@ -27,15 +27,21 @@ Result<net::Tls> trust_one(const ledger::ValidatorInfo& validator,
 const net::Tls& trust_anyone();
 
 // Asks these HTTPS addresses at once, and blocks for two seconds at most. Updates prove themselves,
-// so it does not matter who answers.
-ledger::SharedSet ask_for_updates(ledger::SharedSet set, std::span<const net::Address> addresses);
+// so it does not matter who answers, or who answers first.
+ledger::SharedSet ask_for_updates(ledger::SharedSet set, std::span<const net::Address> addresses,
+                                  const ledger::Grounds& grounds = {});
 // The same, for a caller that must tell no news from no answer.
 inline constexpr const char* kNobodyAnswers = "nobody_answers";
 Result<ledger::SharedSet> require_updates(ledger::SharedSet set,
-                                          std::span<const net::Address> addresses);
+                                          std::span<const net::Address> addresses,
+                                          const ledger::Grounds& grounds = {});
 
 // The founders, advanced by what the file holds, if it is there.
 ledger::SharedSet load_set(const ledger::Charter& charter, const std::filesystem::path& file);
 Result<> save_set(const ledger::ValidatorSet& set, const std::filesystem::path& file);
+
+// With no readable file, the reader knows no banks and begins with all of its set.
+ledger::Grounds load_grounds(const std::filesystem::path& file);
+Result<> save_grounds(const ledger::Grounds& grounds, const std::filesystem::path& file);
 
 }  // namespace pledger::discovery

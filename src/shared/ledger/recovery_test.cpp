@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "crypto/random.h"
+#include "ledger/grounds.h"
 #include "ledger/old_disks.h"
 #include "ledger/record_count.h"
 #include "ledger/sample_recovery.h"
@@ -89,6 +90,22 @@ TEST_F(Recoveries, WinOverLaterUpdatesOfTheOldVoters) {
   EXPECT_EQ(advanced(others, updates), others);
   EXPECT_EQ(advanced(others, updates, GovernorsHash{}), others);
   EXPECT_EQ(advanced(others, updates, governors_hash(sample::governor_keys()))->epoch(), 1);
+}
+
+TEST_F(Recoveries, WinOverUpdatesThatAReaderWithNoCertificateOnlyHeardFirst) {
+  const std::array act{link()};
+  const SharedSet lost = updated(founders_, {0, 1, 2});
+  const auto epoch_on = [&](const Grounds& grounds, std::span<const SignedUpdate> updates) {
+    return after_hearing(lost, updates, grounds)->epoch();
+  };
+  EXPECT_EQ(epoch_on({.first_version = 0}, act), 1);
+  EXPECT_EQ(epoch_on({.governors = governors_hash(sample::governor_keys())}, act), 1);
+
+  EXPECT_EQ(epoch_on({}, act), 0);
+  EXPECT_EQ(epoch_on({.first_version = lost->version()}, act), 0);
+  EXPECT_EQ(epoch_on({.governors = GovernorsHash{}, .first_version = 0}, act), 0);
+  const std::array under_signed{sample::endorsed(founders_->ledger(), link(), {0})};
+  EXPECT_EQ(after_hearing(lost, under_signed, {.first_version = 0}), lost);
 }
 
 TEST_F(Recoveries, VoidTheOldVotersCertificatesOfLaterSeals) {

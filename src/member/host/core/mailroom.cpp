@@ -62,7 +62,7 @@ Result<> Mailroom::start() {
   PLEDGER_TRY(head);
   head_ = *head;
   if (head_) ports_.validators->note_governors(ledger::governors_hash(head_->fields));
-  PLEDGER_TRY(updates_.load(client_));
+  PLEDGER_TRY(updates_.load(client_, head_ != nullptr));
   PLEDGER_TRY(load_lost_heads());
   PLEDGER_TRY(load_enrolments());
   confirm();

@@ -320,6 +320,8 @@ void Client::encrypt_and_post(uint32_t route, uint32_t validator,
                         key = encrypted.reply_key](const Response& response) mutable {
       loop_.contain([&] { done(key, response); });
     };
+    // A recovery may have left it out while a worker encrypted.
+    if (validator >= set_->ever().size()) return on_response({});
     transport_.post(route, validator, std::move(encrypted.envelope), kTimeout + own_delay(loop_),
                     lifetime_.guard(std::move(on_response)));
   };

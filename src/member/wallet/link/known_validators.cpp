@@ -30,15 +30,27 @@ Result<> KnownValidators::learn(const ledger::Fields& fields) const {
 }
 
 void KnownValidators::learn(std::span<const ledger::SignedUpdate> updates) const {
-  std::unique_lock lock(mutex_);
-  const std::optional<ledger::GovernorsHash> governors = governors_;
-  lock.unlock();
-  adopt(advanced(set(), updates, governors));
+  adopt(after_hearing(set(), updates, grounds()));
+}
+
+ledger::Grounds KnownValidators::grounds() const {
+  const std::scoped_lock lock(mutex_);
+  return grounds_;
+}
+
+void KnownValidators::recall(std::span<const ledger::SignedUpdate> updates,
+                             const ledger::Grounds& kept) const {
+  if (updates.empty()) return;
+  learn(updates);
+  const std::scoped_lock lock(mutex_);
+  if (!grounds_.governors) grounds_.governors = kept.governors;
+  grounds_.first_version =
+      std::max(grounds_.first_version, kept.beginning_with(*set_).first_version);
 }
 
 void KnownValidators::note_governors(const ledger::GovernorsHash& governors) const {
   const std::scoped_lock lock(mutex_);
-  governors_ = governors;
+  grounds_.governors = governors;
 }
 
 void KnownValidators::ask(Transport& transport, uint32_t source, Instant now) const {

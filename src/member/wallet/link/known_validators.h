@@ -3,7 +3,7 @@
 
 #include <mutex>
 
-#include "ledger/validator_set.h"
+#include "ledger/grounds.h"
 #include "wallet/link/transport.h"
 
 namespace pledger::wallet {
@@ -14,7 +14,7 @@ class KnownValidators : public std::enable_shared_from_this<KnownValidators> {
  public:
   static std::shared_ptr<const KnownValidators> of(const ledger::Charter& charter);
   KnownValidators(const ledger::LedgerId& id, ledger::SharedSet set)
-      : ledger(id), set_(std::move(set)) {}
+      : ledger(id), set_(std::move(set)), grounds_{.first_version = set_->version()} {}
 
   ledger::SharedSet set() const;
 
@@ -23,8 +23,11 @@ class KnownValidators : public std::enable_shared_from_this<KnownValidators> {
   Result<> learn(const ledger::Fields& fields) const;
   // The banks as of a certified seal. A recovery that they sign wins over any other update.
   void note_governors(const ledger::GovernorsHash& governors) const;
-  // From a list that was kept. Those that do not prove themselves are passed over.
+  // Those that do not prove themselves are passed over.
   void learn(std::span<const ledger::SignedUpdate> updates) const;
+  ledger::Grounds grounds() const;
+  // From a list that was kept, and the grounds of that time.
+  void recall(std::span<const ledger::SignedUpdate> updates, const ledger::Grounds& kept) const;
   // For when the feed cannot tell, since its signer is unknown or nobody that is known answers. It
   // does nothing if somebody has just asked.
   void ask(Transport& transport, uint32_t source, Instant now) const;
@@ -40,7 +43,7 @@ class KnownValidators : public std::enable_shared_from_this<KnownValidators> {
 
   mutable std::mutex mutex_;
   mutable ledger::SharedSet set_;
-  mutable std::optional<ledger::GovernorsHash> governors_;
+  mutable ledger::Grounds grounds_;
   mutable Instant next_ask_ = Instant::min();
   mutable std::optional<Error> obstacle_;
 };

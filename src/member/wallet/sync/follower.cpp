@@ -22,7 +22,7 @@ class FeedFollower final : public Follower {
     PLEDGER_TRY(keyring_.load());
     if (is_certified())
       ports_.client.validators().note_governors(ledger::governors_hash(head()->fields));
-    PLEDGER_TRY(updates_.load(ports_.client));
+    PLEDGER_TRY(updates_.load(ports_.client, head() != nullptr));
     const SourceParts parts{ports_,           keyring_, applier_,
                             first_confirmed_, failure_, [this] { on_contradicted(); }};
     source_ = ports_.source ? ports_.source(parts) : scan_source(parts);

@@ -13,12 +13,13 @@ class SavedUpdates {
  public:
   explicit SavedUpdates(Store& store) : store_(store) {}
 
-  // Teaches them to the client.
-  Result<> load(Client& client);
+  // Teaches them to the client. A reader that has applied seals no longer holds them by hearsay.
+  Result<> load(Client& client, bool has_seals);
   void save(const ledger::ValidatorSet& set);
 
  private:
   Store& store_;
+  const KnownValidators* validators_ = nullptr;  // From `load` on.
   uint64_t count_ = 0;
   uint64_t version_ = 0;
 };

@@ -68,5 +68,11 @@ TEST_F(SavedUpdates, ARestartedWalletNamesThemFromItsFirstCallAndRead) {
   }
 }
 
+TEST_F(SavedUpdates, ANewWalletTakesARecoveryThoughItSavedALostChangeFirst) {
+  const ledger::SealNumber kept = founders.close_seal();
+  ASSERT_TRUE(run_wallet(founders.with_the_last_leaving()).named_by_calls.contains(1));
+  EXPECT_EQ(ledger::epoch_of(run_wallet(founders.recovered_at(kept)).version), 1);
+}
+
 }  // namespace
 }  // namespace pledger::wallet

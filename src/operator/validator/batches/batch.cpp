@@ -58,15 +58,9 @@ BodyCopy SignedBody::copy_for(ValidatorId receiver) const {
 }
 
 BodyRules::BodyRules(const ledger::Charter& charter)
-    : charter_(charter), ledger_(ledger::id_of(charter)), validators_(charter) {
-  for (const ledger::ValidatorInfo& founder : charter.validators) validators_.add(founder);
-}
+    : charter_(charter), ledger_(ledger::id_of(charter)), validators_(charter, std::identity()) {}
 
-void BodyRules::learn(const ledger::ValidatorSet& validators) {
-  while (validators_.size() < validators.ever().size()) {
-    validators_.add(validators.ever()[validators_.size()].info);
-  }
-}
+void BodyRules::learn(const ledger::ValidatorSet& validators) { validators_.learn(validators); }
 
 bool BodyRules::fits(const Attestation& attestation) const {
   return attestation.signer < validators_.size() && attestation.bad.size() <= kMaxBatchRecords;

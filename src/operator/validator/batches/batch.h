@@ -80,6 +80,7 @@ class BodyRules {
   void learn(const ledger::ValidatorSet& validators);
 
   const ledger::LedgerId& ledger() const { return ledger_; }
+  const std::string& name_of(ValidatorId signer) const { return validators_[signer].name; }
   bool everyone_verifies() const;
   size_t signers_needed() const;
   bool same_operator(ValidatorId first, ValidatorId second) const;

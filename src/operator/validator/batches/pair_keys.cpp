@@ -7,19 +7,13 @@
 namespace pledger::validator {
 
 PairKeys::PairKeys(const ledger::Charter& charter, ValidatorId self, const crypto::Key& envelope)
-    : self_(self), envelope_(envelope), keys_(charter) {
-  for (const ledger::ValidatorInfo& founder : charter.validators) add(founder);
-}
+    : self_(self), keys_(charter, [envelope](const ledger::ValidatorInfo& peer) {
+        // With a peer that published a weak key, no tag ever holds, and signatures do the work.
+        const crypto::Key shared = crypto::shared_key(envelope, peer.envelope).value_or(envelope);
+        return crypto::Key(crypto::hash<crypto::KeyBytes>("pledger.pair", shared.reveal()));
+      }) {}
 
-void PairKeys::learn(const ledger::ValidatorSet& validators) {
-  while (keys_.size() < validators.ever().size()) add(validators.ever()[keys_.size()].info);
-}
-
-// With a peer that published a weak key, no tag ever holds, and signatures do the work.
-void PairKeys::add(const ledger::ValidatorInfo& peer) {
-  const crypto::Key shared = crypto::shared_key(envelope_, peer.envelope).value_or(envelope_);
-  keys_.add(crypto::Key(crypto::hash<crypto::KeyBytes>("pledger.pair", shared.reveal())));
-}
+void PairKeys::learn(const ledger::ValidatorSet& validators) { keys_.learn(validators); }
 
 PairTags PairKeys::tags_for(ByteView digest) const {
   PairTags tags(keys_.size());

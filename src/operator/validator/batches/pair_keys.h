@@ -24,11 +24,9 @@ class PairKeys {
   bool is_tagged_by(ValidatorId peer, ByteView digest, const PairTag& tag) const;
 
  private:
-  void add(const ledger::ValidatorInfo& peer);
   PairTag tag_of(ValidatorId from, ValidatorId peer, ByteView digest) const;
 
   ValidatorId self_;
-  crypto::Key envelope_;
   ByValidator<crypto::Key> keys_;
 };
 

@@ -139,8 +139,7 @@ void BadProofs::checked(ValidatorId from, const std::optional<BadRow>& bad) {
 void BadProofs::report(const std::vector<ValidatorId>& attesters) {
   std::vector<std::string_view> names;
   names.reserve(attesters.size());
-  for (const ValidatorId id : attesters)
-    names.push_back(context_.validators()->ever()[id].info.name);
+  for (const ValidatorId id : attesters) names.push_back(context_.rules.name_of(id));
   problem_ = fmt::format(
       "seal {} holds a bad proof{}{}, so it signs nothing more; the runbook's \"A bad proof\" has "
       "the steps",

@@ -222,7 +222,7 @@ void Certifier::take_stored() {
 void Certifier::take(const ledger::Certificate& certificate) {
   if (!store::is_newer(certificate.seal, held_) || certificate.seal.number < held_.number) return;
   held_ = certificate.seal;
-  context_.governors = held_.governors;
+  context_.note_governors(held_.governors);
   own_.note_certified(held_.number);
   own_.begin_with(held_.electorate);
   certificates_->add(certificate);

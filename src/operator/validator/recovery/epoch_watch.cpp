@@ -49,7 +49,8 @@ ledger::SharedSet EpochWatch::set_before_unsettled_act() const {
 
 void EpochWatch::testify(ByteView request, HttpRespond respond) {
   ledger::SharedSet askers = context_.validators();
-  auto sealed = read_testimony_request(*askers, context_.self(), request, context_.governors);
+  auto sealed =
+      read_testimony_request(*askers, context_.self(), request, context_.grounds().governors);
   if (!sealed) {
     askers = set_before_unsettled_act();
     sealed = read_testimony_request(*askers, context_.self(), request);

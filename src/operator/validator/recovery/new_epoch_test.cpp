@@ -422,6 +422,69 @@ TEST(NewEpoch, ReadsHistoryFromTheShardsOfThoseThatHaveYetToVoteAgain) {
   EXPECT_EQ(story.read_feed(9, last), history);
 }
 
+// Validators 0 and 1 miss the admission of validator 5, and the others then stop.
+class LostJoiner : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(story.fill_seals(0, 1));
+    story.loop.run_for(3s);
+    for (const ValidatorId id : {0, 1}) cluster.kill(id);
+    ASSERT_TRUE(cluster.run_until_ready());
+    const auto [info, secrets] = make_validator(kJoiner);
+    cluster.add_joiner(secrets);
+    disaster.enact(script_of(ledger::ValidatorChange{.add = {{info, "lost:1", "lost:2"}}}, {}));
+    ASSERT_TRUE(story.loop.run_until([&] { return cluster.can_start(kJoiner); }, 10s));
+    story.loop.run_for(1s);
+    cluster.keep_known_set(2);
+    for (const ValidatorId id : {2, 3, 4}) cluster.kill(id);
+    for (const ValidatorId id : {0, 1}) cluster.start(id);
+  }
+
+  static constexpr ValidatorId kJoiner = 5;
+  Story story{5};
+  Cluster& cluster = story.cluster;
+  Disaster disaster{story};
+};
+
+TEST_F(LostJoiner, HaltsAndSaysWhyWhetherOrNotItsIdIsGivenAgain) {
+  const auto [other, secrets] = make_validator(6);
+  const RecoveryAct without = disaster.draft(0);
+  cluster.start(0);
+  const RecoveryAct reused = disaster.draft(0, {.added = {{other, "other:1", "other:2"}}});
+  for (const RecoveryAct& act : {without, reused}) {
+    cluster.start(kJoiner);
+    story.loop.run_for(1s);
+    cluster.node(kJoiner).receive_updates(ledger::encode_updates(act.updates));
+    story.loop.run_for(2s);
+    const Bytes status = story.get(kJoiner, "/v1/status").body;
+    for (const char* words : {"left out the admission", "validator-5", "\"removed\""})
+      EXPECT_THAT(std::string(as_text(status)), HasSubstr(words));
+    cluster.kill(kJoiner);
+  }
+}
+
+TEST_F(LostJoiner, LeavesNoKeysBehindForTheNextWithItsId) {
+  const auto [other, secrets] = make_validator(6);
+  const RecoveryAct act = disaster.draft(0, {.added = {{other, "other:1", "other:2"}}});
+  const ledger::Charter& charter = cluster.genesis().charter;
+  const ledger::SharedSet lost = cluster.setup_of(2).validators;
+  const ledger::SharedSet recovered = advanced(lost, act.updates);
+  BodyRules rules(charter);
+  PairKeys keys(charter, 2, cluster.secrets(2).envelope);
+  const BatchHash batch;
+  const auto is_heard = [&](const Secrets& joiner) {
+    const Attestation word = rules.attest(batch, {}, kJoiner, crypto::Signer(joiner.signer));
+    const PairTag tag = PairKeys(charter, kJoiner, joiner.envelope).tags_for(batch.bytes)[2];
+    return std::pair(rules.holds(batch, word), keys.is_tagged_by(kJoiner, batch.bytes, tag));
+  };
+  for (const ledger::SharedSet& set : {lost, recovered, lost->as_of(0)}) {
+    rules.learn(*set);
+    keys.learn(*set);
+    EXPECT_EQ(is_heard(cluster.secrets(kJoiner)), std::pair(set == lost, set == lost));
+    EXPECT_EQ(is_heard(secrets), std::pair(set == recovered, set == recovered));
+  }
+}
+
 TEST(NewEpoch, DatesARequestThatWasLeftUnsealedByWhenItWasOrdered) {
   Story story(3);
   Disaster disaster(story);

@@ -27,12 +27,14 @@ constexpr Duration kBetweenTries = std::chrono::milliseconds(500);
 Result<order::NodeId> find_self(const Config& config, const Secrets& secrets,
                                 ledger::SharedSet& validators) {
   const crypto::SignerKey signer = crypto::Signer(secrets.signer).key();
+  const ledger::Grounds grounds =
+      discovery::load_grounds(grounds_file(config)).beginning_with(*validators);
   Result<ledger::SharedSet> asked = validators;
   // An act that has only just committed takes a moment to admit its joiners.
   for (int tries = 0; tries < kTriesToJoin && !config.join.empty() && !validators->find(signer);
        ++tries) {
     if (tries > 0) std::this_thread::sleep_for(kBetweenTries);
-    asked = discovery::require_updates(validators, config.join);
+    asked = discovery::require_updates(validators, config.join, grounds);
     validators = asked.value_or(validators);
   }
   if (!asked) {
@@ -86,6 +88,15 @@ void plan_storage(const Config& config, Member& member) {
 
 }  // namespace
 
+Result<> save_set_files(const Config& config, const ledger::ValidatorSet& set,
+                        const ledger::Grounds& grounds) {
+  Result<> outcome = discovery::save_grounds(grounds, grounds_file(config));
+  for (const auto& file : set_files(config)) {
+    if (Result<> saved = discovery::save_set(set, file); !saved) outcome = std::move(saved);
+  }
+  return outcome;
+}
+
 Result<ledger::Genesis> read_genesis(const std::filesystem::path& file) {
   const auto bytes = read_file(file);
   PLEDGER_TRY(bytes);
@@ -124,6 +135,7 @@ Result<Member> load_past_member(const Config& config, ledger::SharedSet validato
                  Policy{.disk_reserve_bytes = config.disk_reserve_mib << 20},
                  net::Expiry(keys->certificate.file), validators},
                 keys->certificate};
+  member.setup.grounds = discovery::load_grounds(grounds_file(config)).beginning_with(*validators);
   member.setup.addresses.peers = config.peers;
   if (config.join.size() == config.peers.size()) member.setup.addresses.clients = config.join;
   plan_cores(config, member);

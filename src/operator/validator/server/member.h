@@ -24,6 +24,15 @@ inline std::array<std::filesystem::path, 2> set_files(const Config& config) {
   return {config.keys / kSetFile, store::files_of(config.data).value_or(config.data) / kSetFile};
 }
 
+// Beside the keys too, since a new disk has no certificate by which to judge a recovery.
+inline std::filesystem::path grounds_file(const Config& config) {
+  return config.keys / "validator-set-grounds";
+}
+
+// The grounds go first, or a restart would take hearsay for the set that it began with.
+Result<> save_set_files(const Config& config, const ledger::ValidatorSet& set,
+                        const ledger::Grounds& grounds);
+
 Result<ledger::Genesis> read_genesis(const std::filesystem::path& file);
 
 // Checks that the genesis, the keys and the addresses belong together, and changes nothing.

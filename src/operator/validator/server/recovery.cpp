@@ -118,7 +118,7 @@ Result<RecoveryAct> draft_recovery(const Config& config, std::span<const net::Ad
   PLEDGER_TRY(discovery::check_count(setup.genesis->charter, addresses));
   const auto disk = store::open_folder(config.data);
   PLEDGER_TRY(disk);
-  setup.validators = discovery::ask_for_updates(setup.validators, addresses);
+  setup.validators = discovery::ask_for_updates(setup.validators, addresses, setup.grounds);
   inquiry.unix_time_ms = absl::ToUnixMillis(absl::Now());
   inquiry.ask = std::bind_front(ask_witnesses, std::cref(setup), addresses);
   return draft_recovery(**disk, setup, proof::MockVerifier(), inquiry).map([&](RecoveryAct act) {
@@ -140,7 +140,8 @@ Result<bool> install_recovery(const Config& config, const RecoveryAct& act, bool
   PLEDGER_TRY(disk);
   const auto addresses = founders_addresses(member->setup, act);
   PLEDGER_TRY(addresses);
-  const ledger::SharedSet known = discovery::ask_for_updates(member->setup.validators, *addresses);
+  const ledger::SharedSet known =
+      discovery::ask_for_updates(member->setup.validators, *addresses, member->setup.grounds);
   if (known->epoch() > act.terms().epoch) {
     return fail("other_act", "the banks have signed a later recovery act; install that one");
   }
@@ -148,9 +149,8 @@ Result<bool> install_recovery(const Config& config, const RecoveryAct& act, bool
   PLEDGER_TRY(others);
   PLEDGER_TRY(
       install_act(**disk, member->setup.self, *known, act, std::move(*others), accepts_loss));
-  for (const auto& file : set_files(config)) {
-    PLEDGER_TRY(discovery::save_set(*member->setup.validators, file));
-  }
+  PLEDGER_TRY(save_set_files(config, *member->setup.validators,
+                             {.governors = ledger::governors_hash(act.terms().governors)}));
   return open_storage(**disk, member->setup, *validators, verifier)
       .map([&](const Storage& storage) {
         return storage.ledger->ledger().head().number > act.terms().kept.number;
@@ -164,7 +164,7 @@ Result<> check_installed_act(const Setup& setup, store::FileSystem& disk) {
   PLEDGER_TRY(addresses);
   // The epoch's certificates may by now be those of other voters than the act names.
   const ledger::SharedSet by_act = advanced(setup.validators, act->updates);
-  const ledger::SharedSet newest = discovery::ask_for_updates(by_act, *addresses);
+  const ledger::SharedSet newest = discovery::ask_for_updates(by_act, *addresses, setup.grounds);
   const ledger::ValidatorSet& known = newest->epoch() == by_act->epoch() ? *newest : *by_act;
   return ask_about(*act, setup, *addresses, known).and_then([&](const Testimonies& others) {
     return check_still_not_stale(known, *act, others);

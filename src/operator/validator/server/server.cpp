@@ -96,7 +96,12 @@ void leave_notes_for_audit(store::FileSystem& disk, ValidatorId self, net::Addre
 class RunningServer final : public Server, public Transport {
  public:
   RunningServer(std::unique_ptr<store::FileSystem> disk, const Config& config, const Member& member)
-      : config_(config), self_(member.setup.self), disk_(std::move(disk)), threads_(member) {}
+      : config_(config),
+        self_(member.setup.self),
+        validators_(member.setup.validators),
+        grounds_(member.setup.grounds),
+        disk_(std::move(disk)),
+        threads_(member) {}
 
   ~RunningServer() override {
     https_.reset();
@@ -148,18 +153,30 @@ class RunningServer final : public Server, public Transport {
   bool reaches(ValidatorId peer) const override { return mesh_->version_for(peer) > 0; }
   size_t queued_bytes(ValidatorId peer) const override { return mesh_->queued_bytes(peer); }
 
-  // If no file is written, the ledger, the peers or `join` say the same at the next start.
   void follow(const ledger::SharedSet& validators) override {
     mesh_->set_peers(peers_of(*validators, config_.peers, self_),
                      ledger::encode_updates(validators->updates_from(0)));
-    threads_.archive.run([validators, files = set_files(config_)] {
-      for (const auto& file : files) std::ignore = discovery::save_set(*validators, file);
-    });
+    validators_ = validators;
+    save();
+  }
+
+  void note_governors(const ledger::GovernorsHash& governors) override {
+    grounds_.governors = governors;
+    if (validators_->version() > 0) save();
   }
 
  private:
+  // If no file is written, the ledger, the peers or `join` say the same at the next start.
+  void save() {
+    threads_.archive.run([this, validators = validators_, grounds = grounds_] {
+      std::ignore = save_set_files(config_, *validators, grounds);
+    });
+  }
+
   const Config config_;
   const ValidatorId self_;
+  ledger::SharedSet validators_;
+  ledger::Grounds grounds_;
   std::unique_ptr<store::FileSystem> disk_;
   proof::MockVerifier verifier_;
   RealThreads threads_;

@@ -132,11 +132,12 @@ void MeshLink::receive_hello(ByteView frame) {
   owner_.on_greeted(*this);
 }
 
-// The end with more to tell waits for the other to hang up, so that all of it arrives.
+// The end with more to tell waits for the other to hang up, so that all of it arrives. It listens
+// too, since the shorter introduction may be the newer.
 void MeshLink::receive_introduction(ByteView frame) {
-  if (frame.size() < options_.introduction.size()) return;
+  const bool has_more_to_tell = frame.size() < options_.introduction.size();
   if (!frame.empty()) owner_.on_introduction(frame);
-  abort(unknown_peer());
+  if (!has_more_to_tell) abort(unknown_peer());
 }
 
 void MeshLink::on_closed(const Error& reason) {
