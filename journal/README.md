@@ -30,7 +30,6 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [EPOCH-5: a wallet erased its notes to read a history that was gone](bugs/EPOCH-5-notes-erased-for-a-history-that-is-gone.md) | Fixed in part |
 | [EPOCH-8: smaller untrue answers after a recovery](bugs/EPOCH-8-untrue-answers-after-a-recovery.md) | Fixed in part |
 | [EPOCH-26: a draft counts a validator that is rebuilding as a holder of shards](bugs/EPOCH-26-a-rebuilding-witness-counts-as-a-holder.md) | Open |
-| [EPOCH-27: a validator aborts when it hears of a recovery that lost a joiner](bugs/EPOCH-27-a-lost-joiner-aborts-a-validator.md) | Open |
 | [EPOCH-28: an act understates the history that it loses](bugs/EPOCH-28-an-act-understates-the-lost-history.md) | Open |
 | [GUARD-6: a replaced key showed later bids and pledges](bugs/GUARD-6-what-a-replaced-key-shows.md) | Fixed under `pledge/2` |
 | [HOST-12: an old image of a host rewrites the list of members in its backups](bugs/HOST-12-an-old-image-rewrites-the-members-in-the-backups.md) | Fixed in part |
@@ -41,8 +40,6 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [PAGE-5: smaller faults of the page](bugs/PAGE-5-smaller-faults-of-the-page.md) | Fixed in part. [One fix](keeping-refusals-in-place.patch) failed |
 | [PEER-4: two old disks of five reversed a draw](bugs/PEER-4-two-old-disks-of-five-reversed-a-draw.md) | Fixed in part |
 | [PEER-12: one uncertified seal stops a bank's wallet, and accuses the banks](bugs/PEER-12-an-uncertified-seal-stops-a-bank.md) | Fixed in part |
-| [PEER-24: a new disk never learns of a recovery that lost a change of the voters](bugs/PEER-24-a-new-disk-never-learns-of-the-act.md) | Open |
-| [PEER-25: `pledger status` follows a change of the voters that a recovery lost](bugs/PEER-25-status-follows-a-lost-change.md) | Open |
 | [POOL-14: returns starved a bank's clerks, a later file an earlier one, and small repayments a large one](bugs/POOL-14-starvation.md) | Fixed, but for requests that need thousands of notes |
 | [REC-52: draw-and-pays overshot a line that had shrunk](bugs/REC-52-pairs-overshot-a-line-that-had-shrunk.md) | Fixed, but for a race with what has been sent |
 | [TEST-4: checks that could fail for the wrong reason](bugs/TEST-4-fragile-checks.md) | Fixed in part |
@@ -407,6 +404,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [EPOCH-19: after a recovery has lost coded history, no validator may ever fail](bugs/EPOCH-19-no-margin-after-history-is-lost.md) | Fixed |
 | [EPOCH-21: a lost repayment spends other cash than it had](bugs/EPOCH-21-a-lost-repayment-spends-other-cash.md) | Fixed |
 | [EPOCH-22: a lost wire comes back on another loan's fee](bugs/EPOCH-22-a-lost-wire-pays-another-loans-fee.md) | Fixed |
+| [EPOCH-27: a validator aborts when it hears of a recovery that lost a joiner](bugs/EPOCH-27-a-lost-joiner-aborts-a-validator.md) | Fixed |
 | [EPOCH-29: after a recovery, positions were shown as counts of records](bugs/EPOCH-29-positions-were-shown-as-counts.md) | Fixed |
 | [FILE-1: another column was taken for the reference](bugs/FILE-1-another-reference-column.md) | Fixed |
 | [FILE-2: an export that was saved again was drawn twice](bugs/FILE-2-respelt-references.md) | Fixed |
@@ -595,6 +593,8 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [PEER-17: one slow sync moved the lead of an idle cluster](bugs/PEER-17-one-slow-sync-moved-an-idle-lead.md) | Fixed |
 | [PEER-20: a refusal with a false receipt draws twice if it is tried again](bugs/PEER-20-a-false-refusal-that-was-tried-again-draws-twice.md) | Fixed |
 | [PEER-21: a refusal that is sealed late hides the next try's commit](bugs/PEER-21-a-late-refusal-hides-a-commit.md) | Fixed |
+| [PEER-24: a new disk never learns of a recovery that lost a change of the voters](bugs/PEER-24-a-new-disk-never-learns-of-the-act.md) | Fixed |
+| [PEER-25: `pledger status` follows a change of the voters that a recovery lost](bugs/PEER-25-status-follows-a-lost-change.md) | Fixed |
 | [PEER-10: one witness of a recovery moves the ledger's time](bugs/PEER-10-one-witness-moves-the-ledgers-time.md) | Fixed |
 | [PEER-11: one witness names the last term, and the recovered ledger never commits](bugs/PEER-11-one-witness-names-the-last-term.md) | Fixed |
 | [PEER-26: the office's lists of addresses slip when a recovery loses a joiner](bugs/PEER-26-the-offices-lists-slip.md) | Fixed |
