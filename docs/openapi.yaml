@@ -933,7 +933,8 @@ paths:
           in: query
           description: >-
             The `reading` of a preview. If the file would now give other requests, or leave out other rows,
-            the call fails with `reading_changed`.
+            the call fails with `reading_changed`. If that reading has been entered, the rows that it left
+            out are left out again.
           schema: {type: string}
         - name: expect_rows
           in: query

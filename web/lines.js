@@ -149,14 +149,14 @@ function lentCard(isBank, actionColumn, saveButton, onChange) {
   const moment = dayField("At the end of", "day");
   const filters = filterForm(() => turnTo(0), isBank && choices, moment, saveButton);
   const operationsOn = (line) => [line.stopped ? "resume" : "stop", "cut", "write-off", "terms"];
-  const columns = (shown) => [
+  const columns = (shown, isPast) => [
     memberColumn("Borrower", "received"),
     ...amountColumns(lentAmounts, shown),
-    ...actionColumn(operationsOn),
+    ...actionColumn(operationsOn, isPast),
   ];
   const list = live(
-    ({ lines = [], all, first, whenEmpty }) => [
-      table(columns(lines), lines, whenEmpty),
+    ({ lines = [], all, first, whenEmpty, isPast }) => [
+      table(columns(lines, isPast), lines, whenEmpty),
       all > lines.length && [
         hint(`These are ${count(first + 1)} to ${count(first + lines.length)} of ${count(all, "line")}.`),
         h(
@@ -173,10 +173,10 @@ function lentCard(isBank, actionColumn, saveButton, onChange) {
     const { day, ...rest } = filters.values();
     return { ...rest, until: ifPast(periodOf("", day).until), limit: pageSize, offset };
   };
-  const update = ({ lines, count: all, totals, error }) => {
+  const update = ({ lines, count: all, totals, error }, isPast) => {
     const whenEmpty = error ?? (totals.limit === "0.00" ? "A grant opens a line." : "No line matches.");
     if (offset > 0 && offset >= all) return turnTo(0);
-    list.update({ lines, all, first: offset, whenEmpty });
+    list.update({ lines, all, first: offset, whenEmpty, isPast });
   };
   const element = isBank ? card("Lent", filters.element, list.element) : filters.element;
   return { element, update, query };
@@ -190,8 +190,9 @@ export function linesScreen(session, signal) {
     button(actions[operation].label, () => askFor(operation, line, entered.add), {
       "aria-label": `${actions[operation].label} ${line.member}`,
     });
-  const actionColumn = (operationsOn) =>
-    session.roles.includes("enter")
+  // A past day's figures and terms are no ground for a new request.
+  const actionColumn = (operationsOn, isPast) =>
+    session.roles.includes("enter") && !isPast
       ? [
           {
             title: "Action",
@@ -200,15 +201,18 @@ export function linesScreen(session, signal) {
           },
         ]
       : [];
-  const borrowedColumns = (lines) => [
+  const borrowedColumns = (lines, isPast) => [
     memberColumn("Bank", "sent"),
     ...amountColumns(borrowedAmounts, lines),
-    ...actionColumn((line) => (line.stopped ? [] : ["draw-and-pay"])),
+    ...actionColumn((line) => (line.stopped ? [] : ["draw-and-pay"]), isPast),
   ];
   const borrowed = live(
-    ({ borrowed: lines = [], error }) =>
+    ({ borrowed: lines = [], error, isPast }) =>
       (!isBank || lines.length > 0) &&
-      card("Borrowed", table(borrowedColumns(lines), lines, error ?? "No bank has granted a line.")),
+      card(
+        "Borrowed",
+        table(borrowedColumns(lines, isPast), lines, error ?? "No bank has granted a line."),
+      ),
     { id: "borrowed" },
   );
   const totals = live((sums) => sums && drawTotals(sums));
@@ -219,10 +223,12 @@ export function linesScreen(session, signal) {
   const lent = lentCard(isBank, actionColumn, button("Download CSV", save), () => refresh());
   const readLines = reportReader("/v1/lines");
   const refresh = keepFresh(signal, async () => {
-    const book = await readLines(lent.query);
-    lent.update(book);
+    let asked;
+    const book = await readLines(() => (asked = lent.query()));
+    const isPast = Boolean(asked?.until);
+    lent.update(book, isPast);
     totals.update(book.totals ?? null);
-    borrowed.update({ borrowed: book.borrowed, error: book.error });
+    borrowed.update({ borrowed: book.borrowed, error: book.error, isPast });
   });
   const reach = live(drawReach, { role: "status" });
   keepFresh(signal, async () => reach.update((await get("/v1/balances")).ledger_reachable));

@@ -18,7 +18,7 @@ import {
 } from "./dom.js";
 import { enteredBy } from "./entered.js";
 import { filterForm, getUnlessMistyped, memberField, reportReader } from "./filters.js";
-import { capitalise, count, ifPast, money, periodOf, when } from "./format.js";
+import { capitalise, count, ifPast, money, periodOf, sumOf, when } from "./format.js";
 import { askForExtension, askForPayback, undoButton } from "./loan_dialogs.js";
 
 const pageSize = 50;
@@ -52,7 +52,10 @@ function showLoan(loan, mayCorrect) {
     ...["principal", "interest", "fees"].map(amountColumn),
   ];
   const isUntouched = loan.status !== "cancelled" && loan.repaid === "0.00";
-  const mistake = { ref: id, name: ref, amount: loan.principal, counterparty };
+  // The whole payment goes back, and between banks the principal lacks what was set off.
+  const setOff = instalments.filter((one) => !one.ref && !one.undone_at);
+  const amount = sumOf([loan, ...setOff].map(({ principal }) => principal));
+  const mistake = { ref: id, name: ref, amount, counterparty };
   tell(
     [h("bdi", {}, ref ?? id), ` with ${counterparty}`],
     hint([

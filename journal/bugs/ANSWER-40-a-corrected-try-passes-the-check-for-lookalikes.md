@@ -9,3 +9,5 @@
 **Fix.** An earlier request exempts a call only if the call starts no new round, or asks what that request asked. In the second case the clerk of the later of the two spellings has already had the question. A retry of a file turns such a row away, and `pledger import` prints why.
 
 **Tests.** `bug_ANSWER_40_` in `tests/bugs/clerk_bugs_test.py` failed before. `TypedAgain.ATryAgainAsks…` and `Lookalike.ACorrectedRowIsNotTriedAgain…` have the other forms.
+
+**The tester of the fix** found two more bugs. A corrected row still passed beside a request that has the zeros which it lacks (CELL-14, fixed). And a retry does not heed `--different-rows` (CELL-16, open). Rows that had been stated to be different were tried again unchanged with no question, and a single corrected try with `--different` committed. The commit only took the mark off its test, and no promise became weaker.

@@ -11,3 +11,5 @@
 **Cost.** A payback that is dated before all its loans reads them all once before it is refused.
 
 **Test.** `bug_BOOK_26_` in `tests/bugs/clerk_bugs_test.py` failed before.
+
+**The tester of the fix** found that a file paid the cost once for each row, even with sound dates (BOOK-30, fixed). The search no longer takes the oldest first. The commit only took the mark off its test, and no promise became weaker.

@@ -9,3 +9,5 @@
 **Fix.** A row with both is bad unless its loan is that invoice's. A result has both columns, so refusing every such row, as a single request is refused, would have made results unfit to upload.
 
 **Test.** `bug_CELL_11_` in `tests/bugs/clerk_bugs_test.py` failed before.
+
+**The tester of the fix** uploaded results of mixed files again, as CSV and as a workbook, and one with a corrected wire. None had a bad row. An invoice in another case beside its loan was taken, and an unknown loan or another invoice was refused by name. The commit only took the mark off its test, and no promise became weaker.

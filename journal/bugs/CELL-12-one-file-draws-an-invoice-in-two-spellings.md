@@ -9,3 +9,5 @@
 **Fix.** The rows of a file are also compared by `are_spelt_alike`, which is the rule for single requests. A row is compared with the first 64 that have its content, letters and digits, so that no file can make the check quadratic.
 
 **Tests.** `bug_CELL_12_` in `tests/bugs/clerk_bugs_test.py` failed before. `Lookalike.TwoRowsOfOneFile…` has the other spellings.
+
+**The tester of the fix** entered two such rows with `--different-rows`. The file and its result could both be uploaded again without that option, and the rows could be tried again. CELL-16 has what happens once they are corrected. The commit only took the mark off its test, and no promise became weaker.

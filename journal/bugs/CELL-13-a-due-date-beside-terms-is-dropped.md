@@ -9,3 +9,5 @@
 **Fix.** Beside terms or an acceptance, a clerk may well mean the due date to count. So there it is an unused column like any other, and the wallet asks about it.
 
 **Test.** `bug_CELL_13_` in `tests/bugs/clerk_bugs_test.py` failed before.
+
+**The tester of the fix** found that the wallet's own results raise no new question, even where extensions, terms and acceptances share a file. A Due Date beside acceptances is asked about once for a layout, and after that answer a differing date is ignored like any other unused cell. The commit only took the mark off its test, and no promise became weaker.

@@ -12,3 +12,5 @@ Between banks every acceptance also posts a payback on the line the other way. I
 **Fix.** `bank_of` first looks for a payment at that place, and then for a reversal, before it reads the postings. Cash for which it finds no bank counts as plain cash, and no longer as damage. Release 0.5 kept such an entry for any draw whose reference was spelt like a reversal's.
 
 **Test.** `between_banks_test` opens the lender's wallet in the fixture `between-banks/0.5`. It failed before the fix.
+
+**The tester of the fix** upgraded three banks and an exporter from 0.5, with loans both ways, a set-off, a cancellation, a return, a payback that was partly repaid and a reversal. Every wallet started twice with its balances unchanged, and took further requests. The commit only took the mark off its test, and no promise became weaker.

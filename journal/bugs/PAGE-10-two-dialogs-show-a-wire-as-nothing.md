@@ -9,3 +9,5 @@
 **Fix.** Both dialogs show the whole sum.
 
 **Test.** `bug_PAGE_10_` in `tests/bugs/clerk_bugs_test.py` failed before.
+
+**The tester of the fix** paid back a wire of interest alone on the page, which showed its whole sum and its parts, and read the other uses of `wholeSum`. Undo acceptance had a like fault between banks (PAGE-12, fixed). The commit only took the mark off its test, and no promise became weaker.

@@ -9,3 +9,5 @@
 **Fix.** A wire, or a payback with a value date, is known again by its counterparty and its whole sum. The row then shows the details that the history has.
 
 **Test.** `bug_PAGE_9_` in `tests/bugs/clerk_bugs_test.py` failed before.
+
+**The tester of the fix** approved 15 requests in Chromium: wires with and without a date or an invoice, paybacks with interest, a loan or a date, acceptances, terms, an extension and the three corrections. The 14 that committed read so, and an excessive wire read as refused. The commit only took the mark off its test, and no promise became weaker.

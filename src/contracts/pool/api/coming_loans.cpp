@@ -1,5 +1,7 @@
 #include "contracts/pool/api/coming_loans.h"
 
+#include <ranges>
+
 namespace pledger::service {
 namespace {
 
@@ -83,6 +85,30 @@ bool ComingLoans::is_being_cancelled(const pool::Place& loan) const {
 bool ComingLoans::has_one_out_on(notes::MemberId borrower, pool::Date day) {
   const Line& line = line_of(borrower);
   return line.first_reversed || (line.first_value_date && *line.first_value_date <= day);
+}
+
+Result<std::optional<pool::Date>> ComingLoans::seek_booked_by(const pool::LoanBook& book,
+                                                              notes::MemberId borrower,
+                                                              pool::Date day) {
+  std::optional<pool::Date>& first = booked_[borrower].first_value_date;
+  bool& are_all_read = booked_[borrower].are_all_read;
+  const auto is_found = [&] { return first && *first <= day; };
+  const auto read = [&](auto&& turns) -> Result<> {
+    for (const pool::LoanTurn& turn : turns) {
+      if (is_found()) break;
+      const auto loan = book.find({true, borrower}, turn.id());
+      PLEDGER_TRY(loan);
+      if (*loan) keep_least(first, (*loan)->value_date);
+    }
+    return {};
+  };
+  if (are_all_read) return first;
+  for (const auto& line : book.open().of_lines(true, borrower))
+    PLEDGER_TRY(read(std::views::keys(line.second)));
+  if (!is_found())
+    PLEDGER_TRY(book.owing_only_charges(pool::keys_of(true, borrower), SIZE_MAX).and_then(read));
+  are_all_read = !is_found();
+  return first;
 }
 
 }  // namespace pledger::service

@@ -21,8 +21,16 @@ class ComingLoans {
   bool is_being_cancelled(const pool::Place& loan) const;
   // Whether any may have been paid out by that day.
   bool has_one_out_on(notes::MemberId borrower, pool::Date day);
+  // Reads the loans on which anything is owed until one was out on that day, and gives the earliest
+  // value date among those read. It remembers that, so a file's rows do not each read them.
+  Result<std::optional<pool::Date>> seek_booked_by(const pool::LoanBook& book,
+                                                   notes::MemberId borrower, pool::Date day);
 
  private:
+  struct Booked {
+    std::optional<pool::Date> first_value_date;
+    bool are_all_read = false;
+  };
   struct Line {
     std::map<std::string, pool::Place> accepted;  // By invoice.
     std::set<pool::Place> payments;               // All of those.
@@ -35,6 +43,7 @@ class ComingLoans {
   const wallet::Wallet& wallet_;
   bool has_read_wallet_ = false;
   std::map<notes::MemberId, Line> lines_;
+  std::map<notes::MemberId, Booked> booked_;
   std::set<pool::Place> cancelled_;
 };
 

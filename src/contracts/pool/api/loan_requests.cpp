@@ -93,35 +93,18 @@ Result<std::optional<RequestState>> repeated_by(const Context& context,
   });
 }
 
-// The oldest first, so that a search for an old one ends early.
-Result<std::vector<pool::Place>> unsettled_loans(const pool::LoanBook& book,
-                                                 notes::MemberId borrower) {
-  const auto charged = book.owing_only_charges(pool::keys_of(true, borrower), SIZE_MAX);
-  PLEDGER_TRY(charged);
-  std::vector<pool::Place> ids;
-  for (const pool::LoanTurn& turn : *charged) ids.push_back(turn.id());
-  for (const auto& line : book.open().of_lines(true, borrower)) {
-    for (const auto& open : line.second) ids.push_back(open.first.id());
-  }
-  std::ranges::sort(ids);
-  return ids;
-}
-
 // A payback that is dated before its loan, as by a wrong year, would forgive all the interest.
 Result<> check_was_paid_out(const pool::LoanBook& book, notes::MemberId borrower,
-                            const Details& details) {
-  const auto ids = details.loan ? std::vector{*details.loan} : unsettled_loans(book, borrower);
-  PLEDGER_TRY(ids);
-  std::optional<pool::Date> first;
-  for (const pool::Place& id : *ids) {
-    const auto loan = book.find({true, borrower}, id);
-    PLEDGER_TRY(loan);
-    if (!*loan || (*loan)->value_date <= details.value_date) return {};
-    first = std::min(first.value_or(pool::kLastDate), (*loan)->value_date);
-  }
-  if (!first) return {};
+                            const Details& details, ComingLoans& coming) {
+  const auto value_date_of = [](const std::optional<pool::Loan>& loan) {
+    return loan ? std::optional(loan->value_date) : std::nullopt;
+  };
+  const auto first = details.loan ? book.find({true, borrower}, *details.loan).map(value_date_of)
+                                  : coming.seek_booked_by(book, borrower, *details.value_date);
+  PLEDGER_TRY(first);
+  if (!*first || *first <= details.value_date) return {};
   return fail("bad_request",
-              "the value date is before the loan was paid out, on " + to_string(*first));
+              "the value date is before the loan was paid out, on " + to_string(**first));
 }
 
 // A colleague may be accepting a payback's payment just now. If an acceptance then fails, the judge
@@ -151,7 +134,7 @@ Result<> check_for_slips(const pool::Engine& engine, const wallet::Request& requ
   if (details.loan) PLEDGER_TRY(check_will_be_a_loan(engine, request, *details.loan, coming));
   if (request.operation != to_wallet(Operation::pay) || !details.value_date) return {};
   return engine.lending().loans_of({true, *request.to}).and_then([&](const pool::LoanBook* book) {
-    const Result<> was_out = check_was_paid_out(*book, *request.to, details);
+    const Result<> was_out = check_was_paid_out(*book, *request.to, details, coming);
     const bool will_be =
         !was_out && !details.loan && coming.has_one_out_on(*request.to, *details.value_date);
     return will_be ? Result<>() : was_out;

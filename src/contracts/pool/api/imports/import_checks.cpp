@@ -59,7 +59,7 @@ class Checks {
       coming_.add(whole != completed_.end() ? whole->second : row.request);
     }
     if (!problem.empty()) problems_.try_emplace(row.number, std::move(problem));
-    if (!state) note_new(row);
+    if (!state || is_corrected(row, *state)) note_new(row);
     if (is_a_switch(row)) note_switch(row, state);
     previous_ = row;
     previous_state_ = state;
@@ -98,6 +98,11 @@ class Checks {
 
   bool is_marked(const sheets::Row& row) const {
     return std::ranges::binary_search(marked_as_entered_, row.number);
+  }
+
+  // A retry would enter it, with content that has not been compared with other requests yet.
+  bool is_corrected(const sheets::Row& row, const RequestState& state) const {
+    return ending_of(row.request, state) == Ending::conflict && engine_.may_try_again(state);
   }
 
   std::string problem_in(Result<> fits) {

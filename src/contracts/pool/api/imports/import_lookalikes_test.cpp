@@ -153,8 +153,9 @@ TEST_F(Lookalike, TwoRowsOfOneFileAreAlikeIfTwoRequestsWouldBe) {
 TEST_F(Lookalike, ACorrectedRowIsNotTriedAgainIfAColleagueHasEnteredItMeanwhile) {
   upload("INV-7,draw,125000000\nINV-8,draw,125000000\n");
   ASSERT_EQ(drawn(), "300.00");
-  enter(draw("INV 7", "5"));
   const std::string id = upload("INV-7,draw,5\nINV-8,draw,6\n").json().at("id");
+  enter(draw("INV 7", "5"));
+  EXPECT_EQ(alike_in("INV-7,draw,5\nINV-8,draw,6\n"), "2");
   ASSERT_EQ(call("enterer", "POST /v1/imports/" + id + "/retry?rows=corrected").status, 202);
   loop.run_for(10s);
   EXPECT_EQ(drawn(), "311.00");

@@ -140,6 +140,26 @@ std::optional<Upload> without(Objections objections, Upload upload, Call& call,
   return upload;
 }
 
+// An upload may be sent again after a lost answer. By then its own rows may have cured one that it
+// left out, as an acceptance cures an extension above it.
+Result<> leave_out_as_before(Context& context, const Upload& upload, Objections& found) {
+  const auto id = decode<ImportId>(from_hex(upload.previewed).value_or(Bytes{}));
+  const ImportTables& tables = imports_of(context).tables();
+  const auto earlier = id ? tables.find(*id) : std::nullopt;
+  PLEDGER_TRY(earlier);
+  if (!*earlier) return {};
+  auto source = tables.source(**earlier);
+  PLEDGER_TRY(source);
+  std::erase_if(source->left_out, [&](const sheets::BadRow& row) {
+    return !std::ranges::binary_search(upload.sheet.rows, row.number, {}, &sheets::Row::number);
+  });
+  std::vector<sheets::BadRow> both;
+  std::ranges::set_union(found.bad_rows, source->left_out, std::back_inserter(both), {},
+                         &sheets::BadRow::number, &sheets::BadRow::number);
+  found.bad_rows = std::move(both);
+  return {};
+}
+
 // Uploads that were checked at one moment would not see each other's rows, so they take turns.
 void in_turn(Context& context, const Call::Ptr& call, const std::shared_ptr<Upload>& upload,
              const std::function<void()>& check) {
@@ -231,7 +251,10 @@ Result<> with_upload(Context& context, const Call::Ptr& call) {
     const auto check = [=, &context, held = *slot] {
       if (kEnters) imports_of(context).announce(upload->offered);
       check_against_wallet(
-          context, call, upload->sheet, [=, &context, still_held = held](Objections found) {
+          context, call, upload->sheet,
+          [=, &context, still_held = held](Objections found) -> Result<> {
+            if (terms.read.leaves_out_bad_rows)
+              PLEDGER_TRY(leave_out_as_before(context, *upload, found));
             if (upload->is_sound && found.bad_rows.empty() && found.completed.empty()) {
               return if_as_previewed<kThen>(context, call, std::move(*upload), still_held);
             }
