@@ -23,6 +23,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [BOOK-19: a bank keeps a time that a slow validator held back](bugs/BOOK-19-a-bank-keeps-a-time-that-was-held-back.md) | Fixed in part |
 | [BOOK-20: a bank that upgrades last misses its borrowers' greetings](bugs/BOOK-20-a-bank-that-upgrades-last-misses-greetings.md) | Open |
 | [CELL-5: rows whose remark said "already paid" were financed with no question](bugs/CELL-5-remarks-were-ignored-unasked.md) | Fixed in part |
+| [CELL-16: a retry forgets that a corrected row was stated to be different](bugs/CELL-16-a-retry-forgets-that-a-row-is-different.md) | Open |
 | [COPY-1: an old image let ended credentials act](bugs/COPY-1-old-credentials-in-an-image.md) | Fixed in part |
 | [COPY-3: an image lost a request that awaited approval, and said `ready`](bugs/COPY-3-images-lost-held-requests-unnoticed.md) | Fixed in part |
 | [COPY-4: sound copies ended each other's tokens](bugs/COPY-4-sound-copies-ended-each-others-tokens.md) | Fixed in part |
@@ -336,6 +337,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [BOOK-16: a credit that awaited its reversal misled a wire](bugs/BOOK-16-a-stale-credit-misled-a-wire.md) | Fixed |
 | [BOOK-18: a slow clock that is put right dates a waiting wire back](bugs/BOOK-18-a-mended-clock-dates-a-wire-back.md) | Fixed |
 | [BOOK-26: a late wire is said to be dated before its loan](bugs/BOOK-26-a-late-wire-is-said-to-be-before-its-loan.md) | Fixed |
+| [BOOK-30: each dated wire of a file reads every loan](bugs/BOOK-30-each-dated-wire-reads-every-loan.md) | Fixed |
 | [BUILD-1: a program that had linked could not load](bugs/BUILD-1-a-linked-program-could-not-load.md) | Fixed |
 | [CELL-1: a saved answer outranked the file](bugs/CELL-1-saved-answers-outranked-the-file.md) | Fixed |
 | [CELL-2: loan columns had a second, laxer reader](bugs/CELL-2-loan-columns-had-a-laxer-reader.md) | Fixed |
@@ -346,6 +348,8 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [CELL-11: a row's invoice is ignored beside its loan](bugs/CELL-11-an-invoice-beside-a-loan-is-ignored.md) | Fixed |
 | [CELL-12: one file draws an invoice in two spellings](bugs/CELL-12-one-file-draws-an-invoice-in-two-spellings.md) | Fixed |
 | [CELL-13: a due date beside terms is dropped unasked](bugs/CELL-13-a-due-date-beside-terms-is-dropped.md) | Fixed |
+| [CELL-14: a corrected row repeats a request whose zeros it lacks](bugs/CELL-14-a-corrected-row-repeats-one-with-its-zeros.md) | Fixed |
+| [CELL-15: an upload that is sent again gets `reading_changed`](bugs/CELL-15-an-upload-that-is-sent-again-reads-otherwise.md) | Fixed |
 | [CHECK-3: the simulator never struck a growth of the validators](bugs/CHECK-3-a-growth-that-was-never-struck.md) | Fixed |
 | [CLIENT-1: a restored wallet said that another copy's clerk wires](bugs/CLIENT-1-no-clerk-after-a-restore.md) | Fixed |
 | [CLIENT-2: the page followed an entry that a restore had lost for good](bugs/CLIENT-2-lost-entries-on-the-page.md) | Fixed |
@@ -580,6 +584,8 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [PAGE-4: old passwords came back unseen, and the recovery sheet's screens misled](bugs/PAGE-4-passwords-and-the-recovery-sheet.md) | Fixed |
 | [PAGE-9: an approved wire reads "Too late"](bugs/PAGE-9-an-approved-wire-reads-too-late.md) | Fixed |
 | [PAGE-10: two dialogs show a wire as $0.00](bugs/PAGE-10-two-dialogs-show-a-wire-as-nothing.md) | Fixed |
+| [PAGE-11: Lines on a past day fills Terms with that day's terms](bugs/PAGE-11-a-past-day-fills-in-old-terms.md) | Fixed |
+| [PAGE-12: Undo acceptance fails for a loan that was partly set off](bugs/PAGE-12-a-loan-that-was-set-off-cannot-be-undone.md) | Fixed |
 | [PEER-1: one operator's false snapshot got a second spend certified](bugs/PEER-1-a-false-snapshot-certified-a-second-spend.md) | Fixed |
 | [PEER-2: one request from a follower aborted every other validator](bugs/PEER-2-one-request-aborted-every-peer.md) | Fixed |
 | [PEER-3: one holder's false shards made sound validators serve false seals](bugs/PEER-3-false-shards-were-served.md) | Fixed |
