@@ -410,6 +410,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [EPOCH-22: a lost wire comes back on another loan's fee](bugs/EPOCH-22-a-lost-wire-pays-another-loans-fee.md) | Fixed |
 | [EPOCH-27: a validator aborts when it hears of a recovery that lost a joiner](bugs/EPOCH-27-a-lost-joiner-aborts-a-validator.md) | Fixed |
 | [EPOCH-29: after a recovery, positions were shown as counts of records](bugs/EPOCH-29-positions-were-shown-as-counts.md) | Fixed |
+| [EPOCH-30: an image overlooks a mark between two recoveries](bugs/EPOCH-30-a-mark-between-two-recoveries.md) | Fixed |
 | [FILE-1: another column was taken for the reference](bugs/FILE-1-another-reference-column.md) | Fixed |
 | [FILE-2: an export that was saved again was drawn twice](bugs/FILE-2-respelt-references.md) | Fixed |
 | [FILE-3: rows were dropped in silence](bugs/FILE-3-rows-dropped-in-silence.md) | Fixed |
@@ -452,6 +453,9 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [HOST-20: a host's image overlooks the first mark after a recovery](bugs/HOST-20-an-image-overlooks-the-first-mark.md) | Fixed |
 | [HOST-21: a host does not back up the entry of a download](bugs/HOST-21-a-download-is-not-backed-up.md) | Fixed |
 | [HOST-23: an idle restored wallet signed its clerks out](bugs/HOST-23-an-idle-restored-wallet-signed-its-clerks-out.md) | Fixed |
+| [HOST-24: a revoke skips a wallet whose seed cannot be read](bugs/HOST-24-a-revoke-skips-an-unreadable-wallet.md) | Fixed |
+| [HOST-25: the backups of a member that was removed with an unreadable seed stay in use](bugs/HOST-25-backups-of-an-unreadable-removed-member.md) | Fixed |
+| [HOST-26: a revoke that is half backed up leaves the wallet as `confirmed`](bugs/HOST-26-a-revoke-that-is-half-backed-up.md) | Fixed |
 | [LAG-5: a crowd that fell behind as the ledger turned busy never caught up](bugs/LAG-5-a-crowd-behind-never-caught-up.md) | Fixed |
 | [LAG-10: the feed stops at a change of voters after many removals](bugs/LAG-10-the-feed-stops-after-many-removals.md) | Fixed |
 | [LAG-1: steady mail kept a light wallet from locking itself](bugs/LAG-1-mail-kept-a-light-wallet-from-locking.md) | Fixed |
@@ -746,6 +750,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [TOOL-19: a draft of the genesis took numbers that are none](bugs/TOOL-19-a-draft-took-numbers-that-are-none.md) | Fixed |
 | [TOOL-22: a mistyped `--out` destroys a store's log or a validator's data](bugs/TOOL-22-a-mistyped-out-destroys-a-store.md) | Fixed |
 | [TOOL-23: a running wallet or host takes a `server.pem` for another host](bugs/TOOL-23-a-certificate-for-the-wrong-host.md) | Fixed |
+| [TOOL-24: an import's result replaces the file that was imported](bugs/TOOL-24-a-result-replaces-its-own-file.md) | Fixed |
 | [TRUST-1: one validator made all others store a seal that it had made up](bugs/TRUST-1-one-validator-made-up-a-seal.md) | Fixed |
 | [TRUST-11: a wallet's list of lost answers is wrong after a recovery behind a partition](bugs/TRUST-11-wrong-losses-after-a-recovery.md) | Fixed |
 | [TOOL-12: this release's command cannot confirm a restore at a wallet of 0.5](bugs/TOOL-12-a-new-command-cannot-confirm-an-old-wallets-restore.md) | Ended by the upgrade and its steps |

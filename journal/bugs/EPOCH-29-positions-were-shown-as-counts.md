@@ -9,3 +9,5 @@
 **Fix.** `ledger::records_before` takes out what each recovery skipped, and all of those use it. The metrics that are named `position` still give positions, and their descriptions now say so. The page shows the wallet's message, and has no count of its own.
 
 **Tests.** `Readiness.AWalletCountsRecordsAndNotPositionsAfterARecovery` fails without the fix. `Recoveries.SkipPositionsThatAreNoRecords` has the arithmetic.
+
+**The tester of the fix** read the change. After a recovery that lost seals, a host's `records_read` was 15, while a wallet's `position` was over ten billion.

@@ -12,3 +12,6 @@ Merely removing the wallet first would have let the holder open the link again.
 A link that was being opened at that very moment could also leave a wallet with no invitation. The acceptance now looks at the invitation again once its wallet exists.
 
 **Test.** `bug_HOST_19_*` has the removal fail, restarts the host, and revokes again. It failed before. The race with an acceptance was read, and has no test.
+
+**The tester of the fix** found two more forms, and mended them. `host remove` still erased the invitation first, so a failed write left an unconfirmed wallet as `confirmed`. The fix itself forgot that the sheet had been saved, so after a failed `revoke` the page showed the seed again.
+Both commands now share `Joining::end`, which keeps the firm's stage. Two more `bug_HOST_19_*` failed before. See also [HOST-24](HOST-24-a-revoke-skips-an-unreadable-wallet.md), [HOST-25](HOST-25-backups-of-an-unreadable-removed-member.md) and [HOST-26](HOST-26-a-revoke-that-is-half-backed-up.md). The old test only lost its mark.

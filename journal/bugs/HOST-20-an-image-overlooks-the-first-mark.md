@@ -12,3 +12,6 @@ For a lone wallet that seal is the first of the new epoch, which has no row of i
 **Fix.** The marks and the forgotten requests of the seal that ends a rereading count as those of any new seal do.
 
 **Test.** `bug_HOST_20_*` puts such an image back, and asks for the balances as the removed clerk. It failed before.
+
+**The tester of the fix** ran lone, light, grouped and hosted wallets through recoveries that lost seals, while their clerks drew, tried again and added clerks. Some were paused meanwhile. None came to count as restored.
+A sound wallet cannot have a row of its own in the seal that ends its rereading, since no root from before a recovery is valid. An image still overlooked a mark between two recoveries, which is [EPOCH-30](EPOCH-30-a-mark-between-two-recoveries.md). The test only lost its mark.

@@ -10,3 +10,6 @@ It was there if a clerk had also entered a request.
 **Fix.** Every entry in a hosted wallet's audit trail counts as a change, whatever call made it.
 
 **Test.** `bug_HOST_21_*` downloads a backup, waits until the host's backups are level, restores the member, and reads the trail. It failed before.
+
+**The tester of the fix** read the change, and found no fault. Opening a wallet adds no entry, so a backup does not call for another. The test only lost its mark.
+The same commit lets `host_isolation_test` wait for `members_failing` to be 1. It asks for the same value, and still checks the refusal and the member's problem at once.

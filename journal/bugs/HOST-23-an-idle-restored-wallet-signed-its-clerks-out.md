@@ -12,3 +12,5 @@ The other way was to mark the sessions that began after the restore, and to trus
 **Cost.** A restored wallet holds its place at the host for up to 30 minutes after its clerk's last call, until the restore is confirmed. Only a clerk who has signed in can cause that.
 
 **Test.** `RestoredTest.test_an_idle_restored_wallet_keeps_its_administrator_signed_in` got 401 before the fix. It also checks that the wallet closes once the clerk has signed out.
+
+**The tester of the fix** read the change, and found no fault. The sessions end by the same limits as before, and the test that moved to `RestoredTest` asserts the same.

@@ -16,3 +16,5 @@ The logs do not have those calls, so the storm itself cannot prove this. It was 
 Keeping the tokens that it already had was not chosen. It would not help where every call is slow, and a wallet that finds its restore again ends them.
 
 **Test.** `bug_LAG_27_*` failed with the old check.
+
+**The tester of the fix** read the change. The check makes the same calls and accepts the same answers, and its 120 s for a ready wallet stand. Only its patience for one call is longer.

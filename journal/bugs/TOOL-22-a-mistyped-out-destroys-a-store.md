@@ -14,3 +14,6 @@ It also replaces an empty file, as `mktemp` makes, unless that lies beside a sto
 **Cost.** A script that reuses one name for outputs of different forms must remove the file first. One JSON output can still replace another, and one sheet another.
 
 **Test.** `bug_TOOL_22_*` failed first.
+
+**The tester of the fix** gave three forms of output each file in the folders of a validator, a relay, two wallets and a host, and all were refused. Disclosures, proposals, signatures, links and results each replaced their own earlier output.
+A result replaced the file that was imported, which is [TOOL-24](TOOL-24-a-result-replaces-its-own-file.md). `govern sign` can likewise replace its proposal, as the cost above says.

@@ -12,3 +12,5 @@ A wallet does not know under which name the company will reach it, so it cannot 
 **Cost.** Changing all the names needs a restart, as it does for a relay.
 
 **Tests.** `bug_TOOL_23_*` failed first. `bug_TOOL_2_a_host_whose_certificate_expires_*` gave the host a certificate for `localhost` alone, which is now refused. It now names the host's domain, and asserts the same.
+
+**The tester of the fix** gave a wallet, a member of a group and a host certificates with other names, wildcards, capitals and addresses, and then their own again. Each was taken or refused as the runbook says. The changed test of TOOL-2 asserts the same.

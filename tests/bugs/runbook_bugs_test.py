@@ -188,6 +188,16 @@ class Bugs(unittest.TestCase):
             self.assertIn("not what this command writes", command(other).stdout, other)
 
     @staged()
+    def test_TOOL_24_a_result_does_not_replace_its_own_file(self, stage: Stage) -> None:
+        stage.start_all()
+        stage.firm.catch_up()
+        text = "operation,ref,amount\ndraw,INV-1,1\n"
+        (rows := stage.new_path().with_suffix(".csv")).write_text(text)
+        done = stage.firm.attempt("import", rows, "--result", rows)
+        self.assertEqual(rows.read_text(), text)
+        self.assertIn("the file itself", done.stdout)
+
+    @staged()
     def test_TOOL_19_a_draft_takes_only_decimal_numbers(self, stage: Stage) -> None:
         safe, keys = stage.new_path(), stage.new_path()
         pledger("member", "keys", "--dir", safe, "--name=alder", "--role=bank")

@@ -166,7 +166,7 @@ Result<json> BackOffice::act_on(const std::string& label, std::string_view actio
     return with_no_news(joining_.confirm(label, fingerprint));
   }
   if (action == "revoke") return with_no_news(joining_.revoke(label));
-  if (action == "remove") return with_no_news(remove(label));
+  if (action == "remove") return with_no_news(joining_.remove(label));
   if (action == "restart") return with_no_news(roster_.restart(label));
   if (action == "restore")
     return roster_.restore(label).map([](bool had_one) { return json{{"from_backup", had_one}}; });
@@ -201,18 +201,6 @@ Result<json> BackOffice::repair(const std::string& label, const service::Repair&
 }
 
 // The invitation goes first, or a crash could leave its link good again.
-Result<> BackOffice::remove(const std::string& label) {
-  if (!invitations_.find(label)) return roster_.remove(label);
-  if (!MemberFolder(premises_.config, premises_.materials.seed, label).exists())
-    return joining_.revoke(label);
-  return invitations_
-      .change([&](Invitations::ByLabel& all) {
-        all.erase(label);
-        return Result<>();
-      })
-      .and_then([&] { return roster_.remove(label); });
-}
-
 json BackOffice::list() {
   const SharedSeal head = premises_.status().head;
   std::map<std::string, json> members;

@@ -45,7 +45,6 @@ class BackOffice {
   Result<nlohmann::json> add(const std::string& label, service::Input body);
   Result<nlohmann::json> repair(const std::string& label, const service::Repair& repair,
                                 const nlohmann::json& answer, Channel& channel);
-  Result<> remove(const std::string& label);
   nlohmann::json list();
 
   Premises& premises_;

@@ -63,8 +63,11 @@ Result<BackupPlace::Found> BackupPlace::update_own_files() const {
   PLEDGER_TRY(unknown_removals().map([&](auto all) { news.removals = std::move(all); }));
   if (!news.removals.empty()) return found;  // All else is judged by them.
   // A place with no endings is from before ended links were recorded, or was a trial's.
-  if (fs::exists(top() / kEndingsFile, costs_only_work) || costs_only_work)
+  if (fs::exists(top() / kEndingsFile, costs_only_work) || costs_only_work) {
     PLEDGER_TRY(unknown_invitations().map([&](auto all) { news.invitations = std::move(all); }));
+    // A wallet that had lost its invitation, and lacked its removal, would pass for confirmed.
+    PLEDGER_TRY(make_equal(top() / kEndingsFile, *files_.endings));
+  }
   if (!news.invitations) PLEDGER_TRY(make_equal(top() / kInvitationsFile, *files_.invitations));
   PLEDGER_TRY(make_equal(top() / kEndingsFile, *files_.endings));
   PLEDGER_TRY(make_equal(top() / service::kSeedFile, files_.seed));
@@ -167,7 +170,7 @@ Result<BackupPlace::Sighting> BackupPlace::look_for(const Account& account,
   PLEDGER_TRY(writes);
   const MemberFolder& folder = account.folder;
   if (*writes && endings_->has_label(account.label))
-    PLEDGER_TRY(folder.set_aside_backups_of(*endings_));
+    PLEDGER_TRY(folder.set_aside_backups_of(*endings_, account.sealed_seed));
   const auto all = folder.list_backups();
   PLEDGER_TRY(all);
   if (all->empty() && *writes) PLEDGER_TRY(make_folders(folder.backups()));

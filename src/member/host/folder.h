@@ -72,7 +72,8 @@ class MemberFolder {
   // The sealed seed in the last backup that is no removed wallet's.
   Result<std::optional<Bytes>> wallet_in_backups(const Endings& endings) const;
   Result<> set_backups_aside() const;
-  Result<> set_aside_backups_of(const Endings& endings) const;
+  // `own` is the sealed seed of the wallet that has the label now.
+  Result<> set_aside_backups_of(const Endings& endings, const Bytes& own) const;
 
   Result<MemberSeed> read_seed() const;
   Result<std::shared_ptr<wallet::Storage>> open_store(const notes::Seed& seed) const;
@@ -91,6 +92,9 @@ class MemberFolder {
 
  private:
   std::filesystem::path file_of(Flag flag) const;
+  // `its` and `own` are the sealed seeds of the backup and of the label's wallet, or empty.
+  bool is_of_removed(const std::filesystem::path& backup, const Bytes& its, const Bytes& own,
+                     const Endings& endings) const;
   // Makes a folder beside this one, with the seed and any store, and lets `finish` prepare it. If
   // that says true, it takes this one's place.
   Result<bool> install(const MemberSeed& seed, const std::filesystem::path& store,

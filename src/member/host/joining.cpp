@@ -106,17 +106,28 @@ Result<json> Joining::invite(ByteView list, std::chrono::seconds validity) {
 Result<> Joining::revoke(const std::string& label) {
   const auto invitation = invitations_.find(label);
   if (!invitation) return fail("not_found", "no invitation has this label");
-  if (invitation->is_confirmed && roster_.find(label)) {
+  if (invitation->is_confirmed && roster_.has(label)) {
     return fail("not_allowed",
                 "this firm is confirmed, so the banks may have admitted it; `remove` it instead");
   }
-  // The link ends first and the invitation last, so a revocation that is cut short can be repeated.
-  const Invitation spent{invitation->name, service::random_token()};
+  return end(label, *invitation);
+}
+
+Result<> Joining::remove(const std::string& label) {
+  const auto invitation = invitations_.find(label);
+  return invitation ? end(label, *invitation) : roster_.remove(label);
+}
+
+// The link ends first and the invitation last. So if this is cut short, the firm keeps its stage,
+// and the command can be repeated.
+Result<> Joining::end(const std::string& label, Invitation spent) {
+  spent.link_secret = service::random_token();
+  spent.expires_ms = 0;
   PLEDGER_TRY(invitations_.change([&](Invitations::ByLabel& all) {
     all[label] = spent;
     return Result<>();
   }));
-  if (roster_.find(label)) PLEDGER_TRY(roster_.remove(label));
+  if (roster_.has(label)) PLEDGER_TRY(roster_.remove(label));
   return invitations_.change([&](Invitations::ByLabel& all) {
     std::erase_if(all,
                   [&](const auto& each) { return each.second.link_secret == spent.link_secret; });

@@ -18,6 +18,7 @@ class Joining {
   // The operator's steps. A firm that is invited again keeps its link, unless that has expired.
   Result<nlohmann::json> invite(ByteView list, std::chrono::seconds validity);
   Result<> revoke(const std::string& label);
+  Result<> remove(const std::string& label);  // At any stage, and with or without an invitation.
   // The firm reads its fingerprint from its page, so whoever knows it has opened the link.
   Result<> confirm(const std::string& label, std::string_view fingerprint);
   // Admits those that are confirmed, as many as one act holds.
@@ -29,6 +30,7 @@ class Joining {
                                 std::string_view password);
 
  private:
+  Result<> end(const std::string& label, Invitation spent);
   Result<Invitation> open_link(const std::string& label, std::string_view link) const;
   uint64_t now_ms() const { return premises_.reading.unix_time_ms(); }
 

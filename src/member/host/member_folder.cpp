@@ -123,7 +123,9 @@ Result<MemberFolder::Restored> MemberFolder::restore(std::optional<MemberSeed> s
   for (const fs::path& backup : *all) {
     const auto its = MemberSeed::read(backup, host_seed_);
     PLEDGER_TRY(its);
-    if (*its && endings.has_wallet((*its)->sealed)) continue;
+    if (is_of_removed(backup, *its ? (*its)->sealed : Bytes(), seed ? seed->sealed : Bytes(),
+                      endings))
+      continue;
     if (*its && !seed) seed.emplace(**its);
     backups.push_back(backup);
   }
@@ -193,18 +195,26 @@ Result<std::optional<Bytes>> MemberFolder::wallet_in_backups(const Endings& endi
 
 Result<> MemberFolder::set_backups_aside() const { return move_aside(backups_); }
 
-Result<> MemberFolder::set_aside_backups_of(const Endings& endings) const {
+Result<> MemberFolder::set_aside_backups_of(const Endings& endings, const Bytes& own) const {
   const auto all = list_backups();
   PLEDGER_TRY(all);
   const fs::path aside = name_aside(backups_);
   for (const fs::path& backup : *all) {
     const auto sealed = read_if_there(backup / kSeedFile);
     PLEDGER_TRY(sealed);
-    if (!*sealed || !endings.has_wallet(**sealed)) continue;
+    if (!is_of_removed(backup, sealed->value_or(Bytes()), own, endings)) continue;
     PLEDGER_TRY(make_folders(aside));
     PLEDGER_TRY(rename_durably(backup, aside / backup.filename()));
   }
   return {};
+}
+
+// A wallet whose seed could not be read is known only by its time, and a clock may be set back.
+bool MemberFolder::is_of_removed(const fs::path& backup, const Bytes& its, const Bytes& own,
+                                 const Endings& endings) const {
+  if (endings.has_wallet(its)) return true;
+  const uint64_t time_ms = service::time_of_backup(backup.filename()).value();
+  return (own.empty() || its != own) && endings.has_unnamed_wallet(backups_.filename(), time_ms);
 }
 
 Result<MemberSeed> MemberFolder::read_seed() const {

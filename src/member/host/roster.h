@@ -21,6 +21,7 @@ class Roster {
   // The members whose seeds cannot be read, which therefore have no account.
   std::map<std::string, Error> unreadable() const;
   bool is_unreadable(const std::string& label) const { return unreadable().contains(label); }
+  bool has(const std::string& label) const { return find(label) || is_unreadable(label); }
   const SavedEndings& endings() const { return endings_; }
 
   // The rest block.

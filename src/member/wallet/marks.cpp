@@ -190,10 +190,17 @@ std::optional<Draft> Marks::next(const SealView& head) {
 
 std::optional<std::vector<HistoryLine>> Marks::read(const SealView&, const Finding& finding,
                                                     std::optional<Draft::Id> draft) {
-  if (finding.sender != host_->follower().self()->id) return std::nullopt;
+  heed(finding, draft);
+  if (!draft) return std::nullopt;
+  is_in_flight_ = false;
+  return std::vector<HistoryLine>();
+}
+
+void Marks::heed(const Finding& finding, std::optional<Draft::Id> draft) {
+  if (finding.sender != host_->follower().self()->id) return;
   const std::optional<Said> said = said_in(host_->key(), finding.scan->delivery.salt);
   PLEDGER_CHECK(said || !draft);
-  if (!said) return std::nullopt;
+  if (!said) return;
   on_read(finding.position);
   const bool is_own = said->mark.store == saved_.store;
   const bool is_forgotten = is_own && said->mark.number > saved_.drafted;
@@ -202,9 +209,6 @@ std::optional<std::vector<HistoryLine>> Marks::read(const SealView&, const Findi
   // A draft may be from before the store took another id, and then says nothing about it.
   if (is_own || !draft)
     observer_({finding.position, is_own, is_forgotten, said->replaces, said->mark.store});
-  if (!draft) return std::nullopt;
-  is_in_flight_ = false;
-  return std::vector<HistoryLine>();
 }
 
 Result<> Marks::forget_feed() {
@@ -213,7 +217,10 @@ Result<> Marks::forget_feed() {
   return {};
 }
 
+// Positions rise across recoveries. So a mark after the last that it read is new, such as one from
+// between two recoveries that an image has missed.
 void Marks::read_again(const Finding& finding) {
+  if (finding.position > last_read_) return heed(finding, std::nullopt);
   if (finding.sender != host_->follower().self()->id) return;
   const std::optional<Said> said = said_in(host_->key(), finding.scan->delivery.salt);
   if (said && said->mark.store == saved_.store && said->replaces)

@@ -106,6 +106,7 @@ class Marks final : public Contract {
   static Result<> change_saved(Storage& storage, void (*change)(Saved&));
   void save();
   void save(const Declaration& declaration);
+  void heed(const Finding& finding, std::optional<Draft::Id> draft);
   void on_read(ledger::Position position);
   void on_recorded(uint32_t number);
   void answer(uint64_t waiter);

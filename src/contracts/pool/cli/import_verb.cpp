@@ -244,6 +244,9 @@ Result<> report(const Caller& caller, const json& import) {
 }
 
 Result<> run_import(ImportOptions options) {
+  if (std::error_code missing;
+      std::filesystem::equivalent(options.file, options.result_file, missing))
+    return fail("exists", "--result would overwrite the file itself, so choose another name");
   options.read.number_format = sheets::number_format_named(options.decimal);
   options.read.confirmation.answers = sheets::parse_answers(options.answers).value();
   std::erase_if(options.read.mapping, [](const auto& part) { return part.second.empty(); });
