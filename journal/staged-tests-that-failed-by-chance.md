@@ -48,4 +48,8 @@ Four tests assert a delay, and keep their limits. These are single runs under Ad
 
 Load alone finds few races, so we also paused a random validator, relay, wallet, host or test for up to 3.5 s, more than twice a second across ten tests. That found the race in HOST-10 once in 238 runs under AddressSanitizer.
 
+A harsher run had twenty tests on four cores, no sanitizer, and eight pauses a second of up to 4.5 s. Two of its 423 runs failed.
+TOOL-11's validators could not read their coded history in six minutes. EPOCH-17 was among the last to run, and so got most of the pauses while it had a bare quorum.
+Both ledgers were really out of service, so we changed nothing. The tests with 100,000 notes of history remain the first that a starved machine would fail.
+
 A marked test cannot fail by chance. Any exception or a delay of 160 s skips it, and only a sanitizer's report fails it.

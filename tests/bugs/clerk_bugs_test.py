@@ -3,10 +3,9 @@
 import unittest
 
 from bug_case import main, staged
-from local_host import call
 from page_bugs_test import sign_in_at_the_bank
 from record_bugs_test import ask_in_vain, lend
-from stage import FIRM, Party, Stage, day, need
+from stage import FIRM, Party, Stage, call, day, need
 
 HEADINGS = "Reference,Operation,Counterparty,Amount"
 

@@ -6,17 +6,13 @@ from typing import Any
 from bug_case import main, staged
 from clerk_bugs_test import HEADINGS
 from known_bug import known_bug
-from local_host import call
 from month_end_test import SET_CLOCK
 from page_bugs_test import sign_in_at_the_bank
-from stage import BANK, FIRM, Party, Stage, day, patiently
+from stage import BANK, FIRM, Party, Stage, call, day
 
 
 def send_file(party: Party, target: str, *lines: str) -> tuple[int, Any]:
-    answer: tuple[int, Any] = patiently(
-        lambda: call(party, "POST", target, "\n".join(lines).encode()),
-        lambda answer: answer[0] >= 500)
-    return answer
+    return call(party, "POST", target, "\n".join(lines).encode())
 
 
 class Bugs(unittest.TestCase):
