@@ -58,7 +58,7 @@ bool Engine::is_premature(const wallet::Request& duty) const {
          replay.arrivals().spots_of({payback->position, payback->index})) {
       const wallet::RecordView lost =
           host_->find_unsealed(to_wallet(Operation::repay), ref_of_repayment({position, index}));
-      if (lost && replay.is_step(*lost)) return true;
+      if (lost && !lost->saved.ruling && replay.is_step(*lost)) return true;
     }
   }
   const std::optional<Place> cause = cause_of(duty, book());

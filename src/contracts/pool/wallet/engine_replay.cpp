@@ -23,11 +23,15 @@ bool awaits_other_side(const LedgerRequest& request, ledger::Position was_at,
     return awaits(Operation::reverse) || awaits(Operation::refund) ||
            std::ranges::any_of(kLineChanges, awaits);
   }
+  // A reversal that passed a payment could leave it over the line.
+  if (request.operation == Operation::reverse) return awaits(Operation::pay);
+  // A refund draws only while its line is within its limit.
+  if (request.operation == Operation::cut && awaits(Operation::refund)) return true;
   return std::ranges::count(kLineChanges, request.operation) > 0 && awaits(Operation::pay);
 }
 
 // A clerk's release that came later would pay off the cut. The wallet's own, which has no lasting
-// reference, would wait until there is room for both cuts.
+// reference, would wait until there is room for both cuts. After a reversal it might not be due.
 bool awaits_release(const LineBook& book, MemberId borrower, ledger::Position was_at,
                     const wallet::Arrivals& arrivals) {
   return arrivals.awaits(
@@ -127,7 +131,8 @@ Result<wallet::Request> Engine::restate(const wallet::Request& request, ledger::
                                         const wallet::Arrivals& arrivals) const {
   const LedgerRequest asked = from_wallet(request);
   if (awaits_other_side(asked, was_at, arrivals) ||
-      (asked.operation == Operation::cut && awaits_release(book(), *asked.to, was_at, arrivals))) {
+      ((asked.operation == Operation::cut || asked.operation == Operation::reverse) &&
+       awaits_release(book(), *asked.to, was_at, arrivals))) {
     return fail(wallet::Arrivals::kAwaited, "the other side of the line comes first");
   }
   if (const std::optional<Place> payback = payback_of_repayment(asked.ref);

@@ -41,7 +41,8 @@ class Engine::PoolTrial final : public wallet::Trial {
                         const wallet::Past& past) const override {
     const wallet::Request& request = record.request();
     if (may_have_dipped_) return true;
-    if (request.operation == to_wallet(Operation::cut))
+    if (request.operation == to_wallet(Operation::cut) ||
+        request.operation == to_wallet(Operation::reverse))
       return changes_.contains({Counter::uncut, *request.to});
     return competes_with_duties(record) && first_ < past.duties_end &&
            past.duties_end < past.position;

@@ -1045,6 +1045,25 @@ TEST(RecoveredHistory, SoDoesOneWithChargesLateWiresAndUnaskedRepayments) {
   play_random_histories(true);
 }
 
+// In these a payment could pass a refund, a cut could keep one from drawing, a draw that passed a
+// payment could make one draw less, and one could take the room of a release that it had followed.
+// In the last, one could spend the cash of another.
+TEST(RecoveredHistory, ARefundComesBackAsItWas) {
+  for (const uint64_t seed : {5673, 6227, 6259, 6486, 6725}) {
+    SCOPED_TRACE(seed);
+    RandomHistory(seed, /*has_charges=*/true).play(/*loses_history=*/seed % 3 == 0);
+  }
+}
+
+TEST(RecoveredHistory, AReversalWaitsForThePaymentBeforeIt) {
+  RandomHistory(6571, /*has_charges=*/true).play(/*loses_history=*/false);
+}
+
+TEST(RecoveredHistory, APaymentThatADrawHasPassedStillSpendsItsPayback) {
+  const testing::KnownBug bug("EPOCH-24");
+  RandomHistory(6533, /*has_charges=*/true).play(/*loses_history=*/false);
+}
+
 // Here a payment that did not wait for a lost reversal would be returned.
 TEST(RecoveredHistory, APaymentWaitsForTheReversalBeforeIt) {
   RandomHistory(10379).play(/*loses_history=*/false);

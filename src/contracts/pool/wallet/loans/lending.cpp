@@ -286,6 +286,16 @@ bool Lending::is_to_be_withdrawn(const wallet::Request& unasked) const {
   return lines_.reversals().contains(payback_of_repayment(unasked.ref).value());
 }
 
+Amount Lending::cash_for_other_refunds(const Place& payback) const {
+  Amount cash;
+  for (const auto& [other, reversal] : lines_.reversals()) {
+    const auto left = payback_cash_.unspent().find(other);
+    if (other != payback && !reversal.is_refunded && left != payback_cash_.unspent().end())
+      cash += left->second.amount;
+  }
+  return cash;
+}
+
 // It spends what is left of that bank's paybacks, and draws the rest. It draws only within that
 // bank's own limit, or a bank could take the room that others granted.
 void Lending::add_refund(const LineBook::Reversal& reversal, std::vector<wallet::Request>& requests,
@@ -302,13 +312,18 @@ void Lending::add_refund(const LineBook::Reversal& reversal, std::vector<wallet:
   });
   Amount unspent;
   for (const auto& [one, share] : shares) unspent += share;
-  if (unspent < amount) unspent = std::max(unspent, cash_of_lost_refund(host_, payback));
+  const CreditLine line = lines_.line(id);
+  const auto can_draw = [&](Amount sum) {
+    return line.paid_out + line.awaiting <= line.limit && sum <= free.room && may_draw();
+  };
+  if (const std::optional<Amount> then = cash_of_lost_refund(host_, payback)) {
+    const bool has_drawn = is_sealed_as_committed(Operation::draw, ref_of_redraw(payback, 1));
+    if (!has_drawn && can_draw(amount - *then)) unspent = std::min(unspent, *then);
+    unspent = std::max(unspent, std::min(*then, free.cash - cash_for_other_refunds(payback)));
+  }
   if (payback.position < upgrade_.first_new_position()) unspent = free.cash;  // It was not traced.
   const Amount lacking = amount - std::clamp(std::min(unspent, free.cash), Amount{}, amount);
-  const CreditLine line = lines_.line(id);
-  if (lacking > Amount{} &&
-      (line.paid_out + line.awaiting > line.limit || lacking > free.room || !may_draw()))
-    return;
+  if (lacking > Amount{} && !can_draw(lacking)) return;
   for (const auto& [one, share] : shares) earmarked[one] += share;
   if (!is_closed) return;
   if (lacking > Amount{}) {

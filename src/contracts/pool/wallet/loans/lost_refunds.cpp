@@ -5,12 +5,12 @@
 
 namespace pledger::pool {
 
-Amount cash_of_lost_refund(wallet::Host& host, const Place& payback) {
+std::optional<Amount> cash_of_lost_refund(wallet::Host& host, const Place& payback) {
   const auto is_now_that = [&](const std::optional<Place>& was) {
     return was && wallet::Arrivals::last_known(host.store(), {was->position, was->index}) ==
                       wallet::Arrivals::Spot{payback.position, payback.index};
   };
-  Amount cash;
+  std::optional<Amount> cash;
   Amount drawn;
   for (const auto& [number, loss] : host.replay().losses().all()) {
     const wallet::Request& request = loss.state.request;

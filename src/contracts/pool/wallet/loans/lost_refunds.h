@@ -6,8 +6,8 @@
 
 namespace pledger::pool {
 
-// The cash that it had spent without drawing it, or zero. A larger draw would take the room of what
-// had come after it.
-Amount cash_of_lost_refund(wallet::Host& host, const Place& payback);
+// The cash that it had spent without drawing it, if there was one. A larger draw would take the
+// room of what had come after it, and a smaller one the cash.
+std::optional<Amount> cash_of_lost_refund(wallet::Host& host, const Place& payback);
 
 }  // namespace pledger::pool
