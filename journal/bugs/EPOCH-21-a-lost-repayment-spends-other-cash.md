@@ -23,9 +23,20 @@ Keeping the old reference would need no withdrawal, but a wallet from the seed d
 | A payback from before the choice came back after it, and was repaid | The choice goes by where a payback first stood. `Arrivals` forgot what was still missing once the wallet's own requests were back, and now keeps that apart, only to know it when it comes |
 | A later draw took the room of a refund. The bank's next payback waited for that refund, and all else for the payback | A lost draw or payment waits for the reversals before it and for their refunds, as a repayment did |
 
+Another 1,000 fresh histories showed more, most of which need no unasked repayment. Each seed is now a test, and [EPOCH-24](EPOCH-24-a-spent-payback-is-repaid-unasked.md) is what is left.
+
+| Seed | What went wrong | Cure |
+| --- | --- | --- |
+| 5673 | A payment spent the cash of a refund, which the first fix had made wait for a withdrawn repayment | Only a repayment that may commit holds a payback's duties up |
+| 6227 | A cut passed a refund, which then could not draw | A lost cut waits for the refunds before it |
+| 6259 | A refund drew less than before, and a confirmed payment lacked the cash | It draws just what it had drawn, if there is room |
+| 6486 | A reversal passed a release, which was then no longer due | A lost reversal waits for a release, as a cut does |
+| 6571 | A reversal passed a confirmed invoice, which was then over the line | A lost reversal waits for the payments before it |
+| 6725 | One refund spent the cash of another reversed payback, and that refund could not draw | What a lost refund had spent counts only beyond such cash |
+
 The timer also enters no duty during a wave of lost requests any more. By the code, one could be worked out from the books before the wave and sent after it. No test has shown that.
 
-**Cost.** Each lost unasked repayment leaves one withdrawn entry in the history. It waits for up to a day for its payback, and so does a new request that needs its cash. A lost draw can wait as long for a bank whose reversal was lost.
+**Cost.** Each lost unasked repayment leaves one withdrawn entry in the history. It waits for up to a day for its payback, and so does a new request that needs its cash. A lost draw can wait as long for a bank whose reversal was lost, and a lost cut or reversal for its borrower.
 A clerk's own repayment under exactly `PAYBACK` and a lost id moves to the new id too, since another copy cannot tell whose it was.
 
 **Tests.** `bug_EPOCH_21_*`, `ReplayedRepayments.*`, `Replayed.AnUnaskedRepaymentComesBackOnceThroughTwoCopiesAndTwoRecoveries` and `RecoveredHistory.SoDoesOneWithChargesLateWiresAndUnaskedRepayments`.

@@ -995,7 +995,10 @@ class RandomHistory : public Line {
     acts[below(acts.size())]();
   }
 
-  void lend_late(const std::string& ref) { lend(ref, "4", 10 + below(50), below(2) * 20); }
+  void lend_late(const std::string& ref) {
+    const uint64_t age = below(2) * 20;
+    lend(ref, "4", 10 + below(50), age);
+  }
   void act_with_charges(const std::string& number) {
     const std::string ref = "W" + std::to_string(below(4));
     json details = json::object();
@@ -1059,9 +1062,10 @@ TEST(RecoveredHistory, AReversalWaitsForThePaymentBeforeIt) {
   RandomHistory(6571, /*has_charges=*/true).play(/*loses_history=*/false);
 }
 
-TEST(RecoveredHistory, APaymentThatADrawHasPassedStillSpendsItsPayback) {
+TEST(RecoveredHistory, APaybackThatHadBeenSpentIsNotRepaidUnasked) {
   const testing::KnownBug bug("EPOCH-24");
-  RandomHistory(6533, /*has_charges=*/true).play(/*loses_history=*/false);
+  for (const uint64_t seed : {6533, 20316})
+    RandomHistory(seed, /*has_charges=*/true).play(/*loses_history=*/seed % 3 == 0);
 }
 
 // Here a payment that did not wait for a lost reversal would be returned.
