@@ -123,7 +123,7 @@ class Bugs(unittest.TestCase):
         stage.kill(*stage.validators)
         # Its entries do nothing, and the last is of a term that never was.
         entries = b"".join(struct.pack("<QB", one, 0) for one in [term] * 999 + [term + 99])
-        log = struct.pack("<BI?IQQI", 2, 0, False, 0, 0, 0, 1000) + entries + number(0, 4)
+        log = struct.pack("<BI?IQQI", 2, 0, False, 0, 0, 0, 1000) + entries + 2 * number(0, 4)
         front = false_front(stage, liar, lambda path, _, forward: (
             Reply(200, body=log) if path == "/v1/testimony" else forward()))
         stage.status_file.write_text(

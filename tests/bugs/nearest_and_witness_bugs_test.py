@@ -107,9 +107,9 @@ def recover_with_a_longer_log(stage: Stage, years_ahead: int = 0, term: int | No
                 reader.take(66 * reader.number(4))
             reader.take(21)
             before, entries = reader.since(0), reader.number(4)
-            # The log of an idle ledger comes with no batches.
-            reply.body = (before + number(entries + 1, 4) + reply.body[reader.at:-4] + entry
-                          + EMPTY_LIST)
+            # The log of an idle ledger comes with no batches, and a small one has no shards.
+            reply.body = (before + number(entries + 1, 4) + reply.body[reader.at:-8] + entry
+                          + 2 * EMPTY_LIST)
         return reply
     stage.status_file.write_text(stage.status_file.read_text().replace(
         stage.addresses[2], false_front(stage, liar, lengthen)))

@@ -68,8 +68,7 @@ class Bugs(unittest.TestCase):
         if stage.status_of(replaced)["shards_missing"] < 3:
             self.skipTest("it rebuilt its shards too soon")
         text = draft(stage)
-        with known_bug("EPOCH-26"):
-            self.assertIn("HISTORY IS LOST", text)
+        self.assertIn("HISTORY IS LOST", text)
 
     @staged(validators=5)
     def test_EPOCH_27_a_validator_that_knew_a_lost_joiner_halts(self, stage: Stage) -> None:
@@ -106,9 +105,8 @@ class Bugs(unittest.TestCase):
         stage.recover(every, "--accept-loss")
         need(lambda: all(stage.status_of(part)["serving"] for part in every), "commits to resume")
         is_safe = lost >= coded or within(
-            15, lambda: all(serves(stage, part, lost + 1) for part in replaced))
-        with known_bug("EPOCH-28"):
-            self.assertTrue(is_safe, f"only the survivor's cache keeps seal {lost + 1}")
+            120, lambda: all(serves(stage, part, lost + 1) for part in replaced))
+        self.assertTrue(is_safe, f"only the survivor's cache keeps seal {lost + 1}")
 
     @staged(validators=5)
     def test_PEER_24_a_new_disk_learns_of_an_act_that_lost_a_change(self, stage: Stage) -> None:

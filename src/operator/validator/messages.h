@@ -136,7 +136,8 @@ using Message =
                  SegmentCopies, BlocksWanted, BlocksCopy, SnapshotWanted, SnapshotCopy, SpentWanted,
                  SpentCopy, SetNews, ChangeReport, FormatReport, SignedBody, order::LinkReport,
                  ClockReport, CertificateWanted, ledger::Certificate, ChainWanted, ChainCopy,
-                 BadProofFound, SpentSumWanted, SpentSum, SignedClocks, ShardsLacking>;
+                 BadProofFound, SpentSumWanted, SpentSum, SignedClocks, ShardsLacking,
+                 ContentWanted, ContentCopy>;
 
 SharedBytes encode_message(const Message& message);
 Result<Message> decode_message(ByteView bytes);

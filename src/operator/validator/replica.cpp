@@ -27,6 +27,7 @@ Replica::Replica(Context& context, Voter& voter, Storage storage, FeedServer& fe
       intake_(context, batches_, commits_, std::bind_front(&Replica::is_ready, this),
               std::bind_front(&Replica::confirm, this, protocol::Confirm{})),
       old_seals_(context, storage.ledger, commits_.ordering, head(), shard_server,
+                 storage.only_whole,
                  {.is_ready = std::bind_front(&Replica::is_current, this),
                   .record_due = std::bind_front(&Sealing::record_is_due, &commits_.sealing),
                   .seal_damaged = std::bind_front(&RepairJobs::seal_damaged, &repairs_)}),

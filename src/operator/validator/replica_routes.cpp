@@ -36,6 +36,8 @@ void Replica::receive(ValidatorId from, Message message) {
           [&](const HoldingReport& report) { old_seals_.receive(from, report); },
           [&](SegmentCopies& copies) { old_seals_.receive(std::move(copies)); },
           [&](ShardsLacking& report) { old_seals_.receive(from, std::move(report)); },
+          [&](const ContentWanted& wanted) { old_seals_.receive(from, wanted); },
+          [&](ContentCopy& copy) { old_seals_.receive(from, std::move(copy)); },
           [&](BlocksCopy& copy) { old_seals_.receive(from, std::move(copy)); },
           [&](const SnapshotWanted& wanted) { repairs_.snapshot_server().serve(from, wanted); },
           [&](const SpentWanted& wanted) { repairs_.snapshot_server().serve(from, wanted); },

@@ -70,6 +70,7 @@ Result<> open_certificates(store::FileSystem& disk, const ledger::Charter& chart
   if (rivals) storage.rivals = *rivals;
   storage.spent_audit = store::SpentAudit::load(disk, *storage.ledger);
   storage.bad_proof = BadProofs::load(disk);
+  PLEDGER_TRY(only_whole_for(disk).map([&](auto found) { storage.only_whole = found; }));
   return survivors_for(disk, ledger.head().number).map([&](auto count) {
     storage.survivors = count;
   });

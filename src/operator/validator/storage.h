@@ -5,6 +5,7 @@
 #include "store/spent_audit.h"
 #include "validator/commit/logged_bodies.h"
 #include "validator/commit/own_chain.h"
+#include "validator/history/history_messages.h"
 #include "validator/setup.h"
 
 namespace pledger::validator {
@@ -24,6 +25,7 @@ struct Storage {
   ledger::SharedSet validators;     // As of that head.
   ledger::SharedSet epoch;          // A set of the epoch that the log is of.
   std::optional<size_t> survivors;  // See survivors_for.
+  OnlyWhole only_whole;             // As the installed act found.
   store::SpentAudit spent_audit;
   std::optional<BadProofFound> bad_proof;
   std::optional<ledger::Rivals> rivals;  // On which the validator has halted.

@@ -43,10 +43,48 @@ struct SegmentRun {
   store::SegmentIndex last = 0;
 };
 
-// From a validator to all, for as long as it lacks shards on a ledger that has had a recovery.
+// Coded history of which a recovery has left too few shards, and that a disk has whole.
+struct OnlyWhole {
+  ledger::SealNumber first = 0;  // 0 if there is none.
+  ledger::SealNumber last = 0;
+  SegmentRun segments;
+};
+
+inline bool covers(const std::vector<SegmentRun>& runs, store::SegmentIndex index) {
+  return std::ranges::any_of(
+      runs, [&](const SegmentRun& run) { return run.first <= index && index <= run.last; });
+}
+
+// The indexes must come in rising order. Those that would need too many runs are left out.
+inline void add_to(std::vector<SegmentRun>& runs, store::SegmentIndex index) {
+  constexpr size_t kMaxRuns = 1024;
+  if (!runs.empty() && runs.back().last + 1 == index) {
+    runs.back().last = index;
+  } else if (runs.size() < kMaxRuns) {
+    runs.push_back({index, index});
+  }
+}
+
+// From a validator to all, for as long as it lacks shards on a ledger that has had a recovery,
+// or hears that others do.
 struct ShardsLacking {
   std::vector<SegmentRun> lacking;
-  std::vector<SegmentRun> gone;  // Those among them that it has found nobody can rebuild.
+  std::vector<SegmentRun> gone;         // Those among them that it has found nobody can rebuild.
+  ledger::SealNumber content_from = 0;  // It offers the content of the segments from there on.
+};
+
+inline constexpr uint64_t kMaxContentBytes = 192 << 10;
+
+// Asks for some of a segment's content, if too few shards of it are left.
+struct ContentWanted {
+  uint64_t request = 0;
+  store::SegmentIndex index = 0;
+  store::Extent extent;
+};
+
+struct ContentCopy {
+  uint64_t request = 0;
+  Bytes content;  // Empty if the sender cannot give it.
 };
 
 // Asks for one chunk of the receiver's shard.

@@ -8,15 +8,6 @@ namespace pledger::validator {
 namespace {
 
 constexpr size_t kSegmentsInStep = 256;
-constexpr size_t kMaxRunsInReport = 1024;
-
-void add_to(std::vector<SegmentRun>& runs, store::SegmentIndex index) {
-  if (!runs.empty() && runs.back().last + 1 == index) {
-    runs.back().last = index;
-  } else if (runs.size() < kMaxRunsInReport) {
-    runs.push_back({index, index});
-  }
-}
 
 }  // namespace
 
@@ -60,6 +51,14 @@ store::SegmentIndex SegmentSet::next() {
   PLEDGER_CHECK(size_ > 0);
   while (!contains(turn_ %= bits_.size())) ++turn_;
   return turn_++;
+}
+
+store::SegmentIndex SegmentSet::previous() {
+  PLEDGER_CHECK(size_ > 0);
+  do {
+    turn_ = (turn_ == 0 ? bits_.size() : turn_) - 1;
+  } while (!contains(turn_));
+  return turn_;
 }
 
 void Inventory::note_codable(const ChainWalk::Absent& absent) {

@@ -39,6 +39,8 @@ class SegmentSet {
   void erase(store::SegmentIndex index);
   // Each in turn, so that one that cannot be rebuilt now holds up no other. Needs size() > 0.
   store::SegmentIndex next();
+  store::SegmentIndex previous();  // The same from the newest down.
+  void rewind() { turn_ = 0; }
   store::SegmentIndex limit() const { return bits_.size(); }  // All are below it.
 
  private:
@@ -65,7 +67,9 @@ class Inventory {
   bool is_gone(store::SegmentIndex index) const { return gone_.contains(index); }
   std::optional<ChainWalk::Absent> oldest_codable() const;
   // One that is lost, or else one that is gone. There must be one.
-  store::SegmentIndex next_to_rebuild() { return lost() > 0 ? lost_.next() : gone_.next(); }
+  store::SegmentIndex next_to_rebuild() { return lost() > 0 ? lost_.next() : gone_.previous(); }
+  // The newest of those that are gone is the likeliest to be whole at a peer.
+  void retry_newest_gone() { gone_.rewind(); }
   ShardsLacking report() const;
 
  private:

@@ -13,15 +13,19 @@ bool is_sound(const store::SegmentPlan& plan, const ledger::ValidatorSet& set) {
 }  // namespace
 
 OldSeals::OldSeals(Context& context, const std::shared_ptr<store::StoredLedger>& stored,
-                   const Ordering& ordering, const Head& head, ShardServer& server, Events events)
+                   const Ordering& ordering, const Head& head, ShardServer& server,
+                   const OnlyWhole& only_whole, Events events)
     : context_(context),
       stored_(stored),
       archive_(stored, &stored->archive()),
       ordering_(ordering),
       head_(head),
       events_(std::move(events)),
+      only_whole_(only_whole),
+      content_(context, archive_),
       fetch_(context, server, [this] { return ordering_.core().leader(); }),
-      keeper_(context, stored, head.coded, fetch_, {[this] { report(); }, on_damage()}),
+      keeper_(context, stored, head.coded, fetch_,
+              {[this] { report(); }, on_damage(), [this] { return may_drop_whole_seals(); }}),
       reader_(context, archive_, keeper_, fetch_, on_damage()),
       rounds_(
           context, ordering, head, archive_,
@@ -48,9 +52,24 @@ HistoryStatus OldSeals::status() const {
       .segments_gone = keeper_.inventory().gone(),
       .coding = keeper_.has_work() || rounds_.has_work() || stored_->checkpoint_awaits()};
   if (head_.coded.segments == 0) return status;
-  status.may_fail =
-      ordering_.leads() ? rounds_.may_fail() : asked_.value_or(HoldingWanted{}).may_fail;
+  status.may_fail = may_fail();
   return status;
+}
+
+ValidatorId OldSeals::may_fail() const {
+  return ordering_.leads() ? rounds_.may_fail() : asked_.value_or(HoldingWanted{}).may_fail;
+}
+
+// The holders that the ledger records of those seals are gone, so they wait for as many new ones.
+// One that has given them up says that it holds all, and so is taken out of the count.
+bool OldSeals::may_drop_whole_seals() const {
+  if (content_from(*archive_) > only_whole_.first) return true;
+  const size_t voters = context_.size();
+  const size_t needed =
+      ledger::holders_needed(voters, ledger::shards_needed(context_.validators()->most_voters()));
+  const std::optional<size_t> gave_up = keeper_.census().count_gave_up(only_whole_.segments);
+  return gave_up && may_fail() > 0 &&
+         may_fail() + voters / 2 + 1 >= std::min(needed, voters) + *gave_up;
 }
 
 void OldSeals::receive(ValidatorId from, const HoldingWanted& wanted) {

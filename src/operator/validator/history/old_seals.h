@@ -1,6 +1,7 @@
 #pragma once
 
 #include "validator/history/coding_rounds.h"
+#include "validator/history/content_server.h"
 #include "validator/history/scrub.h"
 #include "validator/history/seal_reader.h"
 #include "validator/status.h"
@@ -16,8 +17,10 @@ class OldSeals {
     Callback<ledger::SealNumber> seal_damaged;  // A whole one, which a peer's copy would mend.
   };
 
+  // `only_whole` is as in Storage.
   OldSeals(Context& context, const std::shared_ptr<store::StoredLedger>& stored,
-           const Ordering& ordering, const Head& head, ShardServer& server, Events events);
+           const Ordering& ordering, const Head& head, ShardServer& server,
+           const OnlyWhole& only_whole, Events events);
 
   ReadSeals reader() { return std::bind_front(&SealReader::read, &reader_); }
   std::optional<RecordSegment> due_record() const { return rounds_.due_record(); }
@@ -27,6 +30,8 @@ class OldSeals {
   void receive(ValidatorId from, const HoldingReport& report) { rounds_.receive(from, report); }
   void receive(SegmentCopies copies) { keeper_.receive(std::move(copies)); }
   void receive(ValidatorId from, ShardsLacking report) { keeper_.receive(from, std::move(report)); }
+  void receive(ValidatorId from, const ContentWanted& wanted) { content_.serve(from, wanted); }
+  void receive(ValidatorId from, ContentCopy copy) { keeper_.receive(from, std::move(copy)); }
   void receive(ValidatorId from, BlocksCopy copy) { fetch_.receive(from, std::move(copy)); }
   void suspect_shard(store::SegmentIndex index, const store::Stripes& stripes) {
     keeper_.suspect_shard(index, stripes);
@@ -38,6 +43,8 @@ class OldSeals {
  private:
   Callback<ledger::SealNumber> on_damage();
   void report();
+  ValidatorId may_fail() const;
+  bool may_drop_whole_seals() const;
 
   Context& context_;
   std::shared_ptr<store::StoredLedger> stored_;
@@ -46,6 +53,8 @@ class OldSeals {
   const Head& head_;
   Events events_;
   std::optional<HoldingWanted> asked_;  // By the present leader.
+  const OnlyWhole only_whole_;
+  ContentServer content_;
   ShardFetch fetch_;
   ShardKeeper keeper_;
   SealReader reader_;

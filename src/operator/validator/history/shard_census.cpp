@@ -5,18 +5,23 @@ namespace {
 
 constexpr Duration kCensusGap = 1s;
 constexpr Duration kCensusLife = 5 * kCensusGap;
-
-bool covers(const std::vector<SegmentRun>& runs, store::SegmentIndex index) {
-  return std::ranges::any_of(
-      runs, [&](const SegmentRun& run) { return run.first <= index && index <= run.last; });
-}
+// So that a false offer cannot keep a validator from being ready.
+constexpr size_t kMostFailuresOfGiver = 3;
 
 }  // namespace
 
+bool ShardCensus::is_before_recovery(const store::SegmentPlan& plan) const {
+  const ledger::SignedUpdate* link = context_.validators()->last_recovery();
+  return link != nullptr && plan.first <= link->recovery.value().terms.kept.number;
+}
+
 bool ShardCensus::is_gone(const store::SegmentPlan& plan) const {
+  // Those that lack nothing speak only once they have heard this one.
+  const bool has_heard_all = lacking_since_ && context_.now() - *lacking_since_ >= 3 * kCensusGap;
+  const std::optional<ValidatorId> giver = giver_of(plan);
+  if (!is_before_recovery(plan) || !has_heard_all) return false;
+  if (giver && failures_of(*giver) < kMostFailuresOfGiver) return false;
   const ledger::ValidatorSet& set = *context_.validators();
-  const ledger::SignedUpdate* link = set.last_recovery();
-  if (link == nullptr || plan.first > link->recovery.value().terms.kept.number) return false;
   size_t may_hold = 0;
   size_t gave_up = 0;
   for (const ValidatorId id : set.members()) {
@@ -37,15 +42,54 @@ const ShardsLacking* ShardCensus::current_report(ValidatorId id) const {
   return is_current ? &heard->second.report : nullptr;
 }
 
-void ShardCensus::receive(ValidatorId from, ShardsLacking report) {
-  heard_[from] = {std::move(report), context_.now()};
+std::optional<size_t> ShardCensus::count_gave_up(const SegmentRun& segments) const {
+  if (context_.now() - started_at_ < 4 * kCensusLife) return std::nullopt;
+  const auto overlaps = [&](const SegmentRun& run) {
+    return run.first <= segments.last && segments.first <= run.last;
+  };
+  return std::ranges::count_if(heard_, [&](const auto& one) {
+    return current_report(one.first) != nullptr &&
+           std::ranges::any_of(one.second.report.gone, overlaps);
+  });
 }
 
-void ShardCensus::tick() {
-  if (context_.now() < report_at_ || context_.validators()->epoch() == 0) return;
-  if (inventory_.lost() + inventory_.gone() == 0) return;
-  report_at_ = context_.now() + kCensusGap;
-  context_.broadcast(inventory_.report());
+std::optional<ValidatorId> ShardCensus::giver_of(const store::SegmentPlan& plan) const {
+  std::optional<ValidatorId> best;
+  if (!is_before_recovery(plan)) return best;
+  for (const auto& [id, heard] : heard_) {
+    const bool offers = current_report(id) != nullptr && heard.report.content_from <= plan.first;
+    if (offers && (!best || failures_of(id) < failures_of(*best))) best = id;
+  }
+  return best;
+}
+
+size_t ShardCensus::failures_of(ValidatorId giver) const {
+  return failures_.contains(giver) ? failures_.at(giver) : 0;
+}
+
+void ShardCensus::note_giver(ValidatorId giver, bool has_given) {
+  failures_[giver] = has_given ? 0 : failures_of(giver) + 1;
+}
+
+bool ShardCensus::receive(ValidatorId from, ShardsLacking report) {
+  const bool was_silent = current_report(from) == nullptr;
+  heard_[from] = {std::move(report), context_.now()};
+  return was_silent;
+}
+
+void ShardCensus::tick(ledger::SealNumber own_content_from) {
+  const Instant now = context_.now();
+  if (now < report_at_ || context_.validators()->epoch() == 0) return;
+  const bool lacks = inventory_.lost() + inventory_.gone() > 0;
+  lacking_since_ = lacks ? std::optional(lacking_since_.value_or(now)) : std::nullopt;
+  const auto other_lacks = [this](const auto& one) {
+    return current_report(one.first) != nullptr && !one.second.report.lacking.empty();
+  };
+  if (!lacks && std::ranges::none_of(heard_, other_lacks)) return;
+  report_at_ = now + kCensusGap;
+  ShardsLacking report = inventory_.report();
+  report.content_from = own_content_from;
+  context_.broadcast(report);
 }
 
 }  // namespace pledger::validator

@@ -4,6 +4,7 @@
 
 #include "store/coded/catalogue.h"
 #include "validator/commit/holders.h"
+#include "validator/history/content_server.h"
 #include "validator/timing.h"
 
 namespace pledger::validator {
@@ -56,6 +57,12 @@ void ShardKeeper::receive(SegmentCopies copies) {
   work();
 }
 
+void ShardKeeper::receive(ValidatorId from, ShardsLacking report) {
+  if (!census_.receive(from, std::move(report))) return;
+  inventory_.retry_newest_gone();
+  retry_gone_at_ = {};
+}
+
 void ShardKeeper::suspect_shard(store::SegmentIndex index,
                                 const std::optional<store::Stripes>& stripes) {
   if (index >= inventory_.checked().segments || inventory_.is_missing(index)) return;
@@ -68,7 +75,8 @@ void ShardKeeper::suspect_description(store::SegmentIndex index) {
 }
 
 void ShardKeeper::tick() {
-  census_.tick();
+  census_.tick(content_from(stored_->archive()));
+  content_.tick();
   work();
 }
 
@@ -217,6 +225,7 @@ void ShardKeeper::coded(const CodingJob& job,
 
 void ShardKeeper::start_rebuilding() {
   const store::SegmentIndex index = inventory_.next_to_rebuild();
+  giver_.reset();
   run([own = own_, index] { return RebuildJob::start(own, index); },
       [this, index](Result<std::shared_ptr<RebuildJob>> job) {
         if (job) rebuilding_ = std::move(*job);
@@ -226,25 +235,40 @@ void ShardKeeper::start_rebuilding() {
 
 void ShardKeeper::fetch_for_rebuild() {
   working_ = true;
-  fetch_.fetch(rebuilding_->segment(), rebuilding_->wanted(),
-               lifetime_.guard([this](Result<std::vector<store::Chunk>> chunks) {
-                 chunks ? rebuild(std::move(*chunks)) : fetch_failed(chunks.error());
-               }));
+  auto done = lifetime_.guard([this](Result<std::vector<store::Chunk>> chunks) {
+    chunks ? rebuild(std::move(*chunks)) : fetch_failed(chunks.error());
+  });
+  const store::Segment& segment = rebuilding_->segment();
+  if (!giver_) return fetch_.fetch(segment, rebuilding_->wanted(), std::move(done));
+  content_.fetch(*giver_, segment.plan, rebuilding_->wanted(), std::move(done));
 }
 
 void ShardKeeper::fetch_failed(const Error& error) {
+  const store::SegmentPlan plan = rebuilding_->segment().plan;
+  if (giver_) {
+    census_.note_giver(*giver_, /*has_given=*/false);
+  } else if (giver_ = census_.giver_of(plan); giver_) {
+    return fetch_for_rebuild();
+  }
   working_ = false;
-  const store::SegmentPlan plan = std::exchange(rebuilding_, nullptr)->segment().plan;
+  rebuilding_.reset();
+  give_up_if_gone(plan) ? work() : pause_after(error);
+}
+
+bool ShardKeeper::give_up_if_gone(const store::SegmentPlan& plan) {
   retry_gone_at_ = context_.now() + kGoneRetryGap;
-  if (inventory_.is_gone(plan.index)) return;
-  if (!census_.is_gone(plan)) return pause_after(error);
+  // Those that a peer offers must not wait for a round of all the older ones.
+  if (std::exchange(has_giver_failed_, giver_.has_value()) && !giver_)
+    inventory_.retry_newest_gone();
+  if (inventory_.is_gone(plan.index)) return true;
+  if (!census_.is_gone(plan)) return false;
   inventory_.note_gone(plan.index);
   if (inventory_.lost() == 0) {
     spdlog::warn("{} segments of history are lost, since too few validators have shards of them",
                  inventory_.gone());
     events_.changed();
   }
-  work();
+  return true;
 }
 
 // A rebuild reads k times what it writes, so its pace is set by the network as well.
@@ -256,7 +280,9 @@ void ShardKeeper::rebuild(std::vector<store::Chunk> chunks) {
   run([job = rebuilding_, chunks = std::move(chunks)] { return job->step(chunks); },
       [this, index = plan.index, paced_until](const Result<bool>& is_done) {
         resume_at_ = std::max(resume_at_, paced_until);
-        if (!is_done) fetch_.blocks_were_wrong();
+        if (!is_done && !giver_) fetch_.blocks_were_wrong();
+        if (giver_ && (!is_done || *is_done)) census_.note_giver(*giver_, is_done.has_value());
+        if (giver_ && !is_done) give_up_if_gone(rebuilding_->segment().plan);
         if (!is_done || *is_done) rebuilding_.reset();
         if (!is_done.value_or(false)) return;
         context_.metrics.shards_rebuilt.Increment();
@@ -268,6 +294,7 @@ void ShardKeeper::rebuild(std::vector<store::Chunk> chunks) {
 
 // Only what a seal records may go, and not what this validator has yet to code.
 ledger::SealNumber ShardKeeper::droppable_through() const {
+  if (!events_.may_drop_whole_seals()) return 0;
   const auto codable = inventory_.oldest_codable();
   return std::min({codable ? codable->first - 1 : inventory_.checked().through,
                    stored_->unneeded_through(), context_.uncached_through.load()});

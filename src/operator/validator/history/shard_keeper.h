@@ -1,5 +1,6 @@
 #pragma once
 
+#include "validator/history/content_fetch.h"
 #include "validator/history/inventory.h"
 #include "validator/history/shard_census.h"
 #include "validator/history/shard_fetch.h"
@@ -18,6 +19,7 @@ class ShardKeeper {
   struct Events {
     Task changed;  // What it would report to the leader.
     Callback<ledger::SealNumber> seal_damaged;
+    std::function<bool()> may_drop_whole_seals = [] { return true; };
   };
 
   // `recorded` follows the ledger's last seal.
@@ -25,6 +27,7 @@ class ShardKeeper {
               const ledger::CodedHistory& recorded, ShardFetch& fetch, Events events);
 
   const Inventory& inventory() const { return inventory_; }
+  const ShardCensus& census() const { return census_; }
   // Whether the disk has, for every recorded segment that is not gone, its shard or the whole
   // seals.
   bool holds_all() const;
@@ -36,7 +39,8 @@ class ShardKeeper {
   std::optional<CodedSegment> coded_plan() const { return coded_plan_; }
 
   void receive(SegmentCopies copies);
-  void receive(ValidatorId from, ShardsLacking report) { census_.receive(from, std::move(report)); }
+  void receive(ValidatorId from, ShardsLacking report);
+  void receive(ValidatorId from, ContentCopy copy) { content_.receive(from, std::move(copy)); }
   // These stripes could not be read. With none, the whole shard is known to be wrong.
   void suspect_shard(store::SegmentIndex index, const std::optional<store::Stripes>& stripes);
   void suspect_description(store::SegmentIndex index);
@@ -61,6 +65,7 @@ class ShardKeeper {
   void start_rebuilding();
   void fetch_for_rebuild();
   void fetch_failed(const Error& error);
+  bool give_up_if_gone(const store::SegmentPlan& plan);
   void rebuild(std::vector<store::Chunk> chunks);
   ledger::SealNumber droppable_through() const;
   void drop_whole_seals();
@@ -74,6 +79,7 @@ class ShardKeeper {
 
   Inventory inventory_;
   ShardCensus census_{context_, inventory_};
+  ContentFetch content_{context_};
   std::optional<ChainWalk> walk_;
   std::vector<store::Segment> copies_;          // From a peer, for the walk.
   std::optional<store::SegmentIndex> recheck_;  // The oldest description that is in doubt.
@@ -82,8 +88,10 @@ class ShardKeeper {
   std::optional<CodedSegment> coded_plan_;
   std::shared_ptr<CodingJob> coding_;
   std::shared_ptr<RebuildJob> rebuilding_;
+  std::optional<ValidatorId> giver_;  // Of that segment's content, once its shards were too few.
   ledger::SealNumber dropped_through_ = 0;
 
+  bool has_giver_failed_ = false;  // For the last segment that it tried.
   bool working_ = false;
   Instant resume_at_;
   Instant retry_gone_at_;

@@ -6,6 +6,7 @@
 #include "store/coded/catalogue.h"
 #include "store/set_aside.h"
 #include "validator/commit/replay.h"
+#include "validator/history/content_server.h"
 #include "validator/recovery/log_choice.h"
 #include "validator/recovery/log_tail.h"
 #include "validator/recovery/stale_act.h"
@@ -295,27 +296,47 @@ class Drafter {
     return names;
   }
 
-  // Whether that witness's disk has come so far, and so has that seal whole or a shard of it.
+  // Whether that witness's disk has come so far.
   bool has_reached(ValidatorId id, ledger::SealNumber number) const {
     const Testimony& log = testimonies_.at(id);
     const auto is_later = [&](const ledger::Certificate& one) { return one.seal.number >= number; };
     return id == setup_.self || (!log.blank && std::ranges::any_of(log.certificates, is_later));
   }
 
-  // The newest seal that the witnesses cannot decode, even with so many more shards, or 0. One
-  // that is behind `out_of_reach` will set its seals aside, and so does not count.
-  ledger::SealNumber newest_undecodable(size_t more_shards, ledger::SealNumber out_of_reach) const {
-    ledger::SealNumber newest = 0;
-    for (store::SegmentIndex index = 0; const auto segment = store::load_segment(disk_, index);
-         ++index) {
-      const store::SegmentPlan& plan = segment->plan;
+  // The segments that have too few shards.
+  struct Shortage {
+    ledger::SealNumber lost = 0;  // The end of the newest of which the drafter has dropped a seal.
+    OnlyWhole only_whole;         // The others.
+  };
+
+  // With the witnesses' shards and so many more. One that is behind `out_of_reach` will set its
+  // seals aside, and so does not count.
+  Shortage shortage_with(size_t more_shards, ledger::SealNumber out_of_reach) const {
+    const ledger::CodedHistory coded = ledger::coded_history_of(ledger().sealed_fields());
+    // For a description that this disk lacks.
+    const store::SegmentPlan at_worst{
+        .last = coded.through,
+        .needed = static_cast<uint16_t>(ledger::shards_needed(known().most_voters()))};
+    Shortage shortage;
+    for (store::SegmentIndex index = 0; index < coded.segments; ++index) {
+      const store::SegmentPlan plan =
+          store::load_segment(disk_, index).map(&store::Segment::plan).value_or(at_worst);
       const size_t shards = std::ranges::count_if(testimonies_, [&](const auto& one) {
-        return has_reached(one.first, std::max(plan.last, out_of_reach));
+        return known().phase_of(one.first) != ledger::Phase::leaving &&
+               covers(one.second.shards, index) &&
+               has_reached(one.first, std::max(plan.last, out_of_reach));
       });
-      if (plan.first < archive().first() && shards + more_shards < plan.needed)
-        newest = std::min(plan.last, archive().first() - 1);
+      if (shards + more_shards >= plan.needed) continue;
+      OnlyWhole& whole = shortage.only_whole;
+      if (plan.first < content_from(archive())) {
+        shortage.lost = std::max(shortage.lost, plan.last);
+      } else {
+        if (whole.first == 0) whole = {.first = plan.first, .segments = {index}};
+        whole.last = plan.last;
+        whole.segments.last = index;
+      }
     }
-    return newest;
+    return shortage;
   }
 
   // One that needs a seal which cannot be decoded must itself fetch a snapshot.
@@ -351,9 +372,13 @@ class Drafter {
     const ledger::SetUpdate update = successors_of(*before);
     PLEDGER_TRY(check_successors(setup_.genesis->charter, *before, update));
     act.findings.lapsed = lapsed_by(update, *before);
-    const ledger::SealNumber out_of_reach = act.findings.out_of_reach = newest_undecodable(0, 0);
-    act.findings.undecodable =
-        newest_undecodable(update.members.size() - update.voters.size(), out_of_reach);
+    const ledger::SealNumber out_of_reach =
+        std::min(shortage_with(0, 0).lost, archive().first() - 1);
+    const Shortage shortage =
+        shortage_with(update.members.size() - update.voters.size(), out_of_reach);
+    act.findings.out_of_reach = out_of_reach;
+    act.findings.undecodable = shortage.lost;
+    act.findings.only_whole = shortage.only_whole;
     act.findings.vouchers = count_vouchers(out_of_reach);
     const ledger::Epoch epoch = inquiry_.epoch.value_or(newest_epoch_ + 1);
     if (epoch <= newest_epoch_)

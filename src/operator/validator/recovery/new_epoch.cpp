@@ -227,6 +227,12 @@ Result<std::optional<size_t>> survivors_for(store::FileSystem& disk, ledger::Sea
   });
 }
 
+Result<OnlyWhole> only_whole_for(store::FileSystem& disk) {
+  return load_act(disk).map([](const std::optional<RecoveryAct>& act) {
+    return act ? act->declared().only_whole : OnlyWhole{};
+  });
+}
+
 Result<> carry_out_act(store::FileSystem& disk, const ledger::Charter& charter,
                        store::StoredLedger& stored) try {
   const auto own = load_act(disk);

@@ -34,6 +34,9 @@ Result<ledger::SharedSet> enter_epoch(store::FileSystem& disk, const ledger::Cha
 // How many voters' disks the act says can vouch, while the ledger has yet to reach the act's epoch.
 Result<std::optional<size_t>> survivors_for(store::FileSystem& disk, ledger::SealNumber head);
 
+// Findings::only_whole of the disk's act.
+Result<OnlyWhole> only_whole_for(store::FileSystem& disk);
+
 // Judges the tail of the disk's act and makes the epoch's first seals, if the ledger is at them.
 Result<> carry_out_act(store::FileSystem& disk, const ledger::Charter& charter,
                        store::StoredLedger& stored);

@@ -78,6 +78,12 @@ std::string words_for_losses(const Findings& found) {
         "on.\n",
         found.undecodable);
   }
+  if (found.only_whole.first != 0) {
+    text += fmt::format(
+        "The seals from {} to {} have too few shards, and are whole at the drafter. Its disk must "
+        "last until the others have made their shards again.\n",
+        found.only_whole.first, found.only_whole.last);
+  }
   if (!found.lapsed.empty()) {
     text += fmt::format(
         "AN ENACTED CHANGE OF VALIDATORS LAPSES: the banks must order the change again for {}.\n",

@@ -4,6 +4,7 @@
 #include "ledger/validator_set.h"
 #include "order/types.h"
 #include "proof/proof.h"
+#include "validator/history/history_messages.h"
 
 namespace pledger::validator {
 
@@ -31,6 +32,7 @@ struct Findings {
   uint16_t vouchers = 0;
   // The newest seal that cannot be decoded without the returning validators, or 0.
   ledger::SealNumber out_of_reach = 0;
+  OnlyWhole only_whole;  // At the drafter.
 
   bool could_all_miss_a_commit() const { return logs <= (voters - 1) / 2; }
   bool is_loss_certain() const { return unkept != 0 || met_bad_proof; }

@@ -117,6 +117,9 @@ Result<Testimony> testimony_of(store::FileSystem& disk, const ledger::LedgerId& 
       testimony.bodies.push_back({id, log->bodies.at(id)});
     }
   }
+  const auto shards = store::list_numbers(disk, store::kShardPrefix);
+  PLEDGER_TRY(shards);
+  for (const store::SegmentIndex segment : *shards) add_to(testimony.shards, segment);
   if (const auto newest = (*certificates)->newest()) testimony.certificates.push_back(*newest);
   std::ranges::copy((*certificates)->handovers(), std::back_inserter(testimony.certificates));
   if (const auto rivals =

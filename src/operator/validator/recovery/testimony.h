@@ -7,6 +7,7 @@
 
 #include "net/http.h"
 #include "validator/commit/logged_bodies.h"
+#include "validator/history/history_messages.h"
 
 namespace pledger::validator {
 
@@ -21,6 +22,7 @@ struct Testimony {
   order::Point base;
   std::vector<order::Entry> entries;
   std::vector<LoggedBody> bodies;  // Of the entries that the drafter has not sealed.
+  std::vector<SegmentRun> shards;  // The segments of which the disk has a shard.
 
   order::Point last() const;
   uint64_t latest_date_ms() const;  // Of its entries.

@@ -1,0 +1,123 @@
+// What a recovery makes of coded history of which the survivors have too few shards.
+#include <gmock/gmock.h>
+
+#include "validator/epoch_link.h"
+#include "validator/testing/coded_story.h"
+#include "validator/testing/recovering.h"
+
+namespace pledger::validator::testing::short_of_shards_test {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr ValidatorId kDrafter = 6;
+
+// The cache of rows then keeps coded seals whole.
+Policy caching_policy(uint64_t rows) {
+  Policy policy = coding_policy();
+  policy.history.cached_rows = rows;
+  policy.history.chapter_rows = 8;
+  return policy;
+}
+
+struct Outage : CodedStory {
+  using CodedStory::CodedStory;
+
+  // Only the drafter's disk is left.
+  RecoveryAct draft_alone() {
+    for (const ValidatorId id : cluster.all()) cluster.kill(id);
+    for (ValidatorId id = 0; id < kDrafter; ++id) wipe(id);
+    return enacted(cluster, draft_at(cluster, kDrafter).value());
+  }
+
+  void install_all(const RecoveryAct& act) {
+    for (ValidatorId id = 0; id < kDrafter; ++id) cluster.kill(id);
+    for (const ValidatorId id : cluster.all()) {
+      ASSERT_TRUE(install_at(cluster, id, act));
+      cluster.start(id);
+    }
+    const auto serves = [this](ValidatorId id) { return status(id).serving; };
+    ASSERT_TRUE(loop.run_until([&] { return std::ranges::all_of(cluster.all(), serves); }, 60s));
+  }
+
+  void lose_content() {
+    cluster.set_network([](ValidatorId, ValidatorId, ByteView bytes) {
+      return is_a<ContentCopy>(EpochLink::message_in(bytes)) ? std::nullopt
+                                                             : std::optional<Duration>(1ms);
+    });
+  }
+
+  bool serves(ValidatorId id, ledger::SealNumber number) {
+    return get(id, "/v1/seals/" + std::to_string(number) + "/1/scan").status == 200;
+  }
+};
+
+TEST(ShortOfShards, AWitnessThatVotesButHasYetToRebuildIsNoHolder) {
+  for (const bool has_rebuilt : {false, true}) {
+    Outage story;
+    ASSERT_TRUE(story.grow_old());
+    story.cluster.set_network([&](ValidatorId, ValidatorId, ByteView bytes) {
+      const bool is_lost = !has_rebuilt && is_a<BlocksCopy>(EpochLink::message_in(bytes));
+      return is_lost ? std::nullopt : std::optional<Duration>(1ms);
+    });
+    story.wipe(0);
+    ASSERT_TRUE(story.loop.run_until([&] { return story.status(0).serving; }, 60s));
+    story.loop.run_for(20s);
+    ASSERT_EQ(story.status(0).history.holds_all_shards, has_rebuilt);
+    ASSERT_TRUE(story.saved_certificate(0));
+    for (ValidatorId id = 1; id <= kDrafter; ++id) story.cluster.kill(id);
+    EXPECT_EQ(draft_at(story.cluster, kDrafter).value().findings.loses_anything(), !has_rebuilt);
+    const Inquiry hopeful{.returning = {story.status(0).validators->ever()[1].info.name}};
+    EXPECT_FALSE(draft_at(story.cluster, kDrafter, hopeful).value().findings.loses_anything());
+  }
+}
+
+TEST(ShortOfShards, AYoungLedgerIsCodedAgainFromOneSurvivorsWholeSealsAndTheGenesis) {
+  Outage story(7, caching_policy(1000));
+  ASSERT_TRUE(story.fill_seals(kDrafter, 100) && story.settle_coding());
+  const ledger::SealNumber last = story.status(kDrafter).seal;
+  const auto history = story.read_feed(kDrafter, last);
+  ASSERT_EQ(history.size(), last);
+  const RecoveryAct act = story.draft_alone();
+  EXPECT_FALSE(act.findings.loses_anything());
+  EXPECT_GT(act.findings.only_whole.last, 0U);
+  story.install_all(act);
+  ASSERT_TRUE(story.settle_coding());
+  story.cluster.kill(kDrafter);
+  ASSERT_TRUE(story.settle());
+  EXPECT_EQ(story.status(0).history.segments_gone, 0U);
+  EXPECT_EQ(story.read_feed(0, last), history);
+}
+
+TEST(ShortOfShards, WholeSealsStayUntilTheOthersHaveShardsAndOnlyWhatTheActNamesIsLost) {
+  Outage story(7, caching_policy(140));
+  ASSERT_TRUE(story.fill_seals(kDrafter, 200) && story.settle_coding());
+  const ledger::SealNumber whole_from = story.status(kDrafter).history.whole_from;
+  const RecoveryAct act = story.draft_alone();
+  const ledger::SealNumber lost = act.findings.undecodable;
+  ASSERT_GT(whole_from, 2U);
+  ASSERT_GE(lost + 1, whole_from);
+  ASSERT_GT(act.findings.only_whole.last, lost);
+
+  // The others give up on a peer whose seals never come, and its cache moves on meanwhile.
+  story.lose_content();
+  story.install_all(act);
+  ASSERT_TRUE(story.fill_seals(kDrafter, 150));
+  ASSERT_TRUE(story.loop.run_until([&] { return story.status(0).ready; }, 5min));
+  story.loop.run_for(2min);
+  EXPECT_EQ(story.status(kDrafter).history.whole_from, whole_from);
+
+  story.cluster.heal();
+  const auto has_dropped = [&] {
+    return story.status(kDrafter).history.whole_from > act.findings.only_whole.last;
+  };
+  ASSERT_TRUE(story.loop.run_until(has_dropped, 10min));
+  story.cluster.kill(kDrafter);
+  ASSERT_TRUE(story.settle());
+  for (ledger::SealNumber number = lost + 1; number <= act.findings.only_whole.last; ++number)
+    EXPECT_TRUE(story.serves(0, number)) << number;
+  EXPECT_FALSE(story.serves(0, lost));
+}
+
+}  // namespace
+}  // namespace pledger::validator::testing::short_of_shards_test
