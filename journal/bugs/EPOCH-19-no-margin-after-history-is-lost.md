@@ -7,7 +7,7 @@ The runbook's restart waits for `--may-fail 1`, so an operator who follows it ca
 
 **Cause.** `ShardKeeper::holds_all` counted every missing shard, including those of segments that nobody can rebuild. Readiness, the margin and changes of the set all go by it.
 
-**Fix.** On a ledger that has had a recovery, validators that lack shards tell one another which, once a second. If a rebuild has just failed, and fewer than `k` members may still hold a shard, `ShardCensus` calls the segment gone, and it no longer counts. That holds only for a segment that began before the last recovery.
+**Fix.** On a ledger that has had a recovery, validators that lack shards tell one another which, once a second. If a rebuild has just failed, and fewer than `k` members may still hold a shard, and [none has its seals whole](EPOCH-28-an-act-understates-the-lost-history.md), `ShardCensus` calls the segment gone, and it no longer counts. That holds only for a segment that began before the last recovery.
 A member that says nothing is taken to hold its shard, so one that is down, returning or on 0.5 makes nobody give up. A validator that restarts while another is down could not count for itself, so it also takes the word of half of the voters.
 Nothing is saved or erased. A segment that is gone is tried again every 30 s, and `pledger status` and the metric `segments_gone` show how many there are. The slow check of the nullifiers against the seals stays off meanwhile, as it was, since it needs all of them.
 
@@ -17,5 +17,3 @@ Nothing is saved or erased. A segment that is gone is tried again every 30 s, an
 If all validators restart while one stays down, and that one could hold the last shard needed, they are `rebuilding` until it is started or replaced.
 
 **Tests.** `bug_EPOCH_19_*` was expected to fail, and now passes. `NewEpoch.GetsItsMarginBackThoughHistoryIsLostAndKeepsItAcrossRestarts` and `RebuildsLostHistoryOnceAnotherShardOfItTurnsUp` fail without the fix. `GivesUpNoHistoryOfWhichAValidatorThatIsDownHasTheLastShardNeeded` guards it.
-
-**A lead.** A survivor may still have a coded segment's seals whole, as it does for the cache of rows. The draft then declares no loss of it, yet shards are rebuilt only from shards, and the survivor later drops those seals. That was read, and not staged.

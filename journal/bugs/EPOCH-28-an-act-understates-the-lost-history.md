@@ -1,6 +1,6 @@
 # EPOCH-28: an act understates the history that it loses
 
-**Open. Found by** the tester of the core, before release 0.6.
+**Fixed. Found by** the tester of the core, before release 0.6.
 
 **How it showed.** Seven validators had the default `cached_rows`, so coded seals also stayed whole. One disk survived, with every seal from 6 on. The act said that the seals up to 5 were lost. The six new disks took a snapshot, and never got the seals from 6 to 87.
 Once the survivor's cache had let go of them, which the tester hastened by lowering `cached_rows`, no validator had the seals up to 60. With two survivors nothing was lost.
@@ -8,6 +8,13 @@ Once the survivor's cache had let go of them, which the tester hastened by lower
 **Cause.** `newest_undecodable` in `recovery/draft.cpp` excuses the seals that the drafter has whole. But `ShardKeeper` rebuilds a shard only from other shards, and drops whole seals on the strength of the earlier epoch's holders.
 A test cluster that codes history sets `cached_rows` to 0, so no test had met this.
 
-**Fixes to try.** The act could name the last seal of the segment, which is true but gives up history that a disk has. Or a validator could make its shard from a peer's whole seals, and from its own genesis for seal 1.
+**Fix.** The history is kept. Validators' [reports of what they lack](EPOCH-19-no-margin-after-history-is-lost.md) also say from which seal on they have it whole. One that cannot get enough shards of a segment from before the recovery asks such a peer for the segment's content, and checks it against the recorded hashes as it does shards. Seal 1 is made again from the genesis, so a young ledger loses nothing.
+A segment of which the drafter has dropped any other seal cannot be checked, and the act now declares it lost to its end. The act also names the seals that only the drafter has, and that validator drops no whole seals until as many validators hold all their shards as a new segment needs. One that has given any of them up does not count.
+An offer that fails three times in a row no longer keeps a validator from being ready, so a liar cannot. It is still tried every 30 s.
 
-**Test.** `bug_EPOCH_28_*`, which is expected to fail, accepts either.
+**Not chosen.** Declaring those seals lost would give up history that a disk has. Only keeping them whole would fill that disk, since seals are dropped from the oldest on. Holding back the dropping after every recovery would do the same while returning validators are awaited.
+
+**Cost.** The act has one more finding, and validators two more kinds of message. The drafter gives content at the pace of one rebuild, and at least `k` peers need all of it, which is hours for each 100 GB among 60. Its whole seals pile up meanwhile. If one of those seals is damaged, they go on piling up until its disk is replaced, which is safe once the others lack only that segment.
+Seals that only another survivor has whole are fetched too, but the act calls them lost, and nothing keeps them for it.
+
+**Tests.** `bug_EPOCH_28_*` was expected to fail, and now passes. `ShortOfShards.AYoungLedgerIsCodedAgainFromOneSurvivorsWholeSealsAndTheGenesis` fails without the fetching, and `WholeSealsStayUntilTheOthersHaveShardsAndOnlyWhatTheActNamesIsLost` without the holding back.

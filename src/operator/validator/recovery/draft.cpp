@@ -314,13 +314,15 @@ class Drafter {
   Shortage shortage_with(size_t more_shards, ledger::SealNumber out_of_reach) const {
     const ledger::CodedHistory coded = ledger::coded_history_of(ledger().sealed_fields());
     // For a description that this disk lacks.
-    const store::SegmentPlan at_worst{
+    store::SegmentPlan at_worst{
+        .first = 1,
         .last = coded.through,
         .needed = static_cast<uint16_t>(ledger::shards_needed(known().most_voters()))};
     Shortage shortage;
     for (store::SegmentIndex index = 0; index < coded.segments; ++index) {
       const store::SegmentPlan plan =
           store::load_segment(disk_, index).map(&store::Segment::plan).value_or(at_worst);
+      if (plan.last < coded.through) at_worst.first = plan.last + 1;
       const size_t shards = std::ranges::count_if(testimonies_, [&](const auto& one) {
         return known().phase_of(one.first) != ledger::Phase::leaving &&
                covers(one.second.shards, index) &&
