@@ -30,9 +30,9 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [COPY-14: a page that the disk did not rewrite passed unnoticed](bugs/COPY-14-a-dropped-page-passed-unnoticed.md) | Fixed in part |
 | [EPOCH-5: a wallet erased its notes to read a history that was gone](bugs/EPOCH-5-notes-erased-for-a-history-that-is-gone.md) | Fixed in part |
 | [EPOCH-8: smaller untrue answers after a recovery](bugs/EPOCH-8-untrue-answers-after-a-recovery.md) | Fixed in part |
+| [EPOCH-19: after a recovery has lost coded history, no validator may ever fail](bugs/EPOCH-19-no-margin-after-history-is-lost.md) | Fixed in part |
 | [EPOCH-24: after a recovery, a payback that had been spent is repaid unasked](bugs/EPOCH-24-a-spent-payback-is-repaid-unasked.md) | Open |
-| [EPOCH-26: a draft counts a validator that is rebuilding as a holder of shards](bugs/EPOCH-26-a-rebuilding-witness-counts-as-a-holder.md) | Open |
-| [EPOCH-28: an act understates the history that it loses](bugs/EPOCH-28-an-act-understates-the-lost-history.md) | Open |
+| [EPOCH-26: a draft counts a validator that is rebuilding as a holder of shards](bugs/EPOCH-26-a-rebuilding-witness-counts-as-a-holder.md) | Fixed in part |
 | [GUARD-6: a replaced key showed later bids and pledges](bugs/GUARD-6-what-a-replaced-key-shows.md) | Fixed under `pledge/2` |
 | [HOST-12: an old image of a host rewrites the list of members in its backups](bugs/HOST-12-an-old-image-rewrites-the-members-in-the-backups.md) | Fixed in part |
 | [HOST-16: an upgrade had a wallet read a history that is gone](bugs/HOST-16-an-upgrade-reads-a-history-that-is-gone.md) | Fixed in part |
@@ -406,7 +406,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [EPOCH-15: a recovery waits for the validators that it was to do without](bugs/EPOCH-15-a-recovery-waits-for-the-returning.md) | Fixed |
 | [EPOCH-17: a wallet that went back kept the acts that a recovery had lost](bugs/EPOCH-17-going-back-kept-lost-acts.md) | Fixed |
 | [EPOCH-18: a wallet that went back replaced its member's second copy](bugs/EPOCH-18-going-back-replaced-a-second-copy.md) | Fixed |
-| [EPOCH-19: after a recovery has lost coded history, no validator may ever fail](bugs/EPOCH-19-no-margin-after-history-is-lost.md) | Fixed |
+| [EPOCH-28: an act understates the history that it loses](bugs/EPOCH-28-an-act-understates-the-lost-history.md) | Fixed |
 | [EPOCH-21: a lost repayment spends other cash than it had](bugs/EPOCH-21-a-lost-repayment-spends-other-cash.md) | Fixed |
 | [EPOCH-22: a lost wire comes back on another loan's fee](bugs/EPOCH-22-a-lost-wire-pays-another-loans-fee.md) | Fixed |
 | [EPOCH-27: a validator aborts when it hears of a recovery that lost a joiner](bugs/EPOCH-27-a-lost-joiner-aborts-a-validator.md) | Fixed |

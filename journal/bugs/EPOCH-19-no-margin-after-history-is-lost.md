@@ -1,6 +1,6 @@
 # EPOCH-19: after a recovery has lost coded history, no validator may ever fail
 
-**Fixed. Found by** the tester of the fix of [EPOCH-5](EPOCH-5-notes-erased-for-a-history-that-is-gone.md), before release 0.6.
+**Fixed in part. Found by** the tester of the fix of [EPOCH-5](EPOCH-5-notes-erased-for-a-history-that-is-gone.md), before release 0.6.
 
 **How it showed.** Nine validators were recovered with `--accept-loss`, seven of them on blank disks. The ledger committed, but `pledger status` went on showing those seven as `rebuilding`, and said that 0 more may fail. Where only the oldest segment was lost, all nine were still `rebuilding` after two minutes.
 The runbook's restart waits for `--may-fail 1`, so an operator who follows it can never restart or upgrade a validator. Changes of the set and of the bound on old disks wait for the same, which was read and not run.
@@ -14,6 +14,7 @@ Nothing is saved or erased. A segment that is gone is tried again every 30 s, an
 **Not chosen.** The act already names the newest seal that it expects to lose. But its drafter does not see the shards, a second act forgets the first one's loss, an act of 0.5 names none, and a machine that is replaced later never gets the act. Putting the loss into the link would reach every machine, but changes what relays and wallets decode.
 
 **Cost.** One more kind of message, which a validator on 0.5 counts as a bad one. After a start, a validator tries each lost segment once before it is ready.
-If all validators restart while one stays down, and that one could hold the last shard needed, they are `rebuilding` until it is started or replaced.
+
+**What is left.** If all validators restart while one stays down, and that one could hold the last shard needed, they are `rebuilding` until it is started or replaced. `ShortOfShards.LostHistoryStaysUncountedWhenAllRestartWhileOneIsDown` is expected to fail. Saving what is gone would cure it, and was not tried.
 
 **Tests.** `bug_EPOCH_19_*` was expected to fail, and now passes. `NewEpoch.GetsItsMarginBackThoughHistoryIsLostAndKeepsItAcrossRestarts` and `RebuildsLostHistoryOnceAnotherShardOfItTurnsUp` fail without the fix. `GivesUpNoHistoryOfWhichAValidatorThatIsDownHasTheLastShardNeeded` guards it.

@@ -10,7 +10,6 @@ from contextlib import closing
 from http.client import HTTPSConnection
 
 from bug_case import main, staged
-from known_bug import known_bug
 from stage import Stage, attempt, need, within
 
 

@@ -1,6 +1,8 @@
 // What a recovery makes of coded history of which the survivors have too few shards.
 #include <gmock/gmock.h>
 
+#include "store/names.h"
+#include "testing/known_bug.h"
 #include "validator/epoch_link.h"
 #include "validator/testing/coded_story.h"
 #include "validator/testing/recovering.h"
@@ -70,6 +72,44 @@ TEST(ShortOfShards, AWitnessThatVotesButHasYetToRebuildIsNoHolder) {
     const Inquiry hopeful{.returning = {story.status(0).validators->ever()[1].info.name}};
     EXPECT_FALSE(draft_at(story.cluster, kDrafter, hopeful).value().findings.loses_anything());
   }
+}
+
+TEST(ShortOfShards, AWitnessWhoseShardHasRottedIsNoHolder) {
+  Outage story;
+  ASSERT_TRUE(story.grow_old());
+  story.loop.run_for(5s);
+  for (ValidatorId id = 1; id <= kDrafter; ++id) story.cluster.kill(id);
+  ASSERT_FALSE(draft_at(story.cluster, kDrafter).value().findings.loses_anything());
+  ASSERT_TRUE(store::replace_whole(story.cluster.disk(0),
+                                   store::numbered_name(store::kShardPrefix, 0), as_bytes("rot")));
+  const RecoveryAct act = draft_at(story.cluster, kDrafter).value();
+  const pledger::testing::KnownBug bug("EPOCH-26");
+  EXPECT_TRUE(act.findings.loses_anything());
+}
+
+TEST(ShortOfShards, LostHistoryStaysUncountedWhenAllRestartWhileOneIsDown) {
+  Outage story;
+  ASSERT_TRUE(story.grow_old());
+  story.install_all(story.draft_alone());
+  const auto is_ready = [&] { return story.status(0).ready; };
+  ASSERT_TRUE(story.loop.run_until([&] { return story.status(0).history.segments_gone > 0; }, 60s));
+  ASSERT_TRUE(story.loop.run_until(is_ready, 60s));
+  for (const ValidatorId id : story.cluster.all()) story.cluster.kill(id);
+  for (const ValidatorId id : story.cluster.all()) story.cluster.start(id);
+  ASSERT_TRUE(story.loop.run_until(is_ready, 60s));
+
+  for (const ValidatorId id : story.cluster.all()) story.cluster.kill(id);
+  // This ledger's start needs all, so that one stops again before it has said what it lacks.
+  story.cluster.set_network([](ValidatorId from, ValidatorId, ByteView bytes) {
+    const bool is_lost = from == 1 && is_a<ShardsLacking>(EpochLink::message_in(bytes));
+    return is_lost ? std::nullopt : std::optional<Duration>(1ms);
+  });
+  for (const ValidatorId id : story.cluster.all()) story.cluster.start(id);
+  ASSERT_TRUE(story.loop.run_until([&] { return story.status(0).serving; }, 60s));
+  story.cluster.kill(1);
+  const bool has_become_ready = story.loop.run_until(is_ready, 60s);
+  const pledger::testing::KnownBug bug("EPOCH-19");
+  EXPECT_TRUE(has_become_ready);
 }
 
 TEST(ShortOfShards, AYoungLedgerIsCodedAgainFromOneSurvivorsWholeSealsAndTheGenesis) {
