@@ -34,9 +34,11 @@ Another 1,000 fresh histories showed more, most of which need no unasked repayme
 | 6571 | A reversal passed a confirmed invoice, which was then over the line | A lost reversal waits for the payments before it |
 | 6725 | One refund spent the cash of another reversed payback, and that refund could not draw | What a lost refund had spent counts only beyond such cash |
 
+Seed 30789 of the older kind of history had a draw pass a clerk's repayment, which then spent the draw's cash in place of a return's. A lost draw now waits for a plain payment or a clerk's repayment before it.
+
 The timer also enters no duty during a wave of lost requests any more. By the code, one could be worked out from the books before the wave and sent after it. No test has shown that.
 
-**Cost.** Each lost unasked repayment leaves one withdrawn entry in the history. It waits for up to a day for its payback, and so does a new request that needs its cash. A lost draw can wait as long for a bank whose reversal was lost, and a lost cut or reversal for its borrower.
+**Cost.** Each lost unasked repayment leaves one withdrawn entry in the history. It waits for up to a day for its payback, and so does a new request that needs its cash. A lost draw can wait as long for its banks, and a lost cut or reversal for its borrower.
 A clerk's own repayment under exactly `PAYBACK` and a lost id moves to the new id too, since another copy cannot tell whose it was.
 
 **Tests.** `bug_EPOCH_21_*`, `ReplayedRepayments.*`, `Replayed.AnUnaskedRepaymentComesBackOnceThroughTwoCopiesAndTwoRecoveries` and `RecoveredHistory.SoDoesOneWithChargesLateWiresAndUnaskedRepayments`.

@@ -2,14 +2,14 @@
 
 **Open. Found by** the seeded `RecoveredHistory`, during the fix of [EPOCH-21](EPOCH-21-a-lost-repayment-spends-other-cash.md). It has not been shown on the real programs.
 
-**How it showed.** A borrower had `repay-unasked` on. A clerk spent a payback's cash in the few seconds before the wallet would have repaid it. A recovery lost both. Afterwards the wallet repaid that payback from other cash, so the borrower had that much less drawn and less cash. Its net debt was the same, and every request had its old outcome. About one random history in 1,000 does this.
+**How it showed.** A borrower had `repay-unasked` on. A clerk spent a payback's cash in the few seconds before the wallet would have repaid it. A recovery lost both. Afterwards the wallet repaid that payback from other cash, so the borrower had that much less drawn and less cash. Its net debt was the same, and every request had its old outcome. In other histories a refund drew that much again, so that only the history differed. Three fresh histories of 1,600 showed one or the other (seeds 30360, 30563 and 31447).
 
-**Cause.** Which cash a request had spent is not on the ledger, and the wallet works it out again.
+**Cause.** Two seeds were read closely. Which cash a request had spent is not on the ledger, and the wallet works it out again.
 
 - In seed 20316 a refund had come between the payback and the clerk's repayment. The wallet takes all that came before a lost duty to have been acted on, so it repaid the payback first.
 - In seed 6533 a later draw came back ahead of the payment or with it, so the payment counted as spending the draw's cash.
 
-**What failed.** Keeping a lost draw behind a payment that waits did not cure seed 6533, probably since the two then share a transaction. It was taken out again.
+**What failed.** Keeping a lost draw behind a payment that waits did not cure seed 6533, probably since the two then share a transaction.
 
 **A fix to try.** A payback that comes back could be repaid only by its own lost repayment, unless it had been unspent at the end of the lost history. The wallet would have to save that before it turns back.
 

@@ -1,5 +1,6 @@
 // Which requests may go while others wait for what a recovery has lost.
 #include "contracts/pool/wallet/engine.h"
+#include "wallet/replay.h"
 
 namespace pledger::pool {
 
@@ -63,6 +64,10 @@ class Engine::PoolTrial final : public wallet::Trial {
       held.least = std::max(held.least, own.keep + own.takes + held.all.takes - held.all.gives);
       held.all += own;
     }
+    const wallet::Request& request = record.request();
+    holds_a_spender_ |= request.operation == to_wallet(Operation::repay)
+                            ? !payback_of_repayment(request.ref)
+                            : request.operation == to_wallet(Operation::pay) && !effect.loans_of;
     if (effect.loans_of)
       only_opens_loans_.try_emplace(*effect.loans_of, true).first->second &=
           effect.only_opens_a_loan;
@@ -73,6 +78,11 @@ class Engine::PoolTrial final : public wallet::Trial {
     const Operation operation = from_wallet(record.request().operation);
     if (!holds_any_ || operation == Operation::cut || engine_.setting_changed_by(record.request()))
       return true;
+    // What waits would spend a lost draw's cash in place of the payback's that it had spent.
+    if (holds_a_spender_ && operation == Operation::draw && !record.second &&
+        engine_.host_->replay().is_step(record)) {
+      return false;
+    }
     const Effect effect = effect_of(record);
     if (effect.loans_of && only_opens_loans_.contains(*effect.loans_of) &&
         !(effect.only_opens_a_loan && only_opens_loans_.at(*effect.loans_of))) {
@@ -171,6 +181,7 @@ class Engine::PoolTrial final : public wallet::Trial {
   ledger::Position first_ = UINT64_MAX;  // Where the first that would commit had been.
   bool may_have_dipped_ = false;
   bool holds_any_ = false;
+  bool holds_a_spender_ = false;  // Of whatever cash there is.
   bool has_spare_ = true;
 };
 

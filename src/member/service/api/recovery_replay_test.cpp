@@ -1068,6 +1068,11 @@ TEST(RecoveredHistory, APaybackThatHadBeenSpentIsNotRepaidUnasked) {
     RandomHistory(seed, /*has_charges=*/true).play(/*loses_history=*/seed % 3 == 0);
 }
 
+// Here the repayment would spend the draw's cash, and a later try of an invoice would not draw.
+TEST(RecoveredHistory, ADrawWaitsForTheRepaymentBeforeIt) {
+  RandomHistory(30789).play(/*loses_history=*/true);
+}
+
 // Here a payment that did not wait for a lost reversal would be returned.
 TEST(RecoveredHistory, APaymentWaitsForTheReversalBeforeIt) {
   RandomHistory(10379).play(/*loses_history=*/false);
