@@ -46,7 +46,11 @@ History::History(uint64_t seed) : random_(seed) {
   const auto entries = [this] {
     return bank.call("viewer", "GET /v1/history?limit=1").json()["entries"];
   };
-  for (json last; std::exchange(last, entries()) != entries(); rest()) bank.loop.run_for(8s);
+  int looks = 0;
+  for (json last; std::exchange(last, entries()) != entries(); rest()) {
+    if (++looks > 30) throw std::runtime_error("the wallets never come to rest");
+    bank.loop.run_for(8s);
+  }
 }
 
 std::string History::date(int day) const {

@@ -766,6 +766,24 @@ TEST_F(Wires, OneThatSettledALoanWithACreditCanBeReversedAndBookedAgainAtOnce) {
   EXPECT_EQ(loan(id)["owed"], "0.00");
 }
 
+TEST_F(Wires, ACreditThatACorrectionMakesLargerIsBookedOnceMore) {
+  const std::string id = lend("A", 0);
+  enter(service::draw("CASH", "500"));
+  const json payback{
+      {"operation", "pay"}, {"ref", "SMALL"}, {"counterparty", "mill"}, {"amount", "1.00"}};
+  enter(payback);
+  json overpaid = payback;
+  overpaid.update({{"ref", "LARGE"}, {"amount", "97.00"}, {"details", {{"fees", "10.00"}}}});
+  enter(overpaid);
+  loop.run_for(30s);
+  ASSERT_EQ(split_of("FEE%20CREDIT%20" + id + "%20%231"), "0.00 0.00 2.00");
+  enter({{"operation", "reverse"}, {"ref", "SMALL"}});
+  loop.run_for(30s);
+  EXPECT_EQ(split_of("FEE%20CREDIT%20" + id + "%20%232"), "0.00 0.00 3.00");
+  EXPECT_EQ(call("viewer", "GET /v1/history?search=CREDIT").json()["entries"].size(), 3U);
+  EXPECT_EQ(loan(id)["status"], "repaid");
+}
+
 TEST_F(Wires, LateMarginThatIsForgivenCountsAgainstWhatIsOwed) {
   const std::string id = lend("A", 20, day(-10));
   enter(wire("W1", "4.00"));

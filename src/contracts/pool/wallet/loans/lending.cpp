@@ -237,7 +237,13 @@ void Lending::add_unasked(std::vector<wallet::Request>& requests, Balances free,
   }
 }
 
+// A credit that built on one which is about to be reversed would have to be reversed in its turn.
+// So a line gets no new one until its reversals are done.
 void Lending::add_credits(std::vector<wallet::Request>& requests, Amount& cash, size_t most) const {
+  std::set<MemberId> await_reversals;
+  for (const auto& [id, due] : loans_.due_credits().all()) {
+    if (!due.ref_to_reverse.empty()) await_reversals.insert(due.borrower);
+  }
   for (const auto& [id, due] : loans_.due_credits().all()) {
     if (requests.size() >= most) return;
     const auto [kind, amount] = due.settlement;
@@ -245,7 +251,7 @@ void Lending::add_credits(std::vector<wallet::Request>& requests, Amount& cash, 
     if (!due.ref_to_reverse.empty()) {
       requests.push_back(to_wallet(LedgerRequest{Operation::reverse, due.ref_to_reverse, amount,
                                                  due.borrower, 0, pack({.payback = id})}));
-    } else if (amount <= cash) {
+    } else if (amount <= cash && !await_reversals.contains(due.borrower)) {
       unsigned attempt = 1;
       while (is_sealed_as_committed(Operation::pay, ref_of_credit(kind, id, attempt))) ++attempt;
       cash -= amount;
