@@ -25,3 +25,5 @@ Foreseeing it at entry was not chosen. The earlier wire may yet be rejected, and
 **The tester of the fix** had a recovery lose an acceptance at one copy and a wire for that loan at another. The wire came back on the right loan, though its copy confirmed first. Random loads with faults and across the upgrade showed nothing new.
 
 **The tester of the repair** uploaded an acceptance that awaited approval and a wire for its invoice, and killed the wallet. After an approval the wire paid that loan. After a rejection it got `no_debt`, and paid no other. Entered singly, such a wire passes the held acceptance, and gets 404 by invoice or `no_debt` by the loan's id.
+
+**The tester of the second fix** entered paybacks by invoice in files and singly, behind reversals, with retries, at a copy from the seed, and with a borrower on 0.5. No sound one was refused. The refusal did not name a settled invoice among its causes, and now does. The test that lost its mark is stricter than before.

@@ -31,3 +31,5 @@ A cure would put the serial's bit into the wallet's own form of the payback, whe
 - The note of a payback outlived it, if another copy's wire with a charge took the reference. That wire's true repeat then got `conflict` at this copy for good. A note now counts only if the request that holds the reference is principal alone (`WiresAtTwoCopies.OneThatTookTheReference…`).
 
 **The tester of the repair** sent a wire under the reference of an undated payback that had been steered: at once, after a kill of the wallet, and at a copy from the seed. Each got `conflict`, and each true repeat got `committed`. So did the true repeat of another copy's wire.
+
+**The tester of the third fix** repeated a refused wire and a refused payback of principal at a copy from the seed. Each got its refusal, and a wire under the second got `conflict`.

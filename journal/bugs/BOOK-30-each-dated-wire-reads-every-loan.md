@@ -11,3 +11,5 @@
 **Cost.** A call that is dated before all the loans of its line still reads them all once, in one task.
 
 **Test.** `PaybackDates.AFileThatIsDatedTooEarly…` counts the reads, and failed before.
+
+**The tester of the fix** read it, and uploaded a file with rows dated before, on and after the first loan's day. Only the first kind was bad. The time was not measured again.

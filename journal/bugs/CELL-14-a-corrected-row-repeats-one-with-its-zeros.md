@@ -9,3 +9,5 @@
 **Fix.** A row that corrects a request which came to nothing is compared at its upload, as a new row is. A row that asks what its reference has asked before is still exempt.
 
 **Tests.** `bug_CELL_14_` in `tests/bugs/correction_bugs_test.py` failed before. In `Lookalike.ACorrectedRowIsNotTriedAgain…` the colleague now enters the invoice between the upload and the retry, since the upload would otherwise be refused. It asserts the same balance, and that refusal too.
+
+**The tester of the fix** corrected three refused paybacks in their file and tried them again. None was taken for a lookalike of its own first try.

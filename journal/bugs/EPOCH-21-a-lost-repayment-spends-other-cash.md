@@ -42,3 +42,5 @@ The timer also enters no duty during a wave of lost requests any more. By the co
 A clerk's own repayment under exactly `PAYBACK` and a lost id moves to the new id too, since another copy cannot tell whose it was.
 
 **Tests.** `bug_EPOCH_21_*`, `ReplayedRepayments.*`, `Replayed.AnUnaskedRepaymentComesBackOnceThroughTwoCopiesAndTwoRecoveries` and `RecoveredHistory.SoDoesOneWithChargesLateWiresAndUnaskedRepayments`.
+
+**The tester of the fix** ran recoveries under random load with tight lines, cuts and reversals, and had members confirm late. The fix had caused [EPOCH-34](EPOCH-34-a-refund-takes-a-confirmed-draws-room.md), [EPOCH-35](EPOCH-35-a-lost-repayment-holds-other-cash.md) and [EPOCH-36](EPOCH-36-a-lost-reversal-holds-up-its-line.md), which are repaired. The staged test lost its mark and waits longer, and is as strict as before.

@@ -16,3 +16,5 @@ The same happened with no recovery, to a late payback whose clerk stated its fee
 
 **Tests.** `bug_EPOCH_22_*`, `Replayed.ALateWireStillPassesOverTheFeeOfANewerLoan` and `Wires.TheFeeThatALatePaybackStatesPassesANewerLoanToo`.
 The seeded `RecoveredHistory` had no charges and no value dates, and compared only principal. It now compares the fee and interest that each loan has been paid, and a second kind of history has fees, interest, late acceptances, late wires and stated charges.
+
+**The tester of the fix** compared what each loan owed before and after recoveries under random load with late wires. No charge moved. The staged test lost only its mark.

@@ -11,3 +11,5 @@ It said `ready`, and the removed clerk drew. A lone wallet did so as well as a h
 Forgotten requests need no such rule. The original had read the lost seals too, so it made a mark after the first recovery.
 
 **Test.** `bug_EPOCH_30_*` failed before.
+
+**The tester of the fix** only read it, and found no fault.

@@ -312,7 +312,9 @@ TEST(EarlierRows, ASecondWireForAnInvoiceThatTheFirstSettlesPaysNoOther) {
   const Response begun =
       bank.upload("W-1,pay-wired,100,mill,INV-9,\nW-2,pay-wired,10,mill,INV-9,\n");
   EXPECT_EQ(bank.counts_of(begun), json({1, 1}));
-  EXPECT_EQ(bank.ending_of("pay", "W-2")["reason"]["code"], "no_debt");
+  const json reason = bank.ending_of("pay", "W-2")["reason"];
+  EXPECT_EQ(reason["code"], "no_debt");
+  EXPECT_THAT(reason.value("message", ""), ::testing::HasSubstr("invoice must not be settled"));
 }
 
 TEST(EarlierRows, AFileMayReverseItsOwnPayback) {

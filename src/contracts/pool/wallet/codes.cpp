@@ -55,7 +55,7 @@ wallet::Vocabulary make_vocabulary() {
   refusal_of(Operation::extend, Outcome::no_debt,
              "The payment is no loan, since it was not accepted.");
   refusal_of(Operation::pay, Outcome::no_debt,
-             "A loan that it names must have been accepted. "
+             "A loan that it names must have been accepted, and an invoice must not be settled. "
              "A payback cannot exceed what is paid out on the line, less the paybacks under way "
              "and any loan that came after its value date. If the borrower's wallet may be older "
              "than 0.6, "

@@ -1,6 +1,7 @@
 // A bank cannot see its borrower's draws and repayments, so after a recovery its cuts, paybacks and
 // reversals may come back ahead of them. The borrower's wallet knows the old order, and goes by it.
 #include "contracts/pool/wallet/engine.h"
+#include "contracts/pool/wallet/loans/lost_refunds.h"
 #include "wallet/replay.h"
 
 namespace pledger::pool {
@@ -59,6 +60,12 @@ bool Engine::is_premature(const wallet::Request& duty) const {
       const wallet::RecordView lost =
           host_->find_unsealed(to_wallet(Operation::repay), ref_of_repayment({position, index}));
       if (lost && !lost->saved.ruling && replay.is_step(*lost)) return true;
+    }
+    // A refund takes two turns of the timer, so another duty may have passed it.
+    if (duty.operation != to_wallet(Operation::repay) &&
+        replay.duties_end() < wallet::Past::kUnknown &&
+        !had_begun_refund(*host_, *payback, replay.duties_end())) {
+      return true;
     }
   }
   const std::optional<Place> cause = cause_of(duty, book());

@@ -23,21 +23,30 @@ bool awaits_other_side(const LedgerRequest& request, ledger::Position was_at,
     return awaits(Operation::reverse) || awaits(Operation::refund) ||
            std::ranges::any_of(kLineChanges, awaits);
   }
-  // A reversal that passed a payment could leave it over the line.
-  if (request.operation == Operation::reverse) return awaits(Operation::pay);
+  // A reversal that passed a payment could leave it over the line. One that passed a refund could
+  // claim the cash that this had spent.
+  if (request.operation == Operation::reverse)
+    return awaits(Operation::pay) || awaits(Operation::refund);
   // A refund draws only while its line is within its limit.
   if (request.operation == Operation::cut && awaits(Operation::refund)) return true;
   return std::ranges::count(kLineChanges, request.operation) > 0 && awaits(Operation::pay);
 }
 
 // A clerk's release that came later would pay off the cut. The wallet's own, which has no lasting
-// reference, would wait until there is room for both cuts. After a reversal it might not be due.
-bool awaits_release(const LineBook& book, MemberId borrower, ledger::Position was_at,
+// reference, would wait until there is room for both cuts.
+// A reversal waits only for a release that it would keep from fitting the line. The borrower may
+// have used that room since, and the line's paybacks would then wait for nothing.
+bool awaits_release(const LineBook& book, const LedgerRequest& request, ledger::Position was_at,
                     const wallet::Arrivals& arrivals) {
-  return arrivals.awaits(
-      borrower, to_wallet(Operation::release), was_at, [&](const wallet::Transfer& release) {
-        return !release.ref.empty() || release.amount == book.lent_to(borrower).cut;
-      });
+  const bool is_cut = request.operation == Operation::cut;
+  if (!is_cut && request.operation != Operation::reverse) return false;
+  const CreditLine line = book.lent_to(*request.to);
+  return arrivals.awaits(*request.to, to_wallet(Operation::release), was_at,
+                         [&](const wallet::Transfer& release) {
+                           const Amount spare = line.releasable() - release.amount;
+                           return (!release.ref.empty() || release.amount == line.cut) &&
+                                  (is_cut || (spare >= Amount{} && spare < request.amount));
+                         });
 }
 
 bool awaits_from_a_bank(std::initializer_list<Operation> operations, const LineBook& book,
@@ -131,8 +140,7 @@ Result<wallet::Request> Engine::restate(const wallet::Request& request, ledger::
                                         const wallet::Arrivals& arrivals) const {
   const LedgerRequest asked = from_wallet(request);
   if (awaits_other_side(asked, was_at, arrivals) ||
-      ((asked.operation == Operation::cut || asked.operation == Operation::reverse) &&
-       awaits_release(book(), *asked.to, was_at, arrivals))) {
+      awaits_release(book(), asked, was_at, arrivals)) {
     return fail(wallet::Arrivals::kAwaited, "the other side of the line comes first");
   }
   if (const std::optional<Place> payback = payback_of_repayment(asked.ref);

@@ -42,9 +42,12 @@ class Engine::PoolTrial final : public wallet::Trial {
                         const wallet::Past& past) const override {
     const wallet::Request& request = record.request();
     if (may_have_dipped_) return true;
-    if (request.operation == to_wallet(Operation::cut) ||
-        request.operation == to_wallet(Operation::reverse))
+    if (request.operation == to_wallet(Operation::cut))
       return changes_.contains({Counter::uncut, *request.to});
+    if (request.operation == to_wallet(Operation::reverse)) {
+      return changes_.contains({Counter::uncut, *request.to}) ||
+             changes_.contains({Counter::unused, *request.to});
+    }
     return competes_with_duties(record) && first_ < past.duties_end &&
            past.duties_end < past.position;
   }
@@ -58,7 +61,11 @@ class Engine::PoolTrial final : public wallet::Trial {
   void hold(const wallet::RequestRecord& record, ledger::Position was_at) override {
     if (!std::exchange(holds_any_, true)) count_on_arrivals_before(was_at);
     const Effect effect = effect_of(record);
+    const bool brings_its_cash = awaits_its_payback(record.request());
+    if (brings_its_cash && !cash_without_paybacks_)
+      cash_without_paybacks_ = engine_.sealed({Counter::cash});
     for (const Stake& stake : effect.stakes) {
+      if (brings_its_cash && is_about_cash(stake.counter)) continue;
       Held& held = held_[stake.counter];
       const judging::Escrow& own = stake.escrow;
       held.least = std::max(held.least, own.keep + own.takes + held.all.takes - held.all.gives);
@@ -102,6 +109,18 @@ class Engine::PoolTrial final : public wallet::Trial {
     judging::Escrow all;
     Cents least = -judging::kFar;  // With this much, none of them lacks it in its turn.
   };
+
+  static bool is_about_cash(Counter counter) {
+    return counter.kind == Counter::cash || counter.kind == Counter::other_cash ||
+           counter.kind == Counter::undipped;
+  }
+
+  bool awaits_its_payback(const wallet::Request& request) const {
+    const std::optional<Place> payback = payback_of_repayment(request.ref);
+    if (request.operation != to_wallet(Operation::repay) || !payback) return false;
+    const auto now = arrivals_.find({payback->position, payback->index});
+    return !now && now.error().code == wallet::Arrivals::kAwaited;
+  }
 
   Cents value_of(Counter counter) const {
     const auto change = changes_.find(counter);
@@ -159,6 +178,11 @@ class Engine::PoolTrial final : public wallet::Trial {
   }
 
   bool is_free(const Stake& stake) const {
+    // Cash that has come since may be such a payback's, and the next trial will know.
+    if (stake.counter.kind == Counter::cash && stake.escrow.takes > 0 && cash_without_paybacks_ &&
+        cash_without_paybacks_ != engine_.sealed(stake.counter)) {
+      return false;
+    }
     const auto found = held_.find(stake.counter);
     if (found == held_.end()) return true;
     const auto& [all, least] = found->second;
@@ -178,6 +202,8 @@ class Engine::PoolTrial final : public wallet::Trial {
   absl::flat_hash_map<Counter, Held> held_;
   std::map<MemberId, bool> only_opens_loans_;  // For each line whose loans a held request books.
   std::optional<ledger::Position> first_room_awaited_;
+  // Set if a held repayment awaits its payback, which will bring all the cash that it needs.
+  std::optional<Cents> cash_without_paybacks_;
   ledger::Position first_ = UINT64_MAX;  // Where the first that would commit had been.
   bool may_have_dipped_ = false;
   bool holds_any_ = false;

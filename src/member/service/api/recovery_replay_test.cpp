@@ -538,6 +538,22 @@ TEST_P(ReplayedRepayments, AnUnaskedOneGivesADrawItsRoomThoughThePaybackWasRever
   expect_all_back(kept, GetParam());
 }
 
+// A refund takes two turns of the wallet's timer, and a release only one.
+TEST_P(ReplayedRepayments, ARefundThatHadNotBeenMadeLeavesADrawItsRoom) {
+  pay_back("WRONG", "40");
+  ASSERT_EQ(mill.enter("repay", "R", {{"amount", "140"}})["status"], "committed");
+  const ledger::SealNumber kept = now();
+  const notes::Amount room = mill.on_ledger().room;
+  for (const json& order :
+       {json{{"operation", "reverse"}, {"ref", "WRONG"}},
+        json{{"operation", "cut"}, {"ref", "C"}, {"amount", "5"}, {"counterparty", "mill"}}}) {
+    ASSERT_EQ(bank.call("enterer", "POST /v1/requests?wait=0", order).status, 202);
+  }
+  for (int look = 0; look < 6'000 && mill.on_ledger().room == room; ++look) loop.run_for(10ms);
+  ASSERT_EQ(mill.enter("draw", "NEXT", {{"amount", "145"}})["status"], "committed");
+  expect_all_back(kept, GetParam());
+}
+
 TEST_P(ReplayedRepayments, APaybackIsRepaidByTheChoiceThatHeldWhenItFirstCame) {
   const ledger::SealNumber kept = now();
   pay_back("BEFORE", "7");
@@ -577,6 +593,42 @@ TEST_P(Replayed, AnUnaskedRepaymentComesBackOnceThroughTwoCopiesAndTwoRecoveries
     for (Party* party : {&mill, &copy}) expect_same(before, party->deeds());
     if (!is_last) recover(kept_again);
   }
+}
+
+TEST_F(Replaying, AnUnaskedRepaymentThatAwaitsItsPaybackKeepsNoOtherCash) {
+  leave_room(200);
+  mill.repay_unasked(true);
+  const ledger::SealNumber kept = now();
+  ASSERT_EQ(to_mill("pay", "W", "40")["status"], "committed");
+  loop.run_for(20s);
+  const notes::Amount drawn = mill.on_ledger().drawn;
+  recover(kept);
+  mill.confirm();
+  ASSERT_EQ(mill.enter("draw", "D", {{"amount", "9"}})["status"], "committed");
+  EXPECT_EQ(mill.enter("pay", "P", {{"amount", "5"}, {"counterparty", "alder"}})["status"],
+            "committed");
+  EXPECT_EQ(mill.enter("repay", "R", {{"amount", "4"}})["status"], "committed");
+  bank.confirm();
+  loop.run_for(60s);
+  EXPECT_EQ(mill.on_ledger().drawn, drawn + notes::Amount{500});
+  EXPECT_EQ(mill.on_ledger().cash, notes::Amount{});
+}
+
+TEST_F(Replaying, AReversalWaitsForNoReleaseThatItLeavesDue) {
+  leave_room(200);
+  ASSERT_EQ(to_mill("pay", "W", "3")["status"], "committed");
+  const ledger::SealNumber kept = now();
+  ASSERT_EQ(to_mill("cut", "C", "100")["status"], "committed");
+  loop.run_for(60s);
+  ASSERT_EQ(mill.line().cut, notes::Amount{});
+  ASSERT_EQ(bank.enter("reverse", "W")["status"], "committed");
+  recover(kept);
+  mill.confirm();
+  ASSERT_EQ(mill.enter("draw", "D", {{"amount", "150"}})["status"], "committed");
+  bank.confirm();
+  loop.run_for(60s);
+  EXPECT_EQ(bank.enter("reverse", "W")["status"], "committed");
+  EXPECT_EQ(wire("NEW", {{"wired", "2"}})["status"], "committed");
 }
 
 TEST_F(Replaying, ANewWireDoesNotPayWhatALostOneHadPaid) {
@@ -1056,6 +1108,11 @@ TEST(RecoveredHistory, ARefundComesBackAsItWas) {
     SCOPED_TRACE(seed);
     RandomHistory(seed, /*has_charges=*/true).play(/*loses_history=*/seed % 3 == 0);
   }
+}
+
+// The line is over its limit, so the refund cannot draw, and the bank's next payback needs it.
+TEST(RecoveredHistory, ARefundStillSpendsAPaybackThatWasReversedAfterIt) {
+  RandomHistory(16011, /*has_charges=*/true).play(/*loses_history=*/true);
 }
 
 TEST(RecoveredHistory, AReversalWaitsForThePaymentBeforeIt) {

@@ -10,4 +10,7 @@ namespace pledger::pool {
 // room of what had come after it, and a smaller one the cash.
 std::optional<Amount> cash_of_lost_refund(wallet::Host& host, const Place& payback);
 
+// Whether the refund, or a draw for it, had committed at the lost position `last` or before it.
+bool had_begun_refund(wallet::Host& host, const Place& payback, ledger::Position last);
+
 }  // namespace pledger::pool
