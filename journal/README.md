@@ -416,6 +416,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [EPOCH-34: after a recovery, a refund takes the room of a confirmed draw](bugs/EPOCH-34-a-refund-takes-a-confirmed-draws-room.md) | Fixed |
 | [EPOCH-35: a lost repayment that awaits its payback holds all other cash](bugs/EPOCH-35-a-lost-repayment-holds-other-cash.md) | Fixed |
 | [EPOCH-36: a lost reversal holds up its line](bugs/EPOCH-36-a-lost-reversal-holds-up-its-line.md) | Fixed |
+| [EPOCH-31: a drafter that wakes from a pause drops the only copy of old seals](bugs/EPOCH-31-a-drafter-that-wakes-drops-the-only-copy.md) | Fixed |
 | [FILE-1: another column was taken for the reference](bugs/FILE-1-another-reference-column.md) | Fixed |
 | [FILE-2: an export that was saved again was drawn twice](bugs/FILE-2-respelt-references.md) | Fixed |
 | [FILE-3: rows were dropped in silence](bugs/FILE-3-rows-dropped-in-silence.md) | Fixed |

@@ -9,7 +9,7 @@ Once the survivor's cache had let go of them, which the tester hastened by lower
 A test cluster that codes history sets `cached_rows` to 0, so no test had met this.
 
 **Fix.** The history is kept. Validators' [reports of what they lack](EPOCH-19-no-margin-after-history-is-lost.md) also say from which seal on they have it whole. One that cannot get enough shards of a segment from before the recovery asks such a peer for the segment's content, and checks it against the recorded hashes as it does shards. Seal 1 is made again from the genesis, so a young ledger loses nothing.
-A segment of which the drafter has dropped any other seal cannot be checked, and the act now declares it lost to its end. The act also names the seals that only the drafter has, and that validator drops no whole seals until as many validators hold all their shards as a new segment needs. One that has given any of them up does not count.
+A segment of which the drafter has dropped any other seal cannot be checked, and the act now declares it lost to its end. The act also names the seals that only the drafter has, and that validator drops no whole seals until as many validators [say that they hold them](EPOCH-31-a-drafter-that-wakes-drops-the-only-copy.md) as a new segment needs.
 An offer that fails three times in a row no longer keeps a validator from being ready, so a liar cannot. It is still tried every 30 s.
 
 **Not chosen.** Declaring those seals lost would give up history that a disk has. Only keeping them whole would fill that disk, since seals are dropped from the oldest on. Holding back the dropping after every recovery would do the same while returning validators are awaited.

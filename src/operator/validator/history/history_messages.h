@@ -66,11 +66,13 @@ inline void add_to(std::vector<SegmentRun>& runs, store::SegmentIndex index) {
 }
 
 // From a validator to all, for as long as it lacks shards on a ledger that has had a recovery,
-// or hears that others do.
+// or asks what others lack, or hears a peer do either.
 struct ShardsLacking {
   std::vector<SegmentRun> lacking;
   std::vector<SegmentRun> gone;         // Those among them that it has found nobody can rebuild.
   ledger::SealNumber content_from = 0;  // It offers the content of the segments from there on.
+  store::SegmentIndex known = 0;        // It holds those below this that it does not lack.
+  bool asks = false;
 };
 
 inline constexpr uint64_t kMaxContentBytes = 192 << 10;

@@ -91,10 +91,12 @@ std::optional<ChainWalk::Absent> Inventory::oldest_codable() const {
 }
 
 ShardsLacking Inventory::report() const {
-  ShardsLacking report;
+  ShardsLacking report{.known = checked_.segments};
   for (store::SegmentIndex index = 0; index < std::max(lost_.limit(), gone_.limit()); ++index) {
     if (needs_peers(index)) add_to(report.lacking, index);
     if (is_gone(index)) add_to(report.gone, index);
+    if (needs_peers(index) && report.lacking.back().last != index)  // The list is full.
+      report.known = std::min(report.known, index);
   }
   return report;
 }

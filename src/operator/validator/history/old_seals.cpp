@@ -52,24 +52,18 @@ HistoryStatus OldSeals::status() const {
       .segments_gone = keeper_.inventory().gone(),
       .coding = keeper_.has_work() || rounds_.has_work() || stored_->checkpoint_awaits()};
   if (head_.coded.segments == 0) return status;
-  status.may_fail = may_fail();
+  status.may_fail =
+      ordering_.leads() ? rounds_.may_fail() : asked_.value_or(HoldingWanted{}).may_fail;
   return status;
 }
 
-ValidatorId OldSeals::may_fail() const {
-  return ordering_.leads() ? rounds_.may_fail() : asked_.value_or(HoldingWanted{}).may_fail;
-}
-
 // The holders that the ledger records of those seals are gone, so they wait for as many new ones.
-// One that has given them up says that it holds all, and so is taken out of the count.
+// The margin cannot show those, since it also counts validators that have given the segments up.
 bool OldSeals::may_drop_whole_seals() const {
   if (content_from(*archive_) > only_whole_.first) return true;
-  const size_t voters = context_.size();
-  const size_t needed =
-      ledger::holders_needed(voters, ledger::shards_needed(context_.validators()->most_voters()));
-  const std::optional<size_t> gave_up = keeper_.census().count_gave_up(only_whole_.segments);
-  return gave_up && may_fail() > 0 &&
-         may_fail() + voters / 2 + 1 >= std::min(needed, voters) + *gave_up;
+  const size_t shards = ledger::shards_needed(context_.validators()->most_voters());
+  return 1 + keeper_.census().count_holders(only_whole_.segments) >=
+         ledger::holders_needed(context_.size(), shards);
 }
 
 void OldSeals::receive(ValidatorId from, const HoldingWanted& wanted) {

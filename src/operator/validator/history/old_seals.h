@@ -43,7 +43,6 @@ class OldSeals {
  private:
   Callback<ledger::SealNumber> on_damage();
   void report();
-  ValidatorId may_fail() const;
   bool may_drop_whole_seals() const;
 
   Context& context_;

@@ -42,14 +42,14 @@ const ShardsLacking* ShardCensus::current_report(ValidatorId id) const {
   return is_current ? &heard->second.report : nullptr;
 }
 
-std::optional<size_t> ShardCensus::count_gave_up(const SegmentRun& segments) const {
-  if (context_.now() - started_at_ < 4 * kCensusLife) return std::nullopt;
+size_t ShardCensus::count_holders(const SegmentRun& segments) const {
   const auto overlaps = [&](const SegmentRun& run) {
     return run.first <= segments.last && segments.first <= run.last;
   };
-  return std::ranges::count_if(heard_, [&](const auto& one) {
-    return current_report(one.first) != nullptr &&
-           std::ranges::any_of(one.second.report.gone, overlaps);
+  return std::ranges::count_if(context_.validators()->voters(), [&](ValidatorId id) {
+    const ShardsLacking* report = current_report(id);
+    return report != nullptr && report->known > segments.last &&
+           std::ranges::none_of(report->lacking, overlaps);
   });
 }
 
@@ -77,18 +77,20 @@ bool ShardCensus::receive(ValidatorId from, ShardsLacking report) {
   return was_silent;
 }
 
-void ShardCensus::tick(ledger::SealNumber own_content_from) {
+void ShardCensus::tick(ledger::SealNumber own_content_from, bool asks) {
   const Instant now = context_.now();
   if (now < report_at_ || context_.validators()->epoch() == 0) return;
   const bool lacks = inventory_.lost() + inventory_.gone() > 0;
   lacking_since_ = lacks ? std::optional(lacking_since_.value_or(now)) : std::nullopt;
-  const auto other_lacks = [this](const auto& one) {
-    return current_report(one.first) != nullptr && !one.second.report.lacking.empty();
+  const auto awaits_word = [this](const auto& one) {
+    const ShardsLacking* report = current_report(one.first);
+    return report != nullptr && (report->asks || !report->lacking.empty());
   };
-  if (!lacks && std::ranges::none_of(heard_, other_lacks)) return;
+  if (!lacks && !asks && std::ranges::none_of(heard_, awaits_word)) return;
   report_at_ = now + kCensusGap;
   ShardsLacking report = inventory_.report();
   report.content_from = own_content_from;
+  report.asks = asks;
   context_.broadcast(report);
 }
 

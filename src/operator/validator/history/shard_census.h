@@ -17,15 +17,15 @@ class ShardCensus {
   // For a segment whose shard this validator lacks, and has just failed to rebuild.
   bool is_gone(const store::SegmentPlan& plan) const;
 
-  // The peers that take any of these for gone. None until all have had time to say so.
-  std::optional<size_t> count_gave_up(const SegmentRun& segments) const;
+  // The other voters that have just said that they hold their shards of all of these.
+  size_t count_holders(const SegmentRun& segments) const;
   // A peer that has the seals of such a segment whole. Those that fail least come first.
   std::optional<ValidatorId> giver_of(const store::SegmentPlan& plan) const;
   void note_giver(ValidatorId giver, bool has_given);
 
   // Says whether that peer had been silent.
   bool receive(ValidatorId from, ShardsLacking report);
-  void tick(ledger::SealNumber own_content_from);
+  void tick(ledger::SealNumber own_content_from, bool asks);
 
  private:
   struct Heard {
@@ -42,7 +42,6 @@ class ShardCensus {
   std::map<ValidatorId, Heard> heard_;
   std::map<ValidatorId, size_t> failures_;  // In a row.
   std::optional<Instant> lacking_since_;
-  const Instant started_at_ = context_.now();
   Instant report_at_;
 };
 

@@ -75,7 +75,9 @@ void ShardKeeper::suspect_description(store::SegmentIndex index) {
 }
 
 void ShardKeeper::tick() {
-  census_.tick(content_from(stored_->archive()));
+  const bool is_held_back =
+      unwanted_through() > dropped_through_ && !events_.may_drop_whole_seals();
+  census_.tick(content_from(stored_->archive()), is_held_back);
   content_.tick();
   work();
 }
@@ -293,11 +295,14 @@ void ShardKeeper::rebuild(std::vector<store::Chunk> chunks) {
 }
 
 // Only what a seal records may go, and not what this validator has yet to code.
-ledger::SealNumber ShardKeeper::droppable_through() const {
-  if (!events_.may_drop_whole_seals()) return 0;
+ledger::SealNumber ShardKeeper::unwanted_through() const {
   const auto codable = inventory_.oldest_codable();
   return std::min({codable ? codable->first - 1 : inventory_.checked().through,
                    stored_->unneeded_through(), context_.uncached_through.load()});
+}
+
+ledger::SealNumber ShardKeeper::droppable_through() const {
+  return events_.may_drop_whole_seals() ? unwanted_through() : 0;
 }
 
 void ShardKeeper::drop_whole_seals() {

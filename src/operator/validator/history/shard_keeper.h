@@ -67,6 +67,7 @@ class ShardKeeper {
   void fetch_failed(const Error& error);
   bool give_up_if_gone(const store::SegmentPlan& plan);
   void rebuild(std::vector<store::Chunk> chunks);
+  ledger::SealNumber unwanted_through() const;
   ledger::SealNumber droppable_through() const;
   void drop_whole_seals();
 

@@ -159,5 +159,26 @@ TEST(ShortOfShards, WholeSealsStayUntilTheOthersHaveShardsAndOnlyWhatTheActNames
   EXPECT_FALSE(story.serves(0, lost));
 }
 
+TEST(ShortOfShards, WholeSealsStayWhileTheDrafterHearsOnlyTheLeadersMargin) {
+  Outage story(7, caching_policy(140));
+  ASSERT_TRUE(story.fill_seals(kDrafter, 200) && story.settle_coding());
+  const ledger::SealNumber whole_from = story.status(kDrafter).history.whole_from;
+  const RecoveryAct act = story.draft_alone();
+
+  // As just after a pause, in which the others have given the segments up, and so count as sound.
+  story.cluster.set_network([](ValidatorId, ValidatorId to, ByteView bytes) {
+    const ByteView message = EpochLink::message_in(bytes);
+    const bool is_lost =
+        is_a<ContentCopy>(message) || (to == kDrafter && is_a<ShardsLacking>(message));
+    return is_lost ? std::nullopt : std::optional<Duration>(1ms);
+  });
+  story.install_all(act);
+  ASSERT_TRUE(story.fill_seals(kDrafter, 150));
+  ASSERT_TRUE(story.loop.run_until([&] { return story.status(0).ready; }, 5min));
+  story.loop.run_for(1min);
+  ASSERT_GT(story.status(kDrafter).history.may_fail, 0);
+  EXPECT_EQ(story.status(kDrafter).history.whole_from, whole_from);
+}
+
 }  // namespace
 }  // namespace pledger::validator::testing::short_of_shards_test
