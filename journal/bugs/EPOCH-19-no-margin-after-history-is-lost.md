@@ -18,3 +18,6 @@ Nothing is saved or erased. A segment that is gone is tried again every 30 s, an
 **What is left.** If all validators restart while one stays down, and that one could hold the last shard needed, they are `rebuilding` until it is started or replaced. `ShortOfShards.LostHistoryStaysUncountedWhenAllRestartWhileOneIsDown` is expected to fail. Saving what is gone would cure it, and was not tried.
 
 **Tests.** `bug_EPOCH_19_*` was expected to fail, and now passes. `NewEpoch.GetsItsMarginBackThoughHistoryIsLostAndKeepsItAcrossRestarts` and `RebuildsLostHistoryOnceAnotherShardOfItTurnsUp` fail without the fix. `GivesUpNoHistoryOfWhichAValidatorThatIsDownHasTheLastShardNeeded` guards it.
+
+**The tester of the fix** recovered seven validators from one disk, with four segments lost. All served, counted those four as gone, and had a margin of three. The staged test asserts what it did, and only waits longer.
+The margin counts a validator that has given a segment up, which misled the drafter in [EPOCH-31](EPOCH-31-a-drafter-that-wakes-drops-the-only-copy.md).

@@ -15,3 +15,5 @@ The draft used to stop at the first segment whose description it lacked, as a re
 **Cost.** The testimony has one more field. Its form is new in 0.6 anyway.
 
 **Tests.** `bug_EPOCH_26_*` was expected to fail, and now passes. `ShortOfShards.AWitnessThatVotesButHasYetToRebuildIsNoHolder` fails without the fix. Two staged tests forge a testimony byte by byte, and gained an empty list.
+
+**The tester of the fix** ran the finder's script again, and it passes. The staged test lost only its mark. The two forged testimonies gained an empty list of shards and nothing else, so they are as strict as before.

@@ -25,3 +25,7 @@ The last three were found by reading.
 **Cost.** A validator also decodes the shorter introduction of a stranger, and keeps the replaced keys in memory until it stops.
 
 **Tests.** `bug_EPOCH_27_*` on real processes. `LostJoiner.*` has the keys and the joiner itself. `MeshTest.TheListMayGetShorterAndGrowAgain`, `AnIdThatGetsAnotherRootLosesItsConnectionAtOnce` and `TheEndWithTheLongerIntroductionHearsTheShorter` have the mesh, and `AnIdThatARecoveryTookBack` has the relay. The wallet's case needs a recovery while a worker encrypts, and has no test.
+
+**The tester of the fix** ran the finder's scripts again, and they pass. The side that had admitted a joiner was then frozen with that joiner during a recovery, and woken. All four halted and said why, whether or not the id was given again.
+Four storms of five minutes had 27 recoveries and about 15,000 draws, with kills, pauses, new disks, changes of the set and validators on 0.5. No process aborted, every answer and balance agreed with the record, and the audit passed. They ran with the fix of [EPOCH-31](EPOCH-31-a-drafter-that-wakes-drops-the-only-copy.md).
+The staged test asserts what it did, and only waits longer. Hosts and groups were not tried.

@@ -18,3 +18,7 @@ An offer that fails three times in a row no longer keeps a validator from being 
 Seals that only another survivor has whole are fetched too, but the act calls them lost, and nothing keeps them for it.
 
 **Tests.** `bug_EPOCH_28_*` was expected to fail, and now passes. `ShortOfShards.AYoungLedgerIsCodedAgainFromOneSurvivorsWholeSealsAndTheGenesis` fails without the fetching, and `WholeSealsStayUntilTheOthersHaveShardsAndOnlyWhatTheActNamesIsLost` without the holding back.
+
+**The tester of the fix** found that a drafter which wakes from a pause could still drop the only copy, and repaired that as [EPOCH-31](EPOCH-31-a-drafter-that-wakes-drops-the-only-copy.md). Nothing more was lost when six joiners replaced the lost validators.
+With that repair, the drafter was killed and started again, and a ledger that 0.5 had coded was recovered from one disk. A storm made nine such recoveries in a row under load, after which a wallet was restored from its seed and the audit passed.
+The staged test asserts what it did, and only waits longer. A false offer of content and a nearly full disk were not tried.

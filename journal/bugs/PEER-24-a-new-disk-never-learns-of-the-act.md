@@ -19,3 +19,6 @@ An act stays refused if it lost a change of the voters and the validator last sa
 **Cost.** One small file, which is written when the set or the banks change.
 
 **Tests.** `bug_PEER_24_*` now waits until the validator is ready, where it had waited only for the epoch. `Recoveries.WinOverUpdatesThatAReaderWithNoCertificateOnlyHeardFirst` has the acts that must stay refused.
+
+**The tester of the fix** ran the finder's script again, and it passes. In [the storms](EPOCH-27-a-lost-joiner-aborts-a-validator.md), new disks kept their keys folders, and all came back. Validators that had changed their set on 0.5 wrote the new file when they were upgraded.
+With a keys folder that only 0.5 had written, a new disk refused the act, its log and `pledger status` said so, and the runbook's steps brought it back. That refusal is the safe answer, so it is no known issue. The staged test is stricter than before. A read-only keys folder was not tried, nor an act that loses a change of the banks too.

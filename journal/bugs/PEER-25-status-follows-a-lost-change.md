@@ -19,3 +19,6 @@ A relay with an empty scratch folder took the lost set too, in four starts of si
 **Cost.** A reader with no certificate checks the chain once more for each answer that claims a later recovery.
 
 **Tests.** `bug_PEER_25_*`, `RelayCoreTest.WithNoCertificateItTakesARecoveryThoughItHeardALostChangeFirst` and `SavedUpdates.ANewWalletTakesARecoveryThoughItSavedALostChangeFirst`.
+
+**The tester of the fix** ran the finder's script again, and it passes. The staged test asserts what it did, and only waits longer. By reading, a reader that has seen a certificate takes no act that it refused before.
+One that has seen none gives up a little. An act that is made with the retired keys of the set that it began with now wins whenever it arrives, where it had to arrive first. For `pledger status` that holds in every round. This is the manual's limit on the keys of an earlier set, and was read and not staged.

@@ -10,3 +10,5 @@
 Preferring the act's address to the listed one would have mended this too, but a list is the only way to reach a validator at another address.
 
 **Test.** `bug_PEER_26_*` failed with the old step. It now follows the new one, and checks that the bank's wallet names the lost joiner.
+
+**The tester of the fix** read the new step, and did not run it. A later sentence of the runbook had come to follow it, and so seemed to say that a validator corrects its lists. They are in order again.
