@@ -164,6 +164,11 @@ bool are_opposite_switches(const Entry& one, const Entry& other) {
   return operations == std::set{stop, resume} && one.order.other == other.order.other;
 }
 
+bool is_stopped_by(const Entry& acceptance, const Entry& other) {
+  return acceptance.order.operation == accept && other.order.operation == stop &&
+         acceptance.order.other == other.order.other;
+}
+
 // Whether the opposite switch of its line was entered later. Another copy's must have committed
 // first. At its own copy that must be a stop, which was entered or approved while it was open.
 bool is_overruled(const Record& record, const Step& step) {
@@ -223,11 +228,13 @@ void check_bounds(const Record& record, const Step& step) {
 }
 
 // A stop and a resumption both commit in either order, so no outcome shows theirs. The last one
-// entered decides, whoever entered it.
+// entered decides, whoever entered it. Nor may an acceptance pass a stop that was there before it.
 void check_order_of_switches(const Record& record, const Step& step) {
   if (step.outcome != Outcome::committed) return;
   for (const Entry& earlier : record.entries) {
-    if (!are_opposite_switches(earlier, *step.entry) || earlier.copy != step.entry->copy) continue;
+    const bool is_rival =
+        are_opposite_switches(earlier, *step.entry) || is_stopped_by(*step.entry, earlier);
+    if (!is_rival || earlier.copy != step.entry->copy) continue;
     const bool came_first =
         (earlier.started && *earlier.started < step.entry->entered) ||
         std::ranges::count(step.entry->follows, size_t(&earlier - record.entries.data())) > 0;
@@ -324,10 +331,10 @@ void check_draws_stand(const Record& record) {
 void gather_open(const Record& record, const Entry& entry, std::set<const Entry*>& open) {
   if (!record.is_open(entry) || !open.insert(&entry).second) return;
   for (const size_t earlier : entry.follows) gather_open(record, record.entries[earlier], open);
-  if (entry.order.operation != resume) return;
   for (const Entry& other : record.entries) {
-    if (are_opposite_switches(entry, other) && other.copy == entry.copy && other.started &&
-        other.entered < entry.started)
+    const bool waits = (entry.order.operation == resume && are_opposite_switches(entry, other)) ||
+                       is_stopped_by(entry, other);
+    if (waits && other.copy == entry.copy && other.started && other.entered < entry.started)
       gather_open(record, other, open);
   }
 }

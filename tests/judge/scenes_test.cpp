@@ -96,6 +96,63 @@ TEST_F(Scene, APaybackWaitsForAHeldOneOnItsLineButOtherRowsDoNot) {
   EXPECT_LT(&last(pay, "HELD"), &last(pay, "BELOW"));
 }
 
+// A file's acceptance waits for the approval of the payback above it. Another payment awaits too.
+class ParkedAcceptance : public Scene {
+ protected:
+  ParkedAcceptance() {
+    script.approval_above = {3'000};
+    for (const char* ref : {"FIRST", "SECOND"}) {
+      add(Verb::receive, {{pay, ref, {2'000}, kMill}});
+      add(Verb::enter, {{accept, ref, {}, kMill}});
+    }
+    for (const char* ref : {"IN FILE", "OTHER"}) add(Verb::receive, {{pay, ref, {500}, kMill}});
+  }
+
+  // Gives the books as they were just before the payback, which is approved last.
+  Books play_to_the_approval() {
+    add(Verb::approve, {payback}, 20s);
+    play_it();
+    return last(pay, payback.ref).before;
+  }
+
+  const Order payback{pay, "HELD", {4'000}, kMill};
+  const Order parked{accept, "IN FILE", {}, kMill};
+  const Order stopping{stop, "STOP", {}, kMill};
+};
+
+TEST_F(ParkedAcceptance, DoesNotKeepItsPaymentFromGoingBackAtAColleaguesStop) {
+  add(Verb::upload, {payback, parked}, 5s);
+  add(Verb::enter, {stopping}, 2s).clerk = kClerks[1];
+  add(Verb::approve, {stopping}, 1s);
+  EXPECT_THAT(play_to_the_approval().undecided, ::testing::IsEmpty());
+}
+
+TEST_F(ParkedAcceptance, LetsNoColleagueAcceptOnceTheStopBelowItIsApproved) {
+  add(Verb::upload, {payback, parked, stopping}, 5s);
+  add(Verb::approve, {stopping}, 1s);
+  add(Verb::enter, {{accept, "OTHER", {}, kMill}}, 2s).clerk = kClerks[1];
+  EXPECT_EQ(play_to_the_approval().lent[kMill].paid_out, payback.amount);
+  EXPECT_EQ(record.books.lent[kMill].paid_out, Amount{500}) << "only the file's is accepted";
+}
+
+TEST_F(ParkedAcceptance, LetsNoColleagueAcceptOnceAClerkWhoRepeatedItHasStoppedTheLine) {
+  add(Verb::upload, {payback, parked}, 5s);
+  add(Verb::enter, {parked, stopping}, 2s).clerk = kClerks[1];
+  add(Verb::approve, {stopping}, 1s);
+  add(Verb::enter, {{accept, "OTHER", {}, kMill}}, 2s);
+  EXPECT_EQ(play_to_the_approval().lent[kMill].paid_out, payback.amount);
+  EXPECT_EQ(record.books.lent[kMill].paid_out, Amount{500}) << "only the file's is accepted";
+}
+
+TEST_F(ParkedAcceptance, HoldsUpNoStop) {
+  add(Verb::upload, {payback, parked, stopping}, 5s);
+  add(Verb::approve, {stopping}, 1s);
+  play_to_the_approval();
+  const bool has_waited = last(stop, stopping.ref).position >= last(pay, payback.ref).position;
+  const pledger::testing::KnownBug mark("ANSWER-48");
+  EXPECT_FALSE(has_waited);
+}
+
 TEST_F(Scene, ACutIsReleasedThoughItSentARowsReleaseBackBehindAnApproval) {
   script = {.party = kMill, .opening = 1, .approval_above = Amount{6'000}};
   add(Verb::upload, {{release, "HELD", {7'000}, kAlder}, {release, "BELOW", {2'000}, kAlder}});

@@ -265,7 +265,7 @@ bool Replay::may_follow_its_earlier_try(const RequestRecord& record) const {
     if (earlier && parts_.book.find_unsealed(earlier->request())) return false;
   }
   if (second && !contract.may_try_again(second->state())) return false;
-  return !first || contract.may_try_again(first->state()) ||
+  return !first || contract.takes_another_round(first->state()) ||
          (second && has_served(first->state(), second->state()));
 }
 

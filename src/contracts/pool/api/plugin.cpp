@@ -132,7 +132,9 @@ void PoolPlugin::add_present(const wallet::Wallet& wallet, const RequestState& s
   if (state.request.operation == to_wallet(pool::Operation::repay) &&
       state.outcome == wallet::Outcome::committed &&
       wallet.contract<pool::Engine>().takes_another_round(state)) {
-    view["may_repay_again"] = true;
+    const wallet::RecordView later =
+        wallet.find_unsealed(state.request.operation, state.request.ref);
+    if (!later || later->request().round == state.request.round) view["may_repay_again"] = true;
   }
 }
 

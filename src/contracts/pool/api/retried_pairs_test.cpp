@@ -256,6 +256,14 @@ TEST_F(RepaidInvoice, IsNotRepaidByItsFileAgainOnceALaterTryIsRejected) {
   EXPECT_EQ(drawn(), "400.00");
 }
 
+TEST_F(RepaidInvoice, HoldsUpNoFileWhileALaterTryAwaitsApproval) {
+  require_approval_above("100");
+  EXPECT_EQ(repay_again("400")["status"], "awaiting_approval");
+  const json next = upload("INV,repay,400\nBELOW,repay,10\n").json();
+  loop.run_for(20s);
+  EXPECT_EQ(get("/v1/imports/" + next.at("id").get<std::string>())["committed"], 2);
+}
+
 TEST_F(RetriedPair, ARefusalThatRelease04ReadAsAWithdrawalIsShownAsARefusal) {
   commit(order("draw", "OTHER", "100"));
   const json refused = finance("1000").at("pay");

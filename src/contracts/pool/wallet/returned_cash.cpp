@@ -99,17 +99,21 @@ bool ReturnedCash::came_before(const wallet::RequestState& repayment,
 bool ReturnedCash::has_more_to_repay(const wallet::RequestState& repayment) const {
   const std::string& ref = repayment.request.ref;
   if (repayment.request.operation != to_wallet(Operation::repay) ||
-      repayment.outcome != wallet::Outcome::committed ||
-      left_for(judging::number_of(ref)) == Amount{}) {
+      repayment.outcome != wallet::Outcome::committed) {
     return false;
   }
+  // A later round that a recovery has lost is asked again, though the cash has gone since its
+  // entry.
+  const wallet::RecordView later = host_.find_unsealed(repayment.request.operation, ref);
+  const bool was_entered = later && later->request().round > repayment.request.round;
+  if (!was_entered && left_for(judging::number_of(ref)) == Amount{}) return false;
   const auto draw = last_commit(Operation::draw, ref, UINT64_MAX, {});
   if (!draw || draw->request.round == 0) return false;
   // The book has a draw from its receipt on. Until its seal, the cash is still an earlier draw's.
-  const auto counted = store_.get_as<uint16_t>(kCountedDrawsTable, encode(ref));
+  const wallet::RecordView unsealed = host_.find_unsealed(to_wallet(Operation::draw), ref);
+  if (unsealed && unsealed->request().round == draw->request.round) return false;
   const auto newest = last_commit(Operation::repay, ref, UINT64_MAX, {});
-  return counted && *counted == draw->request.round &&
-         came_before(newest.value_or(repayment), *draw);
+  return came_before(newest.value_or(repayment), *draw);
 }
 
 // The wallet's book lacks the transaction at hand, and has later ones if it is being read again.

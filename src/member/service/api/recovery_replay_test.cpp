@@ -252,6 +252,51 @@ TEST_P(Replayed, ARetryWaitsForTheReturnAndItsAcceptanceForTheRetry) {
   EXPECT_EQ(bank.enter("accept", bank.payments("accepted").at(0)["id"])["wire"]["by"], "unknown");
 }
 
+// The invoice is drawn afresh and comes back (B), and is repaid (R). Three recoveries lose that.
+TEST_P(Replayed, EachRepaymentOfAnInvoiceThatKeepsComingBackIsMadeAgain) {
+  const auto come_back = [this] {
+    draw_and_pay("INV-1", /*try_again=*/true);
+    ASSERT_EQ(bank.enter("return", awaiting())["status"], "committed");
+  };
+  const auto repay = [this](const char* amount) {
+    json answer = mill.enter("repay", "INV-1", {{"amount", amount}, {"try_again", true}});
+    ASSERT_EQ(json({answer["status"], answer["repeat"]}), json({"committed", false}));
+  };
+  come_back();
+  repay("4");
+  come_back();
+  for (const std::string steps : {"R", "BRB", "RBRBR"}) {
+    SCOPED_TRACE(steps);
+    const ledger::SealNumber kept = now();
+    for (const char step : steps) step == 'B' ? come_back() : repay("3");
+    expect_all_back(kept, GetParam());
+  }
+}
+
+TEST_P(Replayed, ASecondRepaymentIsMadeAgainThoughItsInvoicesCashWentWhileItAwaitedApproval) {
+  const json repayment{{"amount", "4"}, {"try_again", true}};
+  for (const bool repays : {true, false}) {
+    draw_and_pay("INV-1", /*try_again=*/true);
+    bank.enter("return", awaiting());
+    if (repays) mill.enter("repay", "INV-1", repayment);
+  }
+  mill.call("administrator", "PUT /v1/policy", json{{"approval_above", "3"}});
+  ASSERT_EQ(mill.enter("repay", "INV-1", repayment)["status"], "awaiting_approval");
+  const auto approve = [this](const char* operation, const char* ref, const std::string& amount) {
+    const json order{{"operation", operation}, {"ref", ref}, {"amount", amount}};
+    mill.call("approver", "POST /v1/approvals/approve", json{{"requests", json::array({order})}});
+    loop.run_for(10s);
+  };
+  const std::string all = to_string(mill.on_ledger().cash);
+  mill.enter("repay", "ALL", {{"amount", all}});
+  approve("repay", "ALL", all);
+  for (const char* ref : {"MORE", "OTHER"}) mill.enter("draw", ref, {{"amount", "2"}});
+  const ledger::SealNumber kept = now();
+  approve("repay", "INV-1", "4");
+  ASSERT_EQ(mill.on_ledger().cash, notes::Amount{});
+  expect_all_back(kept, GetParam());
+}
+
 TEST_P(Replayed, APaymentDoesNotComeBeforeAStopThatHadEnded) {
   const ledger::SealNumber kept = now();
   to_mill("stop", "S");

@@ -435,6 +435,13 @@ Result<> Imports::enter_some(Entering& file, size_t most) {
     turn_away_if_alike(import, std::span(*rows).first(index + 1).last(is_pair ? 2 : 1),
                        /*try_again=*/!*is_done);
     if (turned_away_.contains({import.id, row.number})) continue;
+    // A row that has repaid must not wait for a later try under its reference.
+    const wallet::Request asked = to_wallet(row.request);
+    const wallet::RecordView newest = wallet_.find_unsealed(asked.operation, asked.ref);
+    if (newest && !newest->is_decided() &&
+        wallet_.find_lasting_commit(asked).value_or(std::nullopt)) {
+      continue;
+    }
     wallet::Order& order = ask_for(row);
     order.is_pair = is_pair;
     order.try_again = !*is_done;

@@ -164,7 +164,8 @@ size_t Docket::waiting_near(MemberId counterparty) const {
 std::vector<Entry*> Docket::rivals_of(const Entry& later, Precedence precedence) const {
   std::vector<Entry*> rivals;
   const Want& want = later.want;
-  const std::optional<MemberId> line = line_switched_by(want.request);
+  const bool accepts = want.request.operation == Operation::accept;
+  const std::optional<MemberId> line = accepts ? want.request.to : line_switched_by(want.request);
   if (!line || want.ruling) return rivals;
   for (const auto& [key, earlier] :
        std::ranges::subrange(switches_.lower_bound({*line, {}, {}}),

@@ -410,7 +410,7 @@ Precedence precedence_of(const LedgerRequest& later, const LedgerRequest& earlie
   if (both == std::pair(stop, resume) || both == std::pair(terms, terms))
     return Precedence::withdraws_it;
   const bool waits =
-      both == std::pair(resume, stop) ||
+      both == std::pair(resume, stop) || both == std::pair(accept, stop) ||
       (both == std::pair(extend, extend) &&
        unpack_details(later.details).value().loan == unpack_details(earlier.details).value().loan);
   return waits ? Precedence::waits : Precedence::either_order;

@@ -69,6 +69,7 @@ inline bool needs_serial(const LedgerRequest& request, Outcome outcome, Values v
 std::optional<MemberId> line_switched_by(const LedgerRequest& request);
 
 // How such a request keeps the last word over an earlier one on its line that is not admitted yet.
+// An acceptance waits for a stop too, since that may be held up behind another request.
 enum class Precedence : uint8_t { either_order, waits, withdraws_it };
 Precedence precedence_of(const LedgerRequest& later, const LedgerRequest& earlier);
 

@@ -120,10 +120,14 @@ class Run::Pass {
 
   bool is_decided(const Entry& entry, const Verdict& verdict) {
     if (entry.want.is_blocked || !verdict.outcome) return false;
-    if (!entry.want.admission && (run_.overruled_.contains(&entry) || awaits_a_rival(entry)))
+    // No loan or stop above can lift such a refusal, and its payment cannot go back before it.
+    const bool is_refused_acceptance =
+        entry.want.request.operation == Operation::accept && verdict.outcome != Outcome::committed;
+    if (!entry.want.admission && !is_refused_acceptance &&
+        (run_.overruled_.contains(&entry) || awaits_a_rival(entry)))
       return false;
     if (with_parked_.empty()) return true;
-    const std::optional<Stake> booking = booking_of(entry);
+    const std::optional<Stake> booking = is_refused_acceptance ? std::nullopt : booking_of(entry);
     if (booking && !booking->ahead_of(behind(entry, booking->counter).parked).hold(0)) return false;
     return std::ranges::all_of(verdict.stakes,
                                std::bind_front(&Pass::may_pass_parked, this, std::cref(entry)));
