@@ -35,3 +35,6 @@ Five are new, and each is caught. Of the 22 older ones, 20 were caught. The old 
 - `pass-a-repayment-of-returned-cash` is still missed, in 8,700 histories. Probably [lanes in turn](../lanes-in-turn.md) now keep that order by themselves. That was not confirmed.
 
 **Tests.** `Judge.AgreesWithTheModelInRepayments` and `Scene.AClerkWhoRepeatsARow…`. The six seeds pass.
+
+**The tester of the fix.** The six histories were read again, and the wallet was right in each. In four, a clerk's own try repaid a second draw that had come back. In two, the open request followed one that its clerk had repeated.
+The model's changes follow the manual, and no promise became weaker. Three allowances are wider than they need be. After a failed round, `check_round_of_repayment` asks nothing of the next one. `check_wait` excuses any wait behind an open booking, which hid [ANSWER-47](ANSWER-47-a-parked-acceptance-keeps-a-stopped-payment.md). And the model has no recoveries, so it could not see [ANSWER-46](ANSWER-46-a-recovery-drops-a-second-repayment.md).

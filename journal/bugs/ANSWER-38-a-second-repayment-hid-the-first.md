@@ -12,3 +12,5 @@ A look-up by reference still shows the newest round. That remainder is kept unde
 **Cost.** A single repayment takes one more look-up in the store. A restore from the seed fills the new table as it reads the history.
 
 **Tests.** Three of `RepaidInvoice.*` failed before the first fix, and `Scene.ARepaymentThatIsSentAgain…` before the second. Both forms are planted in `tests/judge/planted`.
+
+**The tester of the fix.** On the real programs, rows and repeats kept their commits at a copy from the seed, after a recovery and after an upgrade from 0.5. A recovery [dropped the second repayment itself](ANSWER-46-a-recovery-drops-a-second-repayment.md), and that repair replaced the count of rounds by a test of the draw's seal. A row that had repaid could [hold up its file](ANSWER-49-a-repaid-row-holds-up-its-file.md).

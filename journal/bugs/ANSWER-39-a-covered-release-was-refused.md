@@ -12,3 +12,5 @@ That is the outcome of running the two before the grants, and no money was wrong
 **Cost.** Such a refusal can lose one more proof to a grant.
 
 **Test.** `FullLimit.AReleaseIsNotRefusedIfItsCut…` steps the judge through that history, and failed before the fix. The simulator's workload was not kept, so its seed was not run again.
+
+**The tester of the fix.** The change and its test were read, and not staged on the real programs. It can only drop more proofs, so it cannot make an answer false. No existing test changed.

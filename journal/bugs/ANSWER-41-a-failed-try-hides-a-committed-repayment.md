@@ -12,3 +12,5 @@
 Showing the commit there, as for a draw, was not built. A clerk who asks after her second repayment would then read `committed` once it had been refused. A cure needs a look-up that names the round.
 
 **Test.** `bug_ANSWER_41_` in `tests/bugs/clerk_bugs_test.py` was expected to fail until then. `RepaidInvoice.IsLookedUpAsCommitted…` still is.
+
+**The tester of the fix.** The staged test now checks the repeat, and its look-up lives on as the expected failure, so nothing was lost. What is left also shows while a second try of the same amount awaits approval: a repeat of the first call then reads `awaiting_approval`.

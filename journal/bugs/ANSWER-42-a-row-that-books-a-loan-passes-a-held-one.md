@@ -12,3 +12,6 @@
 
 **Tests.** `bug_ANSWER_42_` in `tests/bugs/clerk_bugs_test.py` was expected to fail until the fix.
 The judge's model has no loans, and so had *required* a small payback to pass a held one, as did `Scene.APaybackPassesAHeldOne…`. That contradicted the manual. The model now allows just that wait, and `check_order_of_bookings` fails any history in which such a row passes. The scene became `Scene.APaybackWaitsForAHeldOne…`, and the bug is planted as `book-past-a-parked-row`.
+
+**The tester of the fix.** Twin lines agreed in eight rounds with approvals and rejections. A file of 3,000 paybacks behind a held wire or cancellation finished after a kill and a withdrawal or rejection. The fix caused [ANSWER-47](ANSWER-47-a-parked-acceptance-keeps-a-stopped-payment.md), and its cost to a stop let a colleague be told to wire, which is [ANSWER-48](ANSWER-48-a-stop-waits-behind-a-parked-acceptance.md).
+Reversing the scene was right, since the manual has rows take effect one by one. The new scene also checks that an unrelated row still passes.

@@ -11,3 +11,5 @@
 **Cost.** None is known. Terms may now also pass a stop that awaits approval.
 
 **Test.** `bug_ANSWER_43_` in `tests/bugs/clerk_bugs_test.py` was expected to fail until the fix.
+
+**The tester of the fix.** The new counter was read against every pair of stops, resumptions, terms and extensions, and only a stop's order with the last two has gone. A stop could still be held up behind an acceptance while a colleague was told to wire, which is [ANSWER-48](ANSWER-48-a-stop-waits-behind-a-parked-acceptance.md).
