@@ -102,8 +102,7 @@ bool ReturnedCash::has_more_to_repay(const wallet::RequestState& repayment) cons
       repayment.outcome != wallet::Outcome::committed) {
     return false;
   }
-  // A later round that a recovery has lost is asked again, though the cash has gone since its
-  // entry.
+  // A recovery asks again for a later round, even if the cash has gone since that was entered.
   const wallet::RecordView later = host_.find_unsealed(repayment.request.operation, ref);
   const bool was_entered = later && later->request().round > repayment.request.round;
   if (!was_entered && left_for(judging::number_of(ref)) == Amount{}) return false;
