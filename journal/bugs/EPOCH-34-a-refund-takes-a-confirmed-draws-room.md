@@ -11,6 +11,6 @@ Under random load this refused an invoice that its bank had accepted, in one rec
 
 **Cost.** Any other refund waits until the lost requests that had come before it are back.
 
-**Not looked into.** A release can also become due earlier than before, if a later grant comes back early. No run has shown that to refuse anything.
+A release can also become due earlier than before, if a later grant comes back early. No run has shown that to refuse anything, but see [BOOK-32](BOOK-32-a-line-waits-for-a-release-with-no-room.md).
 
 **Test.** `ReplayedRepayments.ARefundThatHadNotBeenMadeLeavesADrawItsRoom` failed before.

@@ -12,6 +12,6 @@ A second form showed only in the seeded `RecoveredHistory`, with seed 16011. A r
 
 **What failed.** Letting a refund that cannot draw spend another refund's cash cured seed 16011, but broke seed 6725.
 
-**Cost.** A bank cannot see whether its borrower has used the room. So a lost request still waits for up to a day if it does need a release or a refund that now lacks room.
+**Cost.** A bank cannot see whether its borrower has used the room. So a lost request still waits for up to a day if it does need a release or a refund that now lacks room. That is [BOOK-32](BOOK-32-a-line-waits-for-a-release-with-no-room.md).
 
 **Tests.** `Replaying.AReversalWaitsForNoReleaseThatItLeavesDue` and `RecoveredHistory.ARefundStillSpendsAPaybackThatWasReversedAfterIt`. The first, and the second's seed, failed before.

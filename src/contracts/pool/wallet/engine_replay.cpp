@@ -12,10 +12,24 @@ namespace {
 constexpr std::array kLineChanges{Operation::stop, Operation::resume, Operation::cut,
                                   Operation::terms};
 
-bool awaits_other_side(const LedgerRequest& request, ledger::Position was_at,
+// A bank's wallet settles a loan from its credit only while the credit is there. So that payback
+// may not come again, nor its reversal, nor the refund. See `lasting_form` for its reference.
+bool is_sure_to_come(const LineBook& book, const wallet::Transfer& lost) {
+  const Operation operation = from_wallet(lost.operation);
+  if (operation == Operation::pay || operation == Operation::reverse) return !lost.ref.empty();
+  return operation != Operation::refund ||
+         std::ranges::any_of(book.reversals(), [&](const auto& one) {
+           const LineBook::Reversal& reversal = one.second;
+           return !reversal.is_refunded && reversal.line.borrower == lost.from &&
+                  reversal.amount == lost.amount;
+         });
+}
+
+bool awaits_other_side(const LineBook& book, const LedgerRequest& request, ledger::Position was_at,
                        const wallet::Arrivals& arrivals) {
   const auto awaits = [&](Operation theirs) {
-    return arrivals.awaits(*request.to, to_wallet(theirs), was_at);
+    return arrivals.awaits(*request.to, to_wallet(theirs), was_at,
+                           std::bind_front(is_sure_to_come, std::cref(book)));
   };
   // A payment that passed a reversal could be sent back by it. A refund could spend a payback that
   // had passed it.
@@ -53,7 +67,8 @@ bool awaits_from_a_bank(std::initializer_list<Operation> operations, const LineB
                         ledger::Position was_at, const wallet::Arrivals& arrivals) {
   return std::ranges::any_of(book.lines(), [&](const auto& line) {
     return std::ranges::any_of(operations, [&](Operation theirs) {
-      return arrivals.awaits(line.first.lender, to_wallet(theirs), was_at);
+      return arrivals.awaits(line.first.lender, to_wallet(theirs), was_at,
+                             std::bind_front(is_sure_to_come, std::cref(book)));
     });
   });
 }
@@ -139,7 +154,7 @@ wallet::Transfer Engine::with_old_ids(const wallet::Transfer& arrived, const wal
 Result<wallet::Request> Engine::restate(const wallet::Request& request, ledger::Position was_at,
                                         const wallet::Arrivals& arrivals) const {
   const LedgerRequest asked = from_wallet(request);
-  if (awaits_other_side(asked, was_at, arrivals) ||
+  if (awaits_other_side(book(), asked, was_at, arrivals) ||
       awaits_release(book(), asked, was_at, arrivals)) {
     return fail(wallet::Arrivals::kAwaited, "the other side of the line comes first");
   }

@@ -42,6 +42,8 @@ class Engine::PoolTrial final : public wallet::Trial {
                         const wallet::Past& past) const override {
     const wallet::Request& request = record.request();
     if (may_have_dipped_) return true;
+    // Only a sealed reversal tells that its refund is to come.
+    if (request.to && changes_.contains({Counter::steady, *request.to})) return true;
     if (request.operation == to_wallet(Operation::cut))
       return changes_.contains({Counter::uncut, *request.to});
     if (request.operation == to_wallet(Operation::reverse)) {

@@ -549,6 +549,32 @@ TEST_P(Replayed, ALateWireStillPassesOverTheFeeOfANewerLoan) {
   expect_all_back(kept, GetParam());
 }
 
+// The bank's wallet settles a loan from its credit, and reverses that. It need do neither again.
+TEST_P(Replayed, NothingWaitsForACreditThatWasTakenBack) {
+  set_terms({.rate = {360'000}});
+  lend("LOAN", "100", 30, 20);
+  ASSERT_EQ(wire("INTEREST", {{"wired", "2"}})["status"], "committed");
+  const ledger::SealNumber kept = now();
+  const json late{
+      {"counterparty", "mill"}, {"amount", "99.50"}, {"details", {{"value_date", days_ago(19)}}}};
+  ASSERT_EQ(bank.enter("pay", "LATE", late)["status"], "committed");
+  loop.run_for(60s);
+  ASSERT_EQ(bank.enter("reverse", "LATE")["status"], "committed");
+  loop.run_for(60s);
+  ASSERT_THAT(mill.story(), ::testing::HasSubstr("reverse \"INTEREST CREDIT"));
+  const std::vector<std::function<json()>> later{
+      [&] { return mill.enter("draw", "D", {{"amount", "3"}}); },
+      [&] { return mill.enter("repay", "R", {{"amount", "1"}}); },
+      [&] { return draw_and_pay("NEXT")["pay"]; }, [&] { return to_mill("cut", "C", "5"); },
+      [&] { return wire("W", {{"wired", "7"}}); }};
+  for (const auto& ask : later) ASSERT_EQ(ask()["status"], "committed");
+  recover(kept);
+  for (Party* party : GetParam() ? std::array{&bank, &mill} : std::array{&mill, &bank})
+    party->confirm();
+  loop.run_for(180s);
+  for (const auto& ask : later) EXPECT_EQ(ask()["status"], "committed");
+}
+
 // The borrower has a loan of 90.00, and the cash of a returned payment of 100.00.
 class ReplayedRepayments : public Replayed {
  protected:
@@ -674,6 +700,24 @@ TEST_F(Replaying, AReversalWaitsForNoReleaseThatItLeavesDue) {
   loop.run_for(60s);
   EXPECT_EQ(bank.enter("reverse", "W")["status"], "committed");
   EXPECT_EQ(wire("NEW", {{"wired", "2"}})["status"], "committed");
+}
+
+TEST_F(Replaying, APaybackDoesNotWaitBehindAReleaseThatHasLostItsRoom) {
+  leave_room(200);
+  const ledger::SealNumber kept = now();
+  for (const char* ref : {"C1", "C2"}) {
+    ASSERT_EQ(to_mill("cut", ref, "60")["status"], "committed");
+    loop.run_for(60s);
+  }
+  ASSERT_EQ(to_mill("pay", "W", "3")["status"], "committed");
+  recover(kept);
+  mill.confirm();
+  ASSERT_EQ(mill.enter("draw", "D", {{"amount", "190"}})["status"], "committed");
+  bank.confirm();
+  loop.run_for(180s);
+  const json payback = to_mill("pay", "W", "3");
+  const testing::KnownBug bug("BOOK-32");
+  EXPECT_EQ(payback["status"], "committed");
 }
 
 TEST_F(Replaying, ANewWireDoesNotPayWhatALostOneHadPaid) {
