@@ -45,7 +45,7 @@ These follow a change of the product, so the old check would fail on right behav
 
 ## Dead code
 
-The two programs were linked without optimisation and with `--gc-sections`, and the sources were searched for names that are only declared or only written. That found `Judge::on_known_through` and `Standing::change_in_flight`, which are deleted, and `order::Core::standing` and the `id_of` of a `Record`, which are still there.
+The two programs were linked without optimisation and with `--gc-sections`, and the sources were searched for names that are only declared or only written. That found three functions and one field, which are deleted.
 Every setting is read. What else neither program reaches is the tests' fakes and a few accessors that tests use. The search does not find a branch that is never taken.
 
 The greeting, and `pledger status` for validators of 0.4, serve parts that have yet to be upgraded. Each is a recorded bug's fix, so they stay.

@@ -84,12 +84,6 @@ Result<Prepared> if_nullifiers_differ(Prepared prepared) {
 
 }  // namespace
 
-RecordId id_of(const LedgerId& ledger, const Record& record) {
-  return std::visit(Overloaded{[](const Transaction& one) { return id_of(one.statement); },
-                               [&](const Act& act) { return id_of(ledger, act.motion); }},
-                    record);
-}
-
 Format format_of(const Record& record) {
   return std::visit(Overloaded{[](const Transaction& one) { return one.statement.format; },
                                [](const Act& act) { return act.motion.format; }},

@@ -9,8 +9,6 @@ namespace pledger::ledger {
 // What a client submits and validators order.
 using Record = std::variant<Transaction, Act>;
 
-RecordId id_of(const LedgerId& ledger, const Record& record);
-
 Format format_of(const Record& record);
 
 // The transactions whose proofs must verify before the record is ordered.

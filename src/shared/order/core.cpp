@@ -459,8 +459,6 @@ const Membership& Core::membership() const { return parts_->local.log.membership
 
 Nonce Core::nonce() const { return parts_->local.recovery.nonce(); }
 
-Standing Core::standing() const { return parts_->local.recovery.standing(); }
-
 Nonce Core::newest_start(NodeId node) const { return parts_->local.log.newest_start(node); }
 
 std::optional<Nonce> Core::trusted_nonce(NodeId voter, Instant now) const {

@@ -152,7 +152,6 @@ class Core {
   Point last() const;
   const Membership& membership() const;  // The newest in this node's log.
   Nonce nonce() const;
-  Standing standing() const;
   Nonce newest_start(NodeId node) const;  // As of the end of this log.
   // On a leader: the nonce of a voter that is trusted and keeps up. No later start of that voter
   // has its rejoin in the log.
