@@ -468,6 +468,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [HOST-24: a revoke skips a wallet whose seed cannot be read](bugs/HOST-24-a-revoke-skips-an-unreadable-wallet.md) | Fixed |
 | [HOST-25: the backups of a member that was removed with an unreadable seed stay in use](bugs/HOST-25-backups-of-an-unreadable-removed-member.md) | Fixed |
 | [HOST-26: a revoke that is half backed up leaves the wallet as `confirmed`](bugs/HOST-26-a-revoke-that-is-half-backed-up.md) | Fixed |
+| [HOST-27: a row that draws and pays an exporter aborted a bank's wallet](bugs/HOST-27-a-draw-and-pay-to-an-exporter-aborted-a-bank.md) | Fixed |
 | [LAG-5: a crowd that fell behind as the ledger turned busy never caught up](bugs/LAG-5-a-crowd-behind-never-caught-up.md) | Fixed |
 | [LAG-10: the feed stops at a change of voters after many removals](bugs/LAG-10-the-feed-stops-after-many-removals.md) | Fixed |
 | [LAG-1: steady mail kept a light wallet from locking itself](bugs/LAG-1-mail-kept-a-light-wallet-from-locking.md) | Fixed |

@@ -223,9 +223,9 @@ export function linesScreen(session, signal) {
   const lent = lentCard(isBank, actionColumn, button("Download CSV", save), () => refresh());
   const readLines = reportReader("/v1/lines");
   const refresh = keepFresh(signal, async () => {
-    let asked;
+    let asked = {};
     const book = await readLines(() => (asked = lent.query()));
-    const isPast = Boolean(asked?.until);
+    const isPast = Boolean(asked.until);
     lent.update(book, isPast);
     totals.update(book.totals ?? null);
     borrowed.update({ borrowed: book.borrowed, error: book.error, isPast });

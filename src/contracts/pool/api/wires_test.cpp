@@ -784,6 +784,15 @@ TEST_F(Wires, ACreditThatACorrectionMakesLargerIsBookedOnceMore) {
   EXPECT_EQ(loan(id)["status"], "repaid");
 }
 
+TEST_F(Wires, ARowThatDrawsAndPaysAnExporterIsRefusedAndTheOthersGoOn) {
+  const std::string id = lend("A", 0);
+  upload("W-1,draw-and-pay,60,mill\nW-2,pay-wired,11,mill\n");
+  EXPECT_EQ(split_of("W-1"), "no_room");
+  EXPECT_EQ(split_of("W-2"), "1.00 0.00 10.00");
+  EXPECT_EQ(loan(id)["outstanding"], "90.00");
+  EXPECT_EQ(call("viewer", "GET /v1/balances").json()["drawn"], "0.00");
+}
+
 TEST_F(Wires, LateMarginThatIsForgivenCountsAgainstWhatIsOwed) {
   const std::string id = lend("A", 20, day(-10));
   enter(wire("W1", "4.00"));

@@ -54,7 +54,9 @@ Completing::Items Completing::ahead_of(const Job& job, const plan::Jobs& in_flig
 
 std::vector<Completing::Amendment> Completing::work_out(const Job& job, const Items& ahead) {
   const auto is_in_turn = [&](const Job::Item& item) {
-    return is_payback(job, want_of(item).request) && !want_of(item).ruling;
+    // A file's draw-and-pay may name an exporter too. It is refused, since there is no line there.
+    return is_payback(job, want_of(item).request) && !want_of(item).ruling &&
+           open_.at(item.rank)->request().operation == to_wallet(Operation::pay);
   };
   if (std::ranges::none_of(job.items, is_in_turn)) return {};
   LoanBook::Draft draft;
