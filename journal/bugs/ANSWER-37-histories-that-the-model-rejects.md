@@ -39,7 +39,4 @@ Five are new, and each is caught. Of the 22 older ones, 20 were caught. The old 
 **The tester of the fix.** The six histories were read again, and the wallet was right in each. In four, a clerk's own try repaid a second draw that had come back. In two, the open request followed one that its clerk had repeated.
 The model's changes follow the manual, and no promise became weaker. Three allowances are wider than they need be. After a failed round, `check_round_of_repayment` asks nothing of the next one. `check_wait` excuses any wait behind an open booking, which hid [ANSWER-47](ANSWER-47-a-parked-acceptance-keeps-a-stopped-payment.md). And the model has no recoveries, so it could not see [ANSWER-46](ANSWER-46-a-recovery-drops-a-second-repayment.md).
 
-Two of 6,000 histories under the tiny limits fail, as they did before these fixes. Neither has been traced, or shown on the real programs, and both seeds pass under the real limits.
-
-- `judge_sim_tiny 900142` breaks the check at the end of `take_longest_start`, with five files open at once. Its second pass may not reach the offers that its first one chose.
-- In `judge_sim_tiny 902059`, with three files open, only overtaking explains the outcome of a payment.
+Two of 6,000 histories under the tiny limits failed, as they did before these fixes. They are [ANSWER-50](ANSWER-50-the-planner-aborts-on-its-second-pass.md) and [ANSWER-51](ANSWER-51-a-parked-payback-lives-off-a-later-row.md).

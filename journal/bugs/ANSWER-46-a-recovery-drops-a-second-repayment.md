@@ -12,3 +12,6 @@
 **Fix.** The replay asks `takes_another_round`. That now asks whether the later draw is sealed, which is what the count stood for, and it needs no cash for a round that has been entered already. A try is still dropped if the earlier repayment turns out to stand after the last draw.
 
 **Tests.** `Replayed.EachRepaymentOfAnInvoice…` and `Replayed.ASecondRepaymentIsMadeAgain…`. Each of the three changes was made after one of them had failed without it. Two planted faults were rewritten for the new lines.
+
+**The tester of the fix.** On the real programs, the script that first showed the loss passes. No recovery was tried beyond that script and the two tests.
+The two planted faults remove the same conditions as before, and both are caught as `once` by `--repayments`. `repay-one-draw-twice` breaks 33 of 600 histories. `repay-a-draw-that-is-not-back` breaks only 6 of 8,600, the first at seed 787, so the 200 of the regular test would miss it.

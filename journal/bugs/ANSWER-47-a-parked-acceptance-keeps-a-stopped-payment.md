@@ -9,3 +9,6 @@
 **Fix.** An acceptance that is being refused books no loan, so it passes the parked rows.
 
 **Test.** `ParkedAcceptance.DoesNotKeepItsPayment…` failed before the fix. The judge's model had not objected, since it excuses any payment that has an open answer.
+
+**The tester of the fix.** On the real programs, the payment of the script that first showed it is returned. A refused acceptance still has to hold its stakes against the parked rows, so it skips only its turn among the loans and its wait for a stop.
+Random files, approvals and kills on the real programs showed nothing wrong, and nor did comparing a file's outcomes with those of the same rows entered singly. The model still excuses a payment that has an open answer, so only the staged test guards this fix.

@@ -14,3 +14,6 @@
 Letting the stop pass would refuse an acceptance that the file's order commits, and send its payment back for good. Deciding on the held row ends the wait, and another clerk's own stop does not wait.
 
 **Tests.** Two of `ParkedAcceptance.LetsNoColleagueAccept…` failed before the fix, and `ParkedAcceptance.HoldsUpNoStop` is expected to fail. The judge's model allows the new wait, and fails any history in which an acceptance passes such a stop.
+
+**The tester of the fix.** On the real programs, nobody is told to wire in either form of the script that first showed it. An acceptance waits only for a stop of an earlier rank, so the two cannot wait for each other. 1,000 fresh histories of `--switches` pass.
+The model's new demand is stricter than before, and its new excuse is the one that resumptions have. It covers only a stop at the same copy that needs no more approval. It is a little wider than the wallet needs, since it also covers a stop that was entered later, while the acceptance awaited approval.

@@ -9,3 +9,5 @@
 **Fix.** A row that has a lasting commit is not handed to the desk while a later try is open.
 
 **Test.** `RepaidInvoice.HoldsUpNoFile…` failed before the fix.
+
+**The tester of the fix.** On the real programs, all three rows of the file commit while the second repayment awaits approval. A row is passed over only while a try under its reference is undecided and the row has a lasting commit, so it has its answer already. 1,000 fresh histories of `--repayments` pass. Random files, repeats and uploads of the same file showed nothing wrong on the real programs, though those runs do not aim at a second repayment.

@@ -537,6 +537,33 @@ TEST_F(Scene, AHeldPaymentDoesNotLiveOffTheDrawBelowItWhenANewCopySpendsItsCash)
   EXPECT_EQ(last(pay, held.ref).outcome, no_cash);
 }
 
+// No order that keeps each file's own lets both paybacks commit. The files' ids decide which one
+// the judge takes up first, so it is played with several references.
+TEST_F(Scene, APaybackBehindARepeatedRowDoesNotLiveOffTheAcceptanceBelowIt) {
+  using consortium::kPress;
+  size_t times_both_committed = 0;
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    script = {.seed = seed, .party = kAlder, .opening = 3, .cores = 2};
+    add(Verb::receive, {{pay, "A", {4'000}, kPress}});
+    add(Verb::receive, {{pay, "B", {6'000}, kBirch}});
+    add(Verb::receive, {{pay, "C", {7'000}, kMill}});
+    add(Verb::enter, {{accept, "C", {}, kMill}});
+    add(Verb::receive, {{pay, "D", {5'000}, kMill}});
+    const Order repeated{resume, "REPEATED", {}, kPress};
+    const Order first{pay, "FIRST" + std::to_string(seed), {12'000}, kBirch};
+    const Order second{pay, "SECOND" + std::to_string(seed), {8'000}, kMill};
+    add(Verb::upload, {{accept, "B", {}, kBirch}, repeated}, 2'027ms);
+    add(Verb::upload, {repeated, first, {accept, "D", {}, kMill}}, 413ms);
+    add(Verb::upload, {second, {accept, "A", {}, kPress}, {resume, "LAST", {}, kBirch}}, 395ms);
+    record = {};
+    ASSERT_THAT(play(script, record).value_or(Broken{}).promise, ::testing::AnyOf("", "order"));
+    if (last(pay, first.ref).has_committed() && last(pay, second.ref).has_committed())
+      ++times_both_committed;
+  }
+  const pledger::testing::KnownBug mark("ANSWER-51");
+  EXPECT_EQ(times_both_committed, 0U);
+}
+
 TEST_F(Scene, DrawsShareTransactionsWithThePaymentsOfTheirReferences) {
   script.party = kMill;
   std::vector<Order> orders;

@@ -1,6 +1,5 @@
 #include "contracts/pool/wallet/plan/choice.h"
 
-#include "base/check.h"
 #include "contracts/pool/wallet/plan/claim.h"
 
 namespace pledger::pool::plan {
@@ -79,9 +78,7 @@ class Packing {
     });
     const auto offers = std::span(whole.offers()).subspan(purse_.offers().size());
     if (whole.cover(claimed_)) {
-      for (const Run::Offer& offer : offers) on_taken(offer);
-      run_ = std::move(whole_run);
-      purse_ = std::move(whole);
+      adopt(std::move(whole_run), std::move(whole));
       return true;
     }
     size_t covered = purse_.offers().size();
@@ -89,14 +86,24 @@ class Packing {
       start.add(offer);
       if (Purse(start).cover(claimed_)) covered = start.offers().size();
     }
-    pass(run_, purse_, with_rows, filter, [&](const Run::Offer& offer) {
-      if (purse_.offers().size() == covered) return Reply::stop;
-      if (offer.want != whole.offers()[purse_.offers().size()].want) return Reply::skip;
-      purse_.add(offer);
-      return on_taken(offer);
+    Run run = run_;
+    Purse purse = purse_;
+    pass(run, purse, with_rows, filter, [&](const Run::Offer& offer) {
+      if (purse.offers().size() == covered) return Reply::stop;
+      if (offer.want != whole.offers()[purse.offers().size()].want) return Reply::skip;
+      purse.add(offer);
+      return Reply::take;
     });
-    PLEDGER_CHECK(purse_.cover(claimed_));
+    // Each pass moves the lanes' cursors, so this one may have met rows that keep it from the rest.
+    if (purse.cover(claimed_)) adopt(std::move(run), std::move(purse));
     return false;
+  }
+
+  void adopt(Run run, Purse purse) {
+    for (const Run::Offer& offer : std::span(purse.offers()).subspan(purse_.offers().size()))
+      on_taken(offer);
+    run_ = std::move(run);
+    purse_ = std::move(purse);
   }
 
   void pass(Run& run, const Purse& purse, bool with_rows, Filter filter, Run::Planner planner) {
