@@ -19,6 +19,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [ANSWER-33: a copy that had been paused withdrew a later stop](bugs/ANSWER-33-a-paused-copy-withdraws-a-later-stop.md) | Fixed in part |
 | [ANSWER-41: a failed try hides a committed repayment](bugs/ANSWER-41-a-failed-try-hides-a-committed-repayment.md) | Fixed in part |
 | [ANSWER-48: a stop waits behind a parked acceptance](bugs/ANSWER-48-a-stop-waits-behind-a-parked-acceptance.md) | Fixed in part |
+| [ANSWER-51: a parked payback lives off a later row](bugs/ANSWER-51-a-parked-payback-lives-off-a-later-row.md) | Open |
 | [BOOK-12: a wire is taken for the repeat of a payback of principal](bugs/BOOK-12-a-wire-repeats-a-payback-of-principal.md) | Fixed in part |
 | [BOOK-17: a fast clock dates a wire in the future](bugs/BOOK-17-a-fast-clock-dates-a-wire-in-the-future.md) | Fixed in part |
 | [BOOK-19: a bank keeps a time that a slow validator held back](bugs/BOOK-19-a-bank-keeps-a-time-that-was-held-back.md) | Fixed in part |
@@ -324,6 +325,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [ANSWER-46: a recovery drops a second repayment](bugs/ANSWER-46-a-recovery-drops-a-second-repayment.md) | Fixed |
 | [ANSWER-47: a parked acceptance keeps a stopped line's payment](bugs/ANSWER-47-a-parked-acceptance-keeps-a-stopped-payment.md) | Fixed |
 | [ANSWER-49: a row that has repaid holds up its file](bugs/ANSWER-49-a-repaid-row-holds-up-its-file.md) | Fixed |
+| [ANSWER-50: the planner aborts on its second pass](bugs/ANSWER-50-the-planner-aborts-on-its-second-pass.md) | Fixed |
 | [ANSWER-40: a corrected try passes the check for lookalikes](bugs/ANSWER-40-a-corrected-try-passes-the-check-for-lookalikes.md) | Fixed |
 | [BOOK-1: a wire was split at its entry, and never again](bugs/BOOK-1-a-wire-was-split-at-its-entry.md) | Fixed |
 | [BOOK-2: one wire was booked as `WIRE-88` and as `WIRE 88`](bugs/BOOK-2-a-respelt-wire-was-booked-twice.md) | Fixed |
