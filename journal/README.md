@@ -25,6 +25,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [BOOK-19: a bank keeps a time that a slow validator held back](bugs/BOOK-19-a-bank-keeps-a-time-that-was-held-back.md) | Fixed in part |
 | [BOOK-20: a bank that upgrades last misses its borrowers' greetings](bugs/BOOK-20-a-bank-that-upgrades-last-misses-greetings.md) | Open |
 | [BOOK-32: after a recovery, a line waits for a release that has lost its room](bugs/BOOK-32-a-line-waits-for-a-release-with-no-room.md) | Open |
+| [BOOK-34: after a recovery, a repayment waits for the cash of a reversed credit](bugs/BOOK-34-a-repayment-waits-for-a-reversed-credits-cash.md) | Open |
 | [CELL-5: rows whose remark said "already paid" were financed with no question](bugs/CELL-5-remarks-were-ignored-unasked.md) | Fixed in part |
 | [CELL-16: a retry forgets that a corrected row was stated to be different](bugs/CELL-16-a-retry-forgets-that-a-row-is-different.md) | Open |
 | [COPY-1: an old image let ended credentials act](bugs/COPY-1-old-credentials-in-an-image.md) | Fixed in part |

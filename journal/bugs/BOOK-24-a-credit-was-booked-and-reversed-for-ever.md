@@ -11,3 +11,5 @@
 **Cost.** A loan is settled one commit later after such a correction.
 
 **Tests.** `Wires.ACreditThatACorrectionMakesLargerIsBookedOnceMore` found 31 entries for 3 before the fix. The loans' seeded check waited without end for the wallets to rest, so a sweep hung and reported nothing. It now fails such a history.
+
+**The tester of the fix** staged this on the real programs, with one copy of the bank's wallet and with two. The credit was reversed once and booked once more, as 3.00. In each run 18 random paybacks and reversals on four loans followed, and the second copy was killed once. The wallets always came to rest, and all showed the same loans.

@@ -11,3 +11,5 @@
 **Cost.** A replay takes one more seal for each correction. A lost unasked repayment of such a payback still waits for it, for up to a day.
 
 **Test.** `Replayed.NothingWaitsForACreditThatWasTakenBack` failed before.
+
+**The tester of the fix** staged a lost credit of fees on the real programs. Every request came back if the credit stayed, or grew, or was taken back with its cash unspent. So did those of the random load that had shown the bug. But if the borrower had spent the cash of a credit that was taken back, both sides still wait, as they did before the fix. That and the cost above are [BOOK-34](BOOK-34-a-repayment-waits-for-a-reversed-credits-cash.md).

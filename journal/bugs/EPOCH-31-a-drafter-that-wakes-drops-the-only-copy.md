@@ -12,3 +12,5 @@ When it woke, it deleted those seals before the others had their shards, in thre
 **Cost.** A report has two more fields, and is new in 0.6 anyway. While a drafter holds seals back, every validator sends one report a second, as it does while any lacks a shard.
 
 **Tests.** `ShortOfShards.WholeSealsStayWhileTheDrafterHearsOnlyTheLeadersMargin` fails without the fix. `WholeSealsStayUntilTheOthersHaveShardsAndOnlyWhatTheActNamesIsLost` shows that the seals still go in the end.
+
+**The tester of the fix** only read it, and found no way for silence to count as a shard. A peer counts once it has checked its disk past the last of those segments, and names none of them as lacking. One that still has to code a segment from its own whole seals counts too, but it keeps those seals until then.

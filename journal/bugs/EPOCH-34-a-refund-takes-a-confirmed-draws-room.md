@@ -14,3 +14,5 @@ Under random load this refused an invoice that its bank had accepted, in one rec
 A release can also become due earlier than before, if a later grant comes back early. No run has shown that to refuse anything, but see [BOOK-32](BOOK-32-a-line-waits-for-a-release-with-no-room.md).
 
 **Test.** `ReplayedRepayments.ARefundThatHadNotBeenMadeLeavesADrawItsRoom` failed before.
+
+**The tester of the fix** ran the first tester's case once on the real programs. The confirmed draw committed again, and the balances were those from before the recovery.

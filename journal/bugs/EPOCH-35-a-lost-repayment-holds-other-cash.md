@@ -11,3 +11,5 @@
 **Cost.** Such a request can wait for two seconds. One that has passed, and has no cash of its own, may still be judged after the payback has come, and spend it.
 
 **Test.** `Replaying.AnUnaskedRepaymentThatAwaitsItsPaybackKeepsNoOtherCash` failed before.
+
+**The tester of the fix** ran the first tester's case once on the real programs. The draws, the payments and the repayment committed before the first bank had confirmed, and the lost repayment came back once afterwards.

@@ -15,3 +15,5 @@ A second form showed only in the seeded `RecoveredHistory`, with seed 16011. A r
 **Cost.** A bank cannot see whether its borrower has used the room. So a lost request still waits for up to a day if it does need a release or a refund that now lacks room. That is [BOOK-32](BOOK-32-a-line-waits-for-a-release-with-no-room.md).
 
 **Tests.** `Replaying.AReversalWaitsForNoReleaseThatItLeavesDue` and `RecoveredHistory.ARefundStillSpendsAPaybackThatWasReversedAfterIt`. The first, and the second's seed, failed before.
+
+**The tester of the fix** ran the first form once on the real programs. The reversal and a new wire committed within seconds of the confirmations. The second form was not staged.
