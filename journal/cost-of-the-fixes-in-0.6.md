@@ -35,4 +35,18 @@ Three costs stand out. A light wallet's p99 is a third of a second longer, and t
 The likely causes are the wait for mail and lanes in turn, but no run took either alone. In `roomy` a wallet also takes 1.30 to 1.40 MB, against 1.18 to 1.26.
 The p99 of `roomy` follows how long each run waited for its host's processors, which was 22, 192 and 41 s for 6dd86d6d, and 100, 152 and 43 s for 0af28091.
 
+## With the testers' last repairs
+
+We ran `bench/one-machine roomy paybacks` in the same way on 6dd86d6d and 4e48d01e. Only the repair of ANSWER-50 came later. Every run exited 0.
+
+| Case | Commit | Seeds | p99 of the answer, s | Longest answer, s | MB a wallet |
+| --- | --- | --- | --- | --- | --- |
+| `roomy` | 6dd86d6d | 6185, 14224, 11490 | 1.203, 1.246, 1.176 | 2.33, 2.18, 2.23 | 1.19, 1.27, 1.21 |
+| | 4e48d01e | 15078, 11983, 23646 | 1.174, **1.560**, 1.169 | 2.37, 2.25, 1.80 | 1.30, 1.37, 1.29 |
+| `paybacks` | 6dd86d6d | 22447, 16182, 10815 | 1.264, 1.257, 1.233 | 3.98, 4.38, 4.58 | 2.70, 2.65, 2.66 |
+| | 4e48d01e | 18005, 13314, 23962 | 1.291, 1.287, 1.276 | 4.55, 4.30, 4.06 | 3.14, 3.18, 3.16 |
+
+The p99 of `paybacks` is about 0.03 s longer, and its wallets take 18% more memory. The whole runs took 4% more processor time.
+The second runs waited 212 and 177 s for their host's processors, and the others under 23 s. The new code suffered more from that than the old, and one run cannot say whether that is chance.
+
 Each bug's file has the costs that these cases do not meet, such as those in an outage.

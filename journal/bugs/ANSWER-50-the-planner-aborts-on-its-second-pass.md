@@ -14,3 +14,5 @@ But a lane's cursor belongs to the docket, and each pass moves it. In the trace,
 **Cost.** One more copy of the run and the purse, when the notes do not cover all the offers.
 
 **Tests.** `Judge.SurvivesASecondPassThatMeetsOtherRows` plays that seed, which aborted before the fix. With the fix, 3,000 fresh seeds pass under the real limits, and the same under the tiny ones.
+
+**A second reader** found that a pass which the notes cover takes the same requests in the same order as before. Nobody has tried the fix on the real programs.
