@@ -31,7 +31,7 @@ These ran later, each on the code of its day, and none on the very last commit:
 | --- | --- | --- |
 | The judge | About 130,000, then 24,500, then 6,000 | The first found [ANSWER-38](bugs/ANSWER-38-a-second-repayment-hid-the-first.md) and faults of the model, and the second ANSWER-50 and 51. The last all pass |
 | Loans | 1,849, then 2,800 | The first found [BOOK-24](bugs/BOOK-24-a-credit-was-booked-and-reversed-for-ever.md). One of the second fails, as told below |
-| Recoveries | 1,200, then 1,440 | Seed 40034 commits a refund that had been pending. Seeds 1021 and 6101 fail, and were not traced |
+| Recoveries | 1,200, then 1,440 | Seed 40034 commits a refund that had been pending. Two others show [EPOCH-37](bugs/EPOCH-37-a-refunds-draws-come-back-otherwise.md) |
 | The simulator | 2,000 plain, and 2,000 with the liar | All pass |
 | The fuzzer `business` | About 700 inputs under the sanitizers, then 6,080 random ones without them | The first found [HOST-27](bugs/HOST-27-a-draw-and-pay-to-an-exporter-aborted-a-bank.md), and the rest nothing. It has not had its hour |
 

@@ -1214,6 +1214,12 @@ TEST(RecoveredHistory, APaybackThatHadBeenSpentIsNotRepaidUnasked) {
     RandomHistory(seed, /*has_charges=*/true).play(/*loses_history=*/seed % 3 == 0);
 }
 
+TEST(RecoveredHistory, TheDrawsForARefundComeBackAsTheyWere) {
+  const testing::KnownBug bug("EPOCH-37");
+  for (const uint64_t seed : {1021, 6101})
+    RandomHistory(seed, /*has_charges=*/true).play(/*loses_history=*/false);
+}
+
 // Here the repayment would spend the draw's cash, and a later try of an invoice would not draw.
 TEST(RecoveredHistory, ADrawWaitsForTheRepaymentBeforeIt) {
   RandomHistory(30789).play(/*loses_history=*/true);
