@@ -50,7 +50,8 @@ The fix of ANSWER-6 has since outdated those that enter a request at a wallet wh
 Of the 163 scripts of earlier bugs, 159 passed at ed7ffaa0, and one more after the repair of TOOL-1. Two expect no question about an unused column, which [CELL-5](bugs/CELL-5-remarks-were-ignored-unasked.md) now asks.
 The last approves half of a pair, which [ANSWER-2](bugs/ANSWER-2-approval-covered-an-unseen-payment.md) now refuses.
 
-At b7f596b7, 189 of the 207 passed, and 158 of the 163. Beside the three above and PEER-4's, `stress/result_too_large_to_upload` could not stage, since its file did not finish on a loaded machine. That was not traced.
+At 6ea97433, 188 of the 207 passed, and 159 of the 163. The four of those are the three above and PEER-4's. Eight of the 19 fail on known issues, and HOST-2's as above. Ten cannot stage.
+One of the ten, `recovery_releases_cut_and_repays_twice`, passed before the fix of EPOCH-21. It waits for the borrower to rest before the bank confirms, and a lost unasked repayment now waits for the bank's payback. It passes with `bank-first`.
 
 ## Tests that failed by chance
 
