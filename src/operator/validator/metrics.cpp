@@ -14,8 +14,9 @@ constexpr std::array kAnswerNames{"judged",      "confirmed", "invalid",
                                   "unavailable", "busy",      "unknown"};
 static_assert(kAnswerNames.size() == static_cast<size_t>(last_value(protocol::Answer{})) + 1);
 
-constexpr std::array kBucketSeconds{0.0005, 0.001, 0.002, 0.003, 0.005, 0.0075, 0.01, 0.015, 0.02,
-                                    0.03,   0.05,  0.075, 0.1,   0.15,  0.25,   0.5,  1.0,   2.0};
+constexpr std::array kBucketSeconds{0.0005, 0.001, 0.002, 0.003, 0.005, 0.0075, 0.01,  0.015, 0.02,
+                                    0.03,   0.05,  0.075, 0.1,   0.125, 0.15,   0.175, 0.2,   0.225,
+                                    0.25,   0.3,   0.35,  0.4,   0.5,   0.75,   1.0,   2.0,   4.0};
 
 }  // namespace
 

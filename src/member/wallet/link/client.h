@@ -72,6 +72,8 @@ class Client {
   // Tells `observer` of every reply, final or not, and of the validator that gave it.
   using Observer = Callback<uint32_t, const protocol::Reply&>;
   void observe(Observer observer) { observer_ = std::move(observer); }
+  // For measuring. It hears of the reply that ends a record's call, just before that call's `done`.
+  void observe_verdicts(Observer observer) { verdict_observer_ = std::move(observer); }
 
   // `on_stall` runs again and again while calls get no answer. No record's answer is given until
   // `may_answer` returns true, which is asked every moment.
@@ -188,6 +190,7 @@ class Client {
   std::deque<std::pair<CallId, uint64_t>> overdue_;  // Waiting for `budget_`, with their timers.
   bool will_send_overdue_ = false;
   Observer observer_;
+  Observer verdict_observer_;
   SetObserver set_observer_;
   std::function<void()> on_stall_ = [] {};
   std::function<bool()> may_answer_ = [] { return true; };

@@ -94,6 +94,7 @@ void Client::on_answer(const Copy& copy, const protocol::Reply& reply) {
     calls_.at(confirm([](const protocol::Reply&) {})).searches = call->searches + 1;
   }
   send_overdue();
+  if (copy.kind == CallKind::record && verdict_observer_) verdict_observer_(copy.validator, reply);
   copy.kind == CallKind::record ? deliver(std::move(call->done), reply) : call->done(reply);
 }
 
