@@ -21,7 +21,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kLoopback = "127.0.0.1";
 constexpr const char* kOfficeCertificateFile = "office-certificate.pem";
 
 Result<> make_empty_folder(const fs::path& folder) {
@@ -76,7 +75,7 @@ class Builder {
         net::ReservedPorts::reserve(validators * kPortsOfValidator + relays * kPortsOfRelay +
                                     wallets.size() * group::kPortsOfMember);
     PLEDGER_TRY(ports);
-    net::Address next{kLoopback, ports->first()};
+    net::Address next{plan_.local_host, ports->first()};
     const auto extend = [&](std::vector<net::Address> list, size_t count, unsigned ports_each) {
       for (; count > 0; --count) list.push_back(std::exchange(next, next.plus(ports_each)));
       return list;
@@ -146,7 +145,9 @@ class Builder {
     config.peers = peers_;
     config.join = layout_.addresses().validators;
     config.validators_on_machine =
-        std::ranges::count(peers_, peers_[part.index].host, &net::Address::host);
+        plan_.hosts_share_machine
+            ? std::ssize(peers_)
+            : std::ranges::count(peers_, peers_[part.index].host, &net::Address::host);
     config.whole_history_mib = plan_.history.whole_mib;
     if (config.whole_history_mib != store::kWholeHistoryMib) config.cached_rows = 0;
 
@@ -170,7 +171,8 @@ class Builder {
     if (plan_.has_fast_senders || plan_.proving_time < Plan{}.proving_time) {
       config.calls_per_second = kCallsOfFastSenders;
     }
-    if (!remote) config.threads = std::min(kMostLocalThreads, usable_cores());
+    if (!remote || plan_.hosts_share_machine)
+      config.threads = std::min(kMostLocalThreads, usable_cores());
 
     const auto identity =
         net::issue(office_, {.name = "relay",

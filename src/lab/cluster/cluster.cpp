@@ -104,8 +104,10 @@ void Cluster::stop() {
 
 Result<> Cluster::start(Part part) {
   if (pid_of(part)) return {};
-  const std::vector<std::string> command = {options_.program, std::string(to_string(part.kind)),
-                                            "run", "--config", layout_.config_of(part)};
+  std::vector<std::string> command;
+  if (options_.prefix_of) command = options_.prefix_of(part);
+  command.insert(command.end(), {options_.program, std::string(to_string(part.kind)), "run",
+                                 "--config", layout_.config_of(part)});
   const auto process =
       Process::spawn(command, layout_.log_of(part),
                      options_.detached ? process::Tie::detached : process::Tie::dies_with_us);
@@ -139,6 +141,8 @@ void Cluster::kill(Part part) {
 }
 
 void Cluster::pause(Part part) { send_signal(layout_, part, SIGSTOP); }
+
+void Cluster::resume(Part part) { send_signal(layout_, part, SIGCONT); }
 
 std::optional<int> Cluster::pid_of(Part part) const {
   const auto process = find_process(layout_, part);

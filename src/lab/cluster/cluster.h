@@ -10,6 +10,8 @@ struct RunOptions {
   std::filesystem::path program;
   // Otherwise the processes end with this object, or with this process if it dies first.
   bool detached = false;
+  // If set, it gives the words that go before a part's command, such as to enter a namespace.
+  std::function<std::vector<std::string>(Part)> prefix_of = {};
 };
 
 // The processes of a layout on this machine, those that another process started included. Any
@@ -34,7 +36,8 @@ class Cluster {
   Result<> await_ready(Part part, std::chrono::seconds limit = std::chrono::minutes(2)) const;
   void stop(Part part);  // Like `kill`, it returns once the process is gone.
   void kill(Part part);
-  void pause(Part part);  // Until it is stopped or killed.
+  void pause(Part part);  // Until it is resumed, stopped or killed.
+  void resume(Part part);
 
   std::optional<int> pid_of(Part part) const;  // If it is running or paused.
 

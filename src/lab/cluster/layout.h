@@ -44,6 +44,8 @@ struct Plan {
   // every interface. Otherwise parts listen on free ports of the loopback interface.
   std::vector<net::Address> validator_hosts;
   std::vector<net::Address> relay_hosts;
+  bool hosts_share_machine = false;      // They are network namespaces, with one disk and CPU.
+  std::string local_host = "127.0.0.1";  // Where the parts listen that are in neither list.
 
   std::optional<uint32_t> verifiers;  // By default two, or as many as a majority can muster.
   std::optional<uint16_t> old_disks;  // By default the largest minority.
