@@ -11,7 +11,7 @@
 #include "ledger/validator_set.h"
 #include "wallet/history/history.h"
 #include "wallet/history/own_rows.h"
-#include "wallet/losses.h"
+#include "wallet/recovery/losses.h"
 #include "wallet/requests/record.h"
 
 namespace {

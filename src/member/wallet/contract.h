@@ -3,22 +3,20 @@
 // of the ledger means. SimpleContract does half of that for one request a transaction.
 #pragma once
 
-#include "wallet/arrivals.h"
 #include "wallet/history/history.h"
 #include "wallet/outbox/hint_turns.h"
 #include "wallet/outbox/proving.h"
+#include "wallet/recovery/replay_rules.h"
 #include "wallet/requests/authorship.h"
 #include "wallet/requests/catalogue.h"
 #include "wallet/requests/record.h"
 #include "wallet/review.h"
 #include "wallet/sync/follower.h"
-#include "wallet/trial.h"
 
 namespace pledger::wallet {
 
 class LedgerClock;
-class Losses;
-class Replay;
+class RequestReplay;
 
 // A transaction that a contract wants to make.
 struct Draft {
@@ -55,7 +53,7 @@ class Host {
   virtual uint64_t restored_ms() const = 0;  // When a restore gave the store that id, or zero.
   virtual Follower& follower() = 0;
   virtual LedgerClock& clock() = 0;  // No draft is asked for unless it is sure.
-  virtual const Replay& replay() const = 0;
+  virtual const RequestReplay& replay() const = 0;
   // Whether it has caught up since it opened.
   virtual bool ready() const = 0;
   // Whether the validators are pushing back, so that work which can wait should.
@@ -163,42 +161,8 @@ class Contract {
   // In place of `read`, for a contract with no operations, while the ledger is read again.
   virtual void read_again(const Finding& /*finding*/) {}
 
-  // The next nine are for asking again after a recovery. See Replay.
-  // Whether the wallet enters the request by itself, whenever the ledger calls for it.
-  virtual bool is_duty(const RequestState& /*state*/) const { return false; }
-  // What the transfer is known by when it comes again, at another position.
-  virtual Transfer lasting_form(const Transfer& transfer, const std::string& /*about*/) const {
-    return transfer;
-  }
-  // A transfer that has come again, with the ids of the lost one wherever the two mean the same.
-  virtual Transfer with_old_ids(const Transfer& arrived, const Transfer& /*lost*/,
-                                const Losses& /*losses*/) const {
-    return arrived;
-  }
-  // The request that was at that position, with the ids that what it names has now. Fails with
-  // Arrivals::kAwaited until that is back, and all else from before that position that must come
-  // first. Fails with `conflict` if no waiting can help it.
-  virtual Result<Request> restate(const Request& request, ledger::Position /*was_at*/,
-                                  const Arrivals& /*arrivals*/) const {
-    return request;
-  }
-  // Changes a request that had committed at that time, so that it means now what it meant then.
-  virtual void backdate(Request& /*request*/, uint64_t /*unix_time_ms*/) const {}
-  // The same for one that only may have committed then, and that its receiver must know again.
-  virtual void mark_as_asked_again(Request& /*request*/, uint64_t /*unix_time_ms*/) const {}
-  virtual std::unique_ptr<Trial> begin_trial(const Arrivals& /*arrivals*/) const {
-    return std::make_unique<Trial>();
-  }
-  // Of the requests to one member for which this gives the same, the last must have the last word.
-  virtual std::optional<Operation> setting_changed_by(const Request& /*request*/) const {
-    return std::nullopt;
-  }
-  // Whether the transfer that the request answers may have had an answer in lost seals, though this
-  // store lists none. It may not know of those to transfers from before `blind_end`.
-  virtual bool may_have_been_answered(const Request& /*request*/,
-                                      ledger::Position /*blind_end*/) const {
-    return false;
-  }
+  // How its requests are asked for again after a recovery of the ledger.
+  virtual const ReplayRules& replay_rules() const { return ReplayRules::plain(); }
 
   // Called for each seal, before its rows are read.
   virtual void on_seal(const SealView& /*seal*/) {}

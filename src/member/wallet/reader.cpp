@@ -17,9 +17,9 @@ constexpr std::string_view kUnreadableTable = "unreadable_rows";  // By position
 Result<> Reader::open(Storage& storage, Outbox& outbox, const Follower& follower) {
   outbox_ = &outbox;
   follower_ = &follower;
-  is_rereading_ = parts_.turning_back.is_rereading();
+  is_rereading_ = parts_.recovery.is_rereading();
   const auto newest =
-      storage.history({.until_sequence = parts_.turning_back.first_unchecked(), .limit = 1})
+      storage.history({.until_sequence = parts_.recovery.first_unchecked(), .limit = 1})
           .and_then(from_rows);
   PLEDGER_TRY(newest);
   if (!newest->empty()) history_ = HistoryBuilder(newest->front().after);
@@ -31,7 +31,7 @@ Result<> Reader::open(Storage& storage, Outbox& outbox, const Follower& follower
 void Reader::on_seal(const SealView& seal, std::span<const Finding> findings) {
   if (seal.header.end > seal.tree.first()) parts_.book.on_new_root(seal.header.number);
   for (const auto& contract : parts_.contracts) contract->on_seal(seal);
-  const bool must_reopen = parts_.turning_back.on_seal(seal);
+  const bool must_reopen = parts_.recovery.before_rows_of(seal);
   has_read_seal_before_ = is_rereading_ && !must_reopen;
   if (is_rereading_) {
     read_again(seal, findings);
@@ -40,7 +40,7 @@ void Reader::on_seal(const SealView& seal, std::span<const Finding> findings) {
   }
   record_history(seal);
   if (must_reopen) return parts_.reopen();
-  parts_.replay.on_seal();
+  parts_.recovery.after_rows();
   const bool has_requests = !parts_.book.pending().empty();
   if (has_requests || !findings.empty()) outbox_->wake();
 }
@@ -52,7 +52,7 @@ void Reader::record(const SealView& seal, const Finding& finding, std::vector<Hi
     parts_.observers.on_forgotten(finding.position);
   for (HistoryLine& line : lines) {
     HistoryEntry& entry = history_.add(seal.header, finding.position, std::move(line));
-    parts_.turning_back.on_entry(entry);
+    parts_.recovery.on_entry(entry);
     if (const auto* decision = std::get_if<Decision>(&entry.what)) settle(*decision, source, entry);
   }
 }
@@ -101,7 +101,7 @@ void Reader::read_again(const SealView& seal, std::span<const Finding> findings)
     for (const HistoryLine& line : rows.emplace_back(read(seal, finding)))
       known.add(seal.header, finding.position, line);
   }
-  if (parts_.turning_back.check_history(known.take())) {
+  if (parts_.recovery.check_history(known.take())) {
     history_ = known;
     return;
   }
@@ -146,7 +146,7 @@ void Reader::settle(const Decision& decision, const Book::Source& source, Histor
   if (record) outbox_->drop_rival(*record);
   // No clerk is named, so none is told to act a second time.
   if (record && parts_.book.clerk_acts_on(decision) &&
-      parts_.turning_back.may_have_acted_on(decision.request, entry.about)) {
+      parts_.recovery.may_have_acted_on(decision.request, entry.about)) {
     record->saved.state.clerk = kUnknownClerk;
   }
   RequestState state = parts_.book.archive(decision, source);

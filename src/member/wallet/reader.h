@@ -2,7 +2,7 @@
 #pragma once
 
 #include "wallet/outbox/outbox.h"
-#include "wallet/turning_back.h"
+#include "wallet/recovery/recovery_handler.h"
 
 namespace pledger::wallet {
 
@@ -16,8 +16,7 @@ class Reader final : public Listener {
     Store& store;
     Book& book;
     const Observers& observers;
-    TurningBack& turning_back;
-    Replay& replay;
+    RecoveryHandler& recovery;
     std::function<void()> reopen;
   };
 

@@ -44,10 +44,11 @@ Result<> SimpleContract::check(const SealView& head, const notes::Member& self,
 }
 
 Result<Request> SimpleContract::restate(const Request& request, ledger::Position /*was_at*/,
-                                        const Arrivals& /*arrivals*/) const {
+                                        const LostTransfers& /*transfers*/) const {
   const Follower& follower = host_->follower();
   const Result<> fit = check_request(*follower.head(), *follower.self(), request);
-  if (!fit && fit.error().code == "not_found") return fail(Arrivals::kAwaited, fit.error().message);
+  if (!fit && fit.error().code == "not_found")
+    return fail(LostTransfers::kAwaited, fit.error().message);
   return request;
 }
 

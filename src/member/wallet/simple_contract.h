@@ -8,7 +8,7 @@
 
 namespace pledger::wallet {
 
-class SimpleContract : public Contract {
+class SimpleContract : public Contract, ReplayRules {
  public:
   Result<> open(Host& host) final;
   Result<> check(const SealView& head, const notes::Member& self,
@@ -18,8 +18,9 @@ class SimpleContract : public Contract {
   std::optional<Draft> next(const SealView& head) final;
   Review review(Draft::Id draft) final;
   void on_dropped(Draft::Id draft) final;
+  const ReplayRules& replay_rules() const final { return *this; }
   Result<Request> restate(const Request& request, ledger::Position was_at,
-                          const Arrivals& arrivals) const final;
+                          const LostTransfers& transfers) const final;
   std::optional<std::vector<HistoryLine>> read(const SealView& seal, const Finding& finding,
                                                std::optional<Draft::Id> draft) final;
 

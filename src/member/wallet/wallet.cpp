@@ -1,7 +1,5 @@
 #include "wallet/wallet.h"
 
-#include <spdlog/spdlog.h>
-
 #include "notes/ref.h"
 #include "wallet/desk.h"
 #include "wallet/link/slots.h"
@@ -71,14 +69,14 @@ class RunningWallet final : public Wallet, Host {
         desk_({ports_.loop, store_, book_, contracts_, catalogue_, counters_, options.max_pending,
                [this] {
                  return follower_->check_key().and_then(check_may_act_).and_then([this] {
-                   return losses_.check_confirmed();
+                   return losses().check_confirmed();
                  });
                },
                std::bind_front(&RunningWallet::check, this),
                std::bind_front(&RunningWallet::on_entered, this),
                [this] { return clock_->now_ms(); }}),
-        reader_({ports_.loop, *this, contracts_, catalogue_, store_, book_, observers_,
-                 turning_back_, replay_, [this] { reopen(); }}) {}
+        reader_({ports_.loop, *this, contracts_, catalogue_, store_, book_, observers_, recovery_,
+                 [this] { reopen(); }}) {}
 
   Result<> open(FeedMode feed) {
     const Result<bool> is_of_05 = is_of_release_05(store_);
@@ -90,9 +88,7 @@ class RunningWallet final : public Wallet, Host {
     const auto unanswered = book_.load();
     PLEDGER_TRY(unanswered);
     PLEDGER_TRY(outage_.load());
-    PLEDGER_TRY(losses_.load());
-    PLEDGER_TRY(replay_.load());
-    PLEDGER_TRY(turning_back_.load());
+    PLEDGER_TRY(recovery_.load());
     const auto may_hear = [this] { return !is_closing_ && outage_.may_hear(); };
     client_.observe_outages([this] { on_stall(); }, may_hear);
     std::vector<Listener*> listeners = ports_.listeners;
@@ -108,15 +104,15 @@ class RunningWallet final : public Wallet, Host {
          .commons = ports_.commons,
          .may_hear = may_hear,
          .on_starting_over = [this] { on_starting_over(); },
-         .epoch = turning_back_.epoch(),
-         .on_recovery = [this] { on_recovery(); },
+         .epoch = recovery_.epoch(),
+         .on_recovery = [this] { recovery_.on_recovery(); },
          .source = feed == FeedMode::light ? light_source : scan_source,
          .on_tip = [this] { outbox_->on_tip(); },
-         .next_start = [this] { return next_start(); }},
+         .next_start = [this] { return recovery_.next_start(); }},
         client_.validators().ledger, notes::viewing_key(key_), std::move(listeners));
     PLEDGER_TRY(follower);
     follower_ = std::move(*follower);
-    PLEDGER_TRY(going_back_.load(*follower_));
+    PLEDGER_TRY(recovery_.open(*follower_));
     clock_.emplace(ports_.loop, client_, *follower_, [this] { outbox_->wake(); });
     outbox_.emplace(Outbox::Parts{ports_, contracts_, store_, client_, *follower_, *clock_, book_,
                                   counters_, observers_, notes::viewing_key(key_)});
@@ -126,7 +122,7 @@ class RunningWallet final : public Wallet, Host {
       if (!catalogue_.knows(record->request().operation)) {
         return fail("unknown_version", "the store has a request of a contract that is not known");
       }
-      if (!turning_back_.is_rereading()) on_entered(record);
+      if (!recovery_.is_rereading()) on_entered(record);
     }
     follower_->catch_up([this] { on_ready(); });
     return {};
@@ -137,7 +133,7 @@ class RunningWallet final : public Wallet, Host {
     if (is_closing_ || !store_.is_all_saved() || !outbox_->is_empty()) return false;
     if (follower_->failure() || reader_.fault()) return true;
     if (!is_ready_ || !follower_->has_applied_head()) return false;
-    if (!follower_->check_key() || !losses_.check_confirmed() || is_withheld_) return true;
+    if (!follower_->check_key() || !losses().check_confirmed() || is_withheld_) return true;
     return book_.pending().empty() && std::ranges::none_of(contracts_, &Contract::has_duties);
   }
 
@@ -248,13 +244,11 @@ class RunningWallet final : public Wallet, Host {
     outage_.confirm_early_entries(stands, administrator);
     outbox_->wake();
   }
-  const Losses& losses() const override { return losses_; }
-  bool knows_its_losses() const override {
-    return turning_back_.epoch_read() >= client_.validators().set()->epoch();
-  }
+  const Losses& losses() const override { return recovery_.losses(); }
+  bool knows_its_losses() const override { return recovery_.knows_its_losses(); }
   void confirm_losses() override {
     PLEDGER_CHECK(is_ready_);
-    losses_.confirm();
+    recovery_.confirm_losses();
     start_sending();
   }
   Result<std::optional<ledger::Certificate>> newest_certificate() override {
@@ -281,7 +275,7 @@ class RunningWallet final : public Wallet, Host {
   const notes::SpendingKey& key() const override { return key_; }
   StoreId store_id() const override { return marks_ != nullptr ? marks_->store_id() : 0; }
   uint64_t restored_ms() const override { return marks_ != nullptr ? marks_->restored_ms() : 0; }
-  const Replay& replay() const override { return replay_; }
+  const RequestReplay& replay() const override { return recovery_.replay(); }
   Loop& loop() override { return ports_.loop; }
   bool is_ledger_busy() const override { return outbox_->is_ledger_busy(); }
   bool awaits_mail() const override { return outbox_->awaits_mail(); }
@@ -308,7 +302,7 @@ class RunningWallet final : public Wallet, Host {
     book_.place(*book_.find_unsealed(record.request()), rank, admission);
   }
   Result<> enter_unasked(const Request& request) override {
-    if (replay_.holds_new_requests()) return catching_up();
+    if (replay().holds_new_requests()) return catching_up();
     Order order = order_of(request, kWalletsOwnName);
     order.try_again = true;
     return enter(std::move(order), {});
@@ -327,56 +321,31 @@ class RunningWallet final : public Wallet, Host {
     outage_.on_caught_up(/*is_store_old=*/!check_may_act_());
     is_ready_ = true;
     book_.on_caught_up();
-    turning_back_.on_caught_up(/*is_sole_witness=*/check_may_act_() && is_only_copy_());
-    replay_.drop_steps_without_contract();
-    if (losses_.check_confirmed()) start_sending();
+    recovery_.on_caught_up(/*is_sole_witness=*/check_may_act_() && is_only_copy_());
+    if (losses().check_confirmed()) start_sending();
     for (Task& task : std::exchange(awaiting_ready_, {})) task();
   }
 
   void start_sending() {
     is_withheld_ = !may_send_();
     if (is_withheld_) return;
-    replay_.start();
+    recovery_.start_replay();
     outbox_->start();
   }
 
-  void on_recovery() {
-    store_.when_durable([this] {
-      if (is_closing_) return;
-      if (!turning_back_.must_read_again(*client_.validators().set())) return heed_recovery();
-      spdlog::warn(
-          "a recovery has left out seals that the wallet read. It erases nothing until it has seen "
-          "that the validators serve the ledger's history");
-      awaits_history_ = true;
-      is_ready_ = false;
-      outbox_->stop();
-      going_back_.begin_at_genesis();
-      follower_->when_all_is_readable([this] { store_.when_durable([this] { heed_recovery(); }); });
-    });
+  void stand_still() {
+    is_ready_ = false;
+    outbox_->stop();
   }
 
-  std::optional<DryStart> next_start() {
-    const Client::Validators& validators = client_.validators();
-    return going_back_.next_start(validators.ledger,
-                                  *validators.set()->recovery_after(turning_back_.epoch_read()));
-  }
-
-  std::optional<UndoLog::Label> label_of_batch() const {
-    if (!follower_->can_start_midway() || !follower_->was_level() || turning_back_.is_rereading())
-      return std::nullopt;
-    return UndoLog::Label{follower_->progress().seal, follower_->head()->header.unix_time_ms};
-  }
-
-  void heed_recovery() {
-    if (is_closing_) return;
-    const bool has_turned_back = turning_back_.heed(*client_.validators().set());
-    has_turned_back || awaits_history_ || outbox_->has_any_ahead() ? reopen() : follower_->go_on();
+  void on_recovery_heeded(bool must_reopen) {
+    must_reopen || outbox_->has_any_ahead() ? reopen() : follower_->go_on();
   }
 
   void reopen() {
     is_closing_ = true;
-    is_ready_ = false;
-    outbox_->stop();
+    recovery_.close();
+    stand_still();
     follower_->stop();
     store_.when_durable(ports_.reopen);
   }
@@ -423,7 +392,7 @@ class RunningWallet final : public Wallet, Host {
       marks_->want_for_held();
     }
     outbox_->on_entered(record);
-    replay_.hand_over(record);
+    recovery_.hand_over(record);
     outbox_->wake();
     const bool is_first_try =
         record->request().round == 0 && (!record->second || record->second->request().round == 0);
@@ -457,17 +426,13 @@ class RunningWallet final : public Wallet, Host {
   Marks* marks_;  // Or null.
   Catalogue catalogue_;
   Book book_;
-  Outage outage_{store_, book_, [this](const SharedRecord& record) { replay_.hand_over(record); }};
-  Losses losses_{store_, catalogue_, [this](MemberId id) {
-                   const notes::Member* member = follower_->head()->registry().find(id);
-                   return member != nullptr ? member->name : "";
-                 }};
-  Replay replay_{{*this, store_, contracts_, catalogue_, book_, losses_}};
-  GoingBack going_back_{ports_.loop, ports_.disk, store_, ports_.commons,
-                        [this] { return label_of_batch(); }};
+  Outage outage_{store_, book_,
+                 [this](const SharedRecord& record) { recovery_.hand_over(record); }};
+  RecoveryHandler recovery_{{*this, ports_.loop, ports_.disk, store_, client_, ports_.commons,
+                             contracts_, catalogue_, book_, outage_, marks_, ports_.describe_act,
+                             [this] { stand_still(); },
+                             std::bind_front(&RunningWallet::on_recovery_heeded, this)}};
   LeftHost left_host_{store_};
-  TurningBack turning_back_{{*this, store_, contracts_, catalogue_, book_, outage_, losses_,
-                             replay_, going_back_, marks_, ports_.describe_act}};
   Desk desk_;
   Reader reader_;
   ClocksEar clocks_ear_{clock_};
@@ -476,7 +441,6 @@ class RunningWallet final : public Wallet, Host {
   std::optional<Outbox> outbox_;
   bool is_ready_ = false;
   bool is_closing_ = false;
-  bool awaits_history_ = false;
   bool is_withheld_ = false;  // Only `may_send_` keeps it from sending.
   ledger::SealVote saved_certificate_;
   std::vector<Task> awaiting_ready_;

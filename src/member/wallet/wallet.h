@@ -5,8 +5,8 @@
 
 #include "base/check.h"
 #include "wallet/contract.h"
-#include "wallet/losses.h"
 #include "wallet/outbox/waits.h"
+#include "wallet/recovery/losses.h"
 
 namespace pledger::wallet {
 

@@ -146,7 +146,7 @@ Result<pool::Place> present_id_of(const Context& context, const pool::Place& id)
   const auto payment = engine_of(context).book().payments().find(id);
   PLEDGER_TRY(payment);
   if (*payment) return id;
-  return wallet::Arrivals::last_known(context.wallet.store(), {id.position, id.index})
+  return wallet::LostTransfers::last_known(context.wallet.store(), {id.position, id.index})
       .map([](wallet::TransferSpot spot) { return pool::Place{spot.position, spot.index}; });
 }
 

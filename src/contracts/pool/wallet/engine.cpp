@@ -4,7 +4,6 @@
 #include "contracts/pool/wallet/line_rules.h"
 #include "contracts/pool/wallet/state_of.h"
 #include "contracts/pool/wallet/upgrade/lines_upgrade.h"
-#include "wallet/replay.h"
 
 namespace pledger::pool {
 
@@ -91,7 +90,7 @@ judging::Cents Engine::sealed(judging::Counter counter) const {
     case Counter::undipped:
       return 1;
     case Counter::is_repeated:
-      return repeated_refs_.contains(counter.of) ? 1 : 0;
+      return replay_->is_repeated(counter.of) ? 1 : 0;
     case Counter::was_drawn:
       return returned_cash_->drawn_for(counter.of).cents;
     case Counter::returned_cash:
@@ -113,6 +112,9 @@ Result<> Engine::open(wallet::Host& host) {
   PLEDGER_TRY(book_.emplace(host.store()).load());
   PLEDGER_TRY(lending_.emplace(host, *book_).load());
   planner_.set_completer(completing_.emplace(judge_, *open_, *lending_));
+  replay_.emplace(PoolReplay::Parts{
+      host, *this, *open_, *lending_, std::bind_front(&Engine::book, this),
+      std::bind_front(&Engine::sealed, this), std::bind_front(&Engine::due_unasked, this)});
   PLEDGER_TRY(late_acceptances_.emplace(host, *book_).load());
   if (!book_->has_begun()) {
     PLEDGER_TRY(
@@ -138,8 +140,7 @@ Result<> Engine::check(const wallet::SealView& head, const notes::Member& self,
 }
 
 void Engine::on_entered(const wallet::RecordView& record) {
-  if (host_->replay().repeats(*record))
-    repeated_refs_.insert(judging::number_of(record->request().ref));
+  replay_->on_entered(*record);
   lending_->stated_principal().on_entered(*record);
   // A job whose receipt was false would otherwise be proved again without the new ruling.
   if (const auto rank = record->saved.rank; rank && record->saved.ruling && !record->has_attempt)
@@ -150,8 +151,7 @@ void Engine::on_entered(const wallet::RecordView& record) {
 void Engine::on_settled(const wallet::RequestRecord& record) {
   if (record.saved.rank) giving_way_->on_settled(*record.saved.rank);
   open_->on_settled(record);
-  if (!repeated_refs_.empty() && !record.second)
-    repeated_refs_.erase(judging::number_of(record.request().ref));
+  replay_->on_settled(record);
 }
 
 // The lines must have begun, or the next start would read them from the history as well.

@@ -15,6 +15,7 @@
 #include "contracts/pool/wallet/other_copies.h"
 #include "contracts/pool/wallet/pairs.h"
 #include "contracts/pool/wallet/plan/planner.h"
+#include "contracts/pool/wallet/recovery/pool_replay.h"
 #include "contracts/pool/wallet/returned_cash.h"
 #include "contracts/pool/wallet/stamps.h"
 #include "contracts/pool/wallet/unread_mail.h"
@@ -93,20 +94,7 @@ class Engine final : public wallet::Contract {
   void on_settled(const wallet::RequestRecord& record) override;
   std::string about(const wallet::Request& request) const override;
   Result<> forget_feed() override;
-  bool is_duty(const wallet::RequestState& state) const override;
-  wallet::Transfer lasting_form(const wallet::Transfer& transfer,
-                                const std::string& about) const override;
-  wallet::Transfer with_old_ids(const wallet::Transfer& arrived, const wallet::Transfer& lost,
-                                const wallet::Losses& losses) const override;
-  Result<wallet::Request> restate(const wallet::Request& request, ledger::Position was_at,
-                                  const wallet::Arrivals& arrivals) const override;
-  void backdate(wallet::Request& request, uint64_t unix_time_ms) const override;
-  void mark_as_asked_again(wallet::Request& request, uint64_t unix_time_ms) const override;
-  std::unique_ptr<wallet::Trial> begin_trial(const wallet::Arrivals& arrivals) const override;
-  std::optional<wallet::Operation> setting_changed_by(
-      const wallet::Request& request) const override;
-  bool may_have_been_answered(const wallet::Request& request,
-                              ledger::Position blind_end) const override;
+  const wallet::ReplayRules& replay_rules() const override { return *replay_; }
   bool has_duties() const override;
   std::optional<wallet::Draft> next(const wallet::SealView& head) override {
     return next_or_replace(head, {});
@@ -125,8 +113,6 @@ class Engine final : public wallet::Contract {
       std::optional<wallet::Draft::Id> draft) override;
 
  private:
-  class PoolTrial;
-
   static constexpr std::string_view kBusyCoresTable = "busy_cores.1";  // It has one row.
 
   LineBook& current_book() const;
@@ -145,12 +131,6 @@ class Engine final : public wallet::Contract {
   void move_notes(ledger::Position position, const Effects& effects);
   void add_note(const plan::Piece& piece);
   std::vector<wallet::Request> due_unasked(size_t most) const;
-  // These five keep what had come after a lost request from counting against it.
-  bool is_premature(const wallet::Request& duty) const;
-  bool is_about_to_spend_a_payback() const;
-  bool came_after(const Place& transfer, ledger::Position was_at) const;
-  Amount payback_cash_after(ledger::Position was_at) const;
-  ledger::Position old_position_of(const wallet::Request& request) const;  // UINT64_MAX if none.
   void cancel_late_acceptances();
   void tidy_later();
   void enter_unasked(size_t slices_left);
@@ -162,7 +142,6 @@ class Engine final : public wallet::Contract {
   mutable std::vector<wallet::HistoryEntry> old_dealings_;  // Until then.
   std::optional<ReturnedCash> returned_cash_;
   std::vector<std::string> corrected_refs_;
-  std::set<uint64_t> repeated_refs_;  // See Counter::is_repeated.
   mutable std::optional<Lending> lending_;
   std::optional<LateAcceptances> late_acceptances_;
   mutable std::optional<OldNumbers> old_numbers_;
@@ -176,6 +155,7 @@ class Engine final : public wallet::Contract {
   std::optional<UnreadMail> mail_;
   std::optional<Completing> completing_;
   std::optional<GivingWay> giving_way_;
+  std::optional<PoolReplay> replay_;
   State::Ptr judged_under_;
   bool were_loans_behind_ = false;
   uint64_t clock_corrections_ = 0;

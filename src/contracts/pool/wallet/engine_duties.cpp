@@ -2,7 +2,7 @@
 #include "contracts/pool/wallet/engine.h"
 #include "contracts/pool/wallet/line_rules.h"
 #include "crypto/random.h"
-#include "wallet/replay.h"
+#include "wallet/recovery/request_replay.h"
 
 namespace pledger::pool {
 namespace {
@@ -17,7 +17,7 @@ std::vector<wallet::Request> Engine::due_unasked(size_t most) const {
   std::vector due = unasked_requests(book(), holdings_->total(), most);
   lending_->add_unasked(due, holdings_->total() - book().reserve(), most);
   late_acceptances_->add_cancellations(due, (holdings_->total() - book().reserve()).cash, most);
-  if (may_be_premature) std::erase_if(due, std::bind_front(&Engine::is_premature, this));
+  if (may_be_premature) std::erase_if(due, std::bind_front(&PoolReplay::is_premature, &*replay_));
   return due;
 }
 

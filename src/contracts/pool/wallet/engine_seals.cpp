@@ -52,12 +52,7 @@ std::optional<std::vector<wallet::HistoryLine>> Engine::read(
   note_corrections(lines);
   move_notes(finding.position, *effects);
   const Amount free_cash = holdings_->total().cash - book.reserve().cash;
-  ledger::Position was_at = UINT64_MAX;
-  for (const auto& [request, outcome] : effects->decisions) {
-    if (outcome == Outcome::committed && !repeated_refs_.empty())
-      was_at = old_position_of(to_wallet(request));
-  }
-  const Amount later_cash = payback_cash_after(was_at);
+  const Amount later_cash = replay_->payback_cash_after(effects->decisions);
   for (const std::string& ref :
        returned_cash_->apply(finding.position, lines, std::max(Amount{}, free_cash - later_cash))) {
     const wallet::RecordView repay = host_->find_unsealed(to_wallet(Operation::repay), ref);
@@ -65,7 +60,7 @@ std::optional<std::vector<wallet::HistoryLine>> Engine::read(
   }
   lending_->follow_cash(lines, free_cash - returned_cash_->total(),
                         [this](const wallet::Request& repayment, const Place& payback) {
-                          return came_after(payback, old_position_of(repayment));
+                          return replay_->came_after(payback, repayment);
                         });
   judge_.on_books_changed();
   return lines;

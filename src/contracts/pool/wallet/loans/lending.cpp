@@ -3,7 +3,7 @@
 #include "contracts/pool/rules/wire.h"
 #include "contracts/pool/wallet/loans/lost_refunds.h"
 #include "contracts/pool/wallet/state_of.h"
-#include "wallet/replay.h"
+#include "wallet/recovery/request_replay.h"
 #include "wallet/sync/ledger_clock.h"
 
 namespace pledger::pool {
@@ -115,18 +115,19 @@ void Lending::follow_cash(std::span<const wallet::HistoryLine> lines, Amount cas
 // A payback that a recovery has lost is not new when it comes back.
 bool Lending::is_repaid_unasked(const Place& payback) const {
   return repays_from_ &&
-         host_.replay().arrivals().spots_of({payback.position, payback.index}).back().position >=
+         host_.replay().transfers().spots_of({payback.position, payback.index}).back().position >=
              *repays_from_;
 }
 
 // Whether a recovery has lost its reversal, which its bank has yet to ask for again.
 bool Lending::lacks_its_reversal(const Place& payback, MemberId bank) const {
-  const wallet::Arrivals& arrivals = host_.replay().arrivals();
-  return arrivals.lacks(bank, to_wallet(Operation::reverse), [&](const wallet::Transfer& reversal) {
-    const Place named = unpack_details(reversal.details).value().payback.value_or(Place{});
-    return std::ranges::count(arrivals.spots_of({payback.position, payback.index}),
-                              wallet::TransferSpot{named.position, named.index}) > 0;
-  });
+  const wallet::LostTransfers& transfers = host_.replay().transfers();
+  return transfers.lacks(
+      bank, to_wallet(Operation::reverse), [&](const wallet::Transfer& reversal) {
+        const Place named = unpack_details(reversal.details).value().payback.value_or(Place{});
+        return std::ranges::count(transfers.spots_of({payback.position, payback.index}),
+                                  wallet::TransferSpot{named.position, named.index}) > 0;
+      });
 }
 
 void Lending::on_taken(const Serial& serial, std::span<const Decision> decisions) {

@@ -1,7 +1,7 @@
 #include "contracts/pool/wallet/loans/lost_refunds.h"
 
 #include "contracts/pool/wallet/loans/payback_cash.h"
-#include "wallet/replay.h"
+#include "wallet/recovery/request_replay.h"
 
 namespace pledger::pool {
 namespace {
@@ -9,8 +9,8 @@ namespace {
 // The lost refunds of the payback, and the draws that were made for them, in their old order.
 std::vector<const wallet::RequestState*> lost_for(wallet::Host& host, const Place& payback) {
   const auto is_now_that = [&](const std::optional<Place>& was) {
-    return was && wallet::Arrivals::last_known(host.store(), {was->position, was->index}) ==
-                      wallet::Arrivals::Spot{payback.position, payback.index};
+    return was && wallet::LostTransfers::last_known(host.store(), {was->position, was->index}) ==
+                      wallet::LostTransfers::Spot{payback.position, payback.index};
   };
   std::vector<const wallet::RequestState*> lost;
   for (const auto& [number, loss] : host.replay().losses().all()) {

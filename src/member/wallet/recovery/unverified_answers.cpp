@@ -1,4 +1,4 @@
-#include "wallet/claims.h"
+#include "wallet/recovery/unverified_answers.h"
 
 #include <algorithm>
 
@@ -9,13 +9,13 @@ constexpr std::string_view kClaimsTable = "claims.1";  // By number.
 
 }  // namespace
 
-Result<> Claims::load() {
+Result<> UnverifiedAnswers::load() {
   return store_.list_as<Loss>(kClaimsTable).map([this](std::vector<Loss>&& claims) {
     for (Loss& claim : claims) index(std::move(claim));
   });
 }
 
-void Claims::add(Loss claim) {
+void UnverifiedAnswers::add(Loss claim) {
   const auto [first, end] = claims_.equal_range(key_of(claim.state.request, false));
   const auto is_same = [&](const auto& other) {
     return catalogue_.same_request(claim.state.request, other.second.state.request);
@@ -26,13 +26,13 @@ void Claims::add(Loss claim) {
   index(std::move(claim));
 }
 
-void Claims::index(Loss claim) {
+void UnverifiedAnswers::index(Loss claim) {
   last_number_ = claim.number;
   Key key = key_of(claim.state.request, claim.kind == Loss::Kind::transfer);
   claims_.emplace(std::move(key), std::move(claim));
 }
 
-std::optional<Loss> Claims::strike(const RequestState& found, bool is_transfer) {
+std::optional<Loss> UnverifiedAnswers::strike(const RequestState& found, bool is_transfer) {
   auto [each, end] = claims_.equal_range(key_of(found.request, is_transfer));
   auto best = end;
   for (; each != end; ++each) {
@@ -54,13 +54,13 @@ std::optional<Loss> Claims::strike(const RequestState& found, bool is_transfer) 
   return claim;
 }
 
-bool Claims::may_have_acted_on(const Request& request) const {
+bool UnverifiedAnswers::may_have_acted_on(const Request& request) const {
   const auto [first, end] = claims_.equal_range(key_of(request, false));
   return std::any_of(first, end,
                      [this](const auto& claim) { return losses_.may_have_acted_on(claim.second); });
 }
 
-void Claims::conclude() {
+void UnverifiedAnswers::conclude() {
   std::vector<Loss> lost;
   for (auto& [key, claim] : std::exchange(claims_, {})) {
     store_.erase(kClaimsTable, ordered_key(claim.number));

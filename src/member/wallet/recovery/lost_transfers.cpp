@@ -1,4 +1,4 @@
-#include "wallet/arrivals.h"
+#include "wallet/recovery/lost_transfers.h"
 
 namespace pledger::wallet {
 namespace {
@@ -18,7 +18,7 @@ Request as_request(const Transfer& one) {
 
 }  // namespace
 
-Result<> Arrivals::load() {
+Result<> LostTransfers::load() {
   const auto moves = store_.list(kMovesTable);
   PLEDGER_TRY(moves);
   for (const Row& row : *moves) {
@@ -35,14 +35,14 @@ Result<> Arrivals::load() {
   });
 }
 
-void Arrivals::on_lost(ledger::Epoch epoch, ledger::Position position, Transfer transfer) {
+void LostTransfers::on_lost(ledger::Epoch epoch, ledger::Position position, Transfer transfer) {
   Lost lost{advance(last_lost_, position), epoch, std::move(transfer)};
   save(lost);
   index(std::move(lost));
 }
 
-void Arrivals::on_arrived(ledger::Position position, const Transfer& transfer,
-                          const std::function<Transfer(const Transfer& lost)>& as_then) {
+void LostTransfers::on_arrived(ledger::Position position, const Transfer& transfer,
+                               const std::function<Transfer(const Transfer& lost)>& as_then) {
   const Spot spot = advance(last_arrived_, position);
   const Likeness likeness = likeness_of(transfer);
   const auto arrive = [&](Lost& lost) {
@@ -69,7 +69,7 @@ void Arrivals::on_arrived(ledger::Position position, const Transfer& transfer,
   }
 }
 
-void Arrivals::clear() {
+void LostTransfers::clear() {
   for (const auto& [name, lost] : std::exchange(lost_, {})) {
     store_.erase(kArrivalsTable, encode(lost.was, lost.epoch));
     if (lost.now) continue;
@@ -81,7 +81,7 @@ void Arrivals::clear() {
   came_from_.clear();
 }
 
-Result<Arrivals::Spot> Arrivals::find(Spot was) const {
+Result<LostTransfers::Spot> LostTransfers::find(Spot was) const {
   for (auto next = lost_.lower_bound({was, 0}); next != lost_.end() && next->second.was == was;) {
     const Lost& lost = next->second;
     if (!lost.now) return fail(kAwaited, "its sender has yet to ask for it again");
@@ -93,7 +93,7 @@ Result<Arrivals::Spot> Arrivals::find(Spot was) const {
 }
 
 // The survivors may have swapped two transfers, so each recovery counts once.
-Result<Arrivals::Spot> Arrivals::last_known(const Store& store, Spot was) {
+Result<LostTransfers::Spot> LostTransfers::last_known(const Store& store, Spot was) {
   for (std::optional<ledger::Epoch> last;;) {
     const auto move = store.get_as<Move>(kMovesTable, encode(was));
     PLEDGER_TRY(move);
@@ -103,7 +103,7 @@ Result<Arrivals::Spot> Arrivals::last_known(const Store& store, Spot was) {
   }
 }
 
-std::vector<Arrivals::Spot> Arrivals::spots_of(Spot now) const {
+std::vector<LostTransfers::Spot> LostTransfers::spots_of(Spot now) const {
   std::vector spots{now};
   for (auto from = moved_from_.find(now); from != moved_from_.end(); from = moved_from_.find(now)) {
     spots.push_back(from->second);
@@ -112,23 +112,23 @@ std::vector<Arrivals::Spot> Arrivals::spots_of(Spot now) const {
   return spots;
 }
 
-ledger::Position Arrivals::origin_of(Spot now) const {
+ledger::Position LostTransfers::origin_of(Spot now) const {
   for (auto from = came_from_.find(now); from != came_from_.end(); from = came_from_.find(now)) {
     if (std::exchange(now, from->second) <= from->second) break;  // The survivors moved it up.
   }
   return now.position;
 }
 
-bool Arrivals::awaits_any_before(ledger::Position position) const {
+bool LostTransfers::awaits_any_before(ledger::Position position) const {
   return !awaited_in_order_.empty() && awaited_in_order_.begin()->first.position < position;
 }
 
-bool Arrivals::awaits(MemberId from, Operation operation, ledger::Position before) const {
+bool LostTransfers::awaits(MemberId from, Operation operation, ledger::Position before) const {
   return awaits(from, operation, before, [](const Transfer&) { return true; });
 }
 
-bool Arrivals::awaits(MemberId from, Operation operation, ledger::Position before,
-                      absl::FunctionRef<bool(const Transfer&)> is_meant) const {
+bool LostTransfers::awaits(MemberId from, Operation operation, ledger::Position before,
+                           absl::FunctionRef<bool(const Transfer&)> is_meant) const {
   for (auto each = awaited_.lower_bound({{from, operation, {}, {}}, {}}); each != awaited_.end();
        ++each) {
     const Lost& lost = lost_.at(each->second);
@@ -138,8 +138,8 @@ bool Arrivals::awaits(MemberId from, Operation operation, ledger::Position befor
   return false;
 }
 
-bool Arrivals::lacks(MemberId from, Operation operation,
-                     absl::FunctionRef<bool(const Transfer&)> is_meant) const {
+bool LostTransfers::lacks(MemberId from, Operation operation,
+                          absl::FunctionRef<bool(const Transfer&)> is_meant) const {
   for (auto each = late_.lower_bound({from, operation, {}, {}}); each != late_.end(); ++each) {
     const Transfer& transfer = each->second.transfer;
     if (transfer.from != from || transfer.operation != operation) break;
@@ -148,17 +148,17 @@ bool Arrivals::lacks(MemberId from, Operation operation,
   return awaits(from, operation, UINT64_MAX, is_meant);
 }
 
-void Arrivals::for_each_awaited(
+void LostTransfers::for_each_awaited(
     const std::function<void(ledger::Position, const Transfer&)>& visit) const {
   for (const Name& name : awaited_in_order_) visit(name.first.position, lost_.at(name).transfer);
 }
 
-Arrivals::Spot Arrivals::advance(std::optional<Spot>& last, ledger::Position position) {
+LostTransfers::Spot LostTransfers::advance(std::optional<Spot>& last, ledger::Position position) {
   last = {position, uint8_t(last && last->position == position ? last->index + 1 : 0)};
   return *last;
 }
 
-void Arrivals::index(Lost lost) {
+void LostTransfers::index(Lost lost) {
   const Name name{lost.was, lost.epoch};
   if (lost.now) {
     came_from_[*lost.now] = lost.was;
@@ -169,7 +169,7 @@ void Arrivals::index(Lost lost) {
   lost_.emplace(name, std::move(lost));
 }
 
-void Arrivals::save(const Lost& lost) {
+void LostTransfers::save(const Lost& lost) {
   store_.put(kArrivalsTable, encode(lost.was, lost.epoch), encode(lost));
 }
 

@@ -1,4 +1,4 @@
-#include "wallet/turning_back.h"
+#include "wallet/recovery/reconciliation.h"
 
 #include <spdlog/spdlog.h>
 
@@ -41,7 +41,7 @@ RequestState state_in(const HistoryEntry& entry) {
 
 }  // namespace
 
-Result<> TurningBack::load() {
+Result<> Reconciliation::load() {
   const auto saved = parts_.store.get_as<Saved>(kEpochTable, {});
   PLEDGER_TRY(saved);
   saved_ = saved->value_or(Saved());
@@ -51,17 +51,17 @@ Result<> TurningBack::load() {
   const auto blind_spot = parts_.store.get_as<BlindSpot>(kBlindSpotTable, {});
   PLEDGER_TRY(blind_spot);
   blind_spot_ = blind_spot->value_or(BlindSpot());
-  PLEDGER_TRY(deeds_.load());
+  PLEDGER_TRY(seen_acts_.load());
   PLEDGER_TRY(renumbering_.load());
-  return claims_.load();
+  return unverified_.load();
 }
 
-ledger::Epoch TurningBack::epoch_read() const {
+ledger::Epoch Reconciliation::epoch_read() const {
   const SharedSeal& head = parts_.host.follower().head();
   return head ? ledger::epoch_start_of(head->fields).epoch : 0;
 }
 
-bool TurningBack::heed(const ledger::ValidatorSet& validators) {
+bool Reconciliation::heed(const ledger::ValidatorSet& validators) {
   saved_.epoch = validators.epoch();
   save();
   const ledger::Recovery* recovery = validators.recovery_after(epoch_read());
@@ -83,14 +83,14 @@ bool TurningBack::heed(const ledger::ValidatorSet& validators) {
 }
 
 // Quick answers are not saved, so reopening takes them back.
-bool TurningBack::claim_open_requests() {
+bool Reconciliation::claim_open_requests() {
   const std::vector<SharedRecord> unsealed = parts_.book.unsealed();
   bool has_claims = false;
   for (const SharedRecord& record : unsealed) {
     const RequestState& state = record->state();
     if (!state.outcome && !parts_.outage.is_in_doubt(*record)) continue;
-    claims_.add(loss_of(state.outcome ? Loss::Kind::answer : Loss::Kind::doubt, state,
-                        contract_of(state.request).about(state.request)));
+    unverified_.add(loss_of(state.outcome ? Loss::Kind::answer : Loss::Kind::doubt, state,
+                            contract_of(state.request).about(state.request)));
     has_claims = true;
   }
   if (!has_claims && std::ranges::none_of(unsealed, [this](const SharedRecord& record) {
@@ -116,32 +116,32 @@ bool TurningBack::claim_open_requests() {
 }
 
 // It may have committed in the lost seals, though no answer has come.
-bool TurningBack::needs_a_mark(const RequestRecord& record) const {
+bool Reconciliation::needs_a_mark(const RequestRecord& record) const {
   if (!record.saved.admission || parts_.host.follower().self() == nullptr) return false;
   const Request& request = (record.second ? *record.second : record).request();
   Request marked = request;
-  contract_of(request).mark_as_asked_again(marked, time_of_sending(record));
+  contract_of(request).replay_rules().mark_as_asked_again(marked, time_of_sending(record));
   return marked != request;
 }
 
-uint64_t TurningBack::time_of_sending(const RequestRecord& record) const {
+uint64_t Reconciliation::time_of_sending(const RequestRecord& record) const {
   const SharedSeal& head = parts_.host.follower().head();
   return std::max(record.ledger_entered_ms(), head ? head->header.unix_time_ms : 0);
 }
 
-void TurningBack::on_caught_up(bool is_sole_witness) {
+void Reconciliation::on_caught_up(bool is_sole_witness) {
   if (blind_spot_.epoch == epoch()) return;
   const ledger::EpochStart start = ledger::epoch_start_of(parts_.host.follower().head()->fields);
   save_blind_spot(is_sole_witness ? blind_spot_.end : start.first_position);
 }
 
-void TurningBack::save_blind_spot(ledger::Position end) {
+void Reconciliation::save_blind_spot(ledger::Position end) {
   blind_spot_ = {epoch(), end};
   parts_.store.put(kBlindSpotTable, {}, encode(blind_spot_));
 }
 
 // A wallet that is behind the kept seal finds out by reading on, and then heeds the recovery again.
-bool TurningBack::must_read_again(const ledger::ValidatorSet& validators) const {
+bool Reconciliation::must_read_again(const ledger::ValidatorSet& validators) const {
   const ledger::Epoch read = epoch_read();
   const ledger::Recovery* recovery = validators.recovery_after(read);
   if (recovery == nullptr) return false;
@@ -155,12 +155,12 @@ bool TurningBack::must_read_again(const ledger::ValidatorSet& validators) const 
          (head && head->header.number == kept.number && hash_of(head->header) != kept.hash);
 }
 
-Result<> TurningBack::forget_feed() {
-  GoingBack& going_back = parts_.going_back;
+Result<> Reconciliation::forget_feed() {
+  Rollback& rollback = parts_.rollback;
   spdlog::warn("a recovery has left out seals that the wallet read. It needs no restore, and {}",
-               going_back.has_point() ? "goes back to before them" : "reads the ledger again");
+               rollback.has_point() ? "goes back to before them" : "reads the ledger again");
   saved_.is_rereading = true;
-  saved_.first_unchecked = going_back.has_point() ? going_back.history_end() : 0;
+  saved_.first_unchecked = rollback.has_point() ? rollback.history_end() : 0;
   save();
   parts_.store.put(kOldMembersTable, {}, encode(members_));
   // Marks, which have no operations, keep what they have read, and so never go back.
@@ -176,10 +176,10 @@ Result<> TurningBack::forget_feed() {
   const auto forget = [&] {
     return forget_in_contracts(true).and_then([&] { return follower.forget_all(); });
   };
-  return going_back.has_point() ? going_back.go(follower, parts_.marks, forget) : forget();
+  return rollback.has_point() ? rollback.go(follower, parts_.marks, forget) : forget();
 }
 
-bool TurningBack::check_history(std::span<const HistoryEntry> entries) {
+bool Reconciliation::check_history(std::span<const HistoryEntry> entries) {
   if (entries.empty()) return true;
   if (first_unchecked() == HistoryQuery::kNoEnd) return false;
   const auto shown =
@@ -196,7 +196,7 @@ bool TurningBack::check_history(std::span<const HistoryEntry> entries) {
   return true;
 }
 
-Result<> TurningBack::drop_unchecked_history() {
+Result<> Reconciliation::drop_unchecked_history() {
   const uint64_t first = std::exchange(saved_.first_unchecked, HistoryQuery::kNoEnd);
   if (first == HistoryQuery::kNoEnd) return {};
   save();
@@ -210,24 +210,25 @@ Result<> TurningBack::drop_unchecked_history() {
     store.erase(OwnRows::kTable, ordered_key(entry.position));
     if (std::holds_alternative<Opening>(entry.what)) continue;
     const bool is_own = std::holds_alternative<Decision>(entry.what);
-    claims_.add(
+    unverified_.add(
         loss_of(is_own ? Loss::Kind::answer : Loss::Kind::transfer, state_in(entry), entry.about));
     is_own ? answers.push_back(state_in(entry))
-           : parts_.replay.arrivals().on_lost(epoch(), entry.position, lasting_form(entry));
+           : parts_.replay.transfers().on_lost(epoch(), entry.position, lasting_form(entry));
   }
   store.append(HistoryRow::erasing_from(first));
   if (!entries->empty()) renumbering_.on_cut_back(entries->back());
   return take_back(answers);
 }
 
-Result<> TurningBack::take_back(std::span<const RequestState> lost) {
+Result<> Reconciliation::take_back(std::span<const RequestState> lost) {
   const auto kept = kept_rounds(lost);
   PLEDGER_TRY(kept);
   PLEDGER_TRY(parts_.book.take_back(lost, *kept));
   std::set<std::tuple<std::optional<Operation>, std::string, Amount>> committed;
   ledger::Position duties_end = 0;
   for (const RequestState& answer : lost) {
-    if (answer.outcome == Outcome::committed && contract_of(answer.request).is_duty(answer))
+    if (answer.outcome == Outcome::committed &&
+        contract_of(answer.request).replay_rules().is_duty(answer))
       duties_end = answer.position;
     const auto& [operation, ref, amount, to, round, details] = answer.request;
     if (answer.outcome == Outcome::committed) committed.emplace(operation, ref, amount);
@@ -242,7 +243,7 @@ Result<> TurningBack::take_back(std::span<const RequestState> lost) {
 }
 
 // The book keeps only a request's last round, so those before the lost ones come from the history.
-Result<std::vector<RequestState>> TurningBack::kept_rounds(
+Result<std::vector<RequestState>> Reconciliation::kept_rounds(
     std::span<const RequestState> lost) const {
   constexpr size_t kPage = 1'000;
   const auto name_of = [this](const Request& request) {
@@ -273,37 +274,42 @@ Result<std::vector<RequestState>> TurningBack::kept_rounds(
   return kept;
 }
 
-Transfer TurningBack::lasting_form(const HistoryEntry& entry) const {
+Transfer Reconciliation::lasting_form(const HistoryEntry& entry) const {
   const auto& transfer = std::get<Transfer>(entry.what);
-  return contract_of({transfer.operation}).lasting_form(transfer, entry.about);
+  return contract_of({transfer.operation}).replay_rules().lasting_form(transfer, entry.about);
 }
 
-void TurningBack::on_entry(HistoryEntry& entry) {
-  if (parts_.replay.arrivals().lacks_any() && std::holds_alternative<Transfer>(entry.what)) {
+void Reconciliation::on_entry(HistoryEntry& entry) {
+  if (parts_.replay.transfers().lacks_any() && std::holds_alternative<Transfer>(entry.what)) {
     const Transfer arrived = lasting_form(entry);
-    parts_.replay.arrivals().on_arrived(entry.position, arrived, [&](const Transfer& lost) {
-      return contract_of({arrived.operation}).with_old_ids(arrived, lost, parts_.losses);
+    parts_.replay.transfers().on_arrived(entry.position, arrived, [&](const Transfer& lost) {
+      return contract_of({arrived.operation})
+          .replay_rules()
+          .with_old_ids(arrived, lost, parts_.losses);
     });
   }
   if (std::holds_alternative<Opening>(entry.what)) return;
   const bool is_transfer = std::holds_alternative<Transfer>(entry.what);
-  const auto claim = claims_.empty() ? std::nullopt : claims_.strike(state_in(entry), is_transfer);
+  const auto claim =
+      unverified_.empty() ? std::nullopt : unverified_.strike(state_in(entry), is_transfer);
   renumbering_.on_entry(entry, claim && claim->state.outcome && !claim->moved_to);
   if (claim && claim->kind == Loss::Kind::answer)
     parts_.book.decide_again(claim->state, entry.position);
 }
 
-bool TurningBack::may_have_acted_on(const Request& request, const std::string& about) const {
-  return parts_.losses.may_have_acted_on(request, about) || claims_.may_have_acted_on(request) ||
-         contract_of(request).may_have_been_answered(request, blind_spot_.end);
+bool Reconciliation::may_have_acted_on(const Request& request, const std::string& about) const {
+  return parts_.losses.may_have_acted_on(request, about) ||
+         unverified_.may_have_acted_on(request) ||
+         contract_of(request).replay_rules().may_have_been_answered(request, blind_spot_.end);
 }
 
-bool TurningBack::on_seal(const SealView& seal) {
-  insist(deeds_.on_seal(seal, parts_.host.follower().self(), epoch()));
-  if ((claims_.empty() && !is_rereading()) || ledger::epoch_start_of(seal.fields).epoch < epoch())
+bool Reconciliation::on_seal(const SealView& seal) {
+  insist(seen_acts_.on_seal(seal, parts_.host.follower().self(), epoch()));
+  if ((unverified_.empty() && !is_rereading()) ||
+      ledger::epoch_start_of(seal.fields).epoch < epoch())
     return false;
   insist(drop_unchecked_history());
-  claims_.conclude();
+  unverified_.conclude();
   if (!std::exchange(saved_.is_rereading, false)) return false;
   save();
   parts_.store.erase(kOldMembersTable, {});
@@ -311,7 +317,7 @@ bool TurningBack::on_seal(const SealView& seal) {
   return true;
 }
 
-void TurningBack::review_open_requests(const SealView& head) {
+void Reconciliation::review_open_requests(const SealView& head) {
   const auto is_stranger = [&](const SharedRecord& half) {
     if (!half || !half->request().to) return false;
     const notes::Member* other = head.registry().find(*half->request().to);
@@ -329,21 +335,21 @@ void TurningBack::review_open_requests(const SealView& head) {
   }
 }
 
-Loss TurningBack::loss_of(Loss::Kind kind, const RequestState& state, std::string about) const {
+Loss Reconciliation::loss_of(Loss::Kind kind, const RequestState& state, std::string about) const {
   const std::optional<MemberId>& to = state.request.to;
   return {kind, state, std::move(about), to && *to < members_.size() ? members_[*to] : "", epoch()};
 }
 
 // Part of the change may be in memory, so nothing more may be saved. A damaged store saves nothing.
-void TurningBack::insist(const Result<>& done) const {
+void Reconciliation::insist(const Result<>& done) const {
   if (!done && !parts_.store.storage()->damage())
     halt(done.error().message.c_str(), __FILE__, __LINE__);
 }
 
-Contract& TurningBack::contract_of(const Request& request) const {
+Contract& Reconciliation::contract_of(const Request& request) const {
   return *parts_.contracts[parts_.catalogue.index_of_contract(request.operation)];
 }
 
-void TurningBack::save() { parts_.store.put(kEpochTable, {}, encode(saved_)); }
+void Reconciliation::save() { parts_.store.put(kEpochTable, {}, encode(saved_)); }
 
 }  // namespace pledger::wallet

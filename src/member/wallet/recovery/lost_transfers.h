@@ -20,16 +20,16 @@ struct TransferSpot {
 };
 
 // A transfer is known again by its sender, operation, amount and reference, so pass each in its
-// Contract::lasting_form. Both kinds of call come in the ledger's order, and for whole
+// ReplayRules::lasting_form. Both kinds of call come in the ledger's order, and for whole
 // transactions.
-class Arrivals {
+class LostTransfers {
  public:
   using Spot = TransferSpot;
 
   // The code of an error that another member's wallet may yet mend.
   static constexpr const char* kAwaited = "awaited";
 
-  Arrivals(Store& store, const Catalogue& catalogue) : store_(store), catalogue_(catalogue) {}
+  LostTransfers(Store& store, const Catalogue& catalogue) : store_(store), catalogue_(catalogue) {}
   Result<> load();
 
   void on_lost(ledger::Epoch epoch, ledger::Position position, Transfer transfer);

@@ -2,17 +2,17 @@
 // A recovery that loses one must list it too.
 #pragma once
 
-#include "wallet/losses.h"
+#include "wallet/recovery/losses.h"
 #include "wallet/sync/seal_view.h"
 
 namespace pledger::wallet {
 
-class Deeds {
+class SeenActs {
  public:
   using Describe = std::function<std::string(const ledger::ActNotice&)>;
 
   // Without `describe` it notes no act.
-  Deeds(Store& store, Losses& losses, Describe describe)
+  SeenActs(Store& store, Losses& losses, Describe describe)
       : store_(store), losses_(losses), describe_(std::move(describe)) {}
   Result<> load();
 

@@ -1,4 +1,4 @@
-#include "wallet/deeds.h"
+#include "wallet/recovery/seen_acts.h"
 
 #include "ledger/act.h"
 
@@ -16,13 +16,13 @@ struct SeenAct {
 
 }  // namespace
 
-Result<> Deeds::load() {
+Result<> SeenActs::load() {
   return store_.get_as<Saved>(kDeedsTable, {}).map([this](const std::optional<Saved>& saved) {
     saved_ = saved.value_or(Saved());
   });
 }
 
-Result<> Deeds::on_seal(const SealView& seal, const notes::Member* self, ledger::Epoch epoch) {
+Result<> SeenActs::on_seal(const SealView& seal, const notes::Member* self, ledger::Epoch epoch) {
   if (saved_.checked < epoch && ledger::epoch_start_of(seal.fields).epoch >= epoch) {
     saved_.checked = epoch;
     PLEDGER_TRY(list_lost(seal, self));
@@ -46,7 +46,7 @@ Result<> Deeds::on_seal(const SealView& seal, const notes::Member* self, ledger:
   return {};
 }
 
-Result<> Deeds::list_lost(const SealView& seal, const notes::Member* self) {
+Result<> SeenActs::list_lost(const SealView& seal, const notes::Member* self) {
   const auto acts = store_.list_as<SeenAct>(kSeenActsTable);
   PLEDGER_TRY(acts);
   for (const auto& [position, trace, description] : *acts) {
@@ -63,6 +63,6 @@ Result<> Deeds::list_lost(const SealView& seal, const notes::Member* self) {
   return {};
 }
 
-void Deeds::save() { store_.put(kDeedsTable, {}, encode(saved_)); }
+void SeenActs::save() { store_.put(kDeedsTable, {}, encode(saved_)); }
 
 }  // namespace pledger::wallet

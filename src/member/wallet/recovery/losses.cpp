@@ -1,4 +1,4 @@
-#include "wallet/losses.h"
+#include "wallet/recovery/losses.h"
 
 namespace pledger::wallet {
 namespace {

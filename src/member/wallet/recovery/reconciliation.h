@@ -7,23 +7,23 @@
 //
 // Most wallets' seals are the recovered ledger's, and their claims are only quick answers. Any
 // other erases what its contracts derive from the feed, and reads the ledger again. If that cannot
-// be read from the start, it goes back only as far as it must: see GoingBack. Its history
+// be read from the start, it goes back only as far as it must: see Rollback. Its history
 // stays as far as the ledger agrees with it, and the rest becomes claims.
-// Replay then asks again for what is lost.
+// RequestReplay then asks again for what is lost.
 // Each step that changes what the contracts have loaded ends in a reopening of the wallet.
 #pragma once
 
-#include "wallet/claims.h"
 #include "wallet/contract.h"
-#include "wallet/deeds.h"
-#include "wallet/going_back.h"
 #include "wallet/history/renumbering.h"
 #include "wallet/outage.h"
-#include "wallet/replay.h"
+#include "wallet/recovery/request_replay.h"
+#include "wallet/recovery/rollback.h"
+#include "wallet/recovery/seen_acts.h"
+#include "wallet/recovery/unverified_answers.h"
 
 namespace pledger::wallet {
 
-class TurningBack {
+class Reconciliation {
  public:
   struct Parts {
     Host& host;
@@ -33,16 +33,16 @@ class TurningBack {
     Book& book;
     const Outage& outage;
     Losses& losses;
-    Replay& replay;
-    GoingBack& going_back;
+    RequestReplay& replay;
+    Rollback& rollback;
     Marks* marks;  // Or null.
-    Deeds::Describe describe_act;
+    SeenActs::Describe describe_act;
   };
 
-  explicit TurningBack(const Parts& parts)
+  explicit Reconciliation(const Parts& parts)
       : parts_(parts),
-        claims_(parts.store, parts.losses, parts.catalogue),
-        deeds_(parts.store, parts.losses, parts.describe_act),
+        unverified_(parts.store, parts.losses, parts.catalogue),
+        seen_acts_(parts.store, parts.losses, parts.describe_act),
         renumbering_(parts.store) {}
   Result<> load();
 
@@ -100,8 +100,8 @@ class TurningBack {
   void save();
 
   Parts parts_;
-  Claims claims_;
-  Deeds deeds_;
+  UnverifiedAnswers unverified_;
+  SeenActs seen_acts_;
   Renumbering renumbering_;
   Saved saved_;
   BlindSpot blind_spot_;

@@ -1,4 +1,4 @@
-#include "wallet/going_back.h"
+#include "wallet/recovery/rollback.h"
 
 #include <algorithm>
 
@@ -27,16 +27,16 @@ void write(Store& store, const std::string& table, const WriteBatch::Table& rows
 
 }  // namespace
 
-GoingBack::GoingBack(Loop& loop, Workers& disk, Store& store, std::shared_ptr<Commons> commons,
-                     std::function<std::optional<UndoLog::Label>()> label)
+Rollback::Rollback(Loop& loop, Workers& disk, Store& store, std::shared_ptr<Commons> commons,
+                   std::function<std::optional<UndoLog::Label>()> label)
     : loop_(loop),
       disk_(disk),
       store_(store),
       commons_(std::move(commons)),
       log_(store, is_logged, std::move(label)) {}
 
-std::optional<DryStart> GoingBack::next_start(const ledger::LedgerId& ledger,
-                                              const ledger::Recovery& act) {
+std::optional<DryStart> Rollback::next_start(const ledger::LedgerId& ledger,
+                                             const ledger::Recovery& act) {
   if (std::exchange(point_, std::nullopt) || store_.is_writing()) return std::nullopt;
   const ledger::SealNumber agreed = std::min(act.kept.number, act.certificate.seal.number);
   std::optional<DryStart> start =
@@ -46,8 +46,8 @@ std::optional<DryStart> GoingBack::next_start(const ledger::LedgerId& ledger,
   return start;
 }
 
-Result<std::optional<DryStart>> GoingBack::find_start(const ledger::LedgerId& ledger,
-                                                      ledger::SealNumber last, bool may_step_back) {
+Result<std::optional<DryStart>> Rollback::find_start(const ledger::LedgerId& ledger,
+                                                     ledger::SealNumber last, bool may_step_back) {
   const auto point = log_.last_point_at(last);
   PLEDGER_TRY(point);
   if (!*point) return std::nullopt;
@@ -71,8 +71,8 @@ Result<std::optional<DryStart>> GoingBack::find_start(const ledger::LedgerId& le
   return DryStart{*waypoint, cursor};
 }
 
-Result<> GoingBack::go(const Follower& follower, Marks* marks,
-                       absl::FunctionRef<Result<>()> forget) {
+Result<> Rollback::go(const Follower& follower, Marks* marks,
+                      absl::FunctionRef<Result<>()> forget) {
   const ledger::LedgerId ledger = follower.head()->ledger;
   const ledger::SealNumber read = follower.progress().seal;
   auto tables = store_.tables_changed_by(forget);

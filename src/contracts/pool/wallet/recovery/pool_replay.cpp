@@ -1,9 +1,8 @@
-// What the wallet must know of the pool to ask again for what a recovery has lost.
+#include "contracts/pool/wallet/recovery/pool_replay.h"
 #include "contracts/pool/rules/wire.h"
-#include "contracts/pool/wallet/engine.h"
 #include "contracts/pool/wallet/line_rules.h"
 #include "contracts/pool/wallet/state_of.h"
-#include "wallet/replay.h"
+#include "wallet/recovery/request_replay.h"
 
 namespace pledger::pool {
 namespace {
@@ -26,10 +25,10 @@ bool is_sure_to_come(const LineBook& book, const wallet::Transfer& lost) {
 }
 
 bool awaits_other_side(const LineBook& book, const LedgerRequest& request, ledger::Position was_at,
-                       const wallet::Arrivals& arrivals) {
+                       const wallet::LostTransfers& transfers) {
   const auto awaits = [&](Operation theirs) {
-    return arrivals.awaits(*request.to, to_wallet(theirs), was_at,
-                           std::bind_front(is_sure_to_come, std::cref(book)));
+    return transfers.awaits(*request.to, to_wallet(theirs), was_at,
+                            std::bind_front(is_sure_to_come, std::cref(book)));
   };
   // A payment that passed a reversal could be sent back by it. A refund could spend a payback that
   // had passed it.
@@ -51,24 +50,24 @@ bool awaits_other_side(const LineBook& book, const LedgerRequest& request, ledge
 // A reversal waits only for a release that it would keep from fitting the line. The borrower may
 // have used that room since, and the line's paybacks would then wait for nothing.
 bool awaits_release(const LineBook& book, const LedgerRequest& request, ledger::Position was_at,
-                    const wallet::Arrivals& arrivals) {
+                    const wallet::LostTransfers& transfers) {
   const bool is_cut = request.operation == Operation::cut;
   if (!is_cut && request.operation != Operation::reverse) return false;
   const CreditLine line = book.lent_to(*request.to);
-  return arrivals.awaits(*request.to, to_wallet(Operation::release), was_at,
-                         [&](const wallet::Transfer& release) {
-                           const Amount spare = line.releasable() - release.amount;
-                           return (!release.ref.empty() || release.amount == line.cut) &&
-                                  (is_cut || (spare >= Amount{} && spare < request.amount));
-                         });
+  return transfers.awaits(*request.to, to_wallet(Operation::release), was_at,
+                          [&](const wallet::Transfer& release) {
+                            const Amount spare = line.releasable() - release.amount;
+                            return (!release.ref.empty() || release.amount == line.cut) &&
+                                   (is_cut || (spare >= Amount{} && spare < request.amount));
+                          });
 }
 
 bool awaits_from_a_bank(std::initializer_list<Operation> operations, const LineBook& book,
-                        ledger::Position was_at, const wallet::Arrivals& arrivals) {
+                        ledger::Position was_at, const wallet::LostTransfers& transfers) {
   return std::ranges::any_of(book.lines(), [&](const auto& line) {
     return std::ranges::any_of(operations, [&](Operation theirs) {
-      return arrivals.awaits(line.first.lender, to_wallet(theirs), was_at,
-                             std::bind_front(is_sure_to_come, std::cref(book)));
+      return transfers.awaits(line.first.lender, to_wallet(theirs), was_at,
+                              std::bind_front(is_sure_to_come, std::cref(book)));
     });
   });
 }
@@ -79,18 +78,17 @@ bool owes_a_refund(const LineBook& book) {
   });
 }
 
-Result<Place> new_id_of(const Place& payment, const wallet::Arrivals& arrivals) {
-  return arrivals.find({payment.position, payment.index}).map([](wallet::Arrivals::Spot spot) {
-    return Place{spot.position, spot.index};
-  });
+Result<Place> new_id_of(const Place& payment, const wallet::LostTransfers& transfers) {
+  return transfers.find({payment.position, payment.index})
+      .map([](wallet::LostTransfers::Spot spot) { return Place{spot.position, spot.index}; });
 }
 
 // An unasked repayment is named after its payback, so every copy gives it the same new reference.
 // A copy that has not waited for it may have made it anew by then, or closed it for a refund.
 Result<wallet::Request> restate_repayment(wallet::Request repayment, const Place& payback,
                                           const wallet::Host& host,
-                                          const wallet::Arrivals& arrivals) {
-  const Result<Place> id = new_id_of(payback, arrivals);
+                                          const wallet::LostTransfers& transfers) {
+  const Result<Place> id = new_id_of(payback, transfers);
   PLEDGER_TRY(id);
   if (*id == payback) return repayment;
   repayment.ref = ref_of_repayment(*id);
@@ -106,7 +104,7 @@ Result<wallet::Request> restate_repayment(wallet::Request repayment, const Place
 // A payment that was sent back must go back again even if the line would take it now, since its
 // payer may have tried another bank. So no return or cancellation is left to the ledger's state.
 // Nor is a repayment, whose room and cash may have been used before its payback was reversed.
-bool Engine::is_duty(const wallet::RequestState& state) const {
+bool PoolReplay::is_duty(const wallet::RequestState& state) const {
   const Operation operation = from_wallet(state.request.operation);
   const std::string& ref = state.request.ref;
   if (operation == Operation::refund || operation == Operation::return_release) return true;
@@ -118,8 +116,8 @@ bool Engine::is_duty(const wallet::RequestState& state) const {
 }
 
 // A payment that was accepted too late, and so cancelled, is simply returned the next time.
-wallet::Transfer Engine::lasting_form(const wallet::Transfer& transfer,
-                                      const std::string& about) const {
+wallet::Transfer PoolReplay::lasting_form(const wallet::Transfer& transfer,
+                                          const std::string& about) const {
   const Operation operation = from_wallet(transfer.operation);
   const bool has_id = names_a_payment(operation) || operation == Operation::refund ||
                       operation == Operation::return_release || is_ref_of_credit(transfer.ref) ||
@@ -132,10 +130,11 @@ wallet::Transfer Engine::lasting_form(const wallet::Transfer& transfer,
 
 // The loan that a payment between banks names was its receiver's own payment. An exporter answers
 // no payback, so only its sum matters there.
-wallet::Transfer Engine::with_old_ids(const wallet::Transfer& arrived, const wallet::Transfer& lost,
-                                      const wallet::Losses& losses) const {
+wallet::Transfer PoolReplay::with_old_ids(const wallet::Transfer& arrived,
+                                          const wallet::Transfer& lost,
+                                          const wallet::Losses& losses) const {
   if (arrived.operation != to_wallet(Operation::pay)) return arrived;
-  if (host_->follower().self()->role != notes::Role::bank) return lost;
+  if (parts_.host.follower().self()->role != notes::Role::bank) return lost;
   Details details = unpack_details(arrived.details).value();
   const std::optional<Place> old_id = unpack_details(lost.details).value().loan;
   if (!details.loan || !old_id || details.loan == old_id) return arrived;
@@ -151,16 +150,16 @@ wallet::Transfer Engine::with_old_ids(const wallet::Transfer& arrived, const wal
   return as_then;
 }
 
-Result<wallet::Request> Engine::restate(const wallet::Request& request, ledger::Position was_at,
-                                        const wallet::Arrivals& arrivals) const {
+Result<wallet::Request> PoolReplay::restate(const wallet::Request& request, ledger::Position was_at,
+                                            const wallet::LostTransfers& transfers) const {
   const LedgerRequest asked = from_wallet(request);
-  if (awaits_other_side(book(), asked, was_at, arrivals) ||
-      awaits_release(book(), asked, was_at, arrivals)) {
-    return fail(wallet::Arrivals::kAwaited, "the other side of the line comes first");
+  if (awaits_other_side(book(), asked, was_at, transfers) ||
+      awaits_release(book(), asked, was_at, transfers)) {
+    return fail(wallet::LostTransfers::kAwaited, "the other side of the line comes first");
   }
   if (const std::optional<Place> payback = payback_of_repayment(asked.ref);
       asked.operation == Operation::repay && payback && asked.ref == ref_of_repayment(*payback))
-    return restate_repayment(request, *payback, *host_, arrivals);
+    return restate_repayment(request, *payback, parts_.host, transfers);
   // A repayment that passed one of these could spend a payback's cash, whose refund would then
   // draw. A draw or a payment could take what a refund needs, and so hold up the paybacks behind
   // that.
@@ -168,16 +167,16 @@ Result<wallet::Request> Engine::restate(const wallet::Request& request, ledger::
   const bool is_repayment = asked.operation == repay;
   const bool takes = asked.operation == draw || asked.operation == pay;
   if ((is_repayment &&
-       awaits_from_a_bank({return_payment, pay, reverse}, book(), was_at, arrivals)) ||
-      (takes && awaits_from_a_bank({reverse}, book(), was_at, arrivals))) {
-    return fail(wallet::Arrivals::kAwaited, "what its banks had sent before it comes first");
+       awaits_from_a_bank({return_payment, pay, reverse}, book(), was_at, transfers)) ||
+      (takes && awaits_from_a_bank({reverse}, book(), was_at, transfers))) {
+    return fail(wallet::LostTransfers::kAwaited, "what its banks had sent before it comes first");
   }
   if ((is_repayment || (takes && owes_a_refund(book()))) && was_at > 0 &&
       is_about_to_spend_a_payback())
-    return fail(wallet::Arrivals::kAwaited, "the wallet's own duties before it come first");
+    return fail(wallet::LostTransfers::kAwaited, "the wallet's own duties before it come first");
   wallet::Request anew = request;
   if (names_a_payment(asked.operation)) {
-    const Result<Place> id = new_id_of(parse_place(asked.ref).value(), arrivals);
+    const Result<Place> id = new_id_of(parse_place(asked.ref).value(), transfers);
     PLEDGER_TRY(id);
     anew.ref = to_string(*id);
     if (asked.operation == Operation::accept && was_at != wallet::Past::kUnsent &&
@@ -187,12 +186,12 @@ Result<wallet::Request> Engine::restate(const wallet::Request& request, ledger::
   }
   Details details = unpack_details(request.details).value();
   if (details.loan) {
-    const Result<Place> id = new_id_of(*details.loan, arrivals);
+    const Result<Place> id = new_id_of(*details.loan, transfers);
     PLEDGER_TRY(id);
     details.loan = *id;
   }
   if (details.payback) {
-    const auto own = host_->find_record(to_wallet(Operation::pay), asked.ref);
+    const auto own = parts_.host.find_record(to_wallet(Operation::pay), asked.ref);
     PLEDGER_TRY(own);
     const auto payback = book().postings().find_payback(
         {true, *asked.to}, *own ? (*own)->state().position : 0, asked.ref);
@@ -204,9 +203,9 @@ Result<wallet::Request> Engine::restate(const wallet::Request& request, ledger::
 }
 
 // With no value date, money counts as moved on the day of its seal.
-void Engine::backdate(wallet::Request& request, uint64_t unix_time_ms) const {
+void PoolReplay::backdate(wallet::Request& request, uint64_t unix_time_ms) const {
   const Operation operation = from_wallet(request.operation);
-  const wallet::SealView& head = *host_->follower().head();
+  const wallet::SealView& head = *parts_.host.follower().head();
   Details details = unpack_details(request.details).value();
   if (details.value_date || !check_has_loans(state_of(head)->format())) return;
   std::optional<LineTerms> terms;
@@ -220,38 +219,40 @@ void Engine::backdate(wallet::Request& request, uint64_t unix_time_ms) const {
   }
   const UtcOffset offset = terms.value_or(LineTerms()).offset;
   details.value_date = date_at(unix_time_ms, offset);
-  if (details.value_date < date_at(lending_->now_ms(), offset)) request.details = pack(details);
+  if (details.value_date < date_at(parts_.lending.now_ms(), offset))
+    request.details = pack(details);
 }
 
 // The mark takes a payment past its line's expiry. It states the due date that the tenor gave it.
-void Engine::mark_as_asked_again(wallet::Request& request, uint64_t unix_time_ms) const {
+void PoolReplay::mark_as_asked_again(wallet::Request& request, uint64_t unix_time_ms) const {
   if (request.operation != to_wallet(Operation::pay) ||
       sealed({judging::Counter::is_bank, *request.to}) == 0 ||
-      !check_has_loans(state_of(*host_->follower().head())->format())) {
+      !check_has_loans(state_of(*parts_.host.follower().head())->format())) {
     return;
   }
   Details details = unpack_details(request.details).value();
   const LineTerms terms = book().borrowed_from(*request.to).terms.value_or(LineTerms());
   if (details.is_asked_again || terms.has_expired(unix_time_ms)) return;
   details.is_asked_again = true;
-  if (!details.due && terms.latest_due(unix_time_ms) != terms.latest_due(lending_->now_ms()))
+  if (!details.due && terms.latest_due(unix_time_ms) != terms.latest_due(parts_.lending.now_ms()))
     details.due = terms.latest_due(unix_time_ms);
   request.details = pack(details);
 }
 
-std::optional<wallet::Operation> Engine::setting_changed_by(const wallet::Request& request) const {
+std::optional<wallet::Operation> PoolReplay::setting_changed_by(
+    const wallet::Request& request) const {
   const Operation operation = from_wallet(request.operation);
   if (is_switch(operation)) return to_wallet(Operation::stop);
   return operation == Operation::terms ? std::optional(request.operation) : std::nullopt;
 }
 
 // Only its payer's word says that a payment had come before its line expired.
-bool Engine::may_have_been_answered(const wallet::Request& request,
-                                    ledger::Position blind_end) const {
+bool PoolReplay::may_have_been_answered(const wallet::Request& request,
+                                        ledger::Position blind_end) const {
   if (!answers_a_payment(from_wallet(request.operation))) return false;
   const Place place = parse_place(request.ref).value();
   if (place.position < blind_end) return true;
-  if (ledger::epoch_start_of(host_->follower().head()->fields).epoch == 0) return false;
+  if (ledger::epoch_start_of(parts_.host.follower().head()->fields).epoch == 0) return false;
   const Payment payment = book().payments().find(place).value_or(std::nullopt).value_or(Payment());
   const Details details = unpack_details(payment.details).value();
   return details.is_asked_again &&

@@ -1,4 +1,4 @@
-#include "wallet/replay.h"
+#include "wallet/recovery/request_replay.h"
 
 #include <algorithm>
 
@@ -20,7 +20,7 @@ const Request& last_half_of(const RequestRecord& record) {
 }  // namespace
 
 // One walk through the steps, which makes one wave.
-struct Replay::Pass {
+struct RequestReplay::Pass {
   bool is_patient = false;
   bool has_commits = false;
   bool has_refusals = false;  // Its contract has the last word, so one may yet commit.
@@ -30,7 +30,7 @@ struct Replay::Pass {
   ledger::Position duties_end = Past::kUnsent;
 };
 
-Result<> Replay::load() {
+Result<> RequestReplay::load() {
   const auto steps = parts_.store.list_as<Step>(kStepsTable);
   const auto patience = parts_.store.get_as<uint64_t>(kPatienceTable, {});
   PLEDGER_TRY(steps);
@@ -38,10 +38,10 @@ Result<> Replay::load() {
   patient_until_ms_ = *patience;
   for (const Step& step : *steps)
     record_of(step.ticket) ? void(steps_.emplace(step.ticket, step)) : erase(step.ticket);
-  return arrivals_.load();
+  return transfers_.load();
 }
 
-void Replay::add(const RequestRecord& record, ledger::Epoch epoch, const Past& past) {
+void RequestReplay::add(const RequestRecord& record, ledger::Epoch epoch, const Past& past) {
   has_started_ = false;
   if (std::exchange(patient_until_ms_, std::nullopt)) parts_.store.erase(kPatienceTable, {});
   const std::optional<Admission>& admission = record.saved.admission;
@@ -55,7 +55,7 @@ void Replay::add(const RequestRecord& record, ledger::Epoch epoch, const Past& p
   save(step);
 }
 
-std::optional<ledger::Position> Replay::repeats(const RequestRecord& record) const {
+std::optional<ledger::Position> RequestReplay::repeats(const RequestRecord& record) const {
   const SharedRecord first = record.first.lock();
   const auto found = steps_.find((first ? *first : record).ticket());
   if (found == steps_.end()) return std::nullopt;
@@ -64,7 +64,7 @@ std::optional<ledger::Position> Replay::repeats(const RequestRecord& record) con
   return does ? std::optional(step.past.position) : std::nullopt;
 }
 
-void Replay::drop_steps_without_contract() {
+void RequestReplay::drop_steps_without_contract() {
   const Follower& follower = parts_.host.follower();
   if (has_started_ || follower.self() == nullptr) return;
   for (auto next = steps_.begin(); next != steps_.end();) {
@@ -79,7 +79,7 @@ void Replay::drop_steps_without_contract() {
   }
 }
 
-void Replay::hand_over(const SharedRecord& record) {
+void RequestReplay::hand_over(const SharedRecord& record) {
   const RequestRecord::Saved& saved = record->saved;
   if (const auto step = steps_.find(saved.ticket); step != steps_.end()) {
     if (!step->second.is_in_wave) return;
@@ -97,7 +97,7 @@ void Replay::hand_over(const SharedRecord& record) {
 }
 
 // The wallet's own requests never wait, since a step may be waiting for one of them.
-bool Replay::must_wait(const RequestRecord& newer) {
+bool RequestReplay::must_wait(const RequestRecord& newer) {
   const RequestRecord::Saved& saved = newer.saved;
   const bool follows_a_held_one =
       saved.after && (steps_.contains(*saved.after) || new_requests_.contains(*saved.after));
@@ -110,7 +110,7 @@ bool Replay::must_wait(const RequestRecord& newer) {
 }
 
 // What a later recovery lost had gone ahead of all that still waited from an earlier one.
-void Replay::start() {
+void RequestReplay::start() {
   if (std::exchange(has_started_, true)) return;
   order_.clear();
   for (const auto& [ticket, step] : steps_) order_.push_back(ticket);
@@ -121,13 +121,13 @@ void Replay::start() {
   advance();
 }
 
-void Replay::on_seal() {
+void RequestReplay::on_seal() {
   if (wave_.empty()) return;
   for (; !wave_.empty() && is_sealed(wave_.back()); wave_.pop_back()) erase(wave_.back()->ticket());
   advance();
 }
 
-void Replay::advance() {
+void RequestReplay::advance() {
   if (!has_started_ || !wave_.empty()) return;
   Loop& loop = parts_.host.loop();
   if (!steps_.empty() && !patient_until_ms_) {
@@ -157,7 +157,7 @@ void Replay::advance() {
   parts_.host.wake();
 
   if (steps_.empty()) {
-    arrivals_.clear();
+    transfers_.clear();
     if (std::exchange(patient_until_ms_, std::nullopt)) parts_.store.erase(kPatienceTable, {});
   } else if (wave_.empty() && !std::exchange(will_look_again_, true)) {
     loop.after(Duration(crypto::random_below(2 * kMeanPauseBetweenLooks.count())),
@@ -169,14 +169,14 @@ void Replay::advance() {
 }
 
 // Returns false if the wave must be sealed first.
-bool Replay::take_turn(Step& step, const SharedRecord& record, Pass& pass) {
+bool RequestReplay::take_turn(Step& step, const SharedRecord& record, Pass& pass) {
   if (!step.was_sent() && !wave_.empty()) return false;
   const Request& request = record->request();
   const Contract& contract = contract_of(request);
   if (step.past.outcome > Outcome::committed && !record->saved.ruling)
     parts_.host.rule(*record, *step.past.outcome);
   const bool may_commit = !record->saved.ruling;
-  if (may_commit && contract.is_duty(record->state())) {
+  if (may_commit && contract.replay_rules().is_duty(record->state())) {
     drop(step, record);
     return true;
   }
@@ -207,7 +207,7 @@ bool Replay::take_turn(Step& step, const SharedRecord& record, Pass& pass) {
     return false;
   }
   if (pass.is_patient && obstacle != Obstacle::hopeless &&
-      (is_up_to_others || !pass.refs.empty() || arrivals_.awaits_any_before(step.past.position) ||
+      (is_up_to_others || !pass.refs.empty() || transfers_.awaits_any_before(step.past.position) ||
        contract.has_duties())) {
     pass_over(step, *record, pass);
     return true;
@@ -218,7 +218,7 @@ bool Replay::take_turn(Step& step, const SharedRecord& record, Pass& pass) {
   return true;
 }
 
-void Replay::pass_over(const Step& step, const RequestRecord& record, Pass& pass) {
+void RequestReplay::pass_over(const Step& step, const RequestRecord& record, Pass& pass) {
   pass.refs.insert(record.request().ref);
   if (record.saved.ruling) return;
   pass.duties_end = duties_end_;
@@ -226,19 +226,21 @@ void Replay::pass_over(const Step& step, const RequestRecord& record, Pass& pass
   trial_of(record.request()).hold(record, step.past.position);
 }
 
-Replay::Obstacle Replay::obstacle_to(const Step& step, const RequestRecord& record,
-                                     Request& restated, const Pass& pass) {
+RequestReplay::Obstacle RequestReplay::obstacle_to(const Step& step, const RequestRecord& record,
+                                                   Request& restated, const Pass& pass) {
   const Follower& follower = parts_.host.follower();
   if (follower.self() == nullptr) return Obstacle::unprovable;
   const Contract& contract = contract_of(restated);
   if (!record.saved.ruling) {
-    Result<Request> anew =
-        contract.restate(restated, pass.is_patient ? step.past.position : 0, arrivals_);
+    Result<Request> anew = contract.replay_rules().restate(
+        restated, pass.is_patient ? step.past.position : 0, transfers_);
     if (!anew && anew.error().code == "conflict") return Obstacle::hopeless;
-    if (!anew) return anew.error().code == Arrivals::kAwaited ? Obstacle::awaited : Obstacle::unfit;
+    if (!anew)
+      return anew.error().code == LostTransfers::kAwaited ? Obstacle::awaited : Obstacle::unfit;
     restated = std::move(*anew);
-    if (step.past.outcome) contract.backdate(restated, step.past.unix_time_ms);
-    if (step.past.unix_time_ms != 0) contract.mark_as_asked_again(restated, step.past.unix_time_ms);
+    if (step.past.outcome) contract.replay_rules().backdate(restated, step.past.unix_time_ms);
+    if (step.past.unix_time_ms != 0)
+      contract.replay_rules().mark_as_asked_again(restated, step.past.unix_time_ms);
   }
   const Result<> fit = contract.check(*follower.head(), *follower.self(), restated);
   if (!fit && (fit.error().code == "not_deployed" || fit.error().code == "old_format"))
@@ -254,7 +256,7 @@ Replay::Obstacle Replay::obstacle_to(const Step& step, const RequestRecord& reco
 }
 
 // Even a refusal must not follow a round that stands, since a clerk could then try once more.
-bool Replay::may_follow_its_earlier_try(const RequestRecord& record) const {
+bool RequestReplay::may_follow_its_earlier_try(const RequestRecord& record) const {
   const Contract& contract = contract_of(record.request());
   const auto before = [this](const RequestRecord* half) {
     return half ? parts_.book.find_round_before(half->request()).value_or(nullptr) : nullptr;
@@ -269,7 +271,8 @@ bool Replay::may_follow_its_earlier_try(const RequestRecord& record) const {
          (second && has_served(first->state(), second->state()));
 }
 
-Replay::Obstacle Replay::obstacle_in_first(const Request& request, const Pass& pass) const {
+RequestReplay::Obstacle RequestReplay::obstacle_in_first(const Request& request,
+                                                         const Pass& pass) const {
   const std::optional<Operation> operation = parts_.catalogue.followed_by(request.operation);
   if (!operation) return Obstacle::none;
   const SharedRecord first = parts_.book.find(*operation, request.ref).value_or(nullptr);
@@ -277,10 +280,10 @@ Replay::Obstacle Replay::obstacle_in_first(const Request& request, const Pass& p
   return pass.has_refusals && !first->state().outcome ? Obstacle::earlier_try : Obstacle::none;
 }
 
-void Replay::withdraw_steps_overruled_by(const RequestRecord& newer) {
+void RequestReplay::withdraw_steps_overruled_by(const RequestRecord& newer) {
   const auto setting_of = [this](const RequestRecord& record) {
     const Request& request = record.request();
-    return std::pair(contract_of(request).setting_changed_by(request), request.to);
+    return std::pair(contract_of(request).replay_rules().setting_changed_by(request), request.to);
   };
   if (steps_.empty() || newer.state().is_held || newer.saved.ruling || !setting_of(newer).first)
     return;
@@ -293,7 +296,7 @@ void Replay::withdraw_steps_overruled_by(const RequestRecord& newer) {
   }
 }
 
-void Replay::give_up(Step& step, const SharedRecord& record, Obstacle obstacle) {
+void RequestReplay::give_up(Step& step, const SharedRecord& record, Obstacle obstacle) {
   if (obstacle != Obstacle::unprovable && obstacle != Obstacle::earlier_try) {
     parts_.host.rule(*record, Outcome::withdrawn);
     return release(step, record);
@@ -307,14 +310,14 @@ void Replay::give_up(Step& step, const SharedRecord& record, Obstacle obstacle) 
   drop(step, record);
 }
 
-void Replay::drop(const Step& step, const SharedRecord& record) {
+void RequestReplay::drop(const Step& step, const SharedRecord& record) {
   parts_.book.drop(record);
   erase(step.ticket);
 }
 
 // Under another reference it is another request. Its clerk watches the old one, so only what is
 // known to have committed is made anew.
-void Replay::release(Step& step, const SharedRecord& record, Request restated) {
+void RequestReplay::release(Step& step, const SharedRecord& record, Request restated) {
   if (restated.ref == record->request().ref) {
     (record->second ? record->second : record)->saved.state.request = std::move(restated);
     return release(step, record);
@@ -335,7 +338,7 @@ void Replay::release(Step& step, const SharedRecord& record, Request restated) {
 }
 
 // No root from before the recovery is valid, so nothing that was admitted can still commit.
-void Replay::release(Step& step, const SharedRecord& record) {
+void RequestReplay::release(Step& step, const SharedRecord& record) {
   Book& book = parts_.book;
   if (step.was_sent()) {
     book.place(*record, book.take_rank(), std::nullopt);
@@ -348,7 +351,7 @@ void Replay::release(Step& step, const SharedRecord& record) {
   hand_over(record);
 }
 
-void Replay::release_new_requests() {
+void RequestReplay::release_new_requests() {
   for (const Ticket ticket : std::exchange(new_requests_, {})) {
     // A contract that knew it while it awaited approval may have taken it up by itself.
     const SharedRecord record = record_of(ticket);
@@ -356,33 +359,33 @@ void Replay::release_new_requests() {
   }
 }
 
-SharedRecord Replay::record_of(Ticket ticket) const {
+SharedRecord RequestReplay::record_of(Ticket ticket) const {
   for (const Book::ByTicket* open : {&parts_.book.pending(), &parts_.book.held()}) {
     if (const auto found = open->find(ticket); found != open->end()) return found->second;
   }
   return nullptr;
 }
 
-Contract& Replay::contract_of(const Request& request) const {
+Contract& RequestReplay::contract_of(const Request& request) const {
   return *parts_.contracts[parts_.catalogue.index_of_contract(request.operation)];
 }
 
-bool Replay::is_sealed(const SharedRecord& record) const {
+bool RequestReplay::is_sealed(const SharedRecord& record) const {
   return !record_of(record->ticket()) && parts_.book.find_unsealed(record->request()) != record;
 }
 
-Trial& Replay::trial_of(const Request& request) {
+Trial& RequestReplay::trial_of(const Request& request) {
   const Contract& contract = contract_of(request);
   std::unique_ptr<Trial>& trial = trials_[&contract];
-  if (!trial) trial = contract.begin_trial(arrivals_);
+  if (!trial) trial = contract.replay_rules().begin_trial(transfers_);
   return *trial;
 }
 
-void Replay::save(const Step& step) {
+void RequestReplay::save(const Step& step) {
   parts_.store.put(kStepsTable, ordered_key(step.ticket.value), encode(step));
 }
 
-void Replay::erase(Ticket ticket) {
+void RequestReplay::erase(Ticket ticket) {
   parts_.store.erase(kStepsTable, ordered_key(ticket.value));
   steps_.erase(ticket);
 }

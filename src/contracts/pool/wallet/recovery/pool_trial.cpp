@@ -1,6 +1,6 @@
 // Which requests may go while others wait for what a recovery has lost.
-#include "contracts/pool/wallet/engine.h"
-#include "wallet/replay.h"
+#include "contracts/pool/wallet/recovery/pool_replay.h"
+#include "wallet/recovery/request_replay.h"
 
 namespace pledger::pool {
 
@@ -8,14 +8,14 @@ using judging::Cents;
 using judging::Counter;
 using judging::Stake;
 
-class Engine::PoolTrial final : public wallet::Trial {
+class PoolReplay::PoolTrial final : public wallet::Trial {
  public:
-  PoolTrial(const Engine& engine, const wallet::Arrivals& arrivals)
-      : engine_(engine), arrivals_(arrivals) {}
+  PoolTrial(const PoolReplay& rules, const wallet::LostTransfers& transfers)
+      : rules_(rules), transfers_(transfers) {}
 
   bool commits(const wallet::RequestRecord& record, const wallet::Request& restated,
                const wallet::Past& past) override {
-    judging::Want want = engine_.open_->want_of(record, {}, {});
+    judging::Want want = rules_.parts_.open.want_of(record, {}, {});
     want.request.ref = restated.ref;
     if (unpack_details(restated.details).value().is_asked_again)
       want.request.details = restated.details;
@@ -65,7 +65,7 @@ class Engine::PoolTrial final : public wallet::Trial {
     const Effect effect = effect_of(record);
     const bool brings_its_cash = awaits_its_payback(record.request());
     if (brings_its_cash && !cash_without_paybacks_)
-      cash_without_paybacks_ = engine_.sealed({Counter::cash});
+      cash_without_paybacks_ = rules_.sealed({Counter::cash});
     for (const Stake& stake : effect.stakes) {
       if (brings_its_cash && is_about_cash(stake.counter)) continue;
       Held& held = held_[stake.counter];
@@ -85,11 +85,11 @@ class Engine::PoolTrial final : public wallet::Trial {
   bool may_pass(const wallet::RequestRecord& record) const override {
     // A bank must be able to narrow a line at any time.
     const Operation operation = from_wallet(record.request().operation);
-    if (!holds_any_ || operation == Operation::cut || engine_.setting_changed_by(record.request()))
+    if (!holds_any_ || operation == Operation::cut || rules_.setting_changed_by(record.request()))
       return true;
     // What waits would spend a lost draw's cash in place of the payback's that it had spent.
     if (holds_a_spender_ && operation == Operation::draw && !record.second &&
-        engine_.host_->replay().is_step(record)) {
+        rules_.parts_.host.replay().is_step(record)) {
       return false;
     }
     const Effect effect = effect_of(record);
@@ -120,13 +120,13 @@ class Engine::PoolTrial final : public wallet::Trial {
   bool awaits_its_payback(const wallet::Request& request) const {
     const std::optional<Place> payback = payback_of_repayment(request.ref);
     if (request.operation != to_wallet(Operation::repay) || !payback) return false;
-    const auto now = arrivals_.find({payback->position, payback->index});
-    return !now && now.error().code == wallet::Arrivals::kAwaited;
+    const auto now = transfers_.find({payback->position, payback->index});
+    return !now && now.error().code == wallet::LostTransfers::kAwaited;
   }
 
   Cents value_of(Counter counter) const {
     const auto change = changes_.find(counter);
-    return engine_.sealed(counter) + (change != changes_.end() ? change->second : 0);
+    return rules_.sealed(counter) + (change != changes_.end() ? change->second : 0);
   }
 
   // Whether all that had given it room is back, so that only a later cut can be in its way.
@@ -137,24 +137,24 @@ class Engine::PoolTrial final : public wallet::Trial {
     }
     if (!first_room_awaited_) {
       first_room_awaited_ = UINT64_MAX;
-      arrivals_.for_each_awaited([&](ledger::Position was_at, const wallet::Transfer& transfer) {
+      transfers_.for_each_awaited([&](ledger::Position was_at, const wallet::Transfer& transfer) {
         const Operation operation = from_wallet(transfer.operation);
         if (operation == Operation::grant || operation == Operation::return_release)
           first_room_awaited_ = std::min(*first_room_awaited_, was_at);
       });
     }
-    return past.position < first_room_awaited_ && !engine_.has_duties();
+    return past.position < first_room_awaited_ && !rules_.parts_.engine.has_duties();
   }
 
   bool dips_but_for_later_cash(const judging::Verdict& verdict, ledger::Position was_at) const {
     const Stake* stake = verdict.stakes.find({Counter::other_cash});
-    return stake != nullptr && stake->taken > 0 && engine_.sealed({Counter::all_returned}) > 0 &&
-           value_of({Counter::other_cash}) < engine_.payback_cash_after(was_at).cents;
+    return stake != nullptr && stake->taken > 0 && rules_.sealed({Counter::all_returned}) > 0 &&
+           value_of({Counter::other_cash}) < rules_.payback_cash_after(was_at).cents;
   }
 
   // An acceptance counts as if its payment were back, and so does a request that names its loan.
   Effect effect_of(const wallet::RequestRecord& record) const {
-    const judging::Want want = engine_.open_->want_of(record, {}, {});
+    const judging::Want want = rules_.parts_.open.want_of(record, {}, {});
     const auto values = [&](Counter counter) {
       if (counter.kind == Counter::is_loan) return Cents(1);
       return counter.kind == Counter::acceptable ? record.request().amount.cents
@@ -168,8 +168,8 @@ class Engine::PoolTrial final : public wallet::Trial {
   // A grant from before all that wait will be there for each of them. What a cut, a reversal or a
   // duty will take is not worked out, so nothing is spare while one is to come.
   void count_on_arrivals_before(ledger::Position first) {
-    has_spare_ = !engine_.has_duties();
-    arrivals_.for_each_awaited([&](ledger::Position was_at, const wallet::Transfer& transfer) {
+    has_spare_ = !rules_.parts_.engine.has_duties();
+    transfers_.for_each_awaited([&](ledger::Position was_at, const wallet::Transfer& transfer) {
       if (transfer.operation == to_wallet(Operation::grant) && was_at < first) {
         to_come_[{Counter::room}] += transfer.amount.cents;
         to_come_[{Counter::available, transfer.from}] += transfer.amount.cents;
@@ -182,7 +182,7 @@ class Engine::PoolTrial final : public wallet::Trial {
   bool is_free(const Stake& stake) const {
     // Cash that has come since may be such a payback's, and the next trial will know.
     if (stake.counter.kind == Counter::cash && stake.escrow.takes > 0 && cash_without_paybacks_ &&
-        cash_without_paybacks_ != engine_.sealed(stake.counter)) {
+        cash_without_paybacks_ != rules_.sealed(stake.counter)) {
       return false;
     }
     const auto found = held_.find(stake.counter);
@@ -197,8 +197,8 @@ class Engine::PoolTrial final : public wallet::Trial {
     return has_spare_ && left >= least;
   }
 
-  const Engine& engine_;
-  const wallet::Arrivals& arrivals_;
+  const PoolReplay& rules_;
+  const wallet::LostTransfers& transfers_;
   absl::flat_hash_map<Counter, Cents> changes_;  // By those that would commit.
   absl::flat_hash_map<Counter, Cents> to_come_;
   absl::flat_hash_map<Counter, Held> held_;
@@ -213,8 +213,9 @@ class Engine::PoolTrial final : public wallet::Trial {
   bool has_spare_ = true;
 };
 
-std::unique_ptr<wallet::Trial> Engine::begin_trial(const wallet::Arrivals& arrivals) const {
-  return std::make_unique<PoolTrial>(*this, arrivals);
+std::unique_ptr<wallet::Trial> PoolReplay::begin_trial(
+    const wallet::LostTransfers& transfers) const {
+  return std::make_unique<PoolTrial>(*this, transfers);
 }
 
 }  // namespace pledger::pool

@@ -1,5 +1,5 @@
 // Takes a wallet back to before the seals that a recovery has lost, when the ledger's older history
-// is gone too, and cannot be read again. See TurningBack for the usual way.
+// is gone too, and cannot be read again. See Reconciliation for the usual way.
 #pragma once
 
 #include "wallet/store/undo_log.h"
@@ -9,11 +9,11 @@ namespace pledger::wallet {
 
 class Marks;
 
-class GoingBack {
+class Rollback {
  public:
   // `label` is as for UndoLog.
-  GoingBack(Loop& loop, Workers& disk, Store& store, std::shared_ptr<Commons> commons,
-            std::function<std::optional<UndoLog::Label>()> label);
+  Rollback(Loop& loop, Workers& disk, Store& store, std::shared_ptr<Commons> commons,
+           std::function<std::optional<UndoLog::Label>()> label);
   Result<> load(const Follower& follower) { return log_.load(follower.progress().seal); }
 
   void begin_at_genesis() { point_.reset(); }

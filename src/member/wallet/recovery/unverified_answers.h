@@ -1,14 +1,14 @@
 // What a wallet had shown before a recovery, and has yet to find in the recovered ledger.
 #pragma once
 
-#include "wallet/losses.h"
+#include "wallet/recovery/losses.h"
 
 namespace pledger::wallet {
 
 // Each claim is the loss that it becomes unless it is found. Used from the wallet's loop.
-class Claims {
+class UnverifiedAnswers {
  public:
-  Claims(Store& store, Losses& losses, const Catalogue& catalogue)
+  UnverifiedAnswers(Store& store, Losses& losses, const Catalogue& catalogue)
       : store_(store), losses_(losses), catalogue_(catalogue) {}
   Result<> load();
 

@@ -15,14 +15,14 @@
 
 #include <deque>
 
-#include "wallet/arrivals.h"
 #include "wallet/contract.h"
-#include "wallet/losses.h"
+#include "wallet/recovery/losses.h"
+#include "wallet/recovery/lost_transfers.h"
 #include "wallet/requests/book.h"
 
 namespace pledger::wallet {
 
-class Replay {
+class RequestReplay {
  public:
   static constexpr Duration kPatience = std::chrono::hours(24);
 
@@ -35,18 +35,19 @@ class Replay {
     Losses& losses;
   };
 
-  explicit Replay(const Parts& parts) : parts_(parts), arrivals_(parts.store, parts.catalogue) {}
+  explicit RequestReplay(const Parts& parts)
+      : parts_(parts), transfers_(parts.store, parts.catalogue) {}
   Result<> load();  // The book must be loaded.
 
   // After this the wallet must reopen, since contracts may know the request.
   void add(const RequestRecord& record, ledger::Epoch epoch, const Past& past);
-  Arrivals& arrivals() { return arrivals_; }
-  const Arrivals& arrivals() const { return arrivals_; }
+  LostTransfers& transfers() { return transfers_; }
+  const LostTransfers& transfers() const { return transfers_; }
   const Losses& losses() const { return parts_.losses; }
   // Where the request had committed, if it is on its way again and was found to fit as it did then.
   std::optional<ledger::Position> repeats(const RequestRecord& record) const;
   bool is_step(const RequestRecord& record) const { return steps_.contains(record.ticket()); }
-  // Duties may follow only from what had come before this position. See Arrivals::origin_of.
+  // Duties may follow only from what had come before this position. See LostTransfers::origin_of.
   ledger::Position duties_end() const { return duties_end_; }
 
   // Stands for Contract::on_entered, which it calls now or in the request's turn.
@@ -102,7 +103,7 @@ class Replay {
   void erase(Ticket ticket);
 
   Parts parts_;
-  Arrivals arrivals_;
+  LostTransfers transfers_;
   std::map<Ticket, Step> steps_;
   std::deque<Ticket> order_;  // It may name steps that are over.
   std::vector<SharedRecord> wave_;

@@ -1,0 +1,66 @@
+// What the wallet must know of the pool to ask again for the requests that a recovery has lost.
+#pragma once
+
+#include "contracts/pool/wallet/loans/lending.h"
+#include "contracts/pool/wallet/open_requests.h"
+#include "wallet/contract.h"
+
+namespace pledger::pool {
+
+class PoolReplay final : public wallet::ReplayRules {
+ public:
+  // All are as of the newest seal.
+  struct Parts {
+    wallet::Host& host;
+    const wallet::Contract& engine;
+    const OpenRequests& open;
+    const Lending& lending;
+    std::function<const LineBook&()> book;
+    std::function<judging::Cents(judging::Counter)> sealed;
+    std::function<std::vector<wallet::Request>(size_t most)> due_unasked;
+  };
+
+  explicit PoolReplay(Parts parts) : parts_(std::move(parts)) {}
+
+  bool is_duty(const wallet::RequestState& state) const override;
+  wallet::Transfer lasting_form(const wallet::Transfer& transfer,
+                                const std::string& about) const override;
+  wallet::Transfer with_old_ids(const wallet::Transfer& arrived, const wallet::Transfer& lost,
+                                const wallet::Losses& losses) const override;
+  Result<wallet::Request> restate(const wallet::Request& request, ledger::Position was_at,
+                                  const wallet::LostTransfers& transfers) const override;
+  void backdate(wallet::Request& request, uint64_t unix_time_ms) const override;
+  void mark_as_asked_again(wallet::Request& request, uint64_t unix_time_ms) const override;
+  std::unique_ptr<wallet::Trial> begin_trial(const wallet::LostTransfers& transfers) const override;
+  std::optional<wallet::Operation> setting_changed_by(
+      const wallet::Request& request) const override;
+  bool may_have_been_answered(const wallet::Request& request,
+                              ledger::Position blind_end) const override;
+
+  // The engine calls these two as it hears of each request.
+  void on_entered(const wallet::RequestRecord& record);
+  void on_settled(const wallet::RequestRecord& record);
+  // See Counter::is_repeated.
+  bool is_repeated(uint64_t ref_number) const { return repeated_refs_.contains(ref_number); }
+
+  // These keep what had come after a lost request from counting against it.
+  bool is_premature(const wallet::Request& duty) const;
+  bool came_after(const Place& payback, const wallet::Request& request) const;
+  // The unspent cash of the paybacks that had come after these, which one transaction has.
+  Amount payback_cash_after(std::span<const Decision> decisions) const;
+
+ private:
+  class PoolTrial;
+
+  const LineBook& book() const { return parts_.book(); }
+  judging::Cents sealed(judging::Counter counter) const { return parts_.sealed(counter); }
+  bool is_about_to_spend_a_payback() const;
+  bool came_after(const Place& transfer, ledger::Position was_at) const;
+  Amount payback_cash_after(ledger::Position was_at) const;
+  ledger::Position old_position_of(const wallet::Request& request) const;  // UINT64_MAX if none.
+
+  Parts parts_;
+  std::set<uint64_t> repeated_refs_;
+};
+
+}  // namespace pledger::pool

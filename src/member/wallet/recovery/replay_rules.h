@@ -1,0 +1,94 @@
+// What a contract tells RequestReplay, which asks again for the requests that a recovery has lost.
+#pragma once
+
+#include "wallet/recovery/losses.h"
+#include "wallet/recovery/lost_transfers.h"
+#include "wallet/requests/record.h"
+
+namespace pledger::wallet {
+
+// What the old ledger did with a request.
+struct Past {
+  static constexpr ledger::Position kUnsent = UINT64_MAX;
+  static constexpr ledger::Position kUnknown = kUnsent - 1;
+
+  ledger::Position position = kUnsent;
+  std::optional<Outcome> outcome{};
+  bool followed_its_first = false;  // It was entered apart from the request that it follows.
+  uint64_t unix_time_ms = 0;        // Of the outcome, or of one that it may have had.
+  // The position of the wallet's last lost duty before it, or zero. What came from there on had
+  // not been acted on yet.
+  ledger::Position duties_end = kUnsent;
+};
+
+// A contract's look ahead from the newest seal. Requests come in their order. This one suits a
+// contract whose requests compete for nothing.
+class Trial {
+ public:
+  virtual ~Trial() = default;
+
+  // Whether the request would commit, after those of which it has said so. Of a pair,
+  // `restated` is the second half.
+  virtual bool commits(const RequestRecord& /*record*/, const Request& /*restated*/,
+                       const Past& /*past*/) {
+    return true;
+  }
+  // Whether those of which it has said so must be sealed before this one is looked at.
+  virtual bool needs_a_new_wave(const RequestRecord& /*record*/, const Past& /*past*/) const {
+    return false;
+  }
+  // Whether the wallet's duties could take what the request needs.
+  virtual bool competes_with_duties(const RequestRecord& /*record*/) const { return false; }
+  // The request, which was at that position, has to wait. Keeps for it what it will need.
+  virtual void hold(const RequestRecord& /*record*/, ledger::Position /*was_at*/) {}
+  // Whether going ahead of all that wait changes neither their effect nor its own.
+  virtual bool may_pass(const RequestRecord& /*record*/) const { return true; }
+};
+
+// These defaults suit a contract whose requests name no position, and compete for nothing.
+class ReplayRules {
+ public:
+  static const ReplayRules& plain() {
+    static const ReplayRules rules;
+    return rules;
+  }
+  virtual ~ReplayRules() = default;
+
+  // Whether the wallet enters the request by itself, whenever the ledger calls for it.
+  virtual bool is_duty(const RequestState& /*state*/) const { return false; }
+  // What the transfer is known by when it comes again, at another position.
+  virtual Transfer lasting_form(const Transfer& transfer, const std::string& /*about*/) const {
+    return transfer;
+  }
+  // A transfer that has come again, with the ids of the lost one wherever the two mean the same.
+  virtual Transfer with_old_ids(const Transfer& arrived, const Transfer& /*lost*/,
+                                const Losses& /*losses*/) const {
+    return arrived;
+  }
+  // The request that was at that position, with the ids that what it names has now. Fails with
+  // LostTransfers::kAwaited until that is back, and all else from before that position that must
+  // come first. Fails with `conflict` if no waiting can help it.
+  virtual Result<Request> restate(const Request& request, ledger::Position /*was_at*/,
+                                  const LostTransfers& /*transfers*/) const {
+    return request;
+  }
+  // Changes a request that had committed at that time, so that it means now what it meant then.
+  virtual void backdate(Request& /*request*/, uint64_t /*unix_time_ms*/) const {}
+  // The same for one that only may have committed then, and that its receiver must know again.
+  virtual void mark_as_asked_again(Request& /*request*/, uint64_t /*unix_time_ms*/) const {}
+  virtual std::unique_ptr<Trial> begin_trial(const LostTransfers& /*transfers*/) const {
+    return std::make_unique<Trial>();
+  }
+  // Of the requests to one member for which this gives the same, the last must have the last word.
+  virtual std::optional<Operation> setting_changed_by(const Request& /*request*/) const {
+    return std::nullopt;
+  }
+  // Whether the transfer that the request answers may have had an answer in lost seals, though this
+  // store lists none. It may not know of those to transfers from before `blind_end`.
+  virtual bool may_have_been_answered(const Request& /*request*/,
+                                      ledger::Position /*blind_end*/) const {
+    return false;
+  }
+};
+
+}  // namespace pledger::wallet
