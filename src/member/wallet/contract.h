@@ -71,8 +71,9 @@ class Host {
   // sends the same question, so asking it for a refusal shows nothing to a relay.
   virtual void confirm(Task task) = 0;
   // Saves the outcome that a request must get, so that a restart cannot judge it differently.
-  // A request that awaited approval no longer does.
-  virtual void rule(const RequestRecord& record, Outcome outcome) = 0;
+  // A request that awaited approval no longer does. `by` is empty or kOvertaken.
+  virtual void rule(const RequestRecord& record, Outcome outcome, const std::string& by) = 0;
+  void rule(const RequestRecord& record, Outcome outcome) { rule(record, outcome, {}); }
   // The newest request under this reference whose outcome is in no seal yet, or null.
   virtual RecordView find_unsealed(Operation operation, const std::string& ref) const = 0;
   // The round that answers for this reference, as Book::find gives it, or null.

@@ -282,9 +282,9 @@ class RunningWallet final : public Wallet, Host {
   size_t cores() const override { return ports_.proving.slots(); }
   void wake() override { is_withheld_&& is_ready_ ? start_sending() : outbox_->wake(); }
   void confirm(Task task) override { outbox_->confirm(std::move(task)); }
-  void rule(const RequestRecord& record, Outcome outcome) override {
+  void rule(const RequestRecord& record, Outcome outcome, const std::string& by) override {
     const SharedRecord own = book_.find_unsealed(record.request());
-    record.state().is_held ? book_.decline(own, outcome, {}) : book_.rule(*own, outcome);
+    record.state().is_held ? book_.decline(own, outcome, by) : book_.rule(*own, outcome, by);
   }
   RecordView find_unsealed(Operation operation, const std::string& ref) const override {
     return book_.find_unsealed(operation, ref);

@@ -40,7 +40,8 @@ json Views::state(const RequestState& state) const {
   view["entered_at"] = time_text(state.entered_ms);
   view["entered_by"] = text_or_null(state.clerk);
   view["approved_by"] = text_or_null(state.approver);
-  if (!state.outcome && !state.declined_by.empty()) view["declined_by"] = state.declined_by;
+  if (!state.outcome && !state.declined_by.empty() && state.declined_by != wallet::kOvertaken)
+    view["declined_by"] = state.declined_by;
   add_outcome(view, state.request.operation, state.outcome, state.position, state.declined_by);
   for (const auto& plugin : plugins_.all()) plugin->add_present(wallet_, state, view);
   return view;
@@ -88,6 +89,14 @@ void Views::add_outcome(json& view, wallet::Operation operation, std::optional<O
   if (!outcome || outcome == Outcome::committed) return;
   if (const auto* refusal = catalogue_.refusal(operation, *outcome)) {
     view["reason"] = {{"code", refusal->name}, {"message", refusal->message}};
+    return;
+  }
+  if (declined_by == wallet::kOvertaken) {
+    view["reason"] = {
+        {"code", "overtaken"},
+        {"message",
+         "A cut, a freeze or another copy of the wallet came between this request and "
+         "a later one, which had gone ahead. It had no effect: try it again."}};
     return;
   }
   // A wallet that was restored from its seed knows no clerks' names.

@@ -265,10 +265,13 @@ void Book::decline(const SharedRecord& record, Outcome outcome, const std::strin
   end_hold(record);
 }
 
-void Book::rule(RequestRecord& record, Outcome outcome) {
+void Book::rule(RequestRecord& record, Outcome outcome, const std::string& by) {
   PLEDGER_CHECK(outcome != Outcome::committed && pending_.contains(record.ticket()));
   PLEDGER_CHECK(record.saved.ruling.value_or(outcome) == outcome);
-  for_each_half(record, [&](RequestRecord::Saved& saved) { saved.ruling = outcome; });
+  for_each_half(record, [&](RequestRecord::Saved& saved) {
+    if (!saved.ruling && !by.empty()) saved.state.declined_by = by;
+    saved.ruling = outcome;
+  });
   save(record);
 }
 

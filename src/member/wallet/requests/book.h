@@ -59,7 +59,7 @@ class Book {
   // Both end a request's wait for approval.
   void approve(const SharedRecord& record, const std::string& approver);
   void decline(const SharedRecord& record, Outcome outcome, const std::string& clerk);
-  void rule(RequestRecord& record, Outcome outcome);
+  void rule(RequestRecord& record, Outcome outcome, const std::string& by = {});
   // A transaction with this outcome is being made. Its clerk may hear of it before it is sealed.
   void on_drafted(RequestRecord& record, Outcome outcome);
 

@@ -65,6 +65,10 @@ inline Order order_of(const Request& request, std::string clerk) {
 // got through. No clerk can have this name.
 inline constexpr const char* kUnknownClerk = "(unknown)";
 
+// Stands for who withdrew a request that could not commit any more, once a later one of its clerk
+// or file had. Nobody said no to it, so it should be tried again. No clerk can have this name.
+inline constexpr const char* kOvertaken = "(overtaken)";
+
 struct RequestState {
   Request request;
   std::string clerk;               // Who entered it first. Empty if another copy of the wallet did.
