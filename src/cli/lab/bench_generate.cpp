@@ -9,10 +9,16 @@ namespace {
 struct GenerateOptions {
   std::filesystem::path workload;
   std::filesystem::path opening_from;
+  std::filesystem::path regions;
   bench::Traffic traffic;
 };
 
-Result<> generate(const GenerateOptions& options) {
+Result<> generate(GenerateOptions& options) {
+  if (!options.regions.empty()) {
+    const auto world = regions::read_world(options.regions);
+    PLEDGER_TRY(world);
+    options.traffic.world = *world;
+  }
   bench::Workload workload = bench::generate(options.traffic);
   if (!options.opening_from.empty()) {
     const auto other = bench::read_workload(options.opening_from);
@@ -37,6 +43,9 @@ void add_events(CLI::App& verb, bench::Events& events) {
   verb.add_option("--paybacks", events.paybacks, "Parties that repay with cash just paid back");
   verb.add_option("--fresh-draws", events.fresh_draws, "Parties that draw a grant just made");
   verb.add_option("--echoes", events.echoes, "Parties whose clerks repeat one ref 30 times");
+  verb.add_option("--programs", events.programs, "Parties with four programs that never rest");
+  verb.add_option("--program-rate", events.program_rate, "Requests a second of each such party")
+      ->check(CLI::PositiveNumber);
 }
 
 }  // namespace
@@ -70,6 +79,16 @@ void add_bench_generate(CLI::App& bench_verb) {
       ->check(CLI::Range(1., 3600.));
   verb->add_option("--shift", traffic.shift_s, "Seconds after which other exporters are busy")
       ->check(CLI::NonNegativeNumber);
+  CLI::Option* regions =
+      verb->add_option("--regions", options->regions, "Gives each member a region of this file");
+  CLI::Option* peak = verb->add_option("--peak", traffic.peak_s,
+                                       "Seconds after which the peak moves to the next region")
+                          ->check(CLI::Range(0.001, 1e6))
+                          ->needs(regions);
+  verb->add_option("--peak-share", traffic.peak_share,
+                   "Of all requests, from the region at its peak")
+      ->check(CLI::Range(0., 1.))
+      ->needs(peak);
   verb->add_option("--ref-length", traffic.ref_length, "Characters in each ref")
       ->check(CLI::Range(0, 64));
   add_events(*verb, traffic.events);

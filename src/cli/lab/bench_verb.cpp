@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
-#include "bench/local_run.h"
+#include "base/files.h"
+#include "bench/regional_run.h"
 #include "bench/report.h"
 #include "bench/subscribers.h"
 #include "cli/lab/bench_generate.h"
@@ -20,6 +21,12 @@ struct Options {
   std::string prover = "cpu";
   bench::PlayOptions play;
   bench::LocalOptions local;
+  bench::RegionalOptions across;
+  std::optional<bench::Regional> regional;  // If a file of regions is given.
+  std::vector<std::string> driver_regions;
+  std::vector<path> metrics;
+  path phases;
+  std::optional<uint32_t> relays;
   bool serves_busiest = false;
   bool is_group = false;
   double step_s = 0;
@@ -27,6 +34,33 @@ struct Options {
   uint32_t subscribers = 1;
   uint32_t seconds = 60;
 };
+
+Result<> place(Options& options, const bench::Workload& workload) {
+  options.plan.relays = options.relays.value_or(options.plan.relays);
+  if (options.across.file.empty()) return {};
+  const auto world = regions::read_world(options.across.file);
+  PLEDGER_TRY(world);
+  const auto members = bench::place_members(*world, workload);
+  const auto drivers = bench::find_regions(*world, options.driver_regions);
+  PLEDGER_TRY(members);
+  PLEDGER_TRY(drivers);
+  options.regional = {{*world, world->place_validators(options.plan.validators), *members}};
+  options.play.regions_of_members = *members;
+  options.play.regions_of_drivers = *drivers;
+  if (uint32_t& relays = options.plan.relays; relays > 0)
+    relays = options.relays ? std::max<size_t>(relays, world->size()) : relays * world->size();
+  return {};
+}
+
+Result<> report(const Options& options, const bench::Workload& workload,
+                const bench::Played& played) {
+  if (!options.phases.empty()) {
+    PLEDGER_TRY(bench::write_traces(options.phases,
+                                    traces_of(workload, played.results, played.measures), workload,
+                                    options.regional->placement));
+  }
+  return bench::report(workload, played.results, played.measures, options.step_s, options.regional);
+}
 
 Result<bench::Workload> prepare(Options& options) {
   if (const auto mib = options.local.whole_history_mib) {
@@ -51,6 +85,7 @@ Result<bench::Workload> prepare(Options& options) {
   PLEDGER_TRY(workload);
   const auto roster = bench::make_roster(*workload, wanted);
   PLEDGER_TRY(roster);
+  PLEDGER_TRY(place(options, *workload));
   options.plan.consortium.members = workload->opening.members;
   options.plan.consortium.limits = workload->opening.limits;
   for (uint32_t index = 0; index < options.dormant; ++index) {
@@ -84,17 +119,20 @@ Result<> run_all(Options& options) {
   if (options.workload.empty() || options.results.empty()) {
     return fail("bad_option", "give --workload and --results; see pledger bench --help");
   }
+  const auto workload = prepare(options);
+  PLEDGER_TRY(workload);
   if (options.local.kill_relay_at_s &&
       (options.plan.relays <= options.local.killed_relays || options.play.direct_feed)) {
     return fail("bad_option", "--kill-relay-at needs a relay to spare, and no --direct-feed");
   }
-  const auto workload = prepare(options);
-  PLEDGER_TRY(workload);
   options.local.workload_file = options.workload;
-  const auto played = bench::run_locally(options.plan, *workload, options.play, options.local);
+  const auto played =
+      options.regional ? bench::run_across_regions(options.plan, *workload, options.play,
+                                                   options.local, options.across, *options.regional)
+                       : bench::run_locally(options.plan, *workload, options.play, options.local);
   PLEDGER_TRY(played);
   PLEDGER_TRY(bench::write_results(options.results, *workload, played->results));
-  return bench::report(*workload, played->results, played->measures, options.step_s);
+  return report(options, *workload, *played);
 }
 
 Result<> lay_out(Options& options) {
@@ -118,7 +156,16 @@ Result<> check(Options& options) {
   PLEDGER_TRY(workload);
   const auto played = bench::read_played(options.all_results, *workload);
   PLEDGER_TRY(played);
-  return bench::report(*workload, played->results, played->measures, options.step_s);
+  if (!options.metrics.empty() && options.metrics.size() != 2 * size_t{options.plan.validators})
+    return fail("bad_option", "--metrics needs two files for each of the --validators");
+  for (size_t index = 0; index < options.metrics.size(); index += 2) {
+    const auto before = read_text_file(options.metrics[index]);
+    const auto after = read_text_file(options.metrics[index + 1]);
+    PLEDGER_TRY(before);
+    PLEDGER_TRY(after);
+    options.regional->stages.push_back(bench::stage_times_between(*before, *after));
+  }
+  return report(options, *workload, *played);
 }
 
 Result<> subscribe(Options& options) {
@@ -170,13 +217,71 @@ void add_play_options(CLI::App& verb, Options& options) {
   verb.add_option("--patience", options.play.patience_s, "Seconds with no answer to give up after");
 }
 
-void add_plan_options(CLI::App& verb, Options& options) {
+CLI::Option* add_regions(CLI::App& verb, Options& options) {
+  return verb.add_option("--regions", options.across.file,
+                         "A file of regions and their round trips, such as bench/regions.json");
+}
+
+void add_report_options(CLI::App& verb, Options& options) {
+  verb.add_option("--step", options.step_s, "Also report each span of this many seconds");
+  CLI::Option* regions = add_regions(verb, options);
+  verb.add_option("--phases", options.phases, "Where to write each request's phases, as CSV")
+      ->needs(regions);
+}
+
+void add_distance_options(CLI::App& verb, bench::RegionalOptions& across) {
+  const auto add = [&](const char* name, auto& value, const char* help, const char* needs) {
+    return verb.add_option(name, value, help)->needs(needs);
+  };
+  const auto add_time = [&](const char* name, auto& value, const char* help, const char* needs) {
+    return add(name, value, help, needs)->check(CLI::Range(0., 1e6));
+  };
+  bench::LinkFaults& faults = across.faults;
+  add("--first-leader", across.first_leader, "Its region; default the first", "--regions");
+  add("--congestion-control", across.congestion_control, "TCP's, between regions; default cubic",
+      "--regions")
+      ->check(CLI::IsMember({"cubic", "bbr", "reno"}));
+
+  CLI::Option* lost =
+      add("--lose-region", faults.lost,
+          "It is cut off silently. Several, with commas, still reach one another", "--regions")
+          ->delimiter(',');
+  lost->needs(add_time("--lose-at", faults.lose_at_s, "Seconds from the start", "--lose-region"));
+  add_time("--return-at", faults.return_at_s, "Default 5 s after the last request",
+           "--lose-region");
+  verb.add_flag("--wallets-reach-both", faults.spares_wallets,
+                "Wallets still reach the relays on both sides")
+      ->needs(lost);
+
+  CLI::Option* degraded = add("--degrade-region", faults.degraded,
+                              "Its links become slow and lose packets", "--regions");
+  add("--degrade-to", faults.degraded_to, "Only its links to these regions, with commas",
+      "--degrade-region")
+      ->delimiter(',');
+  degraded->needs(
+      add_time("--degrade-at", faults.degrade_at_s, "Seconds from the start", "--degrade-region"));
+  add_time("--mend-at", faults.mend_at_s, "Default 5 s after the last request", "--degrade-region");
+  add("--slowdown", faults.slowdown, "Their round trips take so many times as long; default 2",
+      "--degrade-region")
+      ->check(CLI::Range(1., 100.));
+  add("--loss-percent", faults.loss_percent, "Of their packets, each way; default 0.5",
+      "--degrade-region")
+      ->check(CLI::Range(0., 100.));
+}
+
+void add_validators(CLI::App& verb, Options& options) {
   verb.add_option("--validators", options.plan.validators, "How many; default 5")
       ->check(CLI::Range(1, 200));
+}
+
+void add_plan_options(CLI::App& verb, Options& options) {
+  add_validators(verb, options);
   verb.add_option("--whole-history-mib", options.local.whole_history_mib,
                   "History that each validator keeps whole. The run ends once the rest is coded")
       ->check(CLI::NonNegativeNumber);
-  verb.add_option("--relays", options.plan.relays, "How many; default 2");
+  verb.add_option("--relays", options.relays,
+                  "How many; default 2. Each region gets at least one, and by default two")
+      ->check(CLI::Range(0, 500));
   verb.add_option("--relay-mbit", options.plan.relay_mbit,
                   "Each relay sends at most this many megabits of feed a second");
   verb.add_flag("--real-wallet", options.serves_busiest,
@@ -209,7 +314,8 @@ void add_bench_verb(CLI::App& app) {
   verb->add_option("--kill-wallet-at", options->local.kill_wallet_at_s,
                    "The busiest party runs as a group, whose leader is killed at this second");
   verb->add_option("--pause-wallet-at", options->local.pause_wallet_at_s, "The same, with a pause");
-  verb->add_option("--step", options->step_s, "Also report each span of this many seconds");
+  add_report_options(*verb, *options);
+  add_distance_options(*verb, options->across);
   add_plan_options(*verb, *options);
   add_play_options(*verb, *options);
   on_run(*verb, [verb, options] {
@@ -246,13 +352,24 @@ void add_bench_verb(CLI::App& app) {
   step->add_option("--shared-feed", options->play.shared_feed,
                    "HOST:PORT of a relay on this machine, which feeds all this driver's wallets");
   step->add_option("--meet-at", options->play.meet_at, "HOST:PORT of driver 0; all start together");
+  step->add_flag("--guest", options->play.is_guest)->group("");
+  CLI::Option* regions = add_regions(*step, *options);
+  regions->needs(
+      step->add_option("--driver-regions", options->driver_regions,
+                       "Each driver's region, with commas. It plays only parties of that")
+          ->delimiter(',')
+          ->needs(regions));
   step->add_option("--start-at", options->play.start_at_unix_s,
                    "Start no sooner than this Unix time, to line up with faults");
   step->add_option("--notice", options->play.notice_s, "Log the start this many seconds ahead");
 
   step = add_step("check", "Join the drivers' results, report them and check them", check);
   step->add_option("--results", options->all_results, "Each driver's file")->required();
-  step->add_option("--step", options->step_s, "Also report each span of this many seconds");
+  add_report_options(*step, *options);
+  add_validators(*step, *options);
+  step->add_option("--metrics", options->metrics,
+                   "For each validator in turn, its /metrics at the start and at the end")
+      ->needs("--regions");
 
   step = add_step("subscribe", "Time the feed for many separate readers", subscribe);
   step->add_option("--subscribers", options->subscribers, "How many")->check(CLI::PositiveNumber);

@@ -1,3 +1,3 @@
 pledger_part(bench DEPS pledger_cluster pledger_store pledger_pool_wallet pledger_host_core
-             nlohmann_json::nlohmann_json
+             pledger_regions nlohmann_json::nlohmann_json
              TEST_DEPS pledger_wallet_testing)

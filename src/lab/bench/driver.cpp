@@ -98,7 +98,7 @@ class Driver {
 
     // Other drivers' parties may still be sending grants, as a bank with a long file is.
     await_others();
-    if (has_payments()) {
+    if (workload_.has_payments()) {
       if (is_answered) await_decisions(patience);
       await_others();
     }
@@ -123,11 +123,13 @@ class Driver {
     PLEDGER_TRY(place);
     const auto office = layout_.read_office();
     PLEDGER_TRY(office);
-    const auto start = meet({.place = *place,
-                             .authority = *office,
-                             .drivers = options_.drivers,
-                             .check_others = observers_.check_others},
-                            options_.driver);
+    const auto start =
+        meet({.place = *place,
+              .authority = *office,
+              .drivers = options_.drivers + options_.is_guest,
+              .patience = Meeting{}.patience + std::chrono::seconds(options_.patience_s),
+              .check_others = observers_.check_others},
+             options_.driver + options_.is_guest);
     PLEDGER_TRY(start);
     return now() + std::chrono::duration_cast<Duration>(*start - std::chrono::system_clock::now());
   }
@@ -137,10 +139,6 @@ class Driver {
   bool is_host() const {
     return !parties_.empty() && roster_.modes[parties_.front()] == Mode::hosted &&
            !is_served(layout_, workload_.name_of(parties_.front()));
-  }
-
-  bool has_payments() const {
-    return std::ranges::count(workload_.requests, Operation::pay, &Request::operation) > 0;
   }
 
   // The ledger closes its quiet seals while the stores are being prepared.

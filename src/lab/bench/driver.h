@@ -29,11 +29,16 @@ struct PlayOptions {
   uint32_t drivers = 1;
   uint32_t bank_drivers = 0;  // So many of them play the banks and nobody else.
   uint32_t host_drivers = 1;  // So many are hosts, if any party is hosted.
-  uint32_t lanes = 0;         // This driver's threads for wallets. 0 is one for each core.
+  // If these are given, by driver and by member id, each driver plays only its own region's
+  // parties.
+  std::vector<uint32_t> regions_of_drivers;
+  std::vector<uint32_t> regions_of_members;
+  uint32_t lanes = 0;  // This driver's threads for wallets. 0 is one for each core.
   // HOST:PORT of a relay on this driver's machine, from which all its wallets read the feed. The
   // machine's link then carries one copy. Use it only where that link is too slow for them all.
   std::string shared_feed;
-  std::string meet_at;           // HOST:PORT of driver 0, for drivers that must start together.
+  std::string meet_at;    // HOST:PORT of driver 0, for drivers that must start together.
+  bool is_guest = false;  // That address is not driver 0's, but that of whoever started them all.
   uint64_t start_at_unix_s = 0;  // The clock starts no sooner.
   uint32_t notice_s = 0;         // Nor sooner than this after all are ready.
 

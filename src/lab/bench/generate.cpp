@@ -20,16 +20,22 @@ std::discrete_distribution<uint32_t> zipf(uint32_t count, double exponent) {
   return {weights.begin(), weights.end()};
 }
 
+// The members of one region, or all of them.
+struct Community {
+  std::vector<MemberId> banks;
+  std::vector<MemberId> exporters;  // The busiest first.
+  std::discrete_distribution<uint32_t> rank;
+  std::vector<double> shares;  // By rank.
+};
+
 class Generator {
  public:
   explicit Generator(const Traffic& traffic)
-      : traffic_(traffic),
-        random_(traffic.seed),
-        exporter_(zipf(traffic.exporters, traffic.zipf)),
-        needs_(traffic.banks + traffic.exporters) {}
+      : traffic_(traffic), random_(traffic.seed), needs_(traffic.banks + traffic.exporters) {}
 
   Workload run() {
     add_members();
+    form_communities();
     std::exponential_distribution gap(traffic_.rate);
     double at_s = gap(random_);
     while (at_s < traffic_.seconds) {
@@ -40,6 +46,7 @@ class Generator {
     }
     open_limits();
     add_events(traffic_, random_, workload_);
+    if (traffic_.world) name_regions();
     for (Request& request : workload_.requests) request.at_s += traffic_.idle_s;
     return std::move(workload_);
   }
@@ -49,7 +56,7 @@ class Generator {
   size_t below(size_t bound) {
     return std::uniform_int_distribution<size_t>(0, bound - 1)(random_);
   }
-  MemberId bank_of(MemberId exporter) const { return exporter % traffic_.banks; }
+  MemberId bank_of(MemberId exporter) const { return banks_.at(exporter); }
 
   void add_members() {
     for (uint32_t bank = 1; bank <= traffic_.banks; ++bank) {
@@ -61,25 +68,75 @@ class Generator {
     }
   }
 
+  void form_communities() {
+    const auto homes_of = [&](size_t count) {
+      return traffic_.world ? traffic_.world->place_members(count)
+                            : std::vector<regions::RegionId>(count);
+    };
+    communities_.resize(traffic_.world ? traffic_.world->size() : 1);
+    homes_ = homes_of(traffic_.banks);
+    std::ranges::copy(homes_of(traffic_.exporters), std::back_inserter(homes_));
+    banks_.resize(homes_.size());
+    for (MemberId party = 0; party < homes_.size(); ++party) {
+      Community& home = communities_[homes_[party]];
+      const size_t turn = traffic_.banks + home.exporters.size();
+      banks_[party] =
+          home.banks.empty() ? turn % traffic_.banks : home.banks[turn % home.banks.size()];
+      (workload_.is_bank(party) ? home.banks : home.exporters).push_back(party);
+    }
+    std::erase_if(communities_, [](const Community& each) { return each.exporters.empty(); });
+    for (Community& each : communities_) {
+      each.rank = zipf(each.exporters.size(), traffic_.zipf);
+      each.shares = each.rank.probabilities();
+    }
+  }
+
+  // The parties of events go to one region after another, so that five of a kind try five regions.
+  void name_regions() {
+    for (MemberId party = 0; party < workload_.opening.members.size(); ++party) {
+      const MemberId neighbour = party < homes_.size()
+                                     ? party
+                                     : communities_[party % communities_.size()].exporters.front();
+      workload_.regions[party] = traffic_.world->name_of(homes_[neighbour]);
+    }
+  }
+
+  Community& any_community(double at_s) {
+    if (communities_.size() == 1) return communities_.front();
+    std::vector<double> weights(communities_.size());
+    std::ranges::transform(communities_, weights.begin(),
+                           [](const Community& each) { return each.exporters.size(); });
+    if (traffic_.peak_s > 0) {
+      const size_t peak = size_t(at_s / traffic_.peak_s) % communities_.size();
+      if (chance(traffic_.peak_share)) return communities_[peak];
+      weights[peak] = 0;
+    }
+    return communities_[std::discrete_distribution<size_t>(weights.begin(),
+                                                           weights.end())(random_)];
+  }
+
   // Busy parties have more clerks, and each has one at least.
-  std::string any_clerk(uint32_t rank) {
-    const double spare = std::max<double>(0, double(traffic_.clerks) - traffic_.exporters);
-    return fmt::format("c{}", 1 + below(1 + size_t(spare * shares_[rank])));
+  std::string any_clerk(const Community& community, uint32_t rank) {
+    const double spare = std::max<double>(0, double(traffic_.clerks) - traffic_.exporters) *
+                         community.exporters.size() / traffic_.exporters;
+    return fmt::format("c{}", 1 + below(1 + size_t(spare * community.shares[rank])));
   }
 
   // A shift makes the middle ranks, which are nearly dormant, the busiest.
-  MemberId exporter_at(uint32_t rank, double at_s) const {
+  MemberId exporter_at(const Community& community, uint32_t rank, double at_s) const {
     const size_t shifts = traffic_.shift_s > 0 ? size_t(at_s / traffic_.shift_s) : 0;
-    return traffic_.banks + (rank + shifts * (traffic_.exporters * 3 / 7)) % traffic_.exporters;
+    const size_t count = community.exporters.size();
+    return community.exporters[(rank + shifts * (count * 3 / 7)) % count];
   }
 
   Request next_request(double at_s) {
     if (!workload_.requests.empty() && chance(traffic_.repeat_share)) return repeat(at_s);
-    const uint32_t rank = exporter_(random_);
+    Community& community = any_community(at_s);
+    const uint32_t rank = community.rank(random_);
     Request request{at_s,
                     chance(0.55) ? Operation::draw : Operation::repay,
-                    exporter_at(rank, at_s),
-                    any_clerk(rank),
+                    exporter_at(community, rank, at_s),
+                    any_clerk(community, rank),
                     "INV",
                     any_amount(traffic_, random_)};
     if (chance(traffic_.refusal_share)) {
@@ -133,8 +190,10 @@ class Generator {
 
   Traffic traffic_;
   std::mt19937_64 random_;
-  std::discrete_distribution<uint32_t> exporter_;
-  std::vector<double> shares_ = exporter_.probabilities();
+  std::vector<Community> communities_;
+  // These three are by member id.
+  std::vector<regions::RegionId> homes_;
+  std::vector<MemberId> banks_;
   std::vector<pool::Balances> needs_;
   Workload workload_;
 };

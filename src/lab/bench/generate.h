@@ -2,6 +2,7 @@
 #pragma once
 
 #include "bench/workload.h"
+#include "regions/world.h"
 
 namespace pledger::bench {
 
@@ -18,6 +19,8 @@ struct Events {
   uint32_t paybacks = 0;     // Repayments that need cash which a bank has only just paid back.
   uint32_t fresh_draws = 0;  // A draw that needs a grant which was final a second before.
   uint32_t echoes = 0;       // Thirty repeats of one ref.
+  uint32_t programs = 0;     // Four programs of one party draw and repay from start to end.
+  double program_rate = 20;  // Requests a second, of the four together.
 };
 
 struct Traffic {
@@ -39,6 +42,12 @@ struct Traffic {
   double pulse_s = 1;
   // After each span of this many seconds, other exporters are the busy ones. 0 means never.
   double shift_s = 0;
+  // With this, every member gets a region, and an exporter's bank is in its own if any is.
+  std::optional<regions::World> world;
+  // For each span of this many seconds, the next region sends `peak_share` of the requests, and
+  // the others share the rest by their members. 0 means that there is no peak.
+  double peak_s = 0;
+  double peak_share = 0.9;
   uint32_t ref_length = 12;  // A ref's number is padded to this, and never cut.
   Events events;
 

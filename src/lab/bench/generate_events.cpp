@@ -21,6 +21,7 @@ constexpr double kAcceptanceSeconds = 6;  // Until a bank has accepted a payment
 constexpr double kArrivalSeconds = 1.7;   // Until a payment is in its receiver's wallet.
 constexpr double kFreshSeconds = 2.1;     // A second after a grant is usually final.
 constexpr int kEchoes = 30;
+constexpr int kProgramsOfParty = 4;
 
 class EventMaker {
  public:
@@ -160,6 +161,22 @@ class EventMaker {
     }
   }
 
+  // Each program is one clerk, so its requests must commit in their order.
+  void programs() {
+    const MemberId party = add_member(notes::Role::exporter);
+    std::exponential_distribution gap(traffic_.events.program_rate);
+    pool::Balances needs;
+    double at_s = gap(random_);
+    while (at_s < traffic_.seconds) {
+      const bool draws = uniform(3) < 2;
+      (draws ? needs.room : needs.drawn) +=
+          add(at_s, draws ? Operation::draw : Operation::repay, party,
+              1 + int(uniform(kProgramsOfParty)), "PROGRAM", amount());
+      at_s += gap(random_);
+    }
+    open(party, with_headroom(needs.room), with_headroom(needs.drawn));
+  }
+
  private:
   double uniform(double bound) { return std::uniform_real_distribution(0.0, 1.0)(random_) * bound; }
   double any_time(double length_s) { return uniform(std::max(0.0, traffic_.seconds - length_s)); }
@@ -209,6 +226,7 @@ void add_events(const Traffic& traffic, std::mt19937_64& random, Workload& workl
   for (uint32_t count = 0; count < events.bursts; ++count) maker.burst();
   for (uint32_t count = 0; count < events.paybacks; ++count) maker.payback();
   for (uint32_t count = 0; count < events.fresh_draws; ++count) maker.fresh_draw();
+  for (uint32_t count = 0; count < events.programs; ++count) maker.programs();
   std::ranges::stable_sort(workload.requests, {}, &Request::at_s);
 }
 

@@ -104,9 +104,8 @@ host::Member Lane::hosted(MemberId party) {
 Result<> Lane::open_wallet(MemberId party,
                            std::shared_ptr<const wallet::KnownValidators> validators,
                            wallet::Ports ports) {
-  const auto on_commit = [this](Duration making, Duration wait) {
-    measures_.commits.push_back(
-        {uint32_t(elapsed_s() * 1000), uint32_t(wait.count()), uint32_t(making.count())});
+  const auto on_commit = [this, party](Duration making, Duration wait) {
+    tracer_.on_commit({elapsed_us(), uint32_t(wait.count()), uint32_t(making.count()), party});
   };
   auto wallet = wallet::Wallet::open(
       stage_.seeds[party], std::move(validators),
@@ -114,6 +113,12 @@ Result<> Lane::open_wallet(MemberId party,
       {.feed = is_light(party) ? wallet::FeedMode::light : wallet::FeedMode::full},
       {.on_history = std::bind_front(&Lane::on_history, this, party), .on_commit = on_commit});
   PLEDGER_TRY(wallet);
+  (*wallet)->client().observe_verdicts(
+      [this, party](uint32_t origin, const protocol::Reply& reply) {
+        if (reply.answer == protocol::Answer::judged &&
+            reply.receipt.verdict == ledger::Verdict::committed)
+          tracer_.on_verdict(party, origin, reply.receipt.position, reply.held_us);
+      });
   parties_.at(party).wallet = std::move(*wallet);
   return {};
 }
@@ -238,7 +243,7 @@ Result<> Lane::open_served(MemberId party) {
 
 void Lane::play(Instant start) {
   start_ = start;
-  measures_.commits.clear();
+  tracer_ = {};
   for (auto& [id, party] : parties_) {
     if (!party.wallet) continue;
     party.counters_before_start = party.wallet->counters();
@@ -304,7 +309,11 @@ void Lane::enter(size_t index) {
 void Lane::submit(size_t index, wallet::Wallet& wallet) {
   const Request& request = stage_.workload.requests[index];
   const auto done = std::bind_front(&Lane::on_answer, this, index, elapsed_s());
-  const auto final = [done](const wallet::Answer& answer) { done(outcome_of(answer)); };
+  const auto final = [this, index, done](const wallet::Answer& answer) {
+    if (answer.novelty == wallet::Novelty::fresh)
+      measures_.receipts.push_back({uint32_t(index), answer.state.position});
+    done(outcome_of(answer));
+  };
   const wallet::Order order{to_wallet(request.operation), request.ref, request.amount, request.to,
                             request.clerk};
   const auto final_of_row = [final](size_t, const wallet::Answer& answer) { final(answer); };
@@ -319,6 +328,8 @@ void Lane::submit(size_t index, wallet::Wallet& wallet) {
 }
 
 void Lane::on_history(MemberId party, const wallet::HistoryEntry& entry) {
+  const auto age_ms = static_cast<int64_t>(loop_.unix_time_ms() - entry.unix_time_ms);
+  tracer_.on_history(party, entry, elapsed_us() - 1000 * age_ms, elapsed_us());
   if (const auto* decision = std::get_if<wallet::Decision>(&entry.what)) {
     return on_decision(party, *decision);
   }
@@ -358,8 +369,9 @@ void Lane::on_decision(MemberId party, const wallet::Decision& decision) {
   if (!(is_acceptance || is_return) || decision.outcome != wallet::Outcome::committed) return;
   const auto seen = undecided_.extract({party, decision.request.ref});
   if (!seen) return;
-  (is_acceptance ? measures_.acceptance_waits_us : measures_.return_waits_us)
-      .push_back((loop_.now() - seen.mapped()).count());
+  (is_acceptance ? measures_.acceptances : measures_.returns)
+      .push_back({party, uint32_t((seen.mapped() - start_) / std::chrono::milliseconds(1)),
+                  uint32_t((loop_.now() - seen.mapped()).count())});
   if (awaits_decisions_) --stage_.steps_left;
 }
 
@@ -467,6 +479,7 @@ Measures Lane::measures_of(const Party& party) {
 
 Measures Lane::measures() const {
   Measures total = measures_;
+  total.commits = tracer_.commits();
   for (const auto& [id, party] : parties_) {
     total.add(measures_of(party));
     if (party.lag) total.worst_lags_ms.push_back(party.lag->worst_ms());

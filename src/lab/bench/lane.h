@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "bench/commit_tracer.h"
 #include "bench/driver.h"
 #include "bench/lag_meter.h"
 #include "bench/metered_transport.h"
@@ -108,6 +109,7 @@ class Lane {
   static Measures measures_of(const Party& party);
   void await_quiet_seals(MemberId party);
   double elapsed_s() const;
+  int64_t elapsed_us() const { return (loop_.now() - start_).count(); }
   void enter_due();
   void enter(size_t index);
   void submit(size_t index, wallet::Wallet& wallet);
@@ -128,6 +130,7 @@ class Lane {
   // By bank and the payment's id: when the bank saw it.
   std::map<std::pair<MemberId, std::string>, Instant> undecided_;
   bool awaits_decisions_ = false;
+  CommitTracer tracer_;
   Measures measures_;
 };
 

@@ -4,30 +4,23 @@
 #include <spdlog/spdlog.h>
 
 #include "bench/shares.h"
-#include "process/process.h"
 
 namespace pledger::bench {
 namespace {
 
 namespace fs = std::filesystem;
 
-// A host has as many threads as on the machine that it is meant for.
-constexpr uint32_t kLanesOfHost = 8;
-
 // For so many wallets that are not hosted.
 uint32_t drivers_needed(const cluster::Layout& layout, size_t wallets, const PlayOptions& options) {
-  constexpr size_t kConnectionsToServer = 2;  // Calls and the feed may each have one.
   const cluster::Addresses& addresses = layout.addresses();
   const bool calls_validators = options.direct_feed || addresses.relays.empty();
   const size_t servers =
       addresses.relays.size() + (calls_validators ? addresses.validators.size() : 0);
-  const size_t allowed = files_for_wallets();
-  const size_t needed = wallets * (kFilesOfStore + kConnectionsToServer * servers);
   const size_t for_served = addresses.wallets.empty() ? 0 : 1;
-  if (needed <= allowed) return options.roster.hosted > 0 ? 1 + for_served : 1;
-  // Shares have equal traffic, so some have more wallets. Served wallets get a driver to
-  // themselves.
-  return std::min(wallets, needed * 3 / 2 / allowed + 1 + for_served);
+  const size_t drivers = drivers_for(wallets, servers);
+  if (drivers == 1 && options.roster.hosted == 0) return 1;
+  // Served wallets get a driver to themselves.
+  return drivers == 1 ? 1 + for_served : std::min(wallets, drivers + for_served);
 }
 
 std::vector<std::string> arguments_for(const PlayOptions& options) {
@@ -45,11 +38,14 @@ std::vector<std::string> arguments_for(const PlayOptions& options) {
       fmt::format("--history-notes={}", options.history.notes),
       fmt::format("--history-spread={}", options.history.spread),
       fmt::format("--drivers={}", options.drivers),
+      fmt::format("--host-drivers={}", options.host_drivers),
+      fmt::format("--cpu-prover-wallets={}", options.cpu_prover_wallets),
       fmt::format("--meet-at={}", options.meet_at),
       fmt::format("--patience={}", options.patience_s)};
   if (options.roster.cores_by_traffic) arguments.emplace_back("--cores-by-traffic");
   if (options.history.owned) arguments.emplace_back("--owned-history");
   if (!options.share_transactions) arguments.emplace_back("--no-sharing");
+  if (options.is_guest) arguments.emplace_back("--guest");
   if (options.direct_feed) arguments.emplace_back("--direct-feed");
   arguments.insert(arguments.end(), {"--restart-wallets", std::to_string(options.restarted_wallets),
                                      "--restart-at", std::to_string(options.restart_at_s)});
@@ -57,6 +53,53 @@ std::vector<std::string> arguments_for(const PlayOptions& options) {
 }
 
 }  // namespace
+
+size_t drivers_for(size_t wallets, size_t servers) {
+  constexpr size_t kConnectionsToServer = 2;  // Calls and the feed may each have one.
+  const size_t allowed = files_for_wallets();
+  const size_t needed = wallets * (kFilesOfStore + kConnectionsToServer * servers);
+  // Shares have equal traffic, so some have more wallets.
+  return needed <= allowed ? 1 : std::min(wallets, needed * 3 / 2 / allowed + 1);
+}
+
+uint32_t share_of_cores(const PlayOptions& options) {
+  return options.prover_cores == 0 ? 0 : std::max(1U, options.prover_cores / options.drivers);
+}
+
+fs::path OtherDrivers::file_of(uint32_t driver, const char* kind) const {
+  return cluster_.layout().folder() / fmt::format("driver-{}.{}", driver, kind);
+}
+
+Result<> OtherDrivers::spawn(const PlayOptions& options, std::vector<std::string> prefix,
+                             std::span<const std::string> more) {
+  std::vector<std::string> command = std::move(prefix);
+  command.insert(command.end(),
+                 {cluster_.program(), "bench", "play", "--workload", workload_file_, "--dir",
+                  cluster_.layout().folder(), "--results", results_of(options.driver)});
+  std::ranges::move(arguments_for(options), std::back_inserter(command));
+  command.insert(command.end(), more.begin(), more.end());
+  return process::Process::spawn(command, file_of(options.driver, "log"),
+                                 process::Tie::dies_with_us)
+      .map([&](const process::Process& process) { processes_.emplace(options.driver, process); });
+}
+
+Result<> OtherDrivers::check() const {
+  for (const auto& [driver, process] : processes_) {
+    if (process.is_alive() || exists(results_of(driver))) continue;
+    return fail("driver_failed", fmt::format("driver {} failed. Its log ends:\n{}", driver,
+                                             process::end_of_log(file_of(driver, "log"))));
+  }
+  return {};
+}
+
+Result<Played> OtherDrivers::gather(const Workload& workload, uint32_t drivers) const {
+  for (const auto& [driver, process] : processes_)
+    process.await_end(std::chrono::steady_clock::time_point::max());
+  PLEDGER_TRY(check());
+  std::vector<fs::path> results;
+  while (results.size() < drivers) results.push_back(results_of(results.size()));
+  return read_played(results, workload);
+}
 
 Result<Played> play_in_enough_processes(const cluster::Cluster& cluster, const Workload& workload,
                                         const fs::path& workload_file, PlayOptions options,
@@ -72,50 +115,26 @@ Result<Played> play_in_enough_processes(const cluster::Cluster& cluster, const W
   const auto port = net::ReservedPorts::reserve(1);
   PLEDGER_TRY(port);
   options.meet_at = fmt::format("127.0.0.1:{}", port->first());
-  if (options.prover_cores > 0) {
-    options.prover_cores = std::max(1U, options.prover_cores / options.drivers);
-  }
-  const auto file_of = [&](uint32_t driver, const char* kind) {
-    return layout.folder() / fmt::format("driver-{}.{}", driver, kind);
-  };
+  options.prover_cores = share_of_cores(options);
+  const uint32_t self = hosts;
   // More threads than cores would each be woken for less work.
   const auto options_of = [&](uint32_t driver) {
     PlayOptions its = options;
     its.driver = driver;
+    if (driver != self) its.cpu_prover_wallets = 0;
     its.lanes = driver < hosts ? kLanesOfHost : (usable_cores() + for_lone - 1) / for_lone;
     return its;
   };
-  const uint32_t self = hosts;
-  std::vector<fs::path> results;
-  std::map<uint32_t, process::Process> others;
+  OtherDrivers others(cluster, workload_file);
   for (uint32_t driver = 0; driver < options.drivers; ++driver) {
-    results.push_back(file_of(driver, "jsonl"));
-    if (driver == self) continue;
-    std::vector<std::string> command = {cluster.program(), "bench",       "play",
-                                        "--workload",      workload_file, "--dir",
-                                        layout.folder(),   "--results",   results.back()};
-    std::ranges::move(arguments_for(options_of(driver)), std::back_inserter(command));
-    const auto other =
-        process::Process::spawn(command, file_of(driver, "log"), process::Tie::dies_with_us);
-    PLEDGER_TRY(other);
-    others.emplace(driver, *other);
+    if (driver != self) PLEDGER_TRY(others.spawn(options_of(driver)));
   }
-  observers.check_others = [&]() -> Result<> {
-    for (const auto& [driver, other] : others) {
-      if (other.is_alive() || exists(results[driver])) continue;
-      return fail("driver_failed", fmt::format("driver {} failed. Its log ends:\n{}", driver,
-                                               process::end_of_log(file_of(driver, "log"))));
-    }
-    return {};
-  };
+  observers.check_others = [&] { return others.check(); };
 
   const auto played = play(layout, workload, options_of(self), observers);
   PLEDGER_TRY(played);
-  PLEDGER_TRY(write_played(results[self], workload, *played));
-  for (const auto& [driver, other] : others)
-    other.await_end(std::chrono::steady_clock::time_point::max());
-  PLEDGER_TRY(observers.check_others());
-  return read_played(results, workload);
+  PLEDGER_TRY(write_played(others.results_of(self), workload, *played));
+  return others.gather(workload, options.drivers);
 }
 
 }  // namespace pledger::bench

@@ -8,7 +8,7 @@
 namespace pledger::bench {
 namespace {
 
-constexpr uint8_t kMeasuresVersion = 5;
+constexpr uint8_t kMeasuresVersion = 6;
 
 }  // namespace
 
@@ -19,8 +19,9 @@ void CpuUse::add(const CpuUse& other) {
 
 void Measures::add(const Measures& other) {
   commits.insert(commits.end(), other.commits.begin(), other.commits.end());
-  std::ranges::copy(other.acceptance_waits_us, std::back_inserter(acceptance_waits_us));
-  std::ranges::copy(other.return_waits_us, std::back_inserter(return_waits_us));
+  std::ranges::copy(other.receipts, std::back_inserter(receipts));
+  std::ranges::copy(other.acceptances, std::back_inserter(acceptances));
+  std::ranges::copy(other.returns, std::back_inserter(returns));
   std::ranges::copy(other.worst_lags_ms, std::back_inserter(worst_lags_ms));
   std::ranges::copy(other.restarted_parties, std::back_inserter(restarted_parties));
   std::ranges::copy(other.parties, std::back_inserter(parties));

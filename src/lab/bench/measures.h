@@ -9,10 +9,38 @@
 
 namespace pledger::bench {
 
+struct Verdict {
+  uint32_t origin = 0;   // The validator that gave it.
+  uint32_t held_us = 0;  // By its own word.
+};
+
+struct Sealing {
+  int64_t closed_us = 0;  // By the leader's clock.
+  int64_t read_us = 0;    // By the wallet, under a certificate.
+};
+
+// Moments count from the start.
 struct Commit {
-  uint32_t at_ms = 0;      // From the start.
+  int64_t at_us = 0;
   uint32_t wait_us = 0;    // From the transaction's first submission.
   uint32_t making_us = 0;  // From its start until then.
+  uint32_t party = 0;
+  uint64_t position = 0;
+  std::optional<Verdict> verdict;  // None if the wallet saw the seal first.
+  std::optional<Sealing> seal;
+};
+
+// Which transaction answered a request.
+struct Receipt {
+  uint32_t request = 0;
+  uint64_t position = 0;
+};
+
+// From when a bank saw a payment until it saw its decision in a certified seal.
+struct Decided {
+  uint32_t bank = 0;
+  uint32_t seen_ms = 0;
+  uint32_t wait_us = 0;
 };
 
 // From the start to the last answer.
@@ -55,10 +83,10 @@ struct FeedUse {
 
 struct Measures {
   std::vector<Commit> commits;  // One for each ledger transaction.
-  uint64_t payments = 0;        // That banks saw.
-  // From when the bank saw a payment until it saw its decision in a seal.
-  std::vector<uint32_t> acceptance_waits_us;
-  std::vector<uint32_t> return_waits_us;
+  std::vector<Receipt> receipts;
+  uint64_t payments = 0;  // That banks saw.
+  std::vector<Decided> acceptances;
+  std::vector<Decided> returns;
   uint64_t proofs = 0;
   uint64_t proofs_again = 0;
   uint64_t housekeeping_proofs = 0;

@@ -15,8 +15,9 @@ using Clock = std::chrono::system_clock;
 
 constexpr uint8_t kVersion = 1;
 constexpr auto kAskingGap = 100ms;
-// Driver 0 answers for the first half of this, so that every other has many chances to ask.
+// An ask takes three round trips, and a driver may have just missed its chance.
 constexpr auto kNotice = 3s;
+constexpr auto kTimeToSend = 200ms;
 
 Result<net::Tls> tls_for(const Meeting& meeting) {
   return net::issue(meeting.authority, {.name = "driver", .hosts = {meeting.place.host}})
@@ -29,10 +30,11 @@ Result<Clock::time_point> host(const Meeting& meeting, const net::Tls& tls) {
   std::mutex mutex;
   std::condition_variable arrival;
   std::set<Bytes> guests;
+  std::set<Bytes> told;
   std::optional<Clock::time_point> start;
   const auto greet = [&](net::HttpRequest request, const net::Responder& responder) {
     const std::scoped_lock lock(mutex);
-    guests.insert(std::move(request.body));
+    (start ? told : guests).insert(std::move(request.body));
     arrival.notify_one();
     if (!start) return responder.send({.status = 204});
     const auto since_epoch = std::chrono::duration_cast<Duration>(start->time_since_epoch());
@@ -42,17 +44,20 @@ Result<Clock::time_point> host(const Meeting& meeting, const net::Tls& tls) {
   const auto server =
       net::HttpServer::open({.listen = {"0.0.0.0", meeting.place.port}, .tls = tls}, greet);
   PLEDGER_TRY(server);
-  {
+  const auto await_all = [&](const std::set<Bytes>& drivers) -> Result<> {
     std::unique_lock lock(mutex);
-    const auto all_came = [&] { return guests.size() + 1 >= meeting.drivers; };
+    const auto has_all = [&] { return drivers.size() + 1 >= meeting.drivers; };
     const auto deadline = Clock::now() + meeting.patience;
-    while (!arrival.wait_for(lock, kAskingGap, all_came)) {
+    while (!arrival.wait_for(lock, kAskingGap, has_all)) {
       if (meeting.check_others) PLEDGER_TRY(meeting.check_others());
       if (Clock::now() > deadline) return fail("not_ready", "some drivers did not get ready");
     }
-    start = std::chrono::floor<Duration>(Clock::now() + kNotice);
-  }
-  std::this_thread::sleep_for(kNotice / 2);
+    if (!start) start = std::chrono::floor<Duration>(Clock::now() + kNotice);
+    return {};
+  };
+  PLEDGER_TRY(await_all(guests));
+  PLEDGER_TRY(await_all(told));
+  std::this_thread::sleep_for(kTimeToSend);
   return *start;
 }
 

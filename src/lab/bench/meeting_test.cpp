@@ -32,6 +32,22 @@ TEST_F(MeetingTest, AllGetOneStartAfterTheLastHasCome) {
   EXPECT_EQ(host.get().value(), start);
 }
 
+TEST_F(MeetingTest, ADriverThatAsksSeldomIsStillTold) {
+  meeting.drivers = 2;
+  meeting.patience = 20s;
+  auto host = arrive(0);
+  meeting.check_others =
+      []() -> Result<> {  // It runs between two asks, as a far one's handshake would.
+    std::this_thread::sleep_for(1600ms);
+    return {};
+  };
+
+  const auto told = arrive(1).get();
+
+  ASSERT_TRUE(told);
+  EXPECT_EQ(host.get().value(), *told);
+}
+
 TEST_F(MeetingTest, NobodyStartsWhileADriverIsMissing) {
   meeting.patience = 500ms;
   auto guest = arrive(1);

@@ -88,8 +88,7 @@ void print_first_waits_of_sleepers(const Workload& workload, const Results& resu
 std::vector<double> commit_waits(const Measures& measures, double from_s, double to_s) {
   std::vector<double> waits;
   for (const Commit& commit : measures.commits) {
-    if (commit.at_ms >= from_s * 1000 && commit.at_ms < to_s * 1000)
-      waits.push_back(commit.wait_us);
+    if (commit.at_us >= from_s * 1e6 && commit.at_us < to_s * 1e6) waits.push_back(commit.wait_us);
   }
   return waits;
 }
@@ -98,7 +97,7 @@ std::vector<double> commit_waits(const Measures& measures, double from_s, double
 uint32_t longest_gap_ms(const Measures& measures, double end_s) {
   std::vector<uint32_t> times;
   times.reserve(measures.commits.size());
-  for (const Commit& commit : measures.commits) times.push_back(commit.at_ms);
+  for (const Commit& commit : measures.commits) times.push_back(commit.at_us / 1000);
   std::ranges::sort(times);
   uint32_t longest = 0;
   for (size_t i = 1; i < times.size() && times[i - 1] < end_s * 1000; ++i) {
@@ -140,18 +139,19 @@ void print_step(const Workload& workload, const Results& results, const Measures
 }
 
 size_t undecided_payments(const Measures& measures) {
-  return measures.payments - measures.acceptance_waits_us.size() - measures.return_waits_us.size();
+  return measures.payments - measures.acceptances.size() - measures.returns.size();
 }
 
 void print_decisions(const Measures& measures) {
   if (measures.payments == 0) return;
-  const auto describe = [](const std::vector<uint32_t>& waits_us, std::string_view whole = "") {
-    return describe_spread({waits_us.begin(), waits_us.end()}, 1e-6, "s", whole);
+  const auto describe = [](const std::vector<Decided>& decisions, std::string_view whole = "") {
+    std::vector<double> waits_us(decisions.size());
+    std::ranges::transform(decisions, waits_us.begin(), &Decided::wait_us);
+    return describe_spread(waits_us, 1e-6, "s", whole);
   };
-  fmt::print(
-      "banks' acceptances    {}\n",
-      describe(measures.acceptance_waits_us, fmt::format(" of {} payments", measures.payments)));
-  fmt::print("banks' returns        {}; {} undecided\n", describe(measures.return_waits_us),
+  fmt::print("banks' acceptances    {}\n",
+             describe(measures.acceptances, fmt::format(" of {} payments", measures.payments)));
+  fmt::print("banks' returns        {}; {} undecided\n", describe(measures.returns),
              undecided_payments(measures));
 }
 
@@ -252,7 +252,7 @@ std::string describe_spread(std::vector<double> values, double scale, std::strin
 }
 
 Result<> report(const Workload& workload, const Results& results, const Measures& measures,
-                double step_s) {
+                double step_s, const std::optional<Regional>& regional) {
   if (const size_t requests = workload.requests.size(); requests > 0) {
     const double span_s = std::max(1.0, workload.requests.back().at_s);
     fmt::print("offered               {} requests in {:.1f} s, by {} parties\n", requests, span_s,
@@ -267,6 +267,7 @@ Result<> report(const Workload& workload, const Results& results, const Measures
     print_proofs(measures, requests);
   }
   print_loads(workload, measures);
+  if (regional) print_regions(workload, results, measures, *regional, step_s);
   auto problems = check(workload, results);
   if (const size_t undecided = undecided_payments(measures); undecided > 0) {
     problems.push_back(fmt::format("banks did not decide {} payments", undecided));

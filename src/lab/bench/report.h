@@ -1,7 +1,6 @@
 #pragma once
 
-#include "bench/measures.h"
-#include "bench/results.h"
+#include "bench/regional_report.h"
 
 namespace pledger::bench {
 
@@ -12,6 +11,6 @@ std::string describe_spread(std::vector<double> values, double scale, std::strin
 // Prints the rates and waits, with a line for each `step_s` seconds if that is not 0. Then checks
 // every answer, and fails if one is wrong or missing.
 Result<> report(const Workload& workload, const Results& results, const Measures& measures,
-                double step_s);
+                double step_s, const std::optional<Regional>& regional = {});
 
 }  // namespace pledger::bench

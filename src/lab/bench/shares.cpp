@@ -1,5 +1,6 @@
 #include "bench/shares.h"
 
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -24,8 +25,11 @@ bool is_served(const cluster::Layout& layout, const std::string& party) {
 // Wallets that will restart get a third of the drivers, so that the others feel only the relays.
 Result<std::vector<MemberId>> share_of(const cluster::Layout& layout, const Workload& workload,
                                        const Roster& roster, const PlayOptions& options) {
-  const auto restarted =
-      restarted_parties(workload, options.drivers < 3 ? 0 : options.restarted_wallets);
+  const bool has_regions = !options.regions_of_drivers.empty();
+  if (has_regions && options.regions_of_drivers.size() != options.drivers)
+    return fail("bad_option", "--driver-regions must name a region for each of the --drivers");
+  const auto restarted = restarted_parties(
+      workload, options.drivers < 3 || has_regions ? 0 : options.restarted_wallets);
   std::vector<MemberId> hosted;
   std::vector<MemberId> served;
   std::vector<MemberId> banks;
@@ -44,19 +48,35 @@ Result<std::vector<MemberId>> share_of(const cluster::Layout& layout, const Work
   const size_t for_restarted = restarted.empty() ? 0 : options.drivers / 3;
   const size_t for_served = served.empty() ? 0 : 1;
   const size_t taken = for_hosted + options.bank_drivers + for_restarted + for_served;
-  if (taken >= options.drivers) {
+  if (taken + (others.empty() ? 0 : 1) > options.drivers) {
     return fail("bad_option", "give more --drivers, since hosts and banks take all of these");
   }
-  std::vector<std::vector<MemberId>> shares;
-  const auto share_out = [&](const std::vector<MemberId>& parties, size_t drivers) {
-    if (drivers == 0) return;
-    std::ranges::move(split(parties, roster.traffic, drivers), std::back_inserter(shares));
+  std::vector<std::vector<MemberId>> shares(options.drivers);
+  size_t next = 0;
+  const auto share_out = [&](const std::vector<MemberId>& parties, size_t count) -> Result<> {
+    std::map<uint32_t, std::vector<size_t>> drivers_in;
+    for (const size_t end = next + count; next < end; ++next)
+      drivers_in[has_regions ? options.regions_of_drivers[next] : 0].push_back(next);
+    std::map<uint32_t, std::vector<MemberId>> parties_in;
+    for (const MemberId party : parties)
+      parties_in[has_regions ? options.regions_of_members[party] : 0].push_back(party);
+    for (const auto& [region, its] : parties_in) {
+      const std::vector<size_t>& drivers = drivers_in[region];
+      if (drivers.empty()) {
+        return fail("bad_option", fmt::format("no driver of the right kind is in the region of {}",
+                                              workload.name_of(its.front())));
+      }
+      for (size_t index = 0;
+           std::vector<MemberId> & share : split(its, roster.traffic, drivers.size()))
+        shares[drivers[index++]] = std::move(share);
+    }
+    return {};
   };
-  share_out(hosted, for_hosted);
-  share_out(others, options.drivers - taken);
-  share_out(banks, options.bank_drivers);
-  share_out(restarted, for_restarted);
-  share_out(served, for_served);
+  PLEDGER_TRY(share_out(hosted, for_hosted));
+  PLEDGER_TRY(share_out(others, options.drivers - taken));
+  PLEDGER_TRY(share_out(banks, options.bank_drivers));
+  PLEDGER_TRY(share_out(restarted, for_restarted));
+  PLEDGER_TRY(share_out(served, for_served));
   return shares.at(options.driver);
 }
 

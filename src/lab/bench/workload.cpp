@@ -29,6 +29,8 @@ class WorkloadReader {
     const auto share = line.contains("share") ? amount_at(line, "share") : Amount{};
     PLEDGER_TRY(share);
     PLEDGER_TRY(directory_.add(line.at("party")));
+    if (line.contains("region"))
+      workload.regions[workload.opening.members.size()] = line.at("region");
     workload.opening.members.push_back({line.at("party"),
                                         role == "bank" ? notes::Role::bank : notes::Role::exporter,
                                         *share, line.value("small_notes", size_t{0})});
@@ -68,14 +70,19 @@ class WorkloadReader {
   Directory directory_;
 };
 
-std::string member_line(const consortium::TestMember& member) {
+std::string member_line(const Workload& workload, MemberId party) {
+  const consortium::TestMember& member = workload.opening.members[party];
+  const auto home = workload.regions.find(party);
+  const std::string region =
+      home == workload.regions.end() ? "" : R"(,"region":)" + quote(home->second);
   const std::string role =
       member.role == notes::Role::bank
           ? fmt::format(R"("role":"bank","share":"{}")", notes::to_string(member.share))
           : R"("role":"exporter")";
   const std::string small_notes =
       member.small_notes == 0 ? "" : fmt::format(R"(,"small_notes":{})", member.small_notes);
-  return fmt::format(R"({{"op":"member","party":{},{}{}}})", quote(member.name), role, small_notes);
+  return fmt::format(R"({{"op":"member","party":{},{}{}{}}})", quote(member.name), role,
+                     small_notes, region);
 }
 
 std::string limit_line(const consortium::TestLimit& limit) {
@@ -118,7 +125,8 @@ Result<Workload> read_workload(const std::filesystem::path& file) {
 
 Result<> write_workload(const std::filesystem::path& file, const Workload& workload) {
   std::string text;
-  for (const auto& member : workload.opening.members) text += member_line(member) + '\n';
+  for (MemberId party = 0; party < workload.opening.members.size(); ++party)
+    text += member_line(workload, party) + '\n';
   for (const auto& limit : workload.opening.limits) text += limit_line(limit) + '\n';
   for (const auto& request : workload.requests) text += request_line(workload, request) + '\n';
   return write_file(file, as_bytes(text));

@@ -1,7 +1,9 @@
 // The workload file of docs/developers/bench.md.
 #pragma once
 
+#include <algorithm>
 #include <filesystem>
+#include <map>
 #include <unordered_map>
 
 #include "consortium/test_genesis.h"
@@ -28,12 +30,16 @@ struct Request {
 
 struct Workload {
   consortium::TestConsortium opening;
-  std::vector<Request> requests;  // In time order.
+  std::vector<Request> requests;            // In time order.
+  std::map<MemberId, std::string> regions;  // Of those members whose lines name one.
 
   const std::string& name_of(MemberId party) const { return opening.members[party].name; }
   double first_at_s() const { return requests.empty() ? 0 : requests.front().at_s; }
   double last_at_s() const { return requests.empty() ? 0 : requests.back().at_s; }
   double busy_s() const { return std::max(1.0, last_at_s() - first_at_s()); }
+  bool has_payments() const {
+    return std::ranges::count(requests, Operation::pay, &Request::operation) > 0;
+  }
   bool is_bank(MemberId party) const { return opening.members[party].role == notes::Role::bank; }
 };
 

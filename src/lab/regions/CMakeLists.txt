@@ -1,0 +1,1 @@
+pledger_part(regions DEPS pledger_document pledger_process)
