@@ -250,7 +250,7 @@ void add_recovery_draft(CLI::App& parent, const std::shared_ptr<RecoveryOptions>
   verb.add_option("--epoch", options->inquiry.epoch, "By default the next")
       ->check(CLI::Range(1, 10'000));
   verb.add_flag("--accept-loss", options->accepts_loss,
-                "Write it though it is known to lose requests");
+                "Write it though it loses requests or history, or no log is left");
 }
 
 }  // namespace

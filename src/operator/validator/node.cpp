@@ -113,6 +113,11 @@ struct Node::Parts {
           [this, body = request.body, respond = std::move(respond)]() mutable {
             epoch_watch.testify(body, std::move(respond));
           });
+    } else if (path == kShardCheckPath) {
+      context.threads.loop.post(
+          [this, body = request.body, respond = std::move(respond)]() mutable {
+            epoch_watch.check_shards(body, std::move(respond));
+          });
     } else {
       respond(no_such_route());
     }

@@ -36,10 +36,7 @@ uint64_t count_lacking_shards(FileSystem& disk, uint64_t segments) {
   uint64_t lacking = 0;
   for (SegmentIndex index = 0; index < segments; ++index) {
     const auto segment = load_segment(disk, index);
-    const auto is_sound = [&](const Stripes& stripes) {
-      return read_shard(disk, label_of(*segment, owner), stripes).has_value();
-    };
-    lacking += !segment || !std::ranges::all_of(chunks_of({0, segment->stripes()}), is_sound);
+    lacking += !segment || !is_shard_sound(disk, *segment, owner);
   }
   return lacking;
 }

@@ -102,6 +102,13 @@ Result<ShardLabel> read_label(FileSystem& disk, SegmentIndex index) {
   return decode_versioned<ShardLabel>(kShardVersion, *label);
 }
 
+bool is_shard_sound(FileSystem& disk, const Segment& segment, ledger::HolderId holder) {
+  const ShardLabel label = label_of(segment, holder);
+  return std::ranges::all_of(chunks_of({0, segment.stripes()}), [&](const Stripes& stripes) {
+    return read_shard(disk, label, stripes).has_value();
+  });
+}
+
 Result<bool> has_shard(FileSystem& disk, const Segment& segment, ledger::HolderId holder) {
   const auto size = open_shard(disk, label_of(segment, holder)).and_then([](const auto& file) {
     return file->size();

@@ -56,6 +56,9 @@ Result<Bytes> read_shard(FileSystem& disk, const ShardLabel& label, const Stripe
 // Of whichever shard of that segment the disk has.
 Result<ShardLabel> read_label(FileSystem& disk, SegmentIndex index);
 
+// Whether every block of the holder's shard can be read, and has its checksum.
+bool is_shard_sound(FileSystem& disk, const Segment& segment, ledger::HolderId holder);
+
 // Whether the file has the right label and length. It reads no block.
 Result<bool> has_shard(FileSystem& disk, const Segment& segment, ledger::HolderId holder);
 

@@ -2,11 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <future>
+
 #include "ledger/old_disks.h"
-#include "store/coded/catalogue.h"
 #include "store/set_aside.h"
 #include "validator/commit/replay.h"
-#include "validator/history/content_server.h"
 #include "validator/recovery/log_choice.h"
 #include "validator/recovery/log_tail.h"
 #include "validator/recovery/stale_act.h"
@@ -25,8 +25,10 @@ class Drafter {
     PLEDGER_TRY(open_in_own_epoch());
     PLEDGER_TRY(hear_witnesses());
     PLEDGER_TRY(drop_own_bad_seals());
-    note_seen_entries();
+    findings_.newest_entry = point_of(ledger().head());
+    const Testimonies as_given = testimonies_;
     PLEDGER_TRY(replay_best_log());
+    note_seen_requests(as_given);
     return write_act();
   }
 
@@ -159,19 +161,22 @@ class Drafter {
     return open();
   }
 
-  // A witness may have made up the end of its log, which must not excuse true entries before that.
-  void note_seen_entries() {
-    order::Point& newest = findings_.newest_entry = point_of(ledger().head());
-    if (const Testimony& own = testimonies_.at(setup_.self); !own.blank)
-      newest = std::max(newest, own.last(), order::is_behind);
-    std::set<EntryHash> hashes;
-    for (const auto& [id, log] : testimonies_) {
-      if (!log.blank) hashes.merge(requests_after(newest, log));
+  // A request that the act drops is excused only at the witness that showed it. Otherwise a liar
+  // could show a true commit in a log that loses, and so silence its sound holders when they
+  // return.
+  void note_seen_requests(const Testimonies& logs) {
+    std::set<EntryHash> hashes = kept_requests_;
+    for (const auto& [id, log] : logs) {
+      if (log.blank) continue;
+      for (const EntryHash& hash : requests_after(findings_.newest_entry, log)) {
+        if (!kept_requests_.contains(hash)) hashes.insert(dropped_at(id, hash));
+      }
     }
     findings_.later_requests.assign(hashes.begin(), hashes.end());
   }
 
-  Result<bool> replay(ValidatorId holder, const Testimony& log) const {
+  Result<bool> replay(ValidatorId holder, const Testimony& log) {
+    kept_requests_ = requests_after(findings_.newest_entry, log);
     return replay_log_tail(setup_, verifier_, storage_.ledger,
                            {holder, log, testimonies_.at(setup_.self), inquiry_.unix_time_ms});
   }
@@ -246,6 +251,11 @@ class Drafter {
   void count_logs(const Testimony* best, order::Point head) {
     findings_.voters = known().voters().size();
     findings_.logs = findings_.other_logs = 0;
+    // A disk that `init` has just made is not blank, and yet has none of the ledger.
+    const auto has_voted = [](const auto& one) {
+      return !one.second.blank && one.second.last().term > 0;
+    };
+    if (std::ranges::none_of(testimonies_, has_voted)) return;
     for (const auto& [id, log] : testimonies_) {
       if (log.blank || known().phase_of(id) != ledger::Phase::voting) continue;
       ++findings_.logs;
@@ -267,10 +277,26 @@ class Drafter {
     return governor_keys(ledger().sealed_fields());
   }
 
+  // The drafter stays even if it is leaving, since its disk may be the only one with the ledger.
+  bool stays(ValidatorId id) const {
+    return known().is_member(id) &&
+           (known().phase_of(id) != ledger::Phase::leaving || id == setup_.self);
+  }
+
+  Result<> check_keeps_drafter(const ledger::SetUpdate& update,
+                               const ledger::ValidatorSet& before) const {
+    const crypto::SignerKey& own = setup_.own_info().signer;
+    const auto is_drafter = [&](const ledger::Joiner& one) { return one.info.signer == own; };
+    if (before.find(own) || std::ranges::any_of(update.admitted, is_drafter)) return {};
+    return fail("draft_elsewhere",
+                "this validator's seals end before its own admission, so the act would leave out "
+                "the disk that it is drafted from. Draft it at another, or --add this one");
+  }
+
   ledger::SetUpdate successors_of(const ledger::ValidatorSet& set) const {
     ledger::SetUpdate update{set.version(), inquiry_.added};
     for (const ValidatorId id : set.members()) {
-      if (!known().is_member(id) || known().phase_of(id) == ledger::Phase::leaving) continue;
+      if (!stays(id)) continue;
       if (testimonies_.contains(id)) update.voters.push_back(id);
       if (testimonies_.contains(id) || is_named(inquiry_.returning, id))
         update.members.push_back(id);
@@ -296,57 +322,50 @@ class Drafter {
     return names;
   }
 
-  // Whether that witness's disk has come so far.
-  bool has_reached(ValidatorId id, ledger::SealNumber number) const {
-    const Testimony& log = testimonies_.at(id);
-    const auto is_later = [&](const ledger::Certificate& one) { return one.seal.number >= number; };
-    return id == setup_.self || (!log.blank && std::ranges::any_of(log.certificates, is_later));
+  // How far that witness's disk is known to have come.
+  ledger::SealNumber reached_by(ValidatorId id) const {
+    if (id == setup_.self) return UINT64_MAX;
+    ledger::SealNumber newest = 0;
+    if (const Testimony& log = testimonies_.at(id); !log.blank) {
+      for (const auto& one : log.certificates) newest = std::max(newest, one.seal.number);
+    }
+    return newest;
   }
 
-  // The segments that have too few shards.
-  struct Shortage {
-    ledger::SealNumber lost = 0;  // The end of the newest of which the drafter has dropped a seal.
-    OnlyWhole only_whole;         // The others.
-  };
+  ShardsRead read_shards(ShardsToRead wanted) const {
+    const auto own = wanted.extract(setup_.self);
+    auto others = std::async(std::launch::async, inquiry_.read_shards, std::cref(known()), wanted);
+    std::vector<SoundShard> sound;
+    if (own) sound = sound_shards_of(disk_, setup_.self, own.mapped());
+    ShardsRead found = others.get();
+    found[setup_.self] = std::move(sound);
+    return found;
+  }
 
-  // With the witnesses' shards and so many more. One that is behind `out_of_reach` will set its
-  // seals aside, and so does not count.
-  Shortage shortage_with(size_t more_shards, ledger::SealNumber out_of_reach) const {
-    const ledger::CodedHistory coded = ledger::coded_history_of(ledger().sealed_fields());
-    // For a description that this disk lacks.
-    store::SegmentPlan at_worst{
-        .first = 1,
-        .last = coded.through,
-        .needed = static_cast<uint16_t>(ledger::shards_needed(known().most_voters()))};
-    Shortage shortage;
-    for (store::SegmentIndex index = 0; index < coded.segments; ++index) {
-      const store::SegmentPlan plan =
-          store::load_segment(disk_, index).map(&store::Segment::plan).value_or(at_worst);
-      if (plan.last < coded.through) at_worst.first = plan.last + 1;
-      const size_t shards = std::ranges::count_if(testimonies_, [&](const auto& one) {
-        return known().phase_of(one.first) != ledger::Phase::leaving &&
-               covers(one.second.shards, index) &&
-               has_reached(one.first, std::max(plan.last, out_of_reach));
-      });
-      if (shards + more_shards >= plan.needed) continue;
-      OnlyWhole& whole = shortage.only_whole;
-      if (plan.first < content_from(archive())) {
-        shortage.lost = std::max(shortage.lost, plan.last);
-      } else {
-        if (whole.first == 0) whole = {.first = plan.first, .segments = {index}};
-        whole.last = plan.last;
-        whole.segments.last = index;
-      }
+  HistoryCount count_history_under(const ledger::SetUpdate& update,
+                                   ledger::SealNumber certified) const {
+    HistoryAtHand history{.disk = disk_,
+                          .seals = archive(),
+                          .coded = ledger::coded_history_of(ledger().sealed_fields()),
+                          .most_voters = known().most_voters(),
+                          .returning = update.members.size() - update.voters.size(),
+                          .only_here_through = certified,
+                          .read_shards = std::bind_front(&Drafter::read_shards, this)};
+    for (const auto& [id, log] : testimonies_) {
+      if (!stays(id)) continue;
+      history.holders.push_back({id, reached_by(id), log.shards});
+      if (id != setup_.self && reached_by(id) > history.coded.through + 1)
+        history.only_here_through = 0;
     }
-    return shortage;
+    return count_history(history);
   }
 
   // One that needs a seal which cannot be decoded must itself fetch a snapshot.
   uint16_t count_vouchers(ledger::SealNumber out_of_reach) const {
     return std::ranges::count_if(testimonies_, [&](const auto& one) {
       const auto& [id, log] = one;
-      return known().phase_of(id) == ledger::Phase::voting &&
-             (out_of_reach == 0 ? !log.blank : has_reached(id, out_of_reach));
+      return id == setup_.self || (known().phase_of(id) == ledger::Phase::voting && !log.blank &&
+                                   reached_by(id) >= out_of_reach);
     });
   }
 
@@ -373,15 +392,13 @@ class Drafter {
     const ledger::SharedSet before = last_that_vouches(*certificate);
     const ledger::SetUpdate update = successors_of(*before);
     PLEDGER_TRY(check_successors(setup_.genesis->charter, *before, update));
+    PLEDGER_TRY(check_keeps_drafter(update, *before));
     act.findings.lapsed = lapsed_by(update, *before);
-    const ledger::SealNumber out_of_reach =
-        std::min(shortage_with(0, 0).lost, archive().first() - 1);
-    const Shortage shortage =
-        shortage_with(update.members.size() - update.voters.size(), out_of_reach);
-    act.findings.out_of_reach = out_of_reach;
-    act.findings.undecodable = shortage.lost;
-    act.findings.only_whole = shortage.only_whole;
-    act.findings.vouchers = count_vouchers(out_of_reach);
+    const HistoryCount history = count_history_under(update, certificate->seal.number);
+    act.findings.out_of_reach = history.out_of_reach;
+    act.findings.undecodable = history.undecodable;
+    act.findings.only_whole = history.only_whole;
+    act.findings.vouchers = count_vouchers(history.out_of_reach);
     const ledger::Epoch epoch = inquiry_.epoch.value_or(newest_epoch_ + 1);
     if (epoch <= newest_epoch_)
       return fail("bad_epoch", fmt::format("the ledger is in epoch {} already", newest_epoch_));
@@ -419,7 +436,8 @@ class Drafter {
   std::vector<ledger::Certificate> certificates_;  // That hold. The newest is first.
   // Of seals that an act has left out, or from voters that this disk does not know.
   std::vector<ledger::Certificate> of_other_histories_;
-  ledger::Epoch newest_epoch_ = 0;  // That it has heard of.
+  ledger::Epoch newest_epoch_ = 0;     // That it has heard of.
+  std::set<EntryHash> kept_requests_;  // Of the log that was replayed.
   Findings findings_;
 };
 

@@ -1,6 +1,7 @@
 // Drafts a recovery act at one survivor, from its own disk and what the others can show.
 #pragma once
 
+#include "validator/recovery/history_count.h"
 #include "validator/recovery/recovery_act.h"
 #include "validator/recovery/testimony.h"
 #include "validator/setup.h"
@@ -12,9 +13,10 @@ struct Inquiry {
   std::function<Result<Testimonies>(const ledger::ValidatorSet& set,
                                     const ledger::ValidatorIds& witnesses, order::Index sealed)>
       ask;
+  std::function<ShardsRead(const ledger::ValidatorSet& set, const ShardsToRead&)> read_shards;
   std::vector<ledger::Certificate> shown;  // By relays and wallets. They are checked here.
 
-  // The new validators are those that answer, but for these three.
+  // The new validators are the drafter and those that answer, but for these three.
   std::vector<std::string> without;    // They are not asked either.
   std::vector<std::string> returning;  // They do not answer, and stay as joiners.
   std::vector<ledger::Joiner> added;

@@ -47,25 +47,40 @@ ledger::SharedSet EpochWatch::set_before_unsettled_act() const {
   return set->as_of(set->last_recovery()->update.number);
 }
 
-void EpochWatch::testify(ByteView request, HttpRespond respond) {
+std::optional<EpochWatch::Asker> EpochWatch::asker_of(ByteView summons) const {
   ledger::SharedSet askers = context_.validators();
   auto sealed =
-      read_testimony_request(*askers, context_.self(), request, context_.grounds().governors);
+      read_testimony_request(*askers, context_.self(), summons, context_.grounds().governors);
   if (!sealed) {
     askers = set_before_unsettled_act();
-    sealed = read_testimony_request(*askers, context_.self(), request);
+    sealed = read_testimony_request(*askers, context_.self(), summons);
   }
-  const ledger::Epoch epoch = askers->epoch();
-  if (!sealed) return respond(testimony_reply(kStrangerStatus, without_log()));
+  return sealed ? std::optional(Asker{*sealed, askers->epoch()}) : std::nullopt;
+}
+
+void EpochWatch::check_shards(ByteView request, HttpRespond respond) const {
+  auto check = decode<ShardCheck>(request);
+  if (!check || check->segments.size() > kMostShardsToRead || !asker_of(check->summons))
+    return respond(net::error_reply(kStrangerStatus, "forbidden", "only a validator may ask"));
+  context_.threads.readers.run([&context = context_, segments = std::move(check->segments),
+                                respond = std::move(respond)]() mutable {
+    const Bytes sound = encode(sound_shards_of(context.disk, context.self(), segments));
+    respond(net::make_reply(200, "application/octet-stream", as_text(sound)));
+  });
+}
+
+void EpochWatch::testify(ByteView request, HttpRespond respond) {
+  const std::optional<Asker> asker = asker_of(request);
+  if (!asker) return respond(testimony_reply(kStrangerStatus, without_log()));
   const Status status = supervisor_.status();
-  if (!status.serving) return give_testimony(*sealed, epoch, std::move(respond));
+  if (!status.serving) return give_testimony(asker->sealed, asker->epoch, std::move(respond));
   // A lying leader can keep its followers serving, so only a new certificate shows that all is
   // well.
   supervisor_.replica()->confirm({.wanted_seal = status.seal + 1}, [](const auto&) {});
-  context_.threads.loop.after(kTimeToCertify, [this, sealed = *sealed, epoch, seal = status.seal,
+  context_.threads.loop.after(kTimeToCertify, [this, asker = *asker, seal = status.seal,
                                                respond = std::move(respond)]() mutable {
     if (supervisor_.status().certified <= seal)
-      return give_testimony(sealed, epoch, std::move(respond));
+      return give_testimony(asker.sealed, asker.epoch, std::move(respond));
     respond(testimony_reply(kStillCommitsStatus, without_log()));
   });
 }

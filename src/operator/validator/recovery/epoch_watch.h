@@ -14,9 +14,16 @@ class EpochWatch {
 
   const std::optional<std::string>& needs_recovery() const { return outage_.cause(); }
   void testify(ByteView request, HttpRespond respond);
+  void check_shards(ByteView request, HttpRespond respond) const;
 
  private:
+  struct Asker {
+    order::Index sealed = 0;
+    ledger::Epoch epoch = 0;
+  };
+
   void tick();
+  std::optional<Asker> asker_of(ByteView summons) const;  // None unless it is a validator.
   Testimony without_log() const;
   ledger::SharedSet set_before_unsettled_act() const;
   // A log of a later epoch than `asker_in` is given as blank.

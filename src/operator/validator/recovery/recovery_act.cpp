@@ -78,6 +78,12 @@ std::string words_for_losses(const Findings& found) {
         "on.\n",
         found.undecodable);
   }
+  if (found.out_of_reach > found.undecodable) {
+    text += fmt::format(
+        "HISTORY MAY BE LOST: the seals up to {} can be had only with the disks of validators that "
+        "are away or run an earlier release, and those could not be checked.\n",
+        found.out_of_reach);
+  }
   if (found.only_whole.first != 0) {
     text += fmt::format(
         "The seals from {} to {} have too few shards, and are whole at the drafter. Its disk must "
@@ -106,6 +112,12 @@ std::string words_for_losses(const Findings& found) {
         "Only {} of the disks can vouch for the nullifiers, since the others are too far behind.\n",
         found.vouchers);
   }
+  if (found.has_no_log()) {
+    return text +
+           "CONFIRMED REQUESTS MAY BE LOST: no voter's log is left, so whatever was committed "
+           "after "
+           "the kept seal is lost.\n";
+  }
   // So many could all have missed a commit.
   const int minority = (found.voters - 1) / 2;
   text += fmt::format("It was drafted from the logs of {} of the {} validators.", found.logs,
@@ -115,14 +127,20 @@ std::string words_for_losses(const Findings& found) {
   }
   if (found.loses_anything() || !found.lapsed.empty()) return text + "\n";
   return text +
-         fmt::format(" Nothing confirmed is lost, unless {} or more of those disks are old.\n",
-                     found.logs - minority);
+         fmt::format(
+             " Nothing confirmed is lost, unless {} or more of those disks are old, or their "
+             "operators lie.\n",
+             found.logs - minority);
 }
 
 }  // namespace
 
 EntryHash hash_of_entry(order::Index index, const order::Entry& entry) {
   return crypto::hash<EntryHash>("pledger.seen-entry", index, entry);
+}
+
+EntryHash dropped_at(ledger::ValidatorId witness, const EntryHash& entry) {
+  return crypto::hash<EntryHash>("pledger.dropped-entry", witness, entry);
 }
 
 ledger::UpdateHash RecoveryAct::hash(const ledger::LedgerId& ledger) const {

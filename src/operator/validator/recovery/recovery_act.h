@@ -10,6 +10,8 @@ namespace pledger::validator {
 
 using EntryHash = Digest<struct EntryHashTag>;
 EntryHash hash_of_entry(order::Index index, const order::Entry& entry);
+// Stands for an entry that one witness showed, and that the act does not keep.
+EntryHash dropped_at(ledger::ValidatorId witness, const EntryHash& entry);
 
 // What the drafter found, from which follows what may be lost. Only the drafter vouches for it,
 // and by signing it the banks accept those losses and no others.
@@ -19,24 +21,30 @@ struct Findings {
   uint16_t other_logs = 0;        // That have entries or seals which are not kept.
   ledger::SealNumber unkept = 0;  // The newest certified seal that was shown and is not kept, or 0.
   bool met_bad_proof = false;     // Nothing is kept from there on.
-  order::Point newest_entry;      // Of the drafter's own log and seals.
+  order::Point newest_entry;      // That closed the drafter's last seal before any replay.
   ledger::ValidatorIds distrusted;     // Nothing that they say counts.
   std::vector<std::string> addresses;  // At which it asked the founders, by id.
   ledger::SealNumber undecodable = 0;  // The newest seal with too few shards left, or 0.
   std::vector<std::string> lapsed;     // The validators whose ordered removal or addition it ends.
   // The validator whose log is kept, though as many other operators hold requests that it drops.
   std::optional<std::string> disputed;
-  // The entries with requests after `newest_entry`, in any log that it was given. In rising order.
+  // The entries with requests after `newest_entry`, in any log that it was given. Those that the
+  // act does not keep are listed by `dropped_at`. In rising order.
   std::vector<EntryHash> later_requests;
   // The voters that have the ledger's state or can get it from the history that is left.
   uint16_t vouchers = 0;
-  // The newest seal that cannot be decoded without the returning validators, or 0.
+  // The newest seal that cannot be had from the shards and seals which were read, or 0.
   ledger::SealNumber out_of_reach = 0;
   OnlyWhole only_whole;  // At the drafter.
 
   bool could_all_miss_a_commit() const { return logs <= (voters - 1) / 2; }
+  // Whether it takes only one witness that lies, or whose disk is old, to hide a commit.
+  bool could_one_hide_a_commit() const { return logs <= (voters - 1) / 2 + 1; }
+  bool has_no_log() const { return voters > 0 && logs == 0; }
   bool is_loss_certain() const { return unkept != 0 || met_bad_proof; }
-  bool loses_anything() const { return is_loss_certain() || undecodable != 0 || disputed; }
+  bool loses_anything() const {
+    return is_loss_certain() || has_no_log() || undecodable != 0 || disputed;
+  }
 };
 
 struct RecoveryAct {

@@ -11,6 +11,8 @@ namespace pledger::validator::testing::short_of_shards_test {
 namespace {
 
 using namespace std::chrono_literals;
+using ::testing::HasSubstr;
+using ::testing::Not;
 
 constexpr ValidatorId kDrafter = 6;
 
@@ -74,6 +76,16 @@ TEST(ShortOfShards, AWitnessThatVotesButHasYetToRebuildIsNoHolder) {
   }
 }
 
+void flip_last_byte(store::FileSystem& disk, const std::string& name) {
+  Bytes bytes = store::read_whole(disk, name).value();
+  bytes.back() ^= 1;
+  ASSERT_TRUE(store::replace_whole(disk, name, bytes));
+}
+
+std::string words_of(Story& story, const RecoveryAct& act) {
+  return describe(act, *ledger::ValidatorSet::of_founders(story.cluster.genesis().charter));
+}
+
 TEST(ShortOfShards, AWitnessWhoseShardHasRottedIsNoHolder) {
   Outage story;
   ASSERT_TRUE(story.grow_old());
@@ -83,8 +95,60 @@ TEST(ShortOfShards, AWitnessWhoseShardHasRottedIsNoHolder) {
   ASSERT_TRUE(store::replace_whole(story.cluster.disk(0),
                                    store::numbered_name(store::kShardPrefix, 0), as_bytes("rot")));
   const RecoveryAct act = draft_at(story.cluster, kDrafter).value();
-  const pledger::testing::KnownBug bug("EPOCH-26");
   EXPECT_TRUE(act.findings.loses_anything());
+}
+
+TEST(ShortOfShards, OneBadBitAtAnyHolderCountsUntilAnotherHolderMakesUpForIt) {
+  for (const ValidatorId rotten : {ValidatorId{0}, ValidatorId{1}, kDrafter}) {
+    Outage story;
+    ASSERT_TRUE(story.grow_old());
+    story.loop.run_for(5s);
+    for (ValidatorId id = 2; id <= kDrafter; ++id) story.cluster.kill(id);
+    flip_last_byte(story.cluster.disk(rotten), store::numbered_name(store::kShardPrefix, 0));
+    EXPECT_FALSE(draft_at(story.cluster, kDrafter).value().findings.loses_anything());
+    story.cluster.kill(rotten == 1 ? 0 : 1);
+    EXPECT_GT(draft_at(story.cluster, kDrafter).value().findings.undecodable, 0U);
+  }
+}
+
+TEST(ShortOfShards, AnActSaysThatItReliesOnShardsWhichNobodyCouldRead) {
+  Outage story;
+  ASSERT_TRUE(story.grow_old());
+  story.loop.run_for(5s);
+  for (ValidatorId id = 1; id <= kDrafter; ++id) story.cluster.kill(id);
+  const auto words = [&](const Inquiry& inquiry) {
+    return words_of(story, draft_at(story.cluster, kDrafter, inquiry).value());
+  };
+  EXPECT_THAT(words({.returning = {"validator-1"}}), Not(HasSubstr("HISTORY")));
+  const auto old_release = [](const auto&, const auto&) { return ShardsRead{}; };
+  EXPECT_THAT(words({.read_shards = old_release}), HasSubstr("HISTORY MAY BE LOST"));
+  story.wipe(0);
+  EXPECT_THAT(words({.returning = {"validator-1"}}), HasSubstr("HISTORY MAY BE LOST"));
+}
+
+TEST(ShortOfShards, ASealThatHasRottedAtItsOnlyHolderIsDeclaredLost) {
+  for (const bool is_coded : {true, false}) {
+    Outage story(7, is_coded ? caching_policy(1000) : tiny_policy());
+    ASSERT_TRUE(story.fill_seals(kDrafter, 100) && story.settle_coding());
+    ASSERT_FALSE(story.draft_alone().findings.loses_anything());
+    story.rot_seal(kDrafter, 5);
+    EXPECT_GE(draft_at(story.cluster, kDrafter).value().findings.undecodable, 5U);
+  }
+}
+
+TEST(ShortOfShards, OnlyAValidatorCanHaveAWitnessReadItsShards) {
+  Outage story;
+  ASSERT_TRUE(story.grow_old());
+  const auto ask = [&](const crypto::Key& key, std::vector<store::SegmentIndex> segments) {
+    const auto summons = testimony_request(*story.status(0).validators, crypto::Signer(key), 0, 0);
+    return story.request(0, {.method = "POST",
+                             .target = kShardCheckPath,
+                             .body = encode(ShardCheck{summons.body, std::move(segments)})});
+  };
+  const crypto::Key& member = story.cluster.secrets(1).signer;
+  EXPECT_EQ(decode<std::vector<SoundShard>>(ask(member, {0, 1'000'000}).body).value().size(), 1U);
+  EXPECT_EQ(ask(make_validator(9).second.signer, {0}).status, kStrangerStatus);
+  EXPECT_NE(ask(member, std::vector<store::SegmentIndex>(kMostShardsToRead + 1)).status, 200);
 }
 
 TEST(ShortOfShards, LostHistoryStaysUncountedWhenAllRestartWhileOneIsDown) {

@@ -21,7 +21,7 @@ bool is_undeclared(const RecoveryAct& act, const ledger::SealVote& seal) {
 }
 
 // It may have been answered, and even certified, though no disk has saved the certificate.
-bool has_unseen_request(const RecoveryAct& act, const Testimony& log) {
+bool has_unseen_request(const RecoveryAct& act, ValidatorId witness, const Testimony& log) {
   const Findings declared = act.declared();
   if (log.blank || log.epoch != ledger::epoch_of(act.link().update.number) ||
       declared.met_bad_proof)
@@ -30,7 +30,10 @@ bool has_unseen_request(const RecoveryAct& act, const Testimony& log) {
   const auto [kept_index, kept_term] = act.terms().kept.closed_at;
   const order::Point seen =
       act.signatures.empty() ? order::Point{kept_index - 1, kept_term} : declared.newest_entry;
-  return !std::ranges::includes(declared.later_requests, requests_after(seen, log));
+  return std::ranges::any_of(requests_after(seen, log), [&](const EntryHash& hash) {
+    return !std::ranges::binary_search(declared.later_requests, hash) &&
+           !std::ranges::binary_search(declared.later_requests, dropped_at(witness, hash));
+  });
 }
 
 struct Unkept {
@@ -39,7 +42,7 @@ struct Unkept {
 };
 
 // A log that the drafter never saw may end with entries that never committed. Any that did
-// are in the logs of the new voters too, unless the act says that those are too few.
+// are in the logs that the drafter saw too, unless those were so few that one liar could hide them.
 std::optional<Unkept> find_unkept(const ledger::ValidatorSet& known, const RecoveryAct& act,
                                   const Testimonies& testimonies) {
   for (const auto& [id, testimony] : testimonies) {
@@ -48,10 +51,10 @@ std::optional<Unkept> find_unkept(const ledger::ValidatorSet& known, const Recov
       if (is_undeclared(act, one.seal) && may_be_genuine(known, one, id))
         return Unkept{name, fmt::format("a certificate of seal {}", one.seal.number)};
     }
-    if (!has_unseen_request(act, testimony)) continue;
+    if (!has_unseen_request(act, id, testimony)) continue;
     if (std::ranges::binary_search(act.link().update.voters, id))
       return Unkept{name, "logged a request since the draft"};
-    if (act.declared().could_all_miss_a_commit())
+    if (act.declared().could_one_hide_a_commit())
       return Unkept{name, "logged a request that may have been confirmed"};
   }
   return std::nullopt;

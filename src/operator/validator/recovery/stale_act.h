@@ -29,7 +29,7 @@ Result<Testimonies> testimonies_in(const ledger::ValidatorSet& known, const Reco
                                    const std::map<ValidatorId, net::HttpResponse>& responses);
 // Fails with kLossNotAccepted if a witness holds something that the act neither keeps nor declares
 // lost. That is a certified seal, or a request that a new voter has logged since the draft.
-// If the act was drafted from too few logs to hold every commit, any witness's log counts.
+// If the act was drafted from no more logs than a bare majority, any witness's log counts.
 Result<> check_not_stale(const ledger::ValidatorSet& known, const RecoveryAct& act,
                          const Testimonies& testimonies);
 // The same for a validator that has installed the act and is about to start.

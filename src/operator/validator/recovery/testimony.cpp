@@ -3,6 +3,7 @@
 #include "crypto/hash.h"
 #include "store/certificate_store.h"
 #include "store/checked_file.h"
+#include "store/coded/catalogue.h"
 #include "store/memory_file_system.h"
 #include "store/names.h"
 #include "validator/recovery/new_epoch.h"
@@ -127,6 +128,17 @@ Result<Testimony> testimony_of(store::FileSystem& disk, const ledger::LedgerId& 
     testimony.certificates.push_back(rivals->other.certificate);
   }
   return testimony;
+}
+
+std::vector<SoundShard> sound_shards_of(store::FileSystem& disk, ValidatorId holder,
+                                        std::span<const store::SegmentIndex> segments) {
+  std::vector<SoundShard> sound;
+  for (const store::SegmentIndex index : segments) {
+    const auto segment = store::load_segment(disk, index);
+    if (segment && is_shard_sound(disk, *segment, holder))
+      sound.push_back({index, hash_of(*segment)});
+  }
+  return sound;
 }
 
 Bytes encode_testimony(const Testimony& testimony) {

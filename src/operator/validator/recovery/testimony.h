@@ -12,6 +12,7 @@
 namespace pledger::validator {
 
 inline constexpr const char* kTestimonyPath = "/v1/testimony";
+inline constexpr const char* kShardCheckPath = "/v1/testimony/shards";
 inline constexpr int kStillCommitsStatus = 409;
 inline constexpr int kStrangerStatus = 403;
 
@@ -22,7 +23,7 @@ struct Testimony {
   order::Point base;
   std::vector<order::Entry> entries;
   std::vector<LoggedBody> bodies;  // Of the entries that the drafter has not sealed.
-  std::vector<SegmentRun> shards;  // The segments of which the disk has a shard.
+  std::vector<SegmentRun> shards;  // The segments for which the disk has a shard's file.
 
   order::Point last() const;
   uint64_t latest_date_ms() const;  // Of its entries.
@@ -50,5 +51,21 @@ Result<Testimony> testimony_of(store::FileSystem& disk, const ledger::LedgerId& 
 
 Bytes encode_testimony(const Testimony& testimony);
 Result<Testimony> decode_testimony(ByteView bytes);
+
+// The drafter then has witnesses read the shards on which its act would rely.
+struct ShardCheck {
+  Bytes summons;  // The body of a testimony_request.
+  std::vector<store::SegmentIndex> segments;
+};
+inline constexpr size_t kMostShardsToRead = 16;  // For one request.
+
+struct SoundShard {
+  store::SegmentIndex index = 0;
+  ledger::SegmentHash segment;
+};
+
+// Those of the segments of which `holder`'s shard is whole on this disk. It blocks.
+std::vector<SoundShard> sound_shards_of(store::FileSystem& disk, ValidatorId holder,
+                                        std::span<const store::SegmentIndex> segments);
 
 }  // namespace pledger::validator

@@ -42,21 +42,26 @@ Result<Testimony> testimony_in(const net::HttpResponse& response, const std::str
                           name, response.status, name));
 }
 
+// Makes the request for one witness out of its summons.
+using RequestFor = std::function<net::HttpRequest(ValidatorId, net::HttpRequest summons)>;
+
 // It leaves out those that give no answer.
 std::map<ledger::ValidatorId, net::HttpResponse> summon(const Setup& setup,
                                                         std::span<const net::Address> addresses,
                                                         const ledger::ValidatorSet& set,
                                                         const ledger::ValidatorIds& witnesses,
-                                                        order::Index sealed) {
+                                                        order::Index sealed,
+                                                        const RequestFor& request_for = {}) {
   std::map<ledger::ValidatorId, std::future<Result<net::HttpResponse>>> answers;
   for (const ledger::ValidatorId id : witnesses) {
     answers[id] = std::async(std::launch::async, [&, id] {
       return discovery::trust_one(set.ever()[id].info, discovery::Expired::admitted)
           .and_then([&](const net::Tls& tls) {
             const auto ask = [&](bool shows_updates) {
+              const net::HttpRequest summons = testimony_request(
+                  set, crypto::Signer(setup.secrets.signer), id, sealed, shows_updates);
               return ask_witness(discovery::address_of(set, addresses, id), tls,
-                                 testimony_request(set, crypto::Signer(setup.secrets.signer), id,
-                                                   sealed, shows_updates));
+                                 request_for ? request_for(id, summons) : summons);
             };
             auto response = ask(false);
             return response && response->status == kStrangerStatus ? ask(true) : response;
@@ -84,6 +89,23 @@ Result<Testimonies> ask_witnesses(const Setup& setup, std::span<const net::Addre
     testimonies[id] = std::move(*testimony);
   }
   return testimonies;
+}
+
+ShardsRead have_shards_read(const Setup& setup, std::span<const net::Address> addresses,
+                            const ledger::ValidatorSet& set, const ShardsToRead& wanted) {
+  const auto request_for = [&](ValidatorId id, net::HttpRequest summons) {
+    return net::HttpRequest{.method = "POST",
+                            .target = kShardCheckPath,
+                            .body = encode(ShardCheck{std::move(summons.body), wanted.at(id)})};
+  };
+  ledger::ValidatorIds witnesses;
+  for (const auto& [id, segments] : wanted) witnesses.push_back(id);
+  ShardsRead found;
+  for (const auto& [id, response] : summon(setup, addresses, set, witnesses, 0, request_for)) {
+    auto sound = decode<std::vector<SoundShard>>(response.body);
+    if (response.status == 200 && sound) found[id] = std::move(*sound);
+  }
+  return found;
 }
 
 // A validator's `join` need not list them all.
@@ -121,6 +143,7 @@ Result<RecoveryAct> draft_recovery(const Config& config, std::span<const net::Ad
   setup.validators = discovery::ask_for_updates(setup.validators, addresses, setup.grounds);
   inquiry.unix_time_ms = absl::ToUnixMillis(absl::Now());
   inquiry.ask = std::bind_front(ask_witnesses, std::cref(setup), addresses);
+  inquiry.read_shards = std::bind_front(have_shards_read, std::cref(setup), addresses);
   return draft_recovery(**disk, setup, proof::MockVerifier(), inquiry).map([&](RecoveryAct act) {
     for (const net::Address& one : addresses) act.findings.addresses.push_back(to_string(one));
     return act;

@@ -18,6 +18,14 @@ Result<RecoveryAct> draft_at(Machines& machines, ValidatorId drafter, Inquiry in
       return all;
     };
   }
+  if (!inquiry.read_shards) {
+    inquiry.read_shards = [&](const auto&, const ShardsToRead& wanted) {
+      ShardsRead found;
+      for (const auto& [id, segments] : wanted)
+        found[id] = sound_shards_of(machines.disk(id), id, segments);
+      return found;
+    };
+  }
   if (inquiry.unix_time_ms == 0) inquiry.unix_time_ms = INT64_MAX;
   const proof::MockVerifier verifier(proof::CpuCost{});
   auto act = draft_recovery(machines.disk(drafter), machines.setup_of(drafter), verifier, inquiry);
