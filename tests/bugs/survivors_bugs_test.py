@@ -69,6 +69,37 @@ class Bugs(unittest.TestCase):
         text = draft(stage)
         self.assertIn("HISTORY IS LOST", text)
 
+    @staged("--history-notes=20000", "--whole-history-mib=1", validators=7)
+    def test_EPOCH_26_a_witness_reads_its_shards_for_the_draft(self, stage: Stage) -> None:
+        stage.start_all()
+        drafter, witness, *rest = stage.validators
+        stage.firm.commit("draw", "INV-1", "1")
+        need(lambda: all((stage.folder / part / "data/certificate").exists()
+                         for part in (drafter, witness)), "saved certificates")
+        stage.kill(drafter, *rest)
+        self.assertNotIn("HISTORY", draft(stage))
+        with (stage.folder / witness / "data/shard-000000000000").open("r+b") as shard:
+            shard.seek(1000)
+            shard.write(b"rotten")
+        self.assertIn("HISTORY IS LOST", draft(stage))
+
+    @staged(validators=5)
+    def test_EPOCH_38_a_draft_from_blank_disks_must_accept_its_loss(self, stage: Stage) -> None:
+        stage.start_all()
+        stage.firm.commit("draw", "INV-1", "1")
+        stage.kill(*stage.validators)
+        for part in stage.validators:
+            shutil.rmtree(stage.folder / part / "data")
+        stage.start(*stage.validators)
+        need(lambda: all(stage.status_of(part)["certified"] for part in stage.validators),
+             "a certificate of the genesis")
+        stage.stop(stage.validators[0])
+        done = attempt("recovery", "draft", "--config", stage.config(stage.validators[0]),
+                       "--status", stage.status_file, "--out", act := stage.new_path())
+        self.assertIn("no voter's log is left", done.stdout)
+        self.assertIn("add --accept-loss", done.stdout)
+        self.assertFalse(act.exists())
+
     @staged(validators=5)
     def test_EPOCH_27_a_validator_that_knew_a_lost_joiner_halts(self, stage: Stage) -> None:
         *survivors, returning = stage.validators[:3]
