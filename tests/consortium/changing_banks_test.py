@@ -76,7 +76,7 @@ class ChangingBanksTest(unittest.TestCase):
                                 for bank in BANKS[:2])]
 
         acts = [signed("a", "freeze"), signed("b", "suspend", "mill"), signed("c", "deploy", "x/1"),
-                signed("e", "new-format", "4")]
+                signed("e", "new-format", "5")]
         rival = signed("d", "suspend", "cedar")
         for files in reversed(acts):
             world.ask("alder", "govern", "enact", *files)

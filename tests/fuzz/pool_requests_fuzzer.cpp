@@ -5,7 +5,8 @@
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace pledger;
-  const auto requests = pool::unpack_requests({.memo = Bytes(data, data + size)});
+  const auto requests =
+      pool::unpack_requests(ledger::Format::v3, {.memo = Bytes(data, data + size)});
   for (const pool::LedgerRequest& request : requests.value_or(std::vector<pool::LedgerRequest>())) {
     // Whatever is read can be shown, and an approver can state it again.
     const pool::Details details = pool::unpack_details(request.details).value();

@@ -6,7 +6,7 @@ from pathlib import Path
 from described import Client
 from local_cluster import eventually, pledger
 
-NEW_FORMAT = 3
+NEW_FORMAT = 4
 
 
 def enact_switch(*banks: Client) -> None:

@@ -36,7 +36,7 @@ Result<Layout> lay_out(const ClusterOptions& options) {
   cluster::Plan plan = options.plan;
   plan.consortium = cluster::sample_consortium(options.banks, options.exporters);
   plan.proving_time = std::chrono::milliseconds(options.proving_ms);
-  if (plan.has_light_exporters && plan.format == ledger::kCurrentFormat)
+  if (plan.has_light_exporters && plan.format >= ledger::Format::v3)
     plan.history.format = plan.format;
   for (const auto& member : plan.consortium.members) {
     if (plan.wallets.size() < options.wallets) plan.wallets.push_back(member.name);

@@ -57,7 +57,7 @@ TEST_F(ActCheck, PassesEveryMeasureAndALock) {
   for (const Measure& measure : std::vector<Measure>{
            Admit{{enrolment_of("dogwood", notes::Role::bank, notes::spending_key(seed))}},
            SetSuspended{"mill"}, SetSuspended{"mill", false}, SetFrozen{}, SetFrozen{false},
-           Deploy{"auction/1"}, EndPeriod{}, NewFormat{ledger::Format{4}}}) {
+           Deploy{"auction/1"}, EndPeriod{}, NewFormat{ledger::Format{5}}}) {
     ledger.enact(measure);
     ASSERT_EQ(ledger.seals().back().scan.acts.size(), 1U);
     EXPECT_EQ(verdict(), "none") << describe(measure);

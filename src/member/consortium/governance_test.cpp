@@ -57,13 +57,13 @@ TEST_F(Governance, AdmittingMakesNobodyProveAgain) {
 
 TEST_F(Governance, ANewFormatIsOnlyNamedAndCanBeCalledOff) {
   using ledger::Format;
-  EXPECT_EQ(propose(ledger.view(), NewFormat{Format::v2}).error().code, "bad_proposal");
-  EXPECT_EQ(propose(ledger.view(), NewFormat{Format::v3}).error().code, "no_change");
-  ledger.enact(NewFormat{Format{4}});
-  EXPECT_EQ(ledger::wanted_format_of(ledger.fields()), Format{4});
+  EXPECT_EQ(propose(ledger.view(), NewFormat{Format::v3}).error().code, "bad_proposal");
+  EXPECT_EQ(propose(ledger.view(), NewFormat{Format::v4}).error().code, "no_change");
+  ledger.enact(NewFormat{Format{5}});
+  EXPECT_EQ(ledger::wanted_format_of(ledger.fields()), Format{5});
   EXPECT_EQ(verdict_of(prove(kMill, {draw, "D", {5}})), Verdict::committed);
-  ledger.enact(NewFormat{Format::v3});
-  EXPECT_EQ(ledger::wanted_format_of(ledger.fields()), Format::v3);
+  ledger.enact(NewFormat{Format::v4});
+  EXPECT_EQ(ledger::wanted_format_of(ledger.fields()), Format::v4);
 }
 
 TEST_F(Governance, AdmissionNeedsNewNamesAndKeysThatTheMemberHolds) {

@@ -1,6 +1,7 @@
 #include "disclosure/full_statement.h"
 
 #include "base/overloaded.h"
+#include "contracts/pool/rules/earlier/disguises.h"
 #include "contracts/pool/wallet/balances_json.h"
 #include "contracts/pool/wallet/codes.h"
 #include "disclosure/entries.h"
@@ -116,8 +117,7 @@ bool is_in_statements(const wallet::HistoryEntry& entry) {
   const auto* own = std::get_if<wallet::Decision>(&entry.what);
   if (!pool::is_pools(entry)) return false;
   if (own == nullptr) return true;
-  const pool::Decision decision = pool::from_wallet(*own);
-  return !serial_in(decision) && !stamp_in(decision) && !knock_in(decision);
+  return !key_disguised_as(pool::from_wallet(*own));
 }
 
 Result<const notes::Member*> member_shown_by(const notes::ViewingKey& key,

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "contracts/pool/rules/earlier/disguises.h"
 #include "contracts/pool/wallet/codes.h"
 #include "disclosure/entries.h"
 

@@ -107,7 +107,7 @@ std::optional<ReceivedNote> open_received_on(const Channel& channel, const Scope
   if (row.format >= ledger::Format::v3) {
     held.format = ledger::Format::v3;
     held.detail_or_senders_side = record.senders_side;
-    held.delivery = hash_of(row.delivery);
+    held.delivery = hash_of(row.format, row.delivery);
   }
   if (leaf_of(scope.contract, held) != row.leaf) return std::nullopt;
   return ReceivedNote{
@@ -212,7 +212,7 @@ Result<std::vector<HeldNote>> add_notes_and_boxes(ledger::Statement& statement,
   const PeerCheck check = check_of(secrets.peer.tag_key(), secrets.salt);
   std::ranges::copy(
       *peer, std::copy_n(check.bytes.begin(), check_bytes, statement.delivery.peer_box.begin()));
-  if (covers_rows) add_row_hashes(made, detail, hash_of(statement.delivery));
+  if (covers_rows) add_row_hashes(made, detail, hash_of(format, statement.delivery));
   return std::move(made.kept);
 }
 
@@ -245,7 +245,7 @@ std::optional<OwnTransaction> open_own(const Scope& scope, const Registry& regis
     if (ledger::leaf_of_notes(scope.contract, made.commitments) != row.leaf) return std::nullopt;
   } else {
     const ledger::RowHash of_detail = hash_of(detail);
-    const ledger::RowHash of_delivery = hash_of(row.delivery);
+    const ledger::RowHash of_delivery = hash_of(row.format, row.delivery);
     const ledger::RowHash side = ledger::senders_side(made.commitments, of_detail);
     if (ledger::leaf_of(scope.contract, side, made.commitments.back(), of_delivery) != row.leaf) {
       return std::nullopt;

@@ -104,8 +104,8 @@ class Auditor {
   Result<> absorb_filler(const Seal& seal) {
     const SealNumber number = ledger_.head().number + 1;
     const size_t rows = seal.scan.rows.size();
-    const auto format = seal.header.format == ledger::kCurrentFormat ? ledger::kCurrentFormat
-                                                                     : store::kFillerFormat;
+    const auto format =
+        seal.header.format >= ledger::Format::v3 ? seal.header.format : store::kFillerFormat;
     if (!genesis_.charter.test || has_replayed_ ||
         store::make_filler(id_, number, rows, {}, format).seal.header.parts != seal.header.parts) {
       return ledger::invalid_seal(

@@ -79,21 +79,32 @@ class RowFiles {
   std::map<ledger::SealNumber, Result<std::unique_ptr<File>>> files_;
 };
 
-template <class Row>
-Result<Row> row_in_seal(const CacheView& view, const CacheChapter::Row& place, ledger::Part part) {
-  constexpr ledger::Format kFormat = ledger::Format::v3;
-  static_assert(kFormat == ledger::kCurrentFormat, "a row's record must name its format");
-  const size_t size = ledger::row_size<Row>(kFormat);
-  const size_t offset = preamble_size(kFormat, part) + sizeof(uint32_t) + place.index * size;
-  const auto held = std::ranges::find(view.in_memory, place.seal,
+Result<Bytes> bytes_in_seal(const CacheView& view, ledger::SealNumber seal, ledger::Part part,
+                            size_t offset, size_t size) {
+  const auto held = std::ranges::find(view.in_memory, seal,
                                       [](const auto& sealed) { return sealed->header.number; });
-  const Result<Bytes> bytes = held != view.in_memory.end()
-                                  ? slice_of((*held)->files[index_of(part)], offset, size)
-                                  : view.archive->read_unchecked(place.seal, part, offset, size);
+  return held != view.in_memory.end() ? slice_of((*held)->files[index_of(part)], offset, size)
+                                      : view.archive->read_unchecked(seal, part, offset, size);
+}
+
+Result<ledger::Format> format_of_seal(const CacheView& view, ledger::SealNumber seal) {
+  const auto first_byte = bytes_in_seal(view, seal, ledger::Part::scan, 0, 1);
+  PLEDGER_TRY(first_byte);
+  const ledger::Format format{first_byte->at(0)};
+  if (!is_known(format)) return damaged("a cached row's seal");
+  return format;
+}
+
+template <class Row>
+Result<Row> row_in_seal(const CacheView& view, const CacheChapter::Row& place,
+                        ledger::Format format, ledger::Part part) {
+  const size_t size = ledger::row_size<Row>(format);
+  const size_t offset = preamble_size(format, part) + sizeof(uint32_t) + place.index * size;
+  const Result<Bytes> bytes = bytes_in_seal(view, place.seal, part, offset, size);
   PLEDGER_TRY(bytes);
   Row row;
   Decoder decoder(*bytes);
-  if (!read_unmarked(decoder, kFormat, row)) return damaged("a cached row's place");
+  if (!read_unmarked(decoder, format, row)) return damaged("a cached row's place");
   return row;
 }
 
@@ -103,9 +114,11 @@ Result<ledger::WholeRow> CacheView::row(ledger::Position position) const {
   if (position < first || position >= end) return not_cached();
   const auto place = RowFiles(*this).row(position);
   PLEDGER_TRY(place);
-  const auto scan = row_in_seal<ledger::ScanRow>(*this, *place, ledger::Part::scan);
+  const auto format = format_of_seal(*this, place->seal);
+  PLEDGER_TRY(format);
+  const auto scan = row_in_seal<ledger::ScanRow>(*this, *place, *format, ledger::Part::scan);
   PLEDGER_TRY(scan);
-  auto detail = row_in_seal<ledger::DetailRow>(*this, *place, ledger::Part::detail);
+  auto detail = row_in_seal<ledger::DetailRow>(*this, *place, *format, ledger::Part::detail);
   PLEDGER_TRY(detail);
   ledger::WholeRow whole{*scan, std::move(*detail), place->notes};
   if (!is_sound(whole)) return damaged("a cached row");

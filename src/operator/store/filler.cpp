@@ -36,8 +36,8 @@ void make_sound(ledger::Seal& seal) {
     const ledger::Hint random(delivery.peer_tag);
     const auto anchor = number - std::min(number - 1, kSealsInAProof + row % kAnchors);
     delivery.peer_tag = ledger::Hint(anchor, random.part(Side::own), random.part(Side::peer)).tag();
-    leaf =
-        leaf_of(detail.contract, ledger::senders_side({}, hash_of(detail)), {}, hash_of(delivery));
+    leaf = leaf_of(detail.contract, ledger::senders_side({}, hash_of(detail)), {},
+                   hash_of(format, delivery));
   }
 }
 
@@ -45,7 +45,7 @@ void make_sound(ledger::Seal& seal) {
 
 Filler make_filler(const ledger::LedgerId& ledger, ledger::SealNumber number, size_t rows,
                    const FillerOwners& owners, ledger::Format format) {
-  PLEDGER_CHECK(format == kFillerFormat || (format == ledger::kCurrentFormat && !owners));
+  PLEDGER_CHECK(format == kFillerFormat || (format >= ledger::Format::v3 && !owners));
   using ledger::Part;
   Filler filler{
       {.header = {.number = number, .format = format},

@@ -45,7 +45,7 @@ TEST(FormatSwitch, TheFirstLeaderOfAnIdleLedgerMakesItAndNoLaterOneDoes) {
 
 class LaterFormat : public ::testing::Test {
  protected:
-  static constexpr Format kNext{4};
+  static constexpr Format kNext{5};
 
   void want(Format format) {
     ledger::Act act{{.sequence = ++acts, .steps = {ledger::script_wanting(format)}}};
@@ -98,7 +98,7 @@ TEST_F(LaterFormat, AValidatorThatWentBackOrIsDownHoldsItUp) {
   install(0, kNext);
   install(1, kNext);
   const ValidatorId follower = story.leader() == 0 ? 1 : 0;
-  install(follower, Format::v3);
+  install(follower, ledger::kCurrentFormat);
   install(2, kNext);
   EXPECT_THAT(awaited(), ElementsAre("validator-" + std::to_string(follower)));
   story.cluster.kill(follower);
@@ -108,7 +108,7 @@ TEST_F(LaterFormat, AValidatorThatWentBackOrIsDownHoldsItUp) {
 
 TEST_F(LaterFormat, AnotherActCallsItOff) {
   want(kNext);
-  want(Format::v3);
+  want(ledger::kCurrentFormat);
   for (const ValidatorId id : story.cluster.all()) install(id, kNext);
   EXPECT_FALSE(has_switched());
 }

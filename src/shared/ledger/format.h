@@ -7,12 +7,13 @@
 namespace pledger::ledger {
 
 // In format 1 each request spent a nullifier. Format 2 has request keys and larger boxes. Format 3
-// has hints, leaves that cover their rows, outlines and loans.
-enum class Format : uint8_t { v1 = 1, v2 = 2, v3 = 3 };
+// has hints, leaves that cover their rows, outlines and loans. Format 4 has the sizes of format 3,
+// and packs other things in the boxes.
+enum class Format : uint8_t { v1 = 1, v2 = 2, v3 = 3, v4 = 4 };
 
-// What a new ledger starts in. This release reads every format, and its wallets write format 2 on a
-// ledger that the banks have not switched.
-inline constexpr Format kCurrentFormat = Format::v3;
+// What a new ledger starts in. This release reads every format, and its wallets write format 2 or 3
+// on a ledger that the banks have not switched.
+inline constexpr Format kCurrentFormat = Format::v4;
 inline constexpr Format kOldestWrittenFormat = Format::v2;
 
 constexpr bool is_known(Format format) { return format >= Format::v1 && format <= kCurrentFormat; }

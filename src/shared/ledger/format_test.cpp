@@ -25,13 +25,13 @@ void switch_format(Chain& chain) {
 }
 
 TEST(Formats, EachRecordIsReadBackInItsOwnAndAnUnknownOneIsRefused) {
-  for (const Format format : {Format::v1, Format::v2, Format::v3}) {
+  for (const Format format : {Format::v1, Format::v2, Format::v3, Format::v4}) {
     const Transaction one = transaction_in(format, 1, {});
     const std::vector<Record> records{one, Act{{.steps = {one}, .format = format}}};
     EXPECT_EQ(decode<std::vector<Record>>(encode(records)), records);
   }
   Bytes bytes = encode(transaction_in(Format::v2, 1, {}));
-  for (const uint8_t number : {0, 1, 4}) {
+  for (const uint8_t number : {0, 1, 5}) {
     bytes[7] = number;
     EXPECT_FALSE(decode<Transaction>(bytes));
   }

@@ -17,8 +17,9 @@ WholeRow rows_of_act(const RecordId& act, Format format) {
 
 }  // namespace
 
-RowHash hash_of(const Delivery& delivery) {
-  return crypto::hash<RowHash>("pledger.delivery", delivery);
+RowHash hash_of(Format format, const Delivery& delivery) {
+  if (format < Format::v4) return crypto::hash<RowHash>("pledger.delivery", delivery);
+  return crypto::hash<RowHash>("pledger.marked-delivery", format, delivery);
 }
 
 RowHash hash_of(const DetailRow& detail) { return hash_of_details(detail); }
@@ -41,7 +42,7 @@ TreeHash leaf_of_notes(const ContractId& contract, const Commitments& notes) {
 TreeHash leaf_of(const Statement& statement) {
   if (statement.format < Format::v3) return leaf_of_notes(statement.contract, statement.notes);
   return leaf_of(statement.contract, senders_side(statement.notes, hash_of_details(statement)),
-                 statement.notes.back(), hash_of(statement.delivery));
+                 statement.notes.back(), hash_of(statement.format, statement.delivery));
 }
 
 TreeHash leaf_of_act(const RecordId& act) {
@@ -52,7 +53,7 @@ bool is_sound(const WholeRow& row) {
   const auto& [scan, detail, notes] = row;
   if (scan.format < Format::v3 || detail.format != scan.format) return false;
   return scan.leaf == leaf_of(detail.contract, senders_side(notes, hash_of(detail)), notes.back(),
-                              hash_of(scan.delivery)) ||
+                              hash_of(scan.format, scan.delivery)) ||
          encode(row) == encode(rows_of_act({notes.front().bytes}, scan.format));
 }
 

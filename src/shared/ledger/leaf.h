@@ -15,7 +15,9 @@ namespace pledger::ledger {
 
 using RowHash = Digest<struct RowHashTag>;
 
-RowHash hash_of(const Delivery& delivery);
+// From format 4 it covers the format, which says how the boxes are read. So whoever serves a row
+// cannot pass it off as one of format 3.
+RowHash hash_of(Format format, const Delivery& delivery);
 RowHash hash_of(const DetailRow& detail);
 RowHash hash_of_detail_row(const Statement& statement);
 RowHash senders_side(const Commitments& notes, const RowHash& detail);

@@ -20,7 +20,7 @@ ScanRow row_from(uint8_t first_byte, Format format) {
 }
 
 TEST(PackedScan, GivesTheRowsAndColumnsThatWereWrittenAndKeepsTheirFile) {
-  for (const Format format : {Format::v1, Format::v2, Format::v3}) {
+  for (const Format format : {Format::v1, Format::v2, Format::v3, Format::v4}) {
     Seal seal{.header = {.format = format}};
     for (uint8_t row = 0; row < 3; ++row) seal.scan.rows.push_back(row_from(row, format));
     auto file = std::make_shared<const Bytes>(encode_seal(seal)[index_of(Part::scan)]);

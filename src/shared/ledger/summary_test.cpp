@@ -12,7 +12,7 @@ class SummaryTest : public ::testing::Test {
   Summary next_summary(size_t rows) {
     const Position end = chain.ledger.head().end;
     for (size_t row = 0; row < rows; ++row)
-      chain.submit(sample::transaction(end + row, chain.anchor()));
+      chain.submit(sample::transaction(end + row, chain.anchor(), {}, chain.ledger.format()));
     chain.seal();
     return newest_summary(end);
   }
@@ -22,7 +22,7 @@ class SummaryTest : public ::testing::Test {
                       end_before);
   }
 
-  sample::Chain chain;
+  sample::Chain chain{Format::v3};
   const Summary genesis = newest_summary(0);
   const Frontier frontier = frontier_of(genesis.cover);
 };

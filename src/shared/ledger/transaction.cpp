@@ -16,8 +16,9 @@ StatementHashes hashes_of(const Statement& statement) {
   if (statement.format < Format::v3)
     return {.leaf = leaf_of(statement), .id = id_of_bytes(statement)};
   const RowHash detail = hash_of_detail_row(statement);
-  const TreeHash leaf = leaf_of(statement.contract, senders_side(statement.notes, detail),
-                                statement.notes.back(), hash_of(statement.delivery));
+  const TreeHash leaf =
+      leaf_of(statement.contract, senders_side(statement.notes, detail), statement.notes.back(),
+              hash_of(statement.format, statement.delivery));
   return {detail, leaf,
           crypto::hash<RecordId>("pledger.id", statement.format, leaf, statement.anchor,
                                  statement.transcript, statement.keys)};

@@ -1,5 +1,6 @@
 #include "contracts/pool/rules/batch.h"
 
+#include "contracts/pool/rules/earlier/disguises.h"
 #include "contracts/pool/rules/memo.h"
 
 namespace pledger::pool {
@@ -10,7 +11,9 @@ namespace {
 constexpr size_t kMaxSentContentBytes = 19;
 constexpr size_t kMaxReleaseMarkBytes = 3;
 
-constexpr size_t kOwnRoom = notes::kOwnBoxRoom - kMaxMemoOverhead - kMaxReleaseMarkBytes;
+constexpr size_t own_room(ledger::Format format) {
+  return notes::kOwnBoxRoom - max_memo_overhead(format) - kMaxReleaseMarkBytes;
+}
 
 constexpr size_t scan_row_room(ledger::Format format) {
   return notes::peer_box_room(format) - kMaxSentContentBytes;
@@ -22,16 +25,25 @@ static_assert(2 + (1 + notes::kMaxRefBytes) + 9 + kMaxDetailsBytes <=
 }  // namespace
 
 bool Batch::add(const Decision& decision) {
-  const std::optional<MemberId>& to = decision.request.to;
+  const auto [own, addressed] = packed_size(format_, decision);
+  return take(decision.request.to, own, addressed);
+}
+
+bool Batch::add(const NumberedKey& key) {
+  if (has_numbered_keys(format_)) return take({}, packed_size(key), 0);
+  const std::optional<Decision> disguise = disguise_of(key);
+  return disguise && add(*disguise);
+}
+
+bool Batch::take(std::optional<MemberId> to, size_t own_bytes, size_t addressed_bytes) {
   if (size_ == kMaxRequestsPerTx || (to && counterparty_ && to != counterparty_)) return false;
   const std::optional<MemberId> counterparty = to ? to : counterparty_;
-  const PackedSize more = packed_size(decision);
-  const size_t own = own_bytes_ + more.own;
-  const size_t addressed = addressed_bytes_ + more.addressed;
+  const size_t own = own_bytes_ + own_bytes;
+  const size_t addressed = addressed_bytes_ + addressed_bytes;
   const bool is_to_bank =
       counterparty && registry_->members().at(*counterparty).role == notes::Role::bank;
-  if (is_to_bank ? own + addressed > kOwnRoom
-                 : own > kOwnRoom || addressed > scan_row_room(format_)) {
+  if (is_to_bank ? own + addressed > own_room(format_)
+                 : own > own_room(format_) || addressed > scan_row_room(format_)) {
     return false;
   }
   counterparty_ = counterparty;

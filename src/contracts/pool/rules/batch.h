@@ -1,6 +1,7 @@
 // Tells a planner, in constant time, whether one more request fits a transaction.
 #pragma once
 
+#include "contracts/pool/rules/numbered_key.h"
 #include "contracts/pool/rules/request.h"
 
 namespace pledger::pool {
@@ -20,6 +21,10 @@ class Batch {
   bool fits(const Decision& decision) const { return Batch(*this).add(decision); }
   // Adds it if it fits.
   bool add(const Decision& decision);
+  // The same for a key, which takes the place of one request. Before format 4 only a serial, a
+  // stamp or a knock fits, and its line is then the counterparty.
+  bool fits(const NumberedKey& key) const { return Batch(*this).add(key); }
+  bool add(const NumberedKey& key);
 
   size_t size() const { return size_; }
   std::optional<MemberId> counterparty() const { return counterparty_; }
@@ -27,6 +32,8 @@ class Batch {
   bool sends() const { return addressed_bytes_ > 0; }
 
  private:
+  bool take(std::optional<MemberId> to, size_t own_bytes, size_t addressed_bytes);
+
   const notes::Registry* registry_;
   ledger::Format format_;
   std::optional<MemberId> counterparty_;

@@ -1,5 +1,6 @@
 #include "contracts/pool/rules/builder.h"
 
+#include "contracts/pool/rules/earlier/disguises.h"
 #include "contracts/pool/rules/greeting.h"
 #include "contracts/pool/rules/relation.h"
 #include "crypto/random.h"
@@ -30,7 +31,13 @@ Result<Unproved> build(const State::Ptr& state, const notes::SpendingKey& key, c
   witness->key = key;
   witness->sender = *sender;
   witness->plan = plan;
-  for (const auto& [request, outcome] : plan.decisions) {
+  if (!has_numbered_keys(plan.anchor.format)) {
+    auto disguised = with_disguised(plan.decisions, std::exchange(witness->plan.keys, {}));
+    PLEDGER_TRY(disguised);
+    witness->plan.decisions = std::move(*disguised);
+    witness->plan.save.reset();
+  }
+  for (const auto& [request, outcome] : witness->plan.decisions) {
     PLEDGER_TRY(check_request(registry, sender->member.id, request));
     if (request.to) witness->counterparty = registry.membership(*request.to);
   }
@@ -38,7 +45,8 @@ Result<Unproved> build(const State::Ptr& state, const notes::SpendingKey& key, c
 
   Result<notes::Framed> framed = witness->assemble();
   PLEDGER_TRY(framed);
-  Effects effects{.notes = std::move(framed->kept), .decisions = plan.decisions};
+  Effects effects{.notes = std::move(framed->kept), .save = witness->plan.save};
+  effects.take(plan.anchor.format, witness->plan.decisions, witness->plan.keys);
   for (const notes::Input& input : plan.inputs) effects.spent.push_back(input.id());
   return Unproved{std::move(framed->statement), std::move(witness), std::move(effects)};
 }

@@ -20,7 +20,7 @@ inline notes::Content content_of(const Output& output) {
 }
 
 // The relation holds when:
-// - there are at most 6 inputs, and a Batch accepts the decisions. Either may be empty;
+// - there are at most 6 inputs, and a Batch accepts the decisions and keys. Any may be empty;
 // - starting from the sum of the inputs, each committed request is covered in its turn;
 // - the outputs add up to what is then left. There are at most 3, or at most 2 if the batch
 //   sends a note to its counterparty, which the builder adds.
@@ -34,6 +34,9 @@ struct Plan {
   std::vector<Output> outputs;
   notes::EarlierKeys earlier_keys;              // For inputs that were made for one of them.
   std::optional<notes::HintCounters> counters;  // As in notes::Frame.
+  // Before format 4, `build` disguises the keys as requests, and leaves the save out.
+  std::vector<NumberedKey> keys{};
+  std::optional<Save> save{};
 };
 
 // A transaction before its proof, and what it will do.

@@ -5,6 +5,7 @@
 // them in the scan row. A bank finds their sums there, and the requests in the attachment.
 #pragma once
 
+#include "contracts/pool/rules/numbered_key.h"
 #include "contracts/pool/rules/request.h"
 #include "notes/boxes.h"
 
@@ -14,6 +15,8 @@ struct OwnMemo {
   bool opening = false;              // The notes are new capacity, and not made from others.
   std::vector<Decision> decisions;   // With one counterparty at most.
   std::vector<OpeningLine> lines{};  // Only of an opening, which has no decisions.
+  std::vector<NumberedKey> keys{};   // From format 4, like the save.
+  std::optional<Save> save{};
   bool operator==(const OwnMemo&) const = default;
 };
 
@@ -23,31 +26,37 @@ struct Sum {
   Amount amount;
 };
 
-// The most that an own memo takes beside its decisions.
-inline constexpr size_t kMaxMemoOverhead = 4;
+// The most that an own memo takes beside its decisions and keys.
+constexpr size_t max_memo_overhead(ledger::Format format) {
+  return has_numbered_keys(format) ? 18 : 4;
+}
 
 // What a decision adds to the own memo, and to the counterparty's list.
 struct PackedSize {
   size_t own = 0;
   size_t addressed = 0;
 };
-PackedSize packed_size(const Decision& decision);
+PackedSize packed_size(ledger::Format format, const Decision& decision);
+size_t packed_size(const NumberedKey& key);
 
-// Each request must pass check_request.
-Bytes pack_own_memo(const OwnMemo& memo);
-notes::Message pack_message(std::span<const Decision> decisions, notes::Role receiver);
+// Each request must pass check_request. A memo with no decisions is the same in every format.
+Bytes pack_own_memo(const OwnMemo& memo, ledger::Format format = ledger::kCurrentFormat);
+notes::Message pack_message(ledger::Format format, std::span<const Decision> decisions,
+                            notes::Role receiver);
 
 // These read boxes of any format.
 std::optional<OwnMemo> unpack_own_memo(ledger::Format format, const notes::OwnTransaction& own);
 std::optional<std::vector<Sum>> unpack_sums(ledger::Format format, const notes::ReceivedNote& note);
 
 // The requests that a message lists, with no `to` or round. A bank's needs its attachment.
-std::optional<std::vector<LedgerRequest>> unpack_requests(const notes::Message& message);
+std::optional<std::vector<LedgerRequest>> unpack_requests(ledger::Format format,
+                                                          const notes::Message& message);
 
 // The own memo of a format-1 row that only moves notes.
 Bytes empty_memo_of_format1();
 
 // What a request's key comes from.
 Bytes key_label(const LedgerRequest& request);
+Bytes key_label(const NumberedKey& key);
 
 }  // namespace pledger::pool

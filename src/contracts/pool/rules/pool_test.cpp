@@ -122,7 +122,7 @@ TEST(Pool, TheLargestRecordsFitBesideAFullBatch) {
                                 notes::Sent{{UINT16_MAX, notes::kMaxKeyNumber}, largest},
                                 Bytes(notes::kOwnBoxRoom / 2)};
   const notes::Channel channel = notes::Channel::own({});
-  for (const ledger::Format format : {ledger::Format::v2, ledger::Format::v3}) {
+  for (const ledger::Format format : {ledger::Format::v2, ledger::Format::v3, ledger::Format::v4}) {
     const notes::Message message{Bytes(notes::peer_box_room(format) - packed_size(largest) - 1),
                                  Bytes(notes::kOwnBoxRoom - record.memo.size())};
     ledger::Statement statement{.format = format};

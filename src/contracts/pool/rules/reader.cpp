@@ -1,6 +1,7 @@
 #include "contracts/pool/rules/reader.h"
 
 #include "base/check.h"
+#include "contracts/pool/rules/earlier/disguises.h"
 #include "contracts/pool/rules/memo.h"
 #include "notes/boxes.h"
 
@@ -11,25 +12,30 @@ bool read_custom(Decoder& in, Transfer& transfer) {
          in.read(transfer.operation) && in.read(transfer.amount) && in.read(transfer.ref);
 }
 
+void Effects::take(ledger::Format format, std::vector<Decision> listed,
+                   std::vector<NumberedKey> numbered) {
+  keys = std::move(numbered);
+  decisions = std::move(listed);
+  if (!has_numbered_keys(format)) keys = take_disguised(decisions);
+  auto stamped = decisions.begin();
+  for (const NumberedKey& key : keys) {
+    if (key.series == Series::serial) serial = serial_of(key);
+    if (key.series == Series::knock) knock = knock_of(key);
+    if (key.series != Series::stamp) continue;
+    stamped = std::find_if(stamped, decisions.end(), takes_a_stamp);
+    if (stamped != decisions.end())
+      stamps.push_back({uint32_t(stamped++ - decisions.begin()), stamp_of(key)});
+  }
+}
+
 std::optional<Effects> read_own(const State& state, const notes::ViewingKey& key, MemberId self,
                                 const ledger::ScanRow& row, const ledger::DetailRow& detail) {
   auto own = notes::open_own(state.scope(), state.registry(), key, self, row, detail);
   std::optional<OwnMemo> memo = own ? unpack_own_memo(row.format, *own) : std::nullopt;
   if (!memo) return std::nullopt;
   Effects effects{std::move(own->record.spent), std::move(own->kept)};
-  for (Decision& decision : memo->decisions) {
-    const std::optional<Stamp> stamp = stamp_in(decision);
-    if (stamp && !effects.decisions.empty()) {
-      effects.stamps.push_back({uint32_t(effects.decisions.size() - 1), *stamp});
-    } else {
-      effects.decisions.push_back(std::move(decision));
-    }
-  }
-  if (!effects.decisions.empty()) {
-    effects.serial = serial_in(effects.decisions.back());
-    effects.knock = knock_in(effects.decisions.back());
-  }
-  if (effects.serial || effects.knock) effects.decisions.pop_back();
+  effects.take(row.format, std::move(memo->decisions), std::move(memo->keys));
+  effects.save = memo->save;
   if (memo->opening) {
     effects.opened_lines = std::move(memo->lines);
     for (const notes::HeldNote& held : effects.notes) effects.opened += balances_of(held.note);
@@ -59,7 +65,8 @@ std::optional<std::vector<LedgerRequest>> read_incoming(const State& state,
   if (!received) return std::nullopt;
   if (row.format == ledger::Format::v1) return std::vector<LedgerRequest>{};
   PLEDGER_CHECK(detail != nullptr || !received->has_attachment);
-  std::optional<std::vector<LedgerRequest>> requests = unpack_requests(received->message);
+  std::optional<std::vector<LedgerRequest>> requests =
+      unpack_requests(row.format, received->message);
   if (!requests) return std::nullopt;
   for (LedgerRequest& request : *requests) request.to = self;
   return requests;

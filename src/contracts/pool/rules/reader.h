@@ -40,10 +40,16 @@ struct Effects {
   std::vector<Transfer> received;
   Balances opened;  // What a genesis, or a raise of the capacity, gave the member.
   std::vector<OpeningLine> opened_lines{};
+  std::vector<NumberedKey> keys{};  // Those that an earlier format disguised too.
+  std::optional<Save> save{};
+  // Some of the keys again, by their types.
   std::optional<Serial> serial{};
   std::optional<Knock> knock{};
   std::vector<Stamped> stamps{};
   bool operator==(const Effects&) const = default;
+
+  // Fills in the decisions and all the keys, from what an own box of this format lists.
+  void take(ledger::Format format, std::vector<Decision> listed, std::vector<NumberedKey> numbered);
 };
 
 // All are thread-safe, read rows of any format, check the notes against the row's leaf, and return

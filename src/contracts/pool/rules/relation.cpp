@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "contracts/pool/rules/earlier/message3.h"
 #include "contracts/pool/rules/memo.h"
 #include "contracts/pool/rules/place.h"
 #include "crypto/hash.h"
@@ -49,23 +50,27 @@ notes::Spare released_by(MemberId sender) {
 
 notes::Frame frame_of(const RequestWitness& witness, const Totals& totals) {
   const Plan& plan = witness.plan;
-  notes::Frame frame{.key = witness.key,
-                     .sender = witness.sender,
-                     .salt = witness.salt,
-                     .inputs = plan.inputs,
-                     .memo = pack_own_memo({.decisions = plan.decisions}),
-                     .earlier_keys = plan.earlier_keys,
-                     .dummy_seed = witness.dummy_seed,
-                     .counters = plan.counters,
-                     .may_keep_pieces = true};
+  notes::Frame frame{
+      .key = witness.key,
+      .sender = witness.sender,
+      .salt = witness.salt,
+      .inputs = plan.inputs,
+      .memo = pack_own_memo({.decisions = plan.decisions, .keys = plan.keys, .save = plan.save},
+                            plan.anchor.format),
+      .earlier_keys = plan.earlier_keys,
+      .dummy_seed = witness.dummy_seed,
+      .counters = plan.counters,
+      .may_keep_pieces = true};
   for (const Decision& decision : plan.decisions) {
     frame.requests.push_back(key_label(decision.request));
   }
+  for (const NumberedKey& key : plan.keys) frame.requests.push_back(key_label(key));
   for (const Output& output : plan.outputs) frame.kept.push_back(content_of(output));
   // A notice moves nothing, but its empty note is how the receiver checks it against the leaf.
   if (witness.counterparty && totals.has_addressed) {
-    frame.parcel = {*witness.counterparty, content_of({totals.sent}),
-                    pack_message(plan.decisions, witness.counterparty->member.role)};
+    frame.parcel = {
+        *witness.counterparty, content_of({totals.sent}),
+        pack_message(plan.anchor.format, plan.decisions, witness.counterparty->member.role)};
     if (totals.has_release) frame.parcel->content.spare = released_by(witness.sender.member.id);
   }
   return frame;
@@ -98,6 +103,24 @@ Result<> check_decisions(const RequestWitness& witness) {
     PLEDGER_TRY(check_outcome(witness, decision));
   }
   return {};
+}
+
+// The boxes are packed by the plan's format, and will be read by the statement's.
+Result<> check_format(const Plan& plan, ledger::Format format) {
+  for (const Decision& decision : plan.decisions) {
+    if (decision.request.is_about_loans()) PLEDGER_TRY(check_has_loans(format));
+    PLEDGER_TRY(require(format >= ledger::Format::v4 || decision.outcome <= format3::kLastOutcome,
+                        "the format has each outcome"));
+  }
+  PLEDGER_TRY(require(plan.anchor.format == format, "the boxes are in the statement's format"));
+  PLEDGER_TRY(require(has_numbered_keys(format) || (plan.keys.empty() && !plan.save),
+                      "the format has numbered keys and saves"));
+  const auto can_be_read = [](const NumberedKey& key) {
+    return key.line < notes::kMaxMembers && std::max(key.number, key.value) <= kMaxKeyValue;
+  };
+  return require(std::ranges::all_of(plan.keys, can_be_read) &&
+                     plan.save.value_or(Save{}).number <= kMaxKeyValue,
+                 "the numbers of the keys and the save are in range");
 }
 
 // Requests run in turn, so that a draw and a repayment cannot cover each other out of nothing.
@@ -142,9 +165,7 @@ Result<> RequestWitness::satisfies(const ledger::LedgerId& ledger,
                                    const ledger::Statement& statement) const {
   // Each step bounds the amounts that the next one adds up.
   PLEDGER_TRY(check_decisions(*this));
-  for (const Decision& decision : plan.decisions) {
-    if (decision.request.is_about_loans()) PLEDGER_TRY(check_has_loans(statement.format));
-  }
+  PLEDGER_TRY(check_format(plan, statement.format));
   const Result<Totals> totals = totals_of(plan);
   PLEDGER_TRY(totals);
   const notes::Frame frame = frame_of(*this, *totals);

@@ -11,8 +11,9 @@ constexpr std::array<std::string_view, 18> kOperationNames{
     "draw",   "repay",          "grant",   "release", "pay",        "accept",
     "return", "return-release", "stop",    "resume",  "cut",        "write-off",
     "terms",  "extend",         "reverse", "cancel",  "write-back", "refund"};
-constexpr std::array<std::string_view, 8> kOutcomeNames{
-    "committed", "no_room", "no_debt", "no_cash", "frozen", "suspended", "rejected", "withdrawn"};
+constexpr std::array<std::string_view, 9> kOutcomeNames{"committed", "no_room",   "no_debt",
+                                                        "no_cash",   "frozen",    "suspended",
+                                                        "rejected",  "withdrawn", "overtaken"};
 
 Result<> check_roles(const notes::Member& sender, const notes::Member& receiver,
                      Operation operation) {

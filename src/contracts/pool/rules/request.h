@@ -138,8 +138,10 @@ enum class Outcome : uint8_t {
   // The party's own approver said no, or its clerk took the request back.
   rejected,
   withdrawn,
+  // From format 4. The wallet took it back, since it could not keep its place in the order.
+  overtaken,
 };
-constexpr Outcome last_value(Outcome) { return Outcome::withdrawn; }
+constexpr Outcome last_value(Outcome) { return Outcome::overtaken; }
 std::string_view to_string(Outcome outcome);
 
 struct Decision {

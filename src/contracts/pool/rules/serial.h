@@ -1,50 +1,64 @@
-// Two copies of a bank's wallet must not both change one line's loans from the same books. So each
-// transaction that does so takes the line's next serial. That is a request key, and of two
-// transactions with one key only the first commits. The other copy then reads it, and judges again.
+// The numbered keys by which the copies of a bank's wallet take turns on a line.
 #pragma once
 
+#include <algorithm>
+
+#include "contracts/pool/rules/numbered_key.h"
 #include "contracts/pool/rules/request.h"
 
 namespace pledger::pool {
 
+// Two copies must not both change one line's loans from the same books. So each transaction that
+// does so takes the line's next serial. The other copy then reads it, and judges again.
 struct Serial {
   static constexpr uint64_t kLastNumber = UINT64_MAX / notes::kMaxMembers;
 
   MemberId borrower = 0;
   uint64_t number = 0;
-  uint32_t stated_principal = 0;  // See StatedPrincipal. It is in the amount, and not in the key.
+  uint32_t stated_principal = 0;  // See StatedPrincipal. It is no part of the key.
   bool operator==(const Serial&) const = default;
 };
+inline NumberedKey key_of(const Serial& serial) {
+  return {Series::serial, serial.borrower, serial.number, serial.stated_principal};
+}
+inline Serial serial_of(const NumberedKey& key) {
+  return {key.line, key.number, uint32_t(key.value)};
+}
 
-// The relation knows only requests, so a serial is written as one that does nothing: the withdrawn
-// return of a release that cannot exist. It is the last of its transaction, and in no history.
-Decision decision_for(const Serial& serial);
-std::optional<Serial> serial_in(const Decision& decision);
-
-// A stop, a resumption or terms that commits is followed by a stamp, which is written as a serial
-// is. Each line numbers its stamps apart from its serials, so no stop competes with a payback.
-// A copy can thus switch a line only once it has read the last switch, and when that was entered.
+// A stop, a resumption or terms that commits takes a stamp, and a transaction lists its stamps in
+// the order of those requests. Each line numbers its stamps apart from its serials, so no stop
+// competes with a payback. A copy can thus switch a line only once it has read the last switch.
 struct Stamp {
   MemberId borrower = 0;
   uint64_t number = 0;      // At most Serial::kLastNumber.
-  uint64_t entered_ms = 1;  // Unix time, as the amount. It is no part of the key.
+  uint64_t entered_ms = 1;  // Unix time. It is no part of the key.
   bool operator==(const Stamp&) const = default;
 };
 constexpr bool is_stamped(Operation operation) {
   using enum Operation;
   return operation == stop || operation == resume || operation == terms;
 }
-Decision decision_of_stamp(const Stamp& stamp);
-std::optional<Stamp> stamp_in(const Decision& decision);
+inline bool takes_a_stamp(const Decision& decision) {
+  return decision.outcome == Outcome::committed && is_stamped(decision.request.operation);
+}
+inline NumberedKey key_of(const Stamp& stamp) {
+  return {Series::stamp, stamp.borrower, stamp.number, std::min(stamp.entered_ms, kMaxKeyValue)};
+}
+inline Stamp stamp_of(const NumberedKey& key) { return {key.line, key.number, key.value}; }
 
-// A copy that keeps losing asks the others to give way. It is written as a serial is.
+// A copy that keeps losing asks the others to give way.
 struct Knock {
-  MemberId borrower = 0;  // Every such request needs a counterparty, who is not told.
+  MemberId borrower = 0;  // Before format 4 it needs a counterparty, who is not told.
   uint32_t name = 0;
   uint8_t seconds = 0;  // With none, it withdraws the knock of that name.
   bool operator==(const Knock&) const = default;
 };
-Decision decision_of_knock(const Knock& knock);
-std::optional<Knock> knock_in(const Decision& decision);
+// A knock and its withdrawal take different keys.
+inline NumberedKey key_of(const Knock& knock) {
+  return {Series::knock, knock.borrower, uint64_t{knock.name} << 8U | knock.seconds};
+}
+inline Knock knock_of(const NumberedKey& key) {
+  return {key.line, uint32_t(key.number >> 8U), uint8_t(key.number)};
+}
 
 }  // namespace pledger::pool

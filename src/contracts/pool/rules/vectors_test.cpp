@@ -87,6 +87,19 @@ TEST(Vectors, AGrantInFormat3) {
   EXPECT_EQ(encoded_size(ledger::Transaction{statement}), 3200U);
 }
 
+TEST(Vectors, AGrantInFormat4) {
+  RequestWitness witness = sample_grant(ledger::Format::v4);
+  witness.plan.counters = {.own = 300, .peer = 5};
+  witness.plan.keys = {{Series::refusal, 0, 300, 7}};
+  witness.plan.save = {0x01020304, 9};
+  const ledger::Statement statement = witness.assemble().value().statement;
+  ASSERT_TRUE(witness.satisfies(ledger::LedgerId{{1}}, statement));
+  EXPECT_EQ(to_hex(key_label(witness.plan.keys[0])), "ff03000000002c01000000000000");
+  EXPECT_EQ(to_hex(ledger::id_of(statement)),
+            "29874f0986c9e35d4f1daee5cac4c43082c86e0f11c44b59131585abcdf31c16");
+  EXPECT_EQ(encoded_size(ledger::Transaction{statement}), 3200U);
+}
+
 TEST(Vectors, ANewNotesNullifierAndARequestsKey) {
   const RequestWitness witness = sample_grant();
   const notes::ViewingKey key = viewing_key(witness.key);
@@ -106,9 +119,9 @@ TEST(Vectors, PackedRequests) {
   const std::vector<Decision> decisions{{{Operation::draw, "INV-20270001", {1'250'000}}},
                                         {{Operation::pay, "\u00c5-1", {1}, 7, 2}},
                                         {{Operation::stop, "S", {}, 7}, Outcome::rejected}};
-  EXPECT_EQ(to_hex(pack_own_memo({.decisions = decisions})),
+  EXPECT_EQ(to_hex(pack_own_memo({.decisions = decisions}, ledger::Format::v3)),
             "0007008ca96b3712245d100445d0a54c8402688133");
-  EXPECT_EQ(to_hex(encode(pack_message(decisions, notes::Role::bank))),
+  EXPECT_EQ(to_hex(encode(pack_message(ledger::Format::v3, decisions, notes::Role::bank))),
             "020000000401070000000404c3852d3101");
 }
 

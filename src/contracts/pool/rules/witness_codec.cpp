@@ -31,7 +31,7 @@ struct PlainWitness {
 
 std::optional<Bytes> RequestWitness::encoded() const {
   // Naming every part makes a new one stop the build until it travels too.
-  const auto& [anchor, inputs, decisions, outputs, earlier_keys, counters] = plan;
+  const auto& [anchor, inputs, decisions, outputs, earlier_keys, counters, keys, save] = plan;
   PlainWitness plain{state->terms(),
                      anchor.format,
                      key.reveal(),
@@ -48,29 +48,38 @@ std::optional<Bytes> RequestWitness::encoded() const {
   for (const auto& [number, earlier] : earlier_keys) {
     plain.earlier_keys.push_back({number, export_viewing_key(earlier)});
   }
-  return encode(plain);
+  // A worker of release 0.6 can still prove in the formats that it knows.
+  return has_numbered_keys(anchor.format) ? encode(plain, keys, save) : encode(plain);
 }
 
 Result<std::shared_ptr<const proof::Witness>> decode_witness(const ledger::LedgerId& ledger,
                                                              ByteView bytes) {
-  Result<PlainWitness> plain = decode<PlainWitness>(bytes);
-  PLEDGER_TRY(plain);
-  const Result<State::Ptr> state = State::of(ledger, plain->terms, {}, nullptr, plain->format);
+  PlainWitness plain;
+  std::vector<NumberedKey> keys;
+  std::optional<Save> save;
+  Decoder in(bytes);
+  if (!in.read(plain) || (has_numbered_keys(plain.format) && !(in.read(keys) && in.read(save))) ||
+      !in.rest().empty()) {
+    return fail("malformed", "the witness is not in a form that this release knows");
+  }
+  const Result<State::Ptr> state = State::of(ledger, plain.terms, {}, nullptr, plain.format);
   PLEDGER_TRY(state);
   auto witness = std::make_shared<RequestWitness>();
   witness->state = *state;
-  witness->key = notes::SpendingKey(plain->key);
-  witness->sender = std::move(plain->sender);
-  witness->counterparty = std::move(plain->counterparty);
-  witness->salt = plain->salt;
-  witness->dummy_seed = plain->dummy_seed;
-  witness->plan = {{plain->anchor, plain->format},
-                   std::move(plain->inputs),
-                   std::move(plain->decisions),
-                   std::move(plain->outputs),
+  witness->key = notes::SpendingKey(plain.key);
+  witness->sender = std::move(plain.sender);
+  witness->counterparty = std::move(plain.counterparty);
+  witness->salt = plain.salt;
+  witness->dummy_seed = plain.dummy_seed;
+  witness->plan = {{plain.anchor, plain.format},
+                   std::move(plain.inputs),
+                   std::move(plain.decisions),
+                   std::move(plain.outputs),
                    {},
-                   plain->counters};
-  for (const auto& [number, text] : plain->earlier_keys) {
+                   plain.counters,
+                   std::move(keys),
+                   save};
+  for (const auto& [number, text] : plain.earlier_keys) {
     const Result<notes::ViewingKey> earlier = notes::import_viewing_key(text);
     PLEDGER_TRY(earlier);
     witness->plan.earlier_keys[number] = *earlier;

@@ -87,7 +87,7 @@ wallet::Draft Engine::draft_of(const Job& job, const wallet::SealView& head) {
       draft.items.back().completed = to_wallet(booked);
     if (const auto stamp = job.stamps.find(rank); stamp != job.stamps.end()) {
       const uint64_t entered_ms = open_->uploads().entry_of(*record).unix_time_ms;
-      plan.decisions.push_back(decision_of_stamp({*booked.to, stamp->second, entered_ms}));
+      plan.keys.push_back(key_of(Stamp{*booked.to, stamp->second, entered_ms}));
     }
     if (!record->second) continue;
     plan.decisions.push_back({from_wallet(record->second->request()), outcome_of_payment(outcome)});
@@ -97,9 +97,9 @@ wallet::Draft Engine::draft_of(const Job& job, const wallet::SealView& head) {
   std::ranges::transform(draft.items, entries.begin(), &wallet::Draft::Item::record);
   if (std::optional<Serial> serial = job.serial) {
     lending_->stated_principal().mark(*serial, plan.decisions, entries);
-    plan.decisions.push_back(decision_for(*serial));
+    plan.keys.push_back(key_of(*serial));
   }
-  if (job.knock) plan.decisions.push_back(decision_of_knock(*job.knock));
+  if (job.knock) plan.keys.push_back(key_of(*job.knock));
   const auto addressed =
       std::ranges::find_if(plan.decisions, [](const Decision& one) { return is_addressed(one); });
   draft.turn =

@@ -68,7 +68,7 @@ TEST(Hints, AWalletWritesFormat2UntilTheSwitchAndThenSpendsItsOldNotes) {
   world.ledger.switch_format();
   mill.settle();
   EXPECT_EQ(crossing->outcome(), Outcome::committed);
-  EXPECT_EQ(world.ledger.seals().back().header.format, ledger::Format::v3);
+  EXPECT_EQ(world.ledger.seals().back().header.format, ledger::kCurrentFormat);
   mill.cut_power_and_restart();
   mill.wait_until_ready();
   EXPECT_EQ(mill.ask(repay("C", before.limit().cents)).outcome(), Outcome::committed);

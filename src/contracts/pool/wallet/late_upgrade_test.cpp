@@ -1,5 +1,6 @@
 // A copy of a bank's wallet that was upgraded after another. Release 0.5 took the other's serials
 // and stamps for requests, which this release does too if they are out of their places.
+#include "contracts/pool/rules/earlier/disguises.h"
 #include "contracts/pool/wallet/test_lines.h"
 
 namespace pledger::pool::late_upgrade_test {
@@ -24,7 +25,13 @@ class LateUpgrade : public ::testing::Test {
     alder.wait_until_ready();
   }
 
-  TestWorld world;
+  static consortium::TestConsortium in_format3() {
+    consortium::TestConsortium members = consortium::sample_consortium();
+    members.format = ledger::Format::v3;
+    return members;
+  }
+
+  TestWorld world{in_format3()};
   TestParty alder{world, kAlder};
 };
 

@@ -23,9 +23,8 @@ class PausedCopy : public ::testing::Test {
     world.loop.set_clock_error(1h);
   }
   void switch_at_the_other_copy(Operation operation) {
-    const Plan plan =
-        world.ledger.plan(kAlder, {{{operation, "OTHER", {}, kMill}, Outcome::committed},
-                                   decision_of_stamp({kMill, 0, world.loop.unix_time_ms()})});
+    Plan plan = world.ledger.plan(kAlder, {{{operation, "OTHER", {}, kMill}, Outcome::committed}});
+    plan.keys = {pool::key_of(Stamp{kMill, 0, world.loop.unix_time_ms()})};
     ASSERT_TRUE(world.ledger.submit(world.ledger.prove(kAlder, plan).value()));
     world.ledger.set_time(world.loop.unix_time_ms());
     world.ledger.seal();

@@ -417,7 +417,7 @@ TEST_F(FollowerTest, OneValidatorsFalseWordNeitherStopsNorStallsAWallet) {
 TEST_F(FollowerTest, StopsAfterASealThatAnnouncesWhatOnlyALaterReleaseReads) {
   const std::vector<ledger::FieldChange> changes{
       {{ledger::kSystem, ledger::kSetUpdatesField, encode(uint64_t{0})}, Bytes(3, 0xff)},
-      {{ledger::kSystem, ledger::kFormatField}, Bytes{4}}};
+      {{ledger::kSystem, ledger::kFormatField}, Bytes{5}}};
   for (const ledger::FieldChange& change : changes) {
     network.validators.assign(5, {});
     network.relays.assign(network.relays.size(), {});

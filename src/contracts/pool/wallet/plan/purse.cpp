@@ -8,11 +8,11 @@ namespace {
 
 bool add_to(Batch& space, const Run::Offer& offer, bool has_serial) {
   if (offer.needs_serial && !has_serial &&
-      !space.add(decision_for({offer.want->request.to.value(), Serial::kLastNumber}))) {
+      !space.add(key_of(Serial{offer.want->request.to.value(), Serial::kLastNumber, UINT32_MAX}))) {
     return false;
   }
   if (offer.stamp &&
-      !space.add(decision_of_stamp({offer.want->request.to.value(), *offer.stamp, UINT64_MAX}))) {
+      !space.add(key_of(Stamp{offer.want->request.to.value(), *offer.stamp, UINT64_MAX}))) {
     return false;
   }
   if (!offer.want->is_pair() || offer.only_pays())

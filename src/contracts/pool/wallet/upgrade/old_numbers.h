@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "contracts/pool/rules/serial.h"
+#include "contracts/pool/rules/earlier/disguises.h"
 #include "contracts/pool/wallet/codes.h"
 #include "wallet/contract.h"
 
