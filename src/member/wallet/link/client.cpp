@@ -52,7 +52,7 @@ Client::CallId Client::submit(ledger::Record record, Done done, OnPath on_path, 
   const CallId id = begin(std::move(record), std::move(done));
   if (has_hint) calls_.at(id).on_path = on_path ? std::move(on_path) : [](auto&&...) {};
   calls_.at(id).first = first;
-  ++open_records_;
+  if (open_records_++ == 0) records_silent_since_ = loop_.now();
   if (is_in_outage()) {  // Even a first copy is then paid for, so new records do not add to it.
     overdue_.emplace_back(id, calls_.at(id).timer);
     send_overdue();
@@ -117,6 +117,10 @@ Duration Client::longest_wait() const {
   return calls_.empty() ? Duration{} : loop_.now() - calls_.begin()->second.began;
 }
 
+Duration Client::silence_on_records() const {
+  return open_records_ == 0 ? Duration{} : loop_.now() - records_silent_since_;
+}
+
 bool Client::is_in_outage() const {
   return std::min(longest_wait(), loop_.now() - answered_at_) >= kStall;
 }
@@ -150,7 +154,7 @@ void Client::send_again(CallId id, OpenCall& open) {
   const bool is_out = !open.waiting_on.empty();
   const Duration waited = now - open.last_sent;
   if (is_out && waited < own_delay(loop_)) return send_after(id, open, kMoment);
-  if (!routes_->has_replied_since(open.last_route, open.last_sent)) routes_->check(open.last_route);
+  if (!shows_life(open)) routes_->check(open.last_route);
   // If every relay is slow, the copy is in one's queue, and another would only lengthen that.
   if (is_out &&
       waited < std::min(kQueuesOfACall * routes_->least_delay(), retry_times_.lost_after(now))) {
@@ -274,12 +278,21 @@ uint32_t Client::next_validator(OpenCall& open) const {
   return picker_.choose(loop_.now(), open.waiting_on, open.tried);
 }
 
-// Silence or an error may be the relay's as well as the validator's, unless it has carried a reply
-// meanwhile. A relay might pass on all calls but one, so that excuses it only for a few copies.
+// Whether the relay that took a call's last copy has done anything since to deserve the next. At
+// first any reply will do, since one validator or an election may be at fault. Later only answers
+// to other calls count: a site that is cut off from the majority replies promptly, and for ever.
+bool Client::shows_life(const OpenCall& open) const {
+  return loop_.now() - open.began < kStall
+             ? routes_->has_replied_since(open.last_route, open.last_sent)
+             : routes_->has_answered_since(open.last_route, open.last_sent);
+}
+
+// A relay might pass on all calls but one, so signs of life excuse it only for a few copies. A call
+// returns to no relay that it has left until it has tried the others.
 uint32_t Client::next_route(OpenCall& open) const {
-  const bool is_excused = open.copies % kCopiesByOneRoute != 0 &&
-                          routes_->has_replied_since(open.last_route, open.last_sent);
-  if (open.copies == 0 || is_excused) return routes_->best();
+  if (open.copies == 0) return routes_->best();
+  const bool is_excused = open.copies % kCopiesByOneRoute != 0 && shows_life(open);
+  if (is_excused && !routes_->is_down(open.last_route)) return open.last_route;
   if (std::ranges::count(open.tried_routes, open.last_route) == 0)
     open.tried_routes.push_back(open.last_route);
   // No validator can hold a call up for this long. Otherwise it could drive the call to its own

@@ -94,6 +94,9 @@ class Client {
   size_t records_out() const { return open_records_; }
   // How long the oldest open call has waited.
   Duration longest_wait() const;
+  // How long records have been out with no reply of any kind, as on a link that loses large
+  // packets.
+  Duration silence_on_records() const;
   // Why calls get no answer, once none has had one for a while.
   std::optional<Error> obstacle() const;
   const Validators& validators() const { return *validators_; }
@@ -148,6 +151,7 @@ class Client {
   void send_oldest_first(CallId id, OpenCall& open);
   void send_copy(CallId id, OpenCall& open);
   uint32_t next_validator(OpenCall& open) const;
+  bool shows_life(const OpenCall& open) const;
   uint32_t next_route(OpenCall& open) const;
   Duration hedge_delay(const OpenCall& open) const;
   void send_after(CallId id, OpenCall& open, Duration delay);
@@ -180,6 +184,7 @@ class Client {
   uint32_t answered_by_ = 0;
   Instant answered_at_;
   Instant record_answered_at_;
+  Instant records_silent_since_;
   RetryTimes retry_times_;
   Hearsay<Duration> validators_pace_;
   RetryBudget budget_;

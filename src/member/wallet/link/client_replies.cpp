@@ -30,6 +30,8 @@ void Client::on_response(const Copy& copy, const crypto::Key& reply_key, const R
   picker_.on_returned(copy.validator);
   routes_->on_returned(copy.route);
   --copies_by_route_[copy.route];
+  if (copy.kind == CallKind::record && response.status != Response::kNone)
+    records_silent_since_ = loop_.now();
   // What the validators said before a recovery may have been lost with them.
   if (copy.epoch < validators_->set()->epoch()) return on_copy_failed(copy, /*is_busy=*/false);
   const auto reply = reply_in(response, reply_key);
@@ -86,7 +88,7 @@ void Client::on_answer(const Copy& copy, const protocol::Reply& reply) {
   if (copy.kind == CallKind::record && !call->has_tried_all) {
     for (const uint32_t earlier : call->tried) picker_.on_passed_over(earlier, loop_.now());
   }
-  routes_->on_answer(call->first_route, copy.route);
+  routes_->on_answer(call->first_route, copy.route, call->tried_routes);
   budget_.on_answer();
   if (copy.kind == CallKind::record) record_answered_at_ = loop_.now();
   if (copy.kind == CallKind::confirm && call->searches < kMostSearches &&

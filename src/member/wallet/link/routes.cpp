@@ -125,6 +125,10 @@ bool Routes::has_replied_since(uint32_t route, Instant then) const {
   return routes_[route].replied_at > then;
 }
 
+bool Routes::has_answered_since(uint32_t route, Instant then) const {
+  return routes_[route].answered_at > then;
+}
+
 bool Routes::is_down(uint32_t id) const {
   const Route& route = routes_[id];
   if (route.has_failed) return true;
@@ -287,14 +291,27 @@ void Routes::on_ping(uint32_t id, const Response& response) {
   report_silent();
 }
 
-void Routes::on_answer(uint32_t first, uint32_t last) {
-  routes_[last].has_failed = false;
-  routes_[last].losses = 0;
+// One loss may be a validator's doing, which could then mark a sender by moving it.
+bool Routes::count_loss(uint32_t id) {
+  Route& route = routes_[id];
+  if (++route.losses < kLossesToShun) return false;
+  if (loop_.now() >= route.shunned_until)
+    route.shunned_for = std::clamp(2 * route.shunned_for, kShortMemory, kLongestSurveyGap);
+  route.shunned_until = loop_.now() + route.shunned_for;
+  return true;
+}
+
+void Routes::on_answer(uint32_t first, uint32_t last, std::span<const uint32_t> others) {
+  Route& carrier = routes_[last];
+  carrier.has_failed = false;
+  carrier.losses = 0;
+  carrier.shunned_for = {};
+  carrier.answered_at = loop_.now();
   if (first == last) return;
-  const bool is_shunned = ++routes_[first].losses >= kLossesToShun;
-  if (is_shunned) routes_[first].shunned_until = loop_.now() + kShortMemory;
-  // One loss may be a validator's doing, which could then mark a sender by moving it.
-  if (is_shunned || is_down(first)) lots_->favourite = last;
+  for (const uint32_t other : others) {
+    if (other != first && other != last) count_loss(other);
+  }
+  if (count_loss(first) || is_down(first)) lots_->favourite = last;
 }
 
 }  // namespace pledger::wallet

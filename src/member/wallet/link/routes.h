@@ -34,7 +34,9 @@ class Routes {
   std::optional<uint32_t> best_besides(std::span<const uint32_t> tried) const;
   // A copy that was sent before this waited for the connection to open.
   Instant first_heard_at(uint32_t route) const { return routes_[route].first_heard_at; }
+  // A reply shows that the relay lives. Only a final answer shows that it leads anywhere.
   bool has_replied_since(uint32_t route, Instant then) const;
+  bool has_answered_since(uint32_t route, Instant then) const;
   // Whether it has left a ping unanswered.
   bool is_down(uint32_t route) const;
   // Whether its pings have shown it to be in another site than the nearest.
@@ -56,8 +58,8 @@ class Routes {
   void on_returned(uint32_t route, uint32_t copies = 1) { routes_[route].copies_out -= copies; }
   // It carried a validator's reply, or said that it cannot reach that validator.
   void on_reply(uint32_t route);
-  // A call that first went by `first` was answered by way of `last`.
-  void on_answer(uint32_t first, uint32_t last);
+  // A call that first went by `first`, and then by the `others`, was answered by way of `last`.
+  void on_answer(uint32_t first, uint32_t last, std::span<const uint32_t> others = {});
 
   // What validators have said by these routes. A host's quiet wallet has heard none itself.
   Hearsay<ledger::SealNumber> newest_seal;
@@ -76,14 +78,17 @@ class Routes {
     uint32_t calls_on_trust = 0;  // So many more may be slow before each is sent with a ping.
     uint32_t pings_answered = 0;
     Instant replied_at = Instant::min();
+    Instant answered_at = Instant::min();
     Instant shunned_until = Instant::min();
-    uint32_t losses = 0;  // Calls in a row that another route had to carry.
+    Duration shunned_for{};  // It doubles, until the relay carries an answer.
+    uint32_t losses = 0;     // Calls in a row that another route had to carry.
     uint32_t copies_out = 0;
   };
 
   Duration nearest() const;
   std::vector<uint32_t> ranked() const;
   void report_silent();
+  bool count_loss(uint32_t id);  // Whether the relay is now shunned.
   auto rank_of(uint32_t id, Duration nearest) const;
   void choose_kept();
   void ping_kept();

@@ -64,6 +64,8 @@ void FakeNetwork::post(uint32_t route, uint32_t validator, Bytes envelope, Durat
   const Validator& to = validators.at(validator);
   const Relay& relay = relays.at(route);
   if (relay.refuses) return respond(pending, 2 * one_way, {});
+  if (relay.is_cut_off)
+    return respond(pending, 2 * one_way + relay.extra_delay, {Response::kUnreachable});
   if (relay.silent || relay.drops_calls || to.health == Health::silent) return;
   if (to.health == Health::refusing || relay.passes_only_to.value_or(validator) != validator) {
     return respond(pending, 2 * one_way + relay.extra_delay, {kBadGateway});
@@ -119,7 +121,8 @@ void FakeNetwork::ping(uint32_t route, Duration timeout, Callback<Response> done
   const Pending pending = expect(timeout, std::move(done));
   const Relay& relay = relays.at(route);
   if (relay.refuses) return respond(pending, 2 * one_way, {});
-  if (!relay.silent) respond(pending, one_way + delay_at(relay), {Response::kOk});
+  const int status = relay.says_it_is_cut_off ? Response::kUnreachable : Response::kOk;
+  if (!relay.silent) respond(pending, one_way + delay_at(relay), {status});
 }
 
 Duration FakeNetwork::delay_at(const Relay& relay) const {

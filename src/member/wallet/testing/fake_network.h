@@ -55,7 +55,10 @@ class FakeNetwork final : public Transport {
     std::optional<uint32_t> passes_only_to{};  // It says that it cannot reach other validators.
     std::optional<std::string> operator_name{};
     bool is_beside_validator = false;
-    size_t calls = 0;  // That it has been sent.
+    // Its site is cut off from the majority, so it replies at once that it can reach no validator.
+    bool is_cut_off = false;
+    bool says_it_is_cut_off = false;  // To pings.
+    size_t calls = 0;                 // That it has been sent.
   };
 
   // It seals every 250 ms. The ledger may also be used directly.
