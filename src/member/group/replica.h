@@ -51,6 +51,8 @@ class Replica {
   void note_wallet_opening();
   // Lets another member lead.
   void resign();
+  // While this is true, a member that is elected soon hands the lead on, if another can take it.
+  void set_shuns_lead(bool shuns_lead) { tell().set_shuns_lead(shuns_lead); }
 
   std::optional<NodeId> leader() const { return core_.leader(); }
   // Whether an election may explain its having no leader, so that its clerks should wait. Otherwise

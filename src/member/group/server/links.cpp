@@ -10,7 +10,7 @@ namespace {
 
 // Members link only at one version. Raise it with the version of the wallet's tables, since a
 // leader of an earlier release would misread what a later one has saved.
-constexpr uint32_t kVersion = 3;
+constexpr uint32_t kVersion = 4;
 constexpr size_t kQueuedBeforeParcels = 512 << 10;
 constexpr Duration kBetweenLooks = std::chrono::seconds(1);
 

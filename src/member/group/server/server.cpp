@@ -16,6 +16,7 @@
 #include "service/folder/store_file.h"
 #include "service/listener.h"
 #include "service/runtime.h"
+#include "wallet/link/https_transport.h"
 
 namespace pledger::group {
 namespace {
@@ -104,9 +105,12 @@ class Process final : public service::Server {
 
   Result<> open_links(const MemberFile& file, const Member& member) {
     reach_.emplace(
-        loop_, materials_.endpoints, self_,
-        [this](NodeId to, ReachMessage message) { links_->send(to, message); },
-        [this] { replica_->resign(); });
+        loop_,
+        wallet::open_https_transport(
+            loop_, std::make_shared<const wallet::Endpoints>(materials_.endpoints)),
+        self_, [this](NodeId to, ReachMessage message) { links_->send(to, message); },
+        [this] { replica_->resign(); },
+        [this](bool is_unfit) { replica_->set_shuns_lead(is_unfit); });
     link_watch_.emplace(
         self_, replica_->core(),
         order::LinkWatch::Ports{
@@ -209,7 +213,7 @@ class Process final : public service::Server {
     tenure_ = std::make_unique<Tenure>(
         Tenure::Parts{loop_, *replica_, key_of_group(materials_.seed), config_, materials_,
                       std::bind_front(&Process::send_parcel, this),
-                      [this] { reach_->on_ledger_late(); }, links_->restores()},
+                      std::bind_front(&Reach::on_waits, &*reach_), links_->restores()},
         make_plugins_(), std::move(storage));
     judge_early_calls();
   }

@@ -13,7 +13,7 @@ using namespace std::chrono_literals;
 // wallet on one machine answers them while it catches up.
 constexpr Duration kLongestTakeover = 3s;
 constexpr Duration kBeforeResigning = 1s;
-constexpr Duration kLateCall = 400ms;
+constexpr Duration kBetweenReportsOfWaits = 100ms;
 
 net::HttpRequest to_http(Request head, const std::vector<net::SharedBytes>& body) {
   net::HttpRequest request{.method = std::move(head.method),
@@ -96,9 +96,13 @@ void Tenure::open(service::Plugins plugins, std::shared_ptr<wallet::Storage> sto
 }
 
 void Tenure::watch_ledger() {
-  runtime_.loop().after(kLateCall / 4, [this] { watch_ledger(); });
-  post([this] { parts_.replica.note_wallet_alive(); });
-  if (runtime_.service().wallet().client().longest_wait() > kLateCall) post(parts_.on_ledger_late);
+  runtime_.loop().after(kBetweenReportsOfWaits, [this] { watch_ledger(); });
+  wallet::Client& client = runtime_.service().wallet().client();
+  post([this, waits = LedgerWaits{client.longest_wait(), client.silence_on_records(),
+                                  client.feed_sources().oldest_backlog()}] {
+    parts_.replica.note_wallet_alive();
+    parts_.on_waits(waits);
+  });
 }
 
 void Tenure::commit(std::shared_ptr<const wallet::WriteBatch> batch, Task done) {

@@ -5,6 +5,7 @@
 
 #include "group/replica.h"
 #include "group/server/parcels.h"
+#include "group/server/reach.h"
 #include "service/runtime.h"
 
 namespace pledger::group {
@@ -25,7 +26,7 @@ class Tenure final : wallet::Replication {
     const service::Config& config;
     const service::Materials& materials;
     std::function<void(NodeId, Parcel)> send;
-    std::function<void()> on_ledger_late;
+    std::function<void(const LedgerWaits&)> on_waits;
     std::vector<service::Repair> restores;
   };
 

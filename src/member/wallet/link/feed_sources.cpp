@@ -141,6 +141,22 @@ std::optional<uint32_t> FeedSources::best_besides(std::span<const uint32_t> trie
   return is_tried(best) ? std::nullopt : std::optional(best);
 }
 
+std::shared_ptr<std::optional<Backlog>> FeedSources::new_backlog() {
+  std::erase_if(backlogs_, [](const auto& backlog) { return backlog.expired(); });
+  auto backlog = std::make_shared<std::optional<Backlog>>();
+  backlogs_.push_back(backlog);
+  return backlog;
+}
+
+std::optional<Backlog> FeedSources::oldest_backlog() const {
+  std::optional<Backlog> oldest;
+  for (const auto& kept : backlogs_) {
+    const auto backlog = kept.lock();
+    if (backlog && *backlog && (!oldest || (*backlog)->since < oldest->since)) oldest = *backlog;
+  }
+  return oldest;
+}
+
 void FeedSources::on_asked(uint32_t source) {
   const Instant now = standings_[source].asked_at = loop_.now();
   if (now > std::exchange(standings_[source].joined_until, now + kJoinedFor))

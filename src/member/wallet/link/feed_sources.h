@@ -6,6 +6,12 @@
 
 namespace pledger::wallet {
 
+// Seals that a stream has known of since that time, and has asked for, but has yet to receive.
+struct Backlog {
+  protocol::FeedRange seals;
+  Instant since;
+};
+
 // A wallet has two lanes, each to a near source of its own, and uses them in turn. So each source's
 // seals show whether the other is late, and neither can hold the wallet back by itself.
 // Where some relays serve only the feed, the others are kept for calls: see `is_spared`.
@@ -33,6 +39,10 @@ class FeedSources {
   // No stream begins a new request before this time.
   void pause_until(Instant time) { paused_until_ = time; }
   Instant paused_until() const { return paused_until_; }
+
+  // A stream keeps its backlog here for as long as it holds the pointer.
+  std::shared_ptr<std::optional<Backlog>> new_backlog();
+  std::optional<Backlog> oldest_backlog() const;
 
   // For every response to a request for seals that was not cancelled.
   void hear(uint32_t source, const Response& response);
@@ -77,6 +87,7 @@ class FeedSources {
   const Routes* routes_;
   std::vector<Standing> standings_;
   std::array<Lane, kLanes> lanes_;
+  std::vector<std::weak_ptr<std::optional<Backlog>>> backlogs_;
   Hearsay<Duration> pace_;
   Instant delivered_at_ = Instant::min();  // By any source.
   Instant may_join_at_ = Instant::min();

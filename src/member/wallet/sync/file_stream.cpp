@@ -127,9 +127,21 @@ void FileStream::fill() {
     const uint32_t count = count_from(unasked_);
     begin(std::exchange(unasked_, unasked_ + count), count);
   }
+  note_backlog();
   if (requests_.empty()) return;
   auto& [first, soonest] = *requests_.begin();
   if (first > known_ && soonest.asks.size() == 1) ask_again_by(soonest, loop_.now() + patience());
+}
+
+// A stream whose reader has not taken what has come asks for nothing, and so has no backlog.
+void FileStream::note_backlog() {
+  const ledger::SealNumber first = requests_.empty() ? known_ + 1 : requests_.begin()->first;
+  if (first > known_) return backlog_->reset();
+  const bool goes_on = *backlog_ && first <= backlog_ends_at_;
+  if (!goes_on) backlog_ends_at_ = known_;
+  const uint64_t count = std::min<uint64_t>(known_ - first + 1, protocol::kMaxFeedSeals);
+  *backlog_ = Backlog{range_of(first, {.count = static_cast<uint32_t>(count)}),
+                      goes_on ? (*backlog_)->since : loop_.now()};
 }
 
 void FileStream::begin(ledger::SealNumber first, uint32_t count) {

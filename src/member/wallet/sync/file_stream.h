@@ -92,6 +92,7 @@ class FileStream {
   uint32_t count_from(ledger::SealNumber first) const;
   void start_again_at(ledger::SealNumber seal);
   void fill();
+  void note_backlog();
   void begin(ledger::SealNumber first, uint32_t count);
   void ask(ledger::SealNumber first, Request& request, uint32_t source, Want want);
   void ask_another(ledger::SealNumber first, Request& request);
@@ -132,6 +133,8 @@ class FileStream {
   std::map<ledger::SealNumber, FeedFile> files_;
   std::map<ledger::SealNumber, uint32_t> senders_;  // Of the last replies, by first seal.
   size_t buffered_bytes_ = 0;
+  std::shared_ptr<std::optional<Backlog>> backlog_ = sources_.new_backlog();
+  ledger::SealNumber backlog_ends_at_ = 0;  // The newest seal that was known when it began.
   Alarm alarm_;
   Lifetime lifetime_;
 };
