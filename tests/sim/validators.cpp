@@ -19,6 +19,8 @@ validator::Policy draw_policy(World& world, size_t validators) {
     policy.history.spent_portion_bytes = dice.any_of({500, 100'000});
   }
   if (dice.one_in(8)) return policy;
+  policy
+      .longest_clock_doubt = {};  // Or a clock that jumps would seldom reach the other validators.
   policy.seals_in_log = dice.any_of({1, 2, 4, 12});
   policy.log_segment_bytes = dice.any_of({4'000, 20'000, 100'000});
   policy.disk_reserve_bytes = dice.any_of({0, 10'000});

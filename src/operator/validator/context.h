@@ -1,6 +1,7 @@
 #pragma once
 
 #include "store/wary_disk.h"
+#include "validator/calendar.h"
 #include "validator/epoch_link.h"
 #include "validator/messages.h"
 #include "validator/metrics.h"
@@ -42,6 +43,7 @@ struct Context {
   const Setup setup;
   const Threads threads;
   const Instant started_at = now();
+  Calendar calendar{threads.loop, setup.policy.longest_clock_doubt};  // For the node's loop.
   mutable EpochLink transport;
   store::WaryDisk wary_disk;  // The supervisor says what it doubts.
   store::FileSystem& disk = wary_disk;

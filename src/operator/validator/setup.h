@@ -50,6 +50,7 @@ struct Policy {
   double cores_for_leading = 0.5;
   double cores_for_sampling = 0.25;  // For proofs that others have attested.
   Duration longest_backlog = std::chrono::milliseconds(60);  // Of proofs. Then it answers `busy`.
+  Duration longest_clock_doubt = std::chrono::hours(1);      // See Calendar.
 };
 
 // What a Node is started with.

@@ -11,7 +11,8 @@ constexpr size_t kTicksBeforeAlarm = 20;
 
 }  // namespace
 
-void ClockCheck::tick(uint64_t majority_time_ms) {
+void ClockCheck::tick(uint64_t majority_time_ms, uint64_t sealed_time_ms) {
+  context_.calendar.tick(majority_time_ms, sealed_time_ms);
   if (majority_time_ms == 0) return;
   const auto ahead_ms =
       static_cast<int64_t>(context_.threads.loop.unix_time_ms() - majority_time_ms);

@@ -44,7 +44,7 @@ uint64_t ClockEvidence::time_ms() const {
 
 void ClockEvidence::tick(const ledger::SealHeader& head) {
   if (std::exchange(head_, head.number) != head.number) saved_ms_ = 0;
-  SignedClock clock{context_.self(), head.number, context_.threads.loop.unix_time_ms()};
+  SignedClock clock{context_.self(), head.number, context_.calendar.unix_time_ms()};
   const auto own = newest_.find(clock.signer);
   const bool has_signed = own != newest_.end() && own->second.seal >= head.number;
   const uint64_t shown_ms = has_signed ? own->second.unix_time_ms : head.unix_time_ms;

@@ -81,7 +81,7 @@ std::optional<std::string> CommitJobs::problem(Instant now) const {
 }
 
 void CommitJobs::tick(Instant now) {
-  clock_check.tick(ordering.core().majority_time_ms(now));
+  clock_check.tick(ordering.core().majority_time_ms(now), replay.head().seal.unix_time_ms);
   leader_watch.tick();
   sealing.tick();
   all_clear.tick(certifier.certified());

@@ -18,7 +18,7 @@ DateLimit::Offset DateLimit::offset_of(uint64_t unix_time_ms) const {
 uint64_t DateLimit::time_at(Offset offset) const { return (offset - offset_of(0)).count(); }
 
 uint64_t DateLimit::own_time_ms() const {
-  return std::max(context_.threads.loop.unix_time_ms(), time_at(offset_));
+  return std::max(context_.calendar.unix_time_ms(), time_at(offset_));
 }
 
 uint64_t DateLimit::reported_time_ms() const {

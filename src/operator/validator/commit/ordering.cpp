@@ -136,7 +136,7 @@ void Ordering::describe_host() {
                                                : std::max(busy, unsynced));
   }
   core_.set_may_lead(may_lead());
-  const uint64_t unix_time_ms = context_.threads.loop.unix_time_ms();
+  const uint64_t unix_time_ms = context_.calendar.unix_time_ms();
   core_.set_unix_time(unix_time_ms);
   // Its old connections last, but a peer that restarts could not reach it, and so could not rejoin.
   const int64_t expiry_s = context_.setup.certificate_expiry.unix_s();

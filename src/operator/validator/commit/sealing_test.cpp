@@ -15,6 +15,8 @@ constexpr std::chrono::days kFortyDays{40};
 
 class SealTime : public ::testing::Test {
  protected:
+  explicit SealTime(const Policy& policy = tiny_policy()) : story(5, 2, policy) {}
+
   void SetUp() override { ASSERT_TRUE(story.settle()); }
 
   // How far the next seal's time is ahead of the true time at which its transaction was sent.
@@ -32,7 +34,7 @@ class SealTime : public ::testing::Test {
     return ledger::read_header(protocol::split_feed_files(body).value().front()).value();
   }
 
-  Story story{5};
+  Story story;
 };
 
 TEST_F(SealTime, AMinorityOfFastClocksWithTheLeadersDatesNoSeal) {
@@ -97,6 +99,70 @@ TEST_F(SealTime, AnIdleLedgerClosesOneEmptySealWhenAsked) {
   EXPECT_EQ(newest().number, before.number + 1);
   EXPECT_EQ(newest().end, before.end);
   EXPECT_NEAR(newest().unix_time_ms, asked_ms, 300);
+}
+
+class JumpingClocks : public SealTime {
+ protected:
+  JumpingClocks() : SealTime({.longest_clock_doubt = 30s}) {}
+
+  void set_all(std::chrono::milliseconds error) {
+    for (const ValidatorId id : story.cluster.all()) story.cluster.set_calendar_error(id, error);
+  }
+};
+
+TEST_F(JumpingClocks, AJumpOfEveryClockThatDoesNotLastDatesNoSeal) {
+  for (const std::chrono::milliseconds jump : {20 * 24 * 3600s, -20 * 24 * 3600s, 25s}) {
+    set_all(jump);
+    story.loop.run_for(10s);
+    EXPECT_LT(abs(next_seal_error()), 300ms);
+    EXPECT_NEAR(story.status(0).clock_error_ms, jump.count(), 300);
+    set_all(0ms);
+    story.loop.run_for(40s);
+    EXPECT_LT(abs(next_seal_error()), 300ms);
+  }
+}
+
+TEST_F(JumpingClocks, BriefJumpsDoNotAddUp) {
+  for (int count = 0; count < 8; ++count) {
+    set_all(count % 2 == 0 ? kFortyDays : 2 * kFortyDays);
+    story.loop.run_for(20s);
+  }
+  EXPECT_LT(abs(next_seal_error()), 300ms);
+}
+
+TEST_F(JumpingClocks, AJumpThatLastsIsFollowed) {
+  set_all(kFortyDays);
+  story.loop.run_for(31s);
+  EXPECT_LT(abs(next_seal_error() - kFortyDays), 300ms);
+  set_all(kFortyDays + 3s);
+  story.loop.run_for(3s);
+  EXPECT_LT(abs(next_seal_error() - kFortyDays - 3s), 300ms);
+}
+
+TEST_F(JumpingClocks, AFastClockThatIsPutRightCountsAsRightAtOnce) {
+  const std::array fast{story.follower(0), story.follower(1)};
+  for (const ValidatorId id : fast) story.cluster.set_calendar_error(id, kFortyDays);
+  story.loop.run_for(31s);
+  for (const ValidatorId id : fast) story.cluster.set_calendar_error(id, 0ms);
+  story.loop.run_for(1s);
+  for (const ValidatorId id : fast) story.cluster.set_calendar_error(id, kFortyDays);
+  story.cluster.set_calendar_error(story.leader(), kFortyDays);
+  story.loop.run_for(20s);
+  for (const ValidatorId id : fast) story.cluster.set_calendar_error(id, 0ms);
+  story.loop.run_for(15s);  // Only the leader's jump has lasted.
+  for (const ValidatorId id : fast) story.cluster.set_calendar_error(id, kFortyDays);
+  EXPECT_LT(abs(next_seal_error()), 300ms);
+}
+
+TEST_F(JumpingClocks, ASlowClockThatTheMajorityNeedsCountsAsSoonAsItIsPutRight) {
+  const ValidatorId slow = story.follower(2);
+  next_seal_error();
+  story.cluster.set_calendar_error(slow, -kFortyDays);
+  story.loop.run_for(31s);
+  for (const ValidatorId id : {story.follower(0), story.follower(1)}) story.cluster.kill(id);
+  EXPECT_LT(next_seal_error(), -1s);
+  story.cluster.set_calendar_error(slow, 0ms);
+  EXPECT_LT(abs(next_seal_error()), 300ms);
 }
 
 class PeriodsEnd : public SealTime {

@@ -33,10 +33,12 @@ Answer await(pledger::testing::VirtualLoop& loop, Ask ask) {
 }  // namespace
 
 Policy tiny_policy() {
-  return {.sizes = {.segment_bytes = 8 << 10, .checkpoint_nullifiers = 32},
-          .log_segment_bytes = 4 << 10,
-          .seals_in_log = 2,
-          .max_unsealed_bytes = 8 << 10};
+  return {
+      .sizes = {.segment_bytes = 8 << 10, .checkpoint_nullifiers = 32},
+      .log_segment_bytes = 4 << 10,
+      .seals_in_log = 2,
+      .max_unsealed_bytes = 8 << 10,
+      .longest_clock_doubt = {}};  // So a jump plays a validator that started with a wrong clock.
 }
 
 Story::Story(size_t validators, uint32_t verifiers, const Policy& policy, ledger::Format founded_in)
