@@ -38,6 +38,8 @@ void print_draft(const Founding& founding) {
   const uint16_t bound = founding.old_disks.value_or(ledger::largest_minority(voters));
   fmt::print("The bound on old disks is {}, so a start after a power cut needs {} validators.\n",
              bound, ledger::needed_for_cold_start(voters, bound));
+  fmt::print("With these founders, the ledger can grow to {} validators.\n",
+             2 * ledger::needed_for_cold_start(voters, bound));
   fmt::print("The pool's total can be opened once in {:g} days.\n",
              static_cast<double>(founding.decryption_interval_ms) / kDayMs);
 }

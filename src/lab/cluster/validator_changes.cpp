@@ -11,6 +11,7 @@
 #include "disclosure/locate.h"
 #include "discovery/discovery.h"
 #include "discovery/joiner_addresses.h"
+#include "ledger/old_disks.h"
 
 namespace pledger::cluster {
 namespace {
@@ -24,6 +25,7 @@ Result<ledger::Act> sign_as_the_banks(const Layout& layout, const ledger::Fields
                                       const ledger::ValidatorChange& change) {
   ledger::WantedValidators wanted(layout.charter(), fields);
   PLEDGER_TRY(wanted.apply(change));
+  PLEDGER_TRY(check_growth(layout.charter(), fields, wanted));
   PLEDGER_TRY(discovery::check_joiner_addresses(change, wanted,
                                                 {.clients = layout.addresses().validators}));
   const auto pool = pool::State::read(ledger::id_of(layout.charter()), fields);

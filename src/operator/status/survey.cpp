@@ -15,7 +15,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standing, id, role, term, trusted, ready, ser
                                    coding, may_fail, waiting_for, disk_low, clock_error_ms,
                                    certificate_expiry, problem, phase, change, format_awaits,
                                    commits_are_stuck, release, no_link_to, needs_recovery,
-                                   old_disks, old_disks_wanted, epoch, segments_gone)
+                                   old_disks, old_disks_wanted, epoch, segments_gone, growth_limit)
 
 namespace {
 
@@ -77,8 +77,7 @@ std::string releases_of(const Survey& survey) {
 
 std::string bound_of(const Survey& survey) {
   const Standing* leader = survey.leader();
-  // Before 0.5 a validator did not say.
-  if (leader == nullptr || (!leader->release.empty() && leader->release < "0.5")) return "";
+  if (leader == nullptr) return "";
   return fmt::format(
       "The bound on old disks is {}{}, so a start after a power cut needs {} validators.\n",
       leader->old_disks,
@@ -87,6 +86,16 @@ std::string bound_of(const Survey& survey) {
                         leader->old_disks_wanted)
           : "",
       ledger::needed_for_cold_start(survey.set->voters().size(), leader->old_disks));
+}
+
+std::string growth_of(const Survey& survey) {
+  const Standing* leader = survey.leader();
+  const size_t voters = survey.set->voters().size();
+  if (leader == nullptr || leader->growth_limit == 0 || voters <= leader->growth_limit) return "";
+  return fmt::format(
+      "These {} validators have outgrown their limit of {}. If {} machines of the smallest earlier "
+      "set run on old or blank disks, they may reverse a commit, so destroy their images.\n",
+      voters, leader->growth_limit, leader->growth_limit / 2);
 }
 
 size_t count_answering(const Survey& survey) {
@@ -140,11 +149,7 @@ Result<Standing> read_standing(const Result<net::HttpResponse>& response, size_t
     for (const char* words : {"needs_recovery", "problem", "change", "release"}) {
       if (json[words].is_null()) json[words] = "";
     }
-    // A validator that is not upgraded yet lacks these.
-    json.emplace("commits_are_stuck", false);
-    json.emplace("no_link_to", nlohmann::json::array());
-    for (const char* count : {"old_disks", "old_disks_wanted", "epoch", "segments_gone"})
-      json.emplace(count, 0);
+    json.emplace("growth_limit", 0);
     auto standing = json.get<Standing>();
     if (!json["leader"].is_null()) standing.leader = json["leader"].get<uint32_t>();
     // Relays and wallets have left it, whatever it still commits among its old peers.
@@ -244,7 +249,7 @@ std::string to_text(const Survey& survey) {
     text += fmt::format("The ledger's new format waits for {} to run a release that has it.\n",
                         fmt::join(leader->format_awaits, ", "));
   }
-  text += releases_of(survey) + bound_of(survey) + verdict(survey) + "\n";
+  text += releases_of(survey) + bound_of(survey) + growth_of(survey) + verdict(survey) + "\n";
   if (const auto cause = survey.needs_recovery()) {
     text += fmt::format(
         "The cause is that {}. If that cannot be put right, the cure is `pledger recovery "

@@ -40,6 +40,7 @@ struct Standing {
   std::string needs_recovery;              // Why nothing commits, if a recovery act is the cure.
   uint32_t old_disks = 0;
   uint32_t old_disks_wanted = 0;  // More, if the smallest set that has voted caps the bound.
+  uint32_t growth_limit = 0;      // A validator of release 0.6 does not say.
   uint64_t epoch = 0;
   std::optional<uint32_t> leader;  // As far as it knows.
 };

@@ -45,11 +45,11 @@ Result<Standing> read_back(const nlohmann::json& status, uint64_t epoch) {
 TEST(Survey, ReadsTheStatusOfAnEarlierRelease) {
   Survey survey = five_healthy();
   nlohmann::json status = to_json(survey)["validators"][0];
-  for (const char* field : {"old_disks", "old_disks_wanted", "epoch"}) status.erase(field);
-  status["release"] = "0.4.0";
+  status.erase("growth_limit");
+  status["release"] = "0.6.0";
   survey.validators[0] = read_back(status, 0);
   EXPECT_TRUE(survey.can_commit());
-  EXPECT_THAT(to_text(survey), ::testing::Not(HasSubstr("old disks")));
+  EXPECT_THAT(to_text(survey), ::testing::Not(HasSubstr("outgrown")));
 }
 
 TEST(Survey, ALeaderOfAnEarlierEpochDoesNotCount) {
@@ -100,6 +100,14 @@ TEST(Survey, SaysWhenTheBoundOnOldDisksIsCapped) {
   EXPECT_THAT(to_text(survey), HasSubstr("is 1, so a start after a power cut needs 4"));
   survey.validators[0]->old_disks_wanted = 2;
   EXPECT_THAT(to_text(survey), HasSubstr("smallest set that has voted caps 2"));
+}
+
+TEST(Survey, SaysWhenTheSetHasGrownBeyondItsLimit) {
+  Survey survey = five_healthy();
+  survey.validators[0]->growth_limit = 6;
+  EXPECT_THAT(to_text(survey), ::testing::Not(HasSubstr("outgrown")));
+  survey.validators[0]->growth_limit = 4;
+  EXPECT_THAT(to_text(survey), HasSubstr("5 validators have outgrown their limit of 4. If 2"));
 }
 
 TEST(Survey, NothingCanCommitOnceEveryDiskIsBelowItsReserve) {

@@ -136,7 +136,8 @@ Status Replica::status() const {
           .change = reconfiguration_.obstacle(),
           .format_awaits = commits_.format_switch.awaited(),
           .problem = commits_.problem(context_.now()),
-          .old_disks = head().validators->old_disks};
+          .old_disks = head().validators->old_disks,
+          .growth_limit = head().validators->growth_limit};
 }
 
 // The core trusts this node once its rejoin has committed, which is cross-checked a little later.

@@ -71,6 +71,7 @@ std::string to_json(const Status& status, const Setup& setup, const ledger::Ledg
       {"waiting_for", order.waiting_for},
       {"no_link_to", status.no_link_to},
       {"old_disks", order.old_disks},
+      {"growth_limit", status.growth_limit},
       {"old_disks_wanted", status.old_disks.wanted(validators.voters().size())},
       {"epoch", validators.epoch()},
       {"needs_recovery", or_null(status.needs_recovery)},

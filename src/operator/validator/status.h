@@ -43,6 +43,7 @@ struct Status {
   std::optional<std::string> problem;      // The error that keeps it from working, if one does.
   std::optional<std::string> needs_recovery;  // Why nothing commits, if that is the cure.
   ledger::OldDisks old_disks;
+  size_t growth_limit = 0;
 
   bool trusted() const { return order.standing == order::Standing::trusted; }
   // How many more validators may fail, or lose their disks, with commits and history safe.

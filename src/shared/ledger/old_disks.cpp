@@ -11,6 +11,23 @@ namespace {
 // An act's title puts "remove" before it. Acts on the ledger hold these words, so they are fixed.
 constexpr std::string_view kBoundWords = "the bound on old disks, and set it to ";
 
+// In the order in which they were chosen.
+std::vector<uint16_t> chosen_bounds(const Fields& fields) {
+  std::vector<uint16_t> bounds;
+  for (uint64_t number = 0, count = count_changes(fields); number < count; ++number) {
+    const Bytes* bytes = fields.find({kSystem, kValidatorChangesField, encode(number)});
+    const auto change = decode<ValidatorChange>(*bytes);
+    if (const auto bound = change ? bound_in(*change) : std::nullopt) bounds.push_back(*bound);
+  }
+  return bounds;
+}
+
+size_t fewest_that_can_start(size_t fewest_voters, std::span<const uint16_t> bounds) {
+  uint16_t lowest = largest_minority(fewest_voters);
+  for (const uint16_t bound : bounds) lowest = std::min(lowest, bound);
+  return needed_for_cold_start(fewest_voters, lowest);
+}
+
 }  // namespace
 
 Result<> check_bound(uint16_t old_disks, size_t voters) {
@@ -25,19 +42,31 @@ OldDisks old_disks_of(const ValidatorSet& set, const Fields& fields) {
 }
 
 OldDisks old_disks_of(size_t voters, size_t fewest, const Fields& fields) {
-  OldDisks old_disks;
-  uint16_t lowest = largest_minority(fewest);
-  for (uint64_t number = 0, count = count_changes(fields); number < count; ++number) {
-    const Bytes* bytes = fields.find({kSystem, kValidatorChangesField, encode(number)});
-    const auto change = decode<ValidatorChange>(*bytes);
-    if (const auto bound = change ? bound_in(*change) : std::nullopt) {
-      old_disks.chosen = bound;
-      lowest = std::min(lowest, *bound);
-    }
-  }
-  old_disks.cap =
-      std::min<uint16_t>(largest_minority(voters), needed_for_cold_start(fewest, lowest) - 1);
-  return old_disks;
+  const std::vector<uint16_t> bounds = chosen_bounds(fields);
+  return {.chosen = bounds.empty() ? std::nullopt : std::optional(bounds.back()),
+          .cap = std::min<uint16_t>(largest_minority(voters),
+                                    fewest_that_can_start(fewest, bounds) - 1)};
+}
+
+size_t growth_limit(size_t fewest, const Fields& fields) {
+  return 2 * fewest_that_can_start(fewest, chosen_bounds(fields));
+}
+
+Result<> check_growth(size_t voters_before, size_t voters, size_t limit) {
+  if (voters <= std::max(voters_before, limit)) return {};
+  return fail("bad_proposal",
+              fmt::format("this ledger may have at most {} validators, and not {}, since {} old "
+                          "disks of its smallest set could otherwise reverse a commit while in a "
+                          "minority; remove validators in the same act",
+                          std::max(voters_before, limit), voters, limit / 2));
+}
+
+Result<> check_growth(const Charter& charter, const Fields& fields, const WantedValidators& after) {
+  const SharedSet set = advanced(ValidatorSet::of_founders(charter), fields);
+  const size_t wanted = WantedValidators(charter, fields).ids().size();
+  if (after.ids().size() <= wanted) return {};
+  return check_growth(set->voters().size(), after.ids().size(),
+                      growth_limit(std::min(set->fewest_voters(), wanted), fields));
 }
 
 ValidatorChange change_of_bound(uint16_t old_disks) {

@@ -33,6 +33,16 @@ OldDisks old_disks_of(const ValidatorSet& set, const Fields& fields);
 // The same for so many voters, if the smallest set of the epoch had `fewest`.
 OldDisks old_disks_of(size_t voters, size_t fewest, const Fields& fields);
 
+// The most voters that a set may grow to, if the smallest set of the epoch had `fewest`. Disks from
+// the time of that set, old or blank, can start it again and reverse what has committed since.
+// Within this limit, enough of them to do so are never a minority.
+size_t growth_limit(size_t fewest, const Fields& fields);
+// Fails with `bad_proposal` if going from so many voters to so many would pass that limit. It is no
+// rule of the ledger, since earlier releases have enacted such changes.
+Result<> check_growth(size_t voters_before, size_t voters, size_t limit);
+// The same for a change that the governors have yet to order, with the result `after`.
+Result<> check_growth(const Charter& charter, const Fields& fields, const WantedValidators& after);
+
 // The bound is ordered as a change of the validators that adds none, and removes a name that none
 // has. Wallets make every act again and stop at a kind that they do not know, so in format 2 it
 // cannot be a kind of its own.

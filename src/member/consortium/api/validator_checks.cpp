@@ -20,6 +20,7 @@ Result<> check_validators(const ledger::Charter& charter, const PublicView& view
   }
   ledger::WantedValidators wanted(charter, view.fields);
   PLEDGER_TRY(wanted.apply(*change));
+  PLEDGER_TRY(check_growth(charter, view.fields, wanted));
   return discovery::check_joiner_addresses(*change, wanted);
 }
 

@@ -26,6 +26,7 @@ SharedSealedSet read_sealed_set(const ledger::Charter& charter, const ledger::Fi
   sealed.next = next_update(*sealed.set, wanted, voters);
   sealed.wanted = wanted.ids();
   sealed.old_disks = old_disks_of(*sealed.set, fields);
+  sealed.growth_limit = growth_limit(sealed.set->fewest_voters(), fields);
   sealed.call_off = wanted.due_call_off();
   // Joiners that had voted could no longer be called off.
   if (sealed.call_off && sealed.next && sealed.next->voters != sealed.set->voters()) {

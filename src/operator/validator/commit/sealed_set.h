@@ -15,6 +15,7 @@ struct SealedSet {
   std::optional<ledger::FieldChange> call_off;  // That the last of them is waiting for.
   ledger::OldDisks old_disks;
   uint16_t next_old_disks = 0;  // The bound once `next` is recorded.
+  size_t growth_limit = 0;
   ledger::ValidatorIds wanted;  // The voters once those changes have ended.
 
   bool is_changing() const {

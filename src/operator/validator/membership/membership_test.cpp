@@ -4,7 +4,6 @@
 #include "protocol/envelope.h"
 #include "protocol/routes.h"
 #include "store/names.h"
-#include "testing/known_bug.h"
 #include "validator/testing/coded_story.h"
 
 namespace pledger::validator::testing {
@@ -212,29 +211,26 @@ TEST(ChangingValidators, GrowthWaitsUntilAnAbsentFounderIsStartedOrRemoved) {
   }
 }
 
-// They are a minority of the seven, and just as they were at a time when they had to commit.
-void expect_no_commit_by_three_founders_of_seven(bool is_one_blank) {
-  Story story(3);
-  Cluster& cluster = story.cluster;
-  Changes changes(story);
-  const std::array images{cluster.disk(0), cluster.disk(1), cluster.disk(2)};
-  changes.start(changes.order(4, {}));
-  ASSERT_TRUE(changes.end_with(cluster.all()));
-  for (const ValidatorId id : cluster.all()) cluster.kill(id);
-  for (const ValidatorId id : {0, 1, 2}) cluster.disk(id) = images.at(id);
-  if (is_one_blank) cluster.disk(0) = {};
-  changes.start({0, 1, 2});
-  story.loop.run_for(5s);
-  const pledger::testing::KnownBug mark("PEER-4");
-  EXPECT_FALSE(is_committed(story.call(0, story.transaction())));
-}
+// Three founders on old or blank disks are just as they were at a time when they had to commit, so
+// they must never become a minority. The acts here are those that banks of release 0.6 would sign.
+TEST(OldDisksAcrossAChange, ThreeFoundersNeverBecomeAMinority) {
+  for (const size_t at_first : {0, 2}) {
+    SCOPED_TRACE(at_first);
+    Story story(3);
+    Changes changes(story);
+    if (at_first > 0) changes.start(changes.order(at_first, {}));
+    ASSERT_TRUE(changes.end_with(story.cluster.all()));
+    const std::vector<ValidatorId> joiners = changes.order(4 - at_first, {});
+    changes.start(joiners);
+    story.loop.run_for(30s);
+    const ValidatorId leader = story.leader();
+    EXPECT_EQ(story.status(leader).order.membership.voters.size(), 3 + at_first);
+    EXPECT_THAT(story.status(leader).change.value_or(""), HasSubstr("may not grow beyond 6"));
+    EXPECT_TRUE(story.fill_seals(leader, 2));
 
-TEST(OldDisksAcrossAChange, AllThreeFoundersOfSevenCommitNothing) {
-  expect_no_commit_by_three_founders_of_seven(/*is_one_blank=*/false);
-}
-
-TEST(OldDisksAcrossAChange, TwoOldFoundersAndABlankOneOfSevenCommitNothing) {
-  expect_no_commit_by_three_founders_of_seven(/*is_one_blank=*/true);
+    changes.order(0, {joiners.back()});
+    EXPECT_TRUE(changes.end_with({0, 1, 2, 3, 4, 5}));
+  }
 }
 
 TEST(OldDisksAcrossAChange, ThreeReverseNothingIfOneKnowsOfAnUpdateThatItsLogLacks) {

@@ -148,6 +148,11 @@ std::optional<std::string> Reconfiguration::objection_to_joiner(
 // Nothing is asked of a validator that leaves, since it may be dead.
 std::optional<std::string> Reconfiguration::objection_to(const order::NodeIds& voters) const {
   const ledger::ValidatorSet& set = *sealed_->set;
+  // Banks of release 0.6 order such a change, and a later act can lower the limit under one.
+  if (!ledger::check_growth(set.voters().size(), voters.size(), sealed_->growth_limit)) {
+    return fmt::format("the set may not grow beyond {}, so the banks must remove validators",
+                       std::max(set.voters().size(), sealed_->growth_limit));
+  }
   // One that is away makes the others unfit, so it is named first.
   order::NodeIds joiners = voters;
   std::erase_if(joiners, [&](ValidatorId id) { return ordering_.core().membership().has(id); });
