@@ -909,6 +909,12 @@ paths:
         - {name: sheet, in: query, description: Of a workbook., schema: {type: string}}
         - {name: size, in: query, description: For a result of over 16 MiB., schema: {enum: [long]}}
         - {name: decimal, in: query, schema: {enum: [point, comma]}}
+        - name: unit
+          in: query
+          description: >-
+            What the file's amounts count. Once a file with these headings has been in another unit than
+            dollars, each later one needs this, an `expect_total` that only one unit gives, or an answer.
+          schema: {enum: [dollars, thousands, millions, cents]}
         - {name: operation, in: query, description: That of every row., schema: {type: string}}
         - {name: bad_rows, in: query, schema: {enum: [refuse, leave_out], default: refuse}}
         - name: different_rows
@@ -940,7 +946,7 @@ paths:
           in: query
           description: The number of rows to be entered, of which a draw-and-pay is one.
           schema: {type: integer, minimum: 0}
-        - {name: expect_total, in: query, description: The sum of their amounts., schema: {type: string}}
+        - {name: expect_total, in: query, description: The sum of their amounts in dollars., schema: {type: string}}
         - {name: reference_column, in: query, schema: {type: string}}
         - {name: operation_column, in: query, schema: {type: string}}
         - {name: amount_column, in: query, schema: {type: string}}
@@ -2587,6 +2593,9 @@ components:
                     description: The bad rows that `different_rows` would let in, in its form.
                     type: string
                   headings: {type: array, items: {type: string}}
+                  unit: {type: string, description: That in which the file's amounts were read.}
+                  was_confirmed: {type: boolean, description: Saved answers or columns took part in the reading.}
+                  needs_only_unit: {type: boolean, description: A stated `unit` would leave no question.}
                   confirm: {type: string, description: For `needs_confirmation`. Send it back to answer.}
                   questions:
                     type: array

@@ -11,10 +11,10 @@
 | Answer | Its evidence |
 | --- | --- |
 | A title gives no unit | All its words but for names and dates. Where the profile gives the operation, a title of known words counts too, and so does the sheet's name |
-| Any unit, once one was not dollars or a title that said dollars has gone | All the titles, and the exact heading of the amounts |
+| Another unit than dollars | In 0.6, all the titles and the exact heading of the amounts. That was too little, and such an answer is [no longer reused](bugs/CELL-17-a-saved-unit-outranked-the-file.md) |
 | Skip a plain number | Its length and leading digits, or, in a file with over twelve such neighbourhoods, its length, its first digit and whether it is in a run |
 | Skip a repeated row | The columns in which it differs from the row above |
-| The order of dates | Their separator, padding and length of year, and the file's separator. A date in any column that rules the order out deletes the answer |
+| The order of dates | Their separator, padding and length of year, and the file's separator. A date anywhere that rules the order out [asks again](bugs/CELL-18-one-odd-cell-overturned-a-saved-order.md) |
 | Fraction or percent | The exact heading, the number's size, and whether other numbers are plainly percentages |
 
 **Wrong guesses.**

@@ -7,7 +7,7 @@ export function expectedFigures(onchange) {
     "form",
     { class: "fields", id: "expected", onchange, onsubmit: (event) => event.preventDefault() },
     field("Expected rows to enter, from the file's source", input("expect_rows", { inputmode: "numeric" })),
-    field("Expected total, from the file's source", input("expect_total", { inputmode: "decimal" })),
+    field("Expected total in dollars, from the file's source", input("expect_total", { inputmode: "decimal" })),
   );
   const values = () => {
     const { expect_rows: rows, expect_total: total } = Object.fromEntries(new FormData(element));

@@ -2,6 +2,7 @@
 import { column } from "./columns.js";
 import { button, h, hint, table } from "./dom.js";
 import { count, money, sentence, when } from "./format.js";
+import { labelOfOperation } from "./reading.js";
 
 function drawBadRows(rows) {
   return h(
@@ -11,10 +12,21 @@ function drawBadRows(rows) {
   );
 }
 
+function drawUnit({ unit = "dollars" }) {
+  return unit !== "dollars" && h("p", { class: "notice" }, `The file's amounts are read as ${unit}.`);
+}
+
+function drawOperation(stated, { remembered }) {
+  const operation = stated || remembered?.operation;
+  const why = stated && stated !== remembered?.operation ? "as it is set above" : "as in earlier files with these headings";
+  return operation && h("p", { class: "notice" }, `Every row's operation is ${labelOfOperation(operation)}, ${why}.`);
+}
+
 export function drawReadError(error, leaveOut) {
   const { message, rows = [], bad_rows: all = 0 } = error;
   return [
     h("p", { class: "problem", role: "alert" }, sentence(message)),
+    drawUnit(error),
     rows.length > 0 && drawBadRows(rows),
     all > rows.length && hint(`These are the first ${count(rows.length)} of ${count(all)}.`),
     error.may_leave_out && button(`Leave out ${count(all, "row")} and preview the rest`, leaveOut),
@@ -96,19 +108,19 @@ function drawChoice(preview, enter, confirmEncoding) {
   return button(label, enter, { class: "primary" });
 }
 
-export function drawPreview(preview, { enter, confirmEncoding, askAgain }) {
+export function drawPreview(preview, { enter, confirmEncoding, operationOfAll }) {
   const isAllNew = preview.new === preview.rows;
   const { row, operation, ref, amount, status } = column;
   const sums = Object.entries(preview.new_totals).filter(([, sum]) => sum.count > 0);
   return [
     drawLeftOut(preview),
-    preview.unit !== "dollars" && h("p", { class: "notice" }, `The file's amounts are in ${preview.unit}.`),
+    drawUnit(preview),
+    drawOperation(operationOfAll, preview),
     !isAllNew && drawNovelty(preview),
     h("dl", { class: "tiles" }, sums.map(drawSum)),
     table([row, operation, ref, amount, ...(isAllNew ? [] : [status])], preview.first_rows),
     drawSkipped(preview),
     drawReading(preview),
     drawChoice(preview, enter, confirmEncoding),
-    preview.was_confirmed && button("Change the saved answers", askAgain),
   ];
 }

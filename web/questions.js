@@ -1,15 +1,14 @@
 // What the wallet cannot account for in a file, which a clerk settles once for its layout.
-import { button, form, h, hint, select, submitButton } from "./dom.js";
+import { form, h, hint, select, submitButton } from "./dom.js";
 import { capitalise } from "./format.js";
+import { unitLabels } from "./reading.js";
 
 const ignore = "ignore-column";
 const labels = {
   enter: "Enter them",
   skip: "Skip them",
   [ignore]: "Ignore this column",
-  dollars: "US dollars",
-  thousands: "Thousands of dollars",
-  millions: "Millions of dollars",
+  ...unitLabels,
 };
 
 function drawQuestion({ text, count, rows, choices, proposal }, index, chosen) {
@@ -24,7 +23,7 @@ function drawQuestion({ text, count, rows, choices, proposal }, index, chosen) {
 
 // `confirm` gets the parameters that answer them, and throws if they do not.
 // `chosen` keeps the clerk's choices by each question's text, for when they are drawn again.
-export function drawQuestions({ questions, confirm: code }, chosen, confirm, showSettings) {
+export function drawQuestions({ questions, confirm: code }, chosen, confirm, otherButtons) {
   const submit = (values) => {
     const given = Object.entries(values).filter(([, answer]) => answer);
     return confirm({ confirm: code, answers: given.map((pair) => pair.join("=")).join(",") });
@@ -38,12 +37,15 @@ export function drawQuestions({ questions, confirm: code }, chosen, confirm, sho
       { class: "questions" },
       questions.map((question, index) => drawQuestion(question, index, chosen)),
     ),
-    hint("Once you enter the file, your answers hold for later files with the same headings."),
+    hint(
+      "Once you enter the file, your answers hold for later files with the same headings. " +
+        "But after a file in another unit than dollars, each one is asked for its unit.",
+    ),
     h(
       "div",
       { class: "fields" },
       submitButton("Confirm and preview"),
-      button("Choose other columns", showSettings),
+      otherButtons,
     ),
   );
 }

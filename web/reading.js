@@ -26,6 +26,13 @@ const formats = [
   ["comma", "1.250,50"],
 ];
 
+export const unitLabels = {
+  dollars: "US dollars",
+  thousands: "Thousands of dollars",
+  millions: "Millions of dollars",
+  cents: "Cents",
+};
+
 const operations = [
   ["", "As its column says"],
   ["grant", "Grant"],
@@ -40,14 +47,22 @@ const operations = [
 ];
 
 // Two files with the same columns may differ in these, and a wrong one can misread every amount.
-const ofOneFile = ["decimal", "encoding", "sheet", "different_rows"];
+const ofOneFile = ["unit", "decimal", "encoding", "sheet", "different_rows"];
 
+export function labelOfOperation(name) {
+  return operations.find(([value]) => value === name)?.[1] ?? name;
+}
+
+// `onchange` returns whether a file is chosen.
 export function readingSettings(onchange) {
+  // For each setting that the clerk has changed, whether a file was chosen at the time.
+  const changed = new Map();
+  const noteChange = (event) => changed.set(event.target.name, onchange(event));
   const headings = h("datalist", { id: "headings" });
   const named = (label, name) => field(label, input(name, { list: "headings" }));
   const form = h(
     "form",
-    { class: "fields", onchange, onsubmit: (event) => event.preventDefault() },
+    { class: "fields", onchange: noteChange, onsubmit: (event) => event.preventDefault() },
     named("Reference column", "reference_column"),
     named("Operation column", "operation_column"),
     field("Every row's operation", select("operation", operations)),
@@ -58,6 +73,7 @@ export function readingSettings(onchange) {
     named("Repayments column", "repay_column"),
     field("Word for a draw", input("draw_word", { placeholder: "draw" })),
     field("Word for a repayment", input("repay_word", { placeholder: "repay" })),
+    field("The amounts count", select("unit", [["", "Not stated"], ...Object.entries(unitLabels)])),
     field("Number format", select("decimal", formats)),
     field("Encoding", select("encoding", [["", "Not stated"], ...encodings.map((e) => [e, e])])),
     field("Sheet of a workbook", input("sheet")),
@@ -72,13 +88,36 @@ export function readingSettings(onchange) {
   };
   let lastName;
 
-  // Only a file that is chosen again, once corrected, keeps its columns and words, and in view.
-  // What was set before the first file was set for it.
+  // What was set with no file chosen is for this one, and an operation stays until it is entered.
+  // Only a file that is chosen again, once corrected, keeps its columns and words. Returns the
+  // labels of the clerk's own settings that it has cleared.
   const startFile = (name) => {
-    const isFirst = lastName === undefined;
-    if (!isFirst && name !== lastName) form.reset();
-    set(isFirst ? {} : Object.fromEntries(ofOneFile.map((setting) => [setting, ""])));
+    const holds = (setting) =>
+      changed.has(setting) &&
+      (!changed.get(setting) || setting === "operation" || (name === lastName && !ofOneFile.includes(setting)));
+    const stale = [...form.elements].filter((each) => each.value && !holds(each.name));
+    const cleared = stale.filter((each) => changed.delete(each.name));
+    for (const setting of changed.keys()) changed.set(setting, true);
+    set(Object.fromEntries(stale.map((each) => [each.name, ""])));
     lastName = name;
+    return cleared.map((each) => each.labels[0].firstChild.textContent);
+  };
+  // The clerk may have begun to set the next file's while this one was being entered.
+  const endFile = (entered) => {
+    for (const each of form.elements) {
+      if (each.value !== (entered[each.name] ?? each.value) && changed.has(each.name)) {
+        changed.set(each.name, false);
+      } else {
+        each.value = "";
+        changed.delete(each.name);
+      }
+    }
+  };
+  const showRemembered = (settings) =>
+    set(Object.fromEntries(Object.entries(settings).filter(([name]) => !form.elements[name].value)));
+  // What the clerk has stated stays, and what the wallet remembered goes.
+  const forgetRemembered = () => {
+    for (const each of form.elements) each.value = changed.has(each.name) ? each.value : "";
   };
   const suggest = (found = []) =>
     show(
@@ -89,5 +128,5 @@ export function readingSettings(onchange) {
     element.open = true;
     form.elements[0].focus();
   };
-  return { element, values, set, startFile, suggest, open, clear: () => form.reset() };
+  return { element, values, showRemembered, forgetRemembered, startFile, endFile, suggest, open };
 }

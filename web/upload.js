@@ -19,25 +19,34 @@ export function uploadScreen(session, signal) {
   const settings = readingSettings(({ target }) => {
     // An empty setting would leave the remembered one in force.
     if (file && target.name === "operation" && !target.value) file.answers = { profile: "new" };
+    if (file) file.cleared = [];
     preview();
+    return Boolean(file);
   });
-  // The figures are checked only once the questions are answered.
-  const figures = expectedFigures(() => result.querySelector("#questions") || preview(file?.agreed));
+  // The click that ends the typing may be on Enter, so that stays until there is something new.
+  const figures = expectedFigures(() => preview(file?.agreed, { keepsView: true }));
   const sending = new Set();
   let file;
   let previews = 0;
+  let shown; // The answer that is on the screen.
 
   // The wallet enters the requests that were previewed, or nothing.
   const send = (query, content) =>
     problem.attempt(async () => {
       const upload = await call("POST", withQuery("/v1/imports", query), content).catch((error) => {
         if (isOutdated(error.details) && file?.content === content) show(result, previewAgain());
-        throw error;
+        if (error.code !== "unreachable") throw error;
+        throw new Error(
+          `${error.message} ${query.name} may have been entered. Press Enter again to find out: ` +
+            "no row is entered twice.",
+        );
       });
       imports.refresh();
       if (file?.content !== content) return; // The next file has been chosen meanwhile.
       file = undefined;
+      ++previews;
       figures.element.reset();
+      settings.endFile(query);
       const wiring = upload.acceptances ? " Your own result says which rows you wire." : "";
       const [kind, words] = upload.repeat
         ? ["notice", `was entered before, by ${upload.entered_by}, and counts once.${wiring}`]
@@ -48,6 +57,7 @@ export function uploadScreen(session, signal) {
   const enter = async (query, content) => {
     if (sending.has(content)) return;
     sending.add(content);
+    ++previews; // One that is on its way may find the rows entered already.
     await send(query, content);
     sending.delete(content);
   };
@@ -70,10 +80,19 @@ export function uploadScreen(session, signal) {
     await preview();
   };
   const askAgain = () => {
-    settings.clear();
+    settings.forgetRemembered();
     Object.assign(file, { answers: { profile: "new" }, chosen: new Map() });
     preview();
   };
+  // The questions come back with the clerk's choices in them.
+  const reopenQuestions = () => {
+    file.answers = { profile: file.answers.profile };
+    preview();
+  };
+  const waysBack = ({ was_confirmed: wasConfirmed }) => [
+    file.answers.confirm && button("Change your answers", reopenQuestions),
+    wasConfirmed && button("Change the saved answers", askAgain),
+  ];
   const previewAgain = () =>
     button("Preview again", () => {
       file.answers = {};
@@ -81,38 +100,46 @@ export function uploadScreen(session, signal) {
     });
   const drawFound = (found, query, agreed) => {
     const { content } = file;
-    settings.set(query.confirm ? {} : (found.remembered ?? {}));
+    settings.showRemembered(query.confirm ? {} : (found.remembered ?? {}));
     settings.element.open ||= found.ref_to_check !== null;
-    return drawPreview(found, {
-      enter: () => enter({ ...query, reading: found.reading }, content),
+    const view = drawPreview(found, {
+      enter: () => enter({ ...query, ...figures.values(), reading: found.reading }, content),
       confirmEncoding: () => preview({ ...agreed, encoding: found.encoding }),
-      askAgain,
+      operationOfAll: query.operation,
     });
+    return [view, waysBack(found)];
   };
   const drawRefusal = (details, agreed) => {
     settings.suggest(details.headings);
     settings.element.open ||= /unclear|unreadable_text/.test(details.code) || !!details.lookalikes;
-    if (details.questions) return drawQuestions(details, file.chosen, answer, settings.open);
+    if (details.questions) {
+      const saved = details.was_confirmed && button("Change the saved answers", askAgain);
+      return drawQuestions(details, file.chosen, answer, [button("Choose other columns", settings.open), saved]);
+    }
     return [
       drawReadError(details, () => preview({ ...agreed, bad_rows: "leave_out" })),
       isOutdated(details) && previewAgain(),
-      details.code === "no_rows" && [
-        hint("Answers that were saved for these headings may have skipped its rows."),
-        button("Change the saved answers", askAgain),
-      ],
+      details.was_confirmed && hint("It was read with the answers and columns that are saved for these headings."),
+      waysBack(details),
     ];
   };
-  const preview = async (agreed = {}) => {
+  const preview = async (agreed = {}, { keepsView = false } = {}) => {
     if (!file) return;
     const turn = ++previews;
     const query = queryFor(agreed);
     file.agreed = agreed;
-    show(result, hint(`Reading ${query.name}…`));
-    const draw = await read(query).then(
-      (found) => () => drawFound(found, query, agreed),
-      (error) => () => drawRefusal(error.details, agreed),
+    if (!keepsView) {
+      shown = undefined;
+      show(result, hint(`Reading ${query.name}…`));
+    }
+    const [found, draw] = await read(query).then(
+      (view) => [view, () => drawFound(view, query, agreed)],
+      ({ details }) => [details.confirm ?? details, () => drawRefusal(details, agreed)],
     );
-    if (turn === previews) reveal(result, h("h3", {}, query.name), draw());
+    if (turn !== previews || shown === JSON.stringify(found)) return;
+    shown = JSON.stringify(found);
+    const cleared = `These settings were for the last file, and are cleared: ${file.cleared.join("; ")}.`;
+    reveal(result, h("h3", {}, query.name), file.cleared.length > 0 && h("p", { class: "notice" }, cleared), draw());
   };
   const choose = (chosen) =>
     chosen &&
@@ -122,9 +149,9 @@ export function uploadScreen(session, signal) {
       show(result);
       if (chosen.size > maxResultBytes) throw new Error("The file is over 16 MiB: split it.");
       const content = new Blob([await chosen.arrayBuffer()]);
-      file = { name: chosen.name, content, answers: {}, chosen: new Map() };
+      const cleared = settings.startFile(chosen.name);
+      file = { name: chosen.name, content, answers: {}, chosen: new Map(), cleared };
       picker.value = ""; // So that the same file, once corrected, can be chosen again.
-      settings.startFile(chosen.name);
       await preview();
     });
 

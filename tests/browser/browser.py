@@ -76,6 +76,13 @@ class Browser:
                 arguments[0].dispatchEvent(new Event("input", { bubbles: true }))
                 """, self.find(f":is(main, dialog) [name={name}]"), value)
 
+    def choose(self, name: str, value: str) -> None:
+        """Picks from a list with the mouse."""
+        def attempt() -> bool:
+            self.find(f"[name='{name}'] [value='{value}']").click()
+            return True
+        self.persist(attempt, f"the choice {value!r}")
+
     def type(self, keys: str) -> None:
         """Types without looking, wherever the focus is."""
         actions: Any = webdriver.ActionChains

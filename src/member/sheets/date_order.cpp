@@ -11,6 +11,8 @@
 namespace pledger::sheets {
 namespace {
 
+constexpr size_t kYearFirst = 2;
+
 size_t order_named(std::string_view name) {
   return std::ranges::find(kDateOrders, name) - kDateOrders.begin();
 }
@@ -24,14 +26,15 @@ size_t days_among(const DateReadings& readings, DateOrders ruled_out = {}) {
   return days.size();
 }
 
-Doubt doubt_of_date(const DetailCell& cell, DateOrders ruled_out, const Layout& layout) {
+// `excluded` are the orders that the clerk cannot choose.
+Doubt doubt_of_date(const DetailCell& cell, DateOrders excluded, const Layout& layout) {
   Doubt doubt{.fact = fmt::format("Column {} has the date {}", layout.name_of(cell.column),
                                   in_quotes(cell.text)),
               .is_of_file = true};
   const DateReadings readings = readings_of_date(cell.text, false);
   std::vector<std::string> shown;
   for (size_t order = 0; order < readings.size(); ++order) {
-    if (ruled_out[order]) continue;
+    if (excluded[order]) continue;
     doubt.choices.emplace_back(kDateOrders[order]);
     shown.push_back(fmt::format("{} ({})", readings[order].empty() ? "a slip" : readings[order],
                                 kDateOrders[order]));
@@ -61,14 +64,11 @@ unsigned style_of(const std::string& date) {
          (RE2::PartialMatch(date, kFullYear) ? 0 : kShortYear);
 }
 
-}  // namespace
-
-DateOrders orders_ruled_out_by(std::string_view cell) {
+// Those under which the text is no date, if it is one under another.
+DateOrders orders_ruled_out_by(std::string_view date) {
   static const RE2 kLedByNumbers(R"(^\d\d?[-/.] ?\d\d?[-/.].{2,24}$)");
-  if (cell.empty() || !absl::ascii_isdigit(cell[0]) || !RE2::PartialMatch(cell, kLedByNumbers)) {
-    return {};
-  }
-  const DateReadings readings = readings_of_date(cell, false);
+  if (!RE2::PartialMatch(date, kLedByNumbers)) return {};
+  const DateReadings readings = readings_of_date(date, false);
   DateOrders ruled_out;
   for (size_t order = 0; order < readings.size(); ++order)
     ruled_out[order] = readings[order].empty();
@@ -76,46 +76,102 @@ DateOrders orders_ruled_out_by(std::string_view cell) {
   return ruled_out[0] && ruled_out[1] ? DateOrders() : ruled_out;
 }
 
-DateOrder::DateOrder(std::span<const DetailCell* const> cells, const Layout& layout, Locale locale,
-                     Doubts& doubts) {
+bool is_ambiguous(const DetailCell* cell) {
+  const DateReadings readings = readings_of_date(cell->text, false);
+  std::set<std::string> days(readings.begin(), readings.end());
+  days.erase("");
+  return days.size() > 1;
+}
+
+// Under any topic, since dates that are written a little otherwise seldom have another order.
+DateOrders orders_in(const Answers& saved) {
+  DateOrders orders;
+  for (const auto& [topic, answer] : saved) {
+    if (const size_t order = order_named(answer); order < orders.size()) orders.set(order);
+  }
+  return orders;
+}
+
+}  // namespace
+
+void DateOrder::Locale::look_at(std::string_view cell, size_t row) {
+  // A title or a remark has its date among words. A code such as "A-25-03-27" has none.
+  static const RE2 kDate(
+      R"((?:^|[^\w./-])(\d\d?[-/.] ?\d\d?[-/.] ?(?:\d{4}|\d\d))\b(?:$|[^./-]|.\D|.$))");
+  constexpr size_t kLongestCellBytes = 1'024;
+  constexpr size_t kShortestDateBytes = 6;
+  if (cell.size() < kShortestDateBytes) return;
+  re2::StringPiece rest = cell.substr(0, kLongestCellBytes);
+  for (std::string date; RE2::FindAndConsume(&rest, kDate, &date);) {
+    const DateOrders ruled_out = orders_ruled_out_by(date);
+    for (size_t order = 0; order < against.size(); ++order) {
+      if (!ruled_out[order] || !against[order].empty()) continue;
+      against[order] = fmt::format("{} in {}", in_quotes(date),
+                                   row > 0 ? fmt::format("row {}", row) : "the sheet's name");
+    }
+  }
+}
+
+DateOrder::DateOrder(std::span<const DetailCell* const> cells, const Layout& layout,
+                     const Locale& locale, Doubts& doubts) {
   std::vector<const DetailCell*> as_text;
+  auto against = locale.against;
   unsigned style = 0;
   for (const DetailCell* cell : cells) {
     if (days_among(readings_of_date(cell->text, cell->look.flaws.has(Flaw::date))) == 1) continue;
     as_text.push_back(cell);
     ruled_out_ |= orders_ruled_out_by(cell->text);
-    locale.ruled_out |= orders_that_make_it_long_past(cell->text);
+    const DateOrders unlikely = ruled_out_ | orders_that_make_it_long_past(cell->text);
+    for (size_t order = 0; order < against.size(); ++order) {
+      if (unlikely[order] && against[order].empty()) against[order] = in_quotes(cell->text);
+    }
     style |= style_of(cell->text);
   }
   if (as_text.empty()) return;
   has_dates_as_text_ = true;
-  const auto topic = [&](unsigned written, DateOrders against = {}) {
+  const auto topic_for = [&](unsigned written) {
     return topic_of("dates", layout.key_of(as_text[0]->column),
-                    fmt::format("{} {:d} {} {}", pattern_of(as_text[0]->text).substr(0, 3),
-                                locale.separator, written, against.to_ulong()));
+                    fmt::format("{} {:d} {} 0", pattern_of(as_text[0]->text).substr(0, 3),
+                                locale.separator, written));
   };
+  const auto first_unclear = [&](DateOrders excluded) {
+    return std::ranges::find_if(as_text, [&](const DetailCell* cell) {
+      return days_among(readings_of_date(cell->text, false), excluded) > 1;
+    });
+  };
+  const Topic topic = topic_for(style);
   const Answers& saved = layout.known.answers;
-  locale.ruled_out |= ruled_out_;
-  const auto is_contradicted = [&](Topic each) {
-    const size_t order = order_named(saved.contains(each) ? saved.at(each) : "");
-    return order < kDateOrders.size() && locale.ruled_out[order];
+  const size_t own = order_named(saved.contains(topic) ? saved.at(topic) : "");
+  // Another cell can only contradict an order that some date of the column depends on.
+  const auto is_in_question = [&](size_t order) {
+    if (own == kDateOrders.size()) return ruled_out_[order] && orders_in(saved)[order];
+    return order == own && (ruled_out_[order] || std::ranges::any_of(as_text, is_ambiguous));
   };
-  for (unsigned written = 0; written <= (kUnpadded | kShortYear); ++written) {
-    for (unsigned against = 0; against < 1U << kDateOrders.size(); ++against) {
-      // A clerk may answer against the other columns, and is not asked about the same ones again.
-      const Topic each = topic(written, against);
-      if (locale.ruled_out != against && is_contradicted(each)) doubts.forget(each);
-    }
+  size_t old = 0;
+  while (old < against.size() && (against[old].empty() || !is_in_question(old))) ++old;
+  if (old == against.size()) {
+    const auto unclear = first_unclear(ruled_out_);
+    if (unclear == as_text.end()) return;
+    doubt_ = doubts.raise(topic, [&] { return doubt_of_date(**unclear, ruled_out_, layout); });
+    return;
   }
-  const auto unclear = std::ranges::find_if(as_text, [&](const DetailCell* cell) {
-    return days_among(readings_of_date(cell->text, false), ruled_out_) > 1;
+  // If the old order stands, the cells that rule it out are slips, and their rows are bad.
+  DateOrders excluded = ruled_out_;
+  excluded.reset(old);
+  if (excluded.count() == excluded.size() - 1)
+    excluded = DateOrders().set(kYearFirst, old != kYearFirst);
+  const auto unclear = first_unclear(excluded);
+  doubt_ = doubts.raise(doubts.of_this_file(topic), [&] {
+    Doubt doubt =
+        doubt_of_date(unclear != as_text.end() ? **unclear : *as_text[0], excluded, layout);
+    doubt.fact = fmt::format("Earlier files had {} dates, which {} contradicts. {}",
+                             kDateOrders[old], against[old], doubt.fact);
+    return doubt;
   });
-  if (unclear == as_text.end()) return;
-  const Topic plain = topic(style);
-  const bool stands = saved.contains(plain) && !is_contradicted(plain);
-  doubt_ = doubts.raise(stands ? plain : topic(style, locale.ruled_out),
-                        [&] { return doubt_of_date(**unclear, ruled_out_, layout); });
-  doubts.save_also_as(*doubt_, plain);
+  doubts.save_also_as(*doubt_, topic);
+  for (unsigned written = 0; written <= (kUnpadded | kShortYear); ++written) {
+    if (written != style) doubts.forget(topic_for(written));
+  }
 }
 
 Result<std::string> DateOrder::read(const DetailCell& cell, const Doubts& doubts) const {
@@ -126,12 +182,17 @@ Result<std::string> DateOrder::read(const DetailCell& cell, const Doubts& doubts
                 "is among dates that are text, so its day and month may have been swapped");
   }
   const DateReadings readings = readings_of_date(cell.text, is_serial);
-  if (ruled_out_.all() && days_among(readings) > 1) {
+  if (!doubt_ && ruled_out_.all() && days_among(readings) > 1) {
     return fail("bad_rows", "is among dates with the day first and dates with the month first");
   }
   size_t order = doubt_ ? order_named(doubts.answer_to(*doubt_)) : 0;
-  while (order + 1 < readings.size() && ruled_out_[order]) ++order;
-  if (readings.at(order).empty()) return fail("bad_rows", "is not a day such as 2027-04-08");
+  while (!doubt_ && order + 1 < readings.size() && ruled_out_[order]) ++order;
+  if (readings.at(order).empty()) {
+    return fail("bad_rows",
+                days_among(readings) > 1
+                    ? fmt::format("is no {} date, as the others are", kDateOrders[order])
+                    : "is not a day such as 2027-04-08");
+  }
   return readings[order];
 }
 

@@ -10,27 +10,27 @@ namespace pledger::sheets {
 
 using DateOrders = std::bitset<kDateOrders.size()>;
 
-// Those under which the cell is no date, if it is one under another.
-DateOrders orders_ruled_out_by(std::string_view cell);
-
 class DateOrder {
  public:
   // What the rest of the file shows of the locale that wrote it.
   struct Locale {
     char separator = 0;
-    DateOrders ruled_out;  // By a cell in any column.
+    // For each order, the first date in any cell that cannot have it, and where that stands.
+    std::array<std::string, kDateOrders.size()> against{};
+
+    void look_at(std::string_view cell, size_t row);
   };
 
   // The column's own cells settle it, or else a clerk does. An answer holds for dates that are
-  // written alike, until a file contradicts it.
-  DateOrder(std::span<const DetailCell* const> cells, const Layout& layout, Locale locale,
+  // written alike. A file that contradicts it asks again, and every such file does.
+  DateOrder(std::span<const DetailCell* const> cells, const Layout& layout, const Locale& locale,
             Doubts& doubts);
 
   // For once the doubts are settled. The error's message goes on from the cell's text.
   Result<std::string> read(const DetailCell& cell, const Doubts& doubts) const;
 
  private:
-  DateOrders ruled_out_;
+  DateOrders ruled_out_;  // By the column's own cells.
   bool has_dates_as_text_ = false;
   std::optional<DoubtId> doubt_;
 };

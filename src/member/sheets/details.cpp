@@ -179,8 +179,12 @@ void DetailColumns::look_at(const Record& record, Line& line) {
     if (is_lost) doubt_unread(*column.detail, column.place, text);
     return is_lost;
   });
-  if (line.details.empty()) return;
-  for (const std::string& cell : record.cells) locale_.ruled_out |= orders_ruled_out_by(cell);
+}
+
+void DetailColumns::look_for_dates(const Record& record) {
+  const auto has_dates = [](const Found& column) { return column.detail->kind == Detail::date; };
+  if (std::ranges::none_of(columns_, has_dates)) return;
+  for (const std::string& cell : record.cells) locale_.look_at(cell, record.row);
 }
 
 bool DetailColumns::takes(const Line& line, size_t column) const {

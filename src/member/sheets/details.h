@@ -17,6 +17,8 @@ class DetailColumns {
   // Fails with `columns_unclear` if a stated heading is missing.
   Result<> check() const;
 
+  // Takes every record, since a date anywhere in the file may show which order it has.
+  void look_for_dates(const Record& record);
   void look_at_headings(const Record& record);
   // Gives the line its cells. It takes the lines that have no flaw so far, in order.
   void look_at(const Record& record, Line& line);

@@ -61,6 +61,15 @@ Doubt doubt_of_value(const Layout& layout, size_t column, std::string_view shown
   return doubt;
 }
 
+Topic Doubts::of_this_file(Topic topic) const {
+  if (!hash_of_file_) hash_of_file_ = short_hash("pledger.sheets.file", file_);
+  return Topic{short_hash("pledger.sheets.topic_of_file", topic, *hash_of_file_)};
+}
+
+bool Doubts::is_sent_again(const Confirmation& reply, const Profile& saved) const {
+  return !reply.code.empty() && saved.answers.contains(of_this_file(topic_of_reply(reply)));
+}
+
 // Most are about columns that prove to hold names, and never become questions.
 Result<> Doubts::check_room() const {
   if (doubts_.size() > 100 * kMaxQuestions) return too_many(doubts_.back().doubt);
@@ -74,7 +83,8 @@ void Doubts::answer_from(const Answers& answers) {
       entry.answer = saved->second;
     } else if (entry.doubt.column && answers.contains(*entry.doubt.column)) {
       entry.answer = kIgnore;
-    } else if (entry.doubt.is_presumed) {
+    } else if (entry.doubt.is_presumed ||
+               (entry.doubt.takes_any_saved_answer && saved != answers.end())) {
       entry.answer = entry.doubt.choices.at(0);
     }
   }
@@ -127,6 +137,7 @@ Result<> Doubts::take(const Confirmation& confirmation, std::span<const size_t> 
 void Doubts::save_what_follows(Answers& answers) {
   for (const Entry& entry : doubts_) {
     if (entry.answer.empty()) continue;
+    if (entry.doubt.asks_for_unit) answers.erase(entry.topic);
     if (entry.doubt.is_presumed) answers[entry.topic] = entry.answer;
     for (const Topic topic : entry.other_topics) answers[topic] = entry.answer;
   }
@@ -154,6 +165,9 @@ Result<> Doubts::settle(const std::vector<Line>& lines, const Confirmation& conf
   }
   if (asked.empty()) return check_is_heeded(confirmation, profile);
   questions.code = fmt::format("{:08x}", uint32_t(short_hash("pledger.sheets.questions", shown)));
+  questions.is_only_of_unit = std::ranges::all_of(asked, [&](size_t index) {
+    return doubts_[index].doubt.asks_for_unit || doubts_[index].doubt.is_aside;
+  });
   open = std::move(questions);
   if (confirmation.code != open.code) {
     return fail("needs_confirmation",
@@ -173,6 +187,7 @@ Result<> Doubts::settle(const std::vector<Line>& lines, const Confirmation& conf
     return fail("needs_confirmation", "these questions still need answers: " + list_rows(numbers));
   }
   remember(topic_of_reply(confirmation));
+  remember(of_this_file(topic_of_reply(confirmation)));
   save_what_follows(profile.answers);
   open = {};
   return {};
@@ -187,24 +202,10 @@ void Doubts::apply(std::vector<Line>& lines, Skipped& skipped) const {
     for (const DoubtId id : line.doubts) {
       // An aside that was not asked has no answer, and changes nothing.
       const std::string& answer = doubts_[size_t(id)].answer;
-      if (!answer.empty() && answer != kEnter && answer != kIgnore) line.operation = answer;
+      if (!answer.empty() && doubts_[size_t(id)].doubt.gives_operation) line.operation = answer;
     }
   }
   std::erase_if(lines, [&](const Line& line) { return reason_to_skip(line) != nullptr; });
-}
-
-Result<Unit> Doubts::unit() const {
-  Unit unit = Unit::dollars;
-  for (const Entry& entry : doubts_) {
-    const Unit given = unit_named(entry.answer).value_or(Unit::dollars);
-    if (given == Unit::dollars) continue;
-    if (unit != Unit::dollars && unit != given) {
-      return fail("columns_unclear", fmt::format("the amounts cannot be in both {} and {}",
-                                                 name_of(unit), name_of(given)));
-    }
-    unit = given;
-  }
-  return unit;
 }
 
 }  // namespace pledger::sheets

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/bytes.h"
 #include "sheets/layout.h"
 #include "sheets/line.h"
 
@@ -26,9 +27,12 @@ struct Doubt {
   bool is_of_file = false;  // As opposed to the lines that have it.
   // The topic under which kIgnore is kept, which settles every doubt that has it here.
   std::optional<Topic> column;
-  bool is_aside = false;     // It is asked only along with others.
-  bool is_last = false;      // It is asked after those about single rows and values.
-  bool is_presumed = false;  // With no saved answer, it takes its first choice unasked.
+  bool is_aside = false;                // It is asked only along with others.
+  bool is_last = false;                 // It is asked after those about single rows and values.
+  bool is_presumed = false;             // With no saved answer, it takes its first choice unasked.
+  bool gives_operation = false;         // Its answer is the operation of the lines that have it.
+  bool takes_any_saved_answer = false;  // It only asks whether a clerk has seen the fact.
+  bool asks_for_unit = false;           // Of this upload alone, so its answer is not saved.
 };
 
 // About the rows that have something in a column that says what kind they are.
@@ -46,10 +50,19 @@ struct Question {
 struct Questions {
   std::string code;
   std::vector<Question> list;
+  bool is_only_of_unit = false;  // A stated unit would leave none.
 };
 
 class Doubts {
  public:
+  // The file must outlive it.
+  explicit Doubts(ByteView file) : file_(file) {}
+
+  // For an answer that says nothing of other files, as when this one contradicts itself.
+  Topic of_this_file(Topic topic) const;
+  // Whether this very file was entered with this reply before.
+  bool is_sent_again(const Confirmation& reply, const Profile& saved) const;
+
   // `describe` returns a Doubt, and is called only for a new topic.
   template <class Describe>
   DoubtId raise(Topic topic, Describe describe) {
@@ -65,8 +78,6 @@ class Doubts {
   void forget(Topic topic) { forgotten_.push_back(topic); }
   // Once a clerk confirms this file, the doubt's answer is that to the topic as well.
   void save_also_as(DoubtId id, Topic topic) { doubts_.at(size_t(id)).other_topics.insert(topic); }
-  // For a doubt whose saved answer holds only with evidence that was unknown when it was raised.
-  void narrow(DoubtId id, Topic topic) { doubts_.at(size_t(id)).topic = topic; }
   Doubt& operator[](DoubtId id) { return doubts_.at(size_t(id)).doubt; }
 
   // Answers them from the profile and the confirmation, and adds the latter's answers to the
@@ -77,7 +88,6 @@ class Doubts {
 
   // These are for once they are settled.
   void apply(std::vector<Line>& lines, Skipped& skipped) const;
-  Result<Unit> unit() const;
   const std::string& answer_to(DoubtId id) const { return doubts_.at(size_t(id)).answer; }
 
  private:
@@ -96,6 +106,8 @@ class Doubts {
                 Answers& answers) const;
   void save_what_follows(Answers& answers);
 
+  ByteView file_;
+  mutable std::optional<uint64_t> hash_of_file_;
   std::vector<Entry> doubts_;
   Answers remembered_;
   std::vector<Topic> forgotten_;

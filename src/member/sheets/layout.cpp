@@ -97,7 +97,7 @@ Layout layout_at(const Record& record, const Form& form, const ReadOptions& opti
                 .stated_operation = stated != nullptr ? stated->name : options.operation};
   std::ranges::transform(record.cells, std::back_inserter(layout.keys), heading_key);
   while (!layout.keys.empty() && layout.keys.back().empty()) layout.keys.pop_back();
-  if (auto known = find_profile(options.profiles, layout.keys, layout.stated_operation)) {
+  if (auto known = find_profile(options.heeded_profiles(), layout.keys, layout.stated_operation)) {
     layout.known = still_standing(std::move(*known), layout);
   }
   layout.mapping.insert(layout.known.mapping.begin(), layout.known.mapping.end());

@@ -50,15 +50,16 @@ bool is_a_rule(const Record& record) {
 
 class LineReader {
  public:
-  LineReader(const Grid& grid, Rules& rules, Doubts& doubts, Traits& traits, DetailColumns& details)
+  LineReader(const Grid& grid, Rules& rules, Doubts& doubts, Traits& traits, Units& units,
+             DetailColumns& details)
       : layout_(grid.layout),
         separator_(grid.separator),
         rules_(rules),
         traits_(traits),
         details_(details),
         words_(*layout_.form, layout_.mapping),
-        notes_(layout_, doubts, rules.own_name()),
-        values_(layout_, doubts, traits),
+        notes_(layout_, doubts, units, rules.own_name()),
+        values_(layout_, doubts, traits, units),
         strays_(layout_),
         shifts_(layout_, separator_),
         misfits_(layout_) {
@@ -69,10 +70,12 @@ class LineReader {
       splits_.emplace_back(layout_, column);
     }
     notes_.look_at_sheet(grid.name);
+    details_.look_for_dates({.cells = {grid.name}});
   }
 
   void read(const Record& record) {
     if (is_a_rule(record)) return;
+    details_.look_for_dates(record);
     if (record.row < layout_.heading_row) return read_note(record);
     if (record.row == layout_.heading_row) return read_headings(record);
     if (const std::string reason = rules_.reason_to_skip(record); !reason.empty()) {
@@ -198,7 +201,7 @@ class LineReader {
   void read_headings(const Record& record) {
     details_.look_at_headings(record);
     for (size_t column = 0; column < record.cells.size(); ++column) {
-      if (layout_.holds_amounts(column)) notes_.look_at_heading(column);
+      notes_.look_at_heading(column);
       std::string flaw = flaw_of_cell(column, record.row, record.look(column), Use::heading);
       if (flaw.empty() || layout_.ignores(column)) continue;
       refuse(record, std::move(flaw)).flaw_spoils_others = true;
@@ -332,8 +335,8 @@ class LineReader {
 }  // namespace
 
 Result<Lines> read_lines(const Grid& grid, const ReadOptions& options, Rules& rules, Doubts& doubts,
-                         Traits& traits, DetailColumns& details) {
-  LineReader reader(grid, rules, doubts, traits, details);
+                         Traits& traits, Units& units, DetailColumns& details) {
+  LineReader reader(grid, rules, doubts, traits, units, details);
   bool is_abandoned = false;
   PLEDGER_TRY(grid.records([&](const Record& record) {
     reader.read(record);

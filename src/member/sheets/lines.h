@@ -3,6 +3,7 @@
 
 #include "sheets/details.h"
 #include "sheets/traits.h"
+#include "sheets/units.h"
 
 namespace pledger::sheets {
 
@@ -29,7 +30,7 @@ struct Lines {
 // Skips empty rows and repeated headings, and stops after one more than kMaxRows. A title or a
 // footnote becomes a line with a flaw if it is plainly a request.
 Result<Lines> read_lines(const Grid& grid, const ReadOptions& options, Rules& rules, Doubts& doubts,
-                         Traits& traits, DetailColumns& details);
+                         Traits& traits, Units& units, DetailColumns& details);
 
 // Gives each line's cells their meaning, under one number format, or the line a flaw. Returns that
 // format, with `number_format_unclear` if the file does not settle it.

@@ -19,6 +19,15 @@ bool is_alarming(std::string_view text) {
   return may_give_a_unit(text) || (may_unmake_a_row(fold(text)) && !unknown_words_in(text).empty());
 }
 
+// Beside unknown words, a lone 3 or 6 may be the exponent of thousands or millions.
+std::string figures_of_scale(std::string_view title, std::vector<std::string> figures) {
+  if (!may_name_a_unit(title)) {
+    std::erase_if(figures,
+                  [](const std::string& figure) { return figure != "3" && figure != "6"; });
+  }
+  return fmt::format("{}", fmt::join(figures, " "));
+}
+
 // As "Seite 2 von 2" does. "Zeile 2 bis 5" may be about rows.
 bool numbers_the_last_page(std::string_view text) {
   static const RE2 kPage(R"(\pL{3,} (\d\d?) \p{Ll}{1,4} (\d\d?))");
@@ -49,9 +58,10 @@ std::string text_of(const Record& record) {
   return text;
 }
 
-Notes::Notes(const Layout& layout, Doubts& doubts, std::string_view own_name)
+Notes::Notes(const Layout& layout, Doubts& doubts, Units& units, std::string_view own_name)
     : layout_(layout),
       doubts_(doubts),
+      units_(units),
       own_name_(unknown_words_in(own_name)),
       words_(*layout.form, layout.mapping) {
   for (size_t column = 0; column < layout.keys.size(); ++column) {
@@ -63,29 +73,17 @@ Notes::Notes(const Layout& layout, Doubts& doubts, std::string_view own_name)
   }
 }
 
-DoubtId Notes::doubt_unit(Topic topic, std::string fact, bool seems_harmless) {
-  return units_[topic] = doubts_.raise(topic, [&] {
-    return Doubt{.fact = std::move(fact),
-                 .question =
-                     "What do the amounts count? Do not confirm if this gives another "
-                     "currency than US dollars, says that rows are no requests, or is one itself.",
-                 .choices = {kUnitNames.begin(), kUnitNames.end()},
-                 .proposal = seems_harmless && layout_.known.answers.empty() ? kUnitNames[0] : "",
-                 .is_of_file = true};
-  });
-}
-
 void Notes::note_plain_title(const std::string& where, std::string_view text,
                              const std::vector<std::string>& words) {
   note_operations(where, text);
   if (words.empty()) return;
-  const DoubtId id = doubt_unit(topic_of("title", "", fmt::format("{}", fmt::join(words, " "))),
-                                fmt::format("{} says {}", where, in_quotes(text)), true);
+  const Topic topic = topic_of("title", "", fmt::format("{}", fmt::join(words, " ")));
+  const DoubtId id = units_.doubt({topic, fmt::format("{} says {}", where, in_quotes(text)), true});
   doubts_[id].is_presumed = true;
   const auto agrees = [&](const std::string& word) {
     return saved_operations_.size() == 1 && word.starts_with(*saved_operations_.begin());
   };
-  if (std::ranges::all_of(words, agrees)) agreeing_.insert(id);
+  if (!std::ranges::all_of(words, agrees)) plain_titles_[topic] = id;
 }
 
 void Notes::note_operations(const std::string& where, std::string_view title) {
@@ -105,8 +103,8 @@ void Notes::doubt_other_operations() {
   if (!sole->is_routine) return;
   for (const auto& [verb, fact] : verbs_of_titles_) {
     if (absl::StrContains(sole->name, verb->name)) continue;
-    doubt_unit(topic_of("operation in a note", sole->name, verb->name),
-               fmt::format("{}, but every row is a {}", fact, sole->name), true);
+    units_.doubt({topic_of("operation in a note", sole->name, verb->name),
+                  fmt::format("{}, but every row is a {}", fact, sole->name), true});
   }
 }
 
@@ -128,15 +126,14 @@ void Notes::look_at_title(const std::string& where, std::string_view text, bool 
   }
   if (text.size() >= kLongestNoteBytes) unknown.emplace_back("…");
   const std::vector<std::string> telling = telling_words_in(text);
-  says_dollars_ |= std::ranges::any_of(telling, is_dollars);
   if (unknown.empty()) return note_plain_title(where, text, telling);
   const bool counts_the_rows = !heads_rows && lines_ > 2 && unknown.size() == 1 &&
                                figures == std::vector{std::to_string(lines_)};
   if (counts_the_rows && !is_alarming(text)) return;
-  doubt_unit(topic_of("note", fmt::format("{}", fmt::join(telling, " ")),
-                      fmt::format("{}", fmt::join(unknown, " "))),
-             fmt::format("{} says {}", where, in_quotes(text)),
-             !is_alarming(text) && figures.size() < 2);
+  units_.doubt({topic_of("note", fmt::format("{}", fmt::join(telling, " ")),
+                         fmt::format("{}", fmt::join(unknown, " "))),
+                fmt::format("{} says {}", where, in_quotes(text)),
+                !is_alarming(text) && figures.size() < 2, figures_of_scale(text, figures)});
 }
 
 // Spreadsheets name a new sheet with one word of their own language and a 1, so one word alone is
@@ -157,11 +154,16 @@ void Notes::look_at_sheet(const std::string& name) {
 // A clerk who states or confirms a column knows the word that heads it. More words may be a unit.
 void Notes::look_at_heading(size_t column) {
   const std::string heading = layout_.headings[column].substr(0, kLongestNoteBytes);
-  headings_.insert(fold(heading));
+  const Topic topic = topic_of("heading", "", fold(heading));
+  if (!layout_.holds_amounts(column)) {
+    // A report may give its unit in the row of headings, over a column with nothing in it.
+    if (layout_.ignores(column) && says_a_multiple_of_dollars(fold(heading)))
+      units_.doubt({topic, "A column is headed " + in_quotes(heading)});
+    return;
+  }
   if (unknown_words_in(heading).empty()) return;
   if (words_in(heading).size() == 1 && !may_give_a_unit(heading)) return;
-  doubt_unit(topic_of("heading", "", fold(heading)), "The amounts are headed " + in_quotes(heading),
-             !may_name_a_unit(heading));
+  units_.doubt({topic, "The amounts are headed " + in_quotes(heading), !may_name_a_unit(heading)});
 }
 
 void Notes::look_at_note(const Record& record) {
@@ -245,40 +247,12 @@ void Notes::doubt_groups(const std::vector<Label>& labels) {
 void Notes::doubt_new_plain_titles() {
   const Profile& known = layout_.known;
   if (saved_operations_.empty()) return;
-  for (const auto& [topic, id] : units_) {
+  for (const auto& [topic, id] : plain_titles_) {
+    if (known.answers.contains(topic)) continue;
     Doubt& doubt = doubts_[id];
-    if (!doubt.is_presumed || known.answers.contains(topic) || agreeing_.contains(id)) continue;
     doubt.is_presumed = false;
     doubt.fact += ", which is new, and yet its rows would get the operations of earlier files";
   }
-}
-
-// Nobody knows which words gave a clerk the unit. So once a layout has had another than dollars, or
-// has lost the title that said dollars, an answer holds only beside all the titles that it was
-// given with, and no others.
-void Notes::tie_unit_to_wording() {
-  const Answers& saved = layout_.known.answers;
-  const auto other = std::ranges::find_if(saved, [](const auto& each) {
-    return unit_named(each.second).value_or(Unit::dollars) != Unit::dollars;
-  });
-  const Topic said_dollars = topic_of("said dollars", "");
-  if (says_dollars_) doubts_.remember(said_dollars);
-  const bool may_vary = other != saved.end() || (saved.contains(said_dollars) && !says_dollars_);
-  std::string titles;
-  for (const auto& [topic, id] : units_) titles += fmt::format("{} ", uint64_t(topic));
-  const Topic wording = topic_of("wording", fmt::format("{}", fmt::join(headings_, "\n")), titles);
-  bool is_accounted_for = false;
-  for (const auto& [topic, id] : units_) {
-    const Topic tied =
-        topic_of("unit", std::to_string(uint64_t(wording)), std::to_string(uint64_t(topic)));
-    may_vary ? doubts_.narrow(id, tied) : doubts_.save_also_as(id, tied);
-    is_accounted_for |= !doubts_[id].is_presumed || saved.contains(tied);
-  }
-  if (other == saved.end() || (is_accounted_for && !saved.contains(wording))) return;
-  doubt_unit(
-      wording,
-      fmt::format("Earlier files said that they were in {}, and this one does not", other->second),
-      false);
 }
 
 void Notes::finish() {
@@ -286,7 +260,6 @@ void Notes::finish() {
   for (const auto& [place, labels] : groups_) doubt_groups(labels);
   doubt_other_operations();
   doubt_new_plain_titles();
-  tie_unit_to_wording();
 }
 
 }  // namespace pledger::sheets

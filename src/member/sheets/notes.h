@@ -1,19 +1,19 @@
 // Accounting for the text around the requests: titles, footnotes, the labels of groups, a sheet's
 // name and the heading of the amounts. Any word that is not known may give the amounts another
-// unit, or say that rows do not stand, and so is a doubt. Where a profile would decide the unit or
-// the operation, so is any wording that no clerk has seen.
+// unit, or say that rows do not stand, and so is a doubt. Where a profile would decide the
+// operation, so is any wording that no clerk has seen.
 #pragma once
 
 #include <set>
 
-#include "sheets/doubts.h"
+#include "sheets/units.h"
 
 namespace pledger::sheets {
 
 class Notes {
  public:
-  // The layout and the doubts must outlive it.
-  Notes(const Layout& layout, Doubts& doubts, std::string_view own_name);
+  // All but the name must outlive it.
+  Notes(const Layout& layout, Doubts& doubts, Units& units, std::string_view own_name);
 
   // `where` is such as "Row 2". Over only some of the rows, a name may be that of their kind.
   void look_at_title(const std::string& where, std::string_view text, bool heads_rows = false);
@@ -37,11 +37,9 @@ class Notes {
     bool has_total = false;  // A later row names it again, as "Total for Birch Ltd" does.
   };
 
-  DoubtId doubt_unit(Topic topic, std::string fact, bool seems_harmless);
   void note_plain_title(const std::string& where, std::string_view text,
                         const std::vector<std::string>& words);
   void doubt_new_plain_titles();
-  void tie_unit_to_wording();
   void note_operations(const std::string& where, std::string_view title);
   void doubt_other_operations();
   void close_label();
@@ -49,14 +47,12 @@ class Notes {
 
   const Layout& layout_;
   Doubts& doubts_;
+  Units& units_;
   std::vector<std::string> own_name_;  // Its unknown words.
   std::optional<Label> label_;
   std::vector<size_t> remarks_;                                   // The columns that are headed so.
   std::map<std::pair<size_t, bool>, std::vector<Label>> groups_;  // By column and `has_total`.
-  std::map<Topic, DoubtId> units_;
-  std::set<DoubtId> agreeing_;      // The titles that only name the saved operation.
-  std::set<std::string> headings_;  // Of the amounts, with their signs.
-  bool says_dollars_ = false;
+  std::map<Topic, DoubtId> plain_titles_;   // But for those that only name the saved operation.
   std::set<std::string> saved_operations_;  // Those that the profile gives to rows.
   Words words_;
   std::set<const Verb*> verbs_of_lines_;

@@ -22,14 +22,19 @@ struct ReadOptions {
   std::string encoding;
   std::string sheet;
   std::optional<NumberFormat> number_format;
+  std::optional<Unit> unit;
   std::string operation;  // That of every row.
   bool leaves_out_bad_rows = false;
   RowRanges different_rows;  // These are requests of their own, whichever others they look like.
   Mapping mapping;
   Confirmation confirmation;
   std::vector<Profile> profiles;       // The newest first.
+  bool asks_again = false;             // Of the profiles, only their other units then count.
   std::function<bool()> is_abandoned;  // If it is set and says so, the reading fails with `busy`.
 
+  std::span<const Profile> heeded_profiles() const {
+    return asks_again ? std::span<const Profile>() : profiles;
+  }
   bool says_is_different(uint32_t row) const;
 };
 

@@ -12,7 +12,8 @@ bool shows_percentages(const DetailCell& cell);
 class Percentages {
  public:
   // An answer holds only under the same heading, for numbers of a like size, and while the file's
-  // other columns show percentages if they did then.
+  // other columns show percentages if they did then. A plain percentage among what were fractions
+  // ends the answer.
   Percentages(std::span<const DetailCell* const> cells, const Layout& layout,
               bool file_shows_percentages, Doubts& doubts);
 

@@ -144,7 +144,7 @@ std::optional<DoubtId> ask_to_keep_operation(const Layout& layout, Doubts& doubt
 
 // Settles every doubt, and leaves only the lines that are meant as requests.
 Result<> account_for(const Grid& grid, bool is_guessed, const ReadOptions& options, Doubts& doubts,
-                     Traits& traits, DetailColumns& details, Table& table) {
+                     Traits& traits, Units& units, DetailColumns& details, Table& table) {
   const Layout& layout = grid.layout;
   Reading& reading = table.reading;
   find_totals(table.lines, layout, options, doubts, reading.skipped);
@@ -152,8 +152,9 @@ Result<> account_for(const Grid& grid, bool is_guessed, const ReadOptions& optio
   doubt_repeats(table.lines, layout, doubts);
   traits.doubt_odd_lines(table.lines);
   details.doubt(table.lines);
+  units.doubt_layout(table.lines);
   const std::optional<DoubtId> lasting = ask_to_keep_operation(layout, doubts);
-  Profile& profile = reading.profile = reading.known = layout.known;
+  Profile& profile = reading.profile = layout.known;
   PLEDGER_TRY(doubts.settle(table.lines, options.confirmation, profile, table.questions));
   profile.headings = headings_of_profile(layout.keys);
   profile.mapping = layout.mapping;
@@ -161,7 +162,7 @@ Result<> account_for(const Grid& grid, bool is_guessed, const ReadOptions& optio
   if (lasting) profile.keeps_operation = doubts.answer_to(*lasting) == kYes;
   doubts.apply(table.lines, reading.skipped);
   if (table.lines.empty()) return fail("no_rows", "none of the file's rows is a request");
-  return doubts.unit().map([&](Unit unit) {
+  return units.settle(table.lines, profile).map([&](Unit unit) {
     reading.unit = unit;
     details.read(table.lines, unit);
   });
@@ -175,10 +176,11 @@ Result<> read_into(Table& table, ByteView file, const Form& form, const ReadOpti
   Grid& grid = grids->front();
   Reading& reading = table.reading;
   reading = {.encoding = grid.encoding, .name = grid.name, .headings = list_headings(grid.layout)};
-  Doubts doubts;
+  Doubts doubts(file);
   const Result<bool> is_guessed =
-      guess_columns(grid.records, options.profiles, grid.layout, doubts);
+      guess_columns(grid.records, options.heeded_profiles(), grid.layout, doubts);
   PLEDGER_TRY(is_guessed);
+  reading.known = grid.layout.known;
   PLEDGER_TRY(check(grid.layout, rules.advice_on(grid.layout)));
   for (const Grid& other : std::span(*grids).subspan(1)) {
     PLEDGER_TRY(doubt_other_sheet(other, grid, doubts));
@@ -187,7 +189,8 @@ Result<> read_into(Table& table, ByteView file, const Form& form, const ReadOpti
   DetailColumns details(grid.layout, grid.separator, rules, doubts);
   PLEDGER_TRY(details.check());
   Traits traits(grid.layout, doubts);
-  Result<Lines> found = read_lines(grid, options, rules, doubts, traits, details);
+  Units units(grid.layout, options, doubts);
+  Result<Lines> found = read_lines(grid, options, rules, doubts, traits, units, details);
   PLEDGER_TRY(found);
   if (found->lines.empty()) return fail("no_rows", "there are no rows under the headings");
   if (found->lines.size() > kMaxRows) {
@@ -198,7 +201,7 @@ Result<> read_into(Table& table, ByteView file, const Form& form, const ReadOpti
   reading.skipped = std::move(found->skipped);
   // No answer would make such a file sound, so the clerk is spared the questions.
   if (std::ranges::none_of(table.lines, &Line::flaw_spoils_others)) {
-    PLEDGER_TRY(account_for(grid, *is_guessed, options, doubts, traits, details, table));
+    PLEDGER_TRY(account_for(grid, *is_guessed, options, doubts, traits, units, details, table));
   } else {
     for (Line& line : table.lines) line.details.clear();
   }

@@ -64,8 +64,12 @@ bool says_no(const std::string& text) {
 
 }  // namespace
 
-Values::Values(const Layout& layout, Doubts& doubts, Traits& traits)
-    : layout_(layout), doubts_(doubts), traits_(traits), words_(*layout.form, layout.mapping) {
+Values::Values(const Layout& layout, Doubts& doubts, Traits& traits, Units& units)
+    : layout_(layout),
+      doubts_(doubts),
+      traits_(traits),
+      units_(units),
+      words_(*layout.form, layout.mapping) {
   for (const std::string& key : layout.keys) columns_.push_back({what_heading_says(key)});
   for (const Column& stated : layout.form->columns) {
     if (!layout.mapping.contains(stated.option())) continue;
@@ -113,6 +117,8 @@ void Values::look_at(const Record& record, size_t column, bool is_unused, Line& 
     traits_.note_gap(column, line);
   if (text.empty()) return look_at_gap(column, line);
   seen.above.clear();
+  if (seen.headed != Headed::names && says_a_multiple_of_dollars(text))
+    line.doubts.push_back(units_.doubt_cell(column, cell));
   const bool is_currency = is_other_currency(cell) && seen.headed != Headed::names;
   const bool is_free = is_free_text(seen.headed);
   const bool is_figure = is_a_figure(text, is_free ? Headed::unknown : seen.headed);
@@ -161,6 +167,7 @@ void Values::look_at(const Record& record, size_t column, bool is_unused, Line& 
       return doubt_of_value(layout_, column, in_quotes(cell));
     });
     found = seen.values.emplace(text, id).first;
+    if (!is_free && may_name_a_multiple(cell)) seen.multiples.emplace(id, cell);
     if (is_a_kind(text)) seen.of_kinds.push_back(found->second);
   }
   seen.kinds += std::ranges::count(seen.of_kinds, found->second);
@@ -186,6 +193,7 @@ void Values::finish(size_t column, std::vector<DoubtId>& dropped) {
   const bool has_kinds =
       !has_many && (was_asked || (seen.kinds > (seen.rows > 2 ? 1 : 0) && seen.values.size() > 1));
   const bool is_of_names = seems_free || (is_free_text(seen.headed) && !has_kinds);
+  if (!is_of_names) doubt_multiples(column);
   seen.has_passed |= is_of_names && !seen.examples.empty();
   if (!is_of_names || (seems_free && has_firms)) traits_.forget_remarks(column);
   if (seen.has_too_many && !is_of_names) {
@@ -203,6 +211,18 @@ void Values::finish(size_t column, std::vector<DoubtId>& dropped) {
     if (is_of_names || !is_uniform || !*seen.is_first_filled || may_give_a_unit(value)) continue;
     doubts_[id].proposal = kEnter;
   }
+}
+
+// Among several types or statuses, a word such as "Milestone" is no unit.
+void Values::doubt_multiples(size_t column) {
+  static const RE2 kOfCurrencies("curr|cr?cy");
+  const Seen& seen = columns_[column];
+  if (seen.multiples.size() < seen.values.size() && seen.headed != Headed::units &&
+      !RE2::PartialMatch(layout_.key_of(column), kOfCurrencies)) {
+    return;
+  }
+  for (const auto& [id, cell] : seen.multiples)
+    units_of_values_[id] = units_.doubt_cell(column, cell);
 }
 
 // No list of words could tell "already paid" from "Cloth", so a clerk vouches for the column.
@@ -242,6 +262,10 @@ void Values::finish(std::vector<Line>& lines) {
   doubt_unused_columns();
   std::ranges::sort(dropped);
   for (Line& line : lines) {
+    for (const auto& [value, unit] : units_of_values_) {
+      if (std::ranges::count(line.doubts, value) > 0 && std::ranges::count(line.doubts, unit) == 0)
+        line.doubts.push_back(unit);
+    }
     std::erase_if(line.doubts, [&](DoubtId id) { return std::ranges::binary_search(dropped, id); });
   }
 }
@@ -272,6 +296,7 @@ void doubt_operations(std::vector<Line>& lines, const Layout& layout, bool may_p
     line.doubts.push_back(doubts.raise(topic(line), [&] {
       Doubt doubt = doubt_of_value(layout, *layout.operation, in_quotes(line.operation), choices);
       doubt.question = "Which operation are such rows, or are they to be skipped?";
+      doubt.gives_operation = true;
       return doubt;
     }));
     raised.insert(line.doubts.back());

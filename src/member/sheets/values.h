@@ -4,6 +4,7 @@
 #pragma once
 
 #include "sheets/traits.h"
+#include "sheets/units.h"
 #include "sheets/vocabulary.h"
 
 namespace pledger::sheets {
@@ -11,7 +12,7 @@ namespace pledger::sheets {
 class Values {
  public:
   // All must outlive it.
-  Values(const Layout& layout, Doubts& doubts, Traits& traits);
+  Values(const Layout& layout, Doubts& doubts, Traits& traits, Units& units);
 
   // Takes the cells of the rows that may be requests, in order. `is_unused` is false for a cell
   // that is known as a detail.
@@ -27,6 +28,7 @@ class Values {
     Headed headed{};
     absl::flat_hash_map<std::string, DoubtId> values;
     std::vector<DoubtId> of_kinds;
+    std::map<DoubtId, std::string> multiples;  // The cells of those that may name one.
     bool has_too_many = false;
     bool has_plain_value = false;
     bool is_passed_over = false;  // Its heading is known, and a clerk chose another column instead.
@@ -43,13 +45,16 @@ class Values {
   DoubtId alarm_of(size_t column, std::string_view cell);
   void look_at_gap(size_t column, Line& line);
   void finish(size_t column, std::vector<DoubtId>& dropped);
+  void doubt_multiples(size_t column);
   void doubt_unused_columns();
 
   const Layout& layout_;
   Doubts& doubts_;
   Traits& traits_;
+  Units& units_;
   Words words_;
   std::vector<Seen> columns_;
+  std::map<DoubtId, DoubtId> units_of_values_;  // For the values that may also give a unit.
 };
 
 // If most lines have no known word for an operation, the column is an export's own types, and each

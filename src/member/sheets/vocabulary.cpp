@@ -69,6 +69,13 @@ std::string without_names(std::string_view title) {
   return rest;
 }
 
+// For one of the unknown words, among which the only numbers are powers of ten.
+bool is_a_multiple(const std::string& word) {
+  static const RE2 kMultiple(
+      R"([\d^].*|.usd|(?:hundred|lakh|lac|crore|cent)s?|scal\pL+|[km]|m[mn]|mio|tsd|.*[千万].*)");
+  return RE2::FullMatch(word, kMultiple) || may_be_a_multiple(word);
+}
+
 // As "OpenBills" has two words.
 std::string with_words_apart(std::string_view text) {
   static const RE2 kHump(R"((\p{Ll}{2})(\p{Lu}))");
@@ -203,19 +210,29 @@ Headed what_heading_says(const std::string& key) {
   return RE2::FullMatch(key, kNames) ? Headed::names : Headed::unknown;
 }
 
+bool may_name_a_multiple(std::string_view text) {
+  return std::ranges::any_of(unknown_words_in(text), is_a_multiple);
+}
+
+bool says_a_multiple_of_dollars(const std::string& folded) {
+  static const RE2 kScaled(
+      R"(\b(?:[kmt]|m[mn]|000s?|thousands?|millions?)[ .-]?(?:of )?(?:usd\b|us\$|\$\B|(?:us )?dollars)|)"
+      R"((?:usd|\$|dollars?)[ (’',x-]*(?:in )?(?:k|m[mn]?|mio|000s?|thousands?|millions?|cents)\b|)"
+      R"(\bin (?:thousands|millions|cents)\b)");
+  static const RE2 kASum(R"([1-9][\d,.' ]*[km]? ?(?:usd|us\$|\$|(?:us )?dollars))");
+  return RE2::PartialMatch(folded, kScaled) && !RE2::PartialMatch(folded, kASum);
+}
+
 bool may_name_a_unit(std::string_view text) {
-  static const RE2 kOfUnits(
-      R"(\PL.*|.?eur(?:os?)?|.usd|sterling|(?:hundred|lakh|lac|crore|cent|unit)s?|)"
-      R"(scal\pL+|round\pL+|[km]|m[mn]|mio|tsd|.*[千万円元].*)");
-  const std::vector<std::string> words = unknown_words_in(text);
+  static const RE2 kOfCurrencies(R"(\PL.*|.?eur(?:os?)?|sterling|units?|round\pL+|.*[円元].*)");
   const auto is_of_units = [&](const std::string& word) {
     const std::string code = absl::AsciiStrToUpper(word);
-    return RE2::FullMatch(word, kOfUnits) || may_be_a_multiple(word) ||
+    return is_a_multiple(word) || RE2::FullMatch(word, kOfCurrencies) ||
            is_in_a_currencys_name(std::string(absl::StripSuffix(word, "s"))) ||
            is_in_a_currencys_name(word) ||
            (is_a_foreign_code(code) && text.find(code) != text.npos);
   };
-  return std::ranges::any_of(words, is_of_units);
+  return std::ranges::any_of(unknown_words_in(text), is_of_units);
 }
 
 bool may_give_a_unit(std::string_view text) {

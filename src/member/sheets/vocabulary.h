@@ -49,7 +49,10 @@ Headed what_heading_says(const std::string& key);
 
 // Names and remarks are free text, which nobody could confirm. These say that one is worth a
 // question all the same. They know few wordings, and nothing is refused by them alone.
-bool may_name_a_unit(std::string_view text);
+bool may_name_a_multiple(std::string_view text);  // Such as thousands, or cents.
+bool says_a_multiple_of_dollars(
+    const std::string& folded);               // Quick, and sure enough for free text.
+bool may_name_a_unit(std::string_view text);  // Also if it may name a currency.
 bool may_give_a_unit(std::string_view text);  // Also if it speaks of amounts in unknown words.
 bool may_be_a_total(const std::string& folded);
 bool may_unmake_a_row(const std::string& folded);  // Also if it may cancel the row.

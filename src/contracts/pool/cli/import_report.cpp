@@ -62,6 +62,10 @@ Error report_unread(Error error, const json& refusal) {
   if (refusal.contains("questions")) {
     error.message += ". Run the command again with " + print_questions(refusal);
   }
+  if (refusal.value("needs_only_unit", false)) error.message += ", or with --unit";
+  if (const std::string unit = refusal.value("unit", "dollars"); unit != "dollars") {
+    error.message += fmt::format(". The amounts were read as {}", unit);
+  }
   if (refusal.value("may_leave_out", false)) {
     error.message += " (--leave-out-bad-rows enters the others)";
   }

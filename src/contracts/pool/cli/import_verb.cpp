@@ -30,6 +30,7 @@ struct ImportOptions {
   std::vector<std::string> rows_to_try = {"refused", "corrected", "returned"};
   std::string result_file;
   std::string decimal;
+  std::string unit;
   std::string different_rows;
   std::string answers;
   bool asks_again = false;
@@ -67,6 +68,7 @@ net::HttpRequest request_with_file(std::string path, const ImportOptions& option
   std::vector<std::pair<std::string, std::string>> query = {
       {"name", std::filesystem::path(options.file).filename()},
       {"decimal", options.decimal},
+      {"unit", options.unit},
       {"encoding", options.read.encoding},
       {"operation", options.read.operation},
       {"bad_rows", options.read.leaves_out_bad_rows ? "leave_out" : ""},
@@ -99,7 +101,7 @@ Result<json> preview_here(const ImportOptions& options, const Bytes& content) {
     return fail(report_unread(sheet.error().error, read_error_json(sheet.error(), SIZE_MAX)));
   sheets::Figures figures{options.expect_rows};
   if (const auto total = sheets::parse_total(options.expect_total)) figures.total = *total;
-  return check_figures(sheet->rows, figures, false).map([&] { return preview_json(*sheet); });
+  return check_figures(*sheet, figures, false).map([&] { return preview_json(*sheet); });
 }
 
 // A wallet also knows the members, the layouts used before, and which rows it has. But a file can
@@ -248,6 +250,7 @@ Result<> run_import(ImportOptions options) {
       std::filesystem::equivalent(options.file, options.result_file, missing))
     return fail("exists", "--result would overwrite the file itself, so choose another name");
   options.read.number_format = sheets::number_format_named(options.decimal);
+  options.read.unit = sheets::unit_named(options.unit);
   options.read.confirmation.answers = sheets::parse_answers(options.answers).value();
   std::erase_if(options.read.mapping, [](const auto& part) { return part.second.empty(); });
   const auto content = read_within_limit(options.file);
@@ -286,7 +289,8 @@ void add_safeguards(CLI::App& verb, ImportOptions& options) {
   verb.add_flag("--ask-again", options.asks_again, "Replace what is saved for these headings");
   verb.add_option("--expect-rows", options.expect_rows, "How many requests the file's source has")
       ->check(CLI::Range(uint32_t{0}, UINT32_MAX).description(""));
-  verb.add_option("--expect-total", options.expect_total, "The sum of their amounts there")
+  verb.add_option("--expect-total", options.expect_total,
+                  "The sum of their amounts there, in dollars")
       ->check([](const std::string& total) {
         const Result<notes::Amount> read = sheets::parse_total(total);
         return read ? "" : read.error().message;
@@ -342,6 +346,9 @@ void add_import_verb(CLI::App& app) {
                   "That of every row, such as grant for a list of limits");
   verb.add_option("--decimal", options->decimal, "The number format: 1,250.50 or 1.250,50")
       ->check(CLI::IsMember({"point", "comma"}));
+  verb.add_option("--unit", options->unit, "What the amounts count")
+      ->check(CLI::IsMember(
+          std::vector<std::string>(sheets::kUnitNames.begin(), sheets::kUnitNames.end())));
   verb.add_option("--encoding", options->read.encoding, "A CSV file's, if it is not UTF-8");
   verb.add_option("--sheet", options->read.sheet, "Which of a workbook's sheets to read");
   for (const auto& [name, help] : sheets::pool_form().options()) {

@@ -48,8 +48,49 @@ TEST(DueDates, AmbiguousOnesAskOnceAndProposeNothing) {
 
   const ReadOptions later{.profiles = {read_sheet(as_bytes(file), answered)->profile}};
   EXPECT_THAT(details_in(asking_for({"01/02/2028"}), later), ElementsAre(HasSubstr("2028-01-02")));
-  EXPECT_THAT(details_in(asking_for({"01/02/2028", "25/02/2028"}), later),
+}
+
+TEST(DueDates, OneOddCellNeverOverturnsASavedOrder) {
+  const ReadOptions known = after({"month-first"}, asking_for({"04/08/2027"}));
+  const std::string file = asking_for({"01/02/2028", "25/02/2028"});
+  EXPECT_THAT(insisted_on(file, known),
+              HasSubstr(R"(month-first dates, which "25/02/2028" in row 3)"));
+  EXPECT_THAT(details_in(file, answering({"day-first"}, file, known)),
               ElementsAre(HasSubstr("2028-02-01"), HasSubstr("2028-02-25")));
+  ReadOptions as_slip = answering({"month-first"}, file, known);
+  EXPECT_THAT(details_in(file, as_slip), ElementsAre(HasSubstr("is no month-first date")));
+  // That one cell was a slip says nothing of the next.
+  as_slip.leaves_out_bad_rows = true;
+  const ReadOptions still{.profiles = {read_sheet(as_bytes(file), as_slip).value().profile}};
+  EXPECT_EQ(asked(asking_for({"01/03/2028"}), still), "");
+  for (const std::vector<std::string>& dates :
+       {std::vector<std::string>{"01/03/2028", "25/03/2028"},
+        {"25/03/2028"},
+        {"1/3/28", "25/3/28"},
+        {"01.03.2028", "25.03.2028"},
+        {"01/03/2028", "03/25/2028", "25/03/2028"}}) {
+    EXPECT_THAT(insisted_on(asking_for(dates), still), HasSubstr("contradicts")) << dates.back();
+  }
+}
+
+TEST(DueDates, ADateAnywhereInTheFileMayContradictASavedOrder) {
+  const auto file = [](const char* title, const char* remark, const char* other_row, int number) {
+    return fmt::format(
+        "{}\nRef,Type,Amount,To,Due Date,Remark\nA-{},draw-and-pay,5,bank,03/06/2028,{}\n"
+        "B-1,draw,6,,{},Tea\n",
+        title, number, remark, other_row);
+  };
+  const ReadOptions known =
+      after({"month-first"}, file("Printed 01/02/2028", "Sent 01/02/2028", "", 1));
+  EXPECT_EQ(asked(file("Printed 02/25/2028", "Sent 02/25/2028", "", 2), known), "");
+  for (const auto& [title, remark, other] :
+       {std::tuple{"Printed 25/02/2028", "Sent 01/02/2028", ""},
+        {"Printed 01/02/2028", "Sent 25/02/2028", ""},
+        {"Printed 01/02/2028", "Sent 01/02/2028", "25/02/2028"}}) {
+    EXPECT_THAT(insisted_on(file(title, remark, other, 2), known), HasSubstr("contradicts"));
+    const ReadOptions against = after({"month-first"}, file(title, remark, other, 2), known);
+    EXPECT_THAT(insisted_on(file(title, remark, other, 3), against), HasSubstr("contradicts"));
+  }
 }
 
 TEST(DueDates, OneThatCannotBeReadMakesItsRowBad) {
@@ -150,6 +191,18 @@ TEST(Rates, AnAnswerHoldsOnlyForLikeNumbersUnderLikeHeadings) {
   }
 }
 
+TEST(Rates, OneOddCellNeverOverturnsSavedFractions) {
+  const auto file = [](const char* first, const char* second) {
+    return fmt::format("{}rate\nT-1,set-terms,mill,,{}\nT-2,set-terms,kiln,,{}", kTop, first,
+                       second);
+  };
+  const ReadOptions known = after({"fraction"}, file("0.95", "0.065"));
+  EXPECT_THAT(insisted_on(file("0.95", "6.5"), known), HasSubstr("0.95% (percent) or 95%"));
+  EXPECT_THAT(insisted_on(file("7", "6.5"), known), HasSubstr("earlier files had fractions"));
+  const ReadOptions mixed = after({"fraction", "percent"}, file("0.07", "6.5"), known);
+  EXPECT_THAT(insisted_on(file("0.1", "6.5"), mixed), HasSubstr("0.1% (percent) or 10%"));
+}
+
 TEST(Rates, ASumOfMoneyIsNoneAndTheReverse) {
   EXPECT_THAT(booked(kTop + "rate,Fee ($)\nT,set-terms,mill,,6.5,3"),
               ElementsAre(HasSubstr("must be a percentage")));
@@ -225,9 +278,7 @@ TEST(DueDates, ASavedOrderEndsOnceAFileContradictsIt) {
   const ReadOptions known = having_entered(file("01/05", "02/04"), "month-first");
   EXPECT_EQ(asked(file("03/25", "06/03"), known), "");
   EXPECT_THAT(insisted_on(file("25/03", "03/06"), known), HasSubstr("day-first"));
-  EXPECT_THAT(
-      insisted_on(file("01/03", "03/06"), having_entered(file("21/02", "23/03"), "", known)),
-      HasSubstr("day-first"));
+  EXPECT_THAT(insisted_on(file("21/02", "23/03"), known), HasSubstr("day-first"));
   EXPECT_THAT(details_in(file("01/03", "03/06"),
                          having_entered(file("25/03", "03/06"), "day-first", known)),
               ElementsAre(HasSubstr("2028-06-03")));

@@ -20,7 +20,8 @@ Result<notes::Amount> parse_total(std::string_view text) {
       });
 }
 
-Result<> check_figures(std::span<const Row> rows, const Figures& expected, bool are_required) {
+Result<> check_figures(const Sheet& sheet, const Figures& expected, bool are_required) {
+  const std::span<const Row> rows = sheet.rows;
   if (!are_required && !expected.rows && !expected.total) return {};
   uint64_t count = 0;
   notes::Amount total;

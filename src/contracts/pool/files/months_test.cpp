@@ -179,7 +179,9 @@ TEST(Months, AFileGivesTheSameRequestsWithAProfileAsWithATruthfulClerkAndNone) {
       std::erase_if(known.profiles,
                     [&](const Profile& old) { return old.headings == sheet->profile.headings; });
       known.profiles.push_back(sheet->profile);
-      const auto again = read_sheet(as_bytes(file), known);
+      ReadOptions stated = known;
+      if (other_unit_of(known.profiles, sheet->profile.headings)) stated.unit = sheet->unit;
+      const auto again = read_sheet(as_bytes(file), stated);
       ASSERT_TRUE(again) << asked(file, known);
       ASSERT_EQ(payments_in(*again), month.meant());
       ++entered;

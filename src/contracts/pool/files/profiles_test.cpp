@@ -5,12 +5,6 @@
 namespace pledger::sheets {
 namespace {
 
-// What a wallet reads with, once its clerk has confirmed and entered the file.
-ReadOptions after(const std::vector<std::string>& answers, const std::string& file,
-                  const ReadOptions& options = {}) {
-  return {.profiles = {read_sheet(as_bytes(file), answering(answers, file, options))->profile}};
-}
-
 TEST(Profiles, NoTypeOrStatusIsDrawnUnaskedInAnyLanguage) {
   for (const auto& [heading, usual, other] : {std::tuple{"Transaction Type", "Invoice", "Payment"},
                                               {"Kind", "Invoice", "Receipt"},
@@ -64,17 +58,6 @@ TEST(Profiles, AConfirmationSettlesOnlyTheQuestionsThatWereShown) {
   for (const char* answers : {"1=draw", "2=skip", "0=skip"}) {
     options.confirmation.answers = parse_answers(answers).value();
     EXPECT_EQ(code_of(top + "A,draw,5,Open", options), kAsks) << answers;
-  }
-}
-
-TEST(Profiles, AUnitHoldsOnlyWithTheWordsThatGaveIt) {
-  const std::string table = "\nRef,Type,Amount\nA,draw,1250";
-  for (const auto& [unit, amount] : {std::pair{"thousands", "1250000.00"}, {"cents", "12.50"}}) {
-    const ReadOptions known = after({unit}, "Amounts in our unit for March" + table);
-    EXPECT_THAT(read("Amounts in our unit for April" + table, known),
-                ElementsAre(fmt::format("draw A {}", amount)));
-    EXPECT_THAT(asked(table, known), HasSubstr("this one does not"));
-    EXPECT_THAT(read(table, after({"dollars"}, table, known)), ElementsAre("draw A 1250.00"));
   }
 }
 
@@ -144,27 +127,6 @@ TEST(Profiles, AnEqualInstalmentIsNoLineOfAnInvoice) {
               HasSubstr(R"(differ in column "Due Date")"));
 }
 
-TEST(Profiles, AUnitDoesNotOutliveAnyTitleThatItWasGivenWith) {
-  const auto file = [](const char* title, const char* heading = "Amount") {
-    return fmt::format("Alder Exports\n{}\nRef,Type,{}\nA,draw,150", title, heading);
-  };
-  const ReadOptions options{.confirmation = {failure(file("In thousands")).questions.code,
-                                             {{1, "thousands"}, {2, "thousands"}}}};
-  const ReadOptions known{.profiles = {sheet_of(file("In thousands"), options).value().profile}};
-  for (const std::string& other : {file("In USD"), file(""), file("In thousands", "Amount ($)")}) {
-    EXPECT_THAT(insisted_on(other, known), HasSubstr("What do the amounts count")) << other;
-    const ReadOptions both = after({"dollars"}, other, known);
-    EXPECT_THAT(read(other, both), ElementsAre("draw A 150.00"));
-    EXPECT_THAT(read(file("In thousands"), both), ElementsAre("draw A 150000.00"));
-  }
-}
-
-TEST(Profiles, NorDoDollarsOutliveTheTitleThatNamedThem) {
-  const std::string table = "Alder Exports\nRef,Type,Amount\nA,draw,150";
-  EXPECT_THAT(insisted_on(table, after({}, "Amounts in dollars\n" + table)),
-              HasSubstr("What do the amounts count"));
-}
-
 TEST(Profiles, AllTheLinesOfInvoicesAreOneQuestion) {
   const std::string file =
       "Ref,Type,Amount,Quantity,Price\nA-1,draw,5,1000,1.00\nA-1,draw,5,2000,1.00\n"
@@ -188,8 +150,8 @@ TEST(Profiles, AnswersThatRelease05SavedWithoutEvidenceAskOnceMore) {
                                 {topic_of("note", "", "thousands"), "thousands"},
                                 {topic_of("trait 1 draw", "ref", "5 "), kSkip}}}}};
   const std::string file = "In thousands\nRef,Amount\n70002,5\n70003,6";
-  EXPECT_THAT(insisted_on(file, old), AllOf(HasSubstr("In thousands"), HasSubstr("70002")));
-  EXPECT_THAT(read(file, after({"thousands", kEnter}, file, old)),
+  EXPECT_THAT(insisted_on(file, old), AllOf(HasSubstr("once in thousands"), HasSubstr("70002")));
+  EXPECT_THAT(read(file, answering({"thousands", kEnter}, file, old)),
               ElementsAre("draw 70002 5000.00", "draw 70003 6000.00"));
 }
 

@@ -88,6 +88,13 @@ inline ReadOptions answering(const std::vector<std::string>& answers, const std:
   return options;
 }
 
+// What a wallet reads with, once its clerk has confirmed and entered the file.
+inline ReadOptions after(const std::vector<std::string>& answers, const std::string& file,
+                         const ReadOptions& options = {}) {
+  return {
+      .profiles = {read_sheet(as_bytes(file), answering(answers, file, options)).value().profile}};
+}
+
 // The questions that a clerk who only takes the proposals does not get past.
 inline std::string insisted_on(const std::string& file, const ReadOptions& options = {}) {
   return asked(file, answering({}, file, options));

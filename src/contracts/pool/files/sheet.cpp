@@ -234,8 +234,17 @@ void complete(Sheet& sheet, const std::map<uint32_t, pool::LedgerRequest>& reque
   }
 }
 
-tl::expected<Sheet, ReadError> read_unsettled(ByteView file, const ReadOptions& options,
-                                              const std::optional<Members>& members) {
+ReadError refusal_of(const Reading& reading, Error error) {
+  return {.error = std::move(error),
+          .headings = reading.headings,
+          .unit = reading.unit,
+          .was_confirmed = !reading.known.answers.empty() || !reading.known.mapping.empty()};
+}
+
+namespace {
+
+tl::expected<Sheet, ReadError> read_once(ByteView file, const ReadOptions& options,
+                                         const std::optional<Members>& members) {
   PoolRules rules(members);
   Table table = read_table(file, pool_form(), options, rules);
   Sheet sheet{std::move(table.reading)};
@@ -248,12 +257,33 @@ tl::expected<Sheet, ReadError> read_unsettled(ByteView file, const ReadOptions& 
         fmt::format("the file has over {} rows: split it. A draw-and-pay counts as two", kMaxRows)};
   }
   if (table.error) {
-    return tl::unexpected(ReadError{.error = *table.error,
-                                    .bad_rows = std::move(sheet.left_out),
-                                    .headings = std::move(sheet.headings),
-                                    .questions = std::move(table.questions)});
+    ReadError refusal = refusal_of(sheet, *table.error);
+    refusal.bad_rows = std::move(sheet.left_out);
+    refusal.questions = std::move(table.questions);
+    return tl::unexpected(std::move(refusal));
   }
   sheet.lookalikes->finish();
+  return sheet;
+}
+
+}  // namespace
+
+tl::expected<Sheet, ReadError> read_unsettled(ByteView file, const ReadOptions& options,
+                                              const std::optional<Members>& members,
+                                              std::optional<notes::Amount> expected_total) {
+  auto sheet = read_once(file, options, members);
+  if (sheet || !sheet.error().questions.is_only_of_unit ||
+      sheet.error().questions.code == options.confirmation.code ||
+      expected_total.value_or(notes::Amount{}).cents == 0) {
+    return sheet;
+  }
+  ReadOptions stated = options;
+  for (const char* name : kUnitNames) {
+    stated.unit = unit_named(name);
+    auto in_unit = read_once(file, stated, members);
+    if (in_unit && check_figures(*in_unit, {.total = expected_total}, false)) return in_unit;
+  }
+  sheet.error().error.message += ". Its rows add up to the expected total in no unit";
   return sheet;
 }
 
@@ -272,8 +302,10 @@ tl::expected<Sheet, ReadError> settle(Sheet sheet, std::vector<BadRow> bad_rows,
   if (!may_leave_out || !options.leaves_out_bad_rows) {
     Error error{"bad_rows", fmt::format("{} {} be read, so nothing is entered", all.size(),
                                         all.size() == 1 ? "row cannot" : "rows cannot")};
-    return tl::unexpected(
-        ReadError{std::move(error), std::move(all), std::move(sheet.headings), may_leave_out});
+    ReadError refusal = refusal_of(sheet, std::move(error));
+    refusal.bad_rows = std::move(all);
+    refusal.may_leave_out = may_leave_out;
+    return tl::unexpected(std::move(refusal));
   }
   sheet.left_out = std::move(all);
   sheet.sums.clear();

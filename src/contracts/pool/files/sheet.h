@@ -92,6 +92,8 @@ struct ReadError {
   bool may_leave_out = false;         // The other rows can be entered without the bad ones.
   std::vector<uint32_t> lookalikes;   // The bad rows that the clerk may state to be different ones.
   Questions questions;
+  Unit unit{};                 // That in which it was read.
+  bool was_confirmed = false;  // Saved answers or columns took part in the reading.
 };
 
 // There are no members in a preview without a wallet.
@@ -99,9 +101,13 @@ tl::expected<Sheet, ReadError> read_sheet(ByteView file, const ReadOptions& opti
                                           const std::optional<Members>& members = {});
 
 // These are its two halves, so that a wallet can name its own objections with the reader's. The
-// first puts every bad row in `left_out`.
+// first puts every bad row in `left_out`. If only the unit is in question, it takes the one in
+// which the rows add up to `expected_total`.
 tl::expected<Sheet, ReadError> read_unsettled(ByteView file, const ReadOptions& options,
-                                              const std::optional<Members>& members);
+                                              const std::optional<Members>& members,
+                                              std::optional<notes::Amount> expected_total = {});
+// For a refusal of a file that has been read.
+ReadError refusal_of(const Reading& reading, Error error);
 // Refuses the sheet if it has bad rows, unless the clerk chose to leave them out and that is safe.
 // `bad_rows` is in order, and names some of the sheet's rows.
 tl::expected<Sheet, ReadError> settle(Sheet sheet, std::vector<BadRow> bad_rows,
@@ -115,7 +121,7 @@ struct Figures {
 // As a clerk copies it from a report, such as "$17,500.25".
 Result<notes::Amount> parse_total(std::string_view text);
 // Fails with `figures_differ`, or with `figures_needed` if both are required and one is missing.
-Result<> check_figures(std::span<const Row> rows, const Figures& expected, bool are_required);
+Result<> check_figures(const Sheet& sheet, const Figures& expected, bool are_required);
 
 // {"draws":{"count":3,"total":"1217791.05"},"repayments":{"count":1,"total":"4350.35"}}
 // Other operations are listed only if they occur, such as "grants" or "payments".

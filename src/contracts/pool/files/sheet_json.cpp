@@ -91,7 +91,10 @@ nlohmann::json read_error_json(const ReadError& error, size_t most_rows) {
                          {"bad_rows", rows.size()},
                          {"may_leave_out", error.may_leave_out},
                          {"lookalikes", list_rows(error.lookalikes)},
-                         {"headings", error.headings}};
+                         {"headings", error.headings},
+                         {"unit", name_of(error.unit)},
+                         {"was_confirmed", error.was_confirmed}};
+  if (error.questions.is_only_of_unit) view["needs_only_unit"] = true;
   for (const Question& question : error.questions.list) {
     view["confirm"] = error.questions.code;
     nlohmann::json& shown = view["questions"].emplace_back(rows_json(question.rows));

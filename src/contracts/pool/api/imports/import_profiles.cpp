@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "contracts/pool/api/upgrade/imports_upgrade.h"
-#include "sheets/doubts.h"
+#include "sheets/units.h"
 
 namespace pledger::service {
 namespace {
@@ -49,6 +49,18 @@ sheets::Profile profile_in(const SavedProfile& saved) {
   return profile;
 }
 
+bool gives_another_unit(const sheets::Answers::value_type& answer) {
+  return sheets::is_another_unit(answer.second);
+}
+
+// Without its profile, a layout that had another unit could be read in dollars with no question.
+auto least_needed(std::vector<sheets::Profile>& profiles) {
+  const auto found = std::find_if(profiles.rbegin(), profiles.rend() - 1, [](const auto& profile) {
+    return std::ranges::none_of(profile.answers, gives_another_unit);
+  });
+  return found != profiles.rend() - 1 ? found.base() - 1 : profiles.end() - 1;
+}
+
 }  // namespace
 
 Result<std::vector<sheets::Profile>> ImportProfiles::all() const {
@@ -70,7 +82,7 @@ Result<> ImportProfiles::remember(sheets::Profile profile, bool replaces_all) {
     if (!is_too_large()) break;
     std::erase_if(profile.answers, [&](const auto& each) { return each.second == answer; });
   }
-  if (is_too_large()) profile.answers.clear();
+  if (is_too_large()) std::erase_if(profile.answers, std::not_fn(gives_another_unit));
   if (is_too_large()) return {};
   const size_t replaced = std::erase_if(*known, [&](const sheets::Profile& old) {
     return old.headings == profile.headings &&
@@ -78,7 +90,7 @@ Result<> ImportProfiles::remember(sheets::Profile profile, bool replaces_all) {
   });
   if (replaced == 0 && profile.mapping.empty() && profile.answers.empty()) return {};
   known->insert(known->begin(), std::move(profile));
-  known->resize(std::min(known->size(), kMaxProfiles));
+  if (known->size() > kMaxProfiles) known->erase(least_needed(*known));
   for (size_t index = 0; index < known->size(); ++index) {
     store_.put(kProfilesTable, wallet::ordered_key(index), encode(to_saved((*known)[index])));
   }

@@ -53,5 +53,20 @@ TEST_F(ImportProfilesTest, OneThatIsTooLargeStillKeepsRowsOut) {
   EXPECT_EQ(profiles.all().value().at(0).answers, needed);
 }
 
+TEST_F(ImportProfilesTest, AnotherUnitOutlastsBothLimits) {
+  const sheets::Answers unit{{sheets::Topic{1}, "cents"}};
+  Profile large = draws;
+  large.answers = unit;
+  for (uint64_t topic = 2; topic < 4'000; ++topic) large.answers[sheets::Topic{topic}] = "skip";
+  ASSERT_TRUE(profiles.remember(large, false));
+  Profile other = draws;
+  for (int number = 0; number < 60; ++number) {
+    other.headings = {std::to_string(number)};
+    ASSERT_TRUE(profiles.remember(other, false));
+  }
+  EXPECT_EQ(profiles.all().value().size(), 50);
+  EXPECT_EQ(profiles.all().value().back().answers, unit);
+}
+
 }  // namespace
 }  // namespace pledger::service

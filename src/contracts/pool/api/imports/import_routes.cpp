@@ -34,7 +34,6 @@ struct Terms {
   sheets::Members members;
   sheets::Figures figures;
   bool requires_figures = false;
-  bool asks_again = false;
 };
 
 // Its functions may run on any one thread.
@@ -85,6 +84,7 @@ Result<Terms> read_terms(Context& context, Input& query) {
     figures.total = query.value_of("expect_total", sheets::parse_total(*total));
   }
   const std::optional<std::string> decimal = query.optional_text("decimal");
+  const std::optional<std::string> unit = query.optional_text("unit");
   const std::string bad_rows = query.optional_text("bad_rows").value_or("refuse");
   const auto different = sheets::parse_rows(query.optional_text("different_rows").value_or(""));
   PLEDGER_TRY(query.check());
@@ -102,6 +102,11 @@ Result<Terms> read_terms(Context& context, Input& query) {
     options.number_format = sheets::number_format_named(*decimal);
     if (!options.number_format) return fail("bad_request", "`decimal` is point or comma");
   }
+  if (unit) {
+    options.unit = sheets::unit_named(*unit);
+    if (!options.unit)
+      return fail("bad_request", "`unit` is dollars, thousands, millions or cents");
+  }
   const auto state = current_seal(context);
   const ImportProfiles saved(context.wallet.store());
   auto profiles = saved.all();
@@ -109,10 +114,11 @@ Result<Terms> read_terms(Context& context, Input& query) {
   PLEDGER_TRY(state);
   PLEDGER_TRY(profiles);
   PLEDGER_TRY(requires_figures);
-  if (profile == "saved") options.profiles = std::move(*profiles);
+  options.profiles = std::move(*profiles);
+  options.asks_again = profile == "new";
   return Terms{std::move(options),
                members_in(pool::state_of(**state), context.wallet.follower().self()), figures,
-               *requires_figures, profile == "new"};
+               *requires_figures};
 }
 
 void send_read_error(Call& call, const sheets::ReadError& failure) {
@@ -129,9 +135,8 @@ std::optional<Upload> without(Objections objections, Upload upload, Call& call,
     send_read_error(call, rest.error());
     return std::nullopt;
   }
-  if (const auto agrees = check_figures(rest->rows, terms.figures, terms.requires_figures);
-      !agrees) {
-    call.send_error(agrees.error());
+  if (const auto agrees = check_figures(*rest, terms.figures, terms.requires_figures); !agrees) {
+    send_read_error(call, refusal_of(*rest, agrees.error()));
     return std::nullopt;
   }
   complete(*rest, objections.completed);
@@ -231,17 +236,19 @@ Result<> with_upload(Context& context, const Call::Ptr& call) {
   if (name.size() > kMaxNameBytes) return fail("bad_request", "`name` is over 255 bytes");
   const auto read = [call, name, previewed, terms = *terms]() -> std::optional<Upload> {
     if (!call->is_wanted()) return std::nullopt;
-    auto sheet = sheets::read_unsettled(call->request.body, terms.read, terms.members);
+    auto sheet =
+        sheets::read_unsettled(call->request.body, terms.read, terms.members, terms.figures.total);
     if (!sheet) {
       send_read_error(*call, sheet.error());
       return std::nullopt;
     }
     const ImportId id = id_of(sheet->rows);
-    const bool is_sound = sheet->left_out.empty() &&
-                          check_figures(sheet->rows, terms.figures, terms.requires_figures);
+    const bool is_sound =
+        sheet->left_out.empty() && check_figures(*sheet, terms.figures, terms.requires_figures);
     const auto offered = kEnters ? std::make_shared<Imports::Offered>(sheet->rows) : nullptr;
     if (offered) offered->index.add(offered->rows, 0);
-    return Upload{name, std::move(*sheet), id, is_sound, terms.asks_again, previewed, "", offered};
+    return Upload{name,   std::move(*sheet), id, is_sound, terms.read.asks_again, previewed, "",
+                  offered};
   };
   const auto go_on = [&context, call, terms = *terms](std::optional<Upload> read) -> Result<> {
     if (!read) return {};

@@ -1,0 +1,175 @@
+#include "sheets/units.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "sheets/text.h"
+
+namespace pledger::sheets {
+namespace {
+
+constexpr const char* kWhenNotToConfirm =
+    "currency than US dollars, says that rows are no requests, or is one itself.";
+
+// An export may gain or lose a column or two, and keep its unit.
+bool are_about_the_same(const std::vector<std::string>& one,
+                        const std::vector<std::string>& other) {
+  constexpr size_t kSharedForEachChange = 4;
+  const auto& [fewer, more] = std::minmax(
+      one, other, [](const auto& left, const auto& right) { return left.size() < right.size(); });
+  return std::ranges::includes(more, fewer) &&
+         more.size() - fewer.size() <= std::max<size_t>(1, fewer.size() / kSharedForEachChange);
+}
+
+// For a reply that was enough to enter this very file, and is sent again after a lost answer.
+Unit unit_in_reply(const Confirmation& reply) {
+  for (const auto& [number, answer] : reply.answers) {
+    if (is_another_unit(answer)) return unit_named(answer).value();
+  }
+  return Unit::dollars;
+}
+
+bool has_money(const Line& line) {
+  const auto is_money = [](const DetailCell& cell) { return cell.detail->kind == Detail::money; };
+  return !is_nil(line.amount) || std::ranges::any_of(line.details, is_money);
+}
+
+}  // namespace
+
+bool is_another_unit(const std::string& answer) {
+  return unit_named(answer).value_or(Unit::dollars) != Unit::dollars;
+}
+
+std::optional<Unit> other_unit_of(std::span<const Profile> profiles,
+                                  const std::vector<std::string>& keys) {
+  const std::vector<std::string> headings = headings_of_profile(keys);
+  for (const Profile& profile : profiles) {
+    if (!are_about_the_same(profile.headings, headings)) continue;
+    for (const auto& [topic, answer] : profile.answers) {
+      if (is_another_unit(answer)) return unit_named(answer);
+    }
+  }
+  return std::nullopt;
+}
+
+Units::Units(const Layout& layout, const ReadOptions& options, Doubts& doubts)
+    : layout_(layout),
+      options_(options),
+      doubts_(doubts),
+      earlier_(other_unit_of(options.profiles, layout.keys)),
+      given_(options.unit) {}
+
+DoubtId Units::doubt(const Words& words) {
+  if (given_ || earlier_) {
+    return doubts_.raise(words.topic, [&] {
+      return Doubt{.fact = words.fact,
+                   .question = fmt::format(
+                       "Are the rows to be read all the same? Do not confirm if this "
+                       "gives another {}{}",
+                       given_ ? fmt::format("unit than {}, another ", name_of(*given_)) : "",
+                       kWhenNotToConfirm),
+                   .choices = {kYes},
+                   .proposal = words.seem_harmless && layout_.known.answers.empty() ? kYes : "",
+                   .is_of_file = true,
+                   .takes_any_saved_answer = true};
+    });
+  }
+  const Topic topic =
+      words.figures.empty()
+          ? words.topic
+          : topic_of("figures", std::to_string(uint64_t(words.topic)), words.figures);
+  const DoubtId id = doubts_.raise(topic, [&] {
+    return Doubt{
+        .fact = words.fact,
+        .question =
+            fmt::format("What do the amounts count? Do not confirm if this gives another {}",
+                        kWhenNotToConfirm),
+        .choices = {kUnitNames.begin(), kUnitNames.end()},
+        .proposal = words.seem_harmless && layout_.known.answers.empty() ? kUnitNames[0] : "",
+        .is_of_file = true};
+  });
+  doubts_.save_also_as(id, words.topic);
+  of_file_.insert(id);
+  return id;
+}
+
+DoubtId Units::doubt_cell(size_t column, std::string_view cell) {
+  const DoubtId id =
+      doubt({topic_of("unit in a cell", layout_.key_of(column), fold(cell)),
+             fmt::format("Column {} says {}", layout_.name_of(column), in_quotes(cell))});
+  doubts_[id].is_of_file = false;
+  of_file_.erase(id);
+  of_cells_[id] = column;
+  return id;
+}
+
+void Units::doubt_layout(const std::vector<Line>& lines) {
+  if (given_ || !earlier_ || std::ranges::none_of(lines, has_money)) return;
+  if (doubts_.is_sent_again(options_.confirmation, layout_.known)) {
+    given_ = unit_in_reply(options_.confirmation);
+    return;
+  }
+  of_file_.insert(doubts_.raise(doubts_.of_this_file(topic_of("unit", "")), [&] {
+    return Doubt{
+        .fact = fmt::format("A file with these headings was once in {}", name_of(*earlier_)),
+        .question = "What do the amounts of this one count?",
+        .choices = {kUnitNames.begin(), kUnitNames.end()},
+        .is_of_file = true,
+        .asks_for_unit = true};
+  }));
+}
+
+Result<Unit> Units::unit_in_answers(const std::vector<Line>& lines) const {
+  std::set<DoubtId> asked = of_file_;
+  for (const Line& line : lines) {
+    for (const DoubtId id : line.doubts) {
+      if (of_cells_.contains(id)) asked.insert(id);
+    }
+  }
+  Unit unit = Unit::dollars;
+  for (const DoubtId id : asked) {
+    if (!is_another_unit(doubts_.answer_to(id))) continue;
+    const Unit answer = unit_named(doubts_.answer_to(id)).value();
+    if (unit != Unit::dollars && unit != answer) {
+      return fail("columns_unclear", fmt::format("the amounts cannot be in both {} and {}",
+                                                 name_of(unit), name_of(answer)));
+    }
+    unit = answer;
+  }
+  return unit;
+}
+
+// A report may give the unit only on the first row of each group, so a gap repeats the cell above.
+Result<> Units::check_all_rows_agree(const std::vector<Line>& lines) const {
+  for (const auto& [id, column] : of_cells_) {
+    const auto gives_it = std::ranges::find_if(
+        lines, [id = id](const Line& line) { return std::ranges::count(line.doubts, id) > 0; });
+    if (gives_it == lines.end() || column + 1 >= kMostCellsHashed) continue;
+    for (const Line& line : lines) {
+      const bool is_gap = column >= line.hashes_of_rest.size() || line.hashes_of_rest[column] == 0;
+      if (!line.flaw.empty() || std::ranges::count(line.doubts, id) > 0 ||
+          (is_gap && line.number > gives_it->number)) {
+        continue;
+      }
+      return fail(
+          "columns_unclear",
+          fmt::format("column {} may give row {} another unit than row {}: give each unit a "
+                      "file of its own, or delete that column if it gives none",
+                      layout_.name_of(column), line.number, gives_it->number));
+    }
+  }
+  return {};
+}
+
+Result<Unit> Units::settle(const std::vector<Line>& lines, Profile& profile) const {
+  Result<Unit> unit = given_ ? *given_ : unit_in_answers(lines);
+  PLEDGER_TRY(unit);
+  // Such cells may differ only where a clerk has said of each that it means dollars.
+  if (*unit != Unit::dollars || earlier_) PLEDGER_TRY(check_all_rows_agree(lines));
+  const std::optional<Unit> other = *unit != Unit::dollars ? *unit : earlier_;
+  if (other) profile.answers[topic_of("other unit", "")] = name_of(*other);
+  return unit;
+}
+
+}  // namespace pledger::sheets

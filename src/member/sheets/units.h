@@ -1,0 +1,51 @@
+// What a file's amounts count. Dollars are the only unit that a saved answer gives a later file.
+// Once a layout has had another, each upload states its unit or is asked for it, since no reader
+// can tell which of a file's words gave the clerk that unit.
+#pragma once
+
+#include "sheets/doubts.h"
+
+namespace pledger::sheets {
+
+// The unit other than dollars that a file with about these headings once had, in any profile.
+std::optional<Unit> other_unit_of(std::span<const Profile> profiles,
+                                  const std::vector<std::string>& keys);
+// Whether the answer is such a unit, which no profile may lose.
+bool is_another_unit(const std::string& answer);
+
+class Units {
+ public:
+  // All must outlive it.
+  Units(const Layout& layout, const ReadOptions& options, Doubts& doubts);
+
+  // Words of the file that may give a unit, or say that its rows are no requests.
+  struct Words {
+    Topic topic{};
+    std::string fact;
+    bool seem_harmless = false;
+    std::string figures{};  // Those that may give the unit, as in "Scaling factor: 3".
+  };
+  DoubtId doubt(const Words& words);
+  // The same for a cell in a column that is not read. The caller gives the doubt to its rows.
+  DoubtId doubt_cell(size_t column, std::string_view cell);
+  // Call it once all lines are read.
+  void doubt_layout(const std::vector<Line>& lines);
+
+  // For once the doubts are settled and applied. It notes any other unit than dollars in the
+  // profile, and fails with `columns_unclear` if the file has two.
+  Result<Unit> settle(const std::vector<Line>& lines, Profile& profile) const;
+
+ private:
+  Result<Unit> unit_in_answers(const std::vector<Line>& lines) const;
+  Result<> check_all_rows_agree(const std::vector<Line>& lines) const;
+
+  const Layout& layout_;
+  const ReadOptions& options_;
+  Doubts& doubts_;
+  std::optional<Unit> earlier_;  // The layout's other unit.
+  std::optional<Unit> given_;    // By the call, and not by an answer to a doubt.
+  std::set<DoubtId> of_file_;
+  std::map<DoubtId, size_t> of_cells_;  // Each with its column.
+};
+
+}  // namespace pledger::sheets
