@@ -1,0 +1,15 @@
+if(NOT PLEDGER_TESTS)
+  return()
+endif()
+
+add_executable(recoveries_test replay_test.cpp lost_history_test.cpp seeds_test.cpp)
+target_include_directories(recoveries_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(recoveries_test PRIVATE pledger_service_testing pledger_test_main)
+gtest_discover_tests(recoveries_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                     PROPERTIES TIMEOUT 900)
+
+find_package(CLI11 REQUIRED)
+add_executable(recovery_sim recovery_main.cpp ../sim/cheap/curves.cpp)
+target_include_directories(recovery_sim PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(recovery_sim PRIVATE pledger_service_testing pledger_testing GTest::gmock
+                                           CLI11::CLI11)

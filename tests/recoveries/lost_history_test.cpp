@@ -1,0 +1,122 @@
+// A recovery has lost old history too, so a wallet cannot read the ledger again.
+#include "recoveries/line.h"
+#include "testing/known_bug.h"
+
+namespace pledger::service::recoveries {
+namespace {
+
+TEST_F(Replaying, NothingIsErasedWhileTheHistoryCannotBeRead) {
+  mill.enter("draw", "OLD", {{"amount", "1"}});
+  const ledger::SealNumber gone = now();
+  mill.enter("draw", "KEPT", {{"amount", "1"}});
+  const ledger::SealNumber kept = now();
+  mill.enter("draw", "LOST", {{"amount", "1"}});
+  loop.run_for(60s);
+  const auto leaves = [this] { return mill.storage->list("tree.leaves", {}).value(); };
+  const std::vector before = leaves();
+  ASSERT_FALSE(before.empty());
+  recover(kept, {.tamper = [gone](ledger::SealNumber seal, ledger::Part, Bytes& file) {
+            if (seal == gone) file.clear();
+          }});
+  mill.cut_power_and_restart();
+  loop.run_for(200s);
+  EXPECT_EQ(leaves(), before);
+  const std::string without_history = mill.call("", "GET /readyz").text;
+  EXPECT_THAT(without_history, ::testing::AnyOf("catching_up\n", "recovered\n"));
+  for (auto& relay : bank.network.relays) relay = {};
+  loop.run_for(60s);
+  mill.confirm();
+  EXPECT_EQ(mill.enter("draw", "LOST", {{"amount", "1"}})["status"], "committed");
+  const testing::KnownBug bug("EPOCH-5");
+  EXPECT_EQ(without_history, "recovered\n");
+}
+
+// The parameter says whether the borrower's wallet is light.
+class WithoutOldHistory : public ::testing::TestWithParam<bool>, public Line {};
+INSTANTIATE_TEST_SUITE_P(Recovered, WithoutOldHistory, ::testing::Bool());
+
+TEST_P(WithoutOldHistory, AWalletGoesBackToBeforeTheLostSeals) {
+  if (GetParam()) mill.feed = wallet::FeedMode::light;
+  mill.cut_power_and_restart();
+  draw_and_pay("OLD");
+  bank.enter("accept", awaiting());
+  lose_history_so_far();
+  draw_and_pay("KEPT");
+  const ledger::SealNumber kept = now();
+  bank.enter("accept", awaiting());
+  to_mill("pay", "WIRE", "5");
+  mill.enter("repay", "ALL", {{"amount", to_string(mill.on_ledger().cash)}});
+  mill.cut_power_and_restart();
+  expect_all_back(kept, /*is_bank_first=*/false, /*crash_after=*/700ms);
+  EXPECT_EQ(mill.enter("draw", "REST", {{"amount", to_string(mill.on_ledger().room)}})["status"],
+            "committed");
+}
+
+// The seal with the act moves no saved cursor, so the store's own cursor does not show the fork.
+TEST_F(Replaying, AWalletThatGoesBackKeepsNoActOfARivalSeal) {
+  mill.enter("draw", "OLD", {{"amount", "1"}});
+  lose_history_so_far();
+  mill.enter("draw", "KEPT", {{"amount", "1"}});
+  const ledger::SealNumber common = now();
+  bank.ledger.enact(consortium::SetSuspended{"press", true});
+  loop.run_for(5s);
+  ASSERT_EQ(mill.get("/v1/governance/closed")["proposals"].size(), 1U);
+  mill.enter("draw", "LOST", {{"amount", "1"}});
+  now();
+  for (auto& relay : bank.network.relays) relay = {.refuses = true};
+  loop.run_for(5s);
+  bank.ledger.go_back_to(common);
+  bank.ledger.commit(consortium::kPress, {pool::Operation::draw, "RIVAL", {1}});
+  recover(bank.ledger.anchor().seal);
+  loop.run_for(200s);
+  mill.confirm();
+  EXPECT_EQ(mill.get("/v1/governance/closed")["proposals"], json::array());
+}
+
+class UpgradeAfterARecovery : public ::testing::Test, public Line {
+ protected:
+  UpgradeAfterARecovery() { mill.enter("draw", "OLD", {{"amount", "1"}}); }
+
+  // Starts the borrower on that store, as one of release 0.5 that a host has made.
+  void upgrade(const std::shared_ptr<wallet::MemoryStorage>& store) {
+    ASSERT_TRUE(AuditTrail::add(*store, "made this wallet"));
+    ASSERT_TRUE(store->apply_and_sync(
+        {.tables = {{"wallet_format", {{encode(uint8_t{0}), encode(uint8_t{4})}}}}}));
+    mill.storage = store;
+    mill.cut_power_and_restart();
+    loop.run_for(200s);
+  }
+};
+
+TEST_F(UpgradeAfterARecovery, AWalletThatWasHostedGoesOnWithoutTheOldHistory) {
+  lose_history_so_far();
+  recover(now());
+  ASSERT_EQ(mill.enter("draw", "BEFORE", {{"amount", "1"}})["status"], "committed");
+  upgrade(mill.storage->after_power_cut());
+  ASSERT_EQ(mill.call("", "GET /readyz").text, "ready\n");
+  EXPECT_EQ(mill.enter("draw", "AFTER", {{"amount", "1"}})["status"], "committed");
+}
+
+TEST_F(UpgradeAfterARecovery, SoDoesOneThatWasStoppedMeanwhile) {
+  lose_history_so_far();
+  const auto stopped = mill.storage->after_power_cut();
+  recover(now());
+  upgrade(stopped);
+  EXPECT_EQ(mill.call("", "GET /readyz").text, "ready\n");
+}
+
+TEST_F(UpgradeAfterARecovery, AWalletThatWasHostedLearnsTheEndsOfPeriods) {
+  bank.ledger.enact(consortium::EndPeriod{});
+  recover(now());
+  const auto store = mill.storage->after_power_cut();
+  const std::vector ends = store->list("period_ends", {}).value();
+  ASSERT_EQ(ends.size(), 1U);
+  ASSERT_TRUE(store->apply_and_sync({.tables = {{"period_ends", {{ends[0].key, std::nullopt}}}}}));
+  upgrade(store);
+  const json periods = mill.get("/v1/totals");
+  const testing::KnownBug bug("HOST-16");
+  EXPECT_EQ(periods, bank.get("/v1/totals"));
+}
+
+}  // namespace
+}  // namespace pledger::service::recoveries

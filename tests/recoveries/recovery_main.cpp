@@ -1,0 +1,50 @@
+#include <gtest/gtest-spi.h>
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+
+#include "recoveries/busy_history.h"
+#include "recoveries/random_history.h"
+
+namespace {
+
+// The seed decides the kind of history too.
+void play(uint64_t seed) {
+  namespace recoveries = pledger::service::recoveries;
+  if (seed % 4 == 3) return recoveries::BusyHistory(seed).play();
+  recoveries::RandomHistory(seed, /*has_charges=*/seed % 4 > 0).play(seed % 3 == 0);
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  uint64_t first = 0;
+  uint64_t count = 1;
+  uint64_t stride = 1;
+  bool tells = false;
+  CLI::App app("Plays random histories, loses their ends in a recovery, and compares the books.");
+  app.add_option("first", first, "The first seed")->required();
+  app.add_option("count", count, "How many seeds to play (1)");
+  app.add_option("--stride", stride, "Play every so many seeds. With 4, all are of one kind");
+  app.add_flag("--tell", tells, "Print the borrower's history before and after each failure");
+  CLI11_PARSE(app, argc, argv);
+  spdlog::set_level(spdlog::level::off);
+
+  size_t failures = 0;
+  for (uint64_t seed = first; seed < first + count * stride; seed += stride) {
+    testing::TestPartResultArray results;
+    {
+      const testing::ScopedFakeTestPartResultReporter reporter(&results);
+      play(seed);
+    }
+    failures += results.size() > 0 ? 1 : 0;
+    for (int index = 0; index < results.size(); ++index) {
+      const std::string_view text = results.GetTestPartResult(index).message();
+      const bool is_whole = tells && index + 1 == results.size();
+      fmt::print("seed {} broke: {}\n", seed,
+                 is_whole ? text : text.substr(0, text.find("\nGoogle Test trace")));
+    }
+  }
+  fmt::print("{} histories, {} with a broken promise\n", count, failures);
+  return failures == 0 ? 0 : 1;
+}

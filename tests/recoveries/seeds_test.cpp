@@ -1,0 +1,68 @@
+// Random histories. `recovery_sim` plays fresh ones.
+#include "recoveries/busy_history.h"
+#include "recoveries/random_history.h"
+
+namespace pledger::service::recoveries {
+namespace {
+
+void play_random_histories(bool has_charges) {
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    SCOPED_TRACE(seed);
+    RandomHistory(seed, has_charges).play(/*loses_history=*/seed % 3 == 0);
+  }
+}
+
+TEST(RecoveredHistory, ComesBackWholeAndNobodyIsToldTwiceToWire) { play_random_histories(false); }
+
+TEST(RecoveredHistory, SoDoesOneWithChargesLateWiresAndUnaskedRepayments) {
+  play_random_histories(true);
+}
+
+TEST(RecoveredHistory, SoDoesABusyOneWithTwoBanks) {
+  for (uint64_t seed = 0; seed < 6; ++seed) {
+    SCOPED_TRACE(seed);
+    BusyHistory(seed).play();
+  }
+}
+
+// In these a payment could pass a refund, a cut could keep one from drawing, a draw that passed a
+// payment could make one draw less, and one could take the room of a release that it had followed.
+// In the last, one could spend the cash of another.
+TEST(RecoveredHistory, ARefundComesBackAsItWas) {
+  for (const uint64_t seed : {5673, 6227, 6259, 6486, 6725}) {
+    SCOPED_TRACE(seed);
+    RandomHistory(seed, /*has_charges=*/true).play(/*loses_history=*/seed % 3 == 0);
+  }
+}
+
+// The line is over its limit, so the refund cannot draw, and the bank's next payback needs it.
+TEST(RecoveredHistory, ARefundStillSpendsAPaybackThatWasReversedAfterIt) {
+  RandomHistory(16011, /*has_charges=*/true).play(/*loses_history=*/true);
+}
+
+TEST(RecoveredHistory, AReversalWaitsForThePaymentBeforeIt) {
+  RandomHistory(6571, /*has_charges=*/true).play(/*loses_history=*/false);
+}
+
+TEST(RecoveredHistory, APaybackThatHadBeenSpentIsNotRepaidUnasked) {
+  for (const uint64_t seed : {6533, 20316})
+    RandomHistory(seed, /*has_charges=*/true).play(/*loses_history=*/seed % 3 == 0);
+}
+
+TEST(RecoveredHistory, TheDrawsForARefundComeBackAsTheyWere) {
+  for (const uint64_t seed : {1021, 6101})
+    RandomHistory(seed, /*has_charges=*/true).play(/*loses_history=*/false);
+}
+
+// Here the repayment would spend the draw's cash, and a later try of an invoice would not draw.
+TEST(RecoveredHistory, ADrawWaitsForTheRepaymentBeforeIt) {
+  RandomHistory(30789).play(/*loses_history=*/true);
+}
+
+// Here a payment that did not wait for a lost reversal would be returned.
+TEST(RecoveredHistory, APaymentWaitsForTheReversalBeforeIt) {
+  RandomHistory(10379).play(/*loses_history=*/false);
+}
+
+}  // namespace
+}  // namespace pledger::service::recoveries
