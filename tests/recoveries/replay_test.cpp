@@ -362,7 +362,7 @@ TEST_P(Replayed, NothingWaitsForACreditThatWasTakenBack) {
   loop.run_for(60s);
   ASSERT_EQ(bank.enter("reverse", "LATE")["status"], "committed");
   loop.run_for(60s);
-  ASSERT_THAT(mill.story(), ::testing::HasSubstr("reverse \"INTEREST CREDIT"));
+  ASSERT_THAT(mill.story(), ::testing::HasSubstr("reverse \"alder\" \"INTEREST CREDIT"));
   const std::vector<std::function<json()>> later{
       [&] { return mill.enter("draw", "D", {{"amount", "3"}}); },
       [&] { return mill.enter("repay", "R", {{"amount", "1"}}); },
@@ -486,23 +486,6 @@ TEST_F(Replaying, AnUnaskedRepaymentThatAwaitsItsPaybackKeepsNoOtherCash) {
   EXPECT_EQ(mill.on_ledger().cash, notes::Amount{});
 }
 
-TEST_F(Replaying, AReversalWaitsForNoReleaseThatItLeavesDue) {
-  leave_room(200);
-  ASSERT_EQ(to_mill("pay", "W", "3")["status"], "committed");
-  const ledger::SealNumber kept = now();
-  ASSERT_EQ(to_mill("cut", "C", "100")["status"], "committed");
-  loop.run_for(60s);
-  ASSERT_EQ(mill.line().cut, notes::Amount{});
-  ASSERT_EQ(bank.enter("reverse", "W")["status"], "committed");
-  recover(kept);
-  mill.confirm();
-  ASSERT_EQ(mill.enter("draw", "D", {{"amount", "150"}})["status"], "committed");
-  bank.confirm();
-  loop.run_for(60s);
-  EXPECT_EQ(bank.enter("reverse", "W")["status"], "committed");
-  EXPECT_EQ(wire("NEW", {{"wired", "2"}})["status"], "committed");
-}
-
 TEST_F(Replaying, ALostReleaseKeepsItsRoomFromANewDraw) {
   leave_room(200);
   const ledger::SealNumber kept = now();
@@ -519,6 +502,24 @@ TEST_F(Replaying, ALostReleaseKeepsItsRoomFromANewDraw) {
   EXPECT_EQ(to_mill("pay", "W", "3")["status"], "committed");
   EXPECT_EQ(mill.enter("draw", "D", {{"amount", "190"}})["status"], "refused");
   EXPECT_EQ(mill.line().cut, notes::Amount{});
+}
+
+TEST_F(Replaying, NorDoesANewDrawHoldUpTheReversalBehindALostRelease) {
+  leave_room(200);
+  ASSERT_EQ(to_mill("pay", "W", "3")["status"], "committed");
+  const ledger::SealNumber kept = now();
+  ASSERT_EQ(to_mill("cut", "C", "100")["status"], "committed");
+  loop.run_for(60s);
+  ASSERT_EQ(mill.line().cut, notes::Amount{});
+  ASSERT_EQ(bank.enter("reverse", "W")["status"], "committed");
+  recover(kept);
+  mill.confirm();
+  ASSERT_EQ(mill.enter("draw", "D", {{"amount", "150"}})["status"], "pending");
+  bank.confirm();
+  loop.run_for(60s);
+  EXPECT_EQ(mill.enter("draw", "D", {{"amount", "150"}})["status"], "refused");
+  EXPECT_EQ(bank.enter("reverse", "W")["status"], "committed");
+  EXPECT_EQ(wire("NEW", {{"wired", "2"}})["status"], "committed");
 }
 
 TEST_F(Replaying, ANewWireDoesNotPayWhatALostOneHadPaid) {

@@ -43,8 +43,9 @@ Result<> SimpleContract::check(const SealView& head, const notes::Member& self,
   return fail(std::string(reason.name), std::string(reason.message));
 }
 
-Result<Request> SimpleContract::restate(const Request& request, ledger::Position /*was_at*/,
+Result<Request> SimpleContract::restate(const RequestState& state, ledger::Position /*was_at*/,
                                         const LostTransfers& /*transfers*/) const {
+  const Request& request = state.request;
   const Follower& follower = host_->follower();
   const Result<> fit = check_request(*follower.head(), *follower.self(), request);
   if (!fit && fit.error().code == "not_found")

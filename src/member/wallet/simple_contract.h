@@ -19,7 +19,7 @@ class SimpleContract : public Contract, ReplayRules {
   Review review(Draft::Id draft) final;
   void on_dropped(Draft::Id draft) final;
   const ReplayRules& replay_rules() const final { return *this; }
-  Result<Request> restate(const Request& request, ledger::Position was_at,
+  Result<Request> restate(const RequestState& state, ledger::Position was_at,
                           const LostTransfers& transfers) const final;
   std::optional<std::vector<HistoryLine>> read(const SealView& seal, const Finding& finding,
                                                std::optional<Draft::Id> draft) final;

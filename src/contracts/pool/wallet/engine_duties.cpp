@@ -12,12 +12,9 @@ constexpr size_t kMostUnaskedAtOnce = 16 * Slicer::kRows;
 }  // namespace
 
 std::vector<wallet::Request> Engine::due_unasked(size_t most) const {
-  const bool may_be_premature = host_->replay().duties_end() != wallet::Past::kUnsent;
-  if (may_be_premature) most = kMostUnaskedAtOnce;
   std::vector due = unasked_requests(book(), holdings_->total(), most);
   lending_->add_unasked(due, holdings_->total() - book().reserve(), most);
   late_acceptances_->add_cancellations(due, (holdings_->total() - book().reserve()).cash, most);
-  if (may_be_premature) std::erase_if(due, std::bind_front(&PoolReplay::is_premature, &*replay_));
   return due;
 }
 
@@ -61,6 +58,7 @@ void Engine::enter_unasked(size_t slices_left) {
   };
   size_t entered = 0;
   for (const wallet::Request& request : due_unasked(kMostUnaskedAtOnce)) {
+    if (!host_->replay().may_derive(request)) continue;
     if (const wallet::RecordView rival = host_->find_unsealed(request.operation, request.ref)) {
       // One that awaits approval would keep the wallet from sending the payment back.
       const Operation operation = from_wallet(request.operation);

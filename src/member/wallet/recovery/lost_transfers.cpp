@@ -60,6 +60,7 @@ void LostTransfers::on_arrived(ledger::Position position, const Transfer& transf
     came_from_[spot] = lost.was;
     save(lost);
     awaited_in_order_.erase(oldest->second);
+    awaited_by_sender_.erase({transfer.from, oldest->second});
     awaited_.erase(oldest);
   } else if (const auto late = late_.lower_bound(likeness);
              late != late_.end() && late->first == likeness) {
@@ -78,6 +79,7 @@ void LostTransfers::clear() {
   }
   awaited_.clear();
   awaited_in_order_.clear();
+  awaited_by_sender_.clear();
   came_from_.clear();
 }
 
@@ -123,19 +125,13 @@ bool LostTransfers::awaits_any_before(ledger::Position position) const {
   return !awaited_in_order_.empty() && awaited_in_order_.begin()->first.position < position;
 }
 
-bool LostTransfers::awaits(MemberId from, Operation operation, ledger::Position before) const {
-  return awaits(from, operation, before, [](const Transfer&) { return true; });
-}
-
-bool LostTransfers::awaits(MemberId from, Operation operation, ledger::Position before,
-                           absl::FunctionRef<bool(const Transfer&)> is_meant) const {
-  for (auto each = awaited_.lower_bound({{from, operation, {}, {}}, {}}); each != awaited_.end();
-       ++each) {
-    const Lost& lost = lost_.at(each->second);
-    if (lost.transfer.from != from || lost.transfer.operation != operation) break;
-    if (lost.was.position < before && is_meant(lost.transfer)) return true;
-  }
-  return false;
+bool LostTransfers::awaits(MemberId from, ledger::Position before,
+                           absl::FunctionRef<bool(const Spot&, const Transfer&)> is_meant) const {
+  return std::any_of(awaited_by_sender_.lower_bound({from, {}}),
+                     awaited_by_sender_.lower_bound({from, {{before}, 0}}), [&](const auto& one) {
+                       const Lost& lost = lost_.at(one.second);
+                       return is_meant(lost.was, lost.transfer);
+                     });
 }
 
 bool LostTransfers::lacks(MemberId from, Operation operation,
@@ -145,7 +141,9 @@ bool LostTransfers::lacks(MemberId from, Operation operation,
     if (transfer.from != from || transfer.operation != operation) break;
     if (is_meant(transfer)) return true;
   }
-  return awaits(from, operation, UINT64_MAX, is_meant);
+  return awaits(from, UINT64_MAX, [&](const Spot&, const Transfer& transfer) {
+    return transfer.operation == operation && is_meant(transfer);
+  });
 }
 
 void LostTransfers::for_each_awaited(
@@ -165,6 +163,7 @@ void LostTransfers::index(Lost lost) {
   } else {
     awaited_.emplace(likeness_of(lost.transfer), name);
     awaited_in_order_.insert(name);
+    awaited_by_sender_.emplace(lost.transfer.from, name);
   }
   lost_.emplace(name, std::move(lost));
 }

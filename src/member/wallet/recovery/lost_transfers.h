@@ -49,10 +49,9 @@ class LostTransfers {
   // The position that the transfer which is now there had first. A new one has only its own.
   ledger::Position origin_of(Spot now) const;
   bool awaits_any_before(ledger::Position position) const;
-  bool awaits(MemberId from, Operation operation, ledger::Position before) const;
-  // Only those of which `is_meant` holds.
-  bool awaits(MemberId from, Operation operation, ledger::Position before,
-              absl::FunctionRef<bool(const Transfer&)> is_meant) const;
+  // Whether one from that member and from before that position, of which `is_meant` holds, is.
+  bool awaits(MemberId from, ledger::Position before,
+              absl::FunctionRef<bool(const Spot& was, const Transfer&)> is_meant) const;
   // These two count those that are no longer awaited too.
   bool lacks_any() const { return !awaited_.empty() || !late_.empty(); }
   bool lacks(MemberId from, Operation operation,
@@ -82,6 +81,7 @@ class LostTransfers {
   std::map<Name, Lost> lost_;
   std::set<std::pair<Likeness, Name>> awaited_;
   std::set<Name> awaited_in_order_;
+  std::set<std::pair<MemberId, Name>> awaited_by_sender_;
   std::multimap<Likeness, Lost> late_;
   std::map<Spot, Spot> came_from_;
   std::map<Spot, Spot> moved_from_;  // Unlike that, it is kept for good.

@@ -108,7 +108,6 @@ bool Reconciliation::claim_open_requests() {
                (record->saved.admission || record->drafted_refusal)) {
       past = {Past::kUnknown, record->drafted_refusal};
     }
-    past.duties_end = past.position;
     if (past.outcome || record->saved.admission) past.unix_time_ms = time_of_sending(*record);
     parts_.replay.add(*record, epoch(), past);
   }
@@ -225,11 +224,7 @@ Result<> Reconciliation::take_back(std::span<const RequestState> lost) {
   PLEDGER_TRY(kept);
   PLEDGER_TRY(parts_.book.take_back(lost, *kept));
   std::set<std::tuple<std::optional<Operation>, std::string, Amount>> committed;
-  ledger::Position duties_end = 0;
   for (const RequestState& answer : lost) {
-    if (answer.outcome == Outcome::committed &&
-        contract_of(answer.request).replay_rules().is_duty(answer))
-      duties_end = answer.position;
     const auto& [operation, ref, amount, to, round, details] = answer.request;
     if (answer.outcome == Outcome::committed) committed.emplace(operation, ref, amount);
     const SharedRecord record = parts_.book.find_unsealed(answer.request);
@@ -237,7 +232,7 @@ Result<> Reconciliation::take_back(std::span<const RequestState> lost) {
     parts_.replay.add(*record, epoch(),
                       {answer.position, answer.outcome,
                        committed.contains({parts_.catalogue.followed_by(operation), ref, amount}),
-                       answer.entered_ms, duties_end});
+                       answer.entered_ms});
   }
   return {};
 }

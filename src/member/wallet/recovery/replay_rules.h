@@ -16,9 +16,12 @@ struct Past {
   std::optional<Outcome> outcome{};
   bool followed_its_first = false;  // It was entered apart from the request that it follows.
   uint64_t unix_time_ms = 0;        // Of the outcome, or of one that it may have had.
-  // The position of the wallet's last lost duty before it, or zero. What came from there on had
-  // not been acted on yet.
-  ledger::Position duties_end = kUnsent;
+  // Release 0.6 saved a position here, and dropped the lost duties that had come before the
+  // request.
+  ledger::Position dropped_duties = kUnsent;
+
+  // Whether it had committed, and every duty that had come before it is a step too.
+  bool is_on_record() const { return outcome == Outcome::committed && dropped_duties == kUnsent; }
 };
 
 // A contract's look ahead from the newest seal. Requests come in their order. This one suits a
@@ -37,10 +40,10 @@ class Trial {
   virtual bool needs_a_new_wave(const RequestRecord& /*record*/, const Past& /*past*/) const {
     return false;
   }
-  // Whether the wallet's duties could take what the request needs.
-  virtual bool competes_with_duties(const RequestRecord& /*record*/) const { return false; }
-  // The request, which was at that position, has to wait. Keeps for it what it will need.
-  virtual void hold(const RequestRecord& /*record*/, ledger::Position /*was_at*/) {}
+  // The request has to wait. Keeps for it what it will need.
+  virtual void hold(const RequestRecord& /*record*/, const Past& /*past*/) {}
+  // Whether the wallet may enter a duty that it has worked out from the ledger, while those wait.
+  virtual bool may_derive(const Request& /*duty*/) const { return true; }
   // Whether going ahead of all that wait changes neither their effect nor its own.
   virtual bool may_pass(const RequestRecord& /*record*/) const { return true; }
 };
@@ -54,7 +57,8 @@ class ReplayRules {
   }
   virtual ~ReplayRules() = default;
 
-  // Whether the wallet enters the request by itself, whenever the ledger calls for it.
+  // Whether the wallet enters the request by itself, whenever the ledger calls for it. No clerk
+  // watches such a duty, so one that no longer fits is dropped, and gets no refusal.
   virtual bool is_duty(const RequestState& /*state*/) const { return false; }
   // What the transfer is known by when it comes again, at another position.
   virtual Transfer lasting_form(const Transfer& transfer, const std::string& /*about*/) const {
@@ -68,9 +72,9 @@ class ReplayRules {
   // The request that was at that position, with the ids that what it names has now. Fails with
   // LostTransfers::kAwaited until that is back, and all else from before that position that must
   // come first. Fails with `conflict` if no waiting can help it.
-  virtual Result<Request> restate(const Request& request, ledger::Position /*was_at*/,
+  virtual Result<Request> restate(const RequestState& state, ledger::Position /*was_at*/,
                                   const LostTransfers& /*transfers*/) const {
-    return request;
+    return state.request;
   }
   // Changes a request that had committed at that time, so that it means now what it meant then.
   virtual void backdate(Request& /*request*/, uint64_t /*unix_time_ms*/) const {}

@@ -13,9 +13,11 @@ constexpr std::string_view kPatienceTable = "replay_patience.1";  // One row, wi
 // A prompt step would let a relay link it to the transaction that it waited for.
 constexpr Duration kMeanPauseBetweenLooks = std::chrono::seconds(1);
 
-const Request& last_half_of(const RequestRecord& record) {
-  return (record.second ? *record.second : record).request();
+const RequestState& last_state_of(const RequestRecord& record) {
+  return (record.second ? *record.second : record).state();
 }
+
+const Request& last_half_of(const RequestRecord& record) { return last_state_of(record).request; }
 
 }  // namespace
 
@@ -27,7 +29,6 @@ struct RequestReplay::Pass {
   // Of the steps that were passed over.
   std::set<std::string> refs{};
   std::set<MemberId> counterparties{};
-  ledger::Position duties_end = Past::kUnsent;
 };
 
 Result<> RequestReplay::load() {
@@ -62,6 +63,15 @@ std::optional<ledger::Position> RequestReplay::repeats(const RequestRecord& reco
   const Step& step = found->second;
   const bool does = step.is_in_wave && step.fits && step.past.outcome == Outcome::committed;
   return does ? std::optional(step.past.position) : std::nullopt;
+}
+
+bool RequestReplay::may_derive(const Request& duty) const {
+  if (holds_new_requests()) return false;
+  if (awaits_duties_ || parts_.host.loop().unix_time_ms() >= patient_until_ms_) return true;
+  const auto trial = trials_.find(&contract_of(duty));
+  return trial != trials_.end()
+             ? trial->second->may_derive(duty)
+             : contract_of(duty).replay_rules().begin_trial(transfers_)->may_derive(duty);
 }
 
 void RequestReplay::drop_steps_without_contract() {
@@ -105,7 +115,7 @@ bool RequestReplay::must_wait(const RequestRecord& newer) {
     return follows_a_held_one;
   Trial& trial = trial_of(newer.request());
   if (!follows_a_held_one && trial.may_pass(newer)) return false;
-  trial.hold(newer, Past::kUnsent);
+  trial.hold(newer, {});
   return true;
 }
 
@@ -130,12 +140,14 @@ void RequestReplay::on_seal() {
 void RequestReplay::advance() {
   if (!has_started_ || !wave_.empty()) return;
   Loop& loop = parts_.host.loop();
-  if (!steps_.empty() && !patient_until_ms_) {
+  if (!is_over() && !patient_until_ms_) {
     patient_until_ms_ = loop.unix_time_ms() + kPatience / std::chrono::milliseconds(1);
     parts_.store.put(kPatienceTable, {}, encode(*patient_until_ms_));
   }
 
+  const bool has_work = !steps_.empty() || !new_requests_.empty();
   trials_.clear();
+  awaits_duties_ = false;
   std::erase_if(gone_ahead_, [this](const auto& one) {
     return steps_.empty() || one.second->saved.ruling || is_sealed(one.second);
   });
@@ -151,12 +163,11 @@ void RequestReplay::advance() {
     if (record && !take_turn(steps_.at(ticket), record, pass)) break;
     if (steps_.contains(ticket) && !steps_.at(ticket).is_in_wave) passed_over.push_back(ticket);
   }
-  duties_end_ = pass.duties_end;
   order_.insert(order_.begin(), passed_over.begin(), passed_over.end());
   if (wave_.empty()) release_new_requests();
-  parts_.host.wake();
+  if (has_work) parts_.host.wake();
 
-  if (steps_.empty()) {
+  if (steps_.empty() && (is_over() || !pass.is_patient)) {
     transfers_.clear();
     if (std::exchange(patient_until_ms_, std::nullopt)) parts_.store.erase(kPatienceTable, {});
   } else if (wave_.empty() && !std::exchange(will_look_again_, true)) {
@@ -176,15 +187,12 @@ bool RequestReplay::take_turn(Step& step, const SharedRecord& record, Pass& pass
   if (step.past.outcome > Outcome::committed && !record->saved.ruling)
     parts_.host.rule(*record, *step.past.outcome);
   const bool may_commit = !record->saved.ruling;
-  if (may_commit && contract.replay_rules().is_duty(record->state())) {
+  if (!step.past.outcome && is_duty(*record)) {  // It is worked out afresh, if it is still due.
     drop(step, record);
     return true;
   }
   Trial& trial = trial_of(request);
   if (may_commit && !wave_.empty() && trial.needs_a_new_wave(*record, step.past)) return false;
-  duties_end_ = pass.duties_end;
-  if (may_commit && trial.competes_with_duties(*record))
-    duties_end_ = std::min(duties_end_, step.past.duties_end);
   const std::optional<MemberId> to = last_half_of(*record).to;
   if (pass.refs.contains(request.ref) || (may_commit && to && pass.counterparties.contains(*to)) ||
       (may_commit && !trial.may_pass(*record))) {
@@ -196,8 +204,9 @@ bool RequestReplay::take_turn(Step& step, const SharedRecord& record, Pass& pass
   const Obstacle obstacle = obstacle_to(step, *record, restated, pass);
   step.fits = obstacle == Obstacle::none;
   if (step.fits) {
-    pass.has_commits |= may_commit && step.was_sent();
+    const size_t before = wave_.size();
     release(step, record, std::move(restated));
+    pass.has_commits |= may_commit && wave_.size() > before;
     return true;
   }
   const bool is_up_to_others = obstacle <= Obstacle::unprovable;
@@ -206,14 +215,16 @@ bool RequestReplay::take_turn(Step& step, const SharedRecord& record, Pass& pass
        (obstacle == Obstacle::earlier_try && !wave_.empty()))) {
     return false;
   }
+  const bool awaits_others =
+      is_up_to_others || !pass.refs.empty() || transfers_.awaits_any_before(step.past.position);
   if (pass.is_patient && obstacle != Obstacle::hopeless &&
-      (is_up_to_others || !pass.refs.empty() || transfers_.awaits_any_before(step.past.position) ||
-       contract.has_duties())) {
+      (awaits_others || contract.has_duties())) {
+    awaits_duties_ |= !awaits_others;
     pass_over(step, *record, pass);
     return true;
   }
-  obstacle == Obstacle::refusal ? release(step, record, std::move(restated))
-                                : give_up(step, record, obstacle);
+  obstacle == Obstacle::refusal && !is_duty(*record) ? release(step, record, std::move(restated))
+                                                     : give_up(step, record, obstacle);
   pass.has_refusals = !wave_.empty();
   return true;
 }
@@ -221,9 +232,8 @@ bool RequestReplay::take_turn(Step& step, const SharedRecord& record, Pass& pass
 void RequestReplay::pass_over(const Step& step, const RequestRecord& record, Pass& pass) {
   pass.refs.insert(record.request().ref);
   if (record.saved.ruling) return;
-  pass.duties_end = duties_end_;
   if (const auto to = last_half_of(record).to) pass.counterparties.insert(*to);
-  trial_of(record.request()).hold(record, step.past.position);
+  trial_of(record.request()).hold(record, step.past);
 }
 
 RequestReplay::Obstacle RequestReplay::obstacle_to(const Step& step, const RequestRecord& record,
@@ -231,9 +241,10 @@ RequestReplay::Obstacle RequestReplay::obstacle_to(const Step& step, const Reque
   const Follower& follower = parts_.host.follower();
   if (follower.self() == nullptr) return Obstacle::unprovable;
   const Contract& contract = contract_of(restated);
-  if (!record.saved.ruling) {
+  // A duty is withdrawn to use up its key, which must be the one that it has now.
+  if (!record.saved.ruling || (record.saved.ruling == Outcome::withdrawn && is_duty(record))) {
     Result<Request> anew = contract.replay_rules().restate(
-        restated, pass.is_patient ? step.past.position : 0, transfers_);
+        last_state_of(record), pass.is_patient ? step.past.position : 0, transfers_);
     if (!anew && anew.error().code == "conflict") return Obstacle::hopeless;
     if (!anew)
       return anew.error().code == LostTransfers::kAwaited ? Obstacle::awaited : Obstacle::unfit;
@@ -297,7 +308,7 @@ void RequestReplay::withdraw_steps_overruled_by(const RequestRecord& newer) {
 }
 
 void RequestReplay::give_up(Step& step, const SharedRecord& record, Obstacle obstacle) {
-  if (obstacle != Obstacle::unprovable && obstacle != Obstacle::earlier_try) {
+  if (obstacle != Obstacle::unprovable && obstacle != Obstacle::earlier_try && !is_duty(*record)) {
     parts_.host.rule(*record, Outcome::withdrawn);
     return release(step, record);
   }
@@ -316,7 +327,7 @@ void RequestReplay::drop(const Step& step, const SharedRecord& record) {
 }
 
 // Under another reference it is another request. Its clerk watches the old one, so only what is
-// known to have committed is made anew.
+// known to have had an outcome is made anew.
 void RequestReplay::release(Step& step, const SharedRecord& record, Request restated) {
   if (restated.ref == record->request().ref) {
     (record->second ? record->second : record)->saved.state.request = std::move(restated);
@@ -324,15 +335,17 @@ void RequestReplay::release(Step& step, const SharedRecord& record, Request rest
   }
   Step anew = step;
   RequestState state = record->state();
+  const std::optional<Outcome> ruling = record->saved.ruling;
   give_up(step, record, Obstacle::unfit);
   const auto rival = parts_.book.find_exactly(restated.operation, restated.ref);
-  if (anew.past.outcome != Outcome::committed || !rival ||
+  if (!anew.past.outcome || !rival ||
       (*rival && !contract_of(restated).may_try_again((*rival)->state()))) {
     return;
   }
   restated.round = *rival ? (*rival)->request().round + 1 : 0;
   state.request = std::move(restated);
-  const SharedRecord successor = parts_.book.add({{.state = std::move(state)}}, /*has_rank=*/true);
+  const SharedRecord successor =
+      parts_.book.add({{.state = std::move(state), .ruling = ruling}}, /*has_rank=*/true);
   anew.ticket = successor->ticket();
   release(steps_[anew.ticket] = anew, successor);
 }
@@ -368,6 +381,10 @@ SharedRecord RequestReplay::record_of(Ticket ticket) const {
 
 Contract& RequestReplay::contract_of(const Request& request) const {
   return *parts_.contracts[parts_.catalogue.index_of_contract(request.operation)];
+}
+
+bool RequestReplay::is_duty(const RequestRecord& record) const {
+  return contract_of(record.request()).replay_rules().is_duty(record.state());
 }
 
 bool RequestReplay::is_sealed(const SharedRecord& record) const {

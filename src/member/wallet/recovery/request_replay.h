@@ -9,8 +9,8 @@
 // wallet's patience ends. The later steps to the same member wait behind it. So does any request,
 // lost or new, that would take what it needs. New requests also wait for the waves.
 //
-// Other members cannot see all of the steps, so what they had sent after one may come back before
-// it. That does not count against the step, and the duties that follow from it wait for the step.
+// The wallet's own duties, such as the release of a cut, are steps like any other, with their old
+// amounts. Whatever else the ledger calls for waits for the steps that it could disturb.
 #pragma once
 
 #include <deque>
@@ -47,8 +47,8 @@ class RequestReplay {
   // Where the request had committed, if it is on its way again and was found to fit as it did then.
   std::optional<ledger::Position> repeats(const RequestRecord& record) const;
   bool is_step(const RequestRecord& record) const { return steps_.contains(record.ticket()); }
-  // Duties may follow only from what had come before this position. See LostTransfers::origin_of.
-  ledger::Position duties_end() const { return duties_end_; }
+  // Whether the wallet may enter a duty that it has worked out from the ledger.
+  bool may_derive(const Request& duty) const;
 
   // Stands for Contract::on_entered, which it calls now or in the request's turn.
   void hand_over(const SharedRecord& record);
@@ -81,6 +81,7 @@ class RequestReplay {
     refusal,
   };
 
+  bool is_over() const { return steps_.empty() && !transfers_.awaits_any_before(UINT64_MAX); }
   void advance();
   bool take_turn(Step& step, const SharedRecord& record, Pass& pass);
   void pass_over(const Step& step, const RequestRecord& record, Pass& pass);
@@ -97,6 +98,7 @@ class RequestReplay {
   void release_new_requests();
   SharedRecord record_of(Ticket ticket) const;
   Contract& contract_of(const Request& request) const;
+  bool is_duty(const RequestRecord& record) const;
   bool is_sealed(const SharedRecord& record) const;
   Trial& trial_of(const Request& request);
   void save(const Step& step);
@@ -111,7 +113,9 @@ class RequestReplay {
   std::map<Ticket, SharedRecord> gone_ahead_;  // New requests that passed a step, until their seal.
   std::map<const Contract*, std::unique_ptr<Trial>> trials_;  // Of the last pass.
   std::optional<uint64_t> patient_until_ms_;
-  ledger::Position duties_end_ = Past::kUnsent;
+  // The first step that waits lacks something that no other member is to send. The ledger has
+  // parted from the record, and a duty may mend that.
+  bool awaits_duties_ = false;
   bool has_started_ = false;
   bool will_look_again_ = false;
   Lifetime lifetime_;

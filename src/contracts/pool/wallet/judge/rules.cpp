@@ -107,9 +107,13 @@ class Transcript {
   Verdict verdict_;
 };
 
+bool repeats_a_commit(const Transcript& books, const LedgerRequest& request) {
+  return books.glance({is_repeated, number_of(request.ref)}) > 0;
+}
+
 void start_business(Transcript& books, const LedgerRequest& request) {
   const Cents amount = request.amount.cents;
-  const bool ignores_cuts = books.glance({is_repeated, number_of(request.ref)}) > 0;
+  const bool ignores_cuts = repeats_a_commit(books, request);
   books.need({standing}, standing_under(Outcome::frozen), Outcome::suspended);
   books.need({standing}, standing_under(std::nullopt), Outcome::frozen);
   books.need({room}, amount - (ignores_cuts ? books.exactly({kept_room}) : 0), Outcome::no_room);
@@ -146,15 +150,28 @@ struct Due {
   Counter::Kind held_against = is_open;
 };
 
-void take_line(Transcript& books, Cents amount, MemberId bank, Due due) {
+// One that is beyond the line commits, takes none of the line, and is returned.
+void pay_bank(Transcript& books, Cents amount, MemberId bank, Due due) {
+  const bool is_taken = books.has({due.held_against, bank}, open_through(due.date));
+  const bool fits = books.has({available, bank}, amount);
+  const Cents kept = is_taken && fits ? amount : 0;
+  books.move({available, bank}, -kept, -amount);
+  books.expect_back(amount - kept, amount);
+}
+
+// A pair that had committed before a recovery commits again, even if its payment had come back.
+void take_line(Transcript& books, const LedgerRequest& request, Due due) {
+  const Cents amount = request.amount.cents;
+  const MemberId bank = request.to.value();
   books.confirm();
+  if (repeats_a_commit(books, request)) return pay_bank(books, amount, bank, due);
   books.need({due.held_against, bank}, open_through(due.date), Outcome::no_room);
   books.take({available, bank}, amount, Outcome::no_room);
 }
 
 void draw_and_pay(Transcript& books, const LedgerRequest& request, Due due) {
   start_business(books, request);
-  take_line(books, request.amount.cents, *request.to, due);
+  take_line(books, request, due);
   books.move({debt}, request.amount.cents);
 }
 
@@ -166,7 +183,7 @@ void try_pair_again(Transcript& books, const LedgerRequest& request, Due due) {
     either.need({other_cash}, 0, std::nullopt);  // What was sent before the cash was kept may dip.
     either.need({returned_cash, number_of(request.ref)}, amount, Outcome::no_cash);
     spend_cash(either, amount, request.ref);
-    take_line(either, amount, *request.to, due);
+    take_line(either, request, due);
   };
   const Cents enough = std::min(amount, books.glance({was_drawn, number_of(request.ref)}));
   const bool draws = enough == 0 || !books.has({returned_cash, number_of(request.ref)}, enough);
@@ -178,15 +195,6 @@ void try_pair_again(Transcript& books, const LedgerRequest& request, Due due) {
   Transcript other(values);
   pay_with(other, !draws);
   books.may_instead(std::move(other).finish());
-}
-
-// One that is beyond the line commits, takes none of the line, and is returned.
-void pay_bank(Transcript& books, Cents amount, MemberId bank, Due due) {
-  const bool is_taken = books.has({due.held_against, bank}, open_through(due.date));
-  const bool fits = books.has({available, bank}, amount);
-  const Cents kept = is_taken && fits ? amount : 0;
-  books.move({available, bank}, -kept, -amount);
-  books.expect_back(amount - kept, amount);
 }
 
 // What is beyond the exposure recovers a write-off.
@@ -201,13 +209,15 @@ void pay_back(Transcript& books, Cents amount, MemberId exporter, PayKind kind) 
 }
 
 // As far as the bank keeps it, it pays off that bank's cut, out of the room that is kept for cuts.
-void release(Transcript& books, Cents amount, MemberId bank) {
+void release(Transcript& books, const LedgerRequest& request) {
+  const Cents amount = request.amount.cents;
+  const MemberId bank = request.to.value();
   const Cents cut = books.exactly({called_back, bank});
   const Cents kept = std::min(books.clamped({limit, bank}, 0, amount),
                               books.clamped({available, bank}, -cut, amount - cut) + cut);
   const Cents for_cut = std::min(cut, kept);
-  const Cents least_room =
-      for_cut == amount ? amount - books.exactly({kept_room}) : amount - for_cut;
+  const bool ignores_cuts = for_cut == amount || repeats_a_commit(books, request);
+  const Cents least_room = amount - (ignores_cuts ? books.exactly({kept_room}) : for_cut);
   books.need({room}, least_room, Outcome::no_room);
   books.move({room}, for_cut - amount, -amount);
   books.move({limit, bank}, -kept, -amount);
@@ -333,7 +343,7 @@ void apply_rule(Transcript& books, const LedgerRequest& request, PayKind kind) {
       books.move({cuttable, other}, amount);
       return books.move({unused, other}, amount);
     case Operation::release:
-      return release(books, amount, other);
+      return release(books, request);
     case Operation::pay:
       return pay(books, request, kind);
     case Operation::accept:

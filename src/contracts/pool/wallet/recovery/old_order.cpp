@@ -1,90 +1,59 @@
-// A bank cannot see its borrower's draws and repayments, so after a recovery its cuts, paybacks and
-// reversals may come back ahead of them. The borrower's wallet knows the old order, and goes by it.
-#include "contracts/pool/wallet/loans/lost_refunds.h"
+// Keeps the old order between a member's lost requests and what other members had sent it.
+//
+// Both sides of a line know the order of its history, and each waits for the other's turn. A bank
+// cannot see its borrower's draws and repayments, so its requests may come back ahead of those.
+// The borrower's wallet then goes by the old order.
 #include "contracts/pool/wallet/recovery/pool_replay.h"
 #include "wallet/recovery/request_replay.h"
 
 namespace pledger::pool {
+
 namespace {
 
-// Looks back as far as the position `first`.
-std::optional<Place> last_posting(const Postings& postings, MemberId bank, ledger::Position first,
-                                  absl::FunctionRef<bool(const Posting&)> is_wanted) {
-  constexpr size_t kPage = 64;
-  const Account line{false, bank};
-  wallet::KeyRange keys{Postings::key(line, {first}), keys_of(false, bank).end, true};
-  for (;;) {
-    const std::vector page = postings.read(keys, kPage).value_or(std::vector<Posting>());
-    if (page.empty()) return std::nullopt;
-    if (const auto found = std::ranges::find_if(page, is_wanted); found != page.end())
-      return found->step;
-    keys.pass(Postings::key(line, page.back().step));
-  }
-}
-
-std::optional<Place> payback_behind(const wallet::Request& duty) {
-  switch (from_wallet(duty.operation)) {
-    case Operation::repay:
-      return payback_of_repayment(duty.ref);
-    case Operation::draw:
-      return payback_of_redraw(duty.ref);
-    case Operation::refund:
-      return parse_place(duty.ref);
-    default:
-      return std::nullopt;
-  }
-}
-
-// The last transfer from which a borrower's duty follows. A lender's duties have none.
-std::optional<Place> cause_of(const wallet::Request& duty, const LineBook& book) {
-  if (duty.operation == to_wallet(Operation::release)) {
-    return last_posting(book.postings(), *duty.to, 0,
-                        [](const Posting& one) { return one.kind == Posting::cut; });
-  }
-  const std::optional<Place> payback = payback_behind(duty);
-  const auto reversal = payback ? book.reversals().find(*payback) : book.reversals().end();
-  if (reversal == book.reversals().end()) return payback;
-  return last_posting(
-      book.postings(), reversal->second.line.lender, payback->position,
-      [&](const Posting& one) { return one.kind == Posting::reversal && one.id == payback; });
+// A busy line has thousands of these, and taking turns over each would make a replay far slower
+// than the history was. They need not: one that comes early only adds to what the other side can
+// use, and one that lacks something fails its trial, and waits.
+bool is_routine(Operation operation) {
+  using enum Operation;
+  return std::ranges::count(std::array{pay, accept, return_payment, write_off, write_back},
+                            operation) > 0;
 }
 
 }  // namespace
 
-// Nothing else becomes of a payback while its lost repayment is being asked for again.
-bool PoolReplay::is_premature(const wallet::Request& duty) const {
-  const wallet::RequestReplay& replay = parts_.host.replay();
-  if (const std::optional<Place> payback = payback_behind(duty)) {
-    for (const auto [position, index] :
-         replay.transfers().spots_of({payback->position, payback->index})) {
-      const wallet::RecordView lost = parts_.host.find_unsealed(
-          to_wallet(Operation::repay), ref_of_repayment({position, index}));
-      if (lost && !lost->saved.ruling && replay.is_step(*lost)) return true;
-    }
-    // A refund takes two turns of the timer, so another duty may have passed it.
-    if (duty.operation != to_wallet(Operation::repay) &&
-        replay.duties_end() < wallet::Past::kUnknown &&
-        !had_begun_refund(parts_.host, *payback, replay.duties_end())) {
-      return true;
-    }
-  }
-  const std::optional<Place> cause = cause_of(duty, book());
-  return cause &&
-         replay.transfers().origin_of({cause->position, cause->index}) >= replay.duties_end();
+bool PoolReplay::awaits_its_line(const LedgerRequest& request, ledger::Position was_at,
+                                 const wallet::LostTransfers& transfers) const {
+  using enum Operation;
+  if (!request.to) return false;
+  const bool is_bank = parts_.host.follower().self()->role == notes::Role::bank;
+  const auto comes_first = [&](const wallet::TransferSpot& was, const wallet::Transfer& lost) {
+    const Operation theirs = from_wallet(lost.operation);
+    // These change nothing that the line can take, and may come back in another form.
+    if (theirs == return_release || (theirs == accept && !is_bank)) return false;
+    if (theirs == grant && is_routine(request.operation)) return false;  // Its trial will tell.
+    if (!is_routine(theirs) || !is_routine(request.operation)) return true;
+    // A payment that had been over the line would fit after a later payback, and take its room.
+    return theirs == pay && request.operation == pay &&
+           parts_.host.find_unsealed(to_wallet(return_payment),
+                                     to_string(Place{was.position, was.index}));
+  };
+  return transfers.awaits(*request.to, was_at, comes_first);
 }
 
-// A refund is not due while its payback's repayment is being withdrawn.
-bool PoolReplay::is_about_to_spend_a_payback() const {
-  const wallet::Operation repay = to_wallet(Operation::repay);
-  const auto is_being_closed = [&](const auto& reversal) {
-    const wallet::Request repayment{repay, ref_of_repayment(reversal.first)};
-    return !reversal.second.is_refunded && parts_.host.find_unsealed(repay, repayment.ref) &&
-           !is_premature(repayment);
+// It could spend other cash than it had, which the wallet would then repay, or draw again.
+bool PoolReplay::awaits_its_cash(const LedgerRequest& request, ledger::Position was_at,
+                                 const wallet::LostTransfers& transfers) const {
+  using enum Operation;
+  const bool may_spend_a_payback =
+      request.operation == pay && !parts_.lending.payback_cash().unspent().empty();
+  if (request.operation != repay && !may_spend_a_payback) return false;
+  const auto brings_cash = [&](const wallet::TransferSpot&, const wallet::Transfer& lost) {
+    return lost.operation == to_wallet(pay) ||
+           (lost.operation == to_wallet(return_payment) && request.operation == repay);
   };
-  return std::ranges::any_of(book().reversals(), is_being_closed) ||
-         std::ranges::any_of(parts_.due_unasked(Slicer::kRows), [](const wallet::Request& duty) {
-           return payback_behind(duty).has_value();
-         });
+  return std::ranges::any_of(book().lines(), [&](const auto& line) {
+    return transfers.awaits(line.first.lender, was_at, brings_cash);
+  });
 }
 
 bool PoolReplay::came_after(const Place& transfer, ledger::Position was_at) const {

@@ -1,118 +1,29 @@
 #include "contracts/pool/wallet/recovery/pool_replay.h"
+#include "contracts/pool/rules/credit.h"
 #include "contracts/pool/rules/wire.h"
 #include "contracts/pool/wallet/line_rules.h"
+#include "contracts/pool/wallet/recovery/lost_duties.h"
 #include "contracts/pool/wallet/state_of.h"
 #include "wallet/recovery/request_replay.h"
 
 namespace pledger::pool {
 namespace {
 
-// These decide what becomes of a payment, so the two must come in their old order.
-constexpr std::array kLineChanges{Operation::stop, Operation::resume, Operation::cut,
-                                  Operation::terms};
-
-// A bank's wallet settles a loan from its credit only while the credit is there. So that payback
-// may not come again, nor its reversal, nor the refund. See `lasting_form` for its reference.
-bool is_sure_to_come(const LineBook& book, const wallet::Transfer& lost) {
-  const Operation operation = from_wallet(lost.operation);
-  if (operation == Operation::pay || operation == Operation::reverse) return !lost.ref.empty();
-  return operation != Operation::refund ||
-         std::ranges::any_of(book.reversals(), [&](const auto& one) {
-           const LineBook::Reversal& reversal = one.second;
-           return !reversal.is_refunded && reversal.line.borrower == lost.from &&
-                  reversal.amount == lost.amount;
-         });
-}
-
-bool awaits_other_side(const LineBook& book, const LedgerRequest& request, ledger::Position was_at,
-                       const wallet::LostTransfers& transfers) {
-  const auto awaits = [&](Operation theirs) {
-    return transfers.awaits(*request.to, to_wallet(theirs), was_at,
-                            std::bind_front(is_sure_to_come, std::cref(book)));
-  };
-  // A payment that passed a reversal could be sent back by it. A refund could spend a payback that
-  // had passed it.
-  if (request.operation == Operation::pay) {
-    return awaits(Operation::reverse) || awaits(Operation::refund) ||
-           std::ranges::any_of(kLineChanges, awaits);
-  }
-  // A reversal that passed a payment could leave it over the line. One that passed a refund could
-  // claim the cash that this had spent.
-  if (request.operation == Operation::reverse)
-    return awaits(Operation::pay) || awaits(Operation::refund);
-  // A refund draws only while its line is within its limit.
-  if (request.operation == Operation::cut && awaits(Operation::refund)) return true;
-  return std::ranges::count(kLineChanges, request.operation) > 0 && awaits(Operation::pay);
-}
-
-// A clerk's release that came later would pay off the cut. The wallet's own, which has no lasting
-// reference, would wait until there is room for both cuts.
-// A reversal waits only for a release that it would keep from fitting the line. The borrower may
-// have used that room since, and the line's paybacks would then wait for nothing.
-bool awaits_release(const LineBook& book, const LedgerRequest& request, ledger::Position was_at,
-                    const wallet::LostTransfers& transfers) {
-  const bool is_cut = request.operation == Operation::cut;
-  if (!is_cut && request.operation != Operation::reverse) return false;
-  const CreditLine line = book.lent_to(*request.to);
-  return transfers.awaits(*request.to, to_wallet(Operation::release), was_at,
-                          [&](const wallet::Transfer& release) {
-                            const Amount spare = line.releasable() - release.amount;
-                            return (!release.ref.empty() || release.amount == line.cut) &&
-                                   (is_cut || (spare >= Amount{} && spare < request.amount));
-                          });
-}
-
-bool awaits_from_a_bank(std::initializer_list<Operation> operations, const LineBook& book,
-                        ledger::Position was_at, const wallet::LostTransfers& transfers) {
-  return std::ranges::any_of(book.lines(), [&](const auto& line) {
-    return std::ranges::any_of(operations, [&](Operation theirs) {
-      return transfers.awaits(line.first.lender, to_wallet(theirs), was_at,
-                              std::bind_front(is_sure_to_come, std::cref(book)));
-    });
-  });
-}
-
-bool owes_a_refund(const LineBook& book) {
-  return std::ranges::any_of(book.reversals(), [&](const auto& one) {
-    return !one.second.is_refunded && !book.account_of(one.second.line).is_lent;
-  });
-}
-
 Result<Place> new_id_of(const Place& payment, const wallet::LostTransfers& transfers) {
   return transfers.find({payment.position, payment.index})
       .map([](wallet::LostTransfers::Spot spot) { return Place{spot.position, spot.index}; });
-}
-
-// An unasked repayment is named after its payback, so every copy gives it the same new reference.
-// A copy that has not waited for it may have made it anew by then, or closed it for a refund.
-Result<wallet::Request> restate_repayment(wallet::Request repayment, const Place& payback,
-                                          const wallet::Host& host,
-                                          const wallet::LostTransfers& transfers) {
-  const Result<Place> id = new_id_of(payback, transfers);
-  PLEDGER_TRY(id);
-  if (*id == payback) return repayment;
-  repayment.ref = ref_of_repayment(*id);
-  const auto rival = host.find_record(repayment.operation, repayment.ref);
-  PLEDGER_TRY(rival);
-  if (*rival) return fail("conflict", "the payback has been seen to");
-  return repayment;
 }
 
 }  // namespace
 
 // Another copy's entries name no clerk, so its duties are known by their references.
 // A payment that was sent back must go back again even if the line would take it now, since its
-// payer may have tried another bank. So no return or cancellation is left to the ledger's state.
-// Nor is a repayment, whose room and cash may have been used before its payback was reversed.
+// payer may have tried another bank. So the wallet's returns and cancellations count as a clerk's.
 bool PoolReplay::is_duty(const wallet::RequestState& state) const {
   const Operation operation = from_wallet(state.request.operation);
-  const std::string& ref = state.request.ref;
   if (operation == Operation::refund || operation == Operation::return_release) return true;
-  if (operation == Operation::repay) return false;
-  if (state.clerk == wallet::kWalletsOwnName) return !names_a_payment(operation);
-  return state.clerk.empty() &&
-         (is_ref_of_credit(ref) || (operation == Operation::draw && payback_of_redraw(ref)) ||
-          (operation == Operation::release && is_ref_of_due_release(ref)));
+  return (state.clerk.empty() || state.clerk == wallet::kWalletsOwnName) &&
+         is_named_as_a_duty(state.request);
 }
 
 // A payment that was accepted too late, and so cancelled, is simply returned the next time.
@@ -150,30 +61,17 @@ wallet::Transfer PoolReplay::with_old_ids(const wallet::Transfer& arrived,
   return as_then;
 }
 
-Result<wallet::Request> PoolReplay::restate(const wallet::Request& request, ledger::Position was_at,
+Result<wallet::Request> PoolReplay::restate(const wallet::RequestState& state,
+                                            ledger::Position was_at,
                                             const wallet::LostTransfers& transfers) const {
+  const wallet::Request& request = state.request;
   const LedgerRequest asked = from_wallet(request);
-  if (awaits_other_side(book(), asked, was_at, transfers) ||
-      awaits_release(book(), asked, was_at, transfers)) {
-    return fail(wallet::LostTransfers::kAwaited, "the other side of the line comes first");
+  if (awaits_its_line(asked, was_at, transfers) ||
+      (!is_duty(state) && awaits_its_cash(asked, was_at, transfers))) {
+    return fail(wallet::LostTransfers::kAwaited, "what others had sent before it comes first");
   }
-  if (const std::optional<Place> payback = payback_of_repayment(asked.ref);
-      asked.operation == Operation::repay && payback && asked.ref == ref_of_repayment(*payback))
-    return restate_repayment(request, *payback, parts_.host, transfers);
-  // A repayment that passed one of these could spend a payback's cash, whose refund would then
-  // draw. A draw or a payment could take what a refund needs, and so hold up the paybacks behind
-  // that.
-  using enum Operation;
-  const bool is_repayment = asked.operation == repay;
-  const bool takes = asked.operation == draw || asked.operation == pay;
-  if ((is_repayment &&
-       awaits_from_a_bank({return_payment, pay, reverse}, book(), was_at, transfers)) ||
-      (takes && awaits_from_a_bank({reverse}, book(), was_at, transfers))) {
-    return fail(wallet::LostTransfers::kAwaited, "what its banks had sent before it comes first");
-  }
-  if ((is_repayment || (takes && owes_a_refund(book()))) && was_at > 0 &&
-      is_about_to_spend_a_payback())
-    return fail(wallet::LostTransfers::kAwaited, "the wallet's own duties before it come first");
+  if (is_duty(state))
+    return LostDuties{parts_.host, book(), parts_.lending, transfers}.restate(request, was_at);
   wallet::Request anew = request;
   if (names_a_payment(asked.operation)) {
     const Result<Place> id = new_id_of(parse_place(asked.ref).value(), transfers);
@@ -207,6 +105,7 @@ void PoolReplay::backdate(wallet::Request& request, uint64_t unix_time_ms) const
   const Operation operation = from_wallet(request.operation);
   const wallet::SealView& head = *parts_.host.follower().head();
   Details details = unpack_details(request.details).value();
+  if (spends_a_credit(from_wallet(request))) return;  // Nobody wired it.
   if (details.value_date || !check_has_loans(state_of(head)->format())) return;
   std::optional<LineTerms> terms;
   if (operation == Operation::accept) {

@@ -27,7 +27,7 @@ class PoolReplay final : public wallet::ReplayRules {
                                 const std::string& about) const override;
   wallet::Transfer with_old_ids(const wallet::Transfer& arrived, const wallet::Transfer& lost,
                                 const wallet::Losses& losses) const override;
-  Result<wallet::Request> restate(const wallet::Request& request, ledger::Position was_at,
+  Result<wallet::Request> restate(const wallet::RequestState& state, ledger::Position was_at,
                                   const wallet::LostTransfers& transfers) const override;
   void backdate(wallet::Request& request, uint64_t unix_time_ms) const override;
   void mark_as_asked_again(wallet::Request& request, uint64_t unix_time_ms) const override;
@@ -44,7 +44,6 @@ class PoolReplay final : public wallet::ReplayRules {
   bool is_repeated(uint64_t ref_number) const { return repeated_refs_.contains(ref_number); }
 
   // These keep what had come after a lost request from counting against it.
-  bool is_premature(const wallet::Request& duty) const;
   bool came_after(const Place& payback, const wallet::Request& request) const;
   // The unspent cash of the paybacks that had come after these, which one transaction has.
   Amount payback_cash_after(std::span<const Decision> decisions) const;
@@ -54,7 +53,10 @@ class PoolReplay final : public wallet::ReplayRules {
 
   const LineBook& book() const { return parts_.book(); }
   judging::Cents sealed(judging::Counter counter) const { return parts_.sealed(counter); }
-  bool is_about_to_spend_a_payback() const;
+  bool awaits_its_line(const LedgerRequest& request, ledger::Position was_at,
+                       const wallet::LostTransfers& transfers) const;
+  bool awaits_its_cash(const LedgerRequest& request, ledger::Position was_at,
+                       const wallet::LostTransfers& transfers) const;
   bool came_after(const Place& transfer, ledger::Position was_at) const;
   Amount payback_cash_after(ledger::Position was_at) const;
   ledger::Position old_position_of(const wallet::Request& request) const;  // UINT64_MAX if none.

@@ -1,4 +1,6 @@
 // Which requests may go while others wait for what a recovery has lost.
+#include "contracts/pool/rules/credit.h"
+#include "contracts/pool/wallet/recovery/lost_duties.h"
 #include "contracts/pool/wallet/recovery/pool_replay.h"
 #include "wallet/recovery/request_replay.h"
 
@@ -19,25 +21,26 @@ class PoolReplay::PoolTrial final : public wallet::Trial {
     want.request.ref = restated.ref;
     if (unpack_details(restated.details).value().is_asked_again)
       want.request.details = restated.details;
-    const auto verdict_if = [&](bool ignores_cuts) {
+    const auto verdict_if = [&](bool is_repeated) {
       return verdict_on(want.request, want.kind, [&](Counter counter) {
-        return counter.kind == Counter::is_repeated ? Cents(ignores_cuts) : value_of(counter);
+        return counter.kind == Counter::is_repeated ? Cents(is_repeated) : value_of(counter);
       });
     };
     judging::Verdict verdict = verdict_if(false);
     if (verdict.outcome == Outcome::no_room && has_all_its_old_room(past))
       verdict = verdict_if(true);
-    if (verdict.outcome != Outcome::committed || verdict.comes_back != judging::Share::none)
+    if (verdict.outcome != Outcome::committed ||
+        (verdict.comes_back != judging::Share::none && may_get_more_line(*restated.to, past))) {
       return false;
-    for (const Stake& stake : verdict.stakes) changes_[stake.counter] += stake.change();
-    if (past.position < wallet::Past::kUnknown) {
-      first_ = std::min(first_, past.position);
-      may_have_dipped_ |= dips_but_for_later_cash(verdict, past.position);
     }
+    if (want.request.operation == Operation::release) releases_[*restated.to] = past.position;
+    for (const Stake& stake : verdict.stakes) changes_[stake.counter] += stake.change();
+    if (past.position < wallet::Past::kUnknown)
+      may_have_dipped_ |= dips_but_for_later_cash(verdict, past.position);
     return true;
   }
 
-  // Only a seal tells whose cash was spent, and which duties are due before a request.
+  // Only a seal tells whose cash was spent, what a release is named, and which credits are due.
   bool needs_a_new_wave(const wallet::RequestRecord& record,
                         const wallet::Past& past) const override {
     const wallet::Request& request = record.request();
@@ -50,18 +53,26 @@ class PoolReplay::PoolTrial final : public wallet::Trial {
       return changes_.contains({Counter::uncut, *request.to}) ||
              changes_.contains({Counter::unused, *request.to});
     }
-    return competes_with_duties(record) && first_ < past.duties_end &&
-           past.duties_end < past.position;
+    // A bank returns in one request what one transaction has released beyond the line.
+    if (request.operation == to_wallet(Operation::release))
+      return releases_.contains(*request.to) && releases_.at(*request.to) != past.position;
+    return spends_a_credit(from_wallet(request)) &&
+           changes_.contains({Counter::paid_out, *request.to});
   }
 
-  bool competes_with_duties(const wallet::RequestRecord& record) const override {
-    using enum Operation;
-    return std::ranges::count(std::array{draw, repay, pay, grant, release},
-                              from_wallet(record.request().operation)) > 0;
+  // What a bank sends back was never its own, so only the step that sends it back can need it.
+  bool may_derive(const wallet::Request& duty) const override {
+    const Operation operation = from_wallet(duty.operation);
+    if (is_answer(operation) || operation == Operation::cancel)
+      return !is_sent_back_by_a_step(duty);
+    if (awaits_the_rest_of_its_line(duty)) return false;
+    if (duty.to && lines_on_record_.contains(*duty.to)) return false;
+    return is_ref_of_credit(duty.ref) || !has_funds_on_record_;
   }
 
-  void hold(const wallet::RequestRecord& record, ledger::Position was_at) override {
-    if (!std::exchange(holds_any_, true)) count_on_arrivals_before(was_at);
+  void hold(const wallet::RequestRecord& record, const wallet::Past& past) override {
+    if (!std::exchange(holds_any_, true)) count_on_arrivals_before(past.position);
+    if (past.is_on_record()) bar_duties_for(record);
     const Effect effect = effect_of(record);
     const bool brings_its_cash = awaits_its_payback(record.request());
     if (brings_its_cash && !cash_without_paybacks_)
@@ -74,6 +85,8 @@ class PoolReplay::PoolTrial final : public wallet::Trial {
       held.all += own;
     }
     const wallet::Request& request = record.request();
+    if (const std::optional<Place> payback = payback_behind(request))
+      paybacks_held_.insert(*payback);
     holds_a_spender_ |= request.operation == to_wallet(Operation::repay)
                             ? !payback_of_repayment(request.ref)
                             : request.operation == to_wallet(Operation::pay) && !effect.loans_of;
@@ -87,6 +100,8 @@ class PoolReplay::PoolTrial final : public wallet::Trial {
     const Operation operation = from_wallet(record.request().operation);
     if (!holds_any_ || operation == Operation::cut || rules_.setting_changed_by(record.request()))
       return true;
+    if (const auto payback = payback_behind(record.request()); paybacks_held_.contains(payback))
+      return false;
     // What waits would spend a lost draw's cash in place of the payback's that it had spent.
     if (holds_a_spender_ && operation == Operation::draw && !record.second &&
         rules_.parts_.host.replay().is_step(record)) {
@@ -112,14 +127,48 @@ class PoolReplay::PoolTrial final : public wallet::Trial {
     Cents least = -judging::kFar;  // With this much, none of them lacks it in its turn.
   };
 
+  bool is_sent_back_by_a_step(const wallet::Request& duty) const {
+    const Place id = parse_place(duty.ref).value();
+    const wallet::Host& host = rules_.parts_.host;
+    return std::ranges::any_of(transfers_.spots_of({id.position, id.index}), [&](const auto& was) {
+      const wallet::RecordView lost =
+          host.find_unsealed(duty.operation, to_string(Place{was.position, was.index}));
+      return lost && lost->request().operation == duty.operation && !lost->saved.ruling &&
+             host.replay().is_step(*lost) && lines_on_record_.contains(*duty.to);
+    });
+  }
+
+  // The borrower's steps may have run ahead of its bank's, so a release or a refund can look
+  // possible on a line that never was in that state.
+  bool awaits_the_rest_of_its_line(const wallet::Request& duty) const {
+    std::optional<MemberId> bank;
+    const auto& reversals = rules_.book().reversals();
+    if (duty.operation == to_wallet(Operation::release)) bank = duty.to;
+    if (const auto payback = payback_behind(duty); payback && reversals.contains(*payback))
+      bank = reversals.at(*payback).line.lender;
+    return bank &&
+           transfers_.awaits(*bank, UINT64_MAX, [](const auto&, const wallet::Transfer& lost) {
+             return lost.operation == to_wallet(Operation::cut) ||
+                    lost.operation == to_wallet(Operation::reverse);
+           });
+  }
+
+  void bar_duties_for(const wallet::RequestRecord& record) {
+    using enum Operation;
+    const wallet::Request& request = (record.second ? *record.second : record).request();
+    if (request.to) lines_on_record_.insert(*request.to);
+    has_funds_on_record_ |= std::ranges::count(std::array{draw, repay, pay, grant, release, refund},
+                                               from_wallet(request.operation)) > 0;
+  }
+
   static bool is_about_cash(Counter counter) {
     return counter.kind == Counter::cash || counter.kind == Counter::other_cash ||
            counter.kind == Counter::undipped;
   }
 
   bool awaits_its_payback(const wallet::Request& request) const {
-    const std::optional<Place> payback = payback_of_repayment(request.ref);
-    if (request.operation != to_wallet(Operation::repay) || !payback) return false;
+    const std::optional<Place> payback = payback_behind(request);
+    if (!payback) return false;
     const auto now = transfers_.find({payback->position, payback->index});
     return !now && now.error().code == wallet::LostTransfers::kAwaited;
   }
@@ -129,12 +178,10 @@ class PoolReplay::PoolTrial final : public wallet::Trial {
     return rules_.sealed(counter) + (change != changes_.end() ? change->second : 0);
   }
 
-  // Whether all that had given it room is back, so that only a later cut can be in its way.
+  // Whether all that had given it room is back, so that only a later cut can be in its way, or a
+  // line that had not taken its payment then either.
   bool has_all_its_old_room(const wallet::Past& past) {
-    if (past.outcome != wallet::Outcome::committed || holds_any_ ||
-        value_of({Counter::kept_room}) == 0) {
-      return false;
-    }
+    if (past.outcome != wallet::Outcome::committed || holds_any_) return false;
     if (!first_room_awaited_) {
       first_room_awaited_ = UINT64_MAX;
       transfers_.for_each_awaited([&](ledger::Position was_at, const wallet::Transfer& transfer) {
@@ -143,7 +190,16 @@ class PoolReplay::PoolTrial final : public wallet::Trial {
           first_room_awaited_ = std::min(*first_room_awaited_, was_at);
       });
     }
-    return past.position < first_room_awaited_ && !rules_.parts_.engine.has_duties();
+    return past.position < first_room_awaited_;
+  }
+
+  // If not, as much of the request comes back as did then.
+  bool may_get_more_line(MemberId bank, const wallet::Past& past) const {
+    return transfers_.awaits(bank, past.position, [](const auto&, const wallet::Transfer& lost) {
+      using enum Operation;
+      return std::ranges::count(std::array{pay, return_payment, grant},
+                                from_wallet(lost.operation)) > 0;
+    });
   }
 
   bool dips_but_for_later_cash(const judging::Verdict& verdict, ledger::Position was_at) const {
@@ -204,9 +260,13 @@ class PoolReplay::PoolTrial final : public wallet::Trial {
   absl::flat_hash_map<Counter, Held> held_;
   std::map<MemberId, bool> only_opens_loans_;  // For each line whose loans a held request books.
   std::optional<ledger::Position> first_room_awaited_;
-  // Set if a held repayment awaits its payback, which will bring all the cash that it needs.
+  // Set if a held duty awaits its payback, which will bring all the cash that it needs.
   std::optional<Cents> cash_without_paybacks_;
-  ledger::Position first_ = UINT64_MAX;  // Where the first that would commit had been.
+  std::set<std::optional<Place>> paybacks_held_;   // The duties for each keep their order.
+  std::map<MemberId, ledger::Position> releases_;  // Where the last to each bank had been.
+  // Of the requests that wait and had committed: their lines, and whether any takes room or cash.
+  std::set<MemberId> lines_on_record_;
+  bool has_funds_on_record_ = false;
   bool may_have_dipped_ = false;
   bool holds_any_ = false;
   bool holds_a_spender_ = false;  // Of whatever cash there is.
