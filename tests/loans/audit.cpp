@@ -36,39 +36,40 @@ void audit_payback(const History& history, const json& entry, LineModel& line, C
   }
   const LineModel::Split split = line.split(asked);
   if (entry["status"] != "committed") {
-    insist(entry["status"] != "refused" || entry["reason"]["code"] != "no_debt" || !split.parts,
+    if (entry["status"] != "refused" || entry["reason"]["code"] != "no_debt" || !split.parts)
+      return;
+    // In format 3 only a name gets it past such a loan, and it has only one.
+    const auto is_paid = [](const auto& share) { return share.second != Parts{}; };
+    const auto paid = std::ranges::count_if(split.shares, is_paid);
+    const bool names_another = !asked.loan.empty() && (split.shares.at(0).first != asked.loan ||
+                                                       !is_paid(split.shares.at(0)));
+    insist(split.passes_a_coming_loan && (paid > 1 || names_another),
            "a payback that fits is not refused", entry);
+    ++counts["paybacks that no name can steer"];
     return;
   }
-  const json details = entry.value("details", json::object());
-  Payback by_its_day = asked;
-  by_its_day.goes_by_its_day = true;
-  by_its_day.parts = {cents(details.value("fees", "")), cents(details.value("interest", "")),
-                      cents(entry["amount"])};
-  if (details.contains("value_date"))
-    by_its_day.day = asked.day.value_or(history.day_of(details["value_date"]));
-  insist(split.parts == by_its_day.parts, "a wire is split as if it were booked alone", entry);
+  const pool::Details stated = history.details_of_payback(entry["ref"]);
+  Payback booked{
+      .ref = asked.ref,
+      .day = asked.day,
+      .loan = stated.loan ? to_string(*stated.loan) : "",
+      .parts = {stated.fees.cents, stated.interest.cents, cents(entry["amount"])},
+      .is_wire = stated.passing == pool::Passing::credits_too,
+      .goes_by_its_day = stated.passing != pool::Passing::nothing || history.goes_by_value_dates()};
+  if (stated.value_date)
+    booked.day = asked.day.value_or(history.day_of(to_string(*stated.value_date)));
+  insist(split.parts == booked.parts, "a wire is split as if it were booked alone", entry);
 
-  const auto paid_after = [&](const Payback& payback) {
-    LineModel after = line;
-    after.book(payback);
-    std::map<std::string, Parts> paid;
-    for (const Loan& loan : after.loans()) paid[loan.id] = loan.paid();
-    return paid;
-  };
-  const auto paid = paid_after(by_its_day);
-  for (const auto& [id, share] : split.shares)
-    insist(paid.at(id) == line.loan(id).paid() + share, "a payback goes to the loans of its day",
-           entry);
-  // The ledger has it in this form if that comes to the same, which tells after a correction.
-  Payback plain = by_its_day;
-  plain.goes_by_its_day = false;
-  plain.loan = details.value("loan", "");
-  const bool is_plain =
-      (!asked.is_wire || plain.day || plain.parts.sum() > plain.parts.principal) &&
-      paid_after(plain) == paid;
-  line.book(is_plain ? plain : by_its_day);
-  if (!is_plain) ++counts["paybacks that no name can steer"];
+  const LineModel before = line;
+  line.book(booked);
+  for (const Loan& loan : line.loans()) {
+    const auto share =
+        std::ranges::find(split.shares, loan.id, [](auto& one) { return one.first; });
+    insist(loan.paid() == before.loan(loan.id).paid() +
+                              (share != split.shares.end() ? share->second : Parts{}),
+           "a payback goes to the loans of its day", entry);
+  }
+  if (split.passes_a_coming_loan) ++counts["paybacks that a name steered"];
 }
 
 void audit_entry(const History& history, const json& entry, LineModel& line, Counts& counts) {

@@ -1,5 +1,7 @@
 #include "loans/between_banks.h"
 
+#include "contracts/pool/wallet/postings.h"
+
 namespace pledger::loan_sim {
 namespace {
 
@@ -16,7 +18,7 @@ struct Bank {
 
 class TwoBanks {
  public:
-  explicit TwoBanks(uint64_t seed) : random_(seed) {
+  explicit TwoBanks(uint64_t seed) : random_(seed), alder_(consortium::kAlder, genesis_for(seed)) {
     for (Bank& bank : banks_) {
       PLEDGER_CHECK(service::Provenance{.has_place = true}.save(*bank.office.storage).has_value());
       restart(bank);
@@ -100,7 +102,10 @@ class TwoBanks {
   void lend(Bank& lender, Counts& counts) {
     Bank& borrower = other_of(lender);
     Loan loan{"", 500 + roll(6'000), -roll(40), roll(40) - 15, lender.terms, payments_.size()};
-    Payback payback{.day = loan.value_date, .parts = {.principal = loan.amount}};
+    loan.goes_by_its_value_date = pool::books_by_value_dates(alder_.ledger.state()->format());
+    Payback payback{.day = loan.value_date,
+                    .parts = {.principal = loan.amount},
+                    .goes_by_its_day = loan.goes_by_its_value_date};
     json order{{"amount", to_string(notes::Amount{loan.amount})},
                {"details", {{"due", date(loan.due)}}}};
     if (!borrower.loans.empty() && roll(3) == 0) {
@@ -123,7 +128,7 @@ class TwoBanks {
   }
 
   std::mt19937_64 random_;
-  TestService alder_{consortium::kAlder};
+  TestService alder_;
   TestService birch_{consortium::kBirch, alder_};
   std::array<Bank, 2> banks_{Bank{"alder", alder_}, Bank{"birch", birch_}};
   std::map<std::string, Loan> payments_;

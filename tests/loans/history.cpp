@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "contracts/pool/wallet/postings.h"
+
 namespace pledger::loan_sim {
 namespace {
 
@@ -29,7 +31,12 @@ void restart(TestService& office) {
 
 }  // namespace
 
-History::History(uint64_t seed) : random_(seed) {
+consortium::TestGenesis genesis_for(uint64_t seed) {
+  return consortium::TestLedger(seed % 2 == 1 ? ledger::Format::v3 : ledger::kCurrentFormat)
+      .genesis();
+}
+
+History::History(uint64_t seed) : bank(consortium::kAlder, genesis_for(seed)), random_(seed) {
   for (TestService* office : {&bank, &copy}) {
     PLEDGER_CHECK(service::Provenance{.has_place = true}.save(*office->storage).has_value());
     restart(*office);
@@ -60,6 +67,22 @@ std::string History::date(int day) const {
 int History::day_of(const json& date) const {
   return pool::parse_date(date.get<std::string>()).value() -
          pool::date_at(bank.loop.unix_time_ms(), {});
+}
+
+bool History::goes_by_value_dates() const {
+  return pool::books_by_value_dates(bank.ledger.state()->format());
+}
+
+pool::Details History::details_of_payback(const std::string& ref) const {
+  if (stated_.empty()) {
+    for (const pool::Effects& effects : bank.ledger.restore(consortium::kAlder).history) {
+      for (const auto& [request, outcome] : effects.decisions) {
+        if (request.operation == pool::Operation::pay && outcome == pool::Outcome::committed)
+          stated_[request.ref] = pool::unpack_details(request.details).value();
+      }
+    }
+  }
+  return stated_.at(ref);
 }
 
 void History::play_round() {
@@ -97,6 +120,8 @@ void History::set_terms() {
 
 std::string History::ask_for_a_loan() {
   Loan loan{"", 2'000 + roll(6'000), -roll(40), roll(40) - 15, terms_, payments.size()};
+  if (loan.value_date < -33) loan.value_date += 40;  // It is paid out in the coming week.
+  loan.goes_by_its_value_date = goes_by_value_dates();
   const json answer = mill.call("enterer", "POST /v1/draw-and-pay?wait=30",
                                 {{"ref", fresh_ref()},
                                  {"amount", money(loan.amount)},

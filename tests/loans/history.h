@@ -11,14 +11,20 @@ namespace pledger::loan_sim {
 using nlohmann::json;
 using service::TestService;
 
+// Odd seeds play on format 3, whose paybacks are booked as release 0.6 books them.
+consortium::TestGenesis genesis_for(uint64_t seed);
+
 class History {
  public:
   // It returns once all the wallets are at rest.
   explicit History(uint64_t seed);
 
   int day_of(const json& date) const;
+  bool goes_by_value_dates() const;
+  // What the ledger has of the bank's committed payback with this reference.
+  pool::Details details_of_payback(const std::string& ref) const;
 
-  TestService bank{consortium::kAlder};
+  TestService bank;
   TestService copy{consortium::kAlder, bank};
   TestService mill{consortium::kMill, bank};
   // What the clerks said.
@@ -46,6 +52,7 @@ class History {
   Terms terms_;
   size_t refs_ = 100;
   std::map<std::string, json> orders_;
+  mutable std::map<std::string, pool::Details> stated_;
   std::vector<std::pair<TestService*, std::string>> files_;
 };
 

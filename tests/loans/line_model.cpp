@@ -16,7 +16,7 @@ int64_t take(int64_t& left, int64_t most) {
 }
 
 bool came_after(const Loan& loan, int day) {
-  return std::min(loan.value_date, loan.terms.today) > day;
+  return loan.value_date > day && (loan.goes_by_its_value_date || loan.terms.today > day);
 }
 
 int64_t fee_of(const Loan& loan) { return (loan.amount * loan.terms.fee + 50) / 100; }
@@ -178,8 +178,13 @@ LineModel::Split LineModel::split(const Payback& asked) {
   int64_t left = asked.parts.principal;
   for (const Loan* loan : in_turn(asked.loan)) {
     const int day = asked.day.value_or(loan->terms.today);
-    if (came_after(*loan, day)) continue;
+    if (loan->value_date > std::min(day, loan->terms.today)) {
+      split.passes_a_coming_loan |= left > 0 && !came_after(*loan, day);
+      continue;
+    }
     Parts due = owed_on(*loan, day, asked);
+    const bool owes = loan->unpaid(0).principal > 0 || due.fees > 0 || due.interest > 0;
+    if (left > 0 && owes && day > loan->terms.today) return {};
     if (!asked.is_wire) due = {.principal = due.principal};
     split.shares.push_back(
         {loan->id, {take(left, due.fees), take(left, due.interest), take(left, due.principal)}});

@@ -37,6 +37,7 @@ struct Loan {
   int due = 0;
   Terms terms;
   size_t number = 0;                                 // Of its payment, in the ledger's order.
+  bool goes_by_its_value_date = false;               // It was accepted in format 4.
   std::vector<std::pair<int, Parts>> instalments{};  // With their days.
 
   Parts paid(int through_day = INT32_MAX) const;
@@ -76,8 +77,10 @@ class LineModel {
   void undo(const std::string& loan_or_payback);
 
   struct Split {
-    std::optional<Parts> parts;                         // None if the loans of its day owe less.
+    // None if the loans of its day owe less, or its day has not come for one of them.
+    std::optional<Parts> parts;
     std::vector<std::pair<std::string, Parts>> shares;  // By loan.
+    bool passes_a_coming_loan = false;  // The books would not pass over it by themselves.
   };
   Split split(const Payback& asked);
 

@@ -21,6 +21,11 @@ struct Dealt {
 std::vector<Dealt> dealings_with(MemberId borrower, const HeldLoans& lender) {
   std::vector<Dealt> all;
   pool::Place next;
+  ledger::Position first_by_value_dates = UINT64_MAX;
+  for (const pool::Posting& posting : lender.postings) {
+    if (posting.goes_by_value_dates)
+      first_by_value_dates = std::min(first_by_value_dates, posting.step.position);
+  }
   for (const wallet::HistoryEntry& entry : lender.history) {
     const auto* own = std::get_if<wallet::Decision>(&entry.what);
     const auto* got = std::get_if<wallet::Transfer>(&entry.what);
@@ -29,6 +34,9 @@ std::vector<Dealt> dealings_with(MemberId borrower, const HeldLoans& lender) {
       all.push_back({own != nullptr, pool::from_wallet(what.operation), next, entry.unix_time_ms,
                      what.ref, what.amount, pool::unpack_details(what.details).value()});
       if (pool::is_addressed({{all.back().operation}})) ++next.index;
+      pool::Passing& passing = all.back().details.passing;
+      if (entry.position >= first_by_value_dates && !pool::is_ref_of_credit(what.ref))
+        passing = std::max(passing, pool::Passing::newer_loans);
     };
     if (!pool::is_pools(entry)) continue;
     if (own != nullptr && own->request.to == borrower && own->outcome == wallet::Outcome::committed)

@@ -55,8 +55,10 @@ void add_aftermath(const pool::Engine& engine, const RequestState& state, json& 
   add_undoing(engine.undoing_of(state), view);
   if (state.request.operation == to_wallet(Operation::pay) &&
       state.outcome == to_wallet(pool::Outcome::no_debt)) {
-    view["reason"]["message"].get_ref<std::string&>() +=
-        " That is now " + to_string(engine.left_to_pay_back(state.request.to.value())) + ".";
+    const notes::MemberId borrower = state.request.to.value();
+    const notes::Amount paid_out = std::max({}, engine.book().lent_to(borrower).paid_out);
+    view["reason"]["message"].get_ref<std::string&>() += engine.lending().advice_on(
+        pool::from_wallet(state.request), paid_out - engine.left_to_pay_back(borrower));
   }
   if (state.request.operation == to_wallet(Operation::reverse) &&
       state.outcome == wallet::Outcome::committed) {

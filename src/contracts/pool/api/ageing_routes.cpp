@@ -15,7 +15,7 @@ using pool::Ageing;
 
 struct AgeingQuery {
   std::optional<pool::Date> on;
-  std::optional<uint64_t> until_ms;
+  ReportEnd end;
   size_t most_lines = 0;
   bool is_csv = false;
   Accounts accounts{};
@@ -121,13 +121,13 @@ ReadingStep age_loans(const Call::Ptr& call, const AgeingQuery& query, const Boo
 Result<> show_ageing(Context& context, const Call::Ptr& call) {
   return with_book(context, call, [&context, call](const pool::LineBook&) -> Result<> {
     Input in = query_of(*call);
-    AgeingQuery query{pool::date_in(in, "on"), in.time_ms("until"),
+    AgeingQuery query{pool::date_in(in, "on"), read_report_end(in),
                       in.number("limit", 0, notes::kMaxMembers).value_or(notes::kMaxMembers)};
     PLEDGER_TRY(wants_csv(in).map([&](bool is_csv) { query.is_csv = is_csv; }));
     PLEDGER_TRY(read_accounts(context, in).map([&](Accounts read) { query.accounts = read; }));
     const auto book = engine_of(context).lending().loans();
     PLEDGER_TRY(book);
-    return at_moment(context, call, query.until_ms, [=, &context](const BookMoment& moment) {
+    return at_moment(context, call, query.end, [=, &context](const BookMoment& moment) {
       return moment.has_spells_for(query.on)
                  ? age_spells(context, call, query, moment, (*book)->open())
                  : keep_reading(context, call, age_loans(call, query, moment));

@@ -50,7 +50,7 @@ Result<> show_balances(Context& context, const Call::Ptr& call) {
   PLEDGER_TRY(query.check());
   return with_book(context, call, [&context, call, until](const pool::LineBook&) {
     if (!until) return reply_with_balances(context, call);
-    return at_moment(context, call, until,
+    return at_moment(context, call, {until},
                      std::bind_front(reply_with_past_balances, std::ref(context), call));
   });
 }

@@ -61,25 +61,51 @@ void take_step(Context& context, const Call::Ptr& call, const Slots::Slot& slot,
 
 }  // namespace
 
-Result<Accounts> read_accounts(const Context& context, Input& query) {
+Result<std::vector<Accounts>> read_sides(const Context& context, Input& query) {
   const wallet::Follower& follower = context.wallet.follower();
   const bool is_bank = follower.self()->role == notes::Role::bank;
   const std::string side = query.optional_text("side").value_or(is_bank ? "lent" : "borrowed");
   const auto member = query.optional_text("member");
   PLEDGER_TRY(query.check());
-  if (side != "lent" && side != "borrowed")
-    return fail("bad_request", "`side` is lent or borrowed");
-  if (!member) return Accounts{side == "lent"};
-  return MemberNames(follower.head()->registry()).find(*member).map([&](notes::MemberId id) {
-    return Accounts{side == "lent", id};
-  });
+  std::optional<notes::MemberId> other;
+  if (member) {
+    PLEDGER_TRY(
+        MemberNames(follower.head()->registry()).find(*member).map([&](auto id) { other = id; }));
+  }
+  if (side == "both") return std::vector<Accounts>{{true, other}, {false, other}};
+  if (side == "lent" || side == "borrowed") return std::vector<Accounts>{{side == "lent", other}};
+  return fail("bad_request", "`side` is lent or borrowed, or in a period's CSV also both");
 }
 
-Result<> at_moment(Context& context, const Call::Ptr& call, std::optional<uint64_t> until_ms,
+Result<Accounts> read_accounts(const Context& context, Input& query) {
+  const auto sides = read_sides(context, query);
+  PLEDGER_TRY(sides);
+  if (sides->size() > 1) return fail("bad_request", "`side` is lent or borrowed");
+  return sides->front();
+}
+
+ReportEnd read_report_end(Input& query) {
+  const std::optional<uint64_t> until_ms = query.time_ms("until");
+  const std::optional<uint64_t> as_of_ms = query.time_ms("as_of");
+  if (until_ms && as_of_ms)
+    query.value_of("as_of", Result<bool>(fail("bad_request", "give it or `until`, not both")));
+  return {until_ms ? until_ms : as_of_ms, as_of_ms.has_value()};
+}
+
+// A time that is still to come asks for no seal, so an open page does not keep the ledger sealing.
+Result<> at_moment(Context& context, const Call::Ptr& call, const ReportEnd& end,
                    MomentAnswer answer) {
-  if (!until_ms) {
-    return between_changes(context, call,
-                           [answer, &context] { return answer(present_of(context)); });
+  const std::optional<uint64_t> until_ms = end.time_ms;
+  if (!until_ms || (end.looks_ahead && *until_ms > engine_of(context).lending().now_ms())) {
+    return between_changes(context, call, [answer, until_ms, &context] {
+      BookMoment moment = present_of(context);
+      if (until_ms && *until_ms >= moment.until_ms) {
+        moment.kind = BookMoment::foreseen;
+        moment.unix_time_ms = *until_ms;
+        moment.heading = {{"as_of", time_text(*until_ms)}, {"complete", false}};
+      }
+      return answer(moment);
+    });
   }
   context.close_period(*until_ms, [=, &context, answer = std::move(answer)](const auto& closed) {
     const Result<> found = closed.and_then([&](uint64_t closed_ms) -> Result<> {
@@ -87,6 +113,7 @@ Result<> at_moment(Context& context, const Call::Ptr& call, std::optional<uint64
       const BookMoment moment{
           .until_ms = closed_ms,
           .unix_time_ms = closed_ms,
+          .kind = BookMoment::past,
           .heading = {{"until", time_text(closed_ms)}, {"complete", closed_ms == until_ms}}};
       return between_changes(
           context, call, [=, &context] { return at_past_moment(context, call, moment, answer); });

@@ -19,19 +19,34 @@ struct Accounts {
 };
 // It checks `query`: read its other values first.
 Result<Accounts> read_accounts(const Context& context, Input& query);
+// The same, where `side` may also be `both`. What is lent comes first.
+Result<std::vector<Accounts>> read_sides(const Context& context, Input& query);
+
+// The query's `until` or `as_of`. They differ only for a time that is still to come. With `until`
+// the report then stops at the present, and with `as_of` interest and ages run on to that time.
+struct ReportEnd {
+  std::optional<uint64_t> time_ms;
+  bool looks_ahead = false;
+};
+ReportEnd read_report_end(Input& query);
 
 struct BookMoment {
+  enum Kind : uint8_t { present, past, foreseen };
+
   wallet::SharedSeal head;
   uint64_t until_ms = 0;      // All that is booked before this is in the store, and never changes.
   ledger::Position end = 0;   // Likewise.
   uint64_t unix_time_ms = 0;  // The time to which interest runs.
-  // Empty for the present. Otherwise it has `until`, and whether that is the time that was asked
-  // for.
+  Kind kind = present;
+  // Empty for the present. Otherwise it has its time, and whether all that was asked for is closed.
   nlohmann::json heading = nlohmann::json::object();
 
-  bool is_present() const { return heading.empty(); }
   pool::Viewpoint viewpoint(std::optional<pool::Date> on = {}) const {
-    return {until_ms, unix_time_ms, on};
+    pool::Viewpoint view = pool::Viewpoint::at_end(unix_time_ms);
+    view.known_until_ms = until_ms;
+    view.is_an_end = kind != present;
+    view.on = on;
+    return view;
   }
   // Whether the spells of this moment are the open loans of that day, if one is given.
   bool has_spells_for(std::optional<pool::Date> on) const {
@@ -39,21 +54,21 @@ struct BookMoment {
                             pool::kMostDaysAhead;
   }
   bool includes(const pool::OpenLoans::Brief& open) const {
-    return is_present() || open.since_ms < until_ms;
+    return kind != past || open.since_ms < until_ms;
   }
   // The rest of its spells.
   Result<pool::EndedSpells::Reader> ended_spells(const pool::OpenLoans& open) const {
-    return is_present() ? pool::EndedSpells::Reader() : open.ended().lasting_at(until_ms);
+    return kind != past ? pool::EndedSpells::Reader() : open.ended().lasting_at(until_ms);
   }
   const std::string& name_of(notes::MemberId member) const {
     return head->registry().find(member)->name;
   }
 };
 
-// Runs `answer` for the moment just before `until_ms`, or else for the present. It answers the
+// Runs `answer` for the moment just before `end`, or else for the present. It answers the
 // call, or returns the error that refuses it. No line is being mended as it runs, and for the
 // present the loans in memory are those of the moment. Call it from `with_book`.
-Result<> at_moment(Context& context, const Call::Ptr& call, std::optional<uint64_t> until_ms,
+Result<> at_moment(Context& context, const Call::Ptr& call, const ReportEnd& end,
                    std::function<Result<>(const BookMoment&)> answer);
 
 // Once all that has been booked is on disk, runs `step` on a worker for as long as it returns true,

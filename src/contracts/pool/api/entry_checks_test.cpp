@@ -139,7 +139,6 @@ TEST_P(WrongClock, ABorrowerCountsALinesTenorFromTheLedgersDay) {
   mill.set_terms({.tenor_days = 30});
   mill.skip_a_day();
   mill.set_clock(error());
-  const testing::KnownBug bug("BOOK-17");
   for (const int days : {30, 31}) {
     const std::string ref = fmt::format("INV-{}", days);
     mill.call("enterer", "POST /v1/draw-and-pay?wait=0",
@@ -148,6 +147,19 @@ TEST_P(WrongClock, ABorrowerCountsALinesTenorFromTheLedgersDay) {
                {"counterparty", "alder"},
                {"details", {{"due", mill.day(days)}}}});
     EXPECT_EQ(mill.ending_of("draw", ref)["status"] == "committed", days == 30);
+  }
+}
+
+TEST_P(WrongClock, ABorrowerThatRestartsGoesByTheLedgersDayForALinesExpiry) {
+  for (const int days_left : {0, -1}) {
+    Party mill;
+    mill.set_terms({.expiry = pool::parse_date(mill.day(1 + days_left)).value()});
+    mill.skip_a_day();
+    mill.set_clock(error());
+    mill.restart();
+    mill.call("enterer", "POST /v1/draw-and-pay?wait=0",
+              {{"ref", "INV"}, {"amount", "1"}, {"counterparty", "alder"}});
+    EXPECT_EQ(mill.ending_of("draw", "INV")["status"] == "committed", days_left == 0);
   }
 }
 
@@ -261,8 +273,20 @@ TEST(BanksClock, FollowsAnIdleLedgerWhoseTimeIsNoLongerHeldBack) {
 TEST(BanksClock, FollowsSuchALedgerAtOnce) {
   Bank bank;
   const json day = day_of_a_wire_after_the_ledger_was_held_back(bank, 0s);
-  const testing::KnownBug bug("BOOK-19");
   EXPECT_EQ(day, bank.day(0));
+}
+
+TEST(BanksClock, OneThatLooksFastTakesNoWireInAnOutageButAllElse) {
+  Bank bank;
+  bank.set_clock(20 * 24h);
+  bank.restart();
+  bank.set_validators(wallet::FakeNetwork::Health::silent);
+  EXPECT_EQ(bank.hand_in(Bank::wire()).code(), "catching_up");
+  EXPECT_EQ(bank.hand_in(service::draw("D", "1")).status, 202);
+  bank.set_validators({});
+  EXPECT_EQ(bank.ending_of("draw", "D")["status"], "committed");
+  EXPECT_EQ(bank.hand_in(Bank::wire()).status, 202);
+  EXPECT_EQ(bank.ending_of("pay", "W")["details"]["value_date"], bank.day(0));
 }
 
 TEST(EarlierRows, AFileMayExtendOrCancelWhatItAccepts) {

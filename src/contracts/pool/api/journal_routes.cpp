@@ -24,52 +24,66 @@ constexpr LedgerAccount kInterestOwed{"interest receivable", "interest payable"}
 constexpr LedgerAccount kFeesOwed{"fees receivable", "fees payable"};
 constexpr LedgerAccount kInterestEarned{"interest income", "interest expense"};
 constexpr LedgerAccount kFeesEarned{"fee income", "fee expense"};
+constexpr LedgerAccount kInterestSuspended{"interest suspended", ""};
 constexpr LedgerAccount kLoanLosses{"loan losses", ""};
 constexpr LedgerAccount kWrittenOff{"loans written off", ""};
 
 class Journal final : public PeriodReport {
  public:
-  Journal(const Call::Ptr& call, bool is_lent, BookMoment end)
-      : download_(csv_download(call, "journal.csv")), is_lent_(is_lent), end_(std::move(end)) {
+  Journal(const Call::Ptr& call, BookMoment end)
+      : download_(csv_download(call, "journal.csv")), end_(std::move(end)) {
     set_entry({"entry", "time", "value date", "kind", "member", "reference"});
     write_row({"account", "debit", "credit"});
+  }
+
+  void begin_side(const Accounts& accounts) override {
+    is_lent_ = accounts.is_lent;
+    before_ = {};
   }
 
   void pass(const Posting& posting) override {
     before_ = {posting.account.other, posting.after.written_off};
   }
 
-  void add(const Posting& posting) override {
+  void add(const Posting& posting, const EntryDay& entry) override {
     if (posting.kind == Posting::payment) return pass(posting);  // Half of all, and no entry.
-    const pool::Details details = pool::unpack_details(posting.details).value();
-    const pool::UtcOffset offset = posting.after.terms.value_or(pool::LineTerms{}).offset;
-    begin(fmt::format("E{}-{}", posting.step.position, posting.step.index), posting.unix_time_ms,
-          to_string(details.value_date.value_or(date_at(posting.unix_time_ms, offset))),
-          to_string(posting.kind), posting.account.other, posting.ref);
-
-    const pool::Parts paid = parts_paid_by(posting);
-    const Charge principal = Charge::of(posting.change_of_loans());
-    debit(kLoansAccount, principal);
-    debit(kInterestOwed, Charge::of(-paid.interest));
-    debit(kFeesOwed, Charge::of(-paid.fees));
-    debit(kBankAccount, Charge::of(paid.interest + paid.fees) - principal);
+    // A payout repays a principal that is below zero.
+    pool::Parts rest = parts_paid_by(posting);
+    rest.principal = -posting.change_of_loans();
+    for (const auto& [day, parts] : entry.later_parts) {
+      rest = {rest.fees - parts.fees, rest.interest - parts.interest,
+              rest.principal - parts.principal};
+    }
+    add_wire(posting, entry.day, rest);
     const notes::Amount written_off =
         before_.first == posting.account.other ? before_.second : notes::Amount{};
     transfer(kLoanLosses, kWrittenOff, Charge::of(posting.after.written_off - written_off));
+    for (const auto& [day, parts] : entry.later_parts) add_wire(posting, day, parts);
     pass(posting);
   }
 
-  void finish(const std::map<notes::MemberId, Charges>& charges) override {
+  void end_side(const std::map<notes::MemberId, Charges>& charges) override {
     for (const auto& [member, line] : charges) {
       begin(fmt::format("A{}-{}", end_.until_ms, member), end_.until_ms - 1, "", "accrual", member,
             "");
-      transfer(kInterestOwed, kInterestEarned, line.interest);
+      transfer(kInterestOwed, kInterestEarned, line.interest - line.interest_suspended);
+      transfer(kInterestOwed, kInterestSuspended, line.interest_suspended);
       transfer(kFeesOwed, kFeesEarned, line.fees);
     }
-    download_.finish();
   }
 
+  void finish() override { download_.finish(); }
+
  private:
+  void add_wire(const Posting& posting, pool::Date day, const pool::Parts& paid) {
+    begin(fmt::format("E{}-{}", posting.step.position, posting.step.index), posting.unix_time_ms,
+          to_string(day), to_string(posting.kind), posting.account.other, posting.ref);
+    debit(kLoansAccount, Charge::of(-paid.principal));
+    debit(kInterestOwed, Charge::of(-paid.interest));
+    debit(kFeesOwed, Charge::of(-paid.fees));
+    debit(kBankAccount, Charge::of(paid.interest + paid.fees) + Charge::of(paid.principal));
+  }
+
   void begin(std::string entry, uint64_t time_ms, std::string value_date, std::string_view kind,
              notes::MemberId member, const std::string& ref) {
     if (member != named_.first) named_ = {member, sheets::as_text_cell(end_.name_of(member))};
@@ -105,7 +119,7 @@ class Journal final : public PeriodReport {
   }
 
   Download download_;
-  bool is_lent_;
+  bool is_lent_ = false;
   BookMoment end_;
   std::string row_;  // The cells with which each row of the entry begins.
   std::pair<std::optional<notes::MemberId>, std::string> named_;  // The last line's cell.
@@ -117,8 +131,8 @@ Result<> show_journal(Context& context, const Call::Ptr& call) {
   return with_book(context, call, [&context, call](const pool::LineBook&) {
     Input in = query_of(*call);
     return read_period_query(context, in).and_then([&](const PeriodQuery& query) {
-      return send_report(context, call, query, [call, query](const BookMoment& end) {
-        return std::make_unique<Journal>(call, query.accounts.is_lent, end);
+      return send_report(context, call, query, [call](const BookMoment& end) {
+        return std::make_unique<Journal>(call, end);
       });
     });
   });

@@ -2,6 +2,7 @@
 #include "contracts/pool/api/plugin.h"
 #include "service/api/lookalikes.h"
 #include "service/api/orders.h"
+#include "wallet/sync/ledger_clock.h"
 
 namespace pledger::service {
 namespace {
@@ -17,13 +18,16 @@ struct DrawAndPay {
   Duration wait{};
 };
 
-std::optional<std::string> why_not_taken(const pool::Engine& engine, const wallet::Request& pay) {
+std::optional<std::string> why_not_taken(const Context& context, const wallet::Request& pay) {
+  const pool::Engine& engine = engine_of(context);
   const notes::MemberId bank = pay.to.value();
   const CreditLine line = engine.book().borrowed_from(bank);
   if (line.is_stopped) return "the bank has stopped this line";
   const uint64_t now_ms = engine.lending().now_ms();
   const auto due = pool::unpack_details(pay.details).value_or(pool::Details()).due;
-  if (const auto objection = objection_of_terms(line, due, now_ms)) {
+  // If the date is in doubt, the judge decides once it no longer is.
+  if (const auto objection = objection_of_terms(line, due, now_ms);
+      objection && context.wallet.clock().is_sure()) {
     return objection == pool::Objection::expired
                ? "this line expired on " + to_string(*line.terms->expiry)
                : "this line takes no due date after " + to_string(*line.terms->latest_due(now_ms));
@@ -122,7 +126,7 @@ Result<> enter_pair(Context& context, const Call::Ptr& call, const DrawAndPay& a
   // Unread mail may widen the line. If the call cannot wait for that, the judge decides.
   const bool is_checked =
       is_new_pay && (call->has_fresh_books || !does_mail_outlast(context, asked.wait));
-  if (const auto why = is_checked ? why_not_taken(engine, asked.pay) : std::nullopt) {
+  if (const auto why = is_checked ? why_not_taken(context, asked.pay) : std::nullopt) {
     return fail("over_line", *why);
   }
   return enter_and_wait(

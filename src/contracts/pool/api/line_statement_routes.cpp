@@ -19,7 +19,7 @@ std::vector<Column> line_statement_columns() {
           {"amount", "/amount"},
           {"interest", "/details/interest"},
           {"fees", "/details/fees"},
-          {"value date", "/details/value_date"},
+          {"value date", "/value_date"},
           {"due", "/details/due"},
           {"paid out change", "/change"},
           {"limit", "/line/limit"},
@@ -27,49 +27,60 @@ std::vector<Column> line_statement_columns() {
           {"set off", "/line/set_off"},
           {"awaiting", "/line/awaiting"},
           {"written off", "/line/written_off"},
-          {"receipt", "/receipt/position"}};
+          {"receipt", "/receipt/position"},
+          {"side", "/side"}};
 }
+
+// As they were before anything happened on them.
+struct Opened {
+  pool::CreditLine lent;
+  pool::CreditLine borrowed;
+};
 
 class LineStatement final : public PeriodReport {
  public:
   LineStatement(const Call::Ptr& call, bool is_csv, const PeriodQuery& query, const BookMoment& end,
-                const pool::CreditLine& opened)
-      : is_lent_(query.accounts.is_lent),
-        from_ms_(query.from_ms),
-        until_ms_(end.until_ms),
-        line_(opened) {
+                const Opened& opened)
+      : from_ms_(query.from_ms), until_ms_(end.until_ms), opened_(opened) {
+    const std::string& member = end.name_of(query.sides.front().other.value());
     json heading = end.heading;
-    heading.update({{"member", end.name_of(*query.accounts.other)}, {"from", time_text(from_ms_)}});
+    heading.update({{"member", member}, {"from", time_text(from_ms_)}});
     if (is_csv) {
-      csv_.emplace(call, "line-" + end.name_of(*query.accounts.other) + ".csv",
-                   line_statement_columns());
+      csv_.emplace(call, "line-" + member + ".csv", line_statement_columns());
     } else {
       json_.emplace(call, "entries", heading);
     }
   }
 
+  void begin_side(const Accounts& accounts) override {
+    is_lent_ = accounts.is_lent;
+    line_ = is_lent_ ? opened_.lent : opened_.borrowed;
+    summary_.clear();
+  }
+
   void pass(const Posting& posting) override { line_ = posting.after; }
 
-  void add(const Posting& posting) override {
+  void add(const Posting& posting, const EntryDay& entry_day) override {
     open();
     line_ = posting.after;
     const bool is_set_off = posting.change_of_paid_out() != notes::Amount{} &&
                             posting.change_of_loans() == notes::Amount{};
     const bool is_credit = posting.kind == Posting::payback && credit_spent_by(posting);
     const std::string_view entry = is_credit ? "credit" : to_string(posting.kind);
-    const json view{{"time", time_text(posting.unix_time_ms)},
-                    {"entry", is_set_off ? "set-off" : entry},
-                    {"ref", posting.ref.empty() ? json() : json(posting.ref)},
-                    {"id", posting.id ? json(to_string(*posting.id)) : json()},
-                    {"amount", to_string(posting.amount)},
-                    {"details", details_json(pool::unpack_details(posting.details).value())},
-                    {"change", to_string(posting.change_of_paid_out())},
-                    {"line", LineAmounts(line_, posting.unix_time_ms).view(is_lent_)},
-                    {"receipt", {{"position", posting.step.position}}}};
-    csv_ ? csv_->add(view) : json_->add(view);
+    json view{{"time", time_text(posting.unix_time_ms)},
+              {"entry", is_set_off ? "set-off" : entry},
+              {"ref", posting.ref.empty() ? json() : json(posting.ref)},
+              {"id", posting.id ? json(to_string(*posting.id)) : json()},
+              {"amount", to_string(posting.amount)},
+              {"details", details_json(pool::unpack_details(posting.details).value())},
+              {"change", to_string(posting.change_of_paid_out())},
+              {"line", LineAmounts(line_, posting.unix_time_ms).view(is_lent_)},
+              {"receipt", {{"position", posting.step.position}}}};
+    if (posting.moves_money()) view["value_date"] = to_string(entry_day.day);
+    csv_ ? add_row(std::move(view)) : json_->add(view);
   }
 
-  void finish(const std::map<notes::MemberId, Charges>& charges) override {
+  void end_side(const std::map<notes::MemberId, Charges>& charges) override {
     open();
     const Charges sums = charges.empty() ? Charges() : charges.begin()->second;
     add_charges("charged", sums.interest, sums.fees);
@@ -77,48 +88,67 @@ class LineStatement final : public PeriodReport {
     if (sums.interest_on_no_loan != pool::Charge{} || sums.fees_on_no_loan != pool::Charge{})
       add_charges("unallotted", sums.interest_on_no_loan, sums.fees_on_no_loan);
     add_line("closing", until_ms_);
-    csv_ ? csv_->finish() : json_->finish(summary_);
   }
 
+  void finish() override { csv_ ? csv_->finish() : json_->finish(summary_); }
+
  private:
+  void add_row(json row) {
+    row["side"] = is_lent_ ? "lent" : "borrowed";
+    csv_->add(row);
+  }
+
   void open() {
     if (summary_.empty()) add_line("opening", from_ms_);
   }
 
   void add_line(const std::string& name, uint64_t time_ms) {
     const json& line = summary_[name] =
-        line_json(line_, is_lent_, pool::Viewpoint{time_ms, time_ms}.last_ms());
-    if (csv_)
-      csv_->add({{"time", time_text(time_ms)}, {"entry", name + " balance"}, {"line", line}});
+        line_json(line_, is_lent_, pool::Viewpoint::at_end(time_ms).last_ms());
+    if (csv_) add_row({{"time", time_text(time_ms)}, {"entry", name + " balance"}, {"line", line}});
   }
 
   void add_charges(const std::string& name, pool::Charge interest, pool::Charge fees) {
     const json& both =
         summary_[name] = {{"interest", to_string(interest)}, {"fees", to_string(fees)}};
     if (!csv_) return;
-    csv_->add(
+    add_row(
         {{"time", time_text(until_ms_)}, {"entry", name + " in the period"}, {"details", both}});
   }
 
-  bool is_lent_;
   uint64_t from_ms_;
   uint64_t until_ms_;
+  Opened opened_;
+  bool is_lent_ = false;
   pool::CreditLine line_;
   json summary_;
   std::optional<CsvReply> csv_;
   std::optional<JsonDownload> json_;
 };
 
+// Only a bank lends.
+std::vector<Accounts> possible_sides(const Context& context, notes::MemberId other) {
+  const wallet::Follower& follower = context.wallet.follower();
+  const bool lends = follower.self()->role == notes::Role::bank;
+  const bool may_lend_back = follower.head()->registry().find(other)->role == notes::Role::bank;
+  if (lends && may_lend_back) return {{true, other}, {false, other}};
+  return {{lends, other}};
+}
+
 Result<> show_line_statement(Context& context, const Call::Ptr& call) {
   return with_book(context, call, [&context, call](const pool::LineBook& book) -> Result<> {
     Input in = query_of(*call);
     const Result<bool> is_csv = wants_csv(in);
-    const Result<PeriodQuery> query = read_period_query(context, in);
+    Result<PeriodQuery> query = read_period_query(context, in);
     PLEDGER_TRY(is_csv);
     PLEDGER_TRY(query);
-    const auto [is_lent, other] = query->accounts;
+    const std::optional<notes::MemberId> other = query->sides.front().other;
     if (!other) return fail("bad_request", "`member` is missing");
-    const auto opened = as_opened(is_lent ? book.lent_to(*other) : book.borrowed_from(*other));
+    if (query->sides.size() > 1) {
+      if (!*is_csv) return fail("bad_request", "only CSV has both sides");
+      query->sides = possible_sides(context, *other);
+    }
+    const Opened opened{as_opened(book.lent_to(*other)), as_opened(book.borrowed_from(*other))};
     return send_report(context, call, *query, [=](const BookMoment& end) {
       return std::make_unique<LineStatement>(call, *is_csv, *query, end, opened);
     });

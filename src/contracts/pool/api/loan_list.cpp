@@ -9,21 +9,24 @@ namespace pledger::service {
 namespace {
 
 struct LoanField {
-  enum Kind : uint8_t { plain, users_text, number };
+  enum Kind : uint8_t { plain, users_text, number, rare };  // JSON has no null for a rare one.
 
   std::string_view name;
   std::string value;  // Empty for a null.
   Kind kind = plain;
 };
 
-auto loan_fields(const pool::Loan& loan, const pool::LoanStanding& now, const std::string& member) {
+auto loan_fields(const ShownLoan& shown, const std::string& member) {
+  const auto& [loan, now, written_off] = shown;
   const auto& terms = loan.terms;
+  const bool has_write_off = written_off > notes::Amount{};
+  const bool is_written_off = has_write_off && written_off == now.outstanding;
   return std::to_array<LoanField>(
       {{"id", to_string(loan.id)},
        {"ref", loan.ref, LoanField::users_text},
        {"member", member, LoanField::users_text},
        {"on", to_string(now.day)},
-       {"status", std::string(to_string(now.status))},
+       {"status", std::string(is_written_off ? "written_off" : to_string(now.status))},
        {"principal", to_string(now.principal)},
        {"repaid", to_string(now.repaid)},
        {"outstanding", to_string(now.outstanding)},
@@ -38,16 +41,18 @@ auto loan_fields(const pool::Loan& loan, const pool::LoanStanding& now, const st
        {"fee", to_string(now.fee)},
        {"fee_paid", to_string(now.fee_paid)},
        {"owed", to_string(now.owed())},
-       {"beyond_terms", to_string(now.beyond_terms())}});
+       {"beyond_terms", to_string(now.beyond_terms())},
+       {"written_off", has_write_off ? to_string(written_off) : "", LoanField::rare}});
 }
 
 std::string as_object(std::span<const LoanField> fields) {
   std::string text;
   for (const auto& [name, value, kind] : fields) {
+    if (kind == LoanField::rare && value.empty()) continue;
     text.append(text.empty() ? "{\"" : ",\"").append(name).append("\":");
     if (value.empty()) {
       text += "null";
-    } else if (kind == LoanField::plain) {
+    } else if (kind == LoanField::plain || kind == LoanField::rare) {
       text.append("\"").append(value).append("\"");
     } else {
       text += kind == LoanField::number ? value : to_text(value);
@@ -66,9 +71,14 @@ std::string as_record(std::span<const LoanField> fields, auto cell_of) {
 
 }  // namespace
 
-nlohmann::json loan_json(const pool::Loan& loan, const pool::LoanStanding& standing,
-                         const std::string& member) {
-  return nlohmann::json::parse(as_object(loan_fields(loan, standing, member)));
+std::optional<ShownLoan> ShownLoan::of(const pool::Loan& loan, const pool::Viewpoint& viewpoint) {
+  const std::optional<pool::LoanStanding> standing = standing_of(loan, viewpoint);
+  if (!standing) return std::nullopt;
+  return ShownLoan{loan, *standing, impairment_of(loan, viewpoint, *standing).written_off};
+}
+
+nlohmann::json loan_json(const ShownLoan& shown, const std::string& member) {
+  return nlohmann::json::parse(as_object(loan_fields(shown, member)));
 }
 
 LoanList::LoanList(Call::Ptr call, bool is_csv)
@@ -80,17 +90,17 @@ LoanList::LoanList(Call::Ptr call, bool is_csv)
     std::ranges::replace(words, '_', ' ');
     return words;
   };
-  download_.add(is_csv ? as_record(loan_fields({}, {}, ""), heading) : R"({"loans":[)");
+  const pool::Loan none{};
+  download_.add(is_csv ? as_record(loan_fields({none, {}, {}}, ""), heading) : R"({"loans":[)");
 }
 
-void LoanList::add(const pool::Loan& loan, const pool::LoanStanding& standing,
-                   const std::string& member) {
+void LoanList::add(const ShownLoan& shown, const std::string& member) {
   if (is_csv_ && member != named_.first) named_ = {member, sheets::as_text_cell(member)};
   const auto cell = [this](const LoanField& field) {
     if (field.name == "member") return named_.second;
     return field.kind == LoanField::users_text ? sheets::as_text_cell(field.value) : field.value;
   };
-  const auto fields = loan_fields(loan, standing, member);
+  const auto fields = loan_fields(shown, member);
   if (!is_csv_) download_.add(size_ == 0 ? "\n" : ",\n");
   download_.add(is_csv_ ? as_record(fields, cell) : as_object(fields));
   ++size_;

@@ -6,16 +6,25 @@
 
 namespace pledger::service {
 
+// A loan as a report shows it.
+struct ShownLoan {
+  const pool::Loan& loan;
+  pool::LoanStanding standing;
+  notes::Amount written_off;
+
+  // Nothing if there was no such loan yet.
+  static std::optional<ShownLoan> of(const pool::Loan& loan, const pool::Viewpoint& viewpoint);
+};
+
 // `member` is the other side's name.
-nlohmann::json loan_json(const pool::Loan& loan, const pool::LoanStanding& standing,
-                         const std::string& member);
+nlohmann::json loan_json(const ShownLoan& shown, const std::string& member);
 
 // As a Download.
 class LoanList {
  public:
   LoanList(Call::Ptr call, bool is_csv);
 
-  void add(const pool::Loan& loan, const pool::LoanStanding& standing, const std::string& member);
+  void add(const ShownLoan& shown, const std::string& member);
   size_t size() const { return size_; }
   // The JSON also gets the members of `rest`.
   void finish(const nlohmann::json& rest);

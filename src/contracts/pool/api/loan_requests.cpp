@@ -4,6 +4,7 @@
 #include "contracts/pool/rules/details_json.h"
 #include "contracts/pool/wallet/state_of.h"
 #include "service/api/orders.h"
+#include "wallet/sync/ledger_clock.h"
 
 namespace pledger::service {
 namespace {
@@ -107,6 +108,27 @@ Result<> check_was_paid_out(const pool::LoanBook& book, notes::MemberId borrower
               "the value date is before the loan was paid out, on " + to_string(**first));
 }
 
+// Its wire has arrived. A later day would have the loans charge for days that have not come.
+Result<> check_has_come(const pool::Engine& engine, notes::MemberId borrower, pool::Date day) {
+  const pool::UtcOffset offset =
+      engine.book().lent_to(borrower).terms.value_or(pool::LineTerms{}).offset;
+  const pool::Date today = date_at(engine.lending().now_ms(), offset);
+  if (day <= today) return {};
+  return fail("bad_request", "a payback's value date cannot be in the future, and it is " +
+                                 to_string(today) + " on this line, whose days begin at " +
+                                 to_string(offset) + " from UTC");
+}
+
+// With no value date it would pass over the loan that it names, and pay another.
+Result<> check_is_out_by_now(const pool::Lending& lending, notes::MemberId borrower,
+                             const pool::Place& id) {
+  const auto book = lending.loans();
+  const auto loan = book ? (*book)->find({true, borrower}, id) : std::nullopt;
+  PLEDGER_TRY(loan);
+  if (!*loan || (*loan)->value_date <= date_at(lending.now_ms(), (*loan)->offset())) return {};
+  return fail("bad_request", "the loan is not paid out until " + to_string((*loan)->value_date));
+}
+
 // A colleague may be accepting a payback's payment just now. If an acceptance then fails, the judge
 // refuses whatever names its loan.
 Result<> check_will_be_a_loan(const pool::Engine& engine, const wallet::Request& request,
@@ -129,10 +151,18 @@ Result<> check_will_be_a_loan(const pool::Engine& engine, const wallet::Request&
 
 // The books take these, since a correction can make any request such a one. But in a new request
 // they are slips.
-Result<> check_for_slips(const pool::Engine& engine, const wallet::Request& request,
+Result<> check_for_slips(const Context& context, const wallet::Request& request,
                          const Details& details, ComingLoans& coming) {
+  const pool::Engine& engine = engine_of(context);
   if (details.loan) PLEDGER_TRY(check_will_be_a_loan(engine, request, *details.loan, coming));
-  if (request.operation != to_wallet(Operation::pay) || !details.value_date) return {};
+  if (!is_payback(context, request)) return {};
+  if (!details.value_date) {
+    const bool can_tell = details.loan && context.wallet.clock().is_sure();
+    return can_tell ? check_is_out_by_now(engine.lending(), *request.to, *details.loan)
+                    : Result<>();
+  }
+  PLEDGER_TRY(context.wallet.clock().check_is_sure());
+  PLEDGER_TRY(check_has_come(engine, *request.to, *details.value_date));
   return engine.lending().loans_of({true, *request.to}).and_then([&](const pool::LoanBook* book) {
     const Result<> was_out = check_was_paid_out(*book, *request.to, details, coming);
     const bool will_be =
@@ -191,7 +221,12 @@ Result<> complete_about_loans(const Context& context, Input& stated, const Retry
     // A repeat or an approval may name the same loan in the other way.
     details.is_by_invoice =
         *earlier ? before.is_by_invoice && details.loan : invoice && is_payback(context, request);
-    if (!*earlier) PLEDGER_TRY(check_for_slips(engine_of(context), request, details, coming));
+    // Without this mark, principal with a value date looks like a wire that paid no charge.
+    const bool is_dated_principal = is_dated_payback && is_payback(context, request) && !wired &&
+                                    details.interest + details.fees == Amount{};
+    if (is_dated_principal && (!*earlier || before.passing == pool::Passing::newer_loans))
+      details.passing = pool::Passing::newer_loans;
+    if (!*earlier) PLEDGER_TRY(check_for_slips(context, request, details, coming));
     if (wired && *earlier && engine_of(context).lending().stated_principal().contains(**earlier)) {
       return fail("conflict", "this reference was already used for a payback of principal");
     }

@@ -1,121 +1,44 @@
 // Listing loans, showing one, and whether paybacks repay unasked.
-#include "contracts/pool/api/book_reading.h"
-#include "contracts/pool/api/loan_list.h"
+#include "contracts/pool/api/loan_query.h"
 #include "contracts/pool/api/plugin.h"
-#include "contracts/pool/rules/details_json.h"
-#include "contracts/pool/wallet/loans/ageing.h"
 
 namespace pledger::service {
 namespace {
 
 using nlohmann::json;
-using pool::Date;
 using pool::Loan;
 using pool::LoanBook;
-using pool::LoanStatus;
 
-struct LoanQuery {
-  Accounts accounts;
-  std::optional<LoanStatus> status;  // Overdue loans count as open too.
-  std::optional<size_t> age;
-  std::optional<Date> due_from;
-  std::optional<Date> due_until;
-  std::optional<std::string> ref;
-  std::optional<Date> on;
-  std::optional<uint64_t> until_ms;
-  std::optional<size_t> limit;
-  std::optional<Loan> after;
-  bool is_csv = false;
-
-  bool accepts(LoanStatus its_status, std::optional<Date> due, int days_overdue) const {
-    const bool is_open = its_status <= LoanStatus::overdue;
-    return (status == LoanStatus::open ? is_open : status.value_or(its_status) == its_status) &&
-           (!age || (is_open && age == pool::age_of(days_overdue))) && due >= due_from &&
-           (!due_until || (due && due < due_until));
-  }
-  bool is_page_of_open_loans() const {
-    return limit && !ref && status && status <= LoanStatus::overdue;
-  }
-  // Most loans end up repaid, so a long search among those is quicker without the index.
-  std::optional<Bytes> label() const {
-    if (ref) return LoanBook::label_of(*ref);
-    const bool is_short = status == LoanStatus::repaid && limit && !age && !due_from && !due_until;
-    if (is_short || status == LoanStatus::cancelled) return LoanBook::label_of(*status);
-    return std::nullopt;
-  }
-};
-
-Result<Loan> loan_named(const Context& context, std::string_view id) {
-  const pool::Engine& engine = engine_of(context);
-  const auto book = engine.lending().loans();
-  PLEDGER_TRY(book);
-  const std::optional<pool::Place> place = pool::parse_place(id);
-  const auto payment = place ? engine.book().payments().find(*place) : std::nullopt;
-  PLEDGER_TRY(payment);
-  const auto loan =
-      *payment ? (*book)->find(engine.book().account_of((*payment)->line), *place) : std::nullopt;
-  PLEDGER_TRY(loan);
-  if (*loan && standing_of(**loan, {})) return **loan;
-  return fail("not_found", "no loan has this id");
-}
-
-Result<LoanStatus> loan_status_named(const std::string& name) {
-  using enum LoanStatus;
-  for (const LoanStatus status : {open, overdue, repaid, cancelled}) {
-    if (name == to_string(status)) return status;
-  }
-  return fail("bad_request", "it is open, overdue, repaid or cancelled");
-}
-
-Result<size_t> age_named(const std::string& name) {
-  const auto* found = std::ranges::find(pool::kAges, name);
-  if (found != pool::kAges.end()) return found - pool::kAges.begin();
-  return fail("bad_request", "it is current, 1-30, 31-60, 61-90 or over-90");
-}
-
-Result<LoanQuery> read_loan_query(const Context& context, Input in) {
-  constexpr size_t kMostInAPage = 1'000;
-  LoanQuery query{.due_from = pool::date_in(in, "due_from"),
-                  .due_until = pool::date_in(in, "due_until"),
-                  .on = pool::date_in(in, "on"),
-                  .until_ms = in.time_ms("until"),
-                  .limit = in.number("limit", 1, kMostInAPage)};
-  if (in.has("status")) query.status = in.parsed("status", loan_status_named);
-  if (in.has("age")) query.age = in.parsed("age", age_named);
-  if (query.age && !query.status) query.status = LoanStatus::open;
-  if (in.has("ref")) query.ref = notes::plain_ref(in.parsed("ref", notes::normalise_ref));
-  const auto after = in.optional_text("after");
-  PLEDGER_TRY(wants_csv(in).map([&](bool is_csv) { query.is_csv = is_csv; }));
-  PLEDGER_TRY(read_accounts(context, in).map([&](Accounts read) { query.accounts = read; }));
-  if (after)
-    PLEDGER_TRY(loan_named(context, *after).map([&](Loan loan) { query.after = std::move(loan); }));
-  return query;
-}
-
-json with_next(json rest, const LoanQuery& query, std::optional<pool::Place> next_after) {
+json with_next(json rest, const LoanQuery& query, const std::optional<LoanCursor>& next_after) {
   if (query.limit) rest["next_after"] = next_after ? json(to_string(*next_after)) : json();
   return rest;
 }
 
-// It looks for one more than a page, to know if there is a next one.
+// The moment whose open loans a page chooses from, and in whose order it has them.
+BookMoment first_pages_moment(const LoanQuery& query, BookMoment moment) {
+  if (query.after && query.after->ordered_at_ms < moment.until_ms) {
+    moment.kind = BookMoment::past;
+    moment.until_ms = *query.after->ordered_at_ms;
+  }
+  return moment;
+}
+
+// It looks for one more than a page, to know if there is a next one. A loan that no longer passes
+// the query is left out, so a page may be short.
 Result<> list_open_loans(Context& context, const Call::Ptr& call, const LoanQuery& query,
                          const BookMoment& moment, const pool::OpenLoans& open) {
-  const auto ended = moment.ended_spells(open);
+  const BookMoment ordered = first_pages_moment(query, moment);
+  const auto ended = ordered.ended_spells(open);
   PLEDGER_TRY(ended);
-  std::optional<pool::LoanTurn> after;
-  if (query.after) {
-    const auto then = standing_of(*query.after, {moment.until_ms});
-    after = pool::LoanTurn::of(then ? then->due : query.after->first_due, query.after->id);
-  }
+  const pool::Viewpoint viewpoint = moment.viewpoint(query.on);
   const auto is_wanted = [=](const pool::LoanTurn& turn, pool::UtcOffset offset) {
-    if (after && !(*after < turn)) return false;
-    const int days = pool::days_overdue(turn.due(), moment.viewpoint(query.on).day_at(offset));
-    return query.accepts(days > 0 ? LoanStatus::overdue : LoanStatus::open, turn.due(), days);
+    if (query.after && !(query.after->turn < turn)) return false;
+    return query.accepts_due(turn.due(), pool::days_overdue(turn.due(), viewpoint.day_at(offset)));
   };
   pool::FirstInTurn first =
       open.first(query.accounts.is_lent, query.accounts.other, *query.limit + 1,
                  [&](const pool::LoanTurn& turn, const auto& brief) {
-                   return moment.includes(brief) && is_wanted(turn, brief.offset);
+                   return ordered.includes(brief) && is_wanted(turn, brief.offset);
                  });
   auto step = [=, rest = *ended](wallet::Storage& storage) mutable -> Result<bool> {
     Result<bool> goes_on = rest.read_some(storage, [&](const pool::Spell& spell) {
@@ -124,10 +47,10 @@ Result<> list_open_loans(Context& context, const Call::Ptr& call, const LoanQuer
     });
     if (!goes_on || *goes_on) return goes_on;
     auto& found = first.found;
-    std::optional<pool::Place> next_after;
+    std::optional<LoanCursor> next_after;
     if (found.size() > query.limit) {
       found.erase(std::prev(found.end()));
-      next_after = found.rbegin()->first.id();
+      next_after = {found.rbegin()->second, found.rbegin()->first, ordered.until_ms};
     }
     LoanList list(call, query.is_csv);
     for (const auto& [turn, account] : found) {
@@ -136,8 +59,8 @@ Result<> list_open_loans(Context& context, const Call::Ptr& call, const LoanQuer
       if (!*row) continue;  // It is from after the moment.
       const Result<Loan> loan = decode<Loan>(**row);
       PLEDGER_TRY(loan);
-      const auto standing = standing_of(*loan, moment.viewpoint(query.on));
-      if (standing) list.add(*loan, *standing, moment.name_of(account.other));
+      const auto shown = ShownLoan::of(*loan, viewpoint);
+      if (shown && query.accepts(*shown)) list.add(*shown, moment.name_of(account.other));
     }
     list.finish(with_next(moment.heading, query, next_after));
     return false;
@@ -145,26 +68,37 @@ Result<> list_open_loans(Context& context, const Call::Ptr& call, const LoanQuer
   return keep_reading(context, call, std::move(step));
 }
 
-ReadingStep list_any_loans(const Call::Ptr& call, const LoanQuery& query,
-                           const BookMoment& moment) {
-  wallet::KeyRange rest = query.accounts.keys();
-  if (query.after) {
-    rest.pass(std::max(rest.first, LoanBook::key(query.after->account, query.after->id)));
+wallet::KeyRange keys_to_read(const Context& context, const LoanQuery& query) {
+  wallet::KeyRange keys = query.accounts.keys();
+  if (query.id) {
+    const Result<pool::Account> account = account_of_loan(context, query.id);
+    if (!account || !query.accounts.has(*account)) return {keys.first, keys.first};
+    keys.first = keys.end = LoanBook::key(*account, *query.id);
+    keys.end.push_back(0);
   }
+  if (query.after) {
+    const Bytes last = LoanBook::key(query.after->account, query.after->turn.id());
+    if (last >= keys.first) keys.pass(last);
+  }
+  return keys;
+}
+
+ReadingStep list_any_loans(const Call::Ptr& call, const LoanQuery& query, const BookMoment& moment,
+                           wallet::KeyRange rest) {
   const std::optional<Bytes> label = query.label();
   if (label) rest = LoanBook::labelled(*label, rest);
   return [=, list = LoanList(call, query.is_csv),
-          last = pool::Place()](wallet::Storage& storage) mutable {
-    std::optional<pool::Place> next_after;
+          last = LoanCursor()](wallet::Storage& storage) mutable {
+    std::optional<LoanCursor> next_after;
     const auto visit = [&](const Loan& loan) {
-      const auto now = standing_of(loan, moment.viewpoint(query.on));
-      if (!now || !query.accepts(now->status, now->due, now->days_overdue)) return true;
+      const auto shown = ShownLoan::of(loan, moment.viewpoint(query.on));
+      if (!shown || !query.accepts(*shown)) return true;
       if (list.size() == query.limit) {
         next_after = last;
         return false;
       }
-      list.add(loan, *now, moment.name_of(loan.account.other));
-      last = loan.id;
+      list.add(*shown, moment.name_of(loan.account.other));
+      last = {loan.account, pool::LoanTurn::of({}, loan.id)};
       return true;
     };
     const Result<bool> goes_on =
@@ -174,48 +108,76 @@ ReadingStep list_any_loans(const Call::Ptr& call, const LoanQuery& query,
   };
 }
 
+// The first page decides the order of all the others.
+Result<> list_loans_at(Context& context, const Call::Ptr& call, const LoanQuery& query,
+                       const LoanBook& book, const BookMoment& moment) {
+  const bool may_go_by_due_dates = query.is_page_of_open_loans();
+  const bool would = may_go_by_due_dates && moment.has_spells_for(query.on);
+  const bool does = query.after ? query.after->ordered_at_ms.has_value() : would;
+  if (does ? !may_go_by_due_dates : would)
+    return fail("bad_request", "`after` is the `next_after` of the same query's last page");
+  if (does) return list_open_loans(context, call, query, moment, book.open());
+  return keep_reading(context, call,
+                      list_any_loans(call, query, moment, keys_to_read(context, query)));
+}
+
 Result<> list_loans(Context& context, const Call::Ptr& call) {
   return with_book(context, call, [&context, call](const pool::LineBook&) -> Result<> {
     const auto query = read_loan_query(context, query_of(*call));
     const auto book = engine_of(context).lending().loans();
     PLEDGER_TRY(query);
     PLEDGER_TRY(book);
-    return at_moment(context, call, query->until_ms, [=, &context](const BookMoment& moment) {
-      return query->is_page_of_open_loans() && moment.has_spells_for(query->on)
-                 ? list_open_loans(context, call, *query, moment, (*book)->open())
-                 : keep_reading(context, call, list_any_loans(call, *query, moment));
+    return at_moment(context, call, query->end, [=, &context](const BookMoment& moment) {
+      return list_loans_at(context, call, *query, **book, moment);
     });
   });
 }
 
-json instalment_json(const pool::Instalment& one) {
+json instalment_json(const pool::Instalment& one, const pool::Viewpoint& viewpoint) {
   return {{"ref", one.ref.empty() ? json() : json(one.ref)},
           {"value_date", to_string(one.value_date)},
           {"principal", to_string(one.paid.principal)},
           {"interest", to_string(one.paid.interest)},
           {"fees", to_string(one.paid.fees)},
           {"time", time_text(one.booked_ms)},
-          {"undone_at", one.undone_ms ? json(time_text(*one.undone_ms)) : json()}};
+          {"undone_at", viewpoint.knows(one.undone_ms) ? json(time_text(*one.undone_ms)) : json()}};
 }
 
-json whole_loan_json(const pool::Engine& engine, const Loan& loan) {
-  json view = loan_json(loan, *standing_of(loan, {.unix_time_ms = engine.lending().now_ms()}),
-                        engine.name_of(loan.account.other));
-  json& instalments = view["instalments"] = json::array();
-  std::ranges::transform(loan.instalments, std::back_inserter(instalments), instalment_json);
-  json& extensions = view["extensions"] = json::array();
-  for (const pool::Extension& one : loan.extensions) {
-    extensions.push_back({{"due", to_string(one.due)}, {"time", time_text(one.booked_ms)}});
+Result<json> whole_loan_json(const Context& context, std::optional<pool::Place> id,
+                             const BookMoment& moment) {
+  const auto book = engine_of(context).lending().loans();
+  const Result<pool::Account> account = account_of_loan(context, id);
+  PLEDGER_TRY(book);
+  PLEDGER_TRY(account);
+  const auto loan = (*book)->find(*account, *id);
+  PLEDGER_TRY(loan);
+  const pool::Viewpoint viewpoint = moment.viewpoint();
+  const auto shown = *loan ? ShownLoan::of(**loan, viewpoint) : std::nullopt;
+  if (!shown) return fail("not_found", "no loan has this id");
+  json view = loan_json(*shown, moment.name_of(account->other));
+  view.update({{"instalments", json::array()}, {"extensions", json::array()}});
+  for (const pool::Instalment& one : (*loan)->instalments) {
+    if (viewpoint.knows(one.booked_ms))
+      view["instalments"].push_back(instalment_json(one, viewpoint));
+  }
+  for (const auto& [step, due, booked_ms] : (*loan)->extensions) {
+    if (viewpoint.knows(booked_ms))
+      view["extensions"].push_back({{"due", to_string(due)}, {"time", time_text(booked_ms)}});
   }
   return view;
 }
 
 Result<> show_loan(Context& context, const Call::Ptr& call) {
-  return with_book(context, call, [&context, call](const pool::LineBook&) {
-    return at_moment(context, call, {}, [&context, call](const BookMoment&) {
-      return loan_named(context, call->parameter).map([&](const Loan& loan) {
-        call->reply(whole_loan_json(engine_of(context), loan));
-      });
+  Input in = query_of(*call);
+  const ReportEnd end = read_report_end(in);
+  PLEDGER_TRY(in.check());
+  return with_book(context, call, [&context, call, end](const pool::LineBook&) {
+    return at_moment(context, call, end, [&context, call](const BookMoment& moment) {
+      return whole_loan_json(context, pool::parse_place(call->parameter), moment)
+          .map([&](json view) {
+            view.update(moment.heading);
+            call->reply(view);
+          });
     });
   });
 }
@@ -223,7 +185,7 @@ Result<> show_loan(Context& context, const Call::Ptr& call) {
 Result<> list_unpaid_charges(Context& context, const Call::Ptr& call) {
   static constexpr size_t kMostListed = 20;
   return with_book(context, call, [&context, call](const pool::LineBook&) {
-    return at_moment(context, call, {}, [&context, call](const BookMoment&) -> Result<> {
+    return at_moment(context, call, {}, [&context, call](const BookMoment& now) -> Result<> {
       Input in = query_of(*call);
       const Result<Accounts> accounts = read_accounts(context, in);
       const auto book = engine_of(context).lending().loans();
@@ -233,9 +195,9 @@ Result<> list_unpaid_charges(Context& context, const Call::Ptr& call) {
       PLEDGER_TRY(turns);
       json loans = json::array();
       for (const pool::LoanTurn& turn : *turns | std::views::take(kMostListed)) {
-        const Result<Loan> loan = loan_named(context, to_string(turn.id()));
+        const Result<json> loan = whole_loan_json(context, turn.id(), now);
         PLEDGER_TRY(loan);
-        loans.push_back(whole_loan_json(engine_of(context), *loan));
+        loans.push_back(*loan);
       }
       call->reply(json{{"loans", loans}, {"more", turns->size() > kMostListed}});
       return {};
@@ -271,7 +233,7 @@ Result<> set_loan_policy(Context& context, const Call::Ptr& call) {
 
 Routes loan_routes() {
   return {with_query({"GET", "/v1/loans", Role::view, list_loans}),
-          {"GET", "/v1/loans/{id}", Role::view, show_loan},
+          with_query({"GET", "/v1/loans/{id}", Role::view, show_loan}),
           with_query({"GET", "/v1/unpaid-charges", Role::view, list_unpaid_charges}),
           {"GET", "/v1/loan-policy", AnyClerk{}, show_loan_policy},
           {"PUT", "/v1/loan-policy", Role::administer, set_loan_policy}};

@@ -32,6 +32,7 @@ Moment moment_of(const Context& context, const pool::PaymentFilter& filter) {
     moment.set_offs.push_back({{"from", members.at(id.lender).name},
                                {"to", members.at(id.borrower).name},
                                {"amount", to_string(-line.paid_out)},
+                               {"total", to_string(-line.paid_out)},
                                {"status", "set off"},
                                {"change", to_string(-line.paid_out)}});
   }
@@ -53,6 +54,7 @@ Result<> export_paybacks(const std::shared_ptr<Export>& out, PaybackQuery query)
     for (json& view : page->views) {
       view.update({{"status", "paid back"}, {"change", "-" + view["amount"].get<std::string>()}});
       if (view.contains("reversal")) view.update({{"status", "reversed"}, {"change", nullptr}});
+      add_total(view);
       out->csv.add(view);
     }
     if (!page->next_before) {
@@ -92,7 +94,8 @@ Result<> export_payments(const std::shared_ptr<Export>& out, PaymentQuery query)
   PLEDGER_TRY(page);
   for (const Payment& payment : *page) {
     if (!query.filter.accepts(payment)) continue;
-    json view = payment_json(out->context, payment);
+    json view = payment_json(out->context, payment, out->moment.until_ms);
+    view["total"] = view["amount"];
     if (payment.status == PaymentStatus::accepted) view["change"] = view["amount"];
     out->csv.add(view);
   }
@@ -135,7 +138,11 @@ Result<> reply_with_payments_file(Context& context, const Call::Ptr& call, Payme
                   {"status", "/status"},
                   {"reason", "/reason"},
                   {"decided at", "/decided_at"},
-                  {"paid out change", "/change"}});
+                  {"paid out change", "/change"},
+                  {"interest", "/details/interest"},
+                  {"fees", "/details/fees"},
+                  {"total", "/total"},
+                  {"due", "/due"}});
     return export_payments(std::make_shared<Export>(context, call, held, moment, std::move(csv)),
                            query);
   });

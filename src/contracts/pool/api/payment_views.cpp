@@ -15,9 +15,27 @@ bool has_no_clerk_to_wire(const Context& context, const RequestState& answer) {
           may_have_changed_hands(context, answer.clerk, answer.entered_ms));
 }
 
+std::optional<pool::Date> due_before(const pool::Engine& engine, const Payment& payment,
+                                     uint64_t until_ms) {
+  std::optional<pool::Date> due = pool::unpack_details(payment.details).value().due;
+  const auto book = engine.lending().loans();
+  if (!due || payment.status != pool::PaymentStatus::accepted || !book) return due;
+  const auto loan = (*book)->find(engine.book().account_of(payment.line), payment.place);
+  const auto standing = loan && *loan ? standing_of(**loan, {until_ms}) : std::nullopt;
+  return standing ? standing->due : due;
+}
+
 }  // namespace
 
-json payment_json(const Context& context, const Payment& payment) {
+void add_total(json& row) {
+  if (!row.contains("amount") || row["amount"].is_null()) return;
+  notes::Amount total;
+  for (const char* part : {"/amount", "/details/interest", "/details/fees"})
+    total += notes::parse_amount(row.value(json::json_pointer(part), "0")).value();
+  row["total"] = to_string(total);
+}
+
+json payment_json(const Context& context, const Payment& payment, uint64_t until_ms) {
   const auto members = context.wallet.follower().head()->registry().members();
   const std::string id = to_string(payment.place);
   json view{{"id", id},
@@ -34,7 +52,7 @@ json payment_json(const Context& context, const Payment& payment) {
             {"clerk_in_doubt", false},
             {"answer", nullptr}};
   if (payment.cancelled_ms) view["decided_at"] = time_text(*payment.cancelled_ms);
-  if (const auto due = pool::unpack_details(payment.details).value().due)
+  if (const auto due = due_before(engine_of(context), payment, until_ms))
     view["due"] = to_string(*due);
   if (!payment.is_received) return view;
   const auto answer = context.wallet.find(decider_of(payment), id);

@@ -18,7 +18,13 @@ struct PaymentQuery {
 
 PaybackQuery paybacks_beside(const PaymentQuery& query);
 
-nlohmann::json payment_json(const Context& context, const pool::Payment& payment);
+// Its due date is that of its loan just before `until_ms`.
+nlohmann::json payment_json(const Context& context, const pool::Payment& payment,
+                            uint64_t until_ms = UINT64_MAX);
+
+// Adds `total` to an export's row that has an amount. A payback's amount is only its principal, and
+// the total is all that was wired, as the page shows it.
+void add_total(nlohmann::json& row);
 
 // The index of payments and the history are read from the disk.
 Result<> once_saved(Context& context, const Call::Ptr& call, std::function<Result<>()> answer);

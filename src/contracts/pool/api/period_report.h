@@ -2,12 +2,13 @@
 #pragma once
 
 #include "contracts/pool/api/book_reading.h"
-#include "contracts/pool/wallet/loans/loan.h"
+#include "contracts/pool/api/entry_days.h"
 
 namespace pledger::service {
 
 struct Charges {
   pool::Charge interest;
+  pool::Charge interest_suspended;  // The part of that which is no income, after a write-off.
   pool::Charge fees;
   pool::Charge interest_paid;
   pool::Charge fees_paid;
@@ -20,16 +21,19 @@ struct Charges {
 class PeriodReport {
  public:
   virtual ~PeriodReport() = default;
+  // Each side of the query is begun, given its postings and ended, and then the report is finished.
+  virtual void begin_side(const Accounts& accounts) = 0;
   // These get each line's postings in order: those before the period, and then those within it.
   virtual void pass(const pool::Posting& posting) = 0;
-  virtual void add(const pool::Posting& posting) = 0;
+  virtual void add(const pool::Posting& posting, const EntryDay& day) = 0;
   // Each line's charges are its totals at the period's end, less those at its start, each as it was
   // known then. So periods add up exactly, and a correction counts in the one in which it is made.
-  virtual void finish(const std::map<notes::MemberId, Charges>& charges) = 0;
+  virtual void end_side(const std::map<notes::MemberId, Charges>& charges) = 0;
+  virtual void finish() = 0;
 };
 
 struct PeriodQuery {
-  Accounts accounts;
+  std::vector<Accounts> sides;
   uint64_t from_ms = 0;
   uint64_t until_ms = 0;
 };

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "contracts/pool/api/csv_reply.h"
+#include "contracts/pool/api/payment_views.h"
 #include "contracts/pool/api/plugin.h"
 #include "contracts/pool/api/statement.h"
 
@@ -78,7 +79,10 @@ std::vector<Column> statement_columns() {
           {"approved by", "/approved_by", true},
           {"receipt", "/receipt/position"},
           {"payment", "/payment/status"},
-          {"payment reference", "/payment/ref", true}};
+          {"payment reference", "/payment/ref", true},
+          {"interest", "/details/interest"},
+          {"fees", "/details/fees"},
+          {"total", "/total"}};
 }
 
 class CsvWriter final : public StatementWriter {
@@ -94,6 +98,7 @@ class CsvWriter final : public StatementWriter {
   void add(const wallet::HistoryEntry& entry, std::optional<pool::PaymentStatus> payment) override {
     json line = view_of(views_, entry, payment);
     if (line["received"] == true) line["operation"].get_ref<std::string&>() += " received";
+    add_total(line);
     csv_.add(line);
   }
   void finish(const pool::Balances& closing) override {

@@ -2,7 +2,6 @@
 #include <fmt/format.h>
 
 #include "service/testing/story.h"
-#include "testing/known_bug.h"
 
 namespace pledger::service::wires_test {
 namespace {
@@ -24,7 +23,9 @@ void start_as_a_copy(TestService& copy) {
 // The mill's line has a fee of 1%, and its rate comes to 0.1% a day.
 class Wires : public ::testing::Test, public TestService {
  protected:
-  explicit Wires(std::optional<notes::MemberId> beside = {}) : TestService(kAlder) {
+  explicit Wires(std::optional<notes::MemberId> beside = {},
+                 ledger::Format format = ledger::kCurrentFormat)
+      : TestService(kAlder, consortium::TestLedger(format).genesis()) {
     put_to_work(*this);
     if (beside) put_to_work(neighbour.emplace(*beside, *this));
     set_terms("T", {});
@@ -334,8 +335,29 @@ TEST_F(WiresAtTwoCopies, NorIsOneThatWasAlreadyWaitingWhenTheOtherBookedThePayba
   ASSERT_EQ(neighbour->call("enterer", "POST /v1/requests?wait=30", principal).status, 200);
   ASSERT_EQ(split_of("W"), "0.00 0.00 9.00");
   const json committed = call("viewer", "GET " + file).json().at("committed");
-  const testing::KnownBug bug("BOOK-12");
   EXPECT_EQ(committed, 0);
+}
+
+TEST_F(WiresAtTwoCopies, AWaitingOneGetsAConflictWhetherThePaybackCommitsOrIsRefused) {
+  lend("A", 20);
+  hold_above("5");
+  for (const std::string amount : {"9.00", "500.00"}) {
+    const json order = wire("W" + amount, amount, on(-1));
+    const std::string file = upload(
+        fmt::format("F{0},pay-wired,{0},mill,{1}\n", amount, to_string(day(-1))), ",value date");
+    hand_in(order);
+    for (const std::string ref : {"W", "F"}) {
+      const json principal{{"operation", "pay"},
+                           {"ref", ref + amount},
+                           {"amount", amount},
+                           {"counterparty", "mill"},
+                           {"details", on(-1)}};
+      ASSERT_EQ(neighbour->call("enterer", "POST /v1/requests?wait=30", principal).status, 200);
+    }
+    loop.run_for(15s);
+    EXPECT_EQ(call("viewer", "GET " + file).json().at("conflicts"), 1) << amount;
+    EXPECT_EQ(enter(order).code(), "conflict") << amount;
+  }
 }
 
 TEST_F(Wires, APaybackForAnInvoiceThatIsSettledByItsTurnPaysNoOtherLoan) {
@@ -431,81 +453,32 @@ TEST_F(Wires, TheFeeThatALatePaybackStatesPassesANewerLoanToo) {
   EXPECT_EQ(loan(last)["fee_paid"], "0.40");
 }
 
-// A store that release 0.5 wrote has no note of the greetings that it read.
-TEST_F(Wires, ALateOnePassesALoanOfABorrowerThatWasUpgradedBeforeItsBank) {
+// Release 0.6 asked for a greeting first, which a bank that was upgraded last had missed.
+TEST_F(Wires, ALateOnePassesALoanOfABorrowerThatHasNeverGreetedItsBank) {
+  const pool::LedgerRequest payment{pay,    "NEW", {10'000},
+                                    kAlder, 0,     pack(pool::Details{.due = day(5)})};
   lend("A", 20);
   lend("B", 20);
+  pool::Plan plan = ledger.plan(kMill, {{payment}});
+  plan.counters = {.own = 100, .peer = 7};
+  const auto built = build(ledger.state(), ledger.key(kMill), plan, ledger::Salt{});
+  ASSERT_TRUE(ledger.submit(prove(ledger.prover(), *ledger.state(), built.value()).value()));
+  ledger.seal();
+  loop.run_for(2s);
+  enter({{"operation", "accept"},
+         {"ref", call("viewer", "GET /v1/payments").json().at("payments").at(0).at("id")}});
+  enter(wire("LATE", "110.00", on(-10)));
+  EXPECT_EQ(split_of("LATE"), "2.00 2.00 106.00");
+}
+
+TEST_F(Wires, OneLoanCanBeWiredBehindALaterWireOfItsInterest) {
   lend("NEW", 0, day(5));
-  ASSERT_TRUE(context().wallet.store().clear({"readers_of_passing.1"}));
-  enter({{"operation", "draw"}, {"ref", "SAVED"}, {"amount", "1.00"}});
-  cut_power_and_restart();
-  wait_until_ready();
-  enter(wire("LATE", "110.00", on(-10)));
-  const std::string split = split_of("LATE");
-  const testing::KnownBug bug("BOOK-20");
-  EXPECT_EQ(split, "2.00 2.00 106.00");
-}
-
-// Its loan that is due first came today, from a wallet that sends no greeting.
-class WiresOfAnOldBorrower : public Wires {
- protected:
-  WiresOfAnOldBorrower() : Wires(kMill) {
-    const pool::LedgerRequest payment{pay,    "NEW", {10'000},
-                                      kAlder, 0,     pack(pool::Details{.due = day(5)})};
-    pool::Plan plan = ledger.plan(kMill, {{payment}});
-    plan.counters = {.own = 100, .peer = 7};
-    const auto built = build(ledger.state(), ledger.key(kMill), plan, ledger::Salt{});
-    EXPECT_TRUE(ledger.submit(prove(ledger.prover(), *ledger.state(), built.value()).value()));
-    ledger.seal();
-    loop.run_for(2s);
-    newer = call("viewer", "GET /v1/payments").json().at("payments").at(0).at("id");
-    ledger.commit(kAlder, {accept, newer, {}, kMill});
-    loop.run_for(2s);
-  }
-
-  // Release 0.5 books every payback as a plain one.
-  void expect_only_plain_paybacks() {
-    for (const pool::Effects& effects : ledger.restore(kAlder).history) {
-      for (const auto& [request, outcome] : effects.decisions) {
-        if (outcome != pool::Outcome::committed) continue;
-        EXPECT_EQ(pool::unpack_details(request.details).value().passing, pool::Passing::nothing);
-      }
-    }
-  }
-
   const std::string first = lend("A", 20);
-  const std::string second = lend("B", 20);
-  std::string newer;
-};
-
-TEST_F(WiresOfAnOldBorrower, OneThatItWouldMisreadIsRefusedAndGoesLoanByLoan) {
-  enter(wire("LATE", "110.00", on(-10)));
-  EXPECT_EQ(split_of("LATE"), "no_debt");
-  enter(wire("FIRST", "102.00", on(-10)));
-  enter(wire("SECOND", "8.00", on(-10)));
-  EXPECT_EQ(loan(first)["owed"], "0.00");
-  EXPECT_EQ(loan(second)["owed"], "94.94");
-  EXPECT_EQ(loan(newer)["owed"], "101.00");
-  expect_only_plain_paybacks();
-}
-
-TEST_F(WiresOfAnOldBorrower, OneLoanCanBeWiredBehindALaterWireOfItsInterest) {
+  lend("B", 20);
   enter(wire("INTEREST", "2.50", {{"loan", first}}));
   enter(wire("LATE", "50.00", on(-10)));
   EXPECT_EQ(split_of("LATE"), "0.00 0.50 49.50");
   EXPECT_EQ(loan(first)["outstanding"], "50.50");
-  expect_only_plain_paybacks();
-}
-
-TEST_F(WiresOfAnOldBorrower, ItsFirstPaymentAfterItsUpgradeLetsAWirePassForGood) {
-  const json pair{{"ref", "NEXT"}, {"amount", "1.00"}, {"counterparty", "alder"}};
-  ASSERT_EQ(neighbour->call("enterer", "POST /v1/draw-and-pay?wait=30", pair).status, 200);
-  loop.run_for(5s);
-  cut_power_and_restart();
-  wait_until_ready();
-  enter(wire("LATE", "110.00", on(-10)));
-  EXPECT_EQ(split_of("LATE"), "2.00 2.00 106.00");
-  EXPECT_EQ(neighbour->call("viewer", "GET /v1/loans/" + second).json()["owed"], "94.94");
 }
 
 TEST_F(Wires, OneThatAnotherCopysAcceptanceOvertakesPaysThatLoan) {
@@ -630,7 +603,7 @@ TEST_F(LateAcceptance, OneBetweenBanksIsCancelledAndLeavesNoLoan) {
 // Its first loan has 50.00 outstanding, and a credit of 1.00.
 class WiresAfterACredit : public Wires {
  protected:
-  WiresAfterACredit() {
+  explicit WiresAfterACredit(ledger::Format format = ledger::kCurrentFormat) : Wires({}, format) {
     enter(wire("TODAY", "3.00"));
     enter(wire("LATE", "50.00", on(-20)));
     EXPECT_EQ(loan(first)["owed"], "49.00");
@@ -731,7 +704,13 @@ TEST_F(WiresAfterACredit, AnUndatedPaybackOfPrincipalPassesALoanThatOwesNothing)
   EXPECT_EQ(loan(next)["owed"], "0.00");
 }
 
-TEST_F(WiresAfterACredit, OneIsNoRepeatOfAPaybackOfPrincipalThatHasJustBeenGivenItsDay) {
+// From format 4 such a payback needs no day.
+class WiresAfterACreditInFormat3 : public WiresAfterACredit {
+ protected:
+  WiresAfterACreditInFormat3() : WiresAfterACredit(ledger::Format::v3) {}
+};
+
+TEST_F(WiresAfterACreditInFormat3, OneIsNoRepeatOfAPaybackOfPrincipalThatHasJustBeenGivenItsDay) {
   lend_through_the_wallet("B");
   hand_in(wire("REST", "49.00"));
   const json paid =

@@ -94,7 +94,28 @@ std::optional<Wiring> wiring_if_called_off(const Context& context, const std::st
              "that is decided.");
 }
 
+// A loan that was set off as it was accepted is no sign that its money has gone out.
+std::optional<std::string_view> how_closed(const pool::Engine& engine, const pool::Place& id) {
+  const auto book = engine.lending().loans();
+  const auto payment = engine.book().payments().find(id).value_or(std::nullopt);
+  if (!book || !payment) return std::nullopt;
+  const auto loan = (*book)->find(engine.book().account_of(payment->line), id);
+  if (!loan || !*loan || (*loan)->cancelled_ms) return std::nullopt;
+  const pool::LoanStanding standing = final_standing(**loan);
+  if (standing.outstanding > impairment_of(**loan, {}, standing).written_off) return std::nullopt;
+  if (standing.outstanding > notes::Amount{}) return "written off";
+  const auto is_paybacks = [&](const pool::Instalment& one) {
+    return !one.undone_ms && one.step != (*loan)->step;
+  };
+  if (std::ranges::none_of((*loan)->instalments, is_paybacks)) return std::nullopt;
+  return "repaid";
+}
+
 }  // namespace
+
+bool is_closed(const Context& context, const pool::Place& payment) {
+  return how_closed(engine_of(context), payment).has_value();
+}
 
 bool is_called_off(const Context& context, const std::string& payment_id) {
   return wiring_if_called_off(context, payment_id).has_value();
@@ -126,6 +147,17 @@ Wiring wiring_of(const Context& context, const Call& call, const RequestState& a
   const Wirer wirer = state.outcome == wallet::Outcome::committed
                           ? who_wires(context, call, state.clerk, state.entered_ms)
                           : Wirer::nobody;
+  // If the acceptance is news to the wallet, nobody can have wired it, whatever has come since.
+  const bool may_have_gone = (wirer == Wirer::you || wirer == Wirer::you_if_fresh) &&
+                             state.position < call.position_at_arrival;
+  const pool::Place id = pool::parse_place(state.request.ref).value();
+  if (const auto how = may_have_gone ? how_closed(engine_of(context), id) : std::nullopt) {
+    return {Wirer::nobody,
+            fmt::format("Do not wire it. Its loan has been {}. If it was never wired, tell an "
+                        "administrator.",
+                        *how),
+            true};
+  }
   return {wirer, instruction(context, call, wirer, state)};
 }
 

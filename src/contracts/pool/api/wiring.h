@@ -2,6 +2,7 @@
 // page only pass on what it says.
 #pragma once
 
+#include "contracts/pool/rules/place.h"
 #include "service/api/context.h"
 
 namespace pledger::service {
@@ -12,7 +13,7 @@ enum class Wirer : uint8_t { you, another, unknown, nobody, you_if_fresh };
 struct Wiring {
   Wirer by{};
   std::string message;
-  bool is_called_off = false;  // It came too late, has been cancelled, or is about to be.
+  bool is_called_off = false;  // It came too late, is or is about to be cancelled, or is closed.
 };
 
 // For any acceptance, as the caller sees it.
@@ -25,6 +26,9 @@ Wirer who_wires(const Context& context, const Call& call, std::string_view clerk
 // The other part. It can change only while the wallet has a `cancel` of this id that is in no seal,
 // or when one gets its outcome.
 bool is_called_off(const Context& context, const std::string& payment_id);
+// Whether its loan has been repaid or written off, so that nobody is told to wire it any more.
+// That changes only for the loans in LoanBook::closings.
+bool is_closed(const Context& context, const pool::Place& payment);
 
 // Whether another person may now have the name that a clerk had at that time.
 bool may_have_changed_hands(const Context& context, std::string_view clerk, uint64_t since_ms);

@@ -22,16 +22,22 @@ LedgerRequest without_parts(LedgerRequest payback, bool is_to_be_split) {
 
 bool is_backdated(const LedgerRequest& asked, const LedgerRequest& held) {
   std::optional<Details> details = unpack_details(held.details);
-  if (!details || !std::exchange(details->value_date, std::nullopt)) return false;
+  if (!details || (!details->value_date && details->passing == Passing::nothing)) return false;
+  details->value_date.reset();
   details->passing = Passing::nothing;
   if (!payback_details(asked).loan) details->loan.reset();
   return held.operation == asked.operation && held.to == asked.to && held.amount == asked.amount &&
          pack(*details) == asked.details;
 }
 
-// A wire that has been split has a charge, a value date, or at least something that it passes.
+// A wire that has been split has a charge, a value date, or at least the credits that it passes.
+// Principal alone says that it passes over newer loans, if it has a value date, and no wire does.
 bool may_have_been_wired(const LedgerRequest& held) {
-  const Details details = payback_details(held);
+  Details details = payback_details(held);
+  if (details.passing == Passing::newer_loans) {
+    details.passing = Passing::nothing;
+    details.value_date.reset();
+  }
   return details != Details{.loan = details.loan};
 }
 

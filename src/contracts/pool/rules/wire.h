@@ -30,6 +30,7 @@ Decision as_entered(Decision decision);
 
 // Whether `held` has all that `asked` states, and beyond that only what completing it may add, or
 // the value date that an acceptance or a payback gets when it is asked again after a recovery.
+// Principal alone that states Passing::newer_loans is never what a wire was completed as.
 bool may_be_completed_as(const LedgerRequest& asked, const LedgerRequest& held);
 
 }  // namespace pledger::pool

@@ -56,10 +56,8 @@ wallet::Vocabulary make_vocabulary() {
              "The payment is no loan, since it was not accepted.");
   refusal_of(Operation::pay, Outcome::no_debt,
              "A loan that it names must have been accepted, and an invoice must not be settled. "
-             "A payback cannot exceed what is paid out on the line, less the paybacks under way "
-             "and any loan that came after its value date. If the borrower's wallet may be older "
-             "than 0.6, "
-             "it cannot pass over a loan to pay several others either: enter it loan by loan.");
+             "A payback cannot exceed what is owed on the loans that were out on its day, less the "
+             "paybacks under way.");
   refusal_of(Operation::pay, Outcome::no_room,
              "The amount is more than the unused limit, or than the bank's line would take. "
              "A line takes nothing beyond its tenor or its expiry.");

@@ -69,10 +69,10 @@ std::vector<Completing::Amendment> Completing::work_out(const Job& job, const It
     Amendment right{item.rank, want.request, want.kind};
     if (is_in_turn(item)) {
       const wallet::RequestRecord& asked = *open_.at(item.rank);
-      const auto [fits, principal, details] = lending_.complete(asked, draft);
+      const auto [misfit, principal, details] = lending_.complete(asked, draft);
       right = {item.rank, provisional_form_of(asked.state()), PayKind::unfit};
-      if (fits) right.kind = needs_completing(right.request) ? PayKind::in_turn : PayKind::plain;
-      if (fits) {
+      if (!misfit) {
+        right.kind = needs_completing(right.request) ? PayKind::in_turn : PayKind::plain;
         right.request.amount = principal;
         right.request.details = pack(details);
       }

@@ -96,6 +96,7 @@ void LineBook::post(const Dealing& dealing, const LineId& id, Posting posting) {
   posting.step = dealing.step;
   posting.unix_time_ms = dealing.occasion.unix_time_ms;
   posting.is_between_banks = dealing.occasion.is_bank(id.borrower);
+  posting.goes_by_value_dates = books_by_value_dates(dealing.occasion.format);
   posting.after = line(id);
   postings_.put(posted_.emplace_back(std::move(posting)));
 }

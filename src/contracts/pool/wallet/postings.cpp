@@ -75,6 +75,18 @@ Result<std::optional<Posting>> Postings::find_payback(const Account& account,
   return found != made->end() ? std::optional(*found) : std::nullopt;
 }
 
+Result<std::vector<Account>> Postings::with_write_offs() const {
+  const auto rows = store_->list(kFirstWriteOffsTable);
+  PLEDGER_TRY(rows);
+  std::vector<Account> accounts;
+  for (const wallet::Row& row : *rows) {
+    PLEDGER_TRY(decode<Account>(row.key).map([&](const Account& swapped) {
+      accounts.push_back({swapped.is_lent, __builtin_bswap32(swapped.other)});
+    }));
+  }
+  return accounts;
+}
+
 // A payback may have recovered a write-off, so a correction of either changes what came after it.
 // This goes back to the earliest mistake that matters, and then forward without the mistakes.
 Amount Postings::written_off_after(const Posting& last) const {

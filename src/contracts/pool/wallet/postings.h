@@ -19,6 +19,11 @@ Bytes prefix_of(const Account& account);
 // The keys of one account, or of all on one side.
 wallet::KeyRange keys_of(bool is_lent, std::optional<MemberId> other);
 
+// From format 4, no payback goes to a loan before that loan's value date. Until then one passes
+// over loans only if it says so, and never over one that was accepted before the day of its payout.
+// Release 0.6 books by that rule, so both sides must keep to it on the formats that 0.6 reads.
+constexpr bool books_by_value_dates(ledger::Format format) { return format > ledger::Format::v3; }
+
 struct Posting {
   enum Kind : uint8_t {
     grant,
@@ -52,12 +57,15 @@ struct Posting {
   Bytes details;
   CreditLine after;
   std::vector<Place> loans;  // Those that a payback now counts for. The loan book fills it in.
+  bool goes_by_value_dates = false;  // See `books_by_value_dates`.
 
   Amount change_of_paid_out() const;
   // Between banks one wire is on both lines, and each has only the part that is not set off.
   Amount change_of_loans() const;
+  bool moves_money() const { return kind == payout || kind == payback || is_correction(); }
   bool is_correction() const { return kind == reversal || kind == cancellation; }  // Of loans.
 };
+inline bool read_custom(Decoder& in, Posting& row) { return read_as_far_as_stored(in, row); }
 std::string_view to_string(Posting::Kind kind);
 inline Place step_after(const Place& step) { return {step.position, uint8_t(step.index + 1)}; }
 
@@ -75,6 +83,8 @@ class Postings {
   Result<std::optional<Posting>> find_payback(const Account& account, ledger::Position position,
                                               const std::string& ref) const;
 
+  // The lines on which anything has ever been written off.
+  Result<std::vector<Account>> with_write_offs() const;
   // What is written off once this correction is made. After a read that fails the store saves
   // nothing more, so this need not report one.
   Amount written_off_after(const Posting& last) const;

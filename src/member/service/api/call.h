@@ -52,6 +52,7 @@ class Call {
   std::string parameter;  // What stood for the route's {placeholder}.
   Clerk clerk;            // As of the call's arrival. Nameless on a route that is open to anyone.
   uint64_t audit_entries_at_arrival = 0;
+  uint64_t position_at_arrival = 0;  // The wallet had read the ledger no further than this.
   // The wallet has read all that had committed when the call arrived. Only its loop may use this.
   bool has_fresh_books = false;
 

@@ -121,6 +121,7 @@ Result<> admit(Context& context, const Route& route, Call& call) {
   PLEDGER_TRY(clerk);
   call.clerk = std::move(*clerk);
   call.audit_entries_at_arrival = context.audit_trail.count();
+  if (const auto& tip = context.wallet.follower().tip()) call.position_at_arrival = tip->header.end;
   if (const size_t limit = body_limit(route, call.request); call.request.body.size() > limit) {
     return fail("body_too_large", fmt::format("the body is over {} KiB", limit >> 10));
   }

@@ -60,13 +60,23 @@ std::optional<net::HttpReply> Service::screen(const net::HttpRequest& head) cons
   return router_.screen(context_->authenticator, head);
 }
 
+// Every change waits alike, so the seal that it asks for shows a relay nothing of what is entered.
 void Service::handle(net::HttpRequest request, std::unique_ptr<Channel> channel) {
+  if (request.method == "GET" || !wallet_->clock().may_be_held_back())
+    return dispatch(std::move(request), std::move(channel));
+  wallet_->clock().after_next_seal(context_->lifetime.guard(
+      [this, request = std::move(request), channel = std::move(channel)]() mutable {
+        dispatch(std::move(request), std::move(channel));
+      }));
+}
+
+void Service::dispatch(net::HttpRequest request, std::unique_ptr<Channel> channel) {
   // Any call to the API may depend on the date.
   if (wallet::LedgerClock& clock = wallet_->clock();
       request.path().starts_with("/v1/") && clock.is_worth_awaiting()) {
     return clock.await(context_->lifetime.guard(
         [this, request = std::move(request), channel = std::move(channel)]() mutable {
-          handle(std::move(request), std::move(channel));
+          dispatch(std::move(request), std::move(channel));
         }));
   }
   router_.dispatch(*context_, std::move(request), std::move(channel));

@@ -27,6 +27,7 @@ class Service {
   explicit Service(Plugins plugins) : plugins_(std::move(plugins)), router_(plugins_) {}
 
   Result<> start(Setup setup, wallet::Ports ports);
+  void dispatch(net::HttpRequest request, std::unique_ptr<Channel> channel);
   Result<> make_once(const Repair& repair);
   void on_outcome(const wallet::RequestState& state);
 

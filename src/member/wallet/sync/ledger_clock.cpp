@@ -31,7 +31,7 @@ void LedgerClock::start() {
 
 // After a jump the steady clock is the best guess. But that misses a virtual machine's pause.
 void LedgerClock::look() {
-  if (!has_started_ || !is_at_a_bank()) return;
+  if (!has_started_ || !is_checked()) return;
   if (const int64_t lead_ms = calendar_lead_ms();
       !lead_ms_ || std::abs(lead_ms - *lead_ms_) > kSlackMs) {
     if (lead_ms_ && !correction_before_jump_ms_) correction_before_jump_ms_ = correction_ms_;
@@ -61,7 +61,7 @@ uint64_t LedgerClock::latest_ms() {
 
 bool LedgerClock::is_sure() {
   look();
-  return !is_at_a_bank() || (has_started_ && !is_in_doubt_);
+  return !is_checked() || (has_started_ && !is_in_doubt_);
 }
 
 Result<> LedgerClock::check_is_sure() {
@@ -74,9 +74,33 @@ bool LedgerClock::is_worth_awaiting() {
   return is_awaited_;
 }
 
-bool LedgerClock::is_at_a_bank() const {
+bool LedgerClock::may_be_held_back() { return is_sure() && correction_ms_ < -kUsualDelayMs; }
+
+void LedgerClock::after_next_seal(Task task) {
+  before_a_seal_.push_back(std::move(task));
+  if (before_a_seal_.size() == 1) serve_next_seal();
+}
+
+// Those that come meanwhile share the seal after it, so a busy wallet asks once for each seal.
+void LedgerClock::serve_next_seal() {
+  fresh_seal_.await(kFirstPatience, [this, count = before_a_seal_.size()](const auto& sealed_ms) {
+    if (!sealed_ms) {
+      doubt();
+      end_waiting();  // These have waited long enough.
+    }
+    look();
+    std::vector<Task> served;
+    const auto end = sealed_ms ? before_a_seal_.begin() + ptrdiff_t(count) : before_a_seal_.end();
+    std::move(before_a_seal_.begin(), end, std::back_inserter(served));
+    before_a_seal_.erase(before_a_seal_.begin(), end);
+    if (!before_a_seal_.empty()) serve_next_seal();
+    for (Task& task : served) task();
+  });
+}
+
+bool LedgerClock::is_checked() const {
   const notes::Member* self = follower_.self();
-  return self != nullptr && self->role == notes::Role::bank;
+  return self != nullptr && (self->role == notes::Role::bank || is_relied_on_);
 }
 
 int64_t LedgerClock::calendar_lead_ms() const {
@@ -127,8 +151,7 @@ void LedgerClock::settle() {
   }));
 }
 
-// A calendar that looks fast may be right, since a slow validator can hold the ledger's time back.
-// That can end at any moment, and an idle ledger makes no seal that would show it.
+// Reports go by this clock too, and a wallet that only shows them asks for no seal of its own.
 void LedgerClock::watch() {
   if (correction_ms_ >= -kUsualDelayMs || std::exchange(is_watching_, true)) return;
   loop_.after(kGapOfWatch, lifetime_.guard([this] {

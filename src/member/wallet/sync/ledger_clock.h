@@ -2,16 +2,18 @@
 // the date goes by this, since the machine's calendar may be wrong or be put right.
 #pragma once
 
+#include <deque>
+
 #include "wallet/sync/fresh_seal.h"
 
 namespace pledger::wallet {
 
 // At a bank it is the machine's calendar, corrected by what a seal that had just been closed said.
 // On a busy ledger any new seal will do. On an idle one it has one closed: at the start, after the
-// calendar has jumped, each minute while that looks fast, and at most once an hour besides. None of
-// that depends on what a clerk has entered. Only banks date money and stamp lines, so any other
-// member takes its calendar as it is.
-// Used from one loop. Callbacks run later than the call, and never after destruction.
+// calendar has jumped, each minute and before each change while that looks fast, and at most once
+// an hour besides. None of that depends on what a clerk has entered. Any other member takes its
+// calendar as it is, unless its contract relies on the date. Used from one loop. Callbacks run
+// later than the call, and never after destruction.
 class LedgerClock {
  public:
   // `on_sure` runs whenever a doubt has ended.
@@ -19,6 +21,8 @@ class LedgerClock {
 
   // The follower has caught up, so a seal that is closed from now on soon comes.
   void start();
+  // From now on an outcome of this member's may depend on the date, as a bank's always can.
+  void rely_on() { is_relied_on_ = true; }
   // Heeds the calendar and the newest seal. Call it as each seal comes, when that says most.
   void look();
 
@@ -33,11 +37,17 @@ class LedgerClock {
   bool is_worth_awaiting();
   // Call it only then. The tasks run in order, once it no longer is.
   void await(Task task) { waiting_.push_back(std::move(task)); }
+  // A calendar that looks fast may be right, since a slow validator can hold the ledger's time
+  // back. That can end at any moment, and an idle ledger makes no seal that would show it.
+  bool may_be_held_back();
+  // Runs the tasks in order, each once a seal that was closed after this call has been heeded. If
+  // none comes soon, they run with the clock in doubt.
+  void after_next_seal(Task task);
   // It grows whenever `now_ms` may have jumped.
   uint64_t corrections() const { return corrections_; }
 
  private:
-  bool is_at_a_bank() const;
+  bool is_checked() const;
   int64_t calendar_lead_ms() const;
   int64_t unbounded_ms() const;
   void heed(int64_t sealed_ms);
@@ -47,17 +57,20 @@ class LedgerClock {
   void settle();
   void watch();
   void ask(Duration patience);
+  void serve_next_seal();
 
   Loop& loop_;
   Follower& follower_;
   Task on_sure_;
   FreshSeal fresh_seal_;
   bool has_started_ = false;
+  bool is_relied_on_ = false;
   bool is_asking_ = false;
   bool is_watching_ = false;
   bool is_in_doubt_ = false;
   bool is_awaited_ = false;
   std::vector<Task> waiting_;
+  std::deque<Task> before_a_seal_;  // The first few may have asked for theirs.
   int64_t correction_ms_ = 0;       // Added to the calendar, it gives the ledger's time.
   std::optional<int64_t> lead_ms_;  // The calendar's over the steady clock, which a jump changes.
   std::optional<int64_t> correction_before_jump_ms_;  // Until the doubt has ended.

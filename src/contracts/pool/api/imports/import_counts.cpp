@@ -59,14 +59,31 @@ void ImportCounts::count(const Call::Ptr& call, const Import& import,
   if (!begun) call->send_error(begun.error());
 }
 
+void ImportCounts::follow_closings(File& file) const {
+  const auto book = engine().lending().loans();
+  if (!book || file.accepted.empty()) return;
+  const pool::Closings& closings = (*book)->closings();
+  const auto look_again_at = [this](auto& entry) {
+    entry.second.is_closed = is_closed(context_, pool::parse_place(entry.first).value());
+  };
+  const auto recent = closings.since(std::exchange(file.closings_seen, closings.count()));
+  if (!recent) return void(std::ranges::for_each(file.accepted, look_again_at));
+  for (const pool::Place& id : *recent) {
+    if (const auto found = file.accepted.find(to_string(id)); found != file.accepted.end())
+      look_again_at(*found);
+  }
+}
+
 // Only those that may be called off are looked up in the store.
 void ImportCounts::add_acceptances(File& file, Counts& counts) const {
+  follow_closings(file);
   for (auto& [id, acceptance] : file.accepted) {
     if (acceptance.is_called_off ||
         context_.wallet.find_unsealed(to_wallet(pool::Operation::cancel), id)) {
       acceptance.is_called_off = is_called_off(context_, id);
     }
-    ++(acceptance.is_called_off ? counts.called_off : counts.acceptances[acceptance.entry]);
+    const bool is_nobodys = acceptance.is_called_off || acceptance.is_closed;
+    ++(is_nobodys ? counts.called_off : counts.acceptances[acceptance.entry]);
   }
 }
 
@@ -201,7 +218,11 @@ bool ImportCounts::recount(File& file, uint32_t index, const WholeRow& row) {
   }
   if (operation != pool::Operation::accept) return now.kind == plain;
   const std::string& id = row.state->request.ref;
-  file.accepted[id] = {{row.state->clerk, row.state->entered_ms}, is_called_off(context_, id)};
+  if (const auto book = engine().lending().loans(); book && file.accepted.empty())
+    file.closings_seen = (*book)->closings().count();
+  file.accepted[id] = {{row.state->clerk, row.state->entered_ms},
+                       is_called_off(context_, id),
+                       is_closed(context_, pool::parse_place(id).value())};
   return false;
 }
 

@@ -61,6 +61,7 @@ class ImportCounts {
   struct Acceptance {
     std::pair<std::string, uint64_t> entry;  // As in `Counts::acceptances`.
     bool is_called_off = false;
+    bool is_closed = false;
   };
 
   // Rows are known by the index of their first request.
@@ -73,6 +74,7 @@ class ImportCounts {
     absl::btree_set<uint32_t> stale{};
     std::map<notes::MemberId, WholeRow> last_switches{};
     absl::btree_map<std::string, Acceptance> accepted{};  // By the payment's id.
+    uint64_t closings_seen = 0;
   };
 
   const pool::Engine& engine() const { return context_.wallet.contract<pool::Engine>(); }
@@ -85,6 +87,7 @@ class ImportCounts {
   bool has_changed(const File& file, uint32_t index, const Followed& row) const;
   // Returns whether the row has committed, and there is no more to it.
   bool recount(File& file, uint32_t index, const WholeRow& row);
+  void follow_closings(File& file) const;
   void add_acceptances(File& file, Counts& counts) const;
   Followed standing_of(const File& file, const WholeRow& row) const;
 

@@ -1,5 +1,7 @@
 #include "contracts/pool/wallet/loans/lending.h"
 
+#include <fmt/format.h>
+
 #include "contracts/pool/rules/wire.h"
 #include "contracts/pool/wallet/loans/lost_refunds.h"
 #include "contracts/pool/wallet/state_of.h"
@@ -9,9 +11,8 @@
 namespace pledger::pool {
 namespace {
 
-constexpr std::string_view kRepaysFromTable = "repays_unasked.1";   // A position, with no key.
-constexpr std::string_view kSerialsTable = "line_serials.1";        // The last, by borrower.
-constexpr std::string_view kReadersTable = "readers_of_passing.1";  // Borrowers, by their ids.
+constexpr std::string_view kRepaysFromTable = "repays_unasked.1";  // A position, with no key.
+constexpr std::string_view kSerialsTable = "line_serials.1";       // The last, by borrower.
 
 bool holds_correction(const wallet::HistoryLine& line) {
   if (const auto* own = std::get_if<wallet::Decision>(&line.what)) {
@@ -19,15 +20,6 @@ bool holds_correction(const wallet::HistoryLine& line) {
   }
   const auto* got = std::get_if<wallet::Transfer>(&line.what);
   return got != nullptr && is_correction(from_wallet(got->operation));
-}
-
-Posting as_next_payback(const LedgerRequest& payback, uint64_t unix_time_ms) {
-  return {.account = {true, payback.to.value()},
-          .step = {UINT64_MAX},
-          .unix_time_ms = unix_time_ms,
-          .ref = payback.ref,
-          .amount = payback.amount,
-          .details = payback.details};
 }
 
 // A later try may be open, or in the transaction at hand. A first one there does not count.
@@ -45,12 +37,11 @@ Result<> Lending::load() {
   PLEDGER_TRY(payback_cash_.load(std::bind_front(&Lending::bank_of, this)));
   PLEDGER_TRY(upgrade_.load(lines_));
   PLEDGER_TRY(loans_.upgrade(/*has_loans=*/upgrade_.is_done()));
+  PLEDGER_TRY(loans_.upgrade_write_offs(host_.loop(), /*has_loans=*/upgrade_.is_done()));
   const auto serials = host_.store().list_as<Serial>(kSerialsTable);
   PLEDGER_TRY(serials);
   for (const Serial& last : *serials) last_serials_[last.borrower] = last.number;
-  const auto readers = host_.store().list_as<MemberId>(kReadersTable);
-  PLEDGER_TRY(readers);
-  readers_of_passing_.insert(readers->begin(), readers->end());
+  for (const auto& [id, line] : lines_.lines()) rely_on_the_date_if(line);
   return host_.store().get_as<ledger::Position>(kRepaysFromTable, {}).map([this](auto position) {
     repays_from_ = position;
   });
@@ -59,7 +50,7 @@ Result<> Lending::load() {
 Result<> Lending::erase_saved() {
   upgrade_.call_off();
   PLEDGER_TRY(payback_cash_.erase_saved());
-  PLEDGER_TRY(host_.store().clear({kSerialsTable, kReadersTable}));
+  PLEDGER_TRY(host_.store().clear({kSerialsTable}));
   return loans_.erase_saved();
 }
 
@@ -71,8 +62,14 @@ void Lending::apply(const LineBook::Occasion& occasion, std::span<wallet::Histor
     if (posting.kind == Posting::payback && !posting.account.is_lent && posting.id) {
       payback_cash_.add(*posting.id, posting.account.other, posting.amount);
     }
+    rely_on_the_date_if(posting.after);
     if (upgrade_.has_reached(posting)) loans_.apply(std::move(posting));
   }
+}
+
+// A borrower's wallet refuses a draw-and-pay that is beyond the line's tenor or its expiry.
+void Lending::rely_on_the_date_if(const CreditLine& line) {
+  if (line.terms && (line.terms->tenor_days || line.terms->expiry)) host_.clock().rely_on();
 }
 
 // What another bank pays back is a payment, and is posted only where that is accepted.
@@ -141,13 +138,6 @@ uint64_t Lending::next_serial(MemberId borrower) const {
   return last != last_serials_.end() ? last->second + 1 : 0;
 }
 
-void Lending::set_reads_passing(MemberId borrower, bool does) {
-  if (does && readers_of_passing_.insert(borrower).second)
-    host_.store().put(kReadersTable, encode(borrower), encode(borrower));
-  if (!does && readers_of_passing_.erase(borrower) > 0)
-    host_.store().erase(kReadersTable, encode(borrower));
-}
-
 Result<const LoanBook*> Lending::loans() const {
   if (upgrade_.is_done()) return &loans_;
   return fail("catching_up",
@@ -161,6 +151,20 @@ Result<const LoanBook*> Lending::loans_of(const Account& account) const {
 }
 
 uint64_t Lending::now_ms() const { return host_.clock().now_ms(); }
+
+bool Lending::goes_by_value_dates() const {
+  return books_by_value_dates(state_of(*host_.follower().head())->format());
+}
+
+Posting Lending::as_next_payback(const LedgerRequest& payback, uint64_t unix_time_ms) const {
+  return {.account = {true, payback.to.value()},
+          .step = {UINT64_MAX},
+          .unix_time_ms = unix_time_ms,
+          .ref = payback.ref,
+          .amount = payback.amount,
+          .details = payback.details,
+          .goes_by_value_dates = goes_by_value_dates()};
+}
 
 const Payment* Lending::payment_of(const LedgerRequest& acceptance) const {
   if (acceptance.operation != Operation::accept) return nullptr;
@@ -180,7 +184,8 @@ void Lending::expect(const LedgerRequest& request, LoanBook::Draft& draft) const
                       .unix_time_ms = now_ms(),
                       .amount = payment->amount,
                       .id = payment->place,
-                      .details = pack(details)},
+                      .details = pack(details),
+                      .goes_by_value_dates = goes_by_value_dates()},
                      draft);
   }
 }
@@ -192,13 +197,34 @@ LoanBook::Completion Lending::complete(const wallet::RequestRecord& payback,
   const Posting posting = as_next_payback(asked, is_wire(asked) ? entered_ms : now_ms());
   const Details stated = unpack_details(payback.request().details).value();
   if (stated.is_by_invoice && loans_.is_settled(posting.account, stated.loan.value(), draft))
-    return {};
-  const bool may_pass = readers_of_passing_.contains(*asked.to);
-  const LoanBook::Completion completion = loans_.complete(posting, now_ms(), draft, may_pass);
-  // What had committed before a recovery must commit again, though the greeting is lost too.
-  return completion.fits || !payback.is_asked_again
-             ? completion
-             : loans_.complete(posting, now_ms(), draft, /*may_pass=*/true);
+    return {LoanBook::Misfit::too_much};
+  return loans_.complete(posting, now_ms(), draft, payback.is_asked_again);
+}
+
+std::string Lending::advice_on(const LedgerRequest& payback, Amount under_way) const {
+  const Posting posting = as_next_payback(payback, now_ms());
+  if (!loans_of(posting.account) || spends_a_credit(payback)) return "";
+  const Amount most = loans_.most_for(posting);
+  const auto misfit =
+      payback.amount <= most ? loans_.complete(posting, now_ms(), {}).misfit : std::nullopt;
+  if (misfit == LoanBook::Misfit::dated_ahead) {
+    return " This one's value date has not come yet in the time zone of a loan that it pays, so "
+           "leave the date out.";
+  }
+  if (misfit == LoanBook::Misfit::needs_several_names) {
+    return " This one pays several loans, past one that is not paid out yet, which takes format 4. "
+           "Enter it loan by loan, under a reference each.";
+  }
+  const std::optional<Place> named = unpack_details(payback.details).value().loan;
+  const bool is_on_hand = !named || loans_.find(posting.account, *named).value_or(std::nullopt);
+  if (!is_on_hand) return " This one's loan has not been accepted.";
+  const bool is_settled = named && loans_.is_settled(posting.account, *named, {});
+  return fmt::format("{} {} now {}.",
+                     is_settled ? " This one's loan is settled, so name none." : "",
+                     is_wire(payback) ? "The most that a wire can pay is"
+                     : is_settled     ? "The most principal that can be paid back is"
+                                      : "That is",
+                     to_string(std::max(Amount{}, most - under_way)));
 }
 
 void Lending::set_repays_unasked(bool does) {

@@ -20,11 +20,11 @@ class Lending {
   // Call it after that, as PaybackCash::apply.
   void follow_cash(std::span<const wallet::HistoryLine> lines, Amount cash,
                    PaybackCash::IsLater is_later);
+  PaybackCash& payback_cash() { return payback_cash_; }
   const PaybackCash& payback_cash() const { return payback_cash_; }
   void on_taken(const Serial& serial, std::span<const Decision> decisions);
   uint64_t next_serial(MemberId borrower) const;
-  // Whether the borrower's newest transaction to this bank had a greeting.
-  void set_reads_passing(MemberId borrower, bool does);
+  void set_reads_passing(MemberId /*borrower*/, bool /*does*/) {}  // Every borrower now does.
   StatedPrincipal& stated_principal() { return stated_principal_; }
   const StatedPrincipal& stated_principal() const { return stated_principal_; }
 
@@ -40,6 +40,10 @@ class Lending {
   // As LoanBook::complete. The line's loans must be at hand.
   LoanBook::Completion complete(const wallet::RequestRecord& payback,
                                 const LoanBook::Draft& draft) const;
+
+  // What a clerk needs to know to enter a refused payback rightly, as a sentence or two. It goes by
+  // the loans as they are now, of which paybacks that are `under_way` will take so much.
+  std::string advice_on(const LedgerRequest& payback, Amount under_way) const;
 
   // These two are in loan_rules.cpp. The request has passed check_request, or has committed.
   // What passes `is_for_later` goes on passing, as it must for a file's rows to be entered.
@@ -61,6 +65,10 @@ class Lending {
   bool awaits_an_act() const;
 
  private:
+  // A request of this bank's, as if it were posted next.
+  Posting as_next_payback(const LedgerRequest& payback, uint64_t unix_time_ms) const;
+  bool goes_by_value_dates() const;
+  void rely_on_the_date_if(const CreditLine& line);
   void add_credits(std::vector<wallet::Request>& requests, Amount& cash, size_t most) const;
   bool is_repaid_unasked(const Place& payback) const;
   bool lacks_its_reversal(const Place& payback, MemberId bank) const;
@@ -82,7 +90,6 @@ class Lending {
   LoansUpgrade upgrade_{host_, loans_};
   std::optional<ledger::Position> repays_from_;
   absl::btree_map<MemberId, uint64_t> last_serials_;
-  std::set<MemberId> readers_of_passing_;
 };
 
 }  // namespace pledger::pool

@@ -13,8 +13,16 @@ using consortium::kMill;
 using consortium::kPress;
 using enum Operation;
 
+consortium::TestConsortium founded_in(ledger::Format format) {
+  consortium::TestConsortium members = consortium::sample_consortium();
+  members.format = format;
+  return members;
+}
+
 class Loans : public ::testing::Test {
  protected:
+  explicit Loans(ledger::Format format = ledger::kCurrentFormat) : world(founded_in(format)) {}
+
   static Lending& lending_of(TestParty& party) { return party->contract<Engine>().lending(); }
   static std::vector<wallet::Row> rows_of(TestParty& party, std::string_view table) {
     return party->store().list(table).value();
@@ -55,7 +63,7 @@ class Loans : public ::testing::Test {
     wallet::WriteBatch batch;
     for (const char* table :
          {"postings.1", "line_log.1", "first_write_offs.1", "loans.1", "open_loans.1",
-          "loan_index.1", "payback_cash.1", "loans_upgrade.1"}) {
+          "loan_index.1", "payback_cash.1", "loans_upgrade.1", "written_off_loans.1"}) {
       for (wallet::Row& row : rows_of(party, table)) batch.tables[table][row.key] = std::nullopt;
     }
     for (const auto& [table, newer_bytes] :
@@ -307,7 +315,13 @@ TEST_F(Loans, AStoreOfRelease02ShowsAReleaseThatTheBankDidNotKeep) {
   EXPECT_TRUE(is_undone(upgraded));
 }
 
-TEST_F(Loans, AnOlderStoreGetsTheLoansOfOneFromTheSeedThroughWorkAndPowerCuts) {
+// No older release has read a seal of format 4, whose postings differ.
+class LoansOfFormat3 : public Loans {
+ protected:
+  LoansOfFormat3() : Loans(ledger::Format::v3) {}
+};
+
+TEST_F(LoansOfFormat3, AnOlderStoreGetsTheLoansOfOneFromTheSeedThroughWorkAndPowerCuts) {
   constexpr int kLoans = 700;
   for (int each = 0; each < kLoans; ++each)
     mill.enter(send(pay, "I" + std::to_string(each), 10, kAlder));

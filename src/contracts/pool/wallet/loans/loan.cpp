@@ -13,6 +13,35 @@ Charge credit_of(const LoanStanding& loan, const LineTerms& terms) {
          fee_credit_of(loan, terms);
 }
 
+// The sum of the instalments that count from a viewpoint.
+struct Repaid {
+  Accrual accrual;  // On their principal, for as long as that was out.
+  Date last_day;
+  Amount set_off{};  // Between banks. It is no part of the loan.
+  Amount principal{};
+  Charge interest{};
+  Charge fees{};
+};
+
+Repaid repaid_on(const Loan& loan, const Viewpoint& viewpoint, std::optional<Date> due) {
+  Repaid sum{Accrual(loan.terms.value_or(LineTerms{}), due), loan.value_date};
+  const Date accrued_to = viewpoint.accrued_to(loan.offset());
+  for (const Instalment& one : loan.instalments) {
+    const bool is_set_off = one.step == loan.step;
+    if (!viewpoint.knows(one.booked_ms) || viewpoint.knows(one.undone_ms)) continue;
+    if (is_set_off && loan.is_between_banks) {
+      sum.set_off += one.paid.principal;
+    } else if (is_set_off || !viewpoint.leaves_out(one.value_date)) {
+      sum.principal += one.paid.principal;
+      sum.interest += Charge::of(one.paid.interest);
+      sum.fees += Charge::of(one.paid.fees);
+      sum.accrual.add(one.paid.principal, loan.value_date, std::min(one.value_date, accrued_to));
+      sum.last_day = std::max(sum.last_day, one.value_date);
+    }
+  }
+  return sum;
+}
+
 // Later wires paid first for what accrued after the day, and only the rest for what had by then.
 Charge interest_due(const Loan& loan, const LoanStanding& on_its_day, const Place& step) {
   Date last = on_its_day.day;
@@ -33,6 +62,17 @@ Charge interest_due(const Loan& loan, const LoanStanding& on_its_day, const Plac
 
 std::optional<CreditKind> credit_spent_by(const Posting& payback) {
   return payback.is_between_banks ? std::nullopt : credit_spent_by(payback.ref, payback.details);
+}
+
+Passing passing_of(const Posting& payback) {
+  const Passing stated = unpack_details(payback.details).value().passing;
+  const bool is_implied = payback.goes_by_value_dates && !credit_spent_by(payback);
+  return is_implied ? std::max(stated, Passing::newer_loans) : stated;
+}
+
+Date value_date_of(const Posting& posting, UtcOffset loans_offset) {
+  const std::optional<Date> stated = unpack_details(posting.details).value().value_date;
+  return stated.value_or(date_at(posting.unix_time_ms, loans_offset));
 }
 
 Parts parts_of_credit(CreditKind kind, Amount principal) {
@@ -64,39 +104,28 @@ std::string_view to_string(LoanStatus status) {
 }
 
 std::optional<LoanStanding> standing_of(const Loan& loan, const Viewpoint& viewpoint) {
-  const auto is_known = [&](std::optional<uint64_t> booked_ms) {
-    return booked_ms && *booked_ms < viewpoint.known_until_ms;
-  };
-  const auto is_later = [&](Date date) { return viewpoint.on && date > *viewpoint.on; };
-  if (!is_known(loan.booked_ms) || is_later(loan.value_date)) return std::nullopt;
-  const Date accrued_to = viewpoint.on.value_or(date_at(viewpoint.unix_time_ms, loan.offset()));
-  LoanStanding now{
-      .day = viewpoint.day_at(loan.offset()), .principal = loan.amount, .due = loan.first_due};
+  if (!viewpoint.knows(loan.booked_ms) || viewpoint.leaves_out(loan.value_date))
+    return std::nullopt;
+  const Date accrued_to = viewpoint.accrued_to(loan.offset());
+  LoanStanding now{.day = viewpoint.day_at(loan.offset()), .due = loan.first_due};
   for (const Extension& extension : loan.extensions) {
-    if (is_known(extension.booked_ms) && extension.step < viewpoint.extended_before)
+    if (viewpoint.knows(extension.booked_ms) && extension.step < viewpoint.extended_before)
       now.due = extension.due;
   }
-  if (is_known(loan.cancelled_ms)) {
+  if (viewpoint.knows(loan.cancelled_ms)) {
+    now.principal = loan.amount;
     now.status = LoanStatus::cancelled;
     return now;
   }
 
   const LineTerms terms = loan.terms.value_or(LineTerms{});
-  Accrual accrual(terms, now.due);
-  Date last_paid = loan.value_date;
-  for (const Instalment& one : loan.instalments) {
-    const bool is_set_off = one.step == loan.step;
-    if (!is_known(one.booked_ms) || is_known(one.undone_ms)) continue;
-    if (is_set_off && loan.is_between_banks) {
-      now.principal -= one.paid.principal;
-    } else if (is_set_off || !is_later(one.value_date)) {
-      now.repaid += one.paid.principal;
-      now.interest_paid += Charge::of(one.paid.interest);
-      now.fee_paid += Charge::of(one.paid.fees);
-      accrual.add(one.paid.principal, loan.value_date, std::min(one.value_date, accrued_to));
-      last_paid = std::max(last_paid, one.value_date);
-    }
-  }
+  Repaid repaid = repaid_on(loan, viewpoint, now.due);
+  Accrual& accrual = repaid.accrual;
+  const Date last_paid = repaid.last_day;
+  now.principal = loan.amount - repaid.set_off;
+  now.repaid = repaid.principal;
+  now.interest_paid = repaid.interest;
+  now.fee_paid = repaid.fees;
   if (now.principal == Amount{}) return std::nullopt;
   now.outstanding = now.principal - now.repaid;
   now.fee = fee_on(now.principal, terms);
@@ -114,6 +143,27 @@ std::optional<LoanStanding> standing_of(const Loan& loan, const Viewpoint& viewp
   now.days_overdue = days_overdue(now.due, now.day);
   now.status = now.days_overdue > 0 ? LoanStatus::overdue : LoanStatus::open;
   return now;
+}
+
+// A write-off that comes back, as when its recovery is reversed, counts from its first day again.
+Impairment impairment_of(const Loan& loan, const Viewpoint& viewpoint,
+                         const LoanStanding& standing) {
+  const auto known = std::ranges::subrange(
+      loan.write_offs.begin(), std::ranges::lower_bound(loan.write_offs, viewpoint.known_until_ms,
+                                                        {}, &WrittenOff::since_ms));
+  if (known.empty()) return {};
+  const Amount written_off = std::min(known.back().amount, standing.outstanding);
+  const Date end = viewpoint.accrued_to(loan.offset());
+  Accrual earned = repaid_on(loan, viewpoint, standing.due).accrual;
+  earned.add(standing.outstanding, loan.value_date, end);
+  Amount suspended;
+  for (const auto& [amount, since_ms] : known) {
+    const Amount more = std::max(Amount{}, std::min(amount, written_off) - suspended);
+    earned.add(-more, std::max(loan.value_date, date_at(since_ms, loan.offset())), end);
+    suspended += more;
+  }
+  return {written_off,
+          standing.interest.less({std::max(earned.total().cents, standing.interest_paid.cents)})};
 }
 
 std::optional<Payable> payable_on(const Loan& loan, const LoanStanding& on_its_day,

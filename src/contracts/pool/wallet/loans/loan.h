@@ -20,6 +20,8 @@ struct Parts {
 std::optional<CreditKind> credit_spent_by(const Posting& payback);
 // Nothing is wired, so the charge is as far below zero as the principal is above it.
 Parts parts_of_credit(CreditKind kind, Amount principal);
+// What a payback passes over as it is booked.
+Passing passing_of(const Posting& payback);
 // A reversal's are below zero, and any posting but those two has none.
 Parts parts_paid_by(const Posting& payback);
 
@@ -41,6 +43,13 @@ struct Extension {
   bool operator==(const Extension&) const = default;
 };
 
+// From that time until the next, so much of a loan's principal is written off.
+struct WrittenOff {
+  Amount amount;
+  uint64_t since_ms = 0;
+  bool operator==(const WrittenOff&) const = default;
+};
+
 inline constexpr int kMostDaysAhead = 7;  // Of a loan's value date, when it is accepted.
 
 struct Loan {
@@ -57,25 +66,44 @@ struct Loan {
   std::optional<uint64_t> cancelled_ms;
   std::vector<Instalment> instalments;
   std::vector<Extension> extensions;
+  bool goes_by_its_value_date = false;  // See `books_by_value_dates`.
+  std::vector<WrittenOff> write_offs;   // Only the bank knows them.
   bool operator==(const Loan&) const = default;
 
   UtcOffset offset() const { return terms ? terms->offset : UtcOffset{}; }
-  // The first day on which it can be paid back.
-  Date first_day() const { return std::min(value_date, date_at(booked_ms, offset())); }
+  // The books take a payback that passes over newer loans to this one from that day on.
+  Date first_day() const {
+    return goes_by_its_value_date ? value_date : std::min(value_date, date_at(booked_ms, offset()));
+  }
   Date last_paid_on() const;
 };
+inline bool read_custom(Decoder& in, Loan& loan) { return read_as_far_as_stored(in, loan); }
+
+// The day on which a payout or a payback moved money: the one that it states, or else that of its
+// seal in the calendar of the loan.
+Date value_date_of(const Posting& posting, UtcOffset loans_offset);
 
 struct Viewpoint {
   uint64_t known_until_ms = UINT64_MAX;  // Only what was booked before this counts.
   uint64_t unix_time_ms = 0;             // It gives the day, in each loan's own calendar.
   std::optional<Date> on;                // Another day. What has a later value date is left out.
   Place extended_before{UINT64_MAX};     // An extension counts only if its step is before this.
+  bool is_an_end = false;
 
-  // A moment that ends at midnight has its last day's interest, and is otherwise of that day.
-  uint64_t last_ms() const {
-    return unix_time_ms - (unix_time_ms == known_until_ms && unix_time_ms > 0 ? 1 : 0);
+  // The end of a day or of any period, as every report has it. All that was booked before that time
+  // counts, and interest has run up to it. So an end at midnight has the interest of the day that
+  // has ended, and is otherwise of that day.
+  static Viewpoint at_end(uint64_t end_ms) {
+    return {.known_until_ms = end_ms, .unix_time_ms = end_ms, .is_an_end = true};
   }
+  uint64_t last_ms() const { return unix_time_ms - (is_an_end && unix_time_ms > 0 ? 1 : 0); }
   Date day_at(UtcOffset offset) const { return on.value_or(date_at(last_ms(), offset)); }
+  // The first day that has borne no interest yet.
+  Date accrued_to(UtcOffset offset) const { return on.value_or(date_at(unix_time_ms, offset)); }
+  bool knows(std::optional<uint64_t> booked_ms) const {
+    return booked_ms && *booked_ms < known_until_ms;
+  }
+  bool leaves_out(Date value_date) const { return on && value_date > *on; }
 };
 
 enum class LoanStatus : uint8_t { open, overdue, repaid, cancelled };
@@ -108,6 +136,16 @@ struct LoanStanding {
 
 // Nothing if there was no such loan yet.
 std::optional<LoanStanding> standing_of(const Loan& loan, const Viewpoint& viewpoint);
+
+// What a bank's write-offs mean for a loan. Its borrower still owes it all.
+struct Impairment {
+  Amount written_off;
+  // The part of its interest that is no income: what has accrued on the principal that is written
+  // off, since it first was, and has not been paid.
+  Charge interest_suspended;
+};
+Impairment impairment_of(const Loan& loan, const Viewpoint& viewpoint,
+                         const LoanStanding& standing);
 
 // With every instalment, and the extensions before that step.
 inline LoanStanding final_standing(const Loan& loan, const Place& step = {UINT64_MAX}) {

@@ -48,8 +48,9 @@ Loan loan_of(const Posting& payout) {
             .is_between_banks = payout.is_between_banks,
             .first_due = details.due,
             .terms = details.terms,
-            .booked_ms = payout.unix_time_ms};
-  loan.value_date = details.value_date.value_or(date_at(payout.unix_time_ms, loan.offset()));
+            .booked_ms = payout.unix_time_ms,
+            .goes_by_its_value_date = payout.goes_by_value_dates};
+  loan.value_date = value_date_of(payout, loan.offset());
   return loan;
 }
 
@@ -66,13 +67,15 @@ wallet::KeyRange LoanBook::labelled(const Bytes& label, wallet::KeyRange keys) {
 
 Result<> LoanBook::load() {
   PLEDGER_TRY(credits_.load());
+  PLEDGER_TRY(write_offs_.load());
   return open_.load().and_then([this] { return load_backlogs(); });
 }
 
 Result<> LoanBook::erase_saved() {
   backlogs_.clear();
   PLEDGER_TRY(open_.erase_saved());
-  return store_.clear({kTable, kChargedTable, kIndexTable, kBacklogsTable, DueCredits::kTable});
+  return store_.clear(
+      {kTable, kChargedTable, kIndexTable, kBacklogsTable, DueCredits::kTable, WriteOffs::kTable});
 }
 
 Result<std::optional<Loan>> LoanBook::find(const Account& account, const Place& id) const {
@@ -175,9 +178,10 @@ bool LoanBook::has_its_credit(const Posting& payback, const Draft& draft) const 
 void LoanBook::allot(const Posting& payback, uint64_t now_ms, Draft& draft) const {
   const Details details = unpack_details(payback.details).value();
   Parts left{details.fees, details.interest, payback.amount};
-  allot_once(payback, details.passing, /*is_left_over=*/false, left, now_ms, draft);
+  const Passing first = passing_of(payback);
+  allot_once(payback, first, /*is_left_over=*/false, left, now_ms, draft);
   for (const Passing passing : {Passing::newer_loans, Passing::nothing}) {
-    if (details.passing != Passing::nothing && left != Parts{})
+    if (first != Passing::nothing && left != Parts{})
       allot_once(payback, passing, /*is_left_over=*/true, left, now_ms, draft);
   }
 }
@@ -223,7 +227,7 @@ void LoanBook::in_turn(const Posting& payback, bool pays_charges, const Draft& d
                        absl::FunctionRef<bool(Loan, const LoanStanding&)> visit) const {
   const Details details = unpack_details(payback.details).value();
   const auto goes_on_after = [&](const Place& id) {
-    if (payback.step.position < id.position) return true;
+    if (payback.step.position < id.position || draft.passed_over.contains(id)) return true;
     auto loan = drafted(payback.account, id, draft);
     if (!loan || loan->cancelled_ms || payback.step < loan->step) return true;
     if (draft.changes.contains(id) && id != details.loan) {
@@ -232,8 +236,7 @@ void LoanBook::in_turn(const Posting& payback, bool pays_charges, const Draft& d
       if (last.outstanding == Amount{} && !(pays_charges && owes_only_charges(last))) return true;
     }
     // Instalments with a later value date count too, so that nothing is paid twice.
-    const uint64_t time_ms =
-        details.value_date ? late_on(*details.value_date, loan->offset()) : payback.unix_time_ms;
+    const uint64_t time_ms = late_on(value_date_of(payback, loan->offset()), loan->offset());
     const auto owed =
         standing_of(*loan, {.unix_time_ms = time_ms, .extended_before = payback.step});
     return !owed || visit(std::move(*loan), *owed);
@@ -272,13 +275,24 @@ void LoanBook::in_turn(const Posting& payback, bool pays_charges, const Draft& d
     ++new_loan;
 }
 
+void LoanBook::spread_write_offs(const Posting& posting) {
+  for (const auto& [id, amount] :
+       write_offs_.changes_for(posting.account, posting.after.written_off, open_)) {
+    std::optional<Loan> loan = stored(posting.account, id);
+    if (!loan) return;
+    write_offs_.set(*loan, amount, posting.unix_time_ms);
+    store_.put(kTable, key(loan->account, id), encode(*loan));
+    closings_.add(id);
+  }
+}
+
 void LoanBook::revise(const Account& account, const Place& id, const Booking& at, const Place& next,
                       absl::FunctionRef<void(Loan&)> edit) {
   std::optional<Loan> loan = stored(account, id);
   if (!loan) return;
   unlist(*loan, at);
   edit(*loan);
-  save(*loan, {next, at.now_ms});
+  save(std::move(*loan), {next, at.now_ms});
 }
 
 void LoanBook::unlist(const Loan& loan, const Booking& at) {
@@ -289,10 +303,15 @@ void LoanBook::unlist(const Loan& loan, const Booking& at) {
   store_.erase(kChargedTable, charged_key(loan.account, turn));
 }
 
-void LoanBook::save(const Loan& loan, const Booking& at) {
+void LoanBook::save(Loan loan, const Booking& at) {
   ++loans_saved_;
-  store_.put(kTable, key(loan.account, loan.id), encode(loan));
+  known_most_.clear();
   const LoanStanding standing = final_standing(loan, at.step);
+  if (write_offs_.of(loan.account, loan.id) > standing.outstanding)
+    write_offs_.set(loan, standing.outstanding, at.now_ms);
+  store_.put(kTable, key(loan.account, loan.id), encode(loan));
+  if (loan.account.is_lent && !(loan.instalments.empty() && loan.write_offs.empty()))
+    closings_.add(loan.id);
   if (standing.status >= LoanStatus::repaid) label(loan, label_of(standing.status));
   PLEDGER_CHECK(standing.outstanding >= Amount{});
   list_credit(loan, standing);

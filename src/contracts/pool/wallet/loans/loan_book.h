@@ -4,8 +4,10 @@
 
 #include <set>
 
+#include "contracts/pool/wallet/loans/closings.h"
 #include "contracts/pool/wallet/loans/due_credits.h"
 #include "contracts/pool/wallet/loans/open_loans.h"
+#include "contracts/pool/wallet/loans/write_offs.h"
 
 namespace pledger::pool {
 
@@ -45,6 +47,7 @@ class LoanBook {
   struct Draft {
     std::map<Place, Change> changes;
     std::set<LoanTurn> new_loans;
+    std::set<Place> passed_over{};  // Paybacks go as if these loans were not there.
   };
 
   // A slice of a correction does as much as reading `effort_at_once` postings.
@@ -53,11 +56,14 @@ class LoanBook {
         postings_(store),
         open_(store),
         credits_(store),
+        write_offs_(store),
         effort_at_once_(effort_at_once) {}
 
   Result<> load();
   // Call it after `load`. It reads the whole of a book that release 0.5 wrote, once.
   Result<> upgrade(bool has_loans);
+  // Likewise. It works out, once, which loans the write-offs in a book of release 0.6 are for.
+  Result<> upgrade_write_offs(Loop& loop, bool has_loans);
   Result<> erase_saved();
   // Takes each account's postings in their order, once they have been put in the store.
   void apply(Posting posting);
@@ -68,6 +74,7 @@ class LoanBook {
 
   const OpenLoans& open() const { return open_; }
   const DueCredits& due_credits() const { return credits_; }
+  const Closings& closings() const { return closings_; }
   Result<std::optional<Loan>> find(const Account& account, const Place& id) const;
   Result<std::vector<Loan>> find_all(const Account& account, const std::string& ref) const;
   // The loan with this reference on which anything is still owed.
@@ -80,16 +87,24 @@ class LoanBook {
   void allot(const Posting& payback, uint64_t now_ms, Draft& draft) const;
   static void expect(const Posting& payout, Draft& draft);
 
-  // How a payback is to be booked after the draft. A wire's posting has the time of its entry, and
-  // it settles one loan before the next. Unless `may_pass`, it gets a form that release 0.5 books
-  // on the same loans, or does not fit.
-  struct Completion {
-    bool fits = false;  // If not, it has no principal and no details.
-    Amount principal;
-    Details details;
+  // Why a payback cannot be booked.
+  enum class Misfit : uint8_t {
+    too_much,
+    dated_ahead,         // Of today, in the calendar of a loan that it would pay.
+    needs_several_names  // To get past a loan of format 3 that is not paid out yet.
   };
+  struct Completion {
+    std::optional<Misfit> misfit;  // With one, it has no principal and no details.
+    Amount principal{};
+    Details details{};
+  };
+  // How a payback is to be booked after the draft. A wire's posting has the time of its entry, and
+  // it settles one loan before the next. One that `has_committed_before` a recovery goes to
+  // whichever loans the books give it.
   Completion complete(Posting payback, uint64_t now_ms, const Draft& draft,
-                      bool may_pass = true) const;
+                      bool has_committed_before = false) const;
+  // The largest sum that a payback like this one could have at the time of its posting.
+  Amount most_for(Posting payback) const;
 
  private:
   static constexpr std::string_view kBacklogsTable = "loan_backlogs.1";  // By account.
@@ -124,21 +139,26 @@ class LoanBook {
   // Visits the loans that a payback may pay, for as long as `visit` returns true.
   void in_turn(const Posting& payback, bool pays_charges, const Draft& draft,
                absl::FunctionRef<bool(Loan, const LoanStanding&)> visit) const;
-  // These, and `complete`, are in loan_completing.cpp.
+  // These, `complete` and `most_for` are in loan_completing.cpp.
   struct Shares;
-  Shares shares_of(const Posting& payback, const Draft& draft) const;
-  std::optional<Details> in_plain_form(Posting payback, const Shares& shares, bool is_exact,
+  Shares shares_of(const Posting& payback, uint64_t now_ms, const Draft& draft,
+                   bool has_committed_before = false) const;
+  std::optional<Details> shortest_form(Posting payback, Passing least, const Shares& shares,
                                        const Draft& draft) const;
-  // This, and `upgrade`, are in upgrade/loan_book_upgrade.cpp.
+  // These, and the two upgrades, are in upgrade/loan_book_upgrade.cpp.
+  Result<> finish_backlog(const Account& account);
+  Result<> copy_write_offs(Loop& loop, const Account& account);
   Result<> book_again(const Account& account, ledger::Position first);
 
   std::optional<Loan> stored(const Account& account, const Place& id) const;
   std::optional<Loan> drafted(const Account& account, const Place& id, const Draft& draft) const;
+  // Makes the write-offs of the line's loans add up to what the posting leaves written off.
+  void spread_write_offs(const Posting& posting);
   // The loan is listed as it stood at `at`, and will be as it stands at `next`.
   void revise(const Account& account, const Place& id, const Booking& at, const Place& next,
               absl::FunctionRef<void(Loan&)> edit);
   void unlist(const Loan& loan, const Booking& at);
-  void save(const Loan& loan, const Booking& at);
+  void save(Loan loan, const Booking& at);
   void list_credit(const Loan& loan, const LoanStanding& last);
   void label(const Loan& loan, const Bytes& label);
 
@@ -146,9 +166,15 @@ class LoanBook {
   Postings postings_;
   OpenLoans open_;
   DueCredits credits_;
+  WriteOffs write_offs_;
+  Closings closings_;
   size_t effort_at_once_;
   uint64_t loans_saved_ = 0;
   std::map<Account, Backlog> backlogs_;
+  // What `most_for` has said since the loans last changed. A file's refused rows all ask it.
+  using Question =
+      std::tuple<Account, std::optional<Date>, uint64_t /*minute*/, bool /*is a wire*/>;
+  mutable std::map<Question, Amount> known_most_;
   Lifetime lifetime_;
 };
 

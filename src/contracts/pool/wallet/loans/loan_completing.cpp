@@ -1,5 +1,5 @@
-// What a new payback is to say. LoanBook::allot then books what it says, by rules that never
-// change, since all of history and the other side's wallet go by them too.
+// What a new payback is to say. LoanBook::allot then books what it says, by rules that never change
+// within a format, since all of history and the other side's wallet go by them too.
 #include "contracts/pool/wallet/loans/loan_book.h"
 
 namespace pledger::pool {
@@ -8,23 +8,37 @@ namespace pledger::pool {
 struct LoanBook::Shares {
   Parts total;
   Amount left;
-  std::optional<Place> last;  // The last loan that it repays, or else the first that it pays.
-  std::set<Place> paid;
-  std::set<Date> days;  // Its day, in those loans' calendars.
-  bool passes_over = false;
+  std::optional<Place> last;      // The last loan that it repays, or else the first that it pays.
+  std::set<Date> days;            // Its day, in the calendars of the loans that it pays.
+  bool has_several_days = false;  // In those of all the loans that it meets.
+  bool is_dated_ahead = false;
+  bool passes_over = false;        // The books would pay a loan otherwise if it stated nothing.
+  bool meets_later_loans = false;  // Some that it meets were not out on its day.
+  std::set<Place> coming;          // Those of them that the books would pay, whatever it passes.
 };
 
-LoanBook::Shares LoanBook::shares_of(const Posting& payback, const Draft& draft) const {
+LoanBook::Shares LoanBook::shares_of(const Posting& payback, uint64_t now_ms, const Draft& draft,
+                                     bool has_committed_before) const {
   const Details details = unpack_details(payback.details).value();
+  const Passing unstated = payback.goes_by_value_dates ? Passing::newer_loans : Passing::nothing;
   Shares shares{.left = payback.amount};
   Charge covered;
+  std::optional<Date> first_day;
   Parts stated{details.fees, details.interest};  // They go as far as `allot_once` takes them.
   const auto pay = [&](const Loan& loan, const LoanStanding& owed) {
     const std::optional<Payable> due = payable_on(loan, owed, payback.step, details.passing);
-    shares.passes_over |= due != payable_on(loan, owed, payback.step, Passing::nothing);
-    if (!due || (owed.outstanding == Amount{} && *due == Payable{})) return true;
+    shares.passes_over |= due != payable_on(loan, owed, payback.step, unstated);
+    if (owed.outstanding == Amount{} && due == Payable{}) return true;
+    const Date today = date_at(now_ms, loan.offset());
+    if (due || loan.value_date > today) {
+      shares.has_several_days |= std::exchange(first_day, owed.day).value_or(owed.day) != owed.day;
+    }
+    if (!due || (loan.value_date > std::min(owed.day, today) && !has_committed_before)) {
+      shares.meets_later_loans = true;
+      if (due) shares.coming.insert(loan.id);
+      return true;
+    }
     covered += Charge::of(owed.outstanding) - due->principal;
-    const std::pair before(shares.left, stated);
     const bool is_past_principal =
         payback.amount > Amount{} && shares.left == Amount{} && due->principal != Charge{};
     take_from(stated.fees, due->fee);
@@ -36,11 +50,8 @@ LoanBook::Shares LoanBook::shares_of(const Posting& payback, const Draft& draft)
     const Amount principal = take_from(shares.left, due->principal);
     shares.total.principal += principal;
     if (principal > Amount{} || (!shares.last && *due != Payable{})) shares.last = loan.id;
-    if (std::pair(shares.left, stated) != before ||
-        (payback.amount == Amount{} && shares.paid.empty() && *due != Payable{})) {
-      shares.paid.insert(loan.id);
-    }
     shares.days.insert(owed.day);
+    shares.is_dated_ahead |= owed.day > today && !has_committed_before;
     return shares.left > Amount{} || (stated != Parts{} && !is_past_principal);
   };
   in_turn(payback, details.wired + details.interest + details.fees != Amount{}, draft, pay);
@@ -49,71 +60,100 @@ LoanBook::Shares LoanBook::shares_of(const Posting& payback, const Draft& draft)
   return shares;
 }
 
-// Release 0.5 passes over nothing, but does begin with the loan that a payback names.
-std::optional<Details> LoanBook::in_plain_form(Posting payback, const Shares& shares, bool is_exact,
+// Each thing that a payback states takes room in its borrower's box. The books begin with the loan
+// that it names, which is the only way to keep them from a coming loan of format 3.
+std::optional<Details> LoanBook::shortest_form(Posting payback, Passing least, const Shares& shares,
                                                const Draft& draft) const {
-  const Details passing = unpack_details(payback.details).value();
-  Details plain = passing;
-  plain.passing = Passing::nothing;
-  if (!shares.passes_over) return plain;
-  const auto books_after = [&](const Details& details) {
+  const Details whole = unpack_details(payback.details).value();
+  Details brief = whole;
+  brief.passing = least;
+  if (shares.coming.empty() && (!shares.passes_over || brief == whole)) return brief;
+  const auto books_after = [&](const Details& details, std::set<Place> passed_over = {}) {
     Draft after = draft;
+    after.passed_over = std::move(passed_over);
     payback.details = pack(details);
     allot(payback, payback.unix_time_ms, after);
     return after.changes;
   };
-  const auto wanted = books_after(passing);
-  if (books_after(plain) == wanted) return plain;
-  if (!plain.loan) plain.loan = shares.last;
-  // No form is nearer for one loan. Only interest that a later wire has paid can then go elsewhere.
-  const bool is_nearest = !is_exact && shares.paid == std::set{plain.loan.value_or(Place{})};
-  return is_nearest || books_after(plain) == wanted ? std::optional(plain) : std::nullopt;
+  Details named = whole;
+  if (!named.loan) named.loan = shares.last;
+  const auto wanted = books_after(whole, shares.coming);
+  for (const Details& form : {brief, whole, named}) {
+    if (books_after(form) == wanted) return form;
+  }
+  return std::nullopt;
 }
 
 LoanBook::Completion LoanBook::complete(Posting payback, uint64_t now_ms, const Draft& draft,
-                                        bool may_pass) const {
+                                        bool has_committed_before) const {
   const Details asked = unpack_details(payback.details).value();
-  const Completion as_asked{true, payback.amount, asked};
-  if (credit_spent_by(payback)) return has_its_credit(payback, draft) ? as_asked : Completion{};
+  const Completion as_asked{{}, payback.amount, asked};
+  const Completion too_much{Misfit::too_much};
+  if (credit_spent_by(payback)) return has_its_credit(payback, draft) ? as_asked : too_much;
   const bool is_wire = asked.wired != Amount{};
+  has_committed_before &= !is_wire;
   Details details = asked;
   details.passing = std::max(asked.passing, is_wire ? Passing::credits_too : Passing::newer_loans);
-  payback.details = pack(details);
-  Shares shares = shares_of(payback, draft);
-  // Only one that a recovery has lost says already what it passes over. It keeps that form.
-  if (asked.passing != Passing::nothing) return shares.left == Amount{} ? as_asked : Completion{};
-  const bool is_steered = is_wire || asked.value_date;
-  if (!is_steered && (!shares.passes_over || shares.left > Amount{})) return as_asked;
+  const auto work_out = [&] {
+    payback.details = pack(details);
+    return shares_of(payback, now_ms, draft, has_committed_before);
+  };
+  Shares shares = work_out();
+  if (has_committed_before && asked.passing != Passing::nothing)
+    return shares.left == Amount{} ? as_asked : too_much;
+  Passing least = asked.passing;
+  if (!is_wire && !asked.value_date) {
+    // The judge holds it against the whole line.
+    if (shares.left > Amount{} && (!shares.meets_later_loans || has_committed_before))
+      return as_asked;
+    if (shares.left == Amount{} && !shares.passes_over && shares.coming.empty()) return as_asked;
+    least = details.passing;  // With a date and nothing else, it would look like a wire.
+  }
 
   if (!details.value_date && !shares.days.empty()) {
     // Loans in different time zones each take the day of the seal, for as long as that is the
-    // wire's. With no date and no charge, only what it passes would show that it was a wire.
+    // wire's.
     payback.unix_time_ms = now_ms;
-    const bool is_marked = may_pass || shares.total.fees + shares.total.interest != Amount{};
     const auto is_the_same_by_now = [&] {
-      const Shares by_now = shares_of(payback, draft);
+      const Shares by_now = work_out();
       return by_now.days == shares.days && by_now.total == shares.total;
     };
-    if (!is_wire || shares.days.size() == 1 || !is_marked || !is_the_same_by_now()) {
+    if (!is_wire || !shares.has_several_days || !is_the_same_by_now()) {
       details.value_date = *shares.days.begin();
-      payback.details = pack(details);
-      shares = shares_of(payback, draft);
+      shares = work_out();
     }
   }
-  if (shares.left > Amount{}) return {};
+  if (shares.left > Amount{}) return too_much;
+  if (shares.is_dated_ahead) return {Misfit::dated_ahead};
 
   if (is_wire) {
     details.wired = {};
     details.fees = shares.total.fees;
     details.interest = shares.total.interest;
+    // With no date and no charge, only what it passes shows that it was a wire.
+    if (details == Details{.loan = details.loan, .passing = details.passing})
+      least = details.passing;
   }
   payback.amount = shares.total.principal;
   payback.details = pack(details);
-  if (is_wire && details == Details{.loan = details.loan, .passing = details.passing})
-    return {true, payback.amount, details};
-  const std::optional<Details> plain = in_plain_form(payback, shares, may_pass, draft);
-  if (!plain && !may_pass) return {};
-  return {true, payback.amount, plain.value_or(details)};
+  const std::optional<Details> form = shortest_form(payback, least, shares, draft);
+  if (!form) return {Misfit::needs_several_names};
+  return {{}, payback.amount, *form};
+}
+
+Amount LoanBook::most_for(Posting payback) const {
+  constexpr size_t kMostKnown = 4'096;
+  const Details asked = unpack_details(payback.details).value();
+  const bool is_wire = asked.wired != Amount{};
+  if (known_most_.size() >= kMostKnown) known_most_.clear();
+  const auto [known, is_new] = known_most_.try_emplace(
+      {payback.account, asked.value_date, payback.unix_time_ms / 60'000, is_wire});
+  if (!is_new) return known->second;
+  payback.amount = kMaxCharge;
+  payback.details = pack({.value_date = asked.value_date,
+                          .wired = is_wire ? payback.amount : Amount{},
+                          .passing = is_wire ? Passing::credits_too : Passing::newer_loans});
+  return known->second = payback.amount - shares_of(payback, payback.unix_time_ms, {}).left;
 }
 
 }  // namespace pledger::pool

@@ -10,7 +10,9 @@ namespace pledger::pool {
 namespace {
 
 // A payback's wire has arrived, but a payout's may leave after the weekend. Anything further off
-// is a slip of the finger. Today is the latest day that it is anywhere.
+// is a slip of the finger. Today is the latest day that it is anywhere, since a request that has
+// passed must go on passing whatever becomes of its line's terms. A new one is also held against
+// the line's own calendar, and in its turn against those of its loans.
 Result<> check_value_date(Operation operation, Date value_date, uint64_t now_ms,
                           bool is_for_later) {
   const int most_days_back = is_for_later ? 367 : 397;

@@ -1,6 +1,7 @@
-// The paybacks that a clerk entered as principal alone. On the ledger one with a value date is the
-// same as a wire that paid no charge, yet no wire may be taken for its repeat. The serial of its
-// transaction tells the wallet's other copies, and the borrower learns nothing.
+// The paybacks that a clerk entered as principal alone. Release 0.6 writes one with a value date
+// just as it does a wire that paid no charge, yet no wire may be taken for its repeat. So the
+// serial of its transaction tells the wallet's other copies. A newer one also says so itself: see
+// wire.h.
 #pragma once
 
 #include "contracts/pool/rules/serial.h"

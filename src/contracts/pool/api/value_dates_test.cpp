@@ -1,0 +1,114 @@
+// A payback pays only loans that were out on its day, and every report gives an entry that day.
+#include "contracts/pool/api/test_loan_desk.h"
+
+namespace pledger::service::value_dates_test {
+namespace {
+
+using ::testing::HasSubstr;
+
+class ValueDates : public ::testing::TestWithParam<ledger::Format>, public LoanDesk {
+ protected:
+  ValueDates() : LoanDesk(GetParam()) {}
+
+  // The value dates of the journal's entries of this kind, which the line's statement must have
+  // too.
+  std::vector<std::string> days_of(const std::string& kind) {
+    std::vector<std::string> days;
+    for (const CsvRow& row : table("journal")) {
+      if (row.at("kind") == kind && row.at("account") == "bank")
+        days.push_back(row.at("value date"));
+    }
+    for (const CsvRow& row : table("lines/statement?member=mill&format=csv")) {
+      if (row.at("entry") != kind) continue;
+      EXPECT_THAT(days, ::testing::Contains(row.at("value date")));
+    }
+    return days;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Formats, ValueDates,
+                         ::testing::Values(ledger::Format::v3, ledger::Format::v4));
+
+TEST_P(ValueDates, NoKindOfPaybackPaysALoanThatIsNotPaidOutYet) {
+  const std::string out = lend(-30, 90);
+  const std::string coming = lend(6, 36);
+  commit(wire("13.00", on(0)));
+  commit(wire("20.00"));
+  commit(order("pay", "30.00", on(0)));
+  const json undated = order("pay", "40.00");
+  commit(undated);
+  EXPECT_EQ(enter(undated).json()["repeat"], true);
+  EXPECT_EQ(outstanding(out), "0.00");
+  EXPECT_EQ(outstanding(coming), "100.00");
+  EXPECT_EQ(get("loans?on=" + day(16) + "&id=" + out)["loans"][0]["interest"], "3.00");
+}
+
+TEST_P(ValueDates, APaybackThatOnlyAComingLoanCouldTakeIsRefused) {
+  const std::string coming = lend(3, 36);
+  for (const json& payback : {wire("10.00"), order("pay", "10.00")}) {
+    const json reason = enter(payback).json()["reason"];
+    EXPECT_EQ(reason["code"], "no_debt");
+    EXPECT_THAT(reason.value("message", ""), ::testing::EndsWith(" now 0.00."));
+  }
+  EXPECT_THAT(enter(wire("10.00", {{"loan", coming}})).text, HasSubstr("not paid out until"));
+  skip_days(3);
+  commit(wire("10.00"));
+  EXPECT_EQ(outstanding(coming), "90.00");
+}
+
+// Release 0.6 could read no form of it on format 3.
+TEST_P(ValueDates, AWirePassesAComingLoanOnItsWayToTwoOthers) {
+  const std::string first = lend(-10, 80);
+  const std::string second = lend(-10, 90);
+  const std::string coming = lend(6, 36);
+  const json answer = enter(wire("152.00")).json();
+  if (GetParam() == ledger::Format::v3) {
+    EXPECT_THAT(answer["reason"].value("message", ""), HasSubstr("loan by loan"));
+    for (const char* part : {"101.00", "51.00"}) commit(wire(part));
+  }
+  EXPECT_EQ(outstanding(first), "0.00");
+  EXPECT_EQ(outstanding(second), "50.00");
+  EXPECT_EQ(outstanding(coming), "100.00");
+}
+
+TEST_P(ValueDates, APaybackMayNotBeDatedAheadOfItsLineOrOfItsLoan) {
+  set_terms("-12:00");
+  const std::string id = lend(-30, 60);
+  EXPECT_THAT(enter(wire("50.00", on(0))).text, HasSubstr("it is " + day(-1) + " on this line"));
+  set_terms("+00:00");
+  EXPECT_EQ(enter(order("pay", "1.00", on(1))).code(), "bad_request");
+  EXPECT_THAT(enter(wire("50.00", on(0))).json()["reason"].value("message", ""),
+              HasSubstr("has not come yet"));
+  commit(wire("50.00"));
+  EXPECT_EQ(get("loans/" + id)["beyond_terms"], "0.00");
+}
+
+TEST_P(ValueDates, ACorrectionHasTheValueDateOfItsMistake) {
+  const std::string unwired = lend(-40, 30);
+  lend(-5, 10);
+  const json undated = order("pay", "10.00");
+  commit(undated);
+  skip_days(2);
+  commit({{"operation", "reverse"}, {"ref", undated["ref"]}});
+  commit({{"operation", "cancel"}, {"ref", unwired}});
+  EXPECT_EQ(days_of("reversal"), std::vector{day(-2)});
+  EXPECT_EQ(days_of("cancellation"), std::vector{day(-42)});
+}
+
+TEST_P(ValueDates, AnEntryHasTheDayOfItsLoanOnceTheLineHasAnotherTimeZone) {
+  set_terms("-11:00");
+  const std::string west = ask(30);
+  set_terms("+14:00");
+  commit(acceptance(west));
+  commit(order("pay", "10.00"));
+  commit(acceptance(ask(40)));
+  const json for_both = order("pay", "100.00");
+  commit(for_both);
+  commit({{"operation", "reverse"}, {"ref", for_both["ref"]}});
+  EXPECT_EQ(get("loans/" + west)["value_date"], day(-1));
+  EXPECT_EQ(days_of("payout"), (std::vector{day(-1), day(0)}));
+  EXPECT_EQ(days_of("payback"), (std::vector{day(-1), day(-1), day(0)}));
+  EXPECT_EQ(days_of("reversal"), (std::vector{day(-1), day(0)}));
+}
+
+}  // namespace
+}  // namespace pledger::service::value_dates_test
