@@ -5,6 +5,7 @@ import shutil
 import socket
 import ssl
 import subprocess
+import threading
 import tomllib
 import unittest
 from collections.abc import Sequence
@@ -13,6 +14,7 @@ from http.client import HTTPSConnection
 from pathlib import Path
 from typing import Any
 
+from gate import Gate
 from local_cluster import (LocalCluster, await_leader, eventually, group_status, is_ready, pledger,
                            reserve_address, reserve_two_addresses)
 from promises.crew import wait_until
@@ -21,6 +23,8 @@ from promises.program import PATIENCE_S, PLEDGER, configure, run_exiting, serve
 
 PARTY = "exporter-0001"
 YEAR_S = 365 * 86400
+MOST_PING_BYTES = 300
+LEAST_TRANSACTION_BYTES = 2500
 OUTLIVES_FILE_LIMIT = ("env", "--ignore-signal=XFSZ")  # A write past it fails, as on a full disk.
 
 
@@ -382,6 +386,41 @@ class GroupSlipsTest(unittest.TestCase):
         eventually(lambda: is_ready(self.addresses[0], self.folders[0]), "member 0 to lead")
         self.assertFalse(wait_until(lambda: self.status(0).get("may_fail") == 1, PATIENCE_S))
         self.assertEqual([self.status(one)["no_relay_at"] for one in range(3)], [[1, 2]] * 3)
+
+    def test_a_leader_that_cannot_read_the_feed_makes_way(self) -> None:
+        """So it is with a wrong MTU: pings and receipts pass, and seals do not."""
+        self.form()
+        gates = []
+        for folder in self.folders:
+            relay, = tomllib.loads((folder / "wallet.toml").read_text())["relays"]
+            gates.append(self.enterContext(closing(Gate(relay))))
+            configure(folder / "wallet.toml", relays=[gates[-1].address])
+        self.start(0, 1, 2)
+        self.await_whole()
+        eventually(lambda: is_ready(self.addresses[0], self.folders[0]), "a member to lead")
+        leader = self.status(0)["leader"]
+        mended = threading.Event()
+        self.addCleanup(mended.set)
+
+        calling: set[int] = set()  # The connections that have carried a transaction.
+
+        def note_calls(port: int, data: bytes) -> None:
+            if len(data) > LEAST_TRANSACTION_BYTES:
+                calling.add(port)
+
+        def lose_seals(port: int, data: bytes) -> None:
+            if port not in calling and len(data) > MOST_PING_BYTES:
+                mended.wait()
+        gates[leader].on_question = note_calls
+        self.wallet("draw", "BEFORE", "1")
+        gates[leader].on_answer = lose_seals
+        self.wallet("draw", "MEANWHILE", "1")
+        eventually(lambda: self.status(0).get("leader") not in (leader, None), "another to lead")
+        self.assertIn("committed", self.wallet("draw", "AFTER", "1"))
+        self.assertIn("cannot read the feed", (self.folders[leader] / "log").read_text())
+        eventually(lambda: self.status(0).get("no_relay_at") == [leader], "it to count as unfit")
+        mended.set()
+        eventually(lambda: self.status(0).get("no_relay_at") == [], "that member to be fit again")
 
     def use_the_companys_certificate(self) -> Path:
         """It names 127.0.0.1 and not localhost. Gives its authority."""
