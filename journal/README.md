@@ -44,7 +44,6 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [LAG-17: a lender's flood silences its borrower's light wallet](bugs/LAG-17-a-flood-silences-a-light-wallet.md) | Fixed in part |
 | [LAG-26: a cut from a bank's copy of 0.5 can pass for a watermark](bugs/LAG-26-an-old-copys-cut-passes-for-a-watermark.md) | Open |
 | [PAGE-5: smaller faults of the page](bugs/PAGE-5-smaller-faults-of-the-page.md) | Fixed in part. [One fix](keeping-refusals-in-place.patch) failed |
-| [PEER-4: two old disks of five reversed a draw](bugs/PEER-4-two-old-disks-of-five-reversed-a-draw.md) | Fixed in part |
 | [PEER-12: one uncertified seal stops a bank's wallet, and accuses the banks](bugs/PEER-12-an-uncertified-seal-stops-a-bank.md) | Fixed in part |
 | [POOL-14: returns starved a bank's clerks, a later file an earlier one, and small repayments a large one](bugs/POOL-14-starvation.md) | Fixed, but for requests that need thousands of notes |
 | [REC-52: draw-and-pays overshot a line that had shrunk](bugs/REC-52-pairs-overshot-a-line-that-had-shrunk.md) | Fixed, but for a race with what has been sent |
@@ -103,6 +102,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | Entry | Decision | Does it stand? |
 | --- | --- | --- |
 | [own-consensus-core](own-consensus-core.md) | Write our own core, which allows for disks that come back old | Yes |
+| [a-jump-of-every-clock](a-jump-of-every-clock.md) | A validator reports no jump of its calendar until that has lasted (PEER-27) | Yes |
 | [elections](elections.md) | Candidates take turns, and give way to a better one | Yes |
 | [slow-leader](slow-leader.md) | Followers replace a punctual leader as soon as it is late, and trials catch the rest | Yes |
 | [changing-voters](changing-voters.md) | Change the voters in two entries, since one is unsafe with old disks | Yes |
@@ -139,6 +139,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | Entry | Decision | Does it stand? |
 | --- | --- | --- |
 | [relay-reads-once](relay-reads-once.md) | One relay process checks and caches each seal, in place of HAProxy | Yes, but certificates replaced its two witnesses |
+| [judging-a-path-by-progress](judging-a-path-by-progress.md) | Relays and a group's leader are judged by answers and seals, and not by pings (NET-1, NET-2) | Yes |
 | [relay-cpu](relay-cpu.md) | The relay ends TLS itself, and encrypts each reply from shared buffers | Yes |
 | [relay-connections](relay-connections.md) | Calls travel on HTTP/2, on few connections, through HAProxy | HTTP/2 does. relay-reads-once supersedes the HAProxy parts |
 | [one-member-against-the-rest](one-member-against-the-rest.md) | The relay limits each member, and validators answer cheaply whatever cannot commit | Yes, though no longer through HAProxy |
@@ -611,6 +612,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [PEER-1: one operator's false snapshot got a second spend certified](bugs/PEER-1-a-false-snapshot-certified-a-second-spend.md) | Fixed |
 | [PEER-2: one request from a follower aborted every other validator](bugs/PEER-2-one-request-aborted-every-peer.md) | Fixed |
 | [PEER-3: one holder's false shards made sound validators serve false seals](bugs/PEER-3-false-shards-were-served.md) | Fixed |
+| [PEER-4: two old disks of five reversed a draw](bugs/PEER-4-two-old-disks-of-five-reversed-a-draw.md) | Fixed |
 | [PEER-5: a full follower counted in the margin, and a slow clock stopped a majority](bugs/PEER-5-a-false-margin-and-a-slow-clock.md) | Fixed |
 | [PEER-6: a returning validator certified a known forgery, and a halted one went on leading](bugs/PEER-6-a-returning-validator-certified-a-forgery.md) | Fixed |
 | [PEER-7: joiners that cannot serve replace sound validators](bugs/PEER-7-unfit-joiners-replace-sound-validators.md) | Fixed |

@@ -111,6 +111,13 @@ groups:
         annotations:
           summary: "The clock of {{ $labels.instance }} differs from the majority's."
           remedy: Set it, and check the machine's time service.
+      - alert: PledgerValidatorClocksWrong
+        expr: count(pledger_validator_clock_error_seconds != 0) > 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: Several validators' clocks are wrong, and may move the ledger's date for good.
+          remedy: Check their time servers, and set the clocks within the hour. Restart none first.
 
   - name: pledger-relays
     rules:

@@ -29,3 +29,23 @@
 **The tester of the fix** grew three validators to five and to seven, and replaced two, under load, kills and pauses. A restored wallet had all 1,357 draws with their receipts. But the fix took "of every set that has voted" out of the promise, and that went too far, since blank disks count beside the bound. Of seven that were three, two founders were put back from images and the third was replaced by a blank machine. The bound was two, and a draw of the whole limit committed a second time. With the third founder's own disk it did not. The three are just as they were when they had to commit, so this belongs to what no fix can close. `OldDisksAcrossAChange.TwoOldFoundersAndABlankOneOfSevenCommitNothing` is expected to fail.
 
 As second reader, the tester found the changed tests as strict or stricter, except in two ways. `ThreeMayMakeASecondHistoryAndThenEachSideKeepsItsOwn` allows one more outcome, in which the spend must stand everywhere. And a founder that misses a whole change is tested only in a change to four, since one to five now waits for it. A start after a power cut may need one more validator, as the changelog says.
+
+## The gap in that proof, and the fix
+
+The proof above shows that no rule *at the founders* can stop them. It assumes that the set was allowed to grow until they were a minority, and that is our choice. The promise covers old and blank disks only while they are a minority together.
+
+So a set may now have at most twice as many voters as could start the smallest set of its epoch. Three founders may grow to six, and 31 to 62. A search of `tests/membership`, made before this fix, agrees on both sides of that line: growth from 1 to 2 and from 2 to 4 loses no commit, and growth from 1 to 3 and from 2 to 5 loses one.
+
+| Where the limit could stand | Why not, or why |
+| --- | --- |
+| In the ledger's rules for an act | Wallets and audits judge old acts again, and earlier releases have enacted such growth |
+| Only in the wallet that proposes or signs | Banks of 0.6 would pass it by. So would an act that lowers the bound while a growth is still waiting for its joiners |
+| **In the wallet, and in the leader that carries the change out** | Chosen. The wallet gives the reason before anybody signs. The leader holds a change that got past it, says so in the status, and goes on once the banks have removed enough validators |
+
+The limit pairs the smallest set with the lowest bound that was ever chosen, though the two may never have held at once. The fields do not show which came first. That can refuse a growth that would be safe, and never the reverse.
+
+Asking archives to witness each change would let a small pilot grow further. It was not built, since every start after a power cut would then depend on them.
+
+A set that outgrew its limit under an earlier release keeps the risk, and `pledger status` says so. It can still replace and remove validators.
+
+**Tests.** `OldDisksAcrossAChange.ThreeFoundersNeverBecomeAMinority` replaces the two that were expected to fail, whose seven voters can no longer arise. It failed without the leader's check. `bug_PEER_4_three_founders_may_grow_to_six_and_no_further` failed on 43f3483d.

@@ -82,6 +82,8 @@ def cases() -> dict[str, Case]:
                              {"leader": {"disk_free_bytes": "1e11-2e7x"}}, **days),
         "weeks to full": Case(set(), {"leader": {"disk_free_bytes": "1e11-2e6x"}}, **days),
         "a slow clock": Case({"ValidatorClockWrong"}, {"follower": {"clock_error_seconds": -90}}),
+        "a bad time server": Case({"ValidatorClockWrong", "ValidatorClocksWrong"}, {
+            instance: {"clock_error_seconds": DAY} for instance in ("leader", "follower")}),
         "a relay with half": Case({"RelayCutOff"}, {"relay": {"ready_validators": 30}}),
         "one wait of 53 s": Case({"ClerksWaiting"},
                                  {"wallet": {"oldest_request_seconds": "0x35 0 15 30 45 0"}}),
