@@ -22,7 +22,10 @@ constexpr size_t kMostReportBytes = 1 << 20;
 // How much of each kind a history had, so that a sweep shows what it tried.
 json counts_of(const Script& script, const Record& record) {
   std::map<std::string, size_t> counts{{"second copies", script.copies() - 1}};
-  for (const Act& act : script.acts) counts["restarts"] += act.verb == Verb::restart;
+  for (const Act& act : script.acts) {
+    counts["restarts"] += act.verb == Verb::restart;
+    counts["images"] += act.verb == Verb::put_back;
+  }
   for (const Step& step : steps_of(record)) {
     const Operation operation = step.deed.operation;
     counts["cuts and stops"] += operation == Operation::cut || operation == Operation::stop;
@@ -160,6 +163,9 @@ int main(int argc, char** argv) {
   app.add_flag_callback(
       "--passes", [&] { sweep.write = pledger::reference::random_passes; },
       "Play histories in which others take the balance of one clerk's requests");
+  app.add_flag_callback(
+      "--overtakes", [&] { sweep.write = pledger::reference::random_overtakes; },
+      "Play histories in which something comes between a busy clerk's transactions");
   app.add_flag_callback(
       "--retries", [&] { sweep.write = pledger::reference::random_retries; },
       "Play histories in which one copy repays a returned payment that another offers again");

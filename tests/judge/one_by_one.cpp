@@ -160,8 +160,13 @@ class Search {
     Books passing = books;
     const auto ahead = run(passing, node.step.deed);
     for (const size_t earlier : node.follows) {
-      const Deed& deed = nodes_[earlier].step.deed;
-      if (!is_placed_[earlier] && run(in_order, deed) != run(passing, deed)) return false;
+      if (is_placed_[earlier]) continue;
+      const Node& passed = nodes_[earlier];
+      const auto in_its_turn = run(in_order, passed.step.deed);
+      if (in_its_turn != run(passing, passed.step.deed)) return false;
+      const bool was_bound = in_its_turn && passed.unblocked <= node.step.began &&
+                             node.step.outcome == Outcome::committed;
+      if (was_bound && passed.step.outcome != Outcome::committed) return false;
     }
     return run(in_order, node.step.deed) == ahead && in_order == passing;
   }

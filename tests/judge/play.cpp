@@ -87,6 +87,13 @@ class Player {
         return office.site.jam(act.span);
       case Verb::blind:
         return office.site.blind(act.span);
+      case Verb::age:
+        for (size_t count = 0; count <= ledger::kWindowSeals; ++count) world_.seal();
+        return;
+      case Verb::take_image:
+        return office.site.take_image();
+      case Verb::put_back:
+        return office.site.put_back(act.span);
     }
   }
 

@@ -88,6 +88,32 @@ void check_approval(const Step& step) {
           "approval", step, "nobody had approved it");
 }
 
+// Whether the wallet said so, and had cause: a later request of its clerk or file was open, and
+// somebody else acted before it ended. A colleague counts only behind a request that was parked.
+bool was_overtaken(const Record& record, const Step& step) {
+  const bool is_told = std::ranges::any_of(record.sightings, [&](const Sighting& sighting) {
+    const nlohmann::json& view = sighting.view;
+    return view.at("reason").is_object() && view["reason"].at("code") == "overtaken" &&
+           view.at("ref") == step.last->ref &&
+           view["receipt"].at("position") == step.last->position;
+  });
+  const size_t index = step.entry - record.entries.data();
+  const bool is_followed = std::ranges::any_of(record.entries, [&](const Entry& later) {
+    return std::ranges::count(later.follows, index) > 0 && later.entered < step.ended;
+  });
+  const bool was_parked = std::ranges::any_of(step.entry->follows, [&](size_t earlier) {
+    const Entry& above = record.entries[earlier];
+    return above.started != above.entered || above.entered != step.entry->entered;
+  });
+  const auto is_anothers = [&](const Event& event) {
+    return !event.sending || event.sending->copy != step.entry->copy;
+  };
+  const bool has_cause = std::ranges::any_of(events_before(record, *step.first), [&](auto& event) {
+    return event.position >= step.entry->read && (was_parked || is_anothers(event));
+  });
+  return is_told && is_followed && has_cause;
+}
+
 void check_pair(const Record& record, const Step& step) {
   const Event& drawing = *record.ending(step.entry->attempts.front());
   // Another copy may have ended the payment while the call was under way.
@@ -97,8 +123,9 @@ void check_pair(const Record& record, const Step& step) {
     require(&paying == &drawing + 1 && paying.position == drawing.position &&
                 paying.has_committed() == drawing.has_committed(),
             "whole_pair", step, "its halves ended apart");
-    require(step.outcome != Outcome::withdrawn || step.entry->was_rejected, "no_false_refusal",
-            step, "nobody withdrew it");
+    require(step.outcome != Outcome::withdrawn || step.entry->was_rejected ||
+                was_overtaken(record, step),
+            "no_false_refusal", step, "nobody withdrew it");
   } else if (step.outcome == Outcome::committed) {  // Another copy ended the other half.
     require(paying.has_committed() && drawing.has_committed(), "whole_pair", step,
             "half of it committed");
@@ -188,7 +215,8 @@ void check_payment_behind_draw(const Record& record, const Step& step) {
   if (step.outcome == Outcome::withdrawn) {
     // A wallet also withdraws an answer that awaits approval, to return that payment itself.
     require((drawing && (!drawing->has_committed() || drawing->deed.amount != step.deed.amount)) ||
-                step.first->before.is_returning(step.deed.payment) || is_overruled(record, step),
+                step.first->before.is_returning(step.deed.payment) || is_overruled(record, step) ||
+                was_overtaken(record, step),
             "no_false_refusal", step, "nobody withdrew it");
   } else if (step.outcome == Outcome::committed && step.entry->draw) {
     require(drawing && drawing->has_committed() && drawing < step.first, "own_cash", step,
@@ -353,20 +381,9 @@ bool is_far_from_any_limit(const Books& books, const std::set<const Entry*>& ent
   });
 }
 
-// Whether it adds to a balance that an open one before it takes, and another copy had been at work
-// before it could have left. That copy may be spending the whole balance, so no limit is far.
+// Whether it adds to a balance that an open one before it takes. Others may be spending that whole
+// balance, so no limit is far.
 bool may_feed_an_earlier_one(const Record& record, const Entry& later) {
-  constexpr Duration kLongestHoldUp = std::chrono::seconds(10);
-  Instant free_from = later.started.value_or(later.entered);
-  for (const size_t index : later.follows) {
-    for (const Attempt& attempt : record.entries[index].attempts) {
-      if (const Event* ending = record.ending(attempt)) free_from = std::max(free_from, ending->at);
-    }
-  }
-  const auto is_anothers = [&](const Event& event) {
-    return event.sending && event.sending->copy != later.copy &&
-           event.at < free_from + kLongestHoldUp;
-  };
   const auto change_by = [](const Order& order) {
     const pool::Balances change =
         change_for_sender(order.operation, {1}) + change_for_sender(draw, {order.is_pair ? 1 : 0});
@@ -378,8 +395,7 @@ bool may_feed_an_earlier_one(const Record& record, const Entry& later) {
            !std::ranges::equal(change_by(earlier.order), change_by(later.order),
                                [](int64_t first, int64_t then) { return first >= 0 || then <= 0; });
   };
-  return std::ranges::any_of(record.events, is_anothers) &&
-         std::ranges::any_of(later.follows, is_fed);
+  return std::ranges::any_of(later.follows, is_fed);
 }
 
 void check_wait(const Record& record, const Entry& entry) {
@@ -404,7 +420,8 @@ void check_wait(const Record& record, const Entry& entry) {
   for (const Event& event : record.events) {
     if (refs.insert(event.ref).second) books.cash -= cash_left_for(record, event.ref, UINT64_MAX);
   }
-  if (is_far_from_any_limit(books, open) && !may_feed_an_earlier_one(record, entry)) {
+  const auto feeds = [&](const Entry* each) { return may_feed_an_earlier_one(record, *each); };
+  if (is_far_from_any_limit(books, open) && std::ranges::none_of(open, feeds)) {
     throw Broken{"no_hang",
                  to_string(entry.order) + " waits for an approval that it does not need"};
   }

@@ -86,6 +86,49 @@ class Author {
     return std::move(script_);
   }
 
+  // A busy clerk's or file's transactions arrive in any order, and a cut, a freeze that may never
+  // end or another copy comes between them. They may also outlast their roots or their wallet.
+  Script write_overtakes() && {
+    using enum Operation;
+    script_ = {script_.seed, dice_.one_in(5) ? kAlder : kMill, 2 + dice_.below(3), std::nullopt,
+               dice_.any_of<size_t>({1, 2, 8})};
+    script_.longest_delay = dice_.any_of<Duration>({0s, 1500ms, 1500ms});
+    script_.suspends = dice_.one_in(2);
+    others_ = is_lender() ? std::vector{kMill, kPress} : std::vector{kAlder, kBirch};
+    longest_pause_ = dice_.any_of<Duration>({10ms, 200ms});
+    const bool has_image = dice_.one_in(4);
+    std::vector<Order> orders(9 + dice_.below(8));
+    for (Order& each : orders) {
+      each = dice_.one_in(3) ? order(dice_.any_of({draw, draw, repay}))
+                             : order(is_lender() ? grant : pay, /*is_pair=*/!is_lender());
+      each.amount = {100 * int64_t(1 + dice_.below(12))};
+    }
+    if (!has_image && dice_.one_in(5)) {
+      script_.approval_above = {1'500};
+      orders.at(dice_.below(3)).amount = {2'000};
+    }
+    if (dice_.one_in(3)) suffer<Verb::jam>();
+    if (dice_.one_in(2)) {
+      add(Verb::upload, orders).file = "busy.csv";
+    } else {
+      for (const Order& each : orders) add(Verb::enter, {each}).pause = dice_.up_to(longest_pause_);
+    }
+    if (has_image) add(Verb::take_image).pause = dice_.up_to(dice_.one_in(2) ? 1ms : 1500ms);
+    for (size_t count = 1 + dice_.below(3); count > 0; --count) {
+      const size_t first = script_.acts.size();
+      // An image that has forgotten the release for a cut awaits its administrator.
+      const Move cutting = has_image ? &Author::freeze_or_thaw : &Author::cut_deeply;
+      (this->*dice_.any_of<Move>({&Author::freeze_or_thaw, &Author::freeze_or_thaw, cutting,
+                                  cutting, &Author::take_much_elsewhere,
+                                  &Author::let_roots_go_stale, &Author::suffer<Verb::restart>}))();
+      script_.acts[first].pause = dice_.between(300ms, 1800ms);
+    }
+    // Nothing can protect an image from what its original still has on the way.
+    if (has_image) add(Verb::put_back).span = 6s;
+    if (has_image && dice_.one_in(2)) cut_deeply();
+    return std::move(script_);
+  }
+
   // A clerk repays a returned payment and goes on working, while another copy offers it again.
   Script write_retries() && {
     using enum Operation;
@@ -462,6 +505,20 @@ class Author {
     for (Act& act : std::span(script_.acts).subspan(first)) act.copy = 0;
   }
 
+  void cut_deeply() {
+    const MemberId bank = is_lender() ? kBirch : dice_.pick(others_);
+    const Amount amount{1'000 * int64_t(3 + dice_.below(script_.opening == 4 ? 30 : 10))};
+    add(Verb::receive, {{Operation::cut, new_ref(), amount, bank}});
+  }
+
+  void take_much_elsewhere() {
+    const Order taking = order(dice_.any_of({Operation::draw, Operation::repay}));
+    add(Verb::enter, {taking}).copy = 1;
+    add(Verb::approve, {taking}).copy = 1;
+  }
+
+  void let_roots_go_stale() { add(Verb::age); }
+
   void freeze_or_thaw() { add((is_frozen_ = !is_frozen_) ? Verb::freeze : Verb::thaw); }
 
   template <Verb kFault>
@@ -489,6 +546,7 @@ class Author {
 Script random_script(uint64_t seed) { return Author(seed).write(); }
 Script random_races(uint64_t seed) { return Author(seed).write_races(); }
 Script random_passes(uint64_t seed) { return Author(seed).write_passes(); }
+Script random_overtakes(uint64_t seed) { return Author(seed).write_overtakes(); }
 Script random_retries(uint64_t seed) { return Author(seed).write_retries(); }
 Script random_invoices(uint64_t seed) { return Author(seed).write_invoices(); }
 Script random_repayments(uint64_t seed) { return Author(seed).write_repayments(); }

@@ -401,7 +401,7 @@ class TwoDraws : public Scene {
     add(Verb::enter, {{draw, "ELSEWHERE", {1'000}}}, 400ms).copy = 1;
     for (script.seed = 0; script.seed < 8; ++script.seed) {
       play_it();
-      if (last(draw, "LATER").has_committed() && !last(draw, "EARLIER").has_committed())
+      if (last(draw, "LATER").has_committed() && last(draw, "EARLIER").outcome == no_room)
         return true;
     }
     return false;
@@ -421,9 +421,7 @@ TEST_F(TwoDraws, ForTwoBanksGetTheOutcomesOfTheirOrder) {
 
 TEST_F(TwoDraws, OfABusyProgramForTwoBanksGetTheOutcomesOfTheirOrder) {
   earlier = pair("EARLIER", 1'000, kBirch);
-  const bool are_swapped = can_swap(64);
-  const pledger::testing::KnownBug mark("ANSWER-7");
-  EXPECT_FALSE(are_swapped);
+  EXPECT_FALSE(can_swap(64));
 }
 
 // A draw adds debt, and a repayment room. So each copy's commit covers what the other refuses.
@@ -533,7 +531,6 @@ TEST_F(Scene, AHeldPaymentDoesNotLiveOffTheDrawBelowItWhenANewCopySpendsItsCash)
   add(Verb::approve, {held}, 8s);
   play_it();
   ASSERT_LT(last(repay, rival.ref).position, last(draw, "BZ7").position);
-  const pledger::testing::KnownBug mark("ANSWER-7");
   EXPECT_EQ(last(pay, held.ref).outcome, no_cash);
 }
 
@@ -555,12 +552,10 @@ TEST_F(Scene, APaybackBehindARepeatedRowDoesNotLiveOffTheAcceptanceBelowIt) {
     add(Verb::upload, {{accept, "B", {}, kBirch}, repeated}, 2'027ms);
     add(Verb::upload, {repeated, first, {accept, "D", {}, kMill}}, 413ms);
     add(Verb::upload, {second, {accept, "A", {}, kPress}, {resume, "LAST", {}, kBirch}}, 395ms);
-    record = {};
-    ASSERT_THAT(play(script, record).value_or(Broken{}).promise, ::testing::AnyOf("", "order"));
+    play_it();
     if (last(pay, first.ref).has_committed() && last(pay, second.ref).has_committed())
       ++times_both_committed;
   }
-  const pledger::testing::KnownBug mark("ANSWER-51");
   EXPECT_EQ(times_both_committed, 0U);
 }
 
@@ -625,7 +620,7 @@ TEST_F(PassedPayment, DoesNotLiveOffADrawFromBeforeARestart) {
   add(Verb::restart, {}, 150ms).span = 2s;
   play_it();
   EXPECT_EQ(last(draw, "LATER").outcome, committed);
-  EXPECT_EQ(last(pay, "FIRST").outcome, no_cash);
+  EXPECT_EQ(last(pay, "FIRST").outcome, withdrawn);
 }
 
 TEST_F(Scene, ARowDoesNotLiveOffTheRowBelowInOneTransaction) {
@@ -708,6 +703,7 @@ TEST_F(RoomThatIsGone, LeavesTheRestToTheEarlierRequest) {
 }
 
 // The room goes too late for any question to show it, and the other copy is refused a cent more.
+// The model lets a request be withdrawn only if its clerk is told that it was overtaken.
 class RoomThatGoesMeanwhile : public RoomThatIsGone {
  protected:
   RoomThatGoesMeanwhile() {
@@ -720,17 +716,19 @@ class RoomThatGoesMeanwhile : public RoomThatIsGone {
   }
 };
 
-TEST_F(RoomThatGoesMeanwhile, IsNotMadeGoodByARepaymentThatHasLeft) { expect(no_room, committed); }
+TEST_F(RoomThatGoesMeanwhile, IsNotMadeGoodByARepaymentThatHasLeft) {
+  expect(withdrawn, committed);
+}
 
 TEST_F(RoomThatGoesMeanwhile, IsNotMadeGoodByARepaymentThatLeftBeforeARestart) {
   add(Verb::restart, {}, 2s).span = 200ms;
-  expect(no_room, committed);
+  expect(withdrawn, committed);
 }
 
 TEST_F(RoomThatGoesMeanwhile, IsNotMadeGoodByARepaymentThatIsSlowToArrive) {
   script.acts[0].span = 2s;
   add(Verb::jam, {}, 1s).span = 4s;
-  expect(no_room, committed);
+  expect(withdrawn, committed);
 }
 
 // Another copy takes room and pays the cut off, so the release cannot count as having come first.

@@ -50,7 +50,10 @@ std::string to_string(const Act& act) {
                               "the pool thaws",
                               "the power is cut",
                               "transactions are held up",
-                              "the feed is held up"};
+                              "the feed is held up",
+                              "all roots go stale",
+                              "an image of the disk is taken",
+                              "the image is put back, with the power cut"};
   std::string text = act.copy > 0 ? "at the second copy, " : "";
   if (!act.clerk.empty()) text += act.clerk + " ";
   text += kWords.at(static_cast<size_t>(act.verb));

@@ -34,6 +34,9 @@ enum class Verb : uint8_t {
   restart,  // The power is cut for `span`.
   jam,      // Transactions that leave within `span` arrive after it, in any order.
   blind,    // No seal arrives for `span`.
+  age,      // So many seals close that every root is stale.
+  take_image,
+  put_back,  // As a restart, from that image. No request may have been entered or decided since.
 };
 
 struct Act {
@@ -57,6 +60,7 @@ struct Script {
   std::vector<Act> acts;
   // It must end with the same outcomes if each act waits until the last is over.
   bool is_one_clerks = false;
+  bool suspends = false;                   // The party is suspended in place of each freeze.
   std::optional<Duration> longest_wait{};  // For any request's answer.
 
   size_t copies() const;
@@ -68,6 +72,7 @@ const std::vector<consortium::TestConsortium>& openings();
 Script random_script(uint64_t seed);
 Script random_races(uint64_t seed);
 Script random_passes(uint64_t seed);
+Script random_overtakes(uint64_t seed);
 Script random_retries(uint64_t seed);
 Script random_invoices(uint64_t seed);
 Script random_repayments(uint64_t seed);

@@ -105,6 +105,11 @@ void Site::cut_power(Duration span) {
   world_.loop.after(span, [this] { start(); });
 }
 
+void Site::put_back(Duration span) {
+  cut_power(span);
+  if (image_) storage_ = image_->after_power_cut();
+}
+
 void Site::run(Task work) { world_.loop.after(world_.script.disk_time, std::move(work)); }
 
 // What has left is on its way, whatever becomes of the wallet.

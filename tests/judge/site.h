@@ -21,6 +21,8 @@ class Site final : private wallet::Transport, private Workers {
 
   ledger::Position read();  // The wallet has read all below it.
   void cut_power(Duration span);
+  void take_image() { image_ = storage_->after_power_cut(); }
+  void put_back(Duration span);
   void jam(Duration span) { jammed_until_ = world_.loop.now() + span; }
   void blind(Duration span) { blind_until_ = world_.loop.now() + span; }
 
@@ -53,6 +55,7 @@ class Site final : private wallet::Transport, private Workers {
   ledger::Position heeded_ = 0;
   TempDir folder_;
   std::shared_ptr<wallet::MemoryStorage> storage_ = std::make_shared<wallet::MemoryStorage>();
+  std::shared_ptr<wallet::MemoryStorage> image_;
   wallet::PooledProving proving_;
   std::unique_ptr<service::Service> service_;
 };

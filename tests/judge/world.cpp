@@ -89,7 +89,15 @@ void World::read_row(const consortium::Sighting& row) {
     if (is_addressed(decision)) ++place.index;
     auto& [at, sending, position] = arrivals_.at(row.row->leaf);
     position = row.position;
-    add({row.position, at, {}, sending, request.ref, deed, decision.outcome});
+    // The model's books know one bar to new business.
+    const bool is_barred = script.suspends && decision.outcome == Outcome::suspended;
+    add({row.position,
+         at,
+         {},
+         sending,
+         request.ref,
+         deed,
+         is_barred ? Outcome::frozen : decision.outcome});
   }
 }
 
@@ -107,7 +115,8 @@ void World::add(Event event) {
 void World::set_frozen(bool is_frozen) {
   if (record.books.is_frozen == is_frozen) return;
   ledger.set_time(loop.unix_time_ms());
-  ledger.enact(consortium::SetFrozen{is_frozen});
+  script.suspends ? ledger.enact(consortium::SetSuspended{kMemberNames.at(script.party), is_frozen})
+                  : ledger.enact(consortium::SetFrozen{is_frozen});
   read_ledger();
   add({read_ - 1, loop.now(), is_frozen});
 }

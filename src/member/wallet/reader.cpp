@@ -46,11 +46,12 @@ void Reader::on_seal(const SealView& seal, std::span<const Finding> findings) {
 }
 
 void Reader::record(const SealView& seal, const Finding& finding, std::vector<HistoryLine> lines) {
-  const Book::Source source = source_of(seal, finding, lines);
+  Book::Source source = source_of(seal, finding, lines);
   // The book of a wallet that has turned back lacks the rounds before a request's last.
   if (source.origin.is_forgotten && !has_read_seal_before_ && parts_.observers.on_forgotten)
     parts_.observers.on_forgotten(finding.position);
   for (HistoryLine& line : lines) {
+    source.is_overtaken = line.is_overtaken;
     HistoryEntry& entry = history_.add(seal.header, finding.position, std::move(line));
     parts_.recovery.on_entry(entry);
     if (const auto* decision = std::get_if<Decision>(&entry.what)) settle(*decision, source, entry);

@@ -15,8 +15,9 @@ const wallet::Vocabulary& vocabulary();
 constexpr wallet::Operation to_wallet(Operation operation) {
   return static_cast<wallet::Operation>(operation);
 }
+// The wallet keeps an overtaken request as one that wallet::kOvertaken has withdrawn.
 constexpr wallet::Outcome to_wallet(Outcome outcome) {
-  return static_cast<wallet::Outcome>(outcome);
+  return static_cast<wallet::Outcome>(outcome == Outcome::overtaken ? Outcome::withdrawn : outcome);
 }
 inline wallet::Request to_wallet(const LedgerRequest& request) {
   return {to_wallet(request.operation),

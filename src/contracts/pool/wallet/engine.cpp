@@ -104,7 +104,7 @@ judging::Cents Engine::sealed(judging::Counter counter) const {
 Result<> Engine::open(wallet::Host& host) {
   host_ = &host;
   old_numbers_.emplace(host);
-  PLEDGER_TRY(open_.emplace(host, judge_, planner_).uploads().load());
+  PLEDGER_TRY(open_.emplace(host, judge_, planner_).load());
   planner_.set_mail(mail_.emplace(host, judge_, *open_));
   giving_way_.emplace(host, planner_.in_flight());
   viewing_key_ = notes::viewing_key(host.key());

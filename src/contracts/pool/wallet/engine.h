@@ -121,7 +121,7 @@ class Engine final : public wallet::Contract {
   wallet::Draft draft_of(const plan::Job& job, const wallet::SealView& head);
   struct Sent {
     wallet::Origin origin;
-    std::vector<wallet::Rank> ranks{};  // Only if this store sent it before a restart.
+    std::vector<wallet::Rank> commits{};  // Only if this store sent it before a restart.
   };
   Sent how_sent(const wallet::SealView& seal, const wallet::Finding& finding,
                 const Effects& effects) const;

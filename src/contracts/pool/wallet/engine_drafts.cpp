@@ -78,9 +78,12 @@ wallet::Draft Engine::draft_of(const Job& job, const wallet::SealView& head) {
   Plan plan{.anchor = head.anchor(), .outputs = job.outputs};
   for (const auto& [rank, outcome, only_pays] : job.items) {
     const wallet::RecordView record = only_pays ? open_->at(rank)->second : open_->at(rank);
+    // Before format 4 only this store knows why it was withdrawn.
+    const bool is_overtaken = record->state().declined_by == wallet::kOvertaken &&
+                              plan.anchor.format >= ledger::Format::v4;
     plan.decisions.push_back(
         {only_pays ? from_wallet(record->request()) : completing_->request_of(job, {rank, outcome}),
-         outcome});
+         is_overtaken ? Outcome::overtaken : outcome});
     draft.items.push_back({record, to_wallet(outcome)});
     const LedgerRequest& booked = plan.decisions.back().request;
     if (outcome == Outcome::committed && booked.details != record->request().details)

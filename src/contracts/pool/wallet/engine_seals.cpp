@@ -9,6 +9,18 @@ namespace pledger::pool {
 
 using plan::Piece;
 
+namespace {
+
+// A transaction that has requests has no opening, so its first lines are theirs.
+void mark_overtaken(std::span<wallet::HistoryLine> lines, std::span<const Decision> decisions) {
+  for (size_t index = 0; index < decisions.size(); ++index) {
+    const bool is_second = index > 0 && are_halves(decisions[index - 1], decisions[index]);
+    lines[index].is_overtaken = decisions[index - size_t{is_second}].outcome == Outcome::overtaken;
+  }
+}
+
+}  // namespace
+
 std::optional<std::vector<wallet::HistoryLine>> Engine::read(
     const wallet::SealView& seal, const wallet::Finding& finding,
     std::optional<wallet::Draft::Id> draft) {
@@ -20,15 +32,15 @@ std::optional<std::vector<wallet::HistoryLine>> Engine::read(
                           finding.detail);
   if (!effects) return std::nullopt;
   if (finding.sender == self) giving_way_->on_read(*effects, draft.has_value());
-  const auto [origin, sent_earlier] =
+  const auto [origin, earlier_commits] =
       draft ? Sent{{wallet::Authorship::own}} : how_sent(seal, finding, *effects);
-  const auto rulings = draft ? judge_.refuse_those_passed_by(plan::JobId{*draft})
-                             : judge_.refuse_those_passed_by({}, sent_earlier);
-  for (const auto& [rank, outcome] : rulings) {
-    const wallet::RecordView& record = open_->at(rank);
-    if (!record->is_decided()) host_->rule(*record, to_wallet(outcome));
+  if (draft) {
+    planner_.finish({*draft});
+  } else if (finding.sender == self) {
+    judge_.on_surprise();
+    judge_.on_earlier_commits(earlier_commits);
   }
-  draft ? planner_.finish({*draft}) : judge_.on_surprise(finding.sender == self);
+  open_->save_admissions();
   heed_other_store(origin, *effects, seal.header.unix_time_ms);
   remember_pairs(effects->decisions);
   for (const auto& [index, stamp] : effects->stamps) stamps_->on_taken(stamp);
@@ -41,12 +53,13 @@ std::optional<std::vector<wallet::HistoryLine>> Engine::read(
   }
 
   std::vector<wallet::HistoryLine> lines = lines_of(*effects);
+  mark_overtaken(lines, effects->decisions);
   LineBook& book = current_book();
   for (const OpeningLine& opening : effects->opened_lines) book.open(opening);
   const LineBook::Occasion occasion{seal.registry(), finding.scan->format, finding.position,
                                     seal.header.unix_time_ms};
   lending_->apply(occasion, lines);
-  if (late_acceptances_->apply(occasion, lines, draft || !sent_earlier.empty())) {
+  if (late_acceptances_->apply(occasion, lines, draft || !earlier_commits.empty())) {
     host_->loop().post(lifetime_.guard([this] { cancel_late_acceptances(); }));
   }
   note_corrections(lines);
@@ -96,7 +109,8 @@ Engine::Sent Engine::how_sent(const wallet::SealView& seal, const wallet::Findin
     wallet::RecordView& record =
         records.emplace_back(host_->find_unsealed(request.operation, request.ref));
     if (record && record->request().round != request.round) record = nullptr;
-    if (record && record->saved.rank) ranks.push_back(*record->saved.rank);
+    if (record && record->saved.rank && decision.outcome == Outcome::committed)
+      ranks.push_back(*record->saved.rank);
   }
   if (records.empty()) return {{wallet::Authorship::unstated}};
   const wallet::Origin origin =
@@ -114,6 +128,7 @@ void Engine::heed_other_store(const wallet::Origin& origin, const Effects& effec
   const wallet::Request first = to_wallet(decisions.front().request);
   const auto known = host_->find_record(first.operation, first.ref).value_or(nullptr);
   if (known && known->state().outcome && known->request().round >= first.round) return;
+  if (origin.is_forgotten || sealed_ms <= host_->restored_ms()) open_->on_forgotten_commits();
   if (!origin.is_forgotten && origin.authorship != wallet::Authorship::unstated)
     other_copies_->on_transaction(sealed_ms);
   for (const auto& [index, stamp] : effects.stamps) {

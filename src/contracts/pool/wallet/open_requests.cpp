@@ -15,6 +15,11 @@ std::map<wallet::Rank, judging::LaneId> seats_of(const wallet::RequestRecord& re
 
 }  // namespace
 
+Result<> OpenRequests::load() {
+  PLEDGER_TRY(uploads_.load());
+  return bindings_.load();
+}
+
 // It is blocked, as a seat always is.
 judging::Want OpenRequests::want_of(const wallet::RequestRecord& record, wallet::Rank rank,
                                     judging::LaneId lane) const {
@@ -71,8 +76,10 @@ void OpenRequests::on_entered(const wallet::RecordView& record) {
 
   const uint64_t lane = record->is_row() ? saved.file.value : judging::number_of(saved.state.clerk);
   judging::Want want = want_of(*record, *saved.rank, {lane, record->is_row()});
-  if (record->is_asked_again) want.lane = {wallet::kNoFile.value, /*is_file=*/true};
+  if (record->is_asked_again) want.lane = judging::kLostRequests;
   want.is_blocked = awaits_approval || awaits_draw || record->awaits_confirmation();
+  want.awaits_a_person = awaits_a_person(*record);
+  want.is_bound = bindings_.has(record->ticket());
   if (saved.ruling) want.ruling = from_wallet(*saved.ruling);
   want.admission = saved.admission;
   // A recovery gives it a new ticket.
@@ -85,7 +92,19 @@ void OpenRequests::on_entered(const wallet::RecordView& record) {
 void OpenRequests::on_seated(const wallet::RecordView& record) {
   if (!open_.contains(record->ticket())) return;
   const auto [rank, lane] = *seats_of(*record).rbegin();
-  judge_.enter(want_of(*record, rank, lane));
+  enter_seat(*record, rank, lane);
+}
+
+void OpenRequests::enter_seat(const wallet::RequestRecord& record, wallet::Rank rank,
+                              judging::LaneId lane) {
+  judging::Want seat = want_of(record, rank, lane);
+  seat.awaits_a_person = awaits_a_person(record);
+  seat.stands_for = record.saved.rank;
+  judge_.enter(std::move(seat));
+}
+
+bool OpenRequests::awaits_a_person(const wallet::RequestRecord& record) const {
+  return record.state().is_held || awaits_held_draw(record) || record.awaits_confirmation();
 }
 
 void OpenRequests::on_settled(const wallet::RequestRecord& record) {
@@ -94,6 +113,7 @@ void OpenRequests::on_settled(const wallet::RequestRecord& record) {
   const auto open = open_.extract(record.ticket());
   if (!open) return;  // It is the second half of a pair that this wallet sent.
   uploads_.on_settled(record);
+  bindings_.set(record.ticket(), false);
   count(open.mapped(), -1);
   for (const auto& [rank, lane] : seats_of(record)) judge_.erase(rank);
   if (const std::optional<wallet::Rank> rank = record.saved.rank) {
@@ -119,6 +139,15 @@ void OpenRequests::on_settled(const wallet::RequestRecord& record) {
   }
 }
 
+// They came after all that the image has, and may be any clerk's. A file's rows came with the file.
+void OpenRequests::on_forgotten_commits() {
+  if (std::exchange(is_an_image_, true)) return;
+  for (const auto& [rank, record] : ranked_) {
+    if (record->is_from_earlier_run && !record->is_row()) judge_.suspect_passing(rank);
+  }
+  save_admissions();
+}
+
 // A transaction outlives the run that sent it, so after a restart its requests must keep their
 // turn.
 bool OpenRequests::save_admissions() {
@@ -130,11 +159,15 @@ bool OpenRequests::save_admissions() {
     host_.place(*record, rank, admission);
     if (admission) withdraw_unranked_rivals_of(*record);
   }
-  for (const wallet::Rank rank : judge_.take_withdrawn()) {
+  for (const auto& [rank, is_bound] : judge_.take_bindings()) {
+    if (const auto found = ranked_.find(rank); found != ranked_.end())
+      bindings_.set(found->second->ticket(), is_bound);
+  }
+  for (const auto& [rank, is_overtaken] : judge_.take_withdrawn()) {
     const auto found = ranked_.find(rank);
-    if (found == ranked_.end()) continue;  // It is a seat.
+    if (found == ranked_.end() || found->second->is_decided()) continue;  // The first is a seat.
     const wallet::RecordView record = found->second;
-    host_.rule(*record, wallet::Outcome::withdrawn);
+    host_.rule(*record, wallet::Outcome::withdrawn, is_overtaken ? wallet::kOvertaken : "");
     if (judge_.entry_of(rank).want.is_blocked) on_entered(record);
   }
   return !changes.empty();
@@ -209,12 +242,14 @@ bool OpenRequests::is_awaited_by_a_row(const wallet::RequestRecord& record) cons
 void OpenRequests::list(const wallet::RecordView& record) {
   const wallet::Request& request = (record->second ? *record->second : *record).request();
   const auto [listed, is_new] = open_.try_emplace(record->ticket());
-  if (!is_new) count(listed->second, -1);
-  listed->second = {record, from_wallet(request.operation), request.to, request.amount,
-                    record->state().is_held};
+  is_new ? bindings_.on_listed(*record) : count(listed->second, -1);
+  const bool are_seats_right =
+      !is_new && listed->second.awaits_a_person == awaits_a_person(*record);
+  listed->second = {record,         from_wallet(request.operation), request.to,
+                    request.amount, record->state().is_held,        awaits_a_person(*record)};
   count(listed->second, 1);
-  if (!is_new) return;
-  for (const auto& [rank, lane] : seats_of(*record)) judge_.enter(want_of(*record, rank, lane));
+  if (are_seats_right) return;
+  for (const auto& [rank, lane] : seats_of(*record)) enter_seat(*record, rank, lane);
 }
 
 void OpenRequests::count(const Open& open, int sign) {

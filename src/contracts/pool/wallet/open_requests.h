@@ -3,6 +3,7 @@
 
 #include <absl/container/btree_set.h>
 
+#include "contracts/pool/wallet/bindings.h"
 #include "contracts/pool/wallet/codes.h"
 #include "contracts/pool/wallet/plan/planner.h"
 #include "contracts/pool/wallet/uploads.h"
@@ -18,6 +19,7 @@ class OpenRequests {
   OpenRequests(wallet::Host& host, judging::Judge& judge, plan::Planner& planner)
       : host_(host), judge_(judge), planner_(planner) {}
 
+  Result<> load();
   Uploads& uploads() { return uploads_; }
 
   // These three are as in wallet::Contract.
@@ -26,7 +28,9 @@ class OpenRequests {
   void on_settled(const wallet::RequestRecord& record);
   // Another store has got this request through, which was entered there at that time.
   void on_committed_elsewhere(const LedgerRequest& request, uint64_t entered_ms);
-  // Call it whenever a job has started.
+  // The store had sent requests that it has forgotten, so it has been put back.
+  void on_forgotten_commits();
+  // Saves the judge's turns, bindings and withdrawals. Call it whenever a job has started.
   bool save_admissions();  // Whether any had changed.
 
   const wallet::RecordView& at(wallet::Rank rank) const { return ranked_.at(rank); }
@@ -47,9 +51,12 @@ class OpenRequests {
     std::optional<MemberId> to;
     Amount amount;
     bool is_held = false;
+    bool awaits_a_person = false;  // As its seats know.
   };
 
   void list(const wallet::RecordView& record);
+  void enter_seat(const wallet::RequestRecord& record, wallet::Rank rank, judging::LaneId lane);
+  bool awaits_a_person(const wallet::RequestRecord& record) const;
   void count(const Open& open, int sign);
   void withdraw_unranked_rivals_of(const wallet::RequestRecord& later);
   // The open requests over which this one has the last word.
@@ -64,7 +71,9 @@ class OpenRequests {
   judging::Judge& judge_;
   plan::Planner& planner_;
   Uploads uploads_{host_};
+  Bindings bindings_{host_.store()};
   absl::btree_map<wallet::Ticket, Open> open_;
+  bool is_an_image_ = false;
 
   // These follow from it.
   absl::btree_map<wallet::Rank, wallet::RecordView> ranked_;

@@ -351,6 +351,7 @@ RequestState Book::archive(const Decision& decision, const Source& source) {
     record->saved.state.position = source.position;
     on_outcome_(record);
   }
+  if (source.is_overtaken) record->saved.state.declined_by = kOvertaken;
   save_answer(record->state());
   return record->state();
 }

@@ -78,6 +78,7 @@ class Book {
     Origin origin;
     ledger::Position position = 0;
     uint64_t unix_time_ms = 0;
+    bool is_overtaken = false;  // As in HistoryLine.
   };
   // Returns the request as it is now kept.
   RequestState archive(const Decision& decision, const Source& source);

@@ -110,7 +110,7 @@ Result<> give_ranks(const Store& store, Requests& requests) {
 
 // Any request may have been sent, unless those versions would have listed it first: as going ahead
 // of an earlier one of its lane that was kept back, or as an acceptance that was on its way.
-Result<> give_turns(const Store& store, Requests& requests) {
+Result<> give_turns(Store& store, Requests& requests) {
   struct Placed {
     Ticket ticket;
     Request request;
@@ -137,6 +137,7 @@ Result<> give_turns(const Store& store, Requests& requests) {
   }
   std::set<std::pair<FileId, std::string>> kept_back;
   Turn next;
+  store.put(kBoundTable, ordered_key(0), encode(Ticket{}));  // These turns are no verdicts.
   for (const auto& [place, saved] : in_order) {
     const RequestState& state = saved->state;
     const std::pair lane(saved->file, saved->file == kNoFile ? state.clerk : "");

@@ -13,6 +13,12 @@ Sums Want::change(bool redraws) const {
   return Sums::of(change_for_sender(request.operation, request.amount) + drawn);
 }
 
+bool Entry::is_overtaken() const { return came_bound || lane->last_committed > want.rank; }
+
+bool Entry::may_be_overtaken() const {
+  return lane->on_their_way.upper_bound(want.rank) != lane->on_their_way.end();
+}
+
 void Docket::add(Want want) {
   const Rank rank = want.rank;
   Lane& lane = lanes_[want.lane];
@@ -26,7 +32,9 @@ void Docket::add(Want want) {
   if (entry.is_resumed) next_turn_ = std::max(next_turn_, entry.want.admission->turn.next());
   ++lane.entries;
   lane.undecided.emplace_hint(lane.undecided.end(), rank, &entry);
-  lane.most_undecided = std::max(lane.most_undecided, lane.undecided.size());
+  if (entry.want.awaits_a_person) lane.awaiting_persons.insert(rank);
+  entry.came_bound = entry.want.is_bound;
+  if (entry.came_bound) bound_.emplace(rank, &entry);
   lane.newest = std::max(lane.newest, rank);
   put_on(entry);
 }
@@ -34,6 +42,8 @@ void Docket::add(Want want) {
 // It must be off the docket.
 void Docket::erase(Entry& entry) {
   entry.lane->undecided.erase(entry.want.rank);
+  entry.lane->awaiting_persons.erase(entry.want.rank);
+  if (entry.want.is_bound) bound_.erase(entry.want.rank);
   if (--entry.lane->entries == 0) lanes_.erase(entry.want.lane);
   entries_.erase(Rank(entry.want.rank));
 }
@@ -41,6 +51,20 @@ void Docket::erase(Entry& entry) {
 Entry* Docket::find(Rank rank) {
   const auto found = entries_.find(rank);
   return found != entries_.end() ? &found->second : nullptr;
+}
+
+bool Docket::is_behind_a_person(const Entry& entry) const {
+  const auto& persons = entry.lane->awaiting_persons;
+  if (!persons.empty() && *persons.begin() <= entry.want.rank) return true;
+  const auto own = entry.want.stands_for ? entries_.find(*entry.want.stands_for) : entries_.end();
+  return own != entries_.end() && is_behind_a_person(own->second);
+}
+
+void Docket::set_bound(Entry& entry, bool is_bound) {
+  if (entry.want.lane == kLostRequests) return;
+  if (std::exchange(entry.want.is_bound, is_bound) == is_bound) return;
+  is_bound ? void(bound_.emplace(entry.want.rank, &entry)) : void(bound_.erase(entry.want.rank));
+  bindings_.emplace_back(entry.want.rank, is_bound);
 }
 
 void Docket::admit(Entry& entry) {
@@ -113,21 +137,6 @@ void Docket::bring_forward(bool has_singles) {
       put_on(entry);
     }
   }
-}
-
-bool Docket::packs_in_turn(const Lane& lane) const {
-  constexpr size_t kMostProofsInTurn = 8;
-  return has_other_copies_ ? sends_in_turn(lane) : lane.most_undecided <= kMostProofsInTurn;
-}
-
-bool Docket::sends_in_turn(const Lane& lane) { return lane.most_undecided <= kMaxRequestsPerTx; }
-
-// So does all of a program that outruns one full transaction for each commit. A file has an end.
-bool Docket::goes_apart(const Entry& entry, std::optional<MemberId> counterparty) const {
-  constexpr size_t kMostOpenInTurn = 64 * kMaxRequestsPerTx;
-  if (!entry.want.lane.is_file && entry.lane->most_undecided > kMostOpenInTurn) return true;
-  const std::optional<MemberId>& to = entry.want.request.to;
-  return !shares_transactions_ || (to && counterparty && to != counterparty);
 }
 
 void Docket::on_change() {

@@ -25,6 +25,10 @@ struct LaneId {
   auto operator<=>(const LaneId&) const = default;
 };
 
+// The requests that a recovery has lost keep their old order, whoever entered them. They had their
+// answers once, so none is ever withdrawn for being overtaken.
+inline constexpr LaneId kLostRequests{wallet::kNoFile.value, /*is_file=*/true};
+
 // A request that needs an outcome. A draw-and-pay is given as its payment.
 struct Want {
   Rank rank{};  // Also its name.
@@ -35,6 +39,10 @@ struct Want {
   // It keeps its place in its lane, and may or may not commit, but that is not for the judge to say
   // yet. It awaits approval or its draw, or it stands for a request of another lane.
   bool is_blocked = false;
+  bool awaits_a_person = false;      // So it may stay blocked for hours.
+  std::optional<Rank> stands_for{};  // The request of another lane.
+  // It was to commit when a later request of its lane was taken up. See judge_binding.cpp.
+  bool is_bound = false;
   std::optional<Outcome> ruling{};  // An outcome that is already fixed. Never `committed`.
   // Set on entry if a transaction from before a restart may have it.
   std::optional<Admission> admission{};
@@ -46,7 +54,7 @@ struct Want {
   bool is_completed_in_turn() const { return kind >= PayKind::in_turn; }
   // Whether no later request of its lane may pass it and add to what it takes, once it is admitted.
   bool bars_later_gifts(Values values) const {
-    return !ruling && can_be_forestalled(request, kind, values);
+    return !ruling && (lane == kLostRequests || can_be_forestalled(request, kind, values));
   }
   // To the member's notes, if it commits. `redraws` is as in its Verdict.
   Sums change(bool redraws = false) const;
@@ -67,6 +75,7 @@ struct Entry {
   uint8_t result = 0;       // Of its verdict in its job.
   bool is_row = false;      // It gives way to single requests. See Docket::bring_forward.
   bool is_resumed = false;  // It came with an admission.
+  bool came_bound = false;  // So a transaction from before a restart may pass it at any time.
   bool is_early = false;    // It was admitted ahead of an earlier request of its lane.
   bool is_doomed = false;   // Its job will never be sent, but has yet to give it up.
   uint64_t arrival = 0;     // These rise as requests are entered or approved.
@@ -74,6 +83,9 @@ struct Entry {
   Sums change() const { return want.change((result & kRedraws) != 0); }  // In its job.
   Turn turn() const { return want.admission.value().turn; }
   bool is_from(const Lane& of, Rank first) const { return lane == &of && want.rank >= first; }
+  // Whether a later request of its lane has committed, as far as anyone can tell.
+  bool is_overtaken() const;
+  bool may_be_overtaken() const;  // One is on its way.
 };
 
 using Escrows = absl::flat_hash_map<Counter, Escrow>;
@@ -82,11 +94,14 @@ struct Lane {
   absl::btree_map<Rank, Entry*> rows;             // Those that are not admitted.
   absl::btree_map<Rank, const Entry*> undecided;  // All that have no receipt.
   size_t entries = 0;
-  size_t most_undecided = 0;   // Since it was last empty.
   size_t waiting_singles = 0;  // In no job.
   Rank newest;
   std::optional<Rank> last_single;  // That has waited as one. None up to it waits as a row.
   JobId last_served;
+  // Of the requests that commit: the last that has, and those that are on their way.
+  Rank last_committed;
+  absl::btree_set<Rank> on_their_way;
+  absl::btree_set<Rank> awaiting_persons;
   // Its first row, and how many jobs with single requests have started since that was first.
   std::pair<Rank, size_t> passed_over;
   // For those that were admitted early before a restart, what they are still ahead of. It is worked
@@ -130,15 +145,14 @@ class Docket {
   void bring_forward(bool has_singles);
   uint64_t arrivals() const { return arrivals_; }
 
-  // A cut, a freeze or another copy can fail any transaction. So where two requests of a lane vie
-  // for a balance, the later is packed and sent only behind the earlier. Between counterparties a
-  // busy lane gives up the first and then the second, or it would fall ever further behind. See
-  // journal/lanes-in-turn.md.
-  bool packs_in_turn(const Lane& lane) const;
-  static bool sends_in_turn(const Lane& lane);
-  // Whether it could share no transaction that has this counterparty.
-  bool goes_apart(const Entry& entry, std::optional<MemberId> counterparty) const;
-  void set_shares_transactions(bool shares) { shares_transactions_ = shares; }
+  void set_bound(Entry& entry, bool is_bound);
+  const absl::btree_map<Rank, Entry*>& bound() const { return bound_; }
+  // The requests for which that has changed since the last call.
+  std::vector<std::pair<Rank, bool>> take_bindings() { return std::exchange(bindings_, {}); }
+
+  // Whether it, or an earlier one of a lane that it is in, awaits a person.
+  bool is_behind_a_person(const Entry& entry) const;
+
   bool has_other_copies() const { return has_other_copies_; }
   void set_has_other_copies(bool has) { has_other_copies_ = has; }
 
@@ -176,16 +190,17 @@ class Docket {
   std::map<LaneId, Lane> lanes_;
   absl::btree_map<Turn, Entry*> admitted_;
   absl::btree_map<Rank, Entry*> singles_;
+  absl::btree_map<Rank, Entry*> bound_;
   absl::btree_map<LaneId, Lane*> with_rows_;
   // Those that switch a line, and have neither a turn nor a ruling.
   absl::btree_map<std::tuple<MemberId, wallet::Ticket, Rank>, Entry*> switches_;
   bool has_other_copies_ = false;
-  bool shares_transactions_ = true;
   Turn next_turn_;
   uint64_t arrivals_ = 0;
   uint64_t set_back_through_ = 0;
   uint64_t known_through_ = 0;
   std::vector<std::pair<Rank, std::optional<Admission>>> changes_;
+  std::vector<std::pair<Rank, bool>> bindings_;
   std::vector<Rank> recalled_;
   size_t waiting_ = 0;
   size_t waiting_rows_ = 0;

@@ -99,7 +99,7 @@ bool Judge::must_wait(const Run& run) const {
   const auto waits = [this](const Stake& stake) {
     return review({UINT64_MAX}, stake) != Review::send;
   };
-  return std::ranges::any_of(run.stakes(), waits) || follows_a_job_in_a_lane(run);
+  return std::ranges::any_of(run.stakes(), waits);
 }
 
 // A row is admitted only once it or a later one goes, so that single requests stay ahead of it.
@@ -114,7 +114,7 @@ void Judge::start(JobId id, Run run, const Sums& inputs) {
   Job& job = jobs_[id] = {{}, std::move(run.stakes_), run.amounts_, run.needs_confirming_};
   for (const auto& [entry, is_early, result] : run.admitted_) {
     if (entry->is_row && entry->want.rank > last_taken[entry->lane]) continue;
-    entry->result = result;
+    entry->result = result.value_or(entry->result);
     docket_.admit(*entry);
     if (is_early) docket_.mark_as_early(*entry);
     if (!run.has_taken(*entry)) continue;
@@ -128,13 +128,13 @@ void Judge::start(JobId id, Run run, const Sums& inputs) {
     for (Entry* rival : docket_.rivals_of(*entry, Precedence::withdraws_it))
       withdraw(rival->want.rank);
   }
+  bind(run, id);
   job.needs_confirming = job.needs_confirming || nets_in_a_lane(job, inputs);
   count(job, 1);
 
   for (const Entry* entry : job.entries)
     job.last_arrival = std::max(job.last_arrival, entry->arrival);
   job.is_second_try = run.is_second_try_;
-  job.counterparty = run.counterparty_;
   unconfirmed_[id] = docket_.arrivals();
   fix_lacks();
   docket_.bring_forward(!std::ranges::all_of(job.entries, &Entry::is_row));
@@ -142,7 +142,14 @@ void Judge::start(JobId id, Run run, const Sums& inputs) {
 
 void Judge::withdraw(Rank rank) {
   rule(*docket_.find(rank), Outcome::withdrawn);
-  withdrawn_.push_back(rank);
+  withdrawn_.push_back({rank});
+}
+
+void Judge::rule(Entry& entry, Outcome outcome) {
+  const bool is_on_docket = !entry.job || entry.is_doomed;
+  if (is_on_docket) docket_.take_off(entry);
+  entry.want.ruling = outcome;
+  if (is_on_docket) docket_.put_on(entry);
 }
 
 void Judge::count(const Job& job, int sign) {
@@ -199,16 +206,20 @@ Review Judge::review(JobId id) const {
   if (found == jobs_.end() || found->second.stage == Job::doomed) return Review::drop;
   const Job& job = found->second;
   PLEDGER_CHECK(job.stage == Job::unsent);
+  const auto is_overruled = [](const Entry* entry) {
+    return entry->want.ruling && entry->want.ruling != outcome_in(entry->result);
+  };
+  if (std::ranges::any_of(job.entries, is_overruled)) return Review::drop;
   const bool passes = passes_in_a_lane(job);
   const bool knows_enough = job.is_confirmed || (!job.needs_confirming && !passes);
-  Review worst = std::max(knows_enough ? Review::send : Review::wait, review_as_passed(job));
+  Review worst = knows_enough ? Review::send : Review::wait;
   for (const Stake& stake : job.stakes) worst = std::max(worst, review(id, stake));
   return worst == Review::send && passes ? review_in_lanes(id) : worst;
 }
 
 void Judge::on_sent(JobId id) {
   Job& job = jobs_.at(id);
-  job.stage = Job::sent;
+  set_stage(job, Job::sent);
   for (Entry* entry : job.entries) {
     if (entry->is_early) docket_.mark_as_early(*entry, /*was_sent=*/true);
   }
@@ -216,26 +227,38 @@ void Judge::on_sent(JobId id) {
 
 void Judge::on_failed(JobId id) {
   const auto found = jobs_.find(id);
-  if (found != jobs_.end() && found->second.stage == Job::committed) {  // Its receipt was false.
-    for (const Entry* entry : found->second.entries)
-      entry->lane->undecided.emplace(entry->want.rank, entry);
-    found->second.stage = Job::sent;
-  }
-  if (found == jobs_.end() || found->second.stage != Job::sent) return;
-  found->second.stage = Job::unsent;
+  if (found == jobs_.end() || !found->second.has_left()) return;
+  set_stage(found->second, Job::unsent);
   found->second.is_claimed = false;
 }
 
 void Judge::on_committed(JobId id) {
   Job& job = jobs_.at(id);
-  PLEDGER_CHECK(job.stage == Job::sent || job.stage == Job::committed);
-  if (std::exchange(job.stage, Job::committed) == Job::committed) return;
-  for (const Entry* entry : job.entries) entry->lane->undecided.erase(entry->want.rank);
+  PLEDGER_CHECK(job.has_left());
+  if (job.stage == Job::sent) set_stage(job, Job::committed);
+}
+
+// A job that had committed is unsent again if its receipt was false.
+void Judge::set_stage(Job& job, Job::Stage stage) {
+  const Job::Stage before = std::exchange(job.stage, stage);
+  for (const Entry* entry : job.entries) {
+    Lane& lane = *entry->lane;
+    const Rank rank = entry->want.rank;
+    if (before == Job::committed) lane.undecided.emplace(rank, entry);
+    if (stage == Job::committed) lane.undecided.erase(rank);
+    if (outcome_in(entry->result) != Outcome::committed) continue;
+    if (before == Job::sent) lane.on_their_way.erase(rank);
+    if (stage == Job::committed) lane.last_committed = std::max(lane.last_committed, rank);
+    if (stage == Job::sent) lane.on_their_way.insert(rank);
+  }
 }
 
 void Judge::on_sealed(JobId id) {
   on_committed(id);
   const Job job = std::move(jobs_.extract(id).mapped());
+  std::vector commits = job.entries;
+  std::erase_if(commits, [](auto* one) { return outcome_in(one->result) != Outcome::committed; });
+  overtake_those_fed_by(commits);
   count(job, -1);
   for (Entry* entry : job.entries) docket_.erase(*entry);
   docket_.on_change();
@@ -252,7 +275,7 @@ std::vector<JobId> Judge::followers_of(std::span<const JobId> jobs) const {
     };
     if (std::ranges::count(jobs, id) == 0) {
       if (job.stage != Job::unsent) continue;
-      const auto follows = std::bind_front(&Judge::follows_in_a_lane, this, std::cref(job));
+      const auto follows = std::bind_front(&Judge::must_follow, this, std::cref(job));
       if (std::ranges::none_of(job.stakes, waits) && std::ranges::none_of(lost, follows)) continue;
       followers.push_back(id);
     }
@@ -283,7 +306,8 @@ void Judge::doom(JobId id) {
   std::vector<const Entry*> early;
   for (const JobId each : lost) {
     Job& job = jobs_.at(each);
-    PLEDGER_CHECK(std::exchange(job.stage, Job::doomed) < Job::committed);
+    PLEDGER_CHECK(job.stage < Job::committed);
+    set_stage(job, Job::doomed);
     count(job, -1);
     // The later jobs are now ahead of its requests, as if they had passed those on the docket.
     for (auto& [later_id, later] : std::ranges::subrange(jobs_.upper_bound(each), jobs_.end())) {

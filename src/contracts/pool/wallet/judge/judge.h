@@ -5,6 +5,7 @@
 // outcome, whichever of the two fails. The same test, Stake::ahead_of, serves for a request that
 // passes another on the docket, and for a transaction that is sent before an earlier one commits.
 // Within a lane the test must hold of books that have all that had committed when the request came.
+// The request that was passed is then bound to its outcome: see judge_binding.cpp.
 //
 // So what is admitted waits only for what was admitted before it, and in the end for the ledger.
 #pragma once
@@ -27,7 +28,6 @@ class Judge {
 
   void on_books_changed();
   void set_has_other_copies(bool has);  // As far as the wallet knows.
-  void set_shares_transactions(bool shares) { docket_.set_shares_transactions(shares); }
   // Both need a request that is in no job, or unknown.
   void enter(Want want);
   void erase(Rank rank);
@@ -44,7 +44,6 @@ class Judge {
   Run begin(std::span<const JobId> without = {});
   // Whether it could not be sent before some job in flight has committed.
   bool must_wait(const Run& run) const;
-  bool follows_a_job_in_a_lane(const Run& run) const;  // The same, for a busy lane's sake.
   // Whether gains could drop it once more, unless it waits for the seals of the jobs in flight.
   bool is_too_soon(const Run& run) const;
   // Admits the run. The jobs that it began without must have been forgotten. Ids must rise.
@@ -52,11 +51,15 @@ class Judge {
   void start(JobId id, Run run, const Sums& inputs);
   // Save these before the job is sent, and after a restart give each as its Want::admission.
   auto take_admissions() { return docket_.take_admissions(); }
+  auto take_bindings() { return docket_.take_bindings(); }  // Likewise, for Want::is_bound.
   // Another copy's switch has the last word over it. If it has been sent, it may yet commit.
   void withdraw(Rank rank);
-  // The stops and terms that were just admitted have the last word over these. Save each as
-  // withdrawn, and enter it again if it was blocked.
-  std::vector<Rank> take_withdrawn() { return std::exchange(withdrawn_, {}); }
+  struct Withdrawal {
+    Rank rank;
+    bool is_overtaken = false;  // Or else a later stop or terms has the last word over it.
+  };
+  // Save each as withdrawn, and enter it again if it was blocked.
+  std::vector<Withdrawal> take_withdrawn() { return std::exchange(withdrawn_, {}); }
 
   // The wallet has read all that a quorum had committed when the job started.
   void on_confirmed(JobId id);
@@ -70,15 +73,15 @@ class Judge {
   // It has a receipt that only a seal can confirm. The next serial need not wait for that.
   void on_claimed(JobId id) { jobs_.at(id).is_claimed = true; }
   void on_committed(JobId id);
-  // The wallet has read a row that is no job's, which the jobs that have left could not heed.
-  void on_surprise(bool is_members_own);
+  // The wallet has read a transaction of its member's that is no job's.
+  void on_surprise() { unfix_lacks({}); }
+  // This store made it before a restart, and it commits these requests. Call it, as `on_sealed`,
+  // just before the transaction is applied to the books.
+  void on_earlier_commits(std::span<const Rank> ranks);
+  // The store is an image, and may have forgotten that a later request has passed this one.
+  void suspect_passing(Rank rank);
   // The cash of its reference has come back, which it was judged without.
   void on_cash_returned(Rank repayment);
-  // Call it just before a job, or a transaction from before a restart with these
-  // requests, is applied to the books. It refuses the requests that would otherwise live off it,
-  // though they came earlier in its lanes. Save each outcome as that request's ruling.
-  using Rulings = std::vector<std::pair<Rank, Outcome>>;
-  Rulings refuse_those_passed_by(std::optional<JobId> id, std::span<const Rank> ranks = {});
   void on_sealed(JobId id);  // That ends its requests too.
   // It can never commit. Its requests are judged again, as are those of the jobs that waited for
   // it.
@@ -106,12 +109,10 @@ class Judge {
     Cents amounts = 0;
     bool needs_confirming = false;
     bool is_confirmed = false;
-    bool is_surprised = false;
     bool is_claimed = false;  // Since it was last sent.
     Stage stage = unsent;
     uint64_t last_arrival = 0;  // Among its requests.
     bool is_second_try = false;
-    std::optional<MemberId> counterparty{};
     std::optional<std::vector<Lack>> lacks{};
 
     bool has_left() const { return stage == sent || stage == committed; }
@@ -131,17 +132,15 @@ class Judge {
   static bool passes_in_a_lane(const Job& job);
   // Whether one of its requests may be covered by a later one of its lane, and not by notes.
   static bool nets_in_a_lane(const Job& job, Sums inputs);
-  Rulings left_short_by(std::span<Entry* const> passing) const;
-  Review review_as_passed(const Job& job) const;
   bool must_follow(const Job& job, const Entry* first) const;
-  bool vies_with(const Job& job, const Entry* first) const;
-  bool follows_in_a_lane(const Job& job, const Entry* first) const {
-    return vies_with(job, first) || must_follow(job, first);
-  }
   Review review_in_lanes(JobId id) const;
   // Those on the docket, in turn, and then those of the jobs that may commit.
   std::vector<Entry*> all_admitted() const;
   void rule(Entry& entry, Outcome outcome);
+  void bind(const Run& run, JobId id);
+  void overtake_those_fed_by(std::span<Entry* const> commits);
+  void overtake(Entry& entry);
+  void set_stage(Job& job, Job::Stage stage);
   void doom(JobId id);
   void doom_unsent_from(const Lane& lane, Rank first);
   void send_back(const Entry& first);
@@ -150,7 +149,7 @@ class Judge {
   std::function<Cents(Counter)> sealed_;
   Docket docket_;
   std::map<JobId, Job> jobs_;
-  std::vector<Rank> withdrawn_;
+  std::vector<Withdrawal> withdrawn_;
   std::map<JobId, uint64_t> unconfirmed_;  // With the last arrival before each job's start.
   absl::flat_hash_map<Counter, Outlook> in_flight_;  // What the jobs add to each counter.
 };

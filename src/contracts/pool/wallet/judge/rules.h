@@ -44,6 +44,9 @@ inline constexpr uint8_t kWasSent = 0x80;
 
 inline Outcome outcome_in(uint8_t result) { return Outcome(result & 0xFU); }
 
+// Whether the request commits, and its line takes all of it.
+inline bool succeeds(uint8_t result) { return result == 0 || result == kRedraws; }
+
 using Values = absl::FunctionRef<Cents(Counter)>;
 
 Verdict verdict_on(const LedgerRequest& request, PayKind kind, Values values);

@@ -20,6 +20,13 @@ bool has_passed(const Entry& entry) {
   return entry.want.admission && entry.want.admission->only_as;
 }
 
+// A transaction from before a restart may still commit the request, so its amounts stay in escrow.
+Verdict as_withdrawn(const Verdict& verdict) {
+  Verdict withdrawn{.outcome = Outcome::withdrawn};
+  for (const Stake& stake : verdict.stakes) withdrawn.stakes[stake.counter].escrow = stake.escrow;
+  return withdrawn;
+}
+
 }  // namespace
 
 class Run::Pass {
@@ -36,12 +43,10 @@ class Run::Pass {
       run_.is_unfinished_ |= is_recalled;
       const bool is_clear = !is_recalled && is_decided(entry, verdict);
       const Reply reply = run_.replies_[&entry] = is_clear ? offer(entry, verdict) : Reply::skip;
-      if (reply == Reply::take) {
-        run_.admitted_[at].result = verdict.result();
-        continue;
-      }
+      run_.admitted_[at].result = verdict.result();
+      if (reply == Reply::take) continue;
       leave_amounts_to(entry, verdict);  // It may have been sent, whatever its verdict is now.
-      if (!is_clear || verdict.outcome != Outcome::committed) park(entry, verdict);
+      if (!is_clear || verdict.outcome != Outcome::committed) park(entry, verdict, is_clear);
     }
   }
 
@@ -114,8 +119,19 @@ class Run::Pass {
 
   Verdict judge(const Entry& entry) {
     const Want& want = entry.want;
-    if (want.ruling) return {.outcome = want.ruling};
-    return verdict_on(want.request, want.kind, [this](Counter each) { return in_turn(each); });
+    if (want.ruling && !(want.is_bound && want.ruling == Outcome::withdrawn))
+      return {.outcome = want.ruling};
+    Verdict verdict =
+        verdict_on(want.request, want.kind, [this](Counter each) { return in_turn(each); });
+    if (want.ruling) return as_withdrawn(verdict);
+    // Only completing a payback shows that its loans do not take it, so it was never to commit.
+    if (!want.is_bound || !verdict.outcome || succeeds(verdict.result()) ||
+        want.kind == PayKind::unfit) {
+      return verdict;
+    }
+    if (entry.is_overtaken()) return as_withdrawn(verdict);
+    if (entry.may_be_overtaken()) verdict.outcome.reset();
+    return verdict;
   }
 
   bool is_decided(const Entry& entry, const Verdict& verdict) {
@@ -146,9 +162,8 @@ class Run::Pass {
   bool may_pass_parked(const Entry& entry, const Stake& stake) {
     const Escrow parked = behind(entry, stake.counter).parked;
     if (parked == Escrow{}) return true;
-    // Another copy may be spending all that the parked ones count on, so they would live off this.
-    const bool feeds_them = is_spendable(stake.counter) && stake.given > 0 && parked.takes > 0;
-    if (feeds_them && run_.docket_->has_other_copies()) return false;
+    // Others may spend all that the parked ones count on, which would then live off this one.
+    if (is_spendable(stake.counter) && stake.given > 0 && parked.takes > 0) return false;
     const Bounds bounds = stake.ahead_of(parked);
     const Outlook outlook = now(stake.counter);
     const Escrow& admitted = passed(stake.counter).escrow;
@@ -308,11 +323,14 @@ class Run::Pass {
     const bool is_early = with_parked_.contains(entry.lane);
     const bool is_clear = is_decided(entry, verdict);
     const Reply reply = is_clear ? offer(entry, verdict) : Reply::skip;
+    run_.parked_.erase(&entry);
     if (reply != Reply::take) {
       // Behind a parked request it is admitted only by going, so that its job's bounds guard that
       // one.
       if (!is_clear || is_early || verdict.outcome != Outcome::committed) {
-        park(entry, verdict);
+        park(entry, verdict, is_clear);
+        const bool would_succeed = succeeds(verdict.result());
+        if (is_clear && would_succeed != entry.want.is_bound) run_.parked_[&entry] = would_succeed;
         return reply;
       }
       leave_amounts_to(entry, verdict);
@@ -332,8 +350,9 @@ class Run::Pass {
 
   void leave_amounts_to(const Entry& entry, const Verdict& verdict) {
     const bool bars_gifts = entry.want.bars_later_gifts(std::bind_front(&Pass::in_turn, this));
-    const bool keeps_turn = run_.docket_->packs_in_turn(*entry.lane) ||
-                            !run_.docket_->goes_apart(entry, run_.counterparty_);
+    // Passing it saves a proof only if it has another counterparty, and may cost it its outcome.
+    const std::optional<MemberId>& to = entry.want.request.to;
+    const bool keeps_turn = !to || !run_.counterparty_ || to == run_.counterparty_;
     leave_booking_to(entry);
     for (const Stake& stake : verdict.stakes) {
       Passed& all = passed(stake.counter);
@@ -346,9 +365,14 @@ class Run::Pass {
     }
   }
 
-  // Returns the stakes that it holds against its lane.
-  Stakes park(const Entry& entry, const Verdict& verdict) {
+  // Returns the stakes that it holds against its lane. One that is not decided has no outcome to
+  // be bound to, so no later one may take what it needs, unless its wait is for a person.
+  Stakes park(const Entry& entry, const Verdict& verdict, bool is_decided) {
     Stakes held = verdict.stakes;
+    if (!is_decided && !run_.docket_->is_behind_a_person(entry)) {
+      for (Stake& stake : held)
+        stake.escrow.is_ordered |= is_spendable(stake.counter) && stake.escrow.takes > 0;
+    }
     if (const std::optional<Stake> booking = booking_of(entry)) held[booking->counter] = *booking;
     for (const Stake& stake : held) {
       with_parked_.insert(entry.lane);
@@ -372,7 +396,8 @@ class Run::Pass {
       if (++steps > kLimits.cursor_steps) break;
       const Verdict verdict = judge(entry);
       if (is_decided(entry, verdict)) return true;
-      for (const Stake& stake : park(entry, verdict)) cursor.passed[stake.counter] += stake.escrow;
+      for (const Stake& stake : park(entry, verdict, /*is_decided=*/false))
+        cursor.passed[stake.counter] += stake.escrow;
       cursor.at = row->first.next();
       cursor.has_passed_dependents |= !entry.want.is_blocked;
     }

@@ -81,7 +81,7 @@ class Run {
   struct Admitted {
     Entry* entry = nullptr;
     bool is_early = false;
-    uint8_t result = 0;
+    std::optional<uint8_t> result{};  // None if no pass has got as far.
   };
   bool has_taken(const Entry& entry) const;
 
@@ -90,6 +90,8 @@ class Run {
   std::vector<Admitted> admitted_;  // In turn. Those of this run follow those of the docket.
   absl::flat_hash_map<const Entry*, Reply> replies_;  // The last for each of those.
   absl::flat_hash_set<const Entry*> overruled_;       // By one of those, so they may not follow it.
+  // The parked requests whose binding is out of date, with whether they would now succeed.
+  absl::flat_hash_map<Entry*, bool> parked_;
   Stakes stakes_;
   std::optional<Serial> serial_;
   std::optional<MemberId> counterparty_;

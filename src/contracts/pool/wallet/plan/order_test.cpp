@@ -3,7 +3,6 @@
 
 #include "contracts/pool/wallet/plan/testing/by_hand.h"
 #include "contracts/pool/wallet/plan/testing/dice.h"
-#include "testing/known_bug.h"
 #include "testing/seeds.h"
 
 namespace pledger::pool::plan {
@@ -28,37 +27,81 @@ TEST(ClerksOrder, ALaterRepaymentDoesNotRescueADrawAtTheCostOfTheNext) {
   }
 }
 
-// A program enters that many draws at once. Its first transaction is slow, and a freeze comes as
-// soon as any other has committed. Whether a draw is then refused though a later one has committed.
-bool lets_a_later_draw_win(int draws) {
+// One program's two transactions have left together.
+class TwoOnTheirWay : public ::testing::TestWithParam<int> {
+ protected:
+  TwoOnTheirWay() {
+    for (int note = 0; note < 2; ++note) wallet.open({.room = {1'000'000}});
+    for (int count = 0; count < GetParam(); ++count) wallet.enter(draw, 1, {{1}});
+    earlier = wallet.next().value();
+    later = wallet.next().value();
+    EXPECT_LT(earlier.items.back().rank, later.items.front().rank);
+    wallet.judge.on_confirmed(later.id);
+    EXPECT_EQ(wallet.planner.review(earlier.id), Review::send);
+    EXPECT_EQ(wallet.planner.review(later.id), Review::send) << "it waits for no commit";
+  }
+
+  Outcome next_outcome_of_the_first() {
+    const Job::Item first = wallet.next().value().items.front();
+    EXPECT_EQ(first.rank, earlier.items.front().rank);
+    return first.outcome;
+  }
+
   ByHand wallet;
-  for (int note = 0; note < 2; ++note) wallet.open({.room = {1'000'000}});
-  for (int count = 0; count < draws; ++count) wallet.enter(draw, 1, {{1}});
-  const Job earlier = wallet.next().value();
-  const Job later = wallet.next().value();
-  EXPECT_LT(earlier.items.back().rank, later.items.front().rank);
-  wallet.judge.on_confirmed(later.id);
-  EXPECT_EQ(wallet.planner.review(earlier.id), Review::send);
-  if (wallet.judge.review(later.id) != Review::send) return false;
-  wallet.seal(later);
+  Job earlier;
+  Job later;
+};
+
+TEST_P(TwoOnTheirWay, TheEarlierIsOvertakenIfAFreezeComesBetween) {
+  wallet.judge.on_committed(later.id);
   wallet.set_frozen(true);
   wallet.planner.fail(earlier.id);
-  const Job::Item first = wallet.next().value().items.front();
-  return first.rank == earlier.items.front().rank && first.outcome == Outcome::frozen;
+  EXPECT_EQ(next_outcome_of_the_first(), Outcome::withdrawn);
+  const auto withdrawn = wallet.judge.take_withdrawn();
+  EXPECT_EQ(withdrawn.size(), earlier.items.size());
+  EXPECT_TRUE(std::ranges::all_of(withdrawn, &judging::Judge::Withdrawal::is_overtaken));
 }
 
-TEST(ClerksOrder, HoldsAtAFreezeForAProgramThatIsFarBehind) {
-  EXPECT_FALSE(lets_a_later_draw_win(4'096));
+TEST_P(TwoOnTheirWay, BothAreRefusedIfTheFreezeStopsBoth) {
+  wallet.set_frozen(true);
+  wallet.planner.fail(earlier.id);
+  const std::optional<Job> too_soon = wallet.next();
+  EXPECT_FALSE(too_soon) << "the later one may yet commit";
+  wallet.planner.fail(later.id);
+  EXPECT_EQ(next_outcome_of_the_first(), Outcome::frozen);
 }
 
-TEST(ClerksOrder, HoldsAtAFreezeHoweverFarBehindAProgramIs) {
-  const bool has_won = lets_a_later_draw_win(4'097);
-  const testing::KnownBug mark("ANSWER-7");
-  EXPECT_FALSE(has_won);
+TEST_P(TwoOnTheirWay, TheEarlierKeepsItsOutcomeThroughAStaleRoot) {
+  wallet.judge.on_committed(later.id);
+  wallet.planner.fail(earlier.id);
+  EXPECT_EQ(next_outcome_of_the_first(), Outcome::committed);
+}
+
+INSTANTIATE_TEST_SUITE_P(RequestsOpen, TwoOnTheirWay, ::testing::Values(65, 4'096, 4'097));
+
+// The held row holds up none of the others, which are then parked until they go.
+TEST(ClerksOrder, HoldsForARowThatWasPassedBehindAHeldOne) {
+  ByHand wallet;
+  for (int note = 0; note < 2; ++note) wallet.open({.room = {1'000}});
+  const judging::LaneId file{1, /*is_file=*/true};
+  const auto grant_to = [&](uint64_t rank, MemberId to, bool is_held) {
+    wallet.judge.enter({.rank = {rank},
+                        .request = {grant, std::to_string(rank), {10}, to},
+                        .lane = file,
+                        .is_blocked = is_held,
+                        .awaits_a_person = is_held});
+  };
+  grant_to(1, 0, /*is_held=*/true);
+  for (const uint64_t rank : {2, 3, 4}) grant_to(rank, rank % 2, /*is_held=*/false);
+  const Job first = wallet.next().value();
+  ASSERT_EQ(first.items, (Items{{{2}, Outcome::committed}, {{4}, Outcome::committed}}));
+  wallet.seal(first);
+  wallet.set_frozen(true);
+  EXPECT_EQ(wallet.next().value().items, (Items{{{3}, Outcome::withdrawn}}));
 }
 
 // A request that awaits approval counts as entered when it is approved. One that a freeze refuses
-// changes nothing. Some streams are long enough to be floods.
+// or has overtaken changes nothing. Some streams are long enough to be floods.
 TEST(ClerksOrder, FreezesFailuresApprovalsAndRestartsChangeNoOtherOutcome) {
   size_t refused = 0;
   for (const uint32_t seed : test_seeds(1, 600)) {
@@ -111,6 +154,7 @@ TEST(ClerksOrder, FreezesFailuresApprovalsAndRestartsChangeNoOtherOutcome) {
     const std::vector<Outcome> outcomes = party.outcomes();
     for (const auto& [index, rank, operation, amount] : in_order) {
       if (outcomes[index] == Outcome::frozen) continue;
+      if (outcomes[index] == Outcome::withdrawn && has_freezes) continue;
       const auto refusal = shortfall(balances, operation, amount);
       ASSERT_EQ(outcomes[index], refusal.value_or(Outcome::committed)) << "request " << index;
       refusal ? void(++refused) : void(balances += change_for_sender(operation, amount));

@@ -204,13 +204,6 @@ std::optional<Choice> Planner::choose_once(const Capacity& capacity, size_t core
   if (auto both = supersede(choice, young, capacity, cores)) return both;
   if (!choice.job && choice.lacks_cash) choice.job = till_.merge_of_reserve();
   if (!choice.job || judge_.is_too_soon(choice.run)) return std::nullopt;
-  // Colleagues do not join a busy lane's jobs while those queue up to be sent.
-  if (held_back_.size() >= 2 && judge_.follows_a_job_in_a_lane(choice.run)) {
-    Choice quiet = compose(capacity, cores, {}, /*with_busy_lanes=*/false);
-    if (quiet.job && !quiet.job->is_merge && !judge_.must_wait(quiet.run) &&
-        !judge_.is_too_soon(quiet.run))
-      return quiet;
-  }
   // Where commits are slow, more jobs in a chain would only be thinner ones.
   const size_t most_held_back = choice.job->is_full ? cores : 2;
   if (held_back_.size() >= most_held_back && judge_.must_wait(choice.run)) return std::nullopt;
@@ -264,17 +257,13 @@ Supply Planner::supply_of(const Stock& stock, std::span<const JobId> without) co
 }
 
 // As if the jobs in `without` had never started.
-Choice Planner::compose(const Capacity& capacity, size_t cores, std::span<const JobId> without,
-                        bool with_busy_lanes) {
+Choice Planner::compose(const Capacity& capacity, size_t cores, std::span<const JobId> without) {
   Pieces inputs;
   for (const JobId id : without) std::ranges::copy(jobs_.at(id).inputs, std::back_inserter(inputs));
   for (const Piece& input : inputs) till_.put_back(input);
   const std::vector<MemberId> out_of_reach = out_of_hints(without);
   const auto is_ordinary = [&](const Run::Offer& offer) {
     if (std::ranges::count(out_of_reach, offer.want->request.to) > 0) return false;
-    if (!with_busy_lanes &&
-        !judging::Docket::sends_in_turn(*judge_.entry_of(offer.want->rank).lane))
-      return false;
     if (mail_ != nullptr && mail_->holds_up(offer)) return false;
     if (gives_way_ && (offer.needs_serial || offer.change().losses() != Sums{})) return false;
     return !commits(offer, Operation::return_payment) && note_for(offer) == nullptr;

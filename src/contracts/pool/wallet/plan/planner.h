@@ -55,9 +55,7 @@ class Mail {
 class Planner {
  public:
   explicit Planner(judging::Judge& judge, size_t most_requests = kMaxRequestsPerTx)
-      : judge_(judge), most_requests_(most_requests) {
-    judge.set_shares_transactions(most_requests > 1);
-  }
+      : judge_(judge), most_requests_(most_requests) {}
 
   // These must outlive the planner's use.
   void set_mail(const Mail& mail) { mail_ = &mail; }
@@ -124,8 +122,7 @@ class Planner {
   std::optional<Choice> give_back(const Capacity& capacity, size_t cores);
   std::optional<Choice> spend_note_set_aside();
   Supply supply_of(const Stock& stock, std::span<const JobId> without = {}) const;
-  Choice compose(const Capacity& capacity, size_t cores, std::span<const JobId> without = {},
-                 bool with_busy_lanes = true);
+  Choice compose(const Capacity& capacity, size_t cores, std::span<const JobId> without = {});
   bool could_share_with_more(std::span<const JobId> ids) const;
   std::optional<Choice> supersede(const Choice& choice, std::span<const JobId> young,
                                   const Capacity& capacity, size_t cores);

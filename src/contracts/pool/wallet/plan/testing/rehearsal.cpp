@@ -73,6 +73,7 @@ void Rehearsal::receive(const Balances& note) {
 
 Rank Rehearsal::enter(Want want, Done done) {
   want.rank = next_rank_.take();
+  want.awaits_a_person = want.is_blocked;
   pending_.emplace(want.rank, Pending{want, std::move(done), history_.size() - 1, loop_.now()});
   tell_judge(want);
   return want.rank;
@@ -90,7 +91,7 @@ void Rehearsal::decide(Rank rank, std::optional<Outcome> ruling) {
     pending_.insert(std::move(approved));
   }
   Want& want = pending_.at(rank).want;
-  want.is_blocked = false;
+  want.is_blocked = want.awaits_a_person = false;
   want.ruling = ruling;
   tell_judge(want);
 }
@@ -152,6 +153,11 @@ bool Rehearsal::start_next() {
   for (const auto& [rank, admission] : judge_->take_admissions()) {
     if (pending_.contains(rank)) pending_.at(rank).want.admission = admission;
   }
+  for (const auto& [rank, is_bound] : judge_->take_bindings()) {
+    if (pending_.contains(rank)) pending_.at(rank).want.is_bound = is_bound;
+  }
+  for (const auto& [rank, is_overtaken] : judge_->take_withdrawn())
+    pending_.at(rank).want.ruling = Outcome::withdrawn;
   if (planner_->is_unfinished()) wake();
   if (!job) return false;
   start(std::move(*job));
@@ -299,7 +305,11 @@ Balances Rehearsal::check(const Job& job) const {
 }
 
 void Rehearsal::seal(const Job& job, uint32_t life) {
-  if (life == life_) planner_->finish(job.id);
+  std::vector<Rank> commits;
+  for (const Job::Item& item : job.items) {
+    if (item.outcome == Outcome::committed) commits.push_back(item.rank);
+  }
+  life == life_ ? planner_->finish(job.id) : judge_->on_earlier_commits(commits);
   for (const Piece& input : job.inputs) {
     planner_->remove(input);
     balances_ -= input.balances;

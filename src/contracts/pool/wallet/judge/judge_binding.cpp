@@ -1,0 +1,133 @@
+// The log of outcomes, which keeps each lane's order though its transactions do not wait for each
+// other.
+//
+// A cut, a freeze or another copy can fail any transaction after a later one has committed. If its
+// requests were then refused, no order of running the lane would explain the answers. So a request
+// that is to succeed is *bound* as soon as a later one of its lane is taken up, and that is saved
+// before the later one is sent. What a bound request gets once it can no longer succeed depends on
+// those later ones:
+//
+//   none has left, or all have failed    its refusal, and it is bound no longer
+//   one is on its way                    nothing, until that one's verdict
+//   one has committed                    it is withdrawn as *overtaken*, and can be tried again
+//
+// After a restart nobody knows what is on its way, so the last line holds. Run::Pass::judge applies
+// the table. journal/log-of-outcomes.md has the reasons.
+#include <ranges>
+
+#include "contracts/pool/wallet/judge/judge.h"
+
+namespace pledger::pool::judging {
+
+// The job has just been made of the run. Its own requests commit together, so they do not bind
+// each other.
+void Judge::bind(const Run& run, JobId id) {
+  struct Last {
+    Rank in_the_job;
+    Rank outside;
+  };
+  absl::flat_hash_map<const Lane*, Last> last;
+  for (const auto& [entry, is_early, result] : run.admitted_) {
+    if (!entry->want.admission || !result || outcome_in(*result) != Outcome::committed) continue;
+    Rank& rank = entry->job == id ? last[entry->lane].in_the_job : last[entry->lane].outside;
+    rank = std::max(rank, entry->want.rank);
+  }
+  const auto bind_if_followed = [&](Entry& entry) {
+    const auto found = entry.want.is_bound ? last.end() : last.find(entry.lane);
+    if (found == last.end()) return;
+    const auto [in_the_job, outside] = found->second;
+    if (entry.want.rank < (entry.job == id ? outside : std::max(in_the_job, outside)))
+      docket_.set_bound(entry, true);
+  };
+  const auto follow_verdict = [&](Entry& entry, bool would_succeed) {
+    if (would_succeed) return bind_if_followed(entry);
+    if (!entry.is_overtaken() && !entry.may_be_overtaken()) docket_.set_bound(entry, false);
+  };
+
+  for (const auto& [entry, is_early, result] : run.admitted_) {
+    if (!result || entry->want.ruling) continue;
+    if (entry->job == id && outcome_in(*result) == Outcome::withdrawn) overtake(*entry);
+    follow_verdict(*entry, succeeds(*result));
+  }
+  for (const auto& [entry, would_succeed] : run.parked_) follow_verdict(*entry, would_succeed);
+  for (const auto& [other_id, other] : jobs_) {
+    if (other_id == id || other.stage >= Job::committed) continue;
+    for (Entry* entry : other.entries) {
+      if (succeeds(entry->result)) bind_if_followed(*entry);
+    }
+  }
+}
+
+void Judge::overtake(Entry& entry) {
+  rule(entry, Outcome::withdrawn);
+  withdrawn_.push_back({entry.want.rank, /*is_overtaken=*/true});
+}
+
+// A request's turn is saved before it is sent. So if one has none, this store is an image from
+// before that, and lacks the bindings too.
+void Judge::on_earlier_commits(std::span<const Rank> ranks) {
+  std::vector<Entry*> commits;
+  absl::flat_hash_map<const Lane*, Rank> unforeseen;
+  for (const Rank rank : ranks) {
+    Entry* entry = docket_.find(rank);
+    if (entry == nullptr) continue;
+    commits.push_back(entry);
+    Lane& lane = *entry->lane;
+    lane.last_committed = std::max(lane.last_committed, rank);
+    if (!entry->want.admission) unforeseen[&lane] = std::max(unforeseen[&lane], rank);
+  }
+  for (const auto& [lane, end] : unforeseen) {
+    for (const auto& [rank, earlier] : lane->undecided) {
+      if (rank >= end || earlier->want.awaits_a_person) break;
+      suspect_passing(rank);
+    }
+  }
+  overtake_those_fed_by(commits);
+}
+
+void Judge::suspect_passing(Rank rank) {
+  Entry* entry = docket_.find(rank);
+  if (entry == nullptr || entry->want.is_blocked || entry->want.ruling) return;
+  docket_.set_bound(*entry, true);
+  entry->came_bound = true;
+}
+
+// If a cut or another copy has taken what a bound request was to take, that one would now succeed
+// on what later ones of its lane add. Once those are in the books, nothing shows that any more.
+void Judge::overtake_those_fed_by(std::span<Entry* const> commits) {
+  absl::flat_hash_map<const Lane*, Rank> last;
+  for (const Entry* entry : commits)
+    last[entry->lane] = std::max(last[entry->lane], entry->want.rank);
+  const auto is_fed = [&](const Entry& entry, const Stake& stake) {
+    return stake.bounds.ceiling < kFar &&
+           std::ranges::any_of(
+               commits,
+               [&](const Entry* later) {
+                 if (!later->is_from(*entry.lane, entry.want.rank)) return false;
+                 const Verdict gift = verdict_on(later->want.request, later->want.kind, sealed_);
+                 const Stake* given = gift.stakes.find(stake.counter);
+                 return given != nullptr && given->escrow.gives > 0;
+               });
+  };
+  absl::flat_hash_map<std::pair<const Lane*, Counter>, Cents> changes;  // By the earlier ones.
+  for (const auto& [rank, bound] : docket_.bound()) {
+    Entry& entry = *bound;
+    const auto end = last.find(entry.lane);
+    if (end == last.end() || rank >= end->second || entry.want.ruling) continue;
+    const Verdict verdict = verdict_on(entry.want.request, entry.want.kind, [&](Counter counter) {
+      return sealed_(counter) + changes[{entry.lane, counter}];
+    });
+    const bool is_open =
+        entry.lane->undecided.contains(rank) && !std::ranges::count(commits, &entry);
+    if (is_open && verdict.outcome && !succeeds(verdict.result()) &&
+        !entry.want.is_completed_in_turn() &&
+        std::ranges::any_of(verdict.stakes, std::bind_front(is_fed, std::cref(entry)))) {
+      overtake(entry);
+      continue;
+    }
+    for (const Stake& stake : verdict.stakes)
+      changes[{entry.lane, stake.counter}] += stake.change();
+  }
+}
+
+}  // namespace pledger::pool::judging
