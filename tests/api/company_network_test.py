@@ -1,20 +1,42 @@
 """A wallet among a company's own proxies, monitors and certificates."""
 
+import os
 import re
 import shutil
+import socket
 import subprocess
+import time
+import tomllib
 import unittest
+from collections import Counter
 from contextlib import ExitStack, closing
 from http.client import HTTPSConnection
 from pathlib import Path
 
 from described import Client
+from gate import Gate, Passage
 from local_cluster import SOURCE, eventually, is_ready, pledger, reserve_address
+from promises.program import PLEDGER, configure
 from wallet_case import WalletCase
 
 
+class Tunnel(Passage):
+    """An outbound proxy with a password, which leads every name to the gate's target."""
+    request: socket.socket
+
+    def handle(self) -> None:
+        with self.request.makefile("rb", buffering=0) as head:
+            lines = list(iter(lambda: head.readline().strip(), b""))
+        is_allowed = (lines[0] == b"CONNECT wallet.invalid:443 HTTP/1.1"
+                      and b"Proxy-Authorization: Basic YW5hOnNlY3JldA==" in lines)
+        self.request.sendall(b"HTTP/1.1 200 OK\r\n\r\n" if is_allowed
+                             else b"HTTP/1.1 407 Denied\r\nContent-Length: 2\r\n\r\nno")
+        if is_allowed:
+            super().handle()
+
+
 class CompanyNetworkTest(WalletCase):
-    exporters = 3
+    exporters = 5
 
     def behind_nginx(self, has_defaults: bool) -> Client:
         """By the manual's recipe, or with only the settings that nginx cannot do without."""
@@ -85,6 +107,42 @@ class CompanyNetworkTest(WalletCase):
         for trusted, exits in ((root, 0), (issuing, 0), (sibling, 1)):
             shutil.copy(trusted, self.folder / "authority.pem")
             pledger("wallet", "balances", "--login", self.login, exits=exits)
+
+    def test_commands_go_through_the_proxy_that_the_environment_names(self) -> None:
+        root = self.certify("root", None)
+        server = self.certify("wallet", root, "basicConstraints=CA:FALSE",
+                              "subjectAltName=IP:127.0.0.1,DNS:wallet.invalid")
+        self.stop()
+        (self.folder / "server.pem").write_text(
+            server.read_text() + server.with_suffix(".key").read_text())
+        shutil.copy(root, self.folder / "authority.pem")
+        self.start()
+        proxy = self.enterContext(closing(Gate(self.admin.address)))
+        proxy.RequestHandlerClass = Tunnel
+        login = Path(shutil.copy(self.login, self.folder / "abroad.toml"))
+        configure(login, wallet="wallet.invalid:443")
+
+        def balances_as(user: str) -> str:
+            settings = {"https_proxy": f"http://{user}@{proxy.address}", "no_proxy": "a.invalid"}
+            return subprocess.run([PLEDGER, "wallet", "balances", "--login", login], text=True,
+                                  stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
+                                  env={**os.environ, **settings}, check=False).stdout
+        self.assertIn("drawn", balances_as("ana:secret").lower())
+        self.assertIn("in HTTPS_PROXY: it answered with status 407", balances_as("ana:wrong"))
+
+    def test_a_wallet_connects_though_each_step_of_that_takes_seconds(self) -> None:
+        gate = self.enterContext(closing(Gate(tomllib.loads(self.config.read_text())["relays"][0])))
+        replies: Counter[int] = Counter()
+
+        def delay_the_first_two(port: int, _data: bytes) -> None:
+            replies[port] += 1
+            time.sleep(2.7 if replies[port] <= 2 else 0)
+        gate.on_answer = delay_the_first_two
+        self.stop()
+        configure(self.config, relays=[gate.address])
+        self.start()
+        draw = {"operation": "draw", "ref": "FAR", "amount": "9"}
+        self.assertEqual(self.admin("enterRequest", draw, wait=60)["status"], "committed")
 
 
 if __name__ == "__main__":

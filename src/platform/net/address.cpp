@@ -42,4 +42,13 @@ std::string to_string(const Address& address) {
   return fmt::format("[{}]:{}", address.host, address.port);
 }
 
+std::string without_final_dot(std::string host) {
+  if (host.ends_with('.')) host.pop_back();
+  return host;
+}
+
+std::string name_to_resolve(const std::string& host) {
+  return ("." + without_final_dot(host)).ends_with(".localhost") ? "localhost" : host;
+}
+
 }  // namespace pledger::net

@@ -22,4 +22,9 @@ struct Address {
 Result<Address> parse_address(std::string_view text);
 std::string to_string(const Address& address);
 
+// A final dot only tells the resolver that a name is complete. Certificates and HTTP have none.
+std::string without_final_dot(std::string host);
+// Every name under `localhost` means this machine, as RFC 6761 says and browsers and curl do.
+std::string name_to_resolve(const std::string& host);
+
 }  // namespace pledger::net

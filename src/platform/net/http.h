@@ -71,4 +71,8 @@ HttpReply error_reply(unsigned status, std::string_view code, std::string_view m
 std::string percent_encode(std::string_view text);
 std::string percent_decode(std::string_view text);
 
+// How long so much of a request's body may take to arrive, beyond a server's `idle_limit`. A slower
+// upload than 64 kbit/s is cut off, so that it is not cheap to hold a server's memory.
+inline Duration time_for_upload(size_t bytes) { return bytes * std::chrono::microseconds(125); }
+
 }  // namespace pledger::net

@@ -36,8 +36,9 @@ struct HttpClientOptions {
 // `certificate_rejected` when the server refuses ours.
 using HttpDone = Callback<Result<HttpResponse>>;
 
-// Connections to one server, made when first needed. Open and destroy it on any
-// thread; use it only on its loop. Destroying it drops the unanswered requests' callbacks.
+// Connections to one server, made when first needed, and through HTTPS_PROXY if that is set. Open
+// and destroy it on any thread; use it only on its loop. Destroying it drops the unanswered
+// requests' callbacks.
 class HttpClient {
  public:
   static std::unique_ptr<HttpClient> open(EventLoop& loop, HttpClientOptions options);
@@ -50,6 +51,9 @@ class HttpClient {
   void request(const HttpRequest& request, Duration timeout, HttpDone done) {
     this->request(request, timeout, std::move(done), nullptr);
   }
+
+  // Over its open connections. While this rises, the server's machine is taking or sending bytes.
+  virtual uint64_t moved_bytes() const = 0;
 
   // Closes the connections, and fails the requests that they carry.
   virtual void hang_up() = 0;

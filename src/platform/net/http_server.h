@@ -76,7 +76,8 @@ struct HttpServerOptions {
   size_t max_incoming_bytes = 256 << 20;  // Of unfinished requests, over all connections.
   size_t max_connections = 16'000;
   size_t max_stream_backlog_bytes = 4 << 20;
-  // The longest wait for a whole request, or for the client to take more of a reply.
+  // The longest wait for a request's header, for more of its body, or for the client to take more
+  // of a reply. See also time_for_upload.
   Duration idle_limit = std::chrono::seconds(60);
   // How long an HTTP/2 connection may go without a request, if that is not `idle_limit`.
   std::optional<Duration> keep_alive_limit;

@@ -400,6 +400,34 @@ TEST_F(HttpTest, ClosesAConnectionThatNeverFinishesItsRequest) {
   EXPECT_EQ(send_raw("GET / HTTP/1.1\r\n"), "");
 }
 
+TEST_F(HttpTest, AnUploadMayOutlastTheIdleLimitUntilItStops) {
+  options.idle_limit = 2s;
+  serve();
+  constexpr size_t kPieces = 12;
+  const std::string piece(10'000, 'x');
+  const std::string head = "POST / HTTP/1.1\r\nConnection: close\r\nContent-Length: 120000\r\n\r\n";
+  const auto client = std::make_shared<RawClient>(loop, trust);
+  loop.call([&] {
+    client->connect(address, address.host);
+    client->send(head);
+    for (size_t count = 0; count < kPieces; ++count)
+      loop.after(count * 400ms, [=] { client->send(piece); });
+  });
+  EXPECT_THAT(send_raw(head + piece), HasSubstr("upload_too_slow"));
+  bool is_closed = false;
+  ASSERT_TRUE(eventually([&] {
+    loop.call([&] { is_closed = client->is_closed(); });
+    return is_closed;
+  }));
+  EXPECT_THAT(client->received.substr(0, 20), HasSubstr(" 200 "));
+}
+
+TEST_P(EitherVersion, ANameWithAFinalDotMatchesItsCertificate) {
+  serve();
+  const auto client = open({{"localhost.", address.port}, trust});
+  EXPECT_EQ(begin(*client, post(1)).get().value().status, 200);
+}
+
 TEST_F(HttpTest, ARequestThatNeverFinishesEndsNoOtherOnItsHttp2Connection) {
   options.idle_limit = 200ms;
   serve();

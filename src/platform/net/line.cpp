@@ -15,16 +15,26 @@ struct TcpCounts {
   uint32_t segs_out, segs_in;
 };
 
-void add_counts_of(int socket, Line::Carried& carried) {
-  constexpr uint64_t kHeaderBytes = 52;  // Of IPv4, and of TCP with its timestamps.
+TcpCounts counts_of(int socket) {
   TcpCounts counts{};
   socklen_t size = sizeof counts;
   PLEDGER_CHECK(::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &counts, &size) == 0);
+  return counts;
+}
+
+void add_counts_of(int socket, Line::Carried& carried) {
+  constexpr uint64_t kHeaderBytes = 52;  // Of IPv4, and of TCP with its timestamps.
+  const TcpCounts counts = counts_of(socket);
   carried.received_bytes += counts.bytes_received + kHeaderBytes * counts.segs_in;
   carried.sent_bytes += counts.bytes_acked + kHeaderBytes * counts.segs_out;
 }
 
 }  // namespace
+
+uint64_t bytes_moved_on(int socket) {
+  const TcpCounts counts = counts_of(socket);
+  return counts.bytes_acked + counts.bytes_received;
+}
 
 Line::Carried Line::carried() const {
   Carried all = by_closed_;

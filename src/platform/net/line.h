@@ -8,6 +8,9 @@
 
 namespace pledger::net {
 
+// The bytes that a TCP socket has received, and those of its own that the peer has acknowledged.
+uint64_t bytes_moved_on(int socket);
+
 // Used from one loop.
 class Line {
  public:

@@ -9,13 +9,12 @@
 namespace pledger::net {
 
 std::optional<std::string> look_up(const std::string& host) {
-  if (host.ends_with(".localhost")) return look_up("localhost");  // RFC 6761, as browsers do.
   using boost::asio::ip::tcp;
   boost::asio::io_context context;
   for (const tcp& family : {tcp::v4(), tcp::v6()}) {
     boost::system::error_code error;
-    const auto found =
-        tcp::resolver(context).resolve(family, host, "0", tcp::resolver::numeric_service, error);
+    const auto found = tcp::resolver(context).resolve(family, name_to_resolve(host), "0",
+                                                      tcp::resolver::numeric_service, error);
     if (!error) return found.begin()->endpoint().address().to_string();
   }
   return std::nullopt;

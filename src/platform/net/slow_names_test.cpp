@@ -2,6 +2,7 @@
 #include <dlfcn.h>
 #include <gtest/gtest.h>
 #include <netdb.h>
+#include <netinet/tcp.h>
 
 #include <deque>
 
@@ -31,6 +32,7 @@ extern "C" int getaddrinfo(const char* host, const char* port, const addrinfo* h
     const int status = kUsual("127.0.0.3", port, hints, found);
     return status != 0 ? status : kUsual("127.0.0.1", port, hints, &(*found)->ai_next);
   }
+  if (name.ends_with(".localhost") || name.ends_with(".localhost.")) return EAI_NONAME;
   if (name.ends_with(kWest)) return kUsual("127.0.0.1", port, hints, found);
   if (!name.ends_with(kEast)) return kUsual(host, port, hints, found);
   while (is_east_silent) std::this_thread::sleep_for(std::chrono::milliseconds(5));
@@ -121,14 +123,24 @@ TEST_F(SlowNames, AnAddressThatNeverAnswersDoesNotHideTheNext) {
   ASSERT_EQ(::listen(silent.get(), 0), 0);
   ASSERT_EQ(::connect(filler.get(), place, sizeof first), 0);
 
-  const auto connects_in_a_second = [&] {
-    Dial& one = dial(std::string(kTwoAddresses));
-    testing::eventually([&] { return one.has_ended.load(); }, std::chrono::seconds(1));
-    loop.call([&] { one.socket.close(); });
-    return one.is_connected.load();
-  };
-  EXPECT_FALSE(connects_in_a_second());
-  EXPECT_TRUE(testing::eventually(connects_in_a_second, std::chrono::seconds(20)));
+  EXPECT_TRUE(connects(dial(std::string(kTwoAddresses))));
+}
+
+TEST_F(SlowNames, EveryNameUnderLocalhostIsThisMachine) {
+  EXPECT_TRUE(connects(dial("mill.localhost")));
+  EXPECT_TRUE(connects(dial("mill.localhost.")));
+}
+
+TEST_F(SlowNames, AConnectionGivesUpOnAVanishedPeerWithinAMinute) {
+  Dial& made = dial("a.west.test");
+  ASSERT_TRUE(connects(made));
+  std::optional<Descriptor> descriptor;
+  loop.call([&] { descriptor.emplace(made.socket.release()); });
+  unsigned limit_ms = 0;
+  socklen_t size = sizeof limit_ms;
+  ASSERT_EQ(::getsockopt(descriptor->get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &limit_ms, &size), 0);
+  EXPECT_GT(limit_ms, 0);
+  EXPECT_LE(limit_ms, 60'000);
 }
 
 TEST_F(SlowNames, ANameThatMovesIsFollowed) {

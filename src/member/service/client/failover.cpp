@@ -13,6 +13,8 @@ constexpr Duration kFirstPatience = 500ms;
 constexpr Duration kLongestPatience = 8s;
 constexpr Duration kBetweenRounds = 250ms;
 constexpr size_t kRounds = 5;
+// The machine of a paused member still acknowledges what fits its buffers.
+constexpr uint64_t kMoreThanACall = 2048;
 constexpr unsigned kNotFound = 404;
 constexpr unsigned kUnavailable = 503;
 
@@ -86,15 +88,22 @@ void FailoverClient::probe() {
   if (calls_.empty() || std::exchange(is_probing_, true)) return;
   members_[current_].probes->request(
       {.target = "/groupz"}, patience_,
-      [this, member = current_](const Result<net::HttpResponse>& response) {
+      [this, member = current_, sent_at = loop_.now(),
+       moved = members_[current_].calls->moved_bytes()](const Result<net::HttpResponse>& response) {
         is_probing_ = false;
+        const Duration took = loop_.now() - sent_at;
+        // On a slow line, a probe waits in the same queue as an upload or a download.
+        const bool is_only_late = !response && response.error().code == "timeout" &&
+                                  members_[member].calls->moved_bytes() > moved + kMoreThanACall;
+        if (is_alive_ && (response || is_only_late))
+          patience_ = std::clamp(2 * took, patience_, kLongestPatience);
         if (response && response->status == kNotFound && !is_alive_ &&
             silent_in_a_row_ < members_.size()) {
           on_silence(member, {"unreachable", "the wallet is not a member of its group"});
         } else if (response) {
           is_alive_ |= member == current_;
           silent_in_a_row_ = 0;
-        } else {
+        } else if (!is_only_late) {
           on_silence(member, response.error());
         }
         send_waiting();

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "net/detail/tunnel.h"
+
 namespace pledger::net {
 namespace {
 
@@ -46,14 +48,17 @@ void Channel::accept(Descriptor descriptor) {
   read();
 }
 
-void Channel::connect(const Address& address, const std::string& expected_host) {
-  socket_.connect(address, [self = shared_from_this(), expected_host](const Result<>& connected) {
+void Channel::connect(const Address& address, const std::string& expected_host, Way way) {
+  auto shake_hands = [self = shared_from_this(), expected_host](const Result<>& connected) {
     if (self->closed_) return;
     if (!connected) return self->abort(connected.error());
+    self->on_connected();
     self->tls_.begin_as_client(expected_host);
     self->flush();
     self->read();
-  });
+  };
+  way == Way::direct ? socket_.connect(address, std::move(shake_hands))
+                     : connect_by_proxy(socket_, address, std::move(shake_hands));
 }
 
 void Channel::close() {

@@ -22,8 +22,9 @@ class Channel : public std::enable_shared_from_this<Channel> {
 
   void accept(Descriptor descriptor);
   void offer_http2(bool is_urgent) { tls_.offer_http2(is_urgent); }
+  enum class Way : uint8_t { direct, by_proxy };  // See connect_by_proxy.
   // The server's certificate must name `expected_host`, unless that is empty.
-  void connect(const Address& address, const std::string& expected_host);
+  void connect(const Address& address, const std::string& expected_host, Way way = Way::direct);
 
   // Queues `head` and then `body`. All that one task queues leaves in one write.
   void send(std::string head, SharedBytes body = nullptr);
@@ -58,6 +59,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   // loop runs `on_arrived` and then `on_established`.
   virtual EventLoop* leave_for() { return nullptr; }
   virtual void on_arrived() {}
+  virtual void on_connected() {}  // The handshake begins.
   virtual void on_established() = 0;
   // Returns how many bytes it used. The rest are offered again with the next that arrive.
   virtual size_t on_data(ByteView bytes) = 0;

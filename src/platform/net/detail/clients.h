@@ -9,7 +9,7 @@ std::unique_ptr<HttpClient> open_http1_client(EventLoop& loop, HttpClientOptions
 std::unique_ptr<HttpClient> open_http2_client(EventLoop& loop, HttpClientOptions options);
 
 inline constexpr size_t kClientReadBytes = 2 << 10;
-// How long a connection waits for its handshake, or for a sign of life after a timeout.
+// How long a connection waits for each step of its opening, or for a sign of life after a timeout.
 inline constexpr Duration kClientPatience = std::chrono::seconds(5);
 
 inline bool is_repeatable(const HttpRequest& request, const HttpClientOptions& options) {
@@ -17,7 +17,17 @@ inline bool is_repeatable(const HttpRequest& request, const HttpClientOptions& o
 }
 
 inline std::string expected_host(const HttpClientOptions& options) {
-  return options.tls.accepts_any_host() ? "" : options.server.host;
+  return options.tls.accepts_any_host() ? "" : without_final_dot(options.server.host);
+}
+
+inline std::string host_header(const Address& server) {
+  return to_string({without_final_dot(server.host), server.port});
+}
+
+uint64_t moved_on(const auto& connections) {
+  uint64_t bytes = 0;
+  for (const auto& connection : connections) bytes += connection->socket().moved_bytes();
+  return bytes;
 }
 
 inline tl::unexpected<Error> fail_at(const Address& server, std::string code,

@@ -14,7 +14,7 @@ constexpr size_t kLeastDialsAtOnce = 4;
 class Http1Client final : public HttpClient, Http1Connection::Owner {
  public:
   Http1Client(EventLoop& loop, HttpClientOptions options)
-      : loop_(loop), options_(std::move(options)), host_(to_string(options_.server)) {}
+      : loop_(loop), options_(std::move(options)), host_(host_header(options_.server)) {}
 
   ~Http1Client() override {
     loop_.call([this] {
@@ -46,6 +46,8 @@ class Http1Client final : public HttpClient, Http1Connection::Owner {
     waiting_.push_back(std::move(pending));
     assign_waiting();
   }
+
+  uint64_t moved_bytes() const override { return moved_on(sessions_); }
 
   // A failed request's callback may destroy this client.
   void hang_up() override {

@@ -9,7 +9,7 @@ Http1Connection::Http1Connection(EventLoop& loop, const HttpClientOptions& optio
 
 void Http1Connection::dial() {
   begin_patience();
-  connect(options_.server, expected_host(options_));
+  connect(options_.server, expected_host(options_), Way::by_proxy);
 }
 
 void Http1Connection::begin_patience() {

@@ -43,6 +43,7 @@ class Http1Connection final : public Channel {
   Instant idle_since() const { return idle_since_; }
 
  private:
+  void on_connected() override { begin_patience(); }
   void on_established() override;
   size_t on_data(ByteView bytes) override;
   void on_closed(const Error& reason) override;

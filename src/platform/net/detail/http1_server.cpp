@@ -48,7 +48,10 @@ class Http1Server final : public ServerProtocol {
   bool expire(Instant now) override {
     const bool our_turn =
         phase_ == Phase::handling || (phase_ == Phase::streaming && session_.is_drained());
-    return !our_turn && now > deadline_;
+    if (our_turn || now <= deadline_) return false;
+    if (phase_ != Phase::reading || !parser_->has_header()) return true;
+    refuse(error_reply(408, "upload_too_slow", "the request's body came too slowly, or stopped"));
+    return false;
   }
 
   void reply(RequestId, HttpReply reply) override {
@@ -113,6 +116,7 @@ class Http1Server final : public ServerProtocol {
   Result<size_t> parse_body(ByteView bytes, size_t header_bytes) {
     const Result<size_t> used = parser_->feed(bytes.subspan(header_bytes));
     PLEDGER_TRY(used);
+    deadline_ = session_.extended(deadline_, *used);
     if (!parser_->is_done())
       PLEDGER_TRY(session_.count_body(body_bytes_, parser_->message.body.size()));
     return header_bytes + *used;

@@ -37,6 +37,8 @@ class Http2Client final : public HttpClient, Http2Connection::Owner {
     connection().carry(std::move(call));
   }
 
+  uint64_t moved_bytes() const override { return moved_on(connections_); }
+
   void hang_up() override {
     for (const auto& connection : connections_) connection->abort({"closed", "we hung up"});
   }
@@ -92,7 +94,7 @@ class Http2Client final : public HttpClient, Http2Connection::Owner {
 
   EventLoop& loop_;
   const HttpClientOptions options_;
-  const std::string authority_ = to_string(options_.server);
+  const std::string authority_ = host_header(options_.server);
   std::vector<std::shared_ptr<Http2Connection>> connections_;
   size_t open_calls_ = 0;
   std::optional<Lifetime> lifetime_{std::in_place};

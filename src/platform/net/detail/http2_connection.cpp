@@ -14,7 +14,7 @@ void Http2Connection::dial() {
   await_sign_of_life();
   offer_http2(options_.is_urgent);
   put_on(options_.line);
-  connect(options_.server, expected_host(options_));
+  connect(options_.server, expected_host(options_), Way::by_proxy);
 }
 
 bool Http2Connection::takes_requests() const {
@@ -66,6 +66,7 @@ void Http2Connection::on_established() {
     if (!fit) return abort({"untrusted_certificate", fit.error().message});
   }
   may_have_sent_ = true;
+  await_sign_of_life();
   wire_.pump();
 }
 

@@ -62,6 +62,7 @@ class Http2Connection final : public Channel, Http2Wire::Observer {
 
   void drop_if_idle();
   void await_sign_of_life();
+  void on_connected() override { await_sign_of_life(); }
   void on_established() override;
   size_t on_data(ByteView bytes) override;
   void on_written() override { wire_.pump(); }

@@ -114,6 +114,7 @@ class Http2Server final : public ServerProtocol, Http2Wire::Observer {
   void on_body(RequestId id, ByteView piece) override {
     Request* request = find_incoming(id);
     if (request == nullptr) return;
+    request->deadline = session_.extended(request->deadline, piece.size());
     Bytes& body = request->incoming->body;
     body.insert(body.end(), piece.begin(), piece.end());
     refuse_unless(id, check_size(*request, body.size()));

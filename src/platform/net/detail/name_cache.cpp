@@ -1,12 +1,12 @@
 #include "net/detail/name_cache.h"
 
-#include <algorithm>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <map>
 #include <mutex>
 #include <thread>
 
+#include "net/address.h"
 #include "net/detail/thread_name.h"
 
 namespace pledger::net {
@@ -44,16 +44,8 @@ struct NameLookup::Name {
     ++finished;
   }
 
-  Addresses in_turn() const {
-    Addresses addresses = known;
-    std::ranges::rotate(addresses,
-                        addresses.begin() + static_cast<ptrdiff_t>(silences % known.size()));
-    return addresses;
-  }
-
   std::mutex mutex;
   Addresses known;
-  size_t silences = 0;
   std::string failure;
   std::optional<std::chrono::steady_clock::time_point> began;  // The lookup that is under way.
   uint64_t finished = 0;
@@ -63,10 +55,9 @@ struct NameLookup::Name {
 NameLookup::NameLookup(const std::string& host) : name_(Name::of(host)) {
   const std::scoped_lock lock(name_->mutex);
   awaited_ = name_->finished + 1;
-  silences_ = name_->silences;
   if (name_->began) return;
   name_->began = std::chrono::steady_clock::now();
-  std::thread([name = name_, host] { name->resolve(host); }).detach();
+  std::thread([name = name_, asked = name_to_resolve(host)] { name->resolve(asked); }).detach();
 }
 
 bool NameLookup::was_asked_for(const std::string& host) {
@@ -79,16 +70,11 @@ std::optional<Result<NameLookup::Addresses>> NameLookup::answer() const {
   const std::scoped_lock lock(name_->mutex);
   if (name_->finished >= awaited_) {
     if (name_->known.empty()) return fail("closed", name_->failure);
-    return name_->in_turn();
+    return name_->known;
   }
   const bool is_slow = std::chrono::steady_clock::now() - *name_->began >= kWaitForFreshAnswer;
-  if (is_slow && !name_->known.empty()) return name_->in_turn();
+  if (is_slow && !name_->known.empty()) return name_->known;
   return std::nullopt;
-}
-
-void NameLookup::on_silence() const {
-  const std::scoped_lock lock(name_->mutex);
-  if (name_->silences == silences_) ++name_->silences;  // Callers that began together count once.
 }
 
 }  // namespace pledger::net

@@ -22,15 +22,12 @@ class NameLookup {
   // Nothing while the caller should wait. If the resolver fails or is slow, it gives the last
   // addresses that the name had, so only a name that was never found makes a caller wait long.
   std::optional<Result<Addresses>> answer() const;
-  // The caller gave up before any address answered, so the next one starts with another.
-  void on_silence() const;
 
  private:
   struct Name;
 
   std::shared_ptr<Name> name_;
   uint64_t awaited_ = 0;  // The count of finished lookups that includes this caller's.
-  size_t silences_ = 0;
 };
 
 }  // namespace pledger::net

@@ -59,6 +59,10 @@ class ServerSession final : public Channel {
   // For the protocols.
   const HttpServerOptions& options() const { return options_; }
   Instant idle_deadline() const { return loop().now() + options_.idle_limit; }
+  // A request's deadline, once so many more bytes of its body have come.
+  Instant extended(Instant deadline, size_t bytes) const {
+    return std::min(deadline + time_for_upload(bytes), idle_deadline());
+  }
   Instant keep_alive_deadline() const {
     return loop().now() + options_.keep_alive_limit.value_or(options_.idle_limit);
   }

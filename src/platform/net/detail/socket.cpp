@@ -2,18 +2,14 @@
 
 #include <fmt/format.h>
 
-#include <boost/asio/connect.hpp>
-#include <boost/asio/ip/tcp.hpp>
-
+#include "net/detail/dial.h"
 #include "net/detail/name_cache.h"
-#include "net/detail/reactor.h"
 #include "net/lookup.h"
 
 namespace pledger::net {
 namespace {
 
 using asio::ip::tcp;
-using TcpSocket = asio::basic_stream_socket<tcp, Executor>;
 using Resolver = asio::ip::basic_resolver<tcp, Executor>;
 
 Error describe(ErrorCode error) {
@@ -30,6 +26,10 @@ void tune(TcpSocket& socket) {
   ErrorCode ignored;  // A broken socket fails its first read.
   socket.set_option(tcp::no_delay(true), ignored);
   ::fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
+  // Otherwise Linux repeats what a vanished peer does not acknowledge for a quarter of an hour.
+  constexpr unsigned kUnacknowledgedMs = 45'000;
+  ::setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &kUnacknowledgedMs,
+               sizeof kUnacknowledgedMs);
 }
 
 }  // namespace
@@ -42,15 +42,15 @@ struct Socket::State {
     if (line) line->remove(socket.native_handle());
   }
 
-  template <class Endpoints>
-  void connect(const Endpoints& endpoints, Callback<Result<>> done) {
-    asio::async_connect(socket, endpoints,
-                        [this, done = std::move(done)](ErrorCode error, const auto&) mutable {
-                          if (error) return done(fail(describe(error)));
-                          tune(socket);
-                          if (line && !closed) line->add(socket.native_handle());
-                          done({});
-                        });
+  void connect(std::vector<tcp::endpoint> endpoints, Callback<Result<>> done) {
+    dial = Dial::begin(socket.get_executor(), std::move(endpoints),
+                       [this, done = std::move(done)](ErrorCode error, TcpSocket made) mutable {
+                         if (error) return done(fail(describe(error)));
+                         socket = std::move(made);
+                         tune(socket);
+                         if (line) line->add(socket.native_handle());
+                         done({});
+                       });
   }
 
   // It polls, since the lookup's thread may outlive this loop and so cannot post to it.
@@ -65,10 +65,7 @@ struct Socket::State {
       if (!*answer) return done(fail(answer->error()));
       std::vector<tcp::endpoint> endpoints;
       for (const asio::ip::address& address : **answer) endpoints.emplace_back(address, port);
-      connect(endpoints, [this, lookup, done = std::move(done)](Result<> connected) mutable {
-        if (!connected && closed) lookup.on_silence();
-        done(std::move(connected));
-      });
+      connect(std::move(endpoints), std::move(done));
     });
   }
 
@@ -78,6 +75,7 @@ struct Socket::State {
   TcpSocket socket;
   std::shared_ptr<Line> line;
   std::optional<AsioTimer> lookup_timer;
+  std::weak_ptr<Dial> dial;
   uint32_t bytes_per_s = 0;
   bool closed = false;
 };
@@ -102,7 +100,7 @@ void Socket::connect(const Address& address, Callback<Result<>> done) {
   ErrorCode not_numeric;
   const auto numeric = asio::ip::make_address(address.host, not_numeric);
   if (!not_numeric) {
-    return state_->connect(std::array{tcp::endpoint(numeric, address.port)}, std::move(done));
+    return state_->connect({tcp::endpoint(numeric, address.port)}, std::move(done));
   }
   constexpr Duration kFirstPause = std::chrono::microseconds(250);
   state_->connect(NameLookup(address.host), address.port, kFirstPause, std::move(done));
@@ -142,6 +140,10 @@ void Socket::limit_rate(uint32_t bytes_per_s) {
   ::setsockopt(state_->socket.native_handle(), SOL_SOCKET, SO_MAX_PACING_RATE, &rate, sizeof rate);
 }
 
+uint64_t Socket::moved_bytes() const {
+  return state_->socket.is_open() ? bytes_moved_on(state_->socket.native_handle()) : 0;
+}
+
 void Socket::end_sending() {
   ErrorCode ignored;
   state_->socket.shutdown(asio::socket_base::shutdown_send, ignored);
@@ -151,6 +153,7 @@ void Socket::close() {
   ErrorCode ignored;
   state_->closed = true;
   if (state_->lookup_timer) state_->lookup_timer->cancel();
+  if (const auto dial = state_->dial.lock()) dial->cancel();
   state_->leave_line();
   state_->socket.close(ignored);
 }
@@ -159,6 +162,8 @@ Descriptor Socket::release() {
   ErrorCode ignored;
   return Descriptor(state_->socket.release(ignored));
 }
+
+EventLoop& Socket::loop() const { return state_->loop; }
 
 std::string Socket::remote_host() const {
   ErrorCode ignored;

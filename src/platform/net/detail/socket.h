@@ -30,7 +30,9 @@ class Socket {
   // Gives up the connection, so that another loop can adopt it. Nothing may be under way.
   Descriptor release();
 
+  EventLoop& loop() const;
   std::string remote_host() const;
+  uint64_t moved_bytes() const;  // See bytes_moved_on.
 
  private:
   struct State;

@@ -1,0 +1,73 @@
+#include "service/client/failover.h"
+
+#include <gtest/gtest.h>
+
+#include <future>
+
+#include "net/http_server.h"
+
+namespace pledger::service {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Once the call has come, no probe is answered, as if each waited in a queue behind that call.
+class CrowdedLine : public ::testing::Test {
+ protected:
+  static constexpr size_t kPieces = 30;
+  static constexpr size_t kPieceBytes = 20'000;
+
+  Result<net::HttpResponse> call_that_moves(size_t pieces) {
+    const net::Identity authority = net::make_authority("office");
+    const net::Tls identity =
+        net::Tls::make({issue(authority, {.name = "wallet"}).value()}).value();
+    const auto server =
+        net::HttpServer::open(
+            {.listen = {"127.0.0.1", 0}, .tls = identity},
+            [this, pieces](const net::HttpRequest& request, const net::Responder& responder) {
+              loop.post([=, this] { serve(request, responder, pieces); });
+            })
+            .value();
+    const net::Address address{"127.0.0.1", server->port()};
+    FailoverClient client(
+        loop, {.wallet = address, .others = {address}},
+        {.tls = net::Tls::make({.roots_pem = {authority.certificate_pem}}).value()});
+    std::promise<Result<net::HttpResponse>> outcome;
+    loop.call([&] {
+      client.request({"POST", "/call"}, 60s, [&](Result<net::HttpResponse> answer) {
+        outcome.set_value(std::move(answer));
+      });
+    });
+    Result<net::HttpResponse> answer = outcome.get_future().get();
+    loop.call([&] { held.clear(); });
+    loop.stop();
+    return answer;
+  }
+
+  void serve(const net::HttpRequest& request, const net::Responder& responder, size_t pieces) {
+    if (request.path() == "/groupz" && held.empty()) return responder.send({});
+    held.push_back(responder);
+    if (request.path() == "/groupz") return;
+    responder.begin_stream(200, {});
+    for (size_t piece = 1; piece <= pieces; ++piece) {
+      loop.after(piece * 50ms, [=] {
+        responder.write(net::share(Bytes(kPieceBytes)));
+        if (piece == kPieces) responder.end_stream();
+      });
+    }
+  }
+
+  std::vector<net::Responder> held;
+  net::EventLoop loop{"failover"};
+};
+
+TEST_F(CrowdedLine, ACallThatIsMovingOutlastsLateProbes) {
+  EXPECT_EQ(call_that_moves(kPieces).value().body.size(), kPieces * kPieceBytes);
+}
+
+TEST_F(CrowdedLine, ACallThatHasStoppedDoesNot) {
+  EXPECT_EQ(call_that_moves(2).error().code, "connection_lost");
+}
+
+}  // namespace
+}  // namespace pledger::service
