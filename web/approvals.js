@@ -17,7 +17,7 @@ import {
   table,
 } from "./dom.js";
 import { filterForm } from "./filters.js";
-import { count, money, totalOf } from "./format.js";
+import { count, money, sentence, totalOf } from "./format.js";
 import { outcomesCard } from "./outcomes.js";
 import { asWhole } from "./pairs.js";
 import { selection } from "./selection.js";
@@ -125,7 +125,7 @@ export function approvalsScreen(session, signal) {
     isOwn(entered) ? ["Withdraw"] : isApprover ? ["Approve", "Reject"] : [];
 
   // Sends back exactly what the clerk was asked about, so that nothing else is approved instead.
-  const send = async (verb, requests) => {
+  const send = async (verb, requests, isDifferent = false) => {
     show(done);
     await problem.attempt(async () => {
       let isFinal = true;
@@ -135,9 +135,14 @@ export function approvalsScreen(session, signal) {
         const decide = async () => {
           // In an outage, the answer to a rejection waits a while for the ledger.
           reveal(underWay, `${decisions[verb].doing}: ${summarise(requests)}…`);
-          const body = { requests: some.map(contentOf) };
+          const body = { requests: some.map((each) => ({ ...contentOf(each), different: isDifferent || undefined })) };
           const path = `/v1/approvals/${verb.toLowerCase()}`;
-          const answer = await sendDecision(path, body).finally(() => show(underWay));
+          const answer = await sendDecision(path, body)
+            .catch((error) => {
+              if (error.code === "lookalike" && requests.length === 1) askIfDifferent(requests[0], error);
+              throw error;
+            })
+            .finally(() => show(underWay));
           isFinal &&= answer.final;
           overtaken.push(...(answer.not_rejected ?? []));
           return some.map((each) => ({ ...each, status: "pending" }));
@@ -156,6 +161,13 @@ export function approvalsScreen(session, signal) {
     refresh();
     files.refresh();
   };
+  const askIfDifferent = (request, error) =>
+    ask(
+      ["Is ", h("bdi", {}, request.ref), " a different request?"],
+      "Approve it too",
+      () => send("Approve", [request], true),
+      h("p", {}, sentence(error.message)),
+    );
   const decide = (verb, requests) =>
     ask(
       `${verb}: ${summarise(requests)}?`,

@@ -60,8 +60,19 @@ export function when(time) {
 
 // One of the wallet's messages, which may have no full stop. They start in lower case, or with the
 // name of a field as a program would write it.
+// What the page calls those of the API's fields whose names would not do.
+const fieldNames = {
+  expect_rows: "expected number of rows",
+  expect_total: "expected total",
+  different_rows: "field for rows that only look like other requests",
+  ref: "reference",
+};
+
 export function sentence(message) {
-  const plain = message.replace(/^`(\w+)`/, (_, name) => `the ${name.replaceAll("_", " ")}`);
+  const plain = message
+    .replace(/^`(\w+)`/, (_, name) => `the ${fieldNames[name] ?? name.replaceAll("_", " ")}`)
+    .replace(/`(\w+)`/g, (_, name) => fieldNames[name] ?? name.replaceAll("_", " "))
+    .replace(/ from 0 to \d{10,}/, "");
   return plain.charAt(0).toUpperCase() + plain.slice(1) + (/[.?]$/.test(plain) ? "" : ".");
 }
 

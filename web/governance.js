@@ -62,11 +62,34 @@ function closedColumns(againButton) {
   ];
 }
 
+// Two banks may post one measure at the same moment. Each bank's page offers only the copy with the
+// most signatures, or else the lowest hash, so that the signatures are not split between them.
+function withoutTwins(proposals) {
+  const gist = ({ description, newcomers, effect }) => JSON.stringify([description, newcomers, effect]);
+  const beats = (one, other) => (one.signed.length - other.signed.length || other.hash.localeCompare(one.hash)) > 0;
+  const hasBetterTwin = (open) =>
+    proposals.some((other) => !other.problem && gist(other) === gist(open) && beats(other, open));
+  return proposals.filter((open) => !hasBetterTwin(open));
+}
+
+// The act that voided an admission may have admitted some of its firms.
+async function dropMembersFrom(closed) {
+  const admissions = closed.filter(({ mayGoAgain, proposal }) => mayGoAgain && proposal.action === "admit");
+  if (admissions.length === 0) return;
+  const names = new Set((await get("/v1/members")).members.map(({ name }) => name));
+  for (const one of admissions) {
+    const rest = one.proposal.members.filter(({ name }) => !names.has(name));
+    one.mayGoAgain = rest.length > 0;
+    if (rest.length < one.proposal.members.length) one.left = `Admit ${rest.map(({ name }) => name).join(", ")}`;
+    one.proposal.members = rest;
+  }
+}
+
 // How many proposals this clerk could sign, and the bank has not.
 export async function signaturesDue(session) {
   if (!maySign(session)) return 0;
   const { proposals } = await get("/v1/governance/agenda");
-  return proposals.filter((open) => !open.problem && !open.signed.includes(session.party.name))
+  return withoutTwins(proposals).filter((open) => !open.problem && !open.signed.includes(session.party.name))
     .length;
 }
 
@@ -109,7 +132,7 @@ export function governanceScreen(session, signal) {
     closed.proposal.action !== "raise" &&
     session.roles.includes("enter") &&
     mayPost(session) &&
-    offer("Propose again", closed, "The banks must sign it afresh.", async () => {
+    offer("Propose again", { description: closed.left ?? closed.description }, "The banks must sign it afresh.", async () => {
       const measure = { ...closed.proposal, expires: undefined };
       const { proposal } = await call("POST", "/v1/governance/proposals", measure);
       await call("POST", "/v1/governance/agenda", { proposal });
@@ -138,7 +161,8 @@ export function governanceScreen(session, signal) {
       const isSame = ({ description }) => description === one.description;
       one.mayGoAgain = one.proposal && ![...open, ...closed.slice(0, index)].some(isSame);
     }
-    list.update({ open, later, underWay: [...underWay] });
+    await dropMembersFrom(closed);
+    list.update({ open: withoutTwins(open), later, underWay: [...underWay] });
     earlier.update({ closed, underWay: [...underWay] });
     barred.update(governance);
   });

@@ -116,10 +116,15 @@ function sheetCard(name, refresh) {
         button("Show the sheet again", () => showSheet(text)),
       ),
     );
-  get("/v1/joining/sheet").then(
-    (keys) => showSheet(sheetText(name, keys)),
-    ({ message }) => show(step, h("p", { class: "problem" }, sentence(message))),
-  );
+  const fetchSheet = () =>
+    get("/v1/joining/sheet").then(
+      (keys) => showSheet(sheetText(name, keys)),
+      ({ message, passes }) => {
+        show(step, h("p", { class: "problem" }, sentence(message)), !passes && button("Try again", fetchSheet));
+        if (passes) setTimeout(() => step.isConnected && fetchSheet(), 2000);
+      },
+    );
+  fetchSheet();
   return card("Save your recovery sheet", step);
 }
 

@@ -19,7 +19,7 @@ const moved = (loss) =>
 const columns = [
   { title: "Request", class: "words", cell: (loss) => `${capitalise(loss.operation)} ${loss.ref}` },
   { title: "About", class: "words", cell: (loss) => loss.about },
-  { title: "Amount", class: "number", cell: (loss) => money(loss.amount) },
+  { title: "Amount", class: "number", cell: (loss) => loss.amount !== "0.00" && money(loss.amount) },
   { title: "Counterparty", class: "words", cell: (loss) => loss.counterparty },
   { title: "Clerk", class: "words", cell: (loss) => loss.entered_by },
   {
@@ -27,10 +27,21 @@ const columns = [
     class: "words",
     cell: (loss) => [
       (loss.new_receipt ? moved : fates[loss.kind])(loss),
+      loss.isDropped && `. ${fates.dropped()}`,
       loss.may_have_been_wired && h("strong", {}, ". Find out whether it was wired"),
     ],
   },
 ];
+
+// A request whose answer was lost is listed once more if it cannot be asked again.
+function withDropsJoined(lost) {
+  const keyOf = ({ operation, ref }) => `${operation} ${ref}`;
+  const keysOf = (kinds) => new Set(lost.filter(({ kind }) => kinds.includes(kind)).map(keyOf));
+  const [answered, dropped] = [keysOf(["answer", "doubt"]), keysOf(["dropped"])];
+  return lost
+    .filter((loss) => loss.kind !== "dropped" || !answered.has(keyOf(loss)))
+    .map((loss) => ({ ...loss, isDropped: ["answer", "doubt"].includes(loss.kind) && dropped.has(keyOf(loss)) }));
+}
 
 async function readLosses() {
   let page = await get("/v1/recovery");
@@ -40,7 +51,7 @@ async function readLosses() {
     page = await get("/v1/recovery", { after: page.next_after });
     lost.push(...page.lost, ...page.moved);
   }
-  return { lost, last };
+  return { lost: withDropsJoined(lost), last };
 }
 
 export function recoveryCard(signal) {
