@@ -241,6 +241,31 @@ class ACrookedLeader : public ::testing::Test {
         });
   }
 
+  void alter_its_appends(const std::function<void(order::Append&)>& alter) {
+    cluster.set_network(
+        [=, this](ValidatorId from, ValidatorId to, ByteView bytes) -> std::optional<Duration> {
+          Message message = decode_message(bytes).value();
+          auto* sent = std::get_if<order::Message>(&message);
+          auto* append = sent != nullptr ? std::get_if<order::Append>(&sent->body) : nullptr;
+          if (from != leader || append == nullptr) return 1ms;
+          alter(*append);
+          story.loop.after(1ms,
+                           [=, this] { cluster.node(to).receive(from, *encode_message(message)); });
+          return std::nullopt;
+        });
+  }
+
+  void expect_another_to_lead_within_seconds() {
+    const ledger::Transaction transaction = story.transaction();
+    const ledger::SealNumber before = story.status(origin).seal;
+    cluster.call(origin, transaction, [](const protocol::Reply&) {});
+    story.loop.run_for(8s);
+    ASSERT_THAT(story.status(origin).order.leader, ::testing::Optional(::testing::Ne(leader)));
+    EXPECT_TRUE(is_committed(story.call(origin, transaction)));
+    story.loop.run_for(1s);
+    EXPECT_GT(story.status(origin).seal, before);
+  }
+
   static void post_date(order::Entry& entry, uint64_t lead_ms) {
     if (!std::holds_alternative<order::Command>(entry.payload)) return;
     Command command = command_of(entry.payload);
@@ -281,6 +306,35 @@ TEST_F(ACrookedLeader, IsLeftIfItDatesAnEntryAhead) {
   EXPECT_TRUE(is_committed(story.call(origin, transaction)));
   story.loop.run_for(1s);
   EXPECT_LE(ledger_is_ahead_ms(), 0);
+}
+
+TEST_F(ACrookedLeader, IsLeftIfItCommitsNothing) {
+  alter_its_appends([&](order::Append& append) { append.commit.index = first_index; });
+  expect_another_to_lead_within_seconds();
+}
+
+TEST_F(ACrookedLeader, IsLeftIfItNeverCommitsASeal) {
+  alter_its_appends([&](order::Append& append) {
+    append.commit.index = std::min(append.commit.index, first_index + 1);
+    append.entries.resize(append.previous.index == first_index && !append.entries.empty() ? 1 : 0);
+    append.previous.index = std::min(append.previous.index, first_index + 1);
+  });
+  expect_another_to_lead_within_seconds();
+}
+
+TEST_F(ACrookedLeader, IsLeftIfItClaimsToLackAQuorum) {
+  alter_its_appends([&](order::Append& append) { append.contact_age_ms = 60'000; });
+  story.loop.run_for(1500ms);
+  expect_another_to_lead_within_seconds();
+}
+
+TEST(ASoundLeader, IsNotLeftOnAnIdleLedgerOrABusyOne) {
+  Story story(5);
+  const order::Term term = story.status(story.leader()).order.term;
+  story.loop.run_for(30s);
+  ASSERT_TRUE(story.fill_seals(story.follower(), 60));
+  story.loop.run_for(30s);
+  EXPECT_EQ(story.status(story.leader()).order.term, term);
 }
 
 TEST_F(ACrookedLeader, CannotMoveTheTimeAheadInSmallSteps) {

@@ -10,6 +10,8 @@ constexpr Duration kBodyIsLateAfter = 1s;
 constexpr Duration kLeaderLookGap = 500ms;
 constexpr unsigned kLooksOfPatience = 4;
 constexpr unsigned kLooksForRemoval = 20;
+// A sound leader whose disk or replay is stuck has resigned by then.
+constexpr unsigned kLooksForProgress = 10;
 // The leader fetches what it lacks from everyone who reminds it, over a link that may be full.
 constexpr size_t kBodiesInReminder = 4;
 
@@ -23,7 +25,8 @@ void LeaderWatch::body_held(const BodyId& id) { watched_.push_back({id, context_
 
 void LeaderWatch::begin_again() {
   watched_.clear();
-  looks_misdated_ = looks_unwanted_ = 0;
+  looks_misdated_ = looks_unwanted_ = looks_stalled_ = 0;
+  awaited_ = {};
 }
 
 void LeaderWatch::tick() {
@@ -35,10 +38,25 @@ void LeaderWatch::tick() {
     return begin_again();
   looks_misdated_ = ordering_.gate().refuses_a_date() ? looks_misdated_ + 1 : 0;
   if (looks_misdated_ > kLooksOfPatience) return leave(*leader, "has dated an entry ahead");
+  looks_stalled_ = is_stalled(now) ? looks_stalled_ + 1 : 0;
+  if (looks_stalled_ > kLooksForProgress) leave(*leader, "commits or seals nothing");
   looks_unwanted_ = can_replace_unwanted(*leader) ? looks_unwanted_ + 1 : 0;
   if (looks_unwanted_ > kLooksForRemoval) leave(*leader, "has not carried out its own removal");
   std::erase_if(watched_, [&](const Watched& one) { return !bodies_.is_loose(one.id); });
   if (ordering_.core().available(now)) remind(*leader);
+}
+
+// A wait ends only with what it began for, so a leader gains nothing by committing a little now and
+// then. One that sends no entries could also keep its followers from taking work, by claiming to
+// lack a quorum or to be far ahead. A follower that is merely behind sees its own log grow.
+bool LeaderWatch::is_stalled(Instant now) {
+  const order::Status status = ordering_.core().status(now);
+  if (status.standing != order::Standing::trusted || status.is_stuck) return false;
+  const bool is_idled = !ordering_.core().available(now) && status.last == awaited_.entry;
+  const bool lacks_seal = head_.seal.end < awaited_.end && head_.applied >= awaited_.entry;
+  if (is_idled || lacks_seal || status.commit < awaited_.entry) return true;
+  awaited_ = {status.last, head_.end};
+  return false;
 }
 
 // A sound leader may be waiting for joiners, but then its successor waits just as well.
