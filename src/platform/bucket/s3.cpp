@@ -1,0 +1,240 @@
+#include "bucket/s3.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+#include <openssl/sha.h>
+
+#include <mutex>
+#include <set>
+
+#include "base/check.h"
+#include "base/files.h"
+#include "bucket/curl.h"
+#include "net/http.h"
+
+namespace pledger::bucket {
+namespace {
+
+constexpr size_t kMostObjectBytes = size_t{1} << 30;
+constexpr long kConnectLimitS = 10;
+constexpr long kSilenceLimitS = 20;  // A slow link may take as long as it needs.
+
+using CurlHandle = std::unique_ptr<CURL, decltype(&curl_easy_cleanup)>;
+using CurlList = std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)>;
+
+struct S3Reply {
+  long status = 0;
+  Bytes body;
+};
+
+struct Endpoint {
+  std::string url;  // With no path.
+  bool is_loopback = false;
+};
+
+Result<Endpoint> parse_endpoint(std::string url) {
+  if (url.ends_with('/')) url.pop_back();
+  const bool is_encrypted = url.starts_with("https://");
+  const size_t scheme_end = url.find("://");
+  const std::string authority = scheme_end == std::string::npos ? "" : url.substr(scheme_end + 3);
+  const bool has_port = authority.rfind(':') != std::string::npos && !authority.ends_with(']');
+  const auto address = net::parse_address(has_port ? authority : authority + ":443");
+  if (!address || authority.find_first_of("/?#@\\ ") != std::string::npos ||
+      (!is_encrypted && !url.starts_with("http://"))) {
+    return fail("bad_config",
+                "`s3_endpoint` must be like \"https://HOST:PORT\"; the bucket goes in `s3_bucket`");
+  }
+  const bool is_loopback =
+      address->host == "localhost" || address->host == "127.0.0.1" || address->host == "::1";
+  if (!is_encrypted && !is_loopback)
+    return fail("bad_config", "`s3_endpoint` must use https, unless it is on this machine");
+  return Endpoint{std::move(url), is_loopback};
+}
+
+Result<std::string> read_s3_key(const std::filesystem::path& file) {
+  if (file.empty()) return fail("bad_config", "`s3_endpoint` needs `s3_key_file`");
+  const auto text = read_text_file(file);
+  PLEDGER_TRY(text);
+  const std::string key(absl::StripAsciiWhitespace(*text));
+  const size_t colon = key.find(':');
+  if (colon == 0 || colon == std::string::npos || colon + 1 == key.size() ||
+      !std::ranges::all_of(key, absl::ascii_isgraph)) {
+    return fail("bad_config", file.string() + " must have one line, ACCESS_KEY:SECRET_KEY");
+  }
+  return key;
+}
+
+std::string sha256_in_hex(ByteView bytes) {
+  std::array<uint8_t, SHA256_DIGEST_LENGTH> hash{};
+  SHA256(bytes.data(), bytes.size(), hash.data());
+  return to_hex(hash);
+}
+
+size_t take_reply(char* data, size_t, size_t size, void* into) {
+  Bytes& body = *static_cast<Bytes*>(into);
+  if (body.size() + size > kMostObjectBytes) return 0;
+  body.insert(body.end(), data, data + size);
+  return size;
+}
+
+class S3Bucket final : public Bucket {
+ public:
+  S3Bucket(const Place& place, Endpoint endpoint, std::string key)
+      : place_(place),
+        endpoint_(std::move(endpoint)),
+        key_(std::move(key)),
+        bucket_(place.s3_bucket.substr(0, place.s3_bucket.find('/'))),
+        prefix_((place.s3_bucket + "/").substr(bucket_.size() + 1)) {}
+
+  Result<> put(const std::string& name, ByteView content) override {
+    const auto reply = call(path_of(name), content);
+    PLEDGER_TRY(reply);
+    if (reply->status == 412) return fail(kExists, name + " exists");
+    if (reply->status != 200) return refusal("write " + name, *reply);
+    return {};
+  }
+
+  // A bucket that is missing gives the same status, and is no word on the object.
+  Result<Bytes> get(const std::string& name) override {
+    auto reply = call(path_of(name));
+    PLEDGER_TRY(reply);
+    if (reply->status == 200) return std::move(reply->body);
+    if (read_s3_document(reply->body).value_or(S3Document{}).error_code == "NoSuchKey")
+      return fail(kNoObject, name + " is missing");
+    return refusal("read " + name, *reply);
+  }
+
+  Result<std::vector<std::string>> list(const std::string& folder) override {
+    const std::string prefix = folder.empty() ? prefix_ : prefix_ + folder + "/";
+    std::set<std::string> words;
+    for (std::string page;;) {
+      auto listing = list_page(prefix, page);
+      PLEDGER_TRY(listing);
+      for (const auto* names : {&listing->keys, &listing->prefixes}) {
+        for (const std::string& name : *names) {
+          if (!name.starts_with(prefix)) continue;
+          std::string word =
+              name.substr(prefix.size(), name.find('/', prefix.size()) - prefix.size());
+          if (is_valid_name(word)) words.insert(std::move(word));
+        }
+      }
+      if (listing->next_page.empty()) return std::vector(words.begin(), words.end());
+      if (std::exchange(page, listing->next_page) == listing->next_page)
+        return fail("io", to_string(place_) + " repeats a page of its listing");
+    }
+  }
+
+ private:
+  std::string path_of(const std::string& name) const {
+    PLEDGER_CHECK(is_valid_name(name));
+    return fmt::format("/{}/{}{}", bucket_, prefix_, name);
+  }
+
+  // libcurl 7.88 signs the query as it stands, so it must be in S3's order and encoding.
+  Result<S3Document> list_page(const std::string& prefix, const std::string& page) {
+    const std::string token =
+        page.empty() ? "" : "continuation-token=" + net::percent_encode(page) + "&";
+    const auto reply = call(fmt::format("/{}?{}delimiter=%2F&list-type=2&prefix={}", bucket_, token,
+                                        net::percent_encode(prefix)));
+    PLEDGER_TRY(reply);
+    auto listing = read_s3_document(reply->body);
+    if (reply->status == 200 && listing && listing->is_listing) return listing;
+    return refusal("list " + prefix, *reply);
+  }
+
+  tl::unexpected<Error> refusal(const std::string& action, const S3Reply& reply) const {
+    const S3Document said = read_s3_document(reply.body).value_or(S3Document{});
+    return fail("io", fmt::format("cannot {} at {}: HTTP {} {} {:?}", action, to_string(place_),
+                                  reply.status, said.error_code.substr(0, 60),
+                                  said.error_message.substr(0, 200)));
+  }
+
+  // With content it is a PUT, and otherwise a GET.
+  Result<S3Reply> call(const std::string& target, std::optional<ByteView> content = {}) {
+    CurlHandle curl = take_handle();
+    CurlList headers(nullptr, library_.slist_free_all);
+    const auto add_header = [&](const std::string& line) {
+      headers.reset(library_.slist_append(headers.release(), line.c_str()));
+    };
+    add_header("x-amz-content-sha256: " + sha256_in_hex(content.value_or(ByteView{})));
+    if (content) {
+      add_header("Content-Type: application/octet-stream");
+      add_header("If-None-Match: *");
+      library_.easy_setopt(curl.get(), CURLOPT_CUSTOMREQUEST, "PUT");
+      library_.easy_setopt(curl.get(), CURLOPT_POSTFIELDSIZE_LARGE,
+                           static_cast<curl_off_t>(content->size()));
+      // With a null pointer libcurl would read the standard input.
+      library_.easy_setopt(curl.get(), CURLOPT_POSTFIELDS,
+                           content->empty() ? "" : as_text(*content).data());
+    }
+    S3Reply reply;
+    library_.easy_setopt(curl.get(), CURLOPT_URL, (endpoint_.url + target).c_str());
+    library_.easy_setopt(curl.get(), CURLOPT_HTTPHEADER, headers.get());
+    library_.easy_setopt(curl.get(), CURLOPT_WRITEFUNCTION, take_reply);
+    library_.easy_setopt(curl.get(), CURLOPT_WRITEDATA, &reply.body);
+    set_common_options(curl.get());
+    const CURLcode outcome = library_.easy_perform(curl.get());
+    library_.easy_getinfo(curl.get(), CURLINFO_RESPONSE_CODE, &reply.status);
+    library_.easy_reset(curl.get());
+    if (outcome != CURLE_OK) {
+      return fail("io", fmt::format("cannot reach {}: {}", to_string(place_),
+                                    library_.easy_strerror(outcome)));
+    }
+    const std::lock_guard lock(mutex_);
+    idle_.push_back(std::move(curl));
+    return reply;
+  }
+
+  void set_common_options(CURL* curl) const {
+    library_.easy_setopt(curl, CURLOPT_AWS_SIGV4, ("aws:amz:" + place_.s3_region + ":s3").c_str());
+    library_.easy_setopt(curl, CURLOPT_USERPWD, key_.c_str());
+    library_.easy_setopt(curl, CURLOPT_NOSIGNAL, 1L);
+    library_.easy_setopt(curl, CURLOPT_CONNECTTIMEOUT, kConnectLimitS);
+    library_.easy_setopt(curl, CURLOPT_LOW_SPEED_LIMIT, 1L);
+    library_.easy_setopt(curl, CURLOPT_LOW_SPEED_TIME, kSilenceLimitS);
+    if (endpoint_.is_loopback) library_.easy_setopt(curl, CURLOPT_NOPROXY, "*");
+    if (!place_.s3_authority.empty()) {
+      library_.easy_setopt(curl, CURLOPT_CAINFO, place_.s3_authority.c_str());
+      library_.easy_setopt(curl, CURLOPT_CAPATH, static_cast<const char*>(nullptr));
+    }
+  }
+
+  // A handle keeps its connection open.
+  CurlHandle take_handle() {
+    const std::lock_guard lock(mutex_);
+    if (idle_.empty()) idle_.emplace_back(library_.easy_init(), library_.easy_cleanup);
+    CurlHandle curl = std::move(idle_.back());
+    idle_.pop_back();
+    PLEDGER_CHECK(curl != nullptr);
+    return curl;
+  }
+
+  const Curl& library_ = load_curl().value();
+  const Place place_;
+  const Endpoint endpoint_;
+  const std::string key_;
+  const std::string bucket_;
+  const std::string prefix_;  // Empty, or it ends with a slash.
+  std::mutex mutex_;
+  std::vector<CurlHandle> idle_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Bucket>> open_s3(const Place& place) {
+  auto endpoint = parse_endpoint(place.s3_endpoint);
+  PLEDGER_TRY(endpoint);
+  if (!is_valid_name(place.s3_bucket)) {
+    return fail("bad_config",
+                "`s3_bucket` must be NAME or NAME/PREFIX, of letters, digits, dashes and dots");
+  }
+  if (!is_valid_name(place.s3_region) || place.s3_region.find('/') != std::string::npos)
+    return fail("bad_config", "`s3_region` must be a word such as eu-central-1");
+  auto key = read_s3_key(place.s3_key_file);
+  PLEDGER_TRY(key);
+  if (!place.s3_authority.empty()) PLEDGER_TRY(read_file(place.s3_authority));
+  PLEDGER_TRY(load_curl());
+  return std::make_unique<S3Bucket>(place, std::move(*endpoint), std::move(*key));
+}
+
+}  // namespace pledger::bucket
