@@ -1,1 +1,1 @@
-pledger_part(audit DEPS pledger_net pledger_proof pledger_protocol pledger_store)
+pledger_part(audit DEPS pledger_chain pledger_proof)

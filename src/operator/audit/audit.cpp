@@ -3,17 +3,13 @@
 #include <fmt/format.h>
 
 #include "audit/finality.h"
-#include "audit/proof_checks.h"
-#include "ledger/seal_replay.h"
+#include "chain/reader.h"
 #include "store/attester_log.h"
-#include "store/filler.h"
 #include "store/stored_ledger.h"
 
 namespace pledger::audit {
 namespace {
 
-using ledger::Seal;
-using ledger::SealFiles;
 using ledger::SealNumber;
 
 class Auditor {
@@ -22,61 +18,29 @@ class Auditor {
           const proof::Verifier& verifier, const ledger::ActCheck& check_acts,
           store::NullifierStore& nullifiers)
       : genesis_(genesis),
-        id_(id_of(genesis.charter)),
-        check_acts_(check_acts),
         nullifiers_(nullifiers),
-        ledger_(id_, nullifiers),
-        proofs_(id_, verifier, std::bind_front(&Auditor::name_attesters, this, copies)) {}
+        ledger_(id_of(genesis.charter), nullifiers),
+        judge_(genesis, ledger_, verifier, check_acts,
+               std::bind_front(&Auditor::name_attesters, this, copies)) {}
 
-  Result<> check(const SealFiles& files) {
-    const SealNumber number = ledger_.head().number + 1;
-    const auto seal = ledger::read_seal(files);
-    PLEDGER_TRY(seal);
-    auto records = ledger::records_of(*seal);
-    PLEDGER_TRY(records);
-    PLEDGER_TRY(count_and_verify(seal->header, *records));
-    const ledger::Fields before = ledger_.sealed_fields();
-    PLEDGER_TRY(number == 1        ? found(*seal)
-                : is_filler(*seal) ? absorb_filler(*seal)
-                                   : replay(*seal, std::move(*records)));
-    if (ledger_.head() != seal->header)
-      return ledger::invalid_seal(number, "is not what its records give");
-    PLEDGER_TRY(ledger_.understood());
-    if (number > 1) {
-      const Result<> allowed = check_acts_(id_, before, ledger_.sealed_fields(), seal->scan.acts);
-      if (!allowed)
-        return ledger::invalid_seal(number, "has a forbidden act: " + allowed.error().message);
-    }
+  Result<> check(const ledger::SealFiles& files) {
+    PLEDGER_TRY(judge_.check(files));
     return spill_nullifiers();
   }
 
   const ledger::SealHeader& head() const { return ledger_.head(); }
-  const ledger::ValidatorSet& validators() const { return replay_.validators(); }
+  const ledger::ValidatorSet& validators() const { return judge_.validators(); }
 
   Result<Report> finish() {
-    PLEDGER_TRY(proofs_.finish());
-    report_.seals = ledger_.head().number;
-    report_.digest = ledger_.head_hash();
-    report_.coded_segments = ledger::coded_history_of(ledger_.sealed_fields()).segments;
-    return report_;
+    PLEDGER_TRY(judge_.await_proofs());
+    Report report{judge_.counts()};
+    report.seals = ledger_.head().number;
+    report.digest = ledger_.head_hash();
+    report.coded_segments = ledger::coded_history_of(ledger_.sealed_fields()).segments;
+    return report;
   }
 
  private:
-  Result<> count_and_verify(const ledger::SealHeader& seal,
-                            std::span<const ledger::Record> records) {
-    size_t row = 0;
-    for (const ledger::Record& record : records) {
-      for (const ledger::Transaction* transaction : transactions_of(record)) {
-        ++report_.transactions;
-        PLEDGER_TRY(proofs_.add(seal, row++, *transaction));
-      }
-      if (!std::holds_alternative<ledger::Act>(record)) continue;
-      ++report_.acts;
-      ++row;
-    }
-    return {};
-  }
-
   // Each folder has only its own validator's word for it.
   std::string name_attesters(std::span<const Copy> copies, const ledger::SealHeader& seal,
                              size_t row) const {
@@ -94,33 +58,6 @@ class Auditor {
     return text;
   }
 
-  Result<> found(const Seal& seal) {
-    PLEDGER_TRY(ledger_.found(genesis_.founding, genesis_.charter.founded_unix_ms));
-    if (ledger_.head() == seal.header) return {};
-    return fail("wrong_ledger", "the first seal is not this genesis; give the ledger's own");
-  }
-
-  // Only the filler that ageing makes is let through, so that none can hide a note with no proof.
-  Result<> absorb_filler(const Seal& seal) {
-    const SealNumber number = ledger_.head().number + 1;
-    const size_t rows = seal.scan.rows.size();
-    const auto format =
-        seal.header.format >= ledger::Format::v3 ? seal.header.format : store::kFillerFormat;
-    if (!genesis_.charter.test || has_replayed_ ||
-        store::make_filler(id_, number, rows, {}, format).seal.header.parts != seal.header.parts) {
-      return ledger::invalid_seal(
-          number, "has rows with no proofs, and is not the ageing of a test ledger");
-    }
-    report_.filler_rows += rows;
-    return ledger_.absorb(seal, ledger::filler_rule_of(genesis_.charter));
-  }
-
-  Result<> replay(const Seal& seal, std::vector<ledger::Record> records) {
-    has_replayed_ = true;
-    report_.carried_aborts += seal.evidence.aborts.size();
-    return replay_.replay(seal, std::move(records));
-  }
-
   Result<> spill_nullifiers() {
     if (nullifiers_.added_since_freeze() >= store::NullifierStore::kBulkEntries)
       nullifiers_.freeze({});
@@ -129,14 +66,9 @@ class Auditor {
   }
 
   const ledger::Genesis& genesis_;
-  const ledger::LedgerId id_;
-  const ledger::ActCheck& check_acts_;
   store::NullifierStore& nullifiers_;
   ledger::Ledger ledger_;
-  ProofChecks proofs_;
-  ledger::SealReplay replay_{genesis_.charter, ledger_};
-  bool has_replayed_ = false;
-  Report report_;
+  Judge judge_;
 };
 
 }  // namespace
@@ -173,6 +105,40 @@ Result<Report> audit(const ledger::Genesis& genesis, std::span<const Copy> copie
         store::count_lacking_shards(*copy.disk, report->coded_segments));
   }
   return report;
+} catch (const store::NullifiersUnreadable& error) {
+  return fail(store::kIoError, error.what());
+}
+
+Result<Report> audit(const ledger::Genesis& genesis, const std::shared_ptr<chain::Source>& source,
+                     const proof::Verifier& verifier, const ledger::ActCheck& check_acts,
+                     store::FileSystem& scratch, const Progress& progress) try {
+  const auto newest = source->newest();
+  PLEDGER_TRY(newest);
+  if (*newest == 0) return fail(store::kNotFound, source->name() + " has no certified seal");
+  const auto updates = source->updates();
+  PLEDGER_TRY(updates);
+  const ledger::SharedSet set =
+      advanced(ledger::ValidatorSet::of_founders(genesis.charter), *updates);
+  const auto nullifiers = store::NullifierStore::open(scratch);
+  PLEDGER_TRY(nullifiers);
+
+  Auditor auditor(genesis, {}, verifier, check_acts, **nullifiers);
+  ledger::SealVote certified;
+  for (chain::Reader reader(1, std::nullopt); certified.number < *newest;) {
+    const auto run = reader.read(*set, {source});
+    if (!run || run->seals.empty()) {
+      return fail(store::kDamaged,
+                  fmt::format("{} gives no certified seal {}{}", source->name(), reader.next(),
+                              run ? "" : ": " + run.error().message));
+    }
+    for (const ledger::SealFiles& files : run->seals) PLEDGER_TRY(auditor.check(files));
+    if (run->certificate) certified = run->certificate->seal;
+    if (progress) progress(auditor.head().number, *newest);
+  }
+  return auditor.finish().map([&](Report report) {
+    report.certified = certified;
+    return report;
+  });
 } catch (const store::NullifiersUnreadable& error) {
   return fail(store::kIoError, error.what());
 }

@@ -3,22 +3,19 @@
 
 #include <functional>
 
+#include "audit/judge.h"
 #include "audit/sources.h"
-#include "ledger/act_check.h"
+#include "chain/source.h"
 #include "ledger/certificate.h"
 #include "ledger/genesis.h"
 #include "proof/proof.h"
 
 namespace pledger::audit {
 
-struct Report {
+struct Report : Counts {
   ledger::SealNumber seals = 0;
-  ledger::SealHash digest;      // Of the last seal, and so of the whole state.
-  ledger::SealVote certified;   // The newest seal that is final. Number zero for none.
-  uint64_t transactions = 0;    // Each with its proof verified; those inside acts included.
-  uint64_t acts = 0;            // The genesis included.
-  uint64_t filler_rows = 0;     // Of an aged test ledger. They have no proofs.
-  uint64_t carried_aborts = 0;  // An aborted transaction is not stored, so it is not judged again.
+  ledger::SealHash digest;     // Of the last seal, and so of the whole state.
+  ledger::SealVote certified;  // The newest seal that is final. Number zero for none.
   std::vector<ledger::SealNumber> seals_in_copy;
   uint64_t coded_segments = 0;
   std::vector<uint64_t> shards_lacking_in_copy;  // Missing or damaged.
@@ -34,5 +31,10 @@ Result<Report> audit(const ledger::Genesis& genesis, std::span<const Copy> copie
                      const proof::Verifier& verifier, const ledger::ActCheck& check_acts,
                      store::FileSystem& scratch, const Progress& progress = {},
                      const FetchSeals& fetch = {});
+
+// The same for an archive, up to the newest seal that it has at the start.
+Result<Report> audit(const ledger::Genesis& genesis, const std::shared_ptr<chain::Source>& source,
+                     const proof::Verifier& verifier, const ledger::ActCheck& check_acts,
+                     store::FileSystem& scratch, const Progress& progress = {});
 
 }  // namespace pledger::audit
