@@ -1,14 +1,12 @@
 // `pledger recovery`: starting a new epoch, when the validators can no longer commit.
-#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
+#include "chain/feed.h"
 #include "cli/member_files.h"
 #include "cli/options.h"
 #include "cli/output_files.h"
 #include "consortium/documents.h"
-#include "net/http_client.h"
 #include "proof/mock.h"
-#include "protocol/routes.h"
 #include "service/cli/document_files.h"
 #include "status/config.h"
 #include "validator/server/keys.h"
@@ -88,24 +86,11 @@ Result<RecoveryAct> read_recovery(const fs::path& file) {
   return read_file(file).and_then(validator::decode_recovery_act);
 }
 
-// A certificate proves itself, so it does not matter who answers.
-Result<ledger::Certificate> certificate_at_relay(const net::Address& relay,
-                                                 const fs::path& identity) {
-  const auto tls = net::read_identity(identity).and_then([](const net::Identity& own) {
+// Seals and certificates prove themselves, so it does not matter who answers.
+Result<net::Tls> tls_for_relays(const fs::path& identity) {
+  return net::read_identity(identity).and_then([](const net::Identity& own) {
     return net::Tls::make({.identity = own, .any_host = true, .admits_strangers = true});
   });
-  PLEDGER_TRY(tls);
-  const auto newest = net::fetch(relay, *tls, {.target = protocol::kNewestSealPath});
-  PLEDGER_TRY(newest);
-  protocol::FeedRange range{.is_header_only = true, .with_certificate = true};
-  if (!absl::SimpleAtoi(std::string(as_text(newest->body)), &range.first))
-    return fail("no_seal", "it has no seal");
-  const auto reply = net::fetch(relay, *tls, {.target = protocol::feed_path(range)});
-  PLEDGER_TRY(reply);
-  const auto files = protocol::split_feed_files(reply->body);
-  if (reply->status != 200 || !files || files->size() != 2)
-    return fail("no_seal", "it gives no certificate");
-  return ledger::decode_certificate(files->back());
 }
 
 Result<ledger::Certificate> certificate_of_wallet(const fs::path& file) {
@@ -120,16 +105,16 @@ Result<ledger::Certificate> certificate_of_wallet(const fs::path& file) {
 
 Result<validator::Inquiry> inquiry_of(const RecoveryOptions& options) {
   validator::Inquiry inquiry = options.inquiry;
-  const auto show = [&](const Result<ledger::Certificate>& certificate,
-                        const std::string& source) -> Result<> {
+  for (const fs::path& file : options.shown) {
+    const auto certificate = certificate_of_wallet(file);
     if (!certificate)
-      return fail(certificate.error().code, source + ": " + certificate.error().message);
+      return fail(certificate.error().code, file.string() + ": " + certificate.error().message);
     inquiry.shown.push_back(*certificate);
-    return {};
-  };
-  for (const fs::path& file : options.shown) PLEDGER_TRY(show(certificate_of_wallet(file), file));
+  }
   for (const net::Address& relay : options.relays) {
-    PLEDGER_TRY(show(certificate_at_relay(relay, options.relay_certificate), to_string(relay)));
+    const auto tls = tls_for_relays(options.relay_certificate);
+    PLEDGER_TRY(tls);
+    inquiry.relays.push_back(chain::open_feed(relay, *tls));
   }
   for (const auto& [file, peer_address, client_address] : options.add) {
     const auto info = validator::read_public_file(file);
@@ -239,10 +224,11 @@ void add_recovery_draft(CLI::App& parent, const std::shared_ptr<RecoveryOptions>
   verb.add_option("--out", options->act, "The act to write")->type_name(kActOutput)->required();
   verb.add_option("--status", options->status, "Names the validators")->capture_default_str();
   verb.add_option("--shown", options->shown, "What wallets printed for `wallet recovery --json`");
-  add_addresses(verb, "--relays", options->relays, "Relays to ask for their newest certificate")
+  add_addresses(verb, "--relays", options->relays, "Relays to ask for their newest seals")
       ->needs(verb.add_option("--certificate", options->relay_certificate,
                               "A member.pem that those relays admit"));
-  verb.add_option("--without", options->inquiry.without, "Validators to remove though they answer");
+  verb.add_option("--without", options->inquiry.without,
+                  "Validators to remove though they answer, or archives to take no seals from");
   verb.add_option("--returning", options->inquiry.returning,
                   "Validators that do not answer, and are to vote again once they are back");
   verb.add_option("--add", options->add,

@@ -2,10 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include "chain/feed.h"
 #include "fanout/known_updates.h"
 #include "fanout/seal_replies.h"
 #include "ledger/system_fields.h"
 #include "net/process_metrics.h"
+#include "store/coded/catalogue.h"
 #include "validator/intake/calls.h"
 #include "validator/membership/set_gossip.h"
 #include "validator/message_limits.h"
@@ -81,6 +83,13 @@ struct Node::Parts {
     });
   }
 
+  // For archives, which check it against the hash that the ledger records.
+  void serve_segment(store::SegmentIndex index, HttpRespond respond) {
+    context.threads.readers.run([this, index, respond = std::move(respond)]() mutable {
+      respond(chain::segment_reply(store::load_segment(context.disk, index)));
+    });
+  }
+
   void get(const net::HttpRequest& request, HttpRespond respond) {
     const std::string_view path = request.path();
     if (fanout::updates_known_to_sender(request) > feed.updates()) {
@@ -89,6 +98,8 @@ struct Node::Parts {
       feed.get(*range, std::move(respond));
     } else if (const auto first = protocol::parse_updates_path(path)) {
       serve_updates(*first, std::move(respond));
+    } else if (const auto segment = chain::parse_segment_path(path)) {
+      serve_segment(segment->first, std::move(respond));
     } else if (path == protocol::kNewestSealPath) {
       feed.get_newest(std::move(respond));
     } else if (path == "/livez") {
@@ -104,20 +115,23 @@ struct Node::Parts {
     }
   }
 
+  void pass_to_epoch_watch(auto answer, const net::HttpRequest& request, HttpRespond respond) {
+    context.threads.loop.post(
+        [this, answer, body = request.body, respond = std::move(respond)]() mutable {
+          (epoch_watch.*answer)(body, std::move(respond));
+        });
+  }
+
   void post(const net::HttpRequest& request, HttpRespond respond) {
     const std::string_view path = request.path();
     if (protocol::parse_call_path(path) == context.self()) {
       calls.serve(request, std::move(respond));
     } else if (path == kTestimonyPath) {
-      context.threads.loop.post(
-          [this, body = request.body, respond = std::move(respond)]() mutable {
-            epoch_watch.testify(body, std::move(respond));
-          });
+      pass_to_epoch_watch(&EpochWatch::testify, request, std::move(respond));
     } else if (path == kShardCheckPath) {
-      context.threads.loop.post(
-          [this, body = request.body, respond = std::move(respond)]() mutable {
-            epoch_watch.check_shards(body, std::move(respond));
-          });
+      pass_to_epoch_watch(&EpochWatch::check_shards, request, std::move(respond));
+    } else if (path == kWitnessFeedPath) {
+      pass_to_epoch_watch(&EpochWatch::serve_feed, request, std::move(respond));
     } else {
       respond(no_such_route());
     }

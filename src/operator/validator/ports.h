@@ -32,16 +32,17 @@ class Transport {
 // A simulator may pass one virtual loop for all of these. None may run a task of a node that has
 // been destroyed.
 struct Threads {
-  Loop& loop;               // Votes.
-  Loop& feed_loop;          // Serves the feed.
-  Workers& helpers;         // Check signatures and decode bodies.
-  Workers& verifiers;       // Check proofs, at a lower priority.
-  Workers& log;             // One thread: writes the consensus log.
-  Workers& replay;          // One thread: runs the ledger.
-  Workers& seals;           // One thread: syncs seals and their certificates.
-  Workers& archive;         // One thread: writes checkpoints and shards.
-  Workers& readers;         // Read and check old seals, at a lower priority.
-  Workers& rows = readers;  // Write and read the cache of rows.
+  Loop& loop;                    // Votes.
+  Loop& feed_loop;               // Serves the feed.
+  Workers& helpers;              // Check signatures and decode bodies.
+  Workers& verifiers;            // Check proofs, at a lower priority.
+  Workers& log;                  // One thread: writes the consensus log.
+  Workers& replay;               // One thread: runs the ledger.
+  Workers& seals;                // One thread: syncs seals and their certificates.
+  Workers& archive;              // One thread: writes checkpoints and shards.
+  Workers& readers;              // Read and check old seals, at a lower priority.
+  Workers& rows = readers;       // Write and read the cache of rows.
+  Workers& downloads = readers;  // Wait for archives.
 };
 
 struct Ports {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "chain/source.h"
 #include "discovery/joiner_addresses.h"
 #include "ledger/genesis.h"
 #include "ledger/grounds.h"
@@ -25,6 +26,7 @@ struct HistoryPolicy {
   uint64_t scrub_bytes_per_s = 8 << 20;     // Of shards, and as much again of whole seals.
   uint64_t spent_bytes_per_s = 128 << 20;   // Of a snapshot's nullifiers.
   size_t spent_portion_bytes = 256 << 10;
+  chain::Sources archives;  // For what the validators have lost.
 };
 
 // Local policy. Tests lower the sizes, to reach every path with a few seals.

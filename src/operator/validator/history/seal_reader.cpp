@@ -39,10 +39,17 @@ struct SealReader::Read {
         PLEDGER_TRY(file);
         files[index_of(part)] = std::move(*file);
       }
-      bytes += kFrameBytes + ledger::size_of(files);
-      seals.push_back(std::move(files));
+      take(std::move(files));
     }
     return {};
+  }
+
+  void take(ledger::SealFiles files) {
+    for (const ledger::Part part : ledger::kParts) {
+      if (!wants(part)) files[index_of(part)] = {};
+    }
+    bytes += kFrameBytes + ledger::size_of(files);
+    seals.push_back(std::move(files));
   }
 
   void expect_from(const OpenSegment& open) {
@@ -199,7 +206,21 @@ void SealReader::read_parts(const SharedRead& read, const SharedSegment& open, s
       [this, read, open, part](const Result<>&) { read_parts(read, open, part + 1); });
 }
 
+void SealReader::read_from_archive(const SharedRead& read) {
+  read->coming.clear();
+  read->bytes = 0;
+  const SealRange& range = read->range;
+  archives_.read(range.first, range.first + range.count - 1, range.max_bytes,
+                 [this, read](std::vector<ledger::SealFiles> seals) {
+                   for (ledger::SealFiles& files : seals) {
+                     if (read->wants_more()) read->take(std::move(files));
+                   }
+                   finish(read);
+                 });
+}
+
 void SealReader::give_up(const SharedRead& read, const Error& error) {
+  if (read->seals.empty() && archives_.is_worth_asking()) return read_from_archive(read);
   if (context_.now() >= complain_at_) {
     complain_at_ = context_.now() + kReadComplaintGap;
     spdlog::warn("cannot read coded seals: {}", error.message);

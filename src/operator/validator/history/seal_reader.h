@@ -3,6 +3,7 @@
 #include <list>
 
 #include "store/coded/segment_table.h"
+#include "validator/history/archive_reader.h"
 #include "validator/history/shard_keeper.h"
 #include "validator/history/stripe_hash_source.h"
 
@@ -19,7 +20,7 @@ struct SealRange {
 // is for the node's loop. `done` runs there in a later task, unless the replica ends first.
 using ReadSeals = std::function<void(const SealRange&, Callback<std::vector<ledger::SealFiles>>)>;
 
-// Reads seals wherever they are: whole on this disk, or coded among the validators.
+// Reads seals wherever they are: whole on this disk, coded among the validators, or in an archive.
 class SealReader {
  public:
   SealReader(Context& context, std::shared_ptr<const store::Archive> archive, ShardKeeper& keeper,
@@ -53,6 +54,7 @@ class SealReader {
   void fetch_extent(const SharedRead& read, const store::Segment& segment,
                     const SharedHashes& hashes, store::Extent extent, Use use, Done done);
   void give_up(const SharedRead& read, const Error& error);
+  void read_from_archive(const SharedRead& read);
   void finish(const SharedRead& read);
 
   Context& context_;
@@ -60,6 +62,7 @@ class SealReader {
   ShardKeeper& keeper_;
   ShardFetch& fetch_;
   StripeHashSource hash_source_{context_, fetch_};
+  ArchiveReader archives_{context_};
   Callback<ledger::SealNumber> on_damage_;
   std::deque<SharedRead> waiting_;
   size_t reading_ = 0;

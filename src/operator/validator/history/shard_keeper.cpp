@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "store/coded/catalogue.h"
+#include "store/memory_file_system.h"
 #include "validator/commit/holders.h"
 #include "validator/history/content_server.h"
 #include "validator/timing.h"
@@ -18,6 +19,19 @@ constexpr Duration kComplaintGap = 10s;
 constexpr Duration kGoneRetryGap = 30s;
 // A step that seems longer has mostly waited for the thread's other work.
 constexpr Duration kLongestStep = 25ms;
+
+std::shared_ptr<const store::Archive> held_in_memory(ledger::SealNumber first,
+                                                     std::vector<ledger::SealFiles> seals) {
+  struct Held {
+    store::MemoryFileSystem no_disk;
+    std::unique_ptr<store::Archive> seals = store::Archive::open(no_disk).value();
+  };
+  const auto held = std::make_shared<Held>();
+  PLEDGER_CHECK(held->seals->restart_after(first - 1));
+  for (ledger::SealFiles& files : seals)
+    PLEDGER_CHECK(held->seals->hold(std::make_shared<const ledger::SealFiles>(std::move(files))));
+  return {held, held->seals.get()};
+}
 
 }  // namespace
 
@@ -252,9 +266,23 @@ void ShardKeeper::fetch_failed(const Error& error) {
   } else if (giver_ = census_.giver_of(plan); giver_) {
     return fetch_for_rebuild();
   }
-  working_ = false;
   rebuilding_.reset();
+  if (archives_.is_worth_asking()) return code_from_archive(plan, error);
+  working_ = false;
   give_up_if_gone(plan) ? work() : pause_after(error);
+}
+
+void ShardKeeper::code_from_archive(const store::SegmentPlan& plan, const Error& error) {
+  archives_.read(
+      plan.first, plan.last, SIZE_MAX, [this, plan, error](std::vector<ledger::SealFiles> seals) {
+        working_ = false;
+        if (seals.size() < plan.seals()) return give_up_if_gone(plan) ? work() : pause_after(error);
+        spdlog::info("making the shard of segment {} from an archive", plan.index);
+        coding_ = std::make_shared<CodingJob>(held_in_memory(plan.first, std::move(seals)), own_,
+                                              plan.index, std::nullopt);
+        retry_gone_at_ = {};
+        work();
+      });
 }
 
 bool ShardKeeper::give_up_if_gone(const store::SegmentPlan& plan) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "validator/history/archive_reader.h"
 #include "validator/history/content_fetch.h"
 #include "validator/history/inventory.h"
 #include "validator/history/shard_census.h"
@@ -65,6 +66,7 @@ class ShardKeeper {
   void start_rebuilding();
   void fetch_for_rebuild();
   void fetch_failed(const Error& error);
+  void code_from_archive(const store::SegmentPlan& plan, const Error& error);
   bool give_up_if_gone(const store::SegmentPlan& plan);
   void rebuild(std::vector<store::Chunk> chunks);
   ledger::SealNumber unwanted_through() const;
@@ -81,6 +83,7 @@ class ShardKeeper {
   Inventory inventory_;
   ShardCensus census_{context_, inventory_};
   ContentFetch content_{context_};
+  ArchiveReader archives_{context_};
   std::optional<ChainWalk> walk_;
   std::vector<store::Segment> copies_;          // From a peer, for the walk.
   std::optional<store::SegmentIndex> recheck_;  // The oldest description that is in doubt.

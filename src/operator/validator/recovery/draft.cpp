@@ -3,12 +3,16 @@
 #include <fmt/format.h>
 
 #include <future>
+#include <thread>
 
+#include "chain/disk_source.h"
+#include "chain/reader.h"
 #include "ledger/old_disks.h"
 #include "store/set_aside.h"
 #include "validator/commit/replay.h"
 #include "validator/recovery/log_choice.h"
 #include "validator/recovery/log_tail.h"
+#include "validator/recovery/longest_chain.h"
 #include "validator/recovery/stale_act.h"
 #include "validator/storage.h"
 
@@ -24,6 +28,7 @@ class Drafter {
   Result<RecoveryAct> draft() {
     PLEDGER_TRY(open_in_own_epoch());
     PLEDGER_TRY(hear_witnesses());
+    PLEDGER_TRY(take_longest_chain());
     PLEDGER_TRY(drop_own_bad_seals());
     findings_.newest_entry = point_of(ledger().head());
     const Testimonies as_given = testimonies_;
@@ -41,6 +46,11 @@ class Drafter {
     return std::ranges::count(names, name_of(id)) > 0;
   }
 
+  const chain::Sources& archives() const { return setup_.policy.history.archives; }
+  bool is_left_out(const chain::Source& source) const {
+    return std::ranges::count(inquiry_.without, source.name()) > 0;
+  }
+
   Result<> open() {
     storage_ = {};
     return open_storage(disk_, setup_, setup_.validators, verifier_).map([&](Storage&& opened) {
@@ -54,6 +64,10 @@ class Drafter {
   Result<> open_in_own_epoch() {
     if (!setup_.validators)
       setup_.validators = ledger::ValidatorSet::of_founders(setup_.genesis->charter);
+    for (const auto& source : archives()) {
+      if (const auto updates = source->updates())
+        setup_.validators = after_hearing(setup_.validators, *updates, setup_.grounds);
+    }
     newest_epoch_ = known().epoch();
     Result<> opened = open();
     for (; !opened && opened.error().code == kNeedsRecoveryAct; opened = open())
@@ -69,7 +83,9 @@ class Drafter {
         const auto is_that = [&](ValidatorId id) {
           return id != setup_.self && name_of(id) == name;
         };
-        if (std::ranges::none_of(known().members(), is_that)) {
+        const bool is_archive = names == &inquiry_.without &&
+                                std::ranges::count(archives(), name, &chain::Source::name) > 0;
+        if (!is_archive && std::ranges::none_of(known().members(), is_that)) {
           return fail("no_validator", "no other validator is named " + name);
         }
       }
@@ -97,20 +113,116 @@ class Drafter {
     PLEDGER_TRY(testimonies);
     testimonies_ = std::move(*testimonies);
 
-    for (const ledger::Certificate& one : inquiry_.shown) {
-      if (consider(one, std::nullopt) || one.seal.electorate.since <= known().version()) continue;
-      return fail("draft_elsewhere",
-                  fmt::format("a relay or wallet shows a certificate of seal {} by validators that "
-                              "this one does not know. Draft the act at one that knows them, or "
-                              "leave that relay or wallet out",
-                              one.seal.number));
-    }
+    for (const ledger::Certificate& one : inquiry_.shown)
+      PLEDGER_TRY(consider_shown(one, "a wallet"));
     for (auto& [id, testimony] : testimonies_) {
       for (const ledger::Certificate& one : testimony.certificates) consider(one, id);
       testimony.blank |= testimony.epoch != known().epoch();
     }
-    std::ranges::sort(certificates_, store::is_newer, &ledger::Certificate::seal);
     return {};
+  }
+
+  Result<> consider_shown(const ledger::Certificate& one, const std::string& shower) {
+    if (consider(one, std::nullopt) || one.seal.electorate.since <= known().version()) return {};
+    return fail(
+        "draft_elsewhere",
+        fmt::format("{} shows a certificate of seal {} by validators that this one does not "
+                    "know. Draft the act at one that knows them, or leave that out",
+                    shower, one.seal.number));
+  }
+
+  // The certificate of an archive that is left out still counts, so that the act declares its loss.
+  Result<std::vector<Offer>> hear_archives_and_relays() {
+    std::vector<Offer> offers;
+    for (const chain::Sources* sources : {&archives(), &inquiry_.relays}) {
+      for (const auto& source : *sources) {
+        const auto newest = newest_certificate_of(*source);
+        if (!newest && is_left_out(*source)) continue;
+        if (!newest && sources == &inquiry_.relays) return fail(newest.error());
+        if (!newest) {
+          return fail("no_archive",
+                      fmt::format("the archive {0} may have seals that no validator has, and does "
+                                  "not answer ({1}). Start it, or add --without {0}",
+                                  source->name(), newest.error().message));
+        }
+        if (!*newest) continue;
+        const Result<> is_understood = consider_shown(**newest, source->name());
+        if (is_left_out(*source)) continue;
+        PLEDGER_TRY(is_understood);
+        if (check_past_certificate(known(), **newest)) offers.push_back({source, (*newest)->seal});
+      }
+    }
+    return offers;
+  }
+
+  Result<> add_validators_offers(std::vector<Offer>& offers) const {
+    for (const auto& [id, testimony] : testimonies_) {
+      const ledger::Certificate* newest = nullptr;
+      for (const ledger::Certificate& one : testimony.certificates) {
+        const bool holds =
+            std::ranges::count(certificates_, one.seal, &ledger::Certificate::seal) > 0;
+        if (holds && (newest == nullptr || store::is_newer(one.seal, newest->seal))) newest = &one;
+      }
+      if (newest == nullptr || (id != setup_.self && !inquiry_.feed_of)) continue;
+      const auto source = id == setup_.self ? chain::open_disk("this validator", disk_)
+                                            : inquiry_.feed_of(known(), id);
+      PLEDGER_TRY(source);
+      offers.push_back({*source, newest->seal, /*is_validator=*/true});
+    }
+    return {};
+  }
+
+  // An archive may still be writing the last seals that it got. One that keeps growing follows a
+  // ledger that lives on, and the act then declares its newest seal lost.
+  Result<> take_longest_chain() {
+    constexpr int kMostRounds = 3;
+    chain::Sources sources;
+    for (int round = 0;; ++round) {
+      const size_t heard_before = certificates_.size();
+      auto offers = hear_archives_and_relays();
+      PLEDGER_TRY(offers);
+      if (round == kMostRounds || (round > 0 && certificates_.size() == heard_before)) break;
+      const bool has_outsiders = !offers->empty();
+      PLEDGER_TRY(add_validators_offers(*offers));
+      offers = agreeing_offers(known(), std::move(*offers));
+      PLEDGER_TRY(offers);
+      sources.clear();
+      for (const Offer& offer : *offers) sources.push_back(offer.source);
+      if (!offers->empty()) PLEDGER_TRY(take_chain_to(offers->front().seal, sources));
+      if (!has_outsiders) break;
+      std::this_thread::sleep_for(inquiry_.time_to_settle);
+    }
+    return take_segments(disk_, ledger::coded_history_of(ledger().sealed_fields()), sources);
+  }
+
+  Result<> take_chain_to(const ledger::SealVote& newest, const chain::Sources& sources) {
+    if (is_kept({newest})) return {};
+    const auto take = [&] {
+      return take_chain(disk_, *storage_.ledger, setup_.genesis->charter, known(), sources,
+                        newest.number);
+    };
+    auto shortfall = take();
+    PLEDGER_TRY(shortfall);
+    const auto own_hash =
+        archive().header(newest.number).map([](auto one) { return hash_of(one); });
+    const bool has_other_seals = own_hash.value_or(newest.hash) != newest.hash ||
+                                 (*shortfall && (*shortfall)->code == chain::kOtherHistory);
+    // Only seals with no certificate give way.
+    const auto saved = storage_.certificates->newest().value_or(ledger::Certificate{{.number = 1}});
+    const auto certified = std::max(saved.seal.number, newest_kept().value_or(saved).seal.number);
+    if (has_other_seals && certified < ledger().head().number) {
+      PLEDGER_TRY(set_aside_after(certified));
+      PLEDGER_TRY(take());
+    }
+    PLEDGER_TRY(open());
+    if (const auto taken = storage_.certificates->newest()) consider(*taken, setup_.self);
+    return {};
+  }
+
+  Result<> set_aside_after(ledger::SealNumber last) {
+    storage_ = {};
+    PLEDGER_TRY(store::set_seals_aside(disk_, "uncertified.", last));
+    return open();
   }
 
   // Says whether it counts.
@@ -119,6 +231,7 @@ class Drafter {
     const bool is_of_known_history = check_past_certificate(known(), one).has_value();
     if (!is_of_known_history && !may_be_genuine(known(), one, witness)) return false;
     (is_of_known_history ? certificates_ : of_other_histories_).push_back(one);
+    std::ranges::sort(certificates_, store::is_newer, &ledger::Certificate::seal);
     return true;
   }
 
@@ -155,10 +268,7 @@ class Drafter {
       findings_.met_bad_proof = !are_proofs_sound(known().ledger(), *records, verifier_);
       if (findings_.met_bad_proof) break;
     }
-    if (good == head) return {};
-    storage_ = {};
-    PLEDGER_TRY(store::set_seals_aside(disk_, "uncertified.", good));
-    return open();
+    return good == head ? Result<>{} : set_aside_after(good);
   }
 
   // A request that the act drops is excused only at the witness that showed it. Otherwise a liar
@@ -351,6 +461,9 @@ class Drafter {
                           .returning = update.members.size() - update.voters.size(),
                           .only_here_through = certified,
                           .read_shards = std::bind_front(&Drafter::read_shards, this)};
+    chain::Sources in_use = archives();
+    std::erase_if(in_use, [this](const auto& source) { return is_left_out(*source); });
+    history.is_archived = std::bind_front(gives_all, std::move(in_use), std::cref(known()));
     for (const auto& [id, log] : testimonies_) {
       if (!stays(id)) continue;
       history.holders.push_back({id, reached_by(id), log.shards});

@@ -14,10 +14,16 @@ struct Inquiry {
                                     const ledger::ValidatorIds& witnesses, order::Index sealed)>
       ask;
   std::function<ShardsRead(const ledger::ValidatorSet& set, const ShardsToRead&)> read_shards;
-  std::vector<ledger::Certificate> shown;  // By relays and wallets. They are checked here.
+  // A witness's seals. Without it, none are fetched from witnesses.
+  std::function<std::shared_ptr<chain::Source>(const ledger::ValidatorSet& set, ValidatorId)>
+      feed_of;
+  chain::Sources relays;                   // The archives are those of the Setup.
+  std::vector<ledger::Certificate> shown;  // By wallets. They are checked here.
+  // How long it waits for archives and relays to get further, before it takes them to have ended.
+  Duration time_to_settle{};
 
   // The new validators are the drafter and those that answer, but for these three.
-  std::vector<std::string> without;    // They are not asked either.
+  std::vector<std::string> without;    // They are not asked either. It may also name archives.
   std::vector<std::string> returning;  // They do not answer, and stay as joiners.
   std::vector<ledger::Joiner> added;
   std::optional<ledger::Epoch> epoch;  // By default the next.
@@ -25,7 +31,8 @@ struct Inquiry {
 };
 
 // The validator must be stopped. If its seals after the last certificate have a false proof or are
-// not the certified ones, they are set aside. It blocks.
+// not the certified ones, they are set aside. Its disk also gets the longest certified chain that a
+// witness, a relay or an archive has. It blocks.
 //
 // A disk that has not installed the newest act drafts one that takes its place, even if that act
 // removes it.

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "chain/disk_source.h"
+#include "chain/feed.h"
+
 namespace pledger::validator {
 namespace {
 
@@ -10,6 +13,10 @@ constexpr Duration kTimeToCertify = 3s;
 
 net::HttpReply testimony_reply(int status, const Testimony& testimony) {
   return net::make_reply(status, "application/octet-stream", as_text(encode_testimony(testimony)));
+}
+
+net::HttpReply stranger_reply() {
+  return net::error_reply(kStrangerStatus, "forbidden", "only a validator may ask");
 }
 
 }  // namespace
@@ -58,10 +65,22 @@ std::optional<EpochWatch::Asker> EpochWatch::asker_of(ByteView summons) const {
   return sealed ? std::optional(Asker{*sealed, askers->epoch()}) : std::nullopt;
 }
 
+void EpochWatch::serve_feed(ByteView request, HttpRespond respond) const {
+  auto wanted = decode<WitnessFeedRequest>(request);
+  if (!wanted || !asker_of(wanted->summons)) return respond(stranger_reply());
+  context_.threads.readers.run([&disk = context_.disk, newest = supervisor_.newest_certificate(),
+                                path = std::move(wanted->path),
+                                respond = std::move(respond)]() mutable {
+    const auto own = chain::open_disk("this validator", disk, newest);
+    respond(own ? chain::feed_reply(**own, path)
+                : net::error_reply(500, own.error().code, own.error().message));
+  });
+}
+
 void EpochWatch::check_shards(ByteView request, HttpRespond respond) const {
   auto check = decode<ShardCheck>(request);
   if (!check || check->segments.size() > kMostShardsToRead || !asker_of(check->summons))
-    return respond(net::error_reply(kStrangerStatus, "forbidden", "only a validator may ask"));
+    return respond(stranger_reply());
   context_.threads.readers.run([&context = context_, segments = std::move(check->segments),
                                 respond = std::move(respond)]() mutable {
     const Bytes sound = encode(sound_shards_of(context.disk, context.self(), segments));

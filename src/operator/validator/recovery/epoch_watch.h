@@ -14,6 +14,7 @@ class EpochWatch {
 
   const std::optional<std::string>& needs_recovery() const { return outage_.cause(); }
   void testify(ByteView request, HttpRespond respond);
+  void serve_feed(ByteView request, HttpRespond respond) const;
   void check_shards(ByteView request, HttpRespond respond) const;
 
  private:

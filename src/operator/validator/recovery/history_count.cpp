@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "store/coded/catalogue.h"
 #include "validator/history/content_server.h"
 
@@ -125,6 +127,7 @@ class HistoryCounter {
     const size_t sound = shards_of(segment, ShardState::sound);
     if (sound >= plan.needed) return;
     const ledger::SealNumber lacking = newest_lacking(plan);
+    if (lacking == 0 && archived_.contains(plan.index)) return;
     if (lacking == 0) {
       OnlyWhole& whole = count.only_whole;
       if (whole.first == 0) whole = {.first = plan.first, .segments = {plan.index}};
@@ -137,21 +140,27 @@ class HistoryCounter {
       count.undecodable = std::max(count.undecodable, plan.last);
   }
 
-  // The newest seal of the segment that the drafter cannot give whole, or 0.
+  // The newest seal of the segment that neither the drafter nor an archive can give, or 0.
   ledger::SealNumber newest_lacking(const store::SegmentPlan& plan) {
     const auto [known, is_new] = newest_lacking_.try_emplace(plan.index);
     if (!is_new) return known->second;
     const ledger::SealNumber whole_from = content_from(history_.seals);
     const ledger::SealNumber dropped =
         plan.first < whole_from ? std::min(plan.last, whole_from - 1) : 0;
-    return known->second =
-               std::max(dropped, newest_damaged(std::max(plan.first, whole_from), plan.last));
+    known->second = std::max(dropped, newest_damaged(std::max(plan.first, whole_from), plan.last));
+    // Validators read from an archive only what they have a description of.
+    if (known->second != 0 && segments_[plan.index].hash &&
+        history_.is_archived(plan.first, plan.last)) {
+      archived_.insert(plan.index);
+      known->second = 0;
+    }
+    return known->second;
   }
 
   // The genesis makes the first seal again, so that one is never lost.
   ledger::SealNumber newest_damaged(ledger::SealNumber first, ledger::SealNumber last) const {
     for (auto number = last; number >= std::max<ledger::SealNumber>(first, 2); --number) {
-      if (history_.seals.read(number)) continue;
+      if (history_.seals.read(number) || history_.is_archived(number, number)) continue;
       spdlog::warn("seal {} is damaged on this disk", number);
       return number;
     }
@@ -161,6 +170,7 @@ class HistoryCounter {
   const HistoryAtHand& history_;
   std::vector<CountedSegment> segments_;
   std::map<store::SegmentIndex, ledger::SealNumber> newest_lacking_;
+  std::set<store::SegmentIndex> archived_;
   ledger::SealNumber out_of_reach_ = 0;
 };
 

@@ -29,6 +29,8 @@ struct HistoryAtHand {
   // The seals after the coded ones and up to this one are on no other disk that stays.
   ledger::SealNumber only_here_through = 0;
   std::function<ShardsRead(const ShardsToRead&)> read_shards;
+  // Whether an archive gives the seals from the first to the second.
+  std::function<bool(ledger::SealNumber, ledger::SealNumber)> is_archived;
 };
 
 // As in Findings.

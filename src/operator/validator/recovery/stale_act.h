@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "chain/source.h"
 #include "validator/recovery/recovery_act.h"
 #include "validator/recovery/testimony.h"
 
@@ -32,6 +33,9 @@ Result<Testimonies> testimonies_in(const ledger::ValidatorSet& known, const Reco
 // If the act was drafted from no more logs than a bare majority, any witness's log counts.
 Result<> check_not_stale(const ledger::ValidatorSet& known, const RecoveryAct& act,
                          const Testimonies& testimonies);
+// The same for an archive's newest certificate.
+Result<> check_archive_is_kept(const ledger::ValidatorSet& known, const RecoveryAct& act,
+                               chain::Source& archive);
 // The same for a validator that has installed the act and is about to start.
 Result<> check_still_not_stale(const ledger::ValidatorSet& known, const RecoveryAct& act,
                                const Testimonies& testimonies);

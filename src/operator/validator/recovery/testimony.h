@@ -13,6 +13,7 @@ namespace pledger::validator {
 
 inline constexpr const char* kTestimonyPath = "/v1/testimony";
 inline constexpr const char* kShardCheckPath = "/v1/testimony/shards";
+inline constexpr const char* kWitnessFeedPath = "/v1/testimony/feed";
 inline constexpr int kStillCommitsStatus = 409;
 inline constexpr int kStrangerStatus = 403;
 
@@ -51,6 +52,13 @@ Result<Testimony> testimony_of(store::FileSystem& disk, const ledger::LedgerId& 
 
 Bytes encode_testimony(const Testimony& testimony);
 Result<Testimony> decode_testimony(ByteView bytes);
+
+// A witness's own feed is closed while it has no quorum. So it serves the drafter the routes of
+// chain/feed.h from its disk.
+struct WitnessFeedRequest {
+  Bytes summons;  // The body of a testimony_request.
+  std::string path;
+};
 
 // The drafter then has witnesses read the shards on which its act would rely.
 struct ShardCheck {

@@ -14,6 +14,7 @@ constexpr Duration kAskGap = 500ms;
 constexpr Duration kLongestAskGap = 30s;  // They may be sending something else.
 // Further ones are reported again by their next reader.
 constexpr size_t kMaxDamaged = 16;
+constexpr size_t kRoundsForOneAtArchives = 4;
 
 // The hash that this validator's own ledger gives a seal, if it can be read.
 std::optional<ledger::SealHash> known_hash(const store::Archive& archive, const Span& span,
@@ -111,6 +112,10 @@ void SealRepair::tick() {
   if (damaged_.empty() || context_.now() < ask_at_) return;
   begin_round();
   const std::vector<ValidatorId> peers = context_.reachable_peers();
+  // Every peer may have lost the same seal.
+  if (++rounds_ % kRoundsForOneAtArchives == 0 && downloads_ == 0) {
+    for (const ledger::SealNumber number : damaged_) ask(context_.self(), number);
+  }
   if (peers.empty()) return;
   for (const ledger::SealNumber number : damaged_) ask(any_of(peers), number);
 }
@@ -122,8 +127,16 @@ void SealRepair::begin_round() {
 }
 
 void SealRepair::ask(ValidatorId peer, ledger::SealNumber number) {
-  asked_.insert(peer);
-  context_.send(peer, SealsWanted{number, 1});
+  if (peer != context_.self()) {
+    asked_.insert(peer);
+    return context_.send(peer, SealsWanted{number, 1});
+  }
+  if (!archives_.is_worth_asking()) return;
+  ++downloads_;
+  archives_.read(number, number, SIZE_MAX, [=, this](std::vector<ledger::SealFiles> seals) {
+    --downloads_;
+    receive(peer, {.first = number, .seals = std::move(seals)});
+  });
 }
 
 void SealRepair::hearing_from(ValidatorId peer) {

@@ -2,13 +2,13 @@
 
 #include <set>
 
-#include "validator/context.h"
+#include "validator/history/archive_reader.h"
 
 namespace pledger::validator {
 
-// Replaces old seals whose stored bytes turn out to be damaged with a peer's copies. A peer may
-// have another history, so a copy must have the hash that the next seal or the head gives it.
-// Damaged seals in a row are therefore mended from the newest down.
+// Replaces old seals whose stored bytes turn out to be damaged with a peer's or an archive's
+// copies. Either may have another history, so a copy must have the hash that the next seal or the
+// head gives it. Damaged seals in a row are therefore mended from the newest down.
 class SealRepair {
  public:
   // The seals that its owner needs whole.
@@ -34,12 +34,15 @@ class SealRepair {
  private:
   void go_on_with(ledger::SealNumber number, ValidatorId supplier);
   void begin_round();
-  void ask(ValidatorId peer, ledger::SealNumber number);
+  void ask(ValidatorId peer, ledger::SealNumber number);  // Its own id stands for the archives.
 
   Context& context_;
   std::shared_ptr<store::Archive> archive_;
   std::function<Span()> span_;
   Callback<ledger::SealNumber> on_repaired_;
+  ArchiveReader archives_{context_};
+  size_t downloads_ = 0;
+  size_t rounds_ = 0;
   std::set<ledger::SealNumber> damaged_;
   std::set<ValidatorId> asked_;
   Instant asked_at_;

@@ -17,6 +17,10 @@ config::Settings settings_of(Config& config) {
        "The validators' HTTPS addresses, in the order of `peers`, or just a few of them. One that "
        "is not in the genesis asks them who the "
        "validators are, when its disk is empty."},
+      {"archives", &config.archives,
+       "Each archive's address. A recovery takes the longest chain that any of them has, and "
+       "history "
+       "that the validators have lost is mended from them."},
       {"cores", &config.cores, "The cores to plan for. With 0, all that the process may use.",
        !config::kRequired, config::kMostThreads},
       {"validators_on_machine", &config.validators_on_machine,

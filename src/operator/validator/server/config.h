@@ -15,6 +15,7 @@ struct Config {
   net::Address client_listen{"0.0.0.0", 7443};
   std::vector<net::Address> peers;
   std::vector<net::Address> join;
+  std::vector<net::Address> archives;
   uint32_t cores = 0;
   uint32_t validators_on_machine = 1;
   uint64_t disk_reserve_mib = 1024;

@@ -8,6 +8,7 @@
 #include <thread>
 #include "base/cores.h"
 #include "base/files.h"
+#include "chain/feed.h"
 #include "discovery/discovery.h"
 #include "net/mesh.h"
 #include "validator/server/keys.h"
@@ -77,6 +78,8 @@ void plan_storage(const Config& config, Member& member) {
   Policy& policy = member.setup.policy;
   policy.history.sizes = store::HistorySizes::keeping_whole(config.whole_history_mib);
   policy.history.cached_rows = config.cached_rows;
+  for (const net::Address& address : config.archives)
+    policy.history.archives.push_back(chain::open_feed(address, discovery::trust_anyone()));
   // The archive drops whole files, so they are no larger than a segment.
   policy.sizes.segment_bytes = policy.history.sizes.segment_bytes;
   // A new segment holds up the log, and all logs grow alike. With sizes of their own, only a few

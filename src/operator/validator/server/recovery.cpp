@@ -5,6 +5,7 @@
 
 #include <future>
 
+#include "chain/feed.h"
 #include "discovery/discovery.h"
 #include "net/http_client.h"
 #include "proof/mock.h"
@@ -17,6 +18,7 @@ namespace {
 
 constexpr Duration kPatienceForSignOfLife = std::chrono::seconds(5);
 constexpr Duration kPatienceForLog = std::chrono::minutes(5);
+constexpr Duration kTimeForArchivesToSettle = std::chrono::milliseconds(1500);
 constexpr size_t kMostTestimonyBytes = size_t{2} << 30;
 
 Result<net::HttpResponse> ask_witness(const net::Address& address, const net::Tls& tls,
@@ -108,6 +110,24 @@ ShardsRead have_shards_read(const Setup& setup, std::span<const net::Address> ad
   return found;
 }
 
+std::shared_ptr<chain::Source> feed_of_witness(const Setup& setup,
+                                               std::span<const net::Address> addresses,
+                                               const ledger::ValidatorSet& set,
+                                               ValidatorId witness) {
+  const auto get = [&setup, addresses, set,
+                    witness](const std::string& path) -> Result<net::HttpResponse> {
+    const auto request_for = [&](ValidatorId, net::HttpRequest summons) {
+      return net::HttpRequest{.method = "POST",
+                              .target = kWitnessFeedPath,
+                              .body = encode(WitnessFeedRequest{std::move(summons.body), path})};
+    };
+    auto responses = summon(setup, addresses, set, {witness}, 0, request_for);
+    if (responses.empty()) return fail("unreachable", "it gives no answer");
+    return std::move(responses.begin()->second);
+  };
+  return chain::open_feed(set.ever()[witness].info.name, get);
+}
+
 // A validator's `join` need not list them all.
 Result<std::vector<net::Address>> founders_addresses(const Setup& setup, const RecoveryAct& act) {
   std::vector<net::Address> addresses = setup.addresses.clients;
@@ -143,6 +163,8 @@ Result<RecoveryAct> draft_recovery(const Config& config, std::span<const net::Ad
   setup.validators = discovery::ask_for_updates(setup.validators, addresses, setup.grounds);
   inquiry.unix_time_ms = absl::ToUnixMillis(absl::Now());
   inquiry.ask = std::bind_front(ask_witnesses, std::cref(setup), addresses);
+  inquiry.feed_of = std::bind_front(feed_of_witness, std::cref(setup), addresses);
+  inquiry.time_to_settle = kTimeForArchivesToSettle;
   inquiry.read_shards = std::bind_front(have_shards_read, std::cref(setup), addresses);
   return draft_recovery(**disk, setup, proof::MockVerifier(), inquiry).map([&](RecoveryAct act) {
     for (const net::Address& one : addresses) act.findings.addresses.push_back(to_string(one));
@@ -170,6 +192,10 @@ Result<bool> install_recovery(const Config& config, const RecoveryAct& act, bool
   }
   auto others = ask_about(act, member->setup, *addresses, *known);
   PLEDGER_TRY(others);
+  if (!has_taken_effect(*known, act, *others)) {
+    for (const auto& archive : member->setup.policy.history.archives)
+      PLEDGER_TRY(check_archive_is_kept(*known, act, *archive));
+  }
   PLEDGER_TRY(
       install_act(**disk, member->setup.self, *known, act, std::move(*others), accepts_loss));
   PLEDGER_TRY(save_set_files(config, *member->setup.validators,

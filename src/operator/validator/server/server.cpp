@@ -34,14 +34,15 @@ struct RealThreads {
                 member.shares_machine ? net::Priority::lower : net::Priority::lowest) {}
 
   Threads ports() {
-    return {loop, feed_loop, helpers, verifiers, log, replay, seals, archive, readers, rows};
+    return {loop,  feed_loop, helpers, verifiers, log,      replay,
+            seals, archive,   readers, rows,      downloads};
   }
 
   void stop() {
     loop.stop();
     feed_loop.stop();
     for (net::WorkerPool* pool :
-         {&helpers, &verifiers, &readers, &rows, &log, &seals, &archive, &replay}) {
+         {&helpers, &verifiers, &readers, &rows, &downloads, &log, &seals, &archive, &replay}) {
       pool->stop();
     }
   }
@@ -53,6 +54,7 @@ struct RealThreads {
   net::WorkerPool readers;
   net::WorkerPool archive;          // No commit waits for it, and a merge is long.
   net::WorkerPool rows{"rows", 4};  // They mostly wait for the disk.
+  net::WorkerPool downloads{"downloads", 2, net::Priority::lower};
   net::WorkerPool log{"log", 1};
   net::WorkerPool replay{"replay", 1};
   net::WorkerPool seals{"seals", 1};

@@ -1,5 +1,6 @@
 #include "validator/testing/recovering.h"
 
+#include "chain/disk_source.h"
 #include "ledger/sample_recovery.h"
 #include "validator/recovery/new_epoch.h"
 
@@ -24,6 +25,11 @@ Result<RecoveryAct> draft_at(Machines& machines, ValidatorId drafter, Inquiry in
       for (const auto& [id, segments] : wanted)
         found[id] = sound_shards_of(machines.disk(id), id, segments);
       return found;
+    };
+  }
+  if (!inquiry.feed_of) {
+    inquiry.feed_of = [&](const ledger::ValidatorSet& set, ValidatorId id) {
+      return chain::open_disk(set.ever()[id].info.name, machines.disk(id)).value();
     };
   }
   if (inquiry.unix_time_ms == 0) inquiry.unix_time_ms = INT64_MAX;
