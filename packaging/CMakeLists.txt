@@ -4,7 +4,7 @@ set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME production)
 install(TARGETS pledger DESTINATION bin)
 install(FILES pledger-host.service pledger-relay.service pledger-validator.service pledger-wallet.service
         DESTINATION lib/systemd/system)
-install(FILES pledger-prover.service DESTINATION lib/systemd/system)
+install(FILES pledger-archive.service pledger-prover.service DESTINATION lib/systemd/system)
 install(FILES alerts.yml prometheus.yml DESTINATION share/pledger)
 
 # The manual keeps the source's layout, and has every file that it links to.
@@ -45,8 +45,8 @@ set(CPACK_DEB_COMPONENT_INSTALL ON)
 
 set(CPACK_DEBIAN_PRODUCTION_PACKAGE_NAME pledger)
 set(CPACK_DEBIAN_PRODUCTION_DESCRIPTION
-    "The validator, relay, wallet and host. Proofs are mocks, and not fit for real money.")
-set(CPACK_DEBIAN_PRODUCTION_PACKAGE_DEPENDS adduser)
+    "The validator, relay, archive, wallet and host. Proofs are mocks, and not fit for real money.")
+set(CPACK_DEBIAN_PRODUCTION_PACKAGE_DEPENDS "adduser, libcurl4")
 set(CPACK_DEBIAN_PRODUCTION_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/postinst
                                                   ${CMAKE_CURRENT_SOURCE_DIR}/prerm)
 

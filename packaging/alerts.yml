@@ -16,16 +16,16 @@ groups:
       # No job has the right name, or one has a wrong name, or one has gone within the last day.
       - alert: PledgerUnwatched
         expr: >-
-          absent(up{job=~"pledger-(validator|relay|wallet|host)"})
-          or (group by (job) (up{job!~"pledger-(validator|relay|wallet|host)"}) and on (job)
-              last_over_time({__name__=~"pledger_(validator|relay|wallet|host)_release_info"}[1d]))
-          or (group by (job) (last_over_time(up{job=~"pledger-(validator|relay|wallet|host)"}[1d]))
+          absent(up{job=~"pledger-(validator|relay|wallet|host|archive)"})
+          or (group by (job) (up{job!~"pledger-(validator|relay|wallet|host|archive)"}) and on (job)
+              last_over_time({__name__=~"pledger_(validator|relay|wallet|host|archive)_release_info"}[1d]))
+          or (group by (job) (last_over_time(up{job=~"pledger-(validator|relay|wallet|host|archive)"}[1d]))
               unless on (job) up)
         for: 1m
         labels: {severity: ticket}
         annotations:
           summary: "A job is missing or has a wrong name, so its alerts cannot fire. {{ $labels.job }}"
-          remedy: Name the jobs pledger-validator, pledger-relay, pledger-wallet and pledger-host.
+          remedy: Name the jobs as prometheus.yml does, such as pledger-validator.
       - alert: PledgerCertificateExpiring
         expr: >-
           {__name__=~"pledger_(validator|relay|wallet|host)_certificate_expiry_seconds"}
@@ -128,6 +128,24 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} reaches no majority of working validators."
           remedy: If the cluster can commit, run `pledger relay run --check` on that machine.
+
+  - name: pledger-archives
+    rules:
+      # It has no `for`, since the metric is already a length of time.
+      - alert: PledgerArchiveBehind
+        expr: pledger_archive_lag_seconds > 60
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} lacks the newest seals, or hears from no validator."
+          remedy: Its log says whether its storage or the validators are out of reach.
+      - alert: PledgerArchiveUnsound
+        expr: pledger_archive_refuses_history > 0 or pledger_archive_seals_lost > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: >-
+            {{ $labels.instance }} refuses a certified seal, or has lost seals that it cannot fetch.
+          remedy: Read its log, and see "Watching it" in the manual's page on the archive.
 
   - name: pledger-wallets
     rules:

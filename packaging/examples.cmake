@@ -9,6 +9,7 @@ endfunction()
 
 set(validators validators=a.example:7443,b.example:7443,c.example:7443)
 write_example(validator.toml config validator peers=a.example:7400,b.example:7400,c.example:7400)
+write_example(archive.toml config archive ${validators})
 write_example(prover.toml config prover)
 write_example(relay.toml config relay ${validators})
 write_example(status.toml config status ${validators})

@@ -9,7 +9,7 @@ cmake --install "$1" --prefix "$prefix" --component production >/dev/null
 [[ $(ls "$prefix/bin") == pledger ]]
 cmake --install "$1" --prefix "$prefix" --component lab >/dev/null
 cd "$prefix"
-for unit in lib/systemd/system/pledger-{host,relay,validator,wallet}.service; do
+for unit in lib/systemd/system/pledger-{archive,host,relay,validator,wallet}.service; do
   sed '/^\[Service\]/q' "$unit" | grep -qx 'StartLimitIntervalSec=0'
   grep -qx 'Restart=always' "$unit"
 done

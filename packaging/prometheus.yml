@@ -32,3 +32,7 @@ scrape_configs:
   - job_name: pledger-host
     static_configs:
       - targets: [127.0.0.1:8444]
+
+  - job_name: pledger-archive
+    static_configs:
+      - targets: [127.0.0.1:7701]

@@ -2,6 +2,7 @@ find_package(CLI11 REQUIRED)
 
 pledger_part(cli DEPS
   CLI11::CLI11
+  pledger_archive
   pledger_audit
   pledger_config
   pledger_contract_verbs

@@ -2,13 +2,17 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "archive/contents.h"
 #include "audit/audit.h"
 #include "audit/seal_download.h"
 #include "base/files.h"
+#include "chain/feed.h"
+#include "cli/progress.h"
 #include "cli/verbs.h"
 #include "consortium/act_check.h"
 #include "discovery/discovery.h"
 #include "proof/mock.h"
+#include "protocol/routes.h"
 #include "service/cli/wallet_calls.h"
 #include "store/file_system.h"
 #include "store/names.h"
@@ -23,6 +27,7 @@ struct AuditOptions {
   fs::path genesis;
   fs::path scratch;
   std::string validator;
+  std::string archive;
 };
 
 void print_report(const audit::Report& report, const AuditOptions& options) {
@@ -57,15 +62,6 @@ void print_report(const audit::Report& report, const AuditOptions& options) {
   }
 }
 
-audit::Progress progress_each_few_seconds() {
-  using Clock = std::chrono::steady_clock;
-  return [shown = Clock::now()](ledger::SealNumber done, ledger::SealNumber total) mutable {
-    if (Clock::now() - shown < std::chrono::seconds(5)) return;
-    shown = Clock::now();
-    fmt::print(stderr, "seal {} of {}\n", done, total);
-  };
-}
-
 // One folder has only a shard of each coded seal, so the audit reads those from a running
 // validator.
 Result<audit::FetchSeals> feed_of(const ledger::Charter& charter, const std::string& address) {
@@ -80,6 +76,26 @@ Result<audit::FetchSeals> feed_of(const ledger::Charter& charter, const std::str
       error.message += "; name more folders, or another with --validator";
       return error;
     });
+  };
+}
+
+Result<std::shared_ptr<chain::Source>> open_archive(const ledger::Charter& charter,
+                                                    const std::string& place) {
+  if (std::error_code ignored; fs::is_directory(place, ignored)) {
+    return archive::Contents::open(place, bucket::open_folder(place),
+                                   ledger::ValidatorSet::of_founders(charter));
+  }
+  const auto address = net::parse_address(place);
+  if (!address) return fail("not_found", place + " is neither a folder nor HOST:PORT");
+  return chain::open_feed(*address, discovery::trust_anyone());
+}
+
+// The audit judges whatever it gets, so this need not check it.
+audit::FetchSeals feed_of(const std::shared_ptr<chain::Source>& archive) {
+  return [archive](ledger::SealNumber first) -> Result<std::vector<ledger::SealFiles>> {
+    auto seals = seals_from(*archive, first, protocol::kMaxFeedSeals);
+    if (seals && seals->empty()) return fail("not_found", archive->name() + " ends before them");
+    return seals;
   };
 }
 
@@ -102,7 +118,12 @@ Result<> run_audit(const AuditOptions& options) {
     PLEDGER_TRY(disk);
     copies.push_back({folder, disks.emplace_back(std::move(*disk)).get()});
   }
-  const auto feed = feed_for(genesis->charter, options);
+  const auto archive =
+      options.archive.empty() ? nullptr : open_archive(genesis->charter, options.archive);
+  PLEDGER_TRY(archive);
+  if (!*archive && copies.empty())
+    return fail("bad_request", "name a validator's data folder, or an archive with --archive");
+  const auto feed = *archive ? feed_of(*archive) : feed_for(genesis->charter, options);
   PLEDGER_TRY(feed);
 
   std::string scratch_folder = options.scratch / "pledger-audit-XXXXXX";
@@ -112,12 +133,17 @@ Result<> run_audit(const AuditOptions& options) {
   const absl::Cleanup remove_scratch = [&] { fs::remove_all(scratch_folder); };
   const auto scratch = store::open_folder(scratch_folder);
   PLEDGER_TRY(scratch);
-  return audit::audit(*genesis, copies, proof::MockVerifier(), consortium::check_acts, **scratch,
-                      progress_each_few_seconds(), *feed)
-      .map([&](const audit::Report& report) {
-        print_report(report, options);
-        if (report.certified.number == 0) throw CLI::RuntimeError(kExitNotFinal);
-      });
+  const proof::MockVerifier verifier;
+  const ledger::ActCheck check_acts = consortium::check_acts;
+  const audit::Progress progress = progress_each_few_seconds();
+  const auto report =
+      copies.empty()
+          ? audit::audit(*genesis, *archive, verifier, check_acts, **scratch, progress)
+          : audit::audit(*genesis, copies, verifier, check_acts, **scratch, progress, *feed);
+  PLEDGER_TRY(report);
+  print_report(*report, options);
+  if (report->certified.number == 0) throw CLI::RuntimeError(kExitNotFinal);
+  return {};
 }
 
 }  // namespace
@@ -126,11 +152,14 @@ void add_audit_verb(CLI::App& app) {
   auto options = std::make_shared<AuditOptions>();
   CLI::App* verb =
       app.add_subcommand("audit", "Replay a ledger from its genesis, and verify every proof");
-  verb->add_option("folders", options->folders, "Validators' data folders, which must agree")
-      ->required();
+  verb->add_option("folders", options->folders, "Validators' data folders, which must agree");
+  CLI::Option* archive = verb->add_option(
+      "--archive", options->archive,
+      "An archive's HOST:PORT or folder of objects. Beside data folders, it gives the coded seals");
   verb->add_option("--genesis", options->genesis, "The ledger's genesis file")->required();
   verb->add_option("--validator", options->validator,
-                   "HOST:PORT of a validator to ask for coded seals; default the first folder's");
+                   "HOST:PORT of a validator to ask for coded seals; default the first folder's")
+      ->excludes(archive);
   verb->add_option("--scratch", options->scratch, "Where to keep 290 bytes a transaction meanwhile")
       ->envname("TMPDIR")
       ->default_val("/tmp");

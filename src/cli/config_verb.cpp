@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "archive/config.h"
 #include "cli/verbs.h"
 #include "host/config.h"
 #include "provers/worker.h"
@@ -36,6 +37,10 @@ void add_config_verb(CLI::App& app) {
   add_part(
       *verb, "validator",
       validator::Config{.genesis = shared / "genesis", .keys = own / "keys", .data = own / "data"});
+  add_part(*verb, "archive",
+           archive::Config{.genesis = shared / "genesis",
+                           .data = own / "archive/data",
+                           .storage = {.folder = own / "archive/objects"}});
   add_part(*verb, "prover", provers::Config{});
   add_part(*verb, "relay",
            relay::Config{.certificate = own / "relay.pem",

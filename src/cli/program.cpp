@@ -48,6 +48,7 @@ void add_logging(CLI::App& app) {
 
 void add_verbs(CLI::App& app, BeforeWallet before_wallet) {
   // Keep these in order of name, one a line.
+  add_archive_verb(app);
   add_audit_verb(app);
   add_certificate_verb(app);
   add_config_verb(app);

@@ -14,6 +14,7 @@
 namespace pledger::cli {
 
 // Keep these in order of name, one a line.
+void add_archive_verb(CLI::App& app);
 void add_audit_verb(CLI::App& app);
 void add_certificate_verb(CLI::App& app);
 void add_config_verb(CLI::App& app);

@@ -66,6 +66,23 @@ def add_a_clerk_in_an_outage(watched: Watched) -> None:
     watched.admin(MILL)("addClerk", {"name": "anna", "roles": ["view"]})
 
 
+def unmount_the_archive(watched: Watched) -> None:
+    (watched.folder / "archives/00/objects").rename(watched.folder / "unmounted")
+    watched.admin(MILL)("enterRequest", order("draw", "a"), wait=60)
+
+
+def lose_the_only_copy_of_a_seal(watched: Watched) -> None:
+    objects = watched.folder / "archives/00/objects"
+    refs = itertools.count()
+    eventually(lambda: watched.admin(MILL)("enterRequest", order("draw", f"a{next(refs)}"), wait=60)
+               and len(list(objects.glob("seals/*/*/[0-9]*"))) > 1, "two objects")
+    stop(*VALIDATORS, "archives/00")(watched)
+    min(objects.glob("seals/*/*/[0-9]*")).unlink()
+    config = watched.folder / "archives/00/archive.toml"
+    archive = watched.enter_context(serve("archive", config, config.with_name("log")))
+    watched.callback(archive.kill)
+
+
 def overload_a_wallet(watched: Watched) -> None:
     mill = watched.admin(MILL)
     with ThreadPoolExecutor(8) as clerks:
@@ -194,6 +211,9 @@ STORIES = {
     "dead-relay": Story({"Down", "WalletNotReady"}, stop("relays/00")),
     "unmarked-change": Story({"Down", "WalletNotReady", "AccessUnrecorded"},
                              add_a_clerk_in_an_outage),
+    "unmounted-archive": Story({"ArchiveBehind"}, unmount_the_archive, {"archives": 1}),
+    "damaged-archive": Story(NO_LEDGER | {"ArchiveBehind", "ArchiveUnsound"},
+                             lose_the_only_copy_of_a_seal, {"archives": 1}),
     "dead-wallet": Story({"Down"}, stop(f"wallets/{MILL}")),
     "restored-wallet": Story({"Down"}, restore_a_wallet),
     "dead-member": Story({"Down", "GroupHasNoMargin"}, stop(f"wallets/{GROUP}@1"), {"group": True}),

@@ -27,6 +27,7 @@ HEALTHY: dict[tuple[str, str], Metrics] = {
     ("validator", "leader"): VALIDATOR | {"leading": 1, "may_fail": 29},
     ("validator", "follower"): VALIDATOR,
     ("relay", "relay"): {"validators": 60, "ready_validators": 60},
+    ("archive", "archive"): {"lag_seconds": 1, "refuses_history": 0, "seals_lost": 0},
     ("wallet", "wallet"): WALLET,
     ("wallet", "member"): WALLET | {"backup_age_seconds": "+Inf", "group_leads": 0,
                                     "group_may_fail": 1},
@@ -85,6 +86,10 @@ def cases() -> dict[str, Case]:
         "a bad time server": Case({"ValidatorClockWrong", "ValidatorClocksWrong"}, {
             instance: {"clock_error_seconds": DAY} for instance in ("leader", "follower")}),
         "a relay with half": Case({"RelayCutOff"}, {"relay": {"ready_validators": 30}}),
+        "a stalled archive": Case({"ArchiveBehind"}, {"archive": {"lag_seconds": "0+15x"}}),
+        "an object that is mended": Case(set(), {"archive": {"seals_lost": "0x38 4 4"}}),
+        "an object that nobody has": Case({"ArchiveUnsound"}, {"archive": {"seals_lost": 4}}),
+        "a certified forgery": Case({"ArchiveUnsound"}, {"archive": {"refuses_history": 1}}),
         "one wait of 53 s": Case({"ClerksWaiting"},
                                  {"wallet": {"oldest_request_seconds": "0x35 0 15 30 45 0"}}),
         "a wallet at fault": Case({"WalletNotReady"}, {"wallet": {"ready": 0}}),
@@ -151,7 +156,7 @@ class RulesTest(unittest.TestCase):
         beside_a_relay(set(), {'up{job="pledger_wallet"}': "1x4 stale", info: "1x4 stale"})
 
     def test_the_example_scrapes_every_metric_that_a_rule_names(self) -> None:
-        with Watched(group=True, hosted=1, scrape_interval="1s") as watched:
+        with Watched(group=True, hosted=1, archives=1, scrape_interval="1s") as watched:
             for metric in set(re.findall(r"pledger_[a-z]\w+", RULES.read_text())):
                 eventually(lambda: watched.query(metric), metric)
             watched.await_all_up()

@@ -33,10 +33,10 @@ class Watched(ExitStack):
     def __init__(self, group: bool = False, validators: int = 3, proving_ms: int = 20,
                  prepare: Callable[[Path], object] = lambda _: None,
                  scrape_interval: str | None = None, job_prefix: str = "",
-                 hosted: int = 0) -> None:
+                 hosted: int = 0, archives: int = 0) -> None:
         super().__init__()
         with ExitStack() as cleanup:
-            options = ["--relays=1", f"--wallets={2 + group}",
+            options = ["--relays=1", f"--wallets={2 + group}", f"--archives={archives}",
                        *([f"--group={GROUP}"] if group else [])]
             self.cluster = cleanup.enter_context(closing(
                 LocalCluster(1 + group + hosted, proving_ms, validators=validators,
@@ -72,7 +72,7 @@ class Watched(ExitStack):
         config["rule_files"] = [str(RULES.with_name(name)) for name in config["rule_files"]]
         if scrape_interval:
             config["global"]["scrape_interval"] = scrape_interval
-        validators, relays, wallets, hosts = config["scrape_configs"]
+        validators, relays, wallets, hosts, archives = config["scrape_configs"]
 
         def aim(job: Any, pattern: str, address: str, **more: object) -> Any:
             targets = [setting(folder, address) for folder in self.folder.glob(pattern)]
@@ -84,6 +84,8 @@ class Watched(ExitStack):
             for file in self.folder.glob("validators/*/keys/validator.json")))
         jobs = [aim(validators, "validators/*", "client_listen"),
                 aim(relays, "relays/*", "metrics_listen")]
+        if (self.folder / "archives").exists():
+            jobs.append(aim(archives, "archives/*", "metrics_listen"))
         if self.hosted:
             jobs.append(hosts | {"static_configs": [{"targets": [self.host.metrics_listen]}]})
         for party in {folder.name.partition("@")[0] for folder in self.folder.glob("wallets/*")}:

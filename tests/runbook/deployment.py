@@ -101,6 +101,15 @@ class Deployment:
         validator.receive(*self.public.iterdir())
         validator.follow("Configure a validator")
 
+    def add_archive(self) -> Machine:
+        archive = self.add_machine("archive", LISTEN=self.reserve_address(),
+                                   METRICS_LISTEN=self.reserve_address(),
+                                   OBJECTS=str(self.folder / "objects"))
+        (self.public / "archives.txt").write_text(archive.variables["LISTEN"] + "\n")
+        archive.receive(*self.public.iterdir())
+        archive.follow("Start an archive")
+        return archive
+
     def issue(self, kind: str, to: Machine) -> None:
         (to.home / f"{kind}.pem").unlink(missing_ok=True)
         to.follow("Request a certificate", KIND=kind)
@@ -162,13 +171,16 @@ class Deployment:
     def enact_a_recovery(self, drafter: Machine, *options: str,
                          other_signers: tuple[Machine, ...] = ()) -> str:
         said = self.draft_the_act(drafter, *options)
+        self.sign_the_act(drafter, other_signers)
+        return said
+
+    def sign_the_act(self, drafter: Machine, other_signers: tuple[Machine, ...] = ()) -> None:
         for bank in (self.wallet, *other_signers):
             bank.receive(drafter.home / "recovery.act")
             bank.follow("Signing the act")
             drafter.receive(*bank.home.glob("*.recovery-signature"))
         drafter.follow("Signing the act", 1)
         shutil.copy(drafter.home / "recovery.act", self.folder)
-        return said
 
     def install_the_act(self, validators: list[Machine]) -> None:
         for validator in validators:

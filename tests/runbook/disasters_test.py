@@ -3,6 +3,8 @@ used to recover. The clerks' own record of their answers is then held against th
 
 import itertools
 import json
+import re
+import shutil
 import unittest
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -17,6 +19,8 @@ from machine import CommandFailed, Machine
 CLERKS = 8
 FIRST_NEW_POSITION = 10_000_000_000
 CURE = "pledger recovery draft"
+CHECK = "pledger archive check --config /etc/pledger/archive.toml"
+CODE_SOON = r"sed -Ei 's/^(whole_history_mib|cached_rows) .*/\1 = 0/' /etc/pledger/validator.toml"
 
 
 class DisastersTest(unittest.TestCase):
@@ -144,16 +148,54 @@ class DisastersTest(unittest.TestCase):
         with self.clerks_at_work():
             for machine in self.validators[4:]:
                 machine.switch_off()
-            self.validators[4:] = [self.site.add_machine(old.variables["NAME"], **old.variables)
-                                   for old in self.validators[4:]]
-            for machine in self.validators[4:]:
-                machine.follow("Replacing a machine")
-                self.site.configure(machine)
-                machine.run("systemctl enable --now pledger-validator")
+            self.validators[4:] = [self.replace(old) for old in self.validators[4:]]
             self.await_the_cure(self.validators[0], "too many disks are blank for any quorum")
             self.assertIn("Whatever only the others held is lost",
                           self.site.recover(self.validators))
             self.await_commits(FIRST_NEW_POSITION)
+        self.expect_the_record(self.validators[-1])
+
+    def test_every_disk_is_lost_and_an_archive_brings_the_ledger_back(self) -> None:
+        site = self.site = Deployment(self.cleanup, 7)
+        self.validators = site.validators
+        site.set_up()
+        archive = site.add_archive()
+        for machine in self.validators:
+            machine.receive(site.public / "archives.txt")
+            machine.follow("Name the archives")
+            machine.run(CODE_SOON)
+            machine.follow("A rolling restart")
+        with self.clerks_at_work():
+            eventually(lambda: any(site.folder.glob("objects/segments/*/[0-9]*")), "coded history")
+            self.await_commits()
+            self.freeze(self.validators)
+            for machine in (*self.validators, archive):
+                machine.switch_off()
+                shutil.rmtree(machine.state)
+            archive = site.add_archive()
+            (archived,) = re.findall(r"whole and certified up to seal (\d+)", archive.run(CHECK))
+            self.validators[:] = [self.replace(old) for old in self.validators]
+            drafter = self.validators[0]
+            eventually(lambda: "7 of 7 validators answer" in self.status_at(drafter), "the seven")
+            said = drafter.follow("With every disk lost")
+            self.assertIn(f"keeps the ledger up to seal {archived},", said)
+            self.assertNotIn("ARE LOST", said)
+            self.assertNotIn("HISTORY", said)
+            site.sign_the_act(drafter)
+            site.install_the_act(self.validators)
+            eventually(lambda: json.loads(site.ask_wallet("recovery"))["stopped"]
+                       or max(self.record.values()) >= FIRST_NEW_POSITION, "the wallet")
+            recovery = json.loads(site.ask_wallet("recovery"))
+            if recovery["stopped"]:
+                site.wallet.follow("After a recovery", 1)
+        for ref in {one["ref"] for one in recovery["lost"]} | self.turned_away:
+            self.draw(ref)
+        drafter.run("pledger status --may-fail 3 --wait 300")
+        self.assertIn("is sound", archive.run(
+            f"pledger audit --archive {archive.variables['LISTEN']} --genesis genesis"))
+        self.assertNotIn("left out", archive.run("journalctl -u pledger-archive"))
+        for machine in (archive, drafter):
+            machine.switch_off()
         self.expect_the_record(self.validators[-1])
 
     def test_a_site_is_lost_while_another_restarts(self) -> None:
@@ -286,10 +328,20 @@ class DisastersTest(unittest.TestCase):
         for machine in machines:
             machine.run("systemctl start pledger-validator")
 
-    def cut_the_power(self) -> list[Machine]:
+    def replace(self, old: Machine) -> Machine:
+        machine = self.site.add_machine(old.variables["NAME"], **old.variables)
+        machine.follow("Replacing a machine")
+        self.site.configure(machine)
+        machine.run("systemctl enable --now pledger-validator")
+        return machine
+
+    def freeze(self, machines: list[Machine]) -> None:
         """They all stop at one moment, so that commits are left in the logs alone."""
-        pids = [(one.root / "pledger-validator.pid").read_text().strip() for one in self.validators]
-        self.validators[0].run("kill -STOP " + " ".join(pids))
+        pids = [(one.root / "pledger-validator.pid").read_text().strip() for one in machines]
+        machines[0].run("kill -STOP " + " ".join(pids))
+
+    def cut_the_power(self) -> list[Machine]:
+        self.freeze(self.validators)
         for machine in self.validators:
             machine.switch_off()
         self.start(self.validators[:-2])

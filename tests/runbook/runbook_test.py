@@ -52,7 +52,8 @@ class RunbookTest(unittest.TestCase):
         self.replace_a_leaked_seed()
         self.run_the_wallet_as_a_group()
         missed = {heading for heading, _ in set(Machine.blocks) - Machine.followed}
-        followed_elsewhere = {"A full disk", "An act that is out of date", "After a recovery"}
+        followed_elsewhere = {"A full disk", "An act that is out of date", "After a recovery",
+                              "Start an archive", "Name the archives", "With every disk lost"}
         self.assertEqual(missed - followed_elsewhere, set())
 
     def test_a_validator_outlasts_a_full_disk(self) -> None:

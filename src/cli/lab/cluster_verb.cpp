@@ -66,7 +66,7 @@ Result<std::vector<Part>> find_parts(const Layout& layout, const std::vector<std
 nlohmann::json describe(const Cluster& cluster, const status::Survey& survey) {
   const Layout& layout = cluster.layout();
   nlohmann::json all = to_json(survey);
-  all["relays"] = all["wallets"] = nlohmann::json::array();
+  all["relays"] = all["wallets"] = all["archives"] = nlohmann::json::array();
   for (const Part part : layout.parts()) {
     nlohmann::json& entry = all[fmt::format("{}s", to_string(part.kind))][part.index];
     entry["folder"] = layout.folder_of(part);
@@ -165,6 +165,7 @@ CLI::App* add_plan_options(CLI::App& verb, ClusterOptions& options) {
   group->option_defaults()->always_capture_default();
   group->add_option("--validators", options.plan.validators)->check(CLI::Range(1, 1000));
   group->add_option("--relays", options.plan.relays)->check(CLI::Range(0, 100));
+  group->add_option("--archives", options.plan.archives)->check(CLI::Range(0, 10));
   group->add_option("--banks", options.banks)->check(CLI::Range(1, 1000));
   group->add_option("--exporters", options.exporters)->check(CLI::Range(0, 100'000));
   group->add_option("--wallets", options.wallets, "How many members get a wallet, banks first");

@@ -1,6 +1,7 @@
 // Layout::create: makes the keys, the genesis and each part's folder.
 #include <fmt/format.h>
 
+#include "archive/config.h"
 #include "base/clocks.h"
 #include "base/cores.h"
 #include "base/files.h"
@@ -71,9 +72,9 @@ class Builder {
       const bool is_group = std::ranges::count(plan_.groups, party) > 0;
       wallets.insert(wallets.end(), is_group ? group::kMembers : 1, party);
     }
-    auto ports =
-        net::ReservedPorts::reserve(validators * kPortsOfValidator + relays * kPortsOfRelay +
-                                    wallets.size() * group::kPortsOfMember);
+    auto ports = net::ReservedPorts::reserve(
+        validators * kPortsOfValidator + relays * kPortsOfRelay +
+        wallets.size() * group::kPortsOfMember + size_t{plan_.archives} * kPortsOfArchive);
     PLEDGER_TRY(ports);
     net::Address next{plan_.local_host, ports->first()};
     const auto extend = [&](std::vector<net::Address> list, size_t count, unsigned ports_each) {
@@ -83,7 +84,8 @@ class Builder {
     peers_ = extend(plan_.validator_hosts, validators, kPortsOfValidator);
     layout_.addresses_ = {.relays = extend(plan_.relay_hosts, relays, kPortsOfRelay),
                           .wallet_names = wallets,
-                          .wallets = extend({}, wallets.size(), group::kPortsOfMember)};
+                          .wallets = extend({}, wallets.size(), group::kPortsOfMember),
+                          .archives = extend({}, plan_.archives, kPortsOfArchive)};
     for (const net::Address& peer : peers_) {
       layout_.addresses_.validators.push_back(peer.plus(kPortsOfValidator - 1));
     }
@@ -130,6 +132,7 @@ class Builder {
 
   Result<> make_part(Part part) const {
     if (part.kind == Kind::validator) return make_validator(part);
+    if (part.kind == Kind::archive) return make_archive(part);
     if (part.kind == Kind::wallet && part != members_beside(part).front()) return {};
     const fs::path folder = layout_.folder_of(part);
     PLEDGER_TRY(write_charter(folder));
@@ -144,6 +147,7 @@ class Builder {
     config.client_listen = listen_address(layout_.addresses().validators[part.index], remote);
     config.peers = peers_;
     config.join = layout_.addresses().validators;
+    config.archives = layout_.addresses().archives;
     config.validators_on_machine =
         plan_.hosts_share_machine
             ? std::ssize(peers_)
@@ -152,6 +156,18 @@ class Builder {
     if (config.whole_history_mib != store::kWholeHistoryMib) config.cached_rows = 0;
 
     return configure_validator(layout_, part, std::move(config));
+  }
+
+  Result<> make_archive(Part part) const {
+    const Addresses& addresses = layout_.addresses();
+    archive::Config config{.validators = addresses.validators,
+                           .archives = addresses.archives,
+                           .listen = addresses.archives[part.index],
+                           .metrics_listen = addresses.archives[part.index].plus(1)};
+    std::erase(config.archives, config.listen);
+    PLEDGER_TRY(write_file(layout_.folder_of(part) / config.genesis,
+                           ledger::encode_genesis(made_.genesis)));
+    return write_text(layout_.config_of(part), config::to_toml(config));
   }
 
   Result<> make_relay(Part part) const {

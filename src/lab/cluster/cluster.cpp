@@ -49,6 +49,7 @@ void stop_together(const Layout& layout, const std::vector<Part>& parts) {
 
 Result<net::Tls> tls_for(const Layout& layout, Part part) {
   if (part.kind == Kind::validator) return layout.validator_tls();
+  if (part.kind == Kind::archive) return discovery::trust_anyone();
   if (part.kind == Kind::relay) return layout.member_tls("office");
   return read_text_file(layout.folder_of(part) / service::kAuthorityFile)
       .and_then([](const std::string& root) { return net::Tls::make({.roots_pem = {root}}); });

@@ -19,11 +19,12 @@ config::Settings settings_of(Addresses& addresses) {
       {"feed_relays", &addresses.feed_relays,
        "Move a relay's address here, and the benchmark's wallets use it only for the feed."},
       {"wallet_names", &addresses.wallet_names, "The members that have a wallet here."},
-      {"wallets", &addresses.wallets, "The address of each of those wallets."}};
+      {"wallets", &addresses.wallets, "The address of each of those wallets."},
+      {"archives", &addresses.archives, "Each archive's address."}};
 }
 
 std::string_view to_string(Kind kind) {
-  return std::array{"validator", "relay", "wallet"}[static_cast<size_t>(kind)];
+  return std::array{"validator", "relay", "wallet", "archive"}[static_cast<size_t>(kind)];
 }
 
 Result<Layout> Layout::open(const fs::path& folder) {
@@ -73,6 +74,7 @@ std::vector<Part> Layout::parts(Kind kind) const {
 
 const std::vector<net::Address>& Addresses::of(Kind kind) const {
   if (kind == Kind::validator) return validators;
+  if (kind == Kind::archive) return archives;
   return kind == Kind::relay ? relays : wallets;
 }
 

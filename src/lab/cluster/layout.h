@@ -3,6 +3,7 @@
 //   cluster.toml, genesis, charter, office.pem, seeds
 //   validators/NN/   pledger validator run --config validators/NN/validator.toml
 //   relays/NN/       pledger relay run --config relays/NN/relay.toml
+//   archives/NN/     pledger archive run --config archives/NN/archive.toml
 //   wallets/PARTY/   pledger wallet run --config wallets/PARTY/wallet.toml
 //   wallets/PARTY@1/ and wallets/PARTY@2/, the other members if the wallet is a group
 //
@@ -24,6 +25,7 @@ namespace pledger::cluster {
 inline constexpr unsigned kPortsOfValidator = 2;
 // A relay takes one for members and then one for its metrics.
 inline constexpr unsigned kPortsOfRelay = 2;
+inline constexpr unsigned kPortsOfArchive = 2;  // Likewise.
 
 // The filler that ages a ledger.
 struct History {
@@ -38,6 +40,7 @@ struct Plan {
   consortium::TestConsortium consortium;
   uint32_t validators = 5;
   uint32_t relays = 2;
+  uint32_t archives = 0;    // Each keeps its objects in a folder on this machine.
   uint32_t hosts = 0;       // Relays give a host's limits to the first so many of `host_name`.
   uint32_t relay_mbit = 0;  // Each one's `feed_mbit`.
   // If given, these replace the counts: each part's host and first port, at which it listens on
@@ -60,8 +63,8 @@ struct Plan {
   bool has_fast_senders = false;  // Some member sends more calls than a relay allows by default.
 };
 
-enum class Kind : uint8_t { validator, relay, wallet };
-inline constexpr std::array kKinds{Kind::validator, Kind::relay, Kind::wallet};
+enum class Kind : uint8_t { validator, relay, wallet, archive };
+inline constexpr std::array kKinds{Kind::validator, Kind::relay, Kind::wallet, Kind::archive};
 std::string_view to_string(Kind kind);
 
 // The name on the certificate of a host that the benchmark runs.
@@ -73,6 +76,7 @@ struct Addresses {
   std::vector<net::Address> feed_relays;
   std::vector<std::string> wallet_names;  // A group's party is here once for each member.
   std::vector<net::Address> wallets;
+  std::vector<net::Address> archives;
 
   const std::vector<net::Address>& of(Kind kind) const;
 };
