@@ -122,6 +122,7 @@ struct Sweep {
   uint64_t first = 1;
   uint64_t count = 1;
   Script (*write)(uint64_t seed) = random_script;
+  bool is_format_3 = false;
   bool shrinks = false;
   bool tells = false;
 };
@@ -131,7 +132,9 @@ size_t count_failures(const Sweep& sweep) {
   std::map<std::string, size_t> totals;
   size_t failures = 0;
   for (uint64_t seed = sweep.first; seed < sweep.first + sweep.count; ++seed) {
-    const Script script = sweep.write(seed);
+    Script script = sweep.write(seed);
+    if (sweep.is_format_3) script.format = ledger::Format::v3;
+    genesis_of(script);  // Once, and not in each child.
     json report = play_apart(script);
     for (const auto& [name, count] : report["counts"].items()) totals[name] += count.get<size_t>();
     const std::string promise = report["promise"];
@@ -181,6 +184,7 @@ int main(int argc, char** argv) {
   app.add_flag_callback(
       "--switches", [&] { sweep.write = pledger::reference::random_switches; },
       "Play histories in which two copies stop and resume one line");
+  app.add_flag("--format-3", sweep.is_format_3, "Play on a ledger that has not switched to 4");
   app.add_flag("--shrink", sweep.shrinks, "Cut each failing history down, and print it");
   app.add_flag("--tell", sweep.tells, "Print each history, and the wallet's log");
   CLI11_PARSE(app, argc, argv);

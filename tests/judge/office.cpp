@@ -68,7 +68,9 @@ json Office::look_up(const Name& name, const std::string& clerk) {
         fmt::format("GET /v1/requests?operation={}&ref={}", to_string(operation), name.second));
     if (reply.code() == "not_found" || reply.code() == "conflict") return json();
     if (reply.status != 200) throw Broken{"true_answers", "a look-up got " + reply.text};
-    return world_.record.sightings.emplace_back(Sighting{copy_, clerk, reply.json()}).view;
+    return world_.record.sightings
+        .emplace_back(Sighting{copy_, clerk, reply.json(), world_.loop.now()})
+        .view;
   };
   json view = ask(name.first);
   if (name.first != Operation::accept || is_open(view)) return view;

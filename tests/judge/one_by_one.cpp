@@ -120,7 +120,8 @@ class Search {
     const bool may_be_false = std::ranges::any_of(unknown, [&](const Event* surprise) {
       return std::ranges::any_of(record.events, [&](const Event& event) {
         if (event.position != step.first->position || !event.has_committed()) return false;
-        if (surprise->sending) return true;  // Each copy may have refused for its own requests.
+        // Without refusal keys, each copy may have refused for its own requests (ANSWER-30).
+        if (surprise->sending) return record.format < ledger::Format::v4;
         return step.outcome == Outcome::no_room && &event < step.first &&
                has_counterparty(surprise->deed.operation) && has_counterparty(event.deed.operation);
       });

@@ -215,7 +215,7 @@ void compare_with_a_clerk_who_waits(Script script, const Record& hurried) {
 }  // namespace
 
 std::optional<Broken> play(const Script& script, Record& record) {
-  genesis_of(script.opening);
+  genesis_of(script);
   const testing::SeededRandom random(script.seed);
   try {
     Player(script, record).play();

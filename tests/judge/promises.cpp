@@ -196,17 +196,18 @@ bool is_stopped_by(const Entry& acceptance, const Entry& other) {
          acceptance.order.other == other.order.other;
 }
 
-// Whether the opposite switch of its line was entered later. Another copy's must have committed
-// first. At its own copy that must be a stop, which was entered or approved while it was open.
+// Whether it is a resumption, and a stop of its line has the last word. Another copy's must have
+// committed while it was open. At its own copy that must have been entered or approved by then.
 bool is_overruled(const Record& record, const Step& step) {
   return std::ranges::any_of(record.entries, [&](const Entry& other) {
-    if (!are_opposite_switches(*step.entry, other)) return false;
-    if (other.copy == step.entry->copy) {
-      return step.deed.operation == resume && other.started > step.entry->entered &&
-             other.started < step.ended;
+    if (step.deed.operation != resume || !are_opposite_switches(*step.entry, other)) return false;
+    if (other.copy == step.entry->copy && other.started > step.entry->entered &&
+        other.started < step.ended) {
+      return true;
     }
     const Event* ending = record.ending(other.attempts.at(0));
-    return other.entered > step.entry->entered && ending->has_committed() && ending < step.first;
+    return ending->sending->copy != step.entry->copy && ending->has_committed() &&
+           ending->at >= step.entry->entered && ending < step.first;
   });
 }
 
@@ -294,7 +295,8 @@ void check_order_of_bookings(const Record& record, const Step& step) {
   }
 }
 
-// No switch undoes one that was entered later at another copy. A stop counts from its approval.
+// No switch undoes one that was entered later at its copy, where a stop counts from its approval.
+// No resumption undoes another copy's stop that committed after its entry.
 void check_switches_across_copies(const Record& record, const std::vector<Step>& steps,
                                   const Step& step) {
   if (step.outcome != Outcome::committed) return;
@@ -310,13 +312,28 @@ void check_switches_across_copies(const Record& record, const std::vector<Step>&
       return !first.attempts.empty() && record.ending(first.attempts[0]) == other.first;
     };
     if (std::any_of(record.entries.data(), step.entry, is_repeated_by_it)) continue;
-    require(other.entry->entered < came + kTickOfAClock || other.first > step.first, "order", step,
+    const bool is_anothers = other.entry->copy != step.entry->copy;
+    if (is_anothers && step.deed.operation == stop) continue;
+    const Instant counts_from = is_anothers ? other.ended : other.entry->entered;
+    require(counts_from < came + kTickOfAClock || other.first > step.first, "order", step,
             "it undid a later switch");
   }
 }
 
+// The model has no loans, so any later payback or write-off on the line may have settled this one.
+bool may_be_settled(const Record& record, const Event& acceptance, Instant at) {
+  const auto settles = [&](const Event& event) {
+    const Deed& deed = event.deed;
+    const bool pays_back =
+        deed.is_received ? deed.operation == accept : deed.operation == pay && !is_bank(deed.other);
+    return event.has_committed() && event.at <= at && deed.other == acceptance.deed.other &&
+           (pays_back || deed.operation == write_off);
+  };
+  return std::any_of(&acceptance, record.events.data() + record.events.size(), settles);
+}
+
 void check_sightings(const Record& record, const std::vector<Step>& steps) {
-  for (const auto& [copy, clerk, view] : record.sightings) {
+  for (const auto& [copy, clerk, view, at] : record.sightings) {
     const bool is_told_to_wire = view.contains("wire") && view["wire"].at("by") == "you";
     if (view.at("receipt").is_null()) {
       if (is_told_to_wire) throw Broken{"wiring", "it is not final: " + view.dump()};
@@ -337,6 +354,7 @@ void check_sightings(const Record& record, const std::vector<Step>& steps) {
     const bool must_wire = event->has_committed() &&
                            !event->before.is_returning(event->deed.payment) &&
                            step.entry->copy == copy && step.entry->clerk == clerk;
+    if (view.at("wire").at("by") == "nobody" && may_be_settled(record, *event, at)) continue;
     require(is_told_to_wire == must_wire, "wiring", step,
             fmt::format("{} at copy {} is told {}", clerk, copy + 1, view.at("wire").dump()));
   }
@@ -344,7 +362,7 @@ void check_sightings(const Record& record, const std::vector<Step>& steps) {
 
 void check_draws_stand(const Record& record) {
   std::set<std::pair<size_t, std::string>> committed;
-  for (const auto& [copy, clerk, view] : record.sightings) {
+  for (const auto& [copy, clerk, view, at] : record.sightings) {
     if (view.at("operation") != "draw") continue;
     const std::pair<size_t, std::string> name(copy, view.at("ref"));
     if (view.at("status") == "committed") {

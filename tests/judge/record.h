@@ -70,12 +70,14 @@ struct Sighting {
   size_t copy = 0;
   std::string clerk;
   nlohmann::json view;
+  Instant at;
 };
 
 struct Record {
   std::vector<Entry> entries;
   std::vector<Sighting> sightings;
   std::vector<Event> events;
+  ledger::Format format = ledger::kCurrentFormat;
   Books opening;
   Books books;  // After the last event.
   std::multimap<Instant, std::string> diary;

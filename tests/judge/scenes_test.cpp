@@ -329,6 +329,19 @@ TEST_F(Scene, AResumptionLiftsAnEarlierStopThatItsCopyHadNotRead) {
   EXPECT_FALSE(record.books.lent[kMill].is_stopped);
 }
 
+TEST_F(Scene, ACopyThatCannotCatchUpTakesAStopButNoResumption) {
+  for (const Verb verb : {Verb::enter, Verb::upload}) {
+    script.acts.clear();
+    add(Verb::enter, {{stop, "ELSEWHERE", {}, kMill}}, 2s).copy = 1;
+    add(Verb::blind).span = 14s;
+    add(verb, {{resume, "OPEN", {}, kMill}}, 1100ms);
+    add(verb, {{stop, "SHUT", {}, consortium::kPress}});
+    play_it();
+    EXPECT_EQ(record.last({resume, "OPEN"}), nullptr);
+    EXPECT_TRUE(last(stop, "SHUT").has_committed());
+  }
+}
+
 TEST_F(Scene, AResumptionThatIsOnItsWayDoesNotUndoAnotherCopysStop) {
   add(Verb::jam).span = 5s;
   add(Verb::enter, {{resume, "EARLIER", {}, kMill}});
@@ -347,22 +360,23 @@ TEST_F(Scene, AResumptionThatLeftBeforeARestartDoesNotUndoAnotherCopysStop) {
   EXPECT_TRUE(record.books.lent[kMill].is_stopped);
 }
 
-TEST_F(Scene, AStopThatIsOnItsWayDoesNotUndoAnotherCopysResumption) {
+TEST_F(Scene, AStopThatIsOnItsWayOutlastsAnotherCopysResumption) {
   add(Verb::jam).span = 5s;
   add(Verb::enter, {{stop, "EARLIER", {}, kMill}});
   add(Verb::enter, {{resume, "LATER", {}, kMill}}, 2s).copy = 1;
   play_it();
-  EXPECT_FALSE(record.books.lent[kMill].is_stopped);
+  EXPECT_TRUE(record.books.lent[kMill].is_stopped);
 }
 
-TEST_F(Scene, AStopThatAwaitedApprovalLeavesAnotherCopysLaterResumption) {
+TEST_F(Scene, AStopWinsOverAnotherCopysResumptionThatIsOpenAtItsCommit) {
   script.approval_above = {1};
   add(Verb::enter, {{stop, "EARLIER", {}, kMill}});
   add(Verb::enter, {{resume, "LATER", {}, kMill}}, 2s).copy = 1;
   add(Verb::approve, {{stop, "EARLIER", {}, kMill}}, 1s);
   add(Verb::approve, {{resume, "LATER", {}, kMill}}, 4s).copy = 1;
   play_it();
-  EXPECT_FALSE(record.books.lent[kMill].is_stopped);
+  EXPECT_TRUE(record.books.lent[kMill].is_stopped);
+  EXPECT_EQ(last(resume, "LATER").outcome, withdrawn);
 }
 
 TEST_F(Scene, APairThatACutOvertakesEndsAsIfItHadComeJustBeforeTheCut) {
@@ -453,7 +467,17 @@ TEST_F(CrossedRefusals, AreNotGivenByCopiesThatKnowOfEachOther) {
   EXPECT_FALSE(are_both_refused());
 }
 
-TEST_F(CrossedRefusals, AreNotGivenByCopiesThatHaveYetToMeet) {
+TEST_F(CrossedRefusals, AreNotGivenByCopiesThatHaveYetToMeet) { EXPECT_FALSE(are_both_refused()); }
+
+TEST_F(CrossedRefusals, AreNotGivenInFormat3ByCopiesThatKnowOfEachOther) {
+  script.format = ledger::Format::v3;
+  for (const size_t copy : {0, 1})
+    add(Verb::enter, {{draw, "HELLO " + std::to_string(copy), {1'000'000}}}).copy = copy;
+  EXPECT_FALSE(are_both_refused());
+}
+
+TEST_F(CrossedRefusals, AreNotGivenInFormat3ByCopiesThatHaveYetToMeet) {
+  script.format = ledger::Format::v3;
   const bool are_crossed = are_both_refused();
   const pledger::testing::KnownBug mark("ANSWER-30");
   EXPECT_FALSE(are_crossed);
@@ -492,15 +516,22 @@ TEST_F(CrossedRefusalsOfKnownCopies, AreNotGivenWhileFewRequestsWait) {
 }
 
 TEST_F(CrossedRefusalsOfKnownCopies, AreNotGivenWhileManyRequestsWait) {
-  const bool are_crossed = are_both_refused(/*rows_below=*/63, /*drops_a_proof=*/false);
-  const pledger::testing::KnownBug mark("ANSWER-30");
-  EXPECT_FALSE(are_crossed);
+  EXPECT_FALSE(are_both_refused(/*rows_below=*/63, /*drops_a_proof=*/false));
 }
 
 TEST_F(CrossedRefusalsOfKnownCopies, AreNotGivenAfterAProofWasDropped) {
-  const bool are_crossed = are_both_refused(/*rows_below=*/0, /*drops_a_proof=*/true);
-  const pledger::testing::KnownBug mark("ANSWER-30");
-  EXPECT_FALSE(are_crossed);
+  EXPECT_FALSE(are_both_refused(/*rows_below=*/0, /*drops_a_proof=*/true));
+}
+
+// Each of one copy's transactions takes the next refusal key, and its next proof is always ready.
+TEST_F(Scene, AnExportersStreamOfRefusalsLetsAnotherCopyHaveItsTurn) {
+  script = {.party = kMill, .cores = 8, .longest_wait = 12s};
+  for (int64_t number = 1; number <= 100; ++number) {
+    add(Verb::enter, {{draw, "BUSY " + std::to_string(number), {1'000'000}}}, 250ms);
+    if (number == 8) add(Verb::enter, {{draw, "QUIET", {1'000'000}}}).copy = 1;
+  }
+  play_it();
+  EXPECT_LT(last(draw, "QUIET").position, last(draw, "BUSY 50").position);
 }
 
 TEST_F(Scene, AHeldPaymentDoesNotLiveOffTheDrawBelowItWhenAnotherCopySpendsItsCash) {

@@ -60,6 +60,7 @@ struct Script {
   std::vector<Act> acts;
   // It must end with the same outcomes if each act waits until the last is over.
   bool is_one_clerks = false;
+  ledger::Format format = ledger::kCurrentFormat;
   bool suspends = false;                   // The party is suspended in place of each freeze.
   std::optional<Duration> longest_wait{};  // For any request's answer.
 

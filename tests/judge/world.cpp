@@ -20,20 +20,24 @@ Books opening_books(const consortium::TestConsortium& opening, MemberId party) {
 
 }  // namespace
 
-const consortium::TestGenesis& genesis_of(size_t opening) {
-  static const std::vector<consortium::TestGenesis> kAll = [] {
+const consortium::TestGenesis& genesis_of(const Script& script) {
+  const auto make_all = [](ledger::Format format) {
     const testing::SeededRandom random(0);
     std::vector<consortium::TestGenesis> all;
-    for (const auto& members : openings()) {
+    for (consortium::TestConsortium members : openings()) {
+      members.format = format;
       all.push_back(make_test_genesis(consortium::sample_charter(), members, 1).value());
     }
     return all;
-  }();
-  return kAll.at(opening);
+  };
+  static std::map<ledger::Format, std::vector<consortium::TestGenesis>> made;
+  if (!made.contains(script.format)) made[script.format] = make_all(script.format);
+  return made[script.format].at(script.opening);
 }
 
 World::World(const Script& played, Record& kept)
-    : script(played), record(kept), dice(played.seed), ledger(genesis_of(played.opening)) {
+    : script(played), record(kept), dice(played.seed), ledger(genesis_of(played)) {
+  record.format = script.format;
   record.books = record.opening = opening_books(openings().at(script.opening), script.party);
   read_ = ledger.seals().back().header.end;
 }
@@ -89,7 +93,7 @@ void World::read_row(const consortium::Sighting& row) {
     if (is_addressed(decision)) ++place.index;
     auto& [at, sending, position] = arrivals_.at(row.row->leaf);
     position = row.position;
-    // The model's books know one bar to new business.
+    // The model's books know one bar to new business, and one way of being withdrawn.
     const bool is_barred = script.suspends && decision.outcome == Outcome::suspended;
     add({row.position,
          at,
@@ -97,7 +101,7 @@ void World::read_row(const consortium::Sighting& row) {
          sending,
          request.ref,
          deed,
-         is_barred ? Outcome::frozen : decision.outcome});
+         is_barred ? Outcome::frozen : std::min(decision.outcome, Outcome::withdrawn)});
   }
 }
 

@@ -9,7 +9,7 @@
 namespace pledger::reference {
 
 // Made once for a process, and the same in each.
-const consortium::TestGenesis& genesis_of(size_t opening);
+const consortium::TestGenesis& genesis_of(const Script& script);
 
 class World {
  public:

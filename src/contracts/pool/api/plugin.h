@@ -39,6 +39,9 @@ class PoolPlugin final : public Plugin {
                           const RequestState& state) const override;
   void add_for_caller(const Context& context, const Call& call, const RequestState& state,
                       nlohmann::json& view) const override;
+  bool is_taken_only_on_fresh_books(wallet::Operation operation) const override {
+    return pool::could_undo_a_switch(pool::from_wallet(operation));
+  }
   bool leaves_its_clerk_a_duty(wallet::Operation operation) const override;
   void on_hold_ended(const wallet::RequestState& state) override;
   void on_tried_again(const wallet::RequestState& state) override;

@@ -30,19 +30,25 @@ inline Serial serial_of(const NumberedKey& key) {
 // competes with a payback. A copy can thus switch a line only once it has read the last switch.
 struct Stamp {
   MemberId borrower = 0;
-  uint64_t number = 0;      // At most Serial::kLastNumber.
-  uint64_t entered_ms = 1;  // Unix time. It is no part of the key.
+  uint64_t number = 0;  // At most Serial::kLastNumber.
+  // For terms, the end of the ledger at their entry, or kMaxKeyValue if that is not known. It is no
+  // part of the key. Release 0.6 writes and reads a Unix time here.
+  uint64_t entry = 1;
   bool operator==(const Stamp&) const = default;
 };
 constexpr bool is_stamped(Operation operation) {
   using enum Operation;
   return operation == stop || operation == resume || operation == terms;
 }
+// A stop is always taken. These two need fresh books.
+constexpr bool could_undo_a_switch(Operation operation) {
+  return operation == Operation::resume || operation == Operation::terms;
+}
 inline bool takes_a_stamp(const Decision& decision) {
   return decision.outcome == Outcome::committed && is_stamped(decision.request.operation);
 }
 inline NumberedKey key_of(const Stamp& stamp) {
-  return {Series::stamp, stamp.borrower, stamp.number, std::min(stamp.entered_ms, kMaxKeyValue)};
+  return {Series::stamp, stamp.borrower, stamp.number, std::min(stamp.entry, kMaxKeyValue)};
 }
 inline Stamp stamp_of(const NumberedKey& key) { return {key.line, key.number, key.value}; }
 

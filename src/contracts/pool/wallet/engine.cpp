@@ -83,6 +83,8 @@ judging::Cents Engine::sealed(judging::Counter counter) const {
     case Counter::stamp:
       return old_numbers_->first_free(
           Stamp{MemberId(counter.of), stamps_->next_number(MemberId(counter.of))});
+    case Counter::refusal:
+      return refusal_keys_->next_number();
     case Counter::other_cash:
       return in_range(sealed({Counter::cash}) - returned_cash_->total().cents).cents;
     case Counter::all_returned:
@@ -122,6 +124,7 @@ Result<> Engine::open(wallet::Host& host) {
   }
   PLEDGER_TRY(other_copies_.emplace(host).load());
   PLEDGER_TRY(stamps_.emplace(host.store()).load());
+  PLEDGER_TRY(refusal_keys_.emplace(host.store()).load());
   PLEDGER_TRY(returned_cash_.emplace(host).load());
   const auto busy_cores = host.store().get_as<uint32_t>(kBusyCoresTable, {0});
   PLEDGER_TRY(busy_cores);
@@ -160,6 +163,8 @@ Result<> Engine::forget_feed() {
   PLEDGER_TRY(returned_cash_->erase_saved());
   PLEDGER_TRY(lending_->erase_saved());
   PLEDGER_TRY(stamps_->erase_saved());
+  PLEDGER_TRY(refusal_keys_->erase_saved());
+  PLEDGER_TRY(open_->uploads().forget_positions());
   return holdings_->erase_saved();
 }
 

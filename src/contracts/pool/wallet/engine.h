@@ -7,15 +7,16 @@
 #include <map>
 
 #include "contracts/pool/wallet/completing.h"
+#include "contracts/pool/wallet/giving_way.h"
 #include "contracts/pool/wallet/holdings.h"
 #include "contracts/pool/wallet/late_acceptances.h"
-#include "contracts/pool/wallet/loans/giving_way.h"
 #include "contracts/pool/wallet/loans/lending.h"
 #include "contracts/pool/wallet/open_requests.h"
 #include "contracts/pool/wallet/other_copies.h"
 #include "contracts/pool/wallet/pairs.h"
 #include "contracts/pool/wallet/plan/planner.h"
 #include "contracts/pool/wallet/recovery/pool_replay.h"
+#include "contracts/pool/wallet/refusal_keys.h"
 #include "contracts/pool/wallet/returned_cash.h"
 #include "contracts/pool/wallet/stamps.h"
 #include "contracts/pool/wallet/unread_mail.h"
@@ -147,6 +148,7 @@ class Engine final : public wallet::Contract {
   mutable std::optional<OldNumbers> old_numbers_;
   std::optional<OtherCopies> other_copies_;
   std::optional<Stamps> stamps_;
+  std::optional<RefusalKeys> refusal_keys_;
 
   // A look at the judge may move its cursors.
   mutable judging::Judge judge_{std::bind_front(&Engine::sealed, this)};

@@ -88,10 +88,8 @@ wallet::Draft Engine::draft_of(const Job& job, const wallet::SealView& head) {
     const LedgerRequest& booked = plan.decisions.back().request;
     if (outcome == Outcome::committed && booked.details != record->request().details)
       draft.items.back().completed = to_wallet(booked);
-    if (const auto stamp = job.stamps.find(rank); stamp != job.stamps.end()) {
-      const uint64_t entered_ms = open_->uploads().entry_of(*record).unix_time_ms;
-      plan.keys.push_back(key_of(Stamp{*booked.to, stamp->second, entered_ms}));
-    }
+    if (const auto stamp = job.stamps.find(rank); stamp != job.stamps.end())
+      plan.keys.push_back(key_of(open_->stamp_for(*record, stamp->second, plan.anchor.format)));
     if (!record->second) continue;
     plan.decisions.push_back({from_wallet(record->second->request()), outcome_of_payment(outcome)});
     draft.items.push_back({record->second, to_wallet(outcome)});
@@ -102,6 +100,7 @@ wallet::Draft Engine::draft_of(const Job& job, const wallet::SealView& head) {
     lending_->stated_principal().mark(*serial, plan.decisions, entries);
     plan.keys.push_back(key_of(*serial));
   }
+  if (job.refusal_key) plan.keys.push_back({.series = Series::refusal, .number = *job.refusal_key});
   if (job.knock) plan.keys.push_back(key_of(*job.knock));
   const auto addressed =
       std::ranges::find_if(plan.decisions, [](const Decision& one) { return is_addressed(one); });

@@ -1,5 +1,4 @@
 // What the member's rows in a seal do to its notes and books.
-#include "contracts/pool/rules/greeting.h"
 #include "contracts/pool/rules/pair.h"
 #include "contracts/pool/wallet/engine.h"
 #include "contracts/pool/wallet/state_of.h"
@@ -44,13 +43,8 @@ std::optional<std::vector<wallet::HistoryLine>> Engine::read(
   heed_other_store(origin, *effects, seal.header.unix_time_ms);
   remember_pairs(effects->decisions);
   for (const auto& [index, stamp] : effects->stamps) stamps_->on_taken(stamp);
+  for (const NumberedKey& key : effects->keys) refusal_keys_->on_taken(key);
   if (effects->serial) lending_->on_taken(*effects->serial, effects->decisions);
-  if (!effects->received.empty() &&
-      seal.registry().find(finding.sender)->role != notes::Role::bank) {
-    lending_->set_reads_passing(
-        finding.sender, is_greeted(finding.scan->delivery.salt, seal.registry(), *finding.key, self,
-                                   effects->received.front()));
-  }
 
   std::vector<wallet::HistoryLine> lines = lines_of(*effects);
   mark_overtaken(lines, effects->decisions);
@@ -131,12 +125,8 @@ void Engine::heed_other_store(const wallet::Origin& origin, const Effects& effec
   if (origin.is_forgotten || sealed_ms <= host_->restored_ms()) open_->on_forgotten_commits();
   if (!origin.is_forgotten && origin.authorship != wallet::Authorship::unstated)
     other_copies_->on_transaction(sealed_ms);
-  for (const auto& [index, stamp] : effects.stamps) {
-    // A clock that is fast must not let a resumption withdraw a stop that came after its seal.
-    const LedgerRequest& request = decisions.at(index).request;
-    const uint64_t latest_ms = request.operation == Operation::resume ? sealed_ms : UINT64_MAX;
-    open_->on_committed_elsewhere(request, std::min(stamp.entered_ms, latest_ms));
-  }
+  for (const auto& [index, stamp] : effects.stamps)
+    open_->on_committed_elsewhere(decisions.at(index).request, stamp);
 }
 
 void Engine::remember_pairs(std::span<const Decision> decisions) {

@@ -63,7 +63,6 @@ wallet::Rank OpenRequests::first_rank_of(const wallet::RequestRecord& record) {
 
 void OpenRequests::on_entered(const wallet::RecordView& record) {
   const wallet::RequestRecord::Saved& saved = record->saved;
-  uploads_.on_entered(*record);
   if (uploads_.is_overruled(*record)) host_.rule(*record, wallet::Outcome::withdrawn);
   const bool awaits_draw = saved.after && !saved.ruling && open_.contains(*saved.after);
   const bool awaits_approval = saved.state.is_held || awaits_held_draw(*record);
@@ -83,7 +82,7 @@ void OpenRequests::on_entered(const wallet::RecordView& record) {
   if (saved.ruling) want.ruling = from_wallet(*saved.ruling);
   want.admission = saved.admission;
   // A recovery gives it a new ticket.
-  if (!record->is_asked_again) want.ticket = uploads_.entry_of(*record).ticket;
+  if (!record->is_asked_again) want.ticket = uploads_.entry_of(*record);
   judge_.enter(std::move(want));
   const wallet::RecordView pay = payment_after(*record);
   if (pay && !pay->saved.rank && open_.contains(pay->ticket())) on_entered(pay);
@@ -180,41 +179,54 @@ void OpenRequests::withdraw_unranked_rivals_of(const wallet::RequestRecord& late
   const bool withdraws = operation == Operation::stop || operation == Operation::terms;
   if (!withdraws || later.saved.ruling || later.is_asked_again) return;
   const LedgerRequest request = from_wallet(later.request());
-  const EntryTime came{uploads_.entry_of(later).ticket};
+  const wallet::Ticket came = uploads_.entry_of(later);
   uploads_.overrule(request, came);
   for (const wallet::RecordView& rival : overruled_by(request, came)) {
     if (!rival->saved.rank) withdraw(rival);
   }
 }
 
+// A copy of release 0.6, which only format 3 admits, takes the entry for a time. With these values
+// it withdraws its open resumptions and terms, and never a stop.
+Stamp OpenRequests::stamp_for(const wallet::RequestRecord& record, uint64_t number,
+                              ledger::Format format) const {
+  const Operation operation = from_wallet(record.request().operation);
+  Stamp stamp{record.request().to.value(), number};
+  if (operation != Operation::resume) stamp.entry = kMaxKeyValue;
+  if (operation == Operation::terms && has_numbered_keys(format))
+    stamp.entry = uploads_.position_of(record).value_or(kMaxKeyValue);
+  return stamp;
+}
+
 // A rival that is on its way has the same stamp, so it cannot commit any more.
-void OpenRequests::on_committed_elsewhere(const LedgerRequest& request, uint64_t entered_ms) {
-  if (!is_stamped(request.operation)) return;
+void OpenRequests::on_committed_elsewhere(const LedgerRequest& request, const Stamp& stamp) {
+  if (request.operation == Operation::resume) return;
+  const ledger::Position position =
+      request.operation == Operation::terms ? stamp.entry : UINT64_MAX;
   // If this store has the request too, what it took after that one stays. A file's rows share one
-  // time of entry, so their own tickets order them.
+  // place of entry, so their own tickets order them.
   const auto twin = host_.find_unsealed(to_wallet(request.operation), request.ref);
   const auto place_of = [this](const wallet::RequestRecord& record) {
-    return std::pair(uploads_.entry_of(record).ticket, record.ticket());
+    return std::pair(uploads_.entry_of(record), record.ticket());
   };
-  EntryTime came{.unix_time_ms = entered_ms};
-  const std::vector<wallet::RecordView> rivals = overruled_by(request, came);
-  if (twin) came.ticket = place_of(*twin).first;
-  uploads_.overrule(request, came);
-  for (const wallet::RecordView& rival : rivals) {
+  constexpr wallet::Ticket kAfterAll{UINT64_MAX};
+  uploads_.overrule(request, twin ? uploads_.entry_of(*twin) : kAfterAll, position);
+  for (const wallet::RecordView& rival : overruled_by(request, kAfterAll)) {
+    if (uploads_.position_of(*rival) > position) continue;
     if (!twin || place_of(*rival) < place_of(*twin)) withdraw(rival);
   }
   save_admissions();
 }
 
 std::vector<wallet::RecordView> OpenRequests::overruled_by(const LedgerRequest& request,
-                                                           const EntryTime& came) const {
+                                                           wallet::Ticket came) const {
   std::vector<wallet::RecordView> rivals;
-  for (const Operation other : {Operation::stop, Operation::resume, Operation::terms}) {
+  for (const Operation other : {Operation::resume, Operation::terms}) {
     const auto end = line_changes_.lower_bound({other, request.to.value() + 1, {}});
     for (auto each = line_changes_.lower_bound({other, *request.to, {}}); each != end; ++each) {
       const wallet::RecordView& earlier = open_.at(std::get<wallet::Ticket>(*each)).record;
-      if (!earlier->saved.ruling && !earlier->is_decided() &&
-          came.is_after(uploads_.entry_of(*earlier)) && would_undo(*earlier, request.operation)) {
+      if (!earlier->saved.ruling && !earlier->is_decided() && uploads_.entry_of(*earlier) < came &&
+          would_undo(*earlier, request.operation)) {
         rivals.push_back(earlier);
       }
     }
@@ -242,6 +254,7 @@ bool OpenRequests::is_awaited_by_a_row(const wallet::RequestRecord& record) cons
 void OpenRequests::list(const wallet::RecordView& record) {
   const wallet::Request& request = (record->second ? *record->second : *record).request();
   const auto [listed, is_new] = open_.try_emplace(record->ticket());
+  if (is_new) uploads_.on_listed(*record);
   is_new ? bindings_.on_listed(*record) : count(listed->second, -1);
   const bool are_seats_right =
       !is_new && listed->second.awaits_a_person == awaits_a_person(*record);

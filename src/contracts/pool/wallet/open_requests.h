@@ -26,8 +26,12 @@ class OpenRequests {
   void on_entered(const wallet::RecordView& record);
   void on_seated(const wallet::RecordView& record);
   void on_settled(const wallet::RequestRecord& record);
-  // Another store has got this request through, which was entered there at that time.
-  void on_committed_elsewhere(const LedgerRequest& request, uint64_t entered_ms);
+  // Another store has got this switch through. A resumption or terms is taken only on fresh books,
+  // so each one that is open here came before that commit, and is withdrawn if it would undo it.
+  // Only terms that were entered beyond the position in the stamp stay.
+  void on_committed_elsewhere(const LedgerRequest& request, const Stamp& stamp);
+  Stamp stamp_for(const wallet::RequestRecord& record, uint64_t number,
+                  ledger::Format format) const;
   // The store had sent requests that it has forgotten, so it has been put back.
   void on_forgotten_commits();
   // Saves the judge's turns, bindings and withdrawals. Call it whenever a job has started.
@@ -61,7 +65,7 @@ class OpenRequests {
   void withdraw_unranked_rivals_of(const wallet::RequestRecord& later);
   // The open requests over which this one has the last word.
   std::vector<wallet::RecordView> overruled_by(const LedgerRequest& request,
-                                               const EntryTime& came) const;
+                                               wallet::Ticket came) const;
   void withdraw(const wallet::RecordView& record);
   wallet::RecordView payment_after(const wallet::RequestRecord& draw) const;
   wallet::Rank first_rank_of(const wallet::RequestRecord& record);

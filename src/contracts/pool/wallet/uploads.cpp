@@ -1,30 +1,31 @@
 #include "contracts/pool/wallet/uploads.h"
 
 #include "contracts/pool/wallet/judge/rules.h"
-#include "wallet/sync/ledger_clock.h"
 
 namespace pledger::pool {
 namespace {
 
-constexpr std::string_view kUploadsTable = "switching_files.1";  // By file.
-constexpr std::string_view kLateStopsTable = "late_stops.1";     // An EntryTime, by ticket.
+constexpr std::string_view kUploadsTable = "switching_files.1";     // By file.
+constexpr std::string_view kPositionsTable = "switch_positions.1";  // By file and ticket.
+
+Bytes key_of(wallet::FileId file) { return encode(file, wallet::Ticket{}); }
+Bytes key_of(const wallet::RequestRecord& record) {
+  return record.is_row() ? key_of(record.saved.file) : encode(wallet::kNoFile, record.ticket());
+}
+
+bool are_single_terms(const wallet::RequestRecord& record) {
+  return from_wallet(record.request().operation) == Operation::terms && !record.is_row();
+}
 
 }  // namespace
 
-// Only another copy's resumption goes ahead of a stop that awaits no approval. A stop that a
-// recovery lost had committed, so it does again.
 bool would_undo(const wallet::RequestRecord& earlier, Operation later) {
   const Operation operation = from_wallet(earlier.request().operation);
-  if (operation == Operation::stop)
-    return later == Operation::resume && !earlier.state().is_held && !earlier.is_asked_again;
   return judging::precedence_of({.operation = later}, {.operation = operation}) ==
          judging::Precedence::withdraws_it;
 }
 
 Result<> Uploads::load() {
-  const auto stops = host_.store().list_as<EntryTime>(kLateStopsTable);
-  PLEDGER_TRY(stops);
-  for (const auto& [ticket, unix_time_ms] : *stops) late_stops_[ticket] = unix_time_ms;
   return host_.store().list_as<Upload>(kUploadsTable).map([this](const auto& saved) {
     for (const Upload& upload : saved) all_[upload.file] = upload;
   });
@@ -32,9 +33,10 @@ Result<> Uploads::load() {
 
 // After a restart tickets go on from the open requests, which may all be older than the file.
 void Uploads::expect(wallet::FileId file) {
-  const EntryTime now{{host_.take_rank().value}, host_.clock().now_ms()};
+  const wallet::Ticket now{host_.take_rank().value};
+  if (!all_.contains(file) && host_.ready()) save_position(key_of(file));
   Upload& upload = all_.try_emplace(file, Upload{file, now}).first->second;
-  upload.saved.ticket = std::min(upload.saved.ticket, now.ticket);
+  upload.saved = std::min(upload.saved, now);
   expected_.push_back(file);
   save(upload);
 }
@@ -45,33 +47,41 @@ void Uploads::on_whole(wallet::FileId file) {
   save(all_.at(file));
 }
 
-void Uploads::on_entered(const wallet::RequestRecord& record) {
-  if (from_wallet(record.request().operation) != Operation::stop || record.is_asked_again) return;
-  const EntryTime latest{record.ticket(), host_.clock().latest_ms()};
-  if (latest.unix_time_ms <= host_.clock().now_ms()) return;
-  if (late_stops_.emplace(latest.ticket, latest.unix_time_ms).second)
-    host_.store().put(kLateStopsTable, encode(latest.ticket), encode(latest));
+void Uploads::on_listed(const wallet::RequestRecord& record) {
+  if (are_single_terms(record) && !record.is_from_earlier_run) save_position(key_of(record));
 }
 
 void Uploads::on_settled(const wallet::RequestRecord& record) {
-  if (late_stops_.erase(record.ticket()) > 0)
-    host_.store().erase(kLateStopsTable, encode(record.ticket()));
+  if (are_single_terms(record)) host_.store().erase(kPositionsTable, key_of(record));
 }
 
-EntryTime Uploads::entry_of(const wallet::RequestRecord& record) const {
+std::optional<ledger::Position> Uploads::position_of(const wallet::RequestRecord& record) const {
+  return record.is_asked_again ? std::nullopt : position_under(key_of(record));
+}
+
+Result<> Uploads::forget_positions() { return host_.store().clear({kPositionsTable}); }
+
+void Uploads::save_position(const Bytes& key) {
+  host_.store().put(kPositionsTable, key, encode(host_.follower().head()->header.end));
+}
+
+std::optional<ledger::Position> Uploads::position_under(const Bytes& key) const {
+  return host_.store().get_as<ledger::Position>(kPositionsTable, key).value_or(std::nullopt);
+}
+
+wallet::Ticket Uploads::entry_of(const wallet::RequestRecord& record) const {
   const auto upload = all_.find(record.saved.file);
-  EntryTime entry = upload != all_.end() ? upload->second.saved
-                                         : EntryTime{record.ticket(), record.ledger_entered_ms()};
-  if (const auto late = late_stops_.find(record.ticket()); late != late_stops_.end())
-    entry.unix_time_ms = std::max(entry.unix_time_ms, late->second);
-  return entry;
+  return upload != all_.end() ? upload->second.saved : record.ticket();
 }
 
-void Uploads::overrule(const LedgerRequest& request, const EntryTime& came) {
+void Uploads::overrule(const LedgerRequest& request, wallet::Ticket came,
+                       ledger::Position position) {
   const LastWord word{request.operation, request.to.value()};
   for (const wallet::FileId file : expected_) {
     Upload& upload = all_.at(file);
-    if (!came.is_after(upload.saved) || std::ranges::count(upload.last_words, word) > 0) continue;
+    if (came <= upload.saved || position_under(key_of(file)) > position ||
+        std::ranges::count(upload.last_words, word) > 0)
+      continue;
     upload.last_words.push_back(word);
     save(upload);
   }

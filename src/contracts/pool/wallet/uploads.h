@@ -1,4 +1,6 @@
-// A file's switches of lines count as entered when the file was saved, though a full or restarted
+// When each switch of a line was entered: among this store's requests, and in the ledger's order.
+//
+// A file's switches count as entered when the file was saved, though a full or restarted
 // wallet may take long to give their rows to the desk. This keeps that place for them.
 #pragma once
 
@@ -8,16 +10,6 @@
 #include "wallet/contract.h"
 
 namespace pledger::pool {
-
-// When a request came, as far as this store's tickets and the clock tell.
-struct EntryTime {
-  wallet::Ticket ticket{UINT64_MAX};
-  uint64_t unix_time_ms = UINT64_MAX;
-
-  bool is_after(const EntryTime& other) const {
-    return other.ticket < ticket && other.unix_time_ms < unix_time_ms;
-  }
-};
 
 // Whether an open request must be withdrawn, since one of that operation was entered later on its
 // line and has gone ahead of it.
@@ -32,16 +24,20 @@ class Uploads {
   void expect(wallet::FileId file);
   void on_whole(wallet::FileId file);
 
-  // A stop that is entered while the ledger's time is in doubt counts as entered as late as it may
-  // have been, so that no earlier resumption withdraws it.
-  void on_entered(const wallet::RequestRecord& record);
+  // Call the first when the pool first hears of a request in this run.
+  void on_listed(const wallet::RequestRecord& record);
   void on_settled(const wallet::RequestRecord& record);
+  // For terms: the end of the ledger at their entry, which was on fresh books. A recovery makes all
+  // of these unknown.
+  std::optional<ledger::Position> position_of(const wallet::RequestRecord& record) const;
+  Result<> forget_positions();
 
   // Its place in the order of entry.
-  EntryTime entry_of(const wallet::RequestRecord& record) const;
-  // For a stop, terms or another copy's resumption, which then has the last word over the rows that
-  // are still to come.
-  void overrule(const LedgerRequest& request, const EntryTime& came);
+  wallet::Ticket entry_of(const wallet::RequestRecord& record) const;
+  // For a stop or terms, which then has the last word over earlier rows that are still to come.
+  // Another store's terms do not have it over a file that was saved beyond their `position`.
+  void overrule(const LedgerRequest& request, wallet::Ticket came,
+                ledger::Position position = UINT64_MAX);
   bool is_overruled(const wallet::RequestRecord& row) const;
 
  private:
@@ -52,16 +48,18 @@ class Uploads {
   };
   struct Upload {
     wallet::FileId file;
-    EntryTime saved;
+    wallet::Ticket saved;
+    uint64_t unused = 0;  // Release 0.6 kept a time here.
     std::vector<LastWord> last_words{};
   };
 
   void save(const Upload& upload);
+  void save_position(const Bytes& key);
+  std::optional<ledger::Position> position_under(const Bytes& key) const;
 
   wallet::Host& host_;
   std::map<wallet::FileId, Upload> all_;
   std::vector<wallet::FileId> expected_;
-  std::map<wallet::Ticket, uint64_t> late_stops_;  // Their times of entry.
 };
 
 }  // namespace pledger::pool

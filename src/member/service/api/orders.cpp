@@ -142,6 +142,9 @@ Result<> enter_within_quota(Context& context, const Call& call, const wallet::Re
     return context.approvals.enter(request, clerk, false, patience, std::move(as_first_try));
   }
   const bool is_new = Retry{try_again}.starts_afresh(context, *known);
+  const Plugin& owner = context.plugins.owner_of(request.operation, context.wallet.catalogue());
+  if (is_new && !call.has_fresh_books && owner.is_taken_only_on_fresh_books(request.operation))
+    return fail("old_books", "the wallet may not have read what another copy has done");
   PLEDGER_TRY(
       context.approvals.enter(request, clerk, try_again, patience, std::move(done), is_pair));
   if (is_new) context.recent_calls.note(call, name);

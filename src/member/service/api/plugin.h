@@ -63,7 +63,10 @@ class Plugin {
                             wallet::Request& /*request*/) const {
     return {};
   }
-  // The reverse, for details that are not empty. An approver restates what this shows.
+  // Whether a new request could undo another copy's, unless the wallet has read all before it.
+  virtual bool is_taken_only_on_fresh_books(wallet::Operation /*operation*/) const { return false; }
+  // The reverse of `complete`, for details that are not empty. An approver restates what this
+  // shows.
   virtual nlohmann::json show_details(wallet::Operation /*operation*/, ByteView /*details*/) const {
     return nlohmann::json::object();
   }

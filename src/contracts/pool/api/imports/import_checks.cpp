@@ -119,6 +119,8 @@ class Checks {
           "status and receipt if it is new",
           to_string(row.request.operation), sheets::in_quotes(row.request.ref));
     }
+    if (!state && could_undo_a_switch(row.request.operation))
+      return problem_in(check_fresh(context_, *call_));
     if (!is_answer(row.request.operation)) return "";
     return problem_in(check_answer(engine_.book(), to_wallet(row.request)));
   }
@@ -232,7 +234,8 @@ void check_each_row(Context& context, const Call::Ptr& call, const sheets::Sheet
   if (std::ranges::none_of(sheet.rows, is_a_switch) && !checks->names_payments_or_loans())
     return walk();
   // Another copy of the wallet may have switched the line or made the loan. If the ledger is out of
-  // reach, a file with no unknown payment or loan is taken all the same, since a stop is urgent.
+  // reach, a file with no resumption, terms, unknown payment or loan is taken all the same, since a
+  // stop is urgent.
   context.fresh_books.await(call, std::move(walk));
 }
 

@@ -204,6 +204,7 @@ std::optional<std::string_view> kind_of_retry(const Context& context, const shee
                                               const RequestState& state) {
   if (!came_to_nothing(context, state)) return std::nullopt;
   if (ending_of(row.request, state) == Ending::conflict) return "corrected";
+  if (state.declined_by == wallet::kOvertaken) return "refused";  // Nobody said no to it.
   return status_of(state) == Status::committed ? "returned" : to_string(status_of(state));
 }
 
@@ -256,6 +257,8 @@ struct RetriedRows {
       });
     }
     if (rows.empty()) return fail("no_change", "this file has no such row to try again");
+    const auto could_undo = [](auto& row) { return could_undo_a_switch(row.request.operation); };
+    if (std::ranges::any_of(rows, could_undo)) PLEDGER_TRY(check_fresh(context, *call));
     const Result<Source> source = imports_of(context).tables().source(import);
     PLEDGER_TRY(source);
     PLEDGER_TRY(check_not_removed(context, *call));
@@ -297,7 +300,15 @@ Result<> retry(Context& context, const Call::Ptr& call) {
   if (retry.kinds.contains("returned") && !call->has_fresh_books) {
     return fail("old_books", "the wallet may not have read a return");
   }
-  return answer_from_rows(context, call, std::move(retry));
+  const notes::Member* self = context.wallet.follower().self();
+  if (self == nullptr || self->role != notes::Role::bank)
+    return answer_from_rows(context, call, std::move(retry));
+  // Some of the rows may be resumptions or terms. Other rows are taken in an outage too.
+  context.fresh_books.await(call, [&context, call, retry = std::move(retry)]() mutable {
+    const Result<> begun = answer_from_rows(context, call, std::move(retry));
+    if (!begun) call->send_error(begun.error());
+  });
+  return {};
 }
 
 }  // namespace

@@ -23,9 +23,9 @@ Decision decision_for(const Serial& serial) {
 }
 
 Decision decision_of_stamp(const Stamp& stamp) {
-  return withdrawn_return(
-      {stamp.number * notes::kMaxMembers + stamp.borrower, kIndexOfStamps},
-      int64_t(std::clamp<uint64_t>(stamp.entered_ms, 1, notes::kMaxAmount.cents)), stamp.borrower);
+  return withdrawn_return({stamp.number * notes::kMaxMembers + stamp.borrower, kIndexOfStamps},
+                          int64_t(std::clamp<uint64_t>(stamp.entry, 1, notes::kMaxAmount.cents)),
+                          stamp.borrower);
 }
 
 Decision decision_of_knock(const Knock& knock) {

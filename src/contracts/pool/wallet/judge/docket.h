@@ -153,6 +153,9 @@ class Docket {
   // Whether it, or an earlier one of a lane that it is in, awaits a person.
   bool is_behind_a_person(const Entry& entry) const;
 
+  // Whether the ledger's format has Series::refusal.
+  bool has_refusal_keys() const { return has_refusal_keys_; }
+  void set_has_refusal_keys(bool has) { has_refusal_keys_ = has; }
   bool has_other_copies() const { return has_other_copies_; }
   void set_has_other_copies(bool has) { has_other_copies_ = has; }
 
@@ -195,6 +198,7 @@ class Docket {
   // Those that switch a line, and have neither a turn nor a ruling.
   absl::btree_map<std::tuple<MemberId, wallet::Ticket, Rank>, Entry*> switches_;
   bool has_other_copies_ = false;
+  bool has_refusal_keys_ = false;
   Turn next_turn_;
   uint64_t arrivals_ = 0;
   uint64_t set_back_through_ = 0;

@@ -185,7 +185,8 @@ Review Judge::review(JobId id, Stake stake) const {
     const Stake* theirs = other.stakes.find(stake.counter);
     if (theirs == nullptr || (other_id >= id && other.stage == Job::unsent)) continue;
     if (other.stage == Job::committed ||
-        (other.is_claimed && stake.counter.kind == Counter::serial)) {
+        (other.is_claimed &&
+         (stake.counter.kind == Counter::serial || stake.counter.kind == Counter::refusal))) {
       sure += theirs->change();
       unsealed_takes += std::max<Cents>(0, -theirs->change());
       // A receipt gives the outcomes, and only a seal shows what a line took.

@@ -28,6 +28,7 @@ class Judge {
 
   void on_books_changed();
   void set_has_other_copies(bool has);  // As far as the wallet knows.
+  void set_has_refusal_keys(bool has) { docket_.set_has_refusal_keys(has); }
   // Both need a request that is in no job, or unknown.
   void enter(Want want);
   void erase(Rank rank);
@@ -70,7 +71,7 @@ class Judge {
   Review review(JobId id) const;
   void on_sent(JobId id);
   void on_failed(JobId id);  // It keeps its place, and is unsent again.
-  // It has a receipt that only a seal can confirm. The next serial need not wait for that.
+  // It has a receipt that only a seal can confirm. The next numbered key need not wait for that.
   void on_claimed(JobId id) { jobs_.at(id).is_claimed = true; }
   void on_committed(JobId id);
   // The wallet has read a transaction of its member's that is no job's.

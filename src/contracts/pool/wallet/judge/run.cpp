@@ -16,6 +16,10 @@ bool is_spendable(Counter counter) {
   return counter.kind <= Counter::cash || counter.kind == Counter::available;
 }
 
+bool is_a_lack(Outcome outcome) {
+  return outcome == Outcome::no_room || outcome == Outcome::no_debt || outcome == Outcome::no_cash;
+}
+
 bool has_passed(const Entry& entry) {
   return entry.want.admission && entry.want.admission->only_as;
 }
@@ -232,11 +236,21 @@ class Run::Pass {
   }
 
   // Another copy may be refusing a request for lack of just what this run gives, and no order would
-  // explain both. A long queue or a second try cannot wait for a seal at each refusal.
+  // explain both. So each transaction that refuses for a lack takes the member's next refusal key,
+  // and of two that were judged without each other only one commits. Nothing lifts the refusal of
+  // an acceptance, so that needs none.
+  bool needs_refusal_key(const Entry& entry, Outcome outcome) const {
+    const bool is_final = entry.want.ruling || entry.want.request.operation == Operation::accept;
+    return run_.docket_->has_refusal_keys() && !is_final && is_a_lack(outcome);
+  }
+
+  // Without those keys, a refusal waits for the seal of the requests that cause it. A long queue or
+  // a second try cannot wait for a seal at each refusal.
   bool must_follow_the_run(const Entry& entry, const Verdict& verdict) {
     const Docket& docket = *run_.docket_;
-    if (verdict.outcome == Outcome::committed || !docket.has_other_copies() ||
-        docket.waiting() > kMaxRequestsPerTx || entry.arrival <= docket.set_back_through()) {
+    if (verdict.outcome == Outcome::committed || docket.has_refusal_keys() ||
+        !docket.has_other_copies() || docket.waiting() > kMaxRequestsPerTx ||
+        entry.arrival <= docket.set_back_through()) {
       return false;
     }
     return std::ranges::any_of(verdict.stakes, [this](const Stake& stake) {
@@ -294,9 +308,10 @@ class Run::Pass {
     std::optional<uint64_t> stamp;
     if (verdict.outcome == Outcome::committed && is_stamped(entry.want.request.operation))
       stamp = uint64_t(now({Counter::stamp, to}).expected);
+    const bool needs_key = needs_refusal_key(entry, *verdict.outcome);
     const Reply reply =
         planner_({&entry.want, *verdict.outcome, entry.is_row, had_better_wait(entry, verdict),
-                  is_serial, verdict.redraws, stamp});
+                  is_serial, verdict.redraws, stamp, needs_key});
     has_stopped_ = reply == Reply::stop;
     if (reply != Reply::take) return reply;
     for (Stake& stake : verdict.stakes) {
@@ -308,6 +323,7 @@ class Run::Pass {
     if (verdict.outcome == Outcome::committed) run_.amounts_ += entry.want.request.amount.cents;
     if (is_serial && !run_.serial_) run_.serial_ = {to, take_number({Counter::serial, to})};
     if (entry.want.request.to) run_.counterparty_ = to;
+    if (needs_key && !run_.refusal_key_) run_.refusal_key_ = take_number({Counter::refusal});
     if (stamp) take_number({Counter::stamp, to});
     run_.needs_confirming_ |= verdict.needs_confirming;
     run_.is_second_try_ |=

@@ -46,6 +46,7 @@ class Run {
     bool needs_serial = false;
     bool redraws = false;
     std::optional<uint64_t> stamp{};  // Its number, if the request needs a Stamp.
+    bool needs_refusal_key = false;
 
     Sums change() const { return want->change(redraws); }
     // Whether it is a pair that goes without its draw. Only a draw can carry the other outcomes.
@@ -73,6 +74,7 @@ class Run {
   bool is_unfinished() const { return is_unfinished_; }
   const Stakes& stakes() const { return stakes_; }
   std::optional<Serial> serial() const { return serial_; }
+  std::optional<uint64_t> refusal_key() const { return refusal_key_; }  // Its number.
 
  private:
   friend class Judge;
@@ -94,6 +96,7 @@ class Run {
   absl::flat_hash_map<Entry*, bool> parked_;
   Stakes stakes_;
   std::optional<Serial> serial_;
+  std::optional<uint64_t> refusal_key_;
   std::optional<MemberId> counterparty_;
   Cents amounts_ = 0;  // Of the requests that commit.
   bool needs_confirming_ = false;

@@ -6,9 +6,18 @@ namespace pledger::pool::plan {
 namespace {
 
 constexpr size_t kCallsUntilDormant = 30;  // Of `tidy`, so about a minute.
+// The jobs that take one series of keys commit in turn, and the last must do so while its root
+// lasts.
+constexpr size_t kLongestChain = 40;
 
 bool commits(const Run::Offer& offer, Operation operation) {
   return offer.want->request.operation == operation && offer.outcome == Outcome::committed;
+}
+
+// A stop is too urgent to give way.
+bool could_compete(const Run::Offer& offer) {
+  return offer.needs_serial || offer.needs_refusal_key || offer.change().losses() != Sums{} ||
+         (offer.stamp && !commits(offer, Operation::stop));
 }
 
 bool carries(const std::optional<Job>& job, Rank rank) {
@@ -68,7 +77,8 @@ void Planner::forget(JobId id, bool is_replaced) {
 
 void Planner::fail(JobId id) {
   judge_.on_failed(id);
-  if (jobs_.contains(id)) failed_.push_back(id);
+  held_back_.erase(id);
+  if (jobs_.contains(id)) failed_.insert(id);
 }
 
 Review Planner::judged(JobId id) {
@@ -262,10 +272,19 @@ Choice Planner::compose(const Capacity& capacity, size_t cores, std::span<const 
   for (const JobId id : without) std::ranges::copy(jobs_.at(id).inputs, std::back_inserter(inputs));
   for (const Piece& input : inputs) till_.put_back(input);
   const std::vector<MemberId> out_of_reach = out_of_hints(without);
+  absl::flat_hash_map<MemberId, size_t> serials;
+  size_t refusal_keys = 0;
+  for (const auto& [id, job] : jobs_) {
+    if (std::ranges::count(without, id) > 0) continue;
+    if (job.serial) ++serials[job.serial->borrower];
+    if (job.refusal_key) ++refusal_keys;
+  }
   const auto is_ordinary = [&](const Run::Offer& offer) {
+    if (offer.needs_serial && serials[*offer.want->request.to] >= kLongestChain) return false;
+    if (offer.needs_refusal_key && refusal_keys >= kLongestChain) return false;
     if (std::ranges::count(out_of_reach, offer.want->request.to) > 0) return false;
     if (mail_ != nullptr && mail_->holds_up(offer)) return false;
-    if (gives_way_ && (offer.needs_serial || offer.change().losses() != Sums{})) return false;
+    if (gives_way_ && could_compete(offer)) return false;
     return !commits(offer, Operation::return_payment) && note_for(offer) == nullptr;
   };
   Choice choice =
@@ -372,6 +391,7 @@ Job Planner::start(Choice choice) {
   for (const JobId id : job.replaces) forget(id, /*is_replaced=*/true);
   job.id = next_job_.take();
   job.anchor = anchor_.seal;
+  job.refusal_key = choice.run.refusal_key();
   if (!has_just_given_back_ || job.is_merge) has_just_merged_ = job.is_merge;
   if (!job.items.empty()) calls_until_dormant_ = kCallsUntilDormant;
   for (const Piece& input : job.inputs) {

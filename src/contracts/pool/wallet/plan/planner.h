@@ -11,7 +11,6 @@
 //   Reserved cash           Till                   Hints               Planner::out_of_hints
 #pragma once
 
-#include <deque>
 #include <map>
 #include <set>
 
@@ -72,10 +71,14 @@ class Planner {
   void on_ahead(JobId id) { ahead_.insert(jobs_.extract(id)); }
   // The cash that only the returns of payments may spend.
   void set_reserve(Amount cash) { reserved_cash_ = cash; }
-  // Meanwhile no request goes into a job if it needs a serial or a note. Another copy has its turn.
+  // Meanwhile no request but a stop goes into a job if it needs a numbered key or a note.
+  // Another copy has its turn.
   void give_way(bool gives) { gives_way_ = gives; }
   // What the next jobs are proved against.
-  void set_anchor(const ledger::Footing& anchor) { anchor_ = anchor; }
+  void set_anchor(const ledger::Footing& anchor) {
+    anchor_ = anchor;
+    judge_.set_has_refusal_keys(has_numbered_keys(anchor.format));
+  }
   // Idle merges leave notes for so many jobs at once. Keep the figure across restarts.
   uint32_t most_busy_cores() const { return most_busy_cores_; }
   void set_most_busy_cores(uint32_t cores) { most_busy_cores_ = cores; }
@@ -139,7 +142,7 @@ class Planner {
   std::map<ledger::Position, Piece> set_aside_;  // These are never free.
   Jobs jobs_;
   Jobs ahead_;
-  std::deque<JobId> failed_;
+  std::set<JobId> failed_;     // The first goes first, since the others may wait for it.
   std::set<JobId> held_back_;  // Proved, and waiting to be sent.
   JobId next_job_{1};
   uint32_t most_busy_cores_ = 0;

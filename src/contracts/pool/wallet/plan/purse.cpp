@@ -6,22 +6,6 @@
 namespace pledger::pool::plan {
 namespace {
 
-bool add_to(Batch& space, const Run::Offer& offer, bool has_serial) {
-  if (offer.needs_serial && !has_serial &&
-      !space.add(key_of(Serial{offer.want->request.to.value(), Serial::kLastNumber, UINT32_MAX}))) {
-    return false;
-  }
-  if (offer.stamp &&
-      !space.add(key_of(Stamp{offer.want->request.to.value(), *offer.stamp, UINT64_MAX}))) {
-    return false;
-  }
-  if (!offer.want->is_pair() || offer.only_pays())
-    return space.add({offer.want->request, offer.outcome});
-  const auto [draw, pay] =
-      halves_of({offer.want->request, offer.outcome}, offer.want->round_of_draw);
-  return space.add(draw) && space.add(pay);
-}
-
 // Side by side, they would be read as a draw-and-pay.
 bool look_like_halves(const Run::Offer& draw, const Run::Offer& pay) {
   return !draw.want->is_pair() && !pay.want->is_pair() &&
@@ -47,9 +31,29 @@ Purse::Purse(const Capacity& capacity, Pieces inputs)
       most_requests_(capacity.most_requests),
       inputs_(std::move(inputs)) {}
 
+bool Purse::add_to(Batch& space, const Run::Offer& offer) const {
+  if (offer.needs_refusal_key && !has_refusal_key_ &&
+      !space.add(NumberedKey{.series = Series::refusal, .number = kMaxKeyValue})) {
+    return false;
+  }
+  if (offer.needs_serial && !has_serial_ &&
+      !space.add(key_of(Serial{offer.want->request.to.value(), Serial::kLastNumber, UINT32_MAX}))) {
+    return false;
+  }
+  if (offer.stamp &&
+      !space.add(key_of(Stamp{offer.want->request.to.value(), *offer.stamp, UINT64_MAX}))) {
+    return false;
+  }
+  if (!offer.want->is_pair() || offer.only_pays())
+    return space.add({offer.want->request, offer.outcome});
+  const auto [draw, pay] =
+      halves_of({offer.want->request, offer.outcome}, offer.want->round_of_draw);
+  return space.add(draw) && space.add(pay);
+}
+
 bool Purse::has_space_for(const Run::Offer& offer) const {
   Batch space = space_;
-  return !is_full() && add_to(space, offer, has_serial_) && !would_be_read_as_a_pair(offer);
+  return !is_full() && add_to(space, offer) && !would_be_read_as_a_pair(offer);
 }
 
 // A payment may join its draw once another request would stand between the draws and it.
@@ -79,8 +83,9 @@ void Purse::Need::add(const Run::Offer& offer) {
 }
 
 void Purse::add(const Run::Offer& offer) {
-  PLEDGER_CHECK(add_to(space_, offer, has_serial_));
+  PLEDGER_CHECK(add_to(space_, offer));
   has_serial_ |= offer.needs_serial;
+  has_refusal_key_ |= offer.needs_refusal_key;
   needs_ = needs_with(offer);
   offers_.push_back(offer);
   if (offer.outcome != Outcome::committed) return;

@@ -60,6 +60,7 @@ class Purse {
   };
   using Needs = std::array<Need, 3>;  // The best first.
 
+  bool add_to(Batch& space, const Run::Offer& offer) const;
   bool would_be_read_as_a_pair(const Run::Offer& offer) const;
   Needs needs_with(const Run::Offer& offer) const;
   bool cover(const Needs& needs, Pieces claimed);
@@ -69,6 +70,7 @@ class Purse {
   const Stock* free_ = nullptr;
   bool is_thrifty_ = false;
   bool has_serial_ = false;
+  bool has_refusal_key_ = false;
   std::vector<Run::Offer> offers_;
   Sums change_;
   Sums largest_;

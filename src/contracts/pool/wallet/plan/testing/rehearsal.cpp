@@ -35,6 +35,7 @@ judging::Cents Rehearsal::sealed(judging::Counter counter) const {
   if (counter.kind == Counter::standing) {
     return judging::standing_under(bar(seems_frozen_, {}, Operation::draw));
   }
+  if (counter.kind == Counter::refusal) return next_refusal_key_;
   const bool is_reserve =
       counter.kind <= Counter::kept_cash || counter.kind == Counter::called_back;
   return is_reserve || counter.kind >= Counter::returned_cash ? 0 : judging::kFar / 2;
@@ -227,8 +228,9 @@ void Rehearsal::judge(const Job& job, uint32_t life) {
   const auto is_decided = [&](const Job::Item& item) {
     return !pending_.contains(item.rank) || !pending_.at(item.rank).done;
   };
-  const bool has_lost =
-      std::ranges::any_of(job.inputs, is_spent) || std::ranges::any_of(job.items, is_decided);
+  const bool has_lost = std::ranges::any_of(job.inputs, is_spent) ||
+                        std::ranges::any_of(job.items, is_decided) ||
+                        (job.refusal_key && taken_keys_.contains(*job.refusal_key));
   // Only a job from before a restart can have a rival.
   PLEDGER_CHECK(!has_lost || life_ > 0);
   if (has_lost || !fits_the_terms(job) || fails()) {
@@ -246,6 +248,7 @@ void Rehearsal::judge(const Job& job, uint32_t life) {
   for (const auto& [rank, outcome, only_pays] : job.items) {
     std::exchange(pending_.at(rank).done, nullptr)(outcome);
   }
+  if (job.refusal_key) taken_keys_.insert(*job.refusal_key);
   if (life == life_) judge_->on_committed(job.id);
   wake();
   at_next_seal([this, job, life] { seal(job, life); });
@@ -275,6 +278,7 @@ Balances Rehearsal::check(const Job& job) const {
 
   Balances change;
   Batch batch(*settings_.registry);
+  if (job.refusal_key) PLEDGER_CHECK(batch.add(NumberedKey{Series::refusal, 0, *job.refusal_key}));
   for (const auto& [rank, outcome, only_pays] : job.items) {
     const auto& [want, done, entered_at, since] = pending_.at(rank);
     const LedgerRequest& request = want.request;
@@ -282,7 +286,7 @@ Balances Rehearsal::check(const Job& job) const {
       return shortfall(balances, request.operation, request.amount).has_value();
     };
     PLEDGER_CHECK(!want.is_blocked);
-    PLEDGER_CHECK(batch.add({request, outcome}));
+    PLEDGER_CHECK(batch.add(Decision{request, outcome}));
     if (outcome == Outcome::committed) {
       PLEDGER_CHECK(!lacks(held + change));
       change += change_for_sender(request.operation, request.amount);
@@ -310,6 +314,7 @@ void Rehearsal::seal(const Job& job, uint32_t life) {
     if (item.outcome == Outcome::committed) commits.push_back(item.rank);
   }
   life == life_ ? planner_->finish(job.id) : judge_->on_earlier_commits(commits);
+  if (job.refusal_key) next_refusal_key_ = *job.refusal_key + 1;
   for (const Piece& input : job.inputs) {
     planner_->remove(input);
     balances_ -= input.balances;

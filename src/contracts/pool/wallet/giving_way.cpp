@@ -1,4 +1,4 @@
-#include "contracts/pool/wallet/loans/giving_way.h"
+#include "contracts/pool/wallet/giving_way.h"
 
 #include "crypto/random.h"
 
@@ -6,7 +6,12 @@ namespace pledger::pool {
 namespace {
 
 bool defeats(const Effects& effects, const plan::Job& job) {
-  if (effects.serial && effects.serial->borrower == job.serial.value().borrower) return true;
+  const auto is_needed = [&](const NumberedKey& key) {
+    if (key.series == Series::refusal) return job.refusal_key.has_value();
+    if (key.series == Series::stamp) return !job.stamps.empty() && job.receiver == key.line;
+    return key.series == Series::serial && job.serial && job.serial->borrower == key.line;
+  };
+  if (std::ranges::any_of(effects.keys, is_needed)) return true;
   return std::ranges::any_of(job.inputs, [&](const plan::Piece& input) {
     return std::ranges::count(effects.spent, input.id) > 0;
   });
@@ -19,7 +24,7 @@ void GivingWay::on_read(const Effects& effects, bool is_own) {
   if (effects.knock) return on_knock(*effects.knock, is_own);
   if (is_own || is_in_force()) return;
   for (const auto& [id, job] : in_flight_) {
-    if (job.serial && !job.items.empty() && defeats(effects, job)) return on_beaten(job);
+    if (job.competes() && !job.items.empty() && defeats(effects, job)) return on_beaten(job);
   }
 }
 
@@ -35,7 +40,8 @@ void GivingWay::on_knock(const Knock& knock, bool is_own) {
 
 void GivingWay::on_beaten(const plan::Job& job) {
   const Instant now = host_.loop().now();
-  if (!loser_) loser_ = Loser{job.items.front().rank, job.serial.value().borrower, now + kPatience};
+  const MemberId borrower = job.serial ? job.serial->borrower : job.receiver.value_or(0);
+  if (!loser_) loser_ = Loser{job.items.front().rank, borrower, now + kPatience};
   loser_->is_to_knock = now >= loser_->patient_until;
 }
 
@@ -52,7 +58,7 @@ std::optional<Knock> GivingWay::take_knock() {
 }
 
 std::optional<Knock> GivingWay::take_withdrawal() {
-  const auto competes = [](const auto& entry) { return entry.second.serial.has_value(); };
+  const auto competes = [](const auto& entry) { return entry.second.competes(); };
   if (!is_in_force() || !last_->is_own || loser_ || std::ranges::any_of(in_flight_, competes))
     return std::nullopt;
   const Knock knock = std::exchange(last_, std::nullopt).value().knock;

@@ -1,4 +1,4 @@
-// Copies of a bank's wallet compete for serials and notes. One with a stream of requests always has
+// Copies of a wallet compete for numbered keys and notes. One with a stream of requests always has
 // its next proof ready first, so another would lose for as long as the stream lasts.
 //
 // A copy that keeps losing therefore sends a Knock, which nothing can beat. The ledger's last knock
