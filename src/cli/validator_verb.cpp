@@ -21,8 +21,8 @@ CLI::App& add_with_config(CLI::App& parent, const std::string& name, const std::
 }
 
 Result<> run(const validator::Config& config) {
+  const StopSignal stop;  // First, or the thread that warms memory could take the signal.
   if (config.validators_on_machine <= 1) keep_memory_warm(size_t{config.warm_memory_mib} << 20);
-  const StopSignal stop;
   auto server = validator::Server::start(config);
   while (!server && server.error().code == discovery::kNobodyAnswers) {
     spdlog::warn("{}. It keeps trying", server.error().message);

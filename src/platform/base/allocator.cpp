@@ -2,6 +2,8 @@
 
 #include <atomic>
 
+#include "base/cores.h"
+
 #ifdef PLEDGER_MIMALLOC
 #include <mimalloc.h>
 #include <sys/mman.h>
@@ -32,7 +34,8 @@ void keep_memory_warm([[maybe_unused]] size_t bytes) {
 
   constexpr size_t kBlockBytes = 64 << 20;  // The allocator's blocks divide this.
   const size_t installed = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
-  bytes = std::min(bytes, installed / 8) / kBlockBytes * kBlockBytes;
+  const size_t usable = std::min<size_t>(installed, memory_limit_bytes().value_or(installed));
+  bytes = std::min(bytes, usable / 8) / kBlockBytes * kBlockBytes;
   if (bytes == 0) return;
   size_t mapped = bytes + kBlockBytes;
   void* start = mmap(nullptr, mapped, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);

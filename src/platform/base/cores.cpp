@@ -14,9 +14,9 @@ namespace {
 namespace fs = std::filesystem;
 using Words = std::vector<std::string>;
 
-bool names_cpu(const std::string& controllers) {
-  const Words names = absl::StrSplit(controllers, ',');
-  return std::ranges::find(names, "cpu") != names.end();
+bool names(std::string_view controller, const std::string& controllers) {
+  const Words all = absl::StrSplit(controllers, ',');
+  return std::ranges::find(all, controller) != all.end();
 }
 
 std::vector<Words> rows_of(const fs::path& file, auto separator) {
@@ -29,9 +29,11 @@ std::vector<Words> rows_of(const fs::path& file, auto separator) {
 }
 
 // A line of /proc/self/cgroup is "ID:CONTROLLERS:PATH". Version 2 lists no controllers.
-std::optional<fs::path> own_cgroup(const fs::path& root, bool is_version_2) {
+std::optional<fs::path> own_cgroup(const fs::path& root, std::string_view controller,
+                                   bool is_version_2) {
   for (const Words& row : rows_of(root / "proc/self/cgroup", absl::MaxSplits(':', 2))) {
-    if (row.size() == 3 && (is_version_2 ? row[1].empty() : names_cpu(row[1]))) return row[2];
+    if (row.size() == 3 && (is_version_2 ? row[1].empty() : names(controller, row[1])))
+      return row[2];
   }
   return std::nullopt;
 }
@@ -48,6 +50,13 @@ std::optional<double> quota_of(const fs::path& cgroup, bool is_version_2) {
   }
   if (quota_us <= 0 || period_us <= 0) return std::nullopt;
   return quota_us / period_us;
+}
+
+// "No limit" is "max" under version 2, and a huge number under version 1.
+std::optional<uint64_t> memory_limit_of(const fs::path& cgroup, bool is_version_2) {
+  uint64_t bytes = 0;
+  std::ifstream(cgroup / (is_version_2 ? "memory.max" : "memory.limit_in_bytes")) >> bytes;
+  return bytes > 0 ? std::optional(bytes) : std::nullopt;
 }
 
 // The mount's own folder, and each one down to the process's cgroup. A container's mount starts
@@ -68,26 +77,37 @@ unsigned cores_in_affinity_mask() {
   return CPU_COUNT_S(sizeof mask, mask.data());
 }
 
-}  // namespace
-
-std::optional<double> cpu_quota(const fs::path& root) {
-  std::optional<double> tightest;
+// The least that `limit_of(folder, is_version_2)` gives for the process's cgroup or one above it.
+template <class Limit>
+std::optional<Limit> tightest_limit(const fs::path& root, std::string_view controller,
+                                    std::optional<Limit> (*limit_of)(const fs::path&, bool)) {
+  std::optional<Limit> tightest;
   // proc(5): the fourth and fifth fields are the mount's root and its mount point, and the last
   // three are its type, its source and its options.
   for (const Words& mount : rows_of(root / "proc/self/mountinfo", ' ')) {
     if (mount.size() < 10) continue;
     const std::string& type = mount[mount.size() - 3];
     const bool is_version_2 = type == "cgroup2";
-    if (!is_version_2 && (type != "cgroup" || !names_cpu(mount.back()))) continue;
-    const auto cgroup = own_cgroup(root, is_version_2);
+    if (!is_version_2 && (type != "cgroup" || !names(controller, mount.back()))) continue;
+    const auto cgroup = own_cgroup(root, controller, is_version_2);
     if (!cgroup) continue;
     const fs::path mount_point = root / fs::path(mount[4]).relative_path();
     for (const fs::path& folder : folders_down_to(*cgroup, mount[3], mount_point)) {
-      const auto quota = quota_of(folder, is_version_2);
-      if (quota && (!tightest || *quota < *tightest)) tightest = quota;
+      const auto limit = limit_of(folder, is_version_2);
+      if (limit && (!tightest || *limit < *tightest)) tightest = limit;
     }
   }
   return tightest;
+}
+
+}  // namespace
+
+std::optional<double> cpu_quota(const fs::path& root) {
+  return tightest_limit(root, "cpu", quota_of);
+}
+
+std::optional<uint64_t> memory_limit_bytes(const fs::path& root) {
+  return tightest_limit(root, "memory", memory_limit_of);
 }
 
 unsigned usable_cores() {

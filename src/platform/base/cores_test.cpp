@@ -20,6 +20,7 @@ class Cores : public ::testing::Test {
     ASSERT_TRUE(write_file(root_.path() / file, as_bytes(text)));
   }
   std::optional<double> quota() const { return cpu_quota(root_.path()); }
+  std::optional<uint64_t> memory() const { return memory_limit_bytes(root_.path()); }
 
  private:
   TempDir root_;
@@ -64,6 +65,21 @@ TEST_F(Cores, AVersion1MountMayStartAtTheContainersCgroup) {
   write("sys/fs/cgroup/cpu,cpuacct/wallet/cpu.cfs_quota_us", "400000\n");
   write("sys/fs/cgroup/cpu,cpuacct/wallet/cpu.cfs_period_us", "100000\n");
   EXPECT_EQ(quota(), 4.0);
+}
+
+TEST_F(Cores, AContainersMemoryIsLimitedUnderEitherVersion) {
+  write("proc/self/mountinfo", kVersion2Mount);
+  write("proc/self/cgroup", "0::/pod/validator\n");
+  write("sys/fs/cgroup/pod/validator/memory.max", "max\n");
+  EXPECT_EQ(memory(), std::nullopt);
+  write("sys/fs/cgroup/pod/memory.max", "536870912\n");
+  EXPECT_EQ(memory(), 512 << 20);
+
+  write("proc/self/mountinfo", "36 35 0:31 / /sys/fs/cgroup/memory rw - cgroup cgroup rw,memory\n");
+  write("proc/self/cgroup", "3:cpu:/elsewhere\n2:memory:/pod\n");
+  write("sys/fs/cgroup/memory/memory.limit_in_bytes", "9223372036854771712\n");
+  write("sys/fs/cgroup/memory/pod/memory.limit_in_bytes", "268435456\n");
+  EXPECT_EQ(memory(), 256 << 20);
 }
 
 TEST_F(Cores, ThereIsNoQuotaWithoutCgroups) { EXPECT_EQ(quota(), std::nullopt); }

@@ -127,6 +127,13 @@ Result<> TlsSession::encrypt(ByteView plain, Bytes& wire) {
     wire.insert(wire.end(), plain.begin(), plain.end());
     return {};
   }
+  if (records_under_key_ >= kRecordsForOneKey) {
+    // The write below begins with the update. Each end looks after its own key.
+    if (SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1)
+      return fail(describe_failure());
+    records_under_key_ = 0;
+  }
+  records_under_key_ += (plain.size() + kRecordBytes - 1) / kRecordBytes;
   size_t written = 0;
   sink_ = &wire;
   const int outcome = SSL_write_ex(ssl_.get(), plain.data(), plain.size(), &written);

@@ -10,6 +10,8 @@ namespace pledger::net {
 class TlsSession {
  public:
   static constexpr size_t kRecordBytes = 16 << 10;
+  // RFC 8446, section 5.5, allows one AES-GCM key 2^24.5 records.
+  static constexpr size_t kRecordsForOneKey = 1 << 18;
 
   explicit TlsSession(const Tls& tls);
   TlsSession(const TlsSession&) = delete;
@@ -45,6 +47,7 @@ class TlsSession {
 
   Owned<SSL, SSL_free> ssl_;  // Null with Tls::none, and the bytes then pass unchanged.
   bool has_urgent_client_ = false;
+  size_t records_under_key_ = 0;  // That it has sent.
   ByteView incoming_;
   Bytes outgoing_;
   Bytes* sink_ = &outgoing_;  // Where OpenSSL writes.
