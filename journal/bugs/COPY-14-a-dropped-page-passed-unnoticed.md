@@ -1,6 +1,6 @@
 # COPY-14: a page that the disk did not rewrite passed unnoticed
 
-**Fixed in part. Found by** the tester of stalls, as what was left of [STORE-8](STORE-8-a-short-write-that-passed.md). It belongs to row CHECK-5.
+**Fixed,** in two steps. **Found by** the tester of stalls, as what was left of [STORE-8](STORE-8-a-short-write-that-passed.md). It belongs to row CHECK-5.
 
 **How it showed.** A preloaded library dropped the rewriting of one page of `wallet.db`, and reported success. Of nine pages that were tried in turn, four kept the wallet from starting again. With one it said `ready`, and its history lacked five committed draws.
 
@@ -11,7 +11,7 @@ Rewritten blocks of the log are not read back. A log that has lost its end is no
 
 **Cost.** One direct read for each run of nearby pages in a checkpoint, which comes after every 500 pages of the log and at each opening and closing. A lone wallet keeps one more file open. The time was not measured. A file system without direct reads is not checked.
 
-**What is left.** A page that reads back rightly and returns to an earlier state later, as after a power cut at a disk that lies about its cache, still passes. We put back each of 19 changed pages of a stopped wallet.
+**What that left.** A page that reads back rightly and returns to an earlier state later, as after a power cut at a disk that lies about its cache, still passed. We put back each of 19 changed pages of a stopped wallet.
 
 | Pages | The wallet |
 | --- | --- |
@@ -20,9 +20,9 @@ Rewritten blocks of the log are not read back. A log that has lost its end is no
 | 1 | Refused its administrator's token |
 | 2 | Said `ready`, and either did not find ten committed draws or left them out of its history |
 
-A cure needs each page's version in a tree whose root is saved with every commit. That changes the store's format, and was not tried.
+We thought that a cure needed a new format. It did not: release 0.7 checks [the print of every page](../prints-of-pages.md) that it reads.
 
-**Tests.** `ARewrittenPageThatTheDiskDropsInSilenceLosesNothingThatWasAcknowledged` failed before. On real processes all ten pages that were tried with the fix lost nothing. `APageThatGoesBackToAnEarlierStateIsNoticed` is expected to fail.
+**Tests.** `ARewrittenPageThatTheDiskDropsInSilenceLosesNothingThatWasAcknowledged` failed before. On real processes all ten pages that were tried with the fix lost nothing. `APageThatGoesBackToAnEarlierStateIsNoticed` and `Rows/OldPages.*` hold the second step.
 
 **The tester of the fix** entered 30,000 rows each at a lone, a hosted and a grouped wallet, with backups and kills. The lone one was on a small disk that was filled twice. No sound write was taken for a dropped one, and every row counted once. No device that drops writes was staged again. No existing test changed.
 

@@ -48,6 +48,12 @@ Result<> record_lost_writes(const fs::path& data) {
                   written.error().message);
 }
 
+// In every version, the cursor's row has the ledger's id after its first byte.
+bool is_of_another(const ledger::LedgerId& ledger, const std::optional<Bytes>& cursor) {
+  return cursor &&
+         (cursor->empty() || !wallet::has_prefix(ByteView(*cursor).subspan(1), encode(ledger)));
+}
+
 Error lost_store(const fs::path& data) {
   return {"no_store",
           "the wallet's store, " + (data / kStoreFile).string() +
@@ -95,14 +101,17 @@ Result<> check_backups_store(const fs::path& folder, const notes::Seed& seed) {
   return wallet::check_checksum(file, store_key(seed));
 }
 
-// In every version, the cursor's row has the ledger's id after its first byte.
+bool has_read_another_ledger(wallet::Storage& storage, const ledger::LedgerId& ledger) {
+  return is_of_another(ledger,
+                       storage.get(wallet::Bookmark::Saved::kTable, {}).value_or(std::nullopt));
+}
+
 Result<> check_backups_ledger(const fs::path& folder, const notes::Seed& seed,
                               const ledger::LedgerId& ledger) {
   const auto row = wallet::row_of_backup_file(folder / kStoreFile, store_key(seed),
                                               wallet::Bookmark::Saved::kTable);
   PLEDGER_TRY(row);
-  if (!*row || (!(*row)->empty() && wallet::has_prefix(ByteView(**row).subspan(1), encode(ledger))))
-    return {};
+  if (!is_of_another(ledger, *row)) return {};
   return fail("wrong_backup", folder.string() + " belongs to another ledger than this wallet");
 }
 
@@ -158,7 +167,7 @@ Result<std::shared_ptr<wallet::Storage>> open_existing_storage(const fs::path& d
 }
 
 Result<> mark_as_backup(const fs::path& folder, const notes::Seed& seed) {
-  auto storage = open_store_file(folder, seed);
+  auto storage = open_store_file(folder, seed, {}, {.is_copy = true});
   PLEDGER_TRY(storage);
   auto provenance = Provenance::load(**storage);
   PLEDGER_TRY(provenance);

@@ -50,6 +50,8 @@ Result<> mark_as_backup(const std::filesystem::path& folder, const notes::Seed& 
 // The same, and then ends the copy with its checksum, after which it must not be opened.
 Result<> finish_backup(const std::filesystem::path& folder, const notes::Seed& seed);
 
+// A store that cannot be read says no.
+bool has_read_another_ledger(wallet::Storage& storage, const ledger::LedgerId& ledger);
 // Fails if that backup has read another ledger, as after a rehearsal with the same seed.
 Result<> check_backups_ledger(const std::filesystem::path& folder, const notes::Seed& seed,
                               const ledger::LedgerId& ledger);

@@ -6,7 +6,6 @@
 #include "base/temp_dir.h"
 #include "service/clerks/provenance.h"
 #include "service/folder/seed_file.h"
-#include "testing/known_bug.h"
 #include "testing/ruined_inode.h"
 #include "wallet/store/leftover_log.h"
 
@@ -113,14 +112,12 @@ TEST_F(BackupsChecksum, OneThatWasCopiedOverAnotherInPartFailsItsCheck) {
   }
 }
 
-// As the backups of releases before 0.4 are.
 TEST_F(BackupsChecksum, AMixOfTwoThatHaveNoneIsNotRestored) {
   const Bytes earlier = back_up_with(1);
   Bytes mixed = back_up_with(2);
   mixed.resize(mixed.size() - mixed.size() % wallet::kPageBytes);
   std::copy_n(earlier.begin(), wallet::kPageBytes, mixed.begin());
   ASSERT_TRUE(write_file(file, mixed));
-  const pledger::testing::KnownBug mark("OPS-42");
   EXPECT_FALSE(open_storage(backup, seed).has_value());
 }
 

@@ -121,11 +121,14 @@ Result<> check_checksum(const std::filesystem::path& file, const crypto::Key& ke
                              "made. Use another");
 }
 
+bool has_checksum(const std::filesystem::path& file) {
+  std::error_code missing;
+  return std::filesystem::file_size(file, missing) % kPageBytes == kTrailerBytes;
+}
+
 Result<> check_and_remove_checksum(const std::filesystem::path& file) {
   // A store in use is whole pages. It must not be opened here, since closing it would end a lock.
-  std::error_code reported_by_open;
-  const uintmax_t size = std::filesystem::file_size(file, reported_by_open);
-  if (reported_by_open || size % kPageBytes != kTrailerBytes) return {};
+  if (!has_checksum(file)) return {};
 
   const BackupFile backup(file, O_RDWR);
   // Without the lock, the slower of two commands could cut a store that the other has begun to use.
@@ -140,7 +143,9 @@ Result<> check_and_remove_checksum(const std::filesystem::path& file) {
     spdlog::error("{}", mismatch_in(file));
     return fail(damaged_store());
   }
-  if (::ftruncate(backup.descriptor(), size - kTrailerBytes) != 0 ||
+  const auto size = backup.size();
+  PLEDGER_TRY(size);
+  if (::ftruncate(backup.descriptor(), *size - off_t{kTrailerBytes}) != 0 ||
       ::fsync(backup.descriptor()) != 0) {
     return cannot("write", file);
   }

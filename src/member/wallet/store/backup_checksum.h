@@ -1,6 +1,6 @@
-// Each page of a store is authenticated by itself, so one from an earlier backup passes for sound.
-// A backup therefore ends, after its last page, with a checksum of all of them. SQLite never reads
-// that far, and the checksum goes wherever the file is copied.
+// A backup ends, after its last page, with a checksum of all of them. That shows that the wallet
+// finished it as a backup, and lets it be checked without being decrypted. SQLite never reads that
+// far, and the checksum goes wherever the file is copied.
 #pragma once
 
 #include <filesystem>
@@ -15,6 +15,9 @@ Result<> add_checksum(const std::filesystem::path& file);
 
 // Fails unless the file matches its checksum, or is from a release that made none.
 Result<> check_checksum(const std::filesystem::path& file, const crypto::Key& key);
+
+// For a file that has passed that check.
+bool has_checksum(const std::filesystem::path& file);
 
 // Call this before a store is opened, since it may be a backup. One that does not match its
 // checksum is damaged, and stays as it is. A file with none is not touched.

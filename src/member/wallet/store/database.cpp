@@ -50,20 +50,6 @@ constexpr const char* kRowsSchema = R"(
   CREATE TABLE rows(name BLOB DEFAULT x'', key BLOB DEFAULT x'', value BLOB,
                     PRIMARY KEY(name, key)) WITHOUT ROWID;)";
 
-// Reads an open file as it is, with no check of its pages.
-Result<NextPart> parts_of(sqlite3_file* layered, int64_t part_bytes = 64 << 10) {
-  sqlite3_file* file = sql::FileLayer::beneath(layered).below;
-  sqlite3_int64 size = 0;
-  PLEDGER_TRY(sql::result_of(file->pMethods->xFileSize(file, &size)));
-  return [=, part = Bytes(part_bytes), at = int64_t{0}]() mutable -> Result<ByteView> {
-    const auto length = static_cast<int>(std::min<int64_t>(part_bytes, size - at));
-    if (length > 0)
-      PLEDGER_TRY(sql::result_of(file->pMethods->xRead(file, part.data(), length, at)));
-    at += length;
-    return ByteView(part).first(length);
-  };
-}
-
 Result<> unlock(sql::Connection& connection, const crypto::Key& key) {
   // A key in this form is used as it is, without the slow stretching that a password needs.
   PLEDGER_TRY(connection.script("PRAGMA key = \"x'" + to_hex(key.reveal()) + "'\""));
@@ -154,6 +140,8 @@ class Database final : public Storage {
                     log_of(file).string(), mark_of(file).filename().string());
       return fail(damaged_store());
     }
+    const bool is_copying = verdict->mark && verdict->mark->stage == LogMark::Stage::copying;
+    PLEDGER_TRY(holding_file_lock([&] { return load_prints(file, is_copying); }));
     if (verdict->has_lost_writes) {
       spdlog::warn("{} is damaged, missing or not this store's, which lacks the last writes",
                    log_of(file).string());
@@ -201,6 +189,13 @@ class Database final : public Storage {
     PLEDGER_TRY(version);
     if (*version == 0U) return fail("storage", file.string() + " holds no store");
     return {};
+  }
+
+  Result<> load_prints(const std::filesystem::path& file, bool is_half_copied = false) {
+    const Result<> loaded = guard_.load_prints(keeping_.is_copy ? "" : file, is_half_copied);
+    if (!loaded && !has_failed_read())
+      spdlog::error("{} has a page that is damaged, or older than the rest", file.string());
+    return loaded;
   }
 
   Result<> check_pages() {
@@ -309,7 +304,7 @@ class Database final : public Storage {
     const std::scoped_lock one_at_a_time(backup_mutex_);
     const auto parts = in_turn([&] {
       is_copying_ = true;
-      return checkpoint().and_then([&] { return parts_of(connection_.main_file()); });
+      return checkpoint().and_then([&] { return parts_of(main_file_beneath()); });
     });
     const Result<> copied = parts.and_then(
         [&](const NextPart& next) { return write_file_in_parts(file, next, Access::owner_only); });
@@ -321,6 +316,8 @@ class Database final : public Storage {
   bool has_failed_read() const { return guard_.has_failed_read(); }
 
  private:
+  FileGuard::File main_file_beneath() const { return FileGuard::beneath(connection_.main_file()); }
+
   // Whoever waits at the turnstile goes next, so a search cannot starve the wallet's loop.
   std::unique_lock<std::mutex> take_turn() {
     const std::scoped_lock queue(turnstile_);
@@ -373,7 +370,7 @@ class Database final : public Storage {
     const auto mark = read_mark(file);
     has_found_mark_ = mark && *mark;
     if (is_missing && mark && !*mark) return LogVerdict{};
-    const auto pages = parts_of(connection_.main_file(), kPageBytes);
+    const auto pages = parts_of(main_file_beneath(), kPageBytes);
     const auto first_page = pages.and_then([](const NextPart& next) { return next(); });
     const auto content = is_missing ? Bytes() : read_file(log_of(file));
     if (!first_page || !content) return fail(unreadable_store());
@@ -486,7 +483,7 @@ class Database final : public Storage {
     std::error_code ignored;
     std::filesystem::remove(log_of(file), ignored);
     std::filesystem::remove(mark_of(file), ignored);
-    Database copy(key_);
+    Database copy(key_, {.is_copy = true});
     copy.is_fresh_copy_ = true;
     if (Result<> checked = copy.open(file, {}).and_then([&] { return copy.check_pages(); });
         !checked) {
@@ -531,14 +528,16 @@ Result<std::shared_ptr<Storage>> open_database(const std::filesystem::path& file
 
 Result<> check_database(const std::filesystem::path& file, const crypto::Key& key) {
   PLEDGER_TRY(check_has_content(file));
-  Database database(key);
+  Database database(key, {.is_copy = true});
   return database.open(file, {}).and_then([&] { return database.check_pages(); });
 }
 
 Result<> check_backup_file(const std::filesystem::path& file, const crypto::Key& key) {
   PLEDGER_TRY(check_has_content(file));
-  Database database(key);
-  return database.open_to_read(file).and_then([&] { return database.check_pages(); });
+  Database database(key, {.is_copy = true});
+  PLEDGER_TRY(database.open_to_read(file));
+  PLEDGER_TRY(database.load_prints(file));
+  return database.check_pages();
 }
 
 Result<std::optional<Bytes>> row_of_backup_file(const std::filesystem::path& file,

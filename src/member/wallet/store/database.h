@@ -14,13 +14,15 @@ struct Keeping {
   // The caller has seen to it that nothing but a finished close has written the store. If that left
   // no log, opening needs no sync. The first write's also makes the folder durable.
   bool was_closed_cleanly = false;
+  // It is opened only to be checked or marked, and must stay one file however large it is.
+  bool is_copy = false;
 };
 
 // Storage in one SQLCipher file and its write-ahead log, made if absent, with every page encrypted.
 // All that it shows is durable. If the log is damaged, cut short, missing or another file's, the
 // store opens as of an earlier moment, and `on_lost_writes` runs first, while the signs are there.
 // If that fails, so does the opening, and they stay. A store that needs its log to finish a
-// checkpoint is damaged without it.
+// checkpoint is damaged without it. So is one with a page that has gone back to an earlier state.
 // Errors: `wrong_key`, `in_use` by another wallet, `unknown_version`, `storage`.
 Result<std::shared_ptr<Storage>> open_database(const std::filesystem::path& file,
                                                const crypto::Key& key,

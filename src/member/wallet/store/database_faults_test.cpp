@@ -5,15 +5,16 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <fstream>
 #include <map>
 #include <random>
+#include <ranges>
 #include <set>
 #include <thread>
 
 #include "base/files.h"
 #include "base/temp_dir.h"
-#include "testing/known_bug.h"
 #include "testing/ruined_inode.h"
 #include "testing/seeds.h"
 #include "wallet/store/database.h"
@@ -215,7 +216,7 @@ class DatabaseFaults : public ::testing::Test {
   }
   fs::path new_name() { return folder.path() / ("killed-" + std::to_string(++kills)); }
   static void copy_store(const fs::path& from, const fs::path& to) {
-    for (const char* ending : {"", "-wal", "-mark"}) {
+    for (const char* ending : {"", "-wal", "-mark", "-prints"}) {
       std::error_code missing;
       fs::remove(fs::path(to).concat(ending), missing);
       fs::copy_file(fs::path(from).concat(ending), fs::path(to).concat(ending), missing);
@@ -359,7 +360,6 @@ TEST_F(DatabaseFaults, APageThatGoesBackToAnEarlierStateIsNoticed) {
   };
   const Bytes earlier = put(1);
   const Bytes later = put(2);
-  const testing::KnownBug bug("COPY-14");
   for (size_t at = kPageBytes; at < earlier.size(); at += kPageBytes) {
     Bytes mixed = later;
     std::copy_n(&earlier[at], kPageBytes, &mixed[at]);
@@ -371,6 +371,145 @@ TEST_F(DatabaseFaults, APageThatGoesBackToAnEarlierStateIsNoticed) {
       EXPECT_EQ(*value, Bytes{2});
     }
   }
+}
+
+// Each of its rows is rewritten in every round, and says which round that was.
+class OldPages : public DatabaseFaults, public ::testing::WithParamInterface<int> {
+ protected:
+  void write_round(Storage& storage, uint8_t round) {
+    WriteBatch batch;
+    for (int row = 0; row < GetParam(); ++row)
+      batch.tables["table"][to_bytes(as_bytes(std::to_string(row)))] = Bytes(900, round);
+    ASSERT_TRUE(storage.apply_and_sync(batch));
+  }
+  Bytes after_round(uint8_t round) {
+    write_round(*open(file), round);
+    return read_file(file).value();
+  }
+  // Returns whether the store is called damaged. Otherwise it must show that round and no other.
+  bool is_noticed(Storage& storage, uint8_t round) {
+    const auto rows = storage.list("table", {});
+    EXPECT_EQ(storage.damage().has_value(), !rows);
+    if (!rows) return true;
+    EXPECT_EQ(std::ranges::count(*rows, Bytes(900, round), &Row::value), GetParam());
+    return false;
+  }
+  bool is_noticed(const fs::path& store, uint8_t round) {
+    const auto database = try_to_open(store);
+    EXPECT_FALSE(has_lost_writes);
+    if (database) return is_noticed(**database, round);
+    EXPECT_EQ(database.error().message, damaged_store().message);
+    return true;
+  }
+  static void put_back(const fs::path& path, const Bytes& earlier, size_t at, size_t bytes) {
+    std::fstream(path).seekp(static_cast<std::streamoff>(at))
+        << as_text(ByteView(earlier).subspan(at, bytes));
+  }
+  // The first pages, and then a few of the rest.
+  static std::vector<size_t> some_pages_of(const Bytes& store) {
+    std::vector<size_t> offsets;
+    for (size_t page = 0; (page + 1) * kPageBytes <= store.size(); page += page < 8 ? 1 : 9)
+      offsets.push_back(page * kPageBytes);
+    return offsets;
+  }
+};
+
+// The second is large enough to save its prints.
+INSTANTIATE_TEST_SUITE_P(Rows, OldPages, ::testing::Values(20, 300));
+
+TEST_P(OldPages, NoneIsReadFromAStoreThatWasClosedOrFromItsCopy) {
+  const Bytes earlier = after_round(1);
+  const Bytes later = after_round(2);
+  EXPECT_EQ(fs::exists(fs::path(file).concat("-prints")), GetParam() > 100);
+  size_t noticed = 0;
+  for (const size_t at : some_pages_of(earlier)) {
+    const fs::path store = killed();
+    put_back(store, earlier, at, kPageBytes);
+    const bool is_mixed = read_file(store).value() != later;
+    fs::copy_file(store, other, fs::copy_options::overwrite_existing);
+    EXPECT_EQ(check_backup_file(other, key).has_value(), !is_mixed) << at;
+    noticed += is_noticed(store, 2) ? 1 : 0;
+  }
+  EXPECT_GE(noticed, 5);
+}
+
+TEST_P(OldPages, NoneIsReadFromAStoreThatIsOpen) {
+  const Bytes earlier = after_round(1);
+  after_round(2);
+  size_t noticed = 0;
+  for (const size_t at : some_pages_of(earlier)) {
+    const fs::path store = killed();
+    const auto database = open(store);
+    put_back(store, earlier, at, kPageBytes);
+    noticed += is_noticed(*database, 2) ? 1 : 0;
+  }
+  EXPECT_GE(noticed, 4);
+}
+
+TEST_P(OldPages, NoneIsReadAfterAKillAtAnyStepOfACheckpointThatAlsoLosesTheSavedPrints) {
+  const Bytes earlier = after_round(1);
+  after_round(2);
+  std::vector<fs::path> left;
+  {
+    ThinVolume volume(file);
+    auto database = open(file);
+    ASSERT_TRUE(database->apply_and_sync({.tables = {{"z", {{Bytes{1}, Bytes(9000, 8)}}}}}));
+    volume.before_step = [&](ThinVolume::Kind kind, bool) {
+      if (kind == ThinVolume::Kind::main) left.push_back(killed());
+      return true;
+    };
+    database.reset();
+  }
+  ASSERT_GE(left.size(), 6);
+  for (const fs::path& store : left) {
+    fs::remove(fs::path(store).concat("-prints"));
+    copy_store(store, other);
+    EXPECT_FALSE(is_noticed(other, 2)) << store;
+    put_back(store, earlier, 5 * kPageBytes, kPageBytes);
+    EXPECT_TRUE(is_noticed(store, 2)) << store;
+  }
+}
+
+TEST_P(OldPages, NoneIsCopiedFromALogThatIsUsedAgain) {
+  after_round(1);
+  const auto database = open(file);
+  write_round(*database, 2);
+  ASSERT_TRUE(database->back_up(other));
+  write_round(*database, 3);
+  const Bytes earlier_log = read_file(log_of(file)).value();
+  ASSERT_TRUE(database->back_up(other));
+  write_round(*database, 4);
+  put_back(log_of(file), earlier_log, kLogHeaderBytes + 2 * kFrameBytes, kFrameBytes);
+  EXPECT_FALSE(database->back_up(other));
+  EXPECT_TRUE(database->damage());
+}
+
+TEST_P(OldPages, SavedPrintsThatAreOldOrBadOnlyCostTime) {
+  const Bytes earlier = after_round(1);
+  const fs::path prints = fs::path(file).concat("-prints");
+  const Bytes earlier_prints = read_file(prints).value_or(Bytes());
+  after_round(2);
+  for (const Bytes& content : {earlier_prints, Bytes(), Bytes(999, 7)}) {
+    ASSERT_TRUE(write_file(prints, content));
+    EXPECT_FALSE(is_noticed(file, 2));
+  }
+  ASSERT_TRUE(write_file(file, earlier));  // A whole earlier store is for its provenance to judge.
+  EXPECT_FALSE(is_noticed(file, 1));
+}
+
+TEST_F(DatabaseFaults, APageThatAPowerCutGarbledInACheckpointComesBackFromTheLog) {
+  save_many(*open(file), 100);
+  const Bytes before = read_file(file).value();
+  const std::vector<fs::path> left = kills_within_a_checkpoint();
+  const fs::path& store = left.at(left.size() - 3);
+  change(store, [&](Bytes& content) {
+    const auto changed = std::ranges::mismatch(content | std::views::drop(kPageBytes),
+                                               before | std::views::drop(kPageBytes));
+    ASSERT_NE(changed.in1, content.end());
+    std::fill_n(&content[(changed.in1 - content.begin()) / kPageBytes * kPageBytes], kPageBytes, 9);
+  });
+  EXPECT_EQ(rows_in(*open(store)), 100);
+  EXPECT_TRUE(check_database(store, key));
 }
 
 TEST_P(AnyDatabaseFaults, RestartsWhileTheDiskStillDropsNewPagesLoseNothingThatWasAcknowledged) {
@@ -984,6 +1123,11 @@ TEST_F(DatabaseFaults, NoDamagedPageGivesAWrongValueOrPassesForABackup) {
       EXPECT_FALSE(check_backup_file(file, key)) << at;
       EXPECT_FALSE(check_database(file, key)) << at;
 
+      if (is_zeroed) {  // Its print is gone too, so the opening notices.
+        EXPECT_TRUE(is_called_damaged(file)) << at;
+        ++failed_reads;
+        continue;
+      }
       const auto database = open(file);
       const auto value = database->get("table", as_bytes("1"));
       EXPECT_TRUE(!value || *value == Bytes(20'000, 7)) << at;

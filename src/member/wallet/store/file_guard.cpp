@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "wallet/store/leftover_log.h"
+#include "wallet/store/sql.h"
 #include "wallet/store/storage.h"
 
 namespace pledger::wallet {
@@ -11,7 +12,52 @@ namespace {
 
 bool is_failed_read(int status) { return status != SQLITE_OK && status != SQLITE_IOERR_SHORT_READ; }
 
+uint32_t page_at(int64_t offset) { return static_cast<uint32_t>(offset / kPageBytes + 1); }
+size_t frame_at(int64_t offset) { return (offset - kLogHeaderBytes) / kFrameBytes; }
+
 }  // namespace
+
+Result<NextPart> parts_of(sql::FileLayer::File file, int64_t part_bytes) {
+  sqlite3_file* below = file.below;
+  sqlite3_int64 size = 0;
+  PLEDGER_TRY(sql::result_of(below->pMethods->xFileSize(below, &size)));
+  return [=, part = Bytes(part_bytes), at = int64_t{0}]() mutable -> Result<ByteView> {
+    const auto length = static_cast<int>(std::min<int64_t>(part_bytes, size - at));
+    if (length > 0)
+      PLEDGER_TRY(sql::result_of(below->pMethods->xRead(below, part.data(), length, at)));
+    at += length;
+    return ByteView(part).first(length);
+  };
+}
+
+Result<> FileGuard::load_prints(const std::filesystem::path& store, bool is_half_copied) {
+  PagePrints& prints = prints_.emplace();
+  if (!store.empty()) prints.keep_beside(store);
+  const auto load = [&](const NextPart& next_page) {
+    return next_page().and_then([&](ByteView first_page) -> Result<bool> {
+      if (prints.load_saved(first_page)) return true;
+      return parts_of(main_).and_then([&](const NextPart& next) { return prints.load_from(next); });
+    });
+  };
+  Result<bool> is_whole = parts_of(main_, kPageBytes).and_then(load);
+  // A power cut may leave anything in a page that was being written, and the log will replace it.
+  if (is_whole == false && is_half_copied) is_whole = has_torn_page();
+  if (!is_whole) has_failed_read_ = true;
+  if (is_whole != true) note_damage();
+  return check_can_write();
+}
+
+// A page of zeros is one that the checkpoint has yet to add.
+Result<bool> FileGuard::has_torn_page() {
+  return parts_of(main_, kPageBytes).and_then([&](const NextPart& next) -> Result<bool> {
+    for (int64_t offset = 0;; offset += kPageBytes) {
+      const Result<ByteView> page = next();
+      PLEDGER_TRY(page);
+      if (page->size() < kPageBytes) return false;
+      if (print_of(*page) != 0 && !is_sound(main_, *page, offset)) return true;
+    }
+  });
+}
 
 void FileGuard::watch_checkpoints(std::function<Result<>()> on_copying,
                                   std::function<Result<>()> on_copied) {
@@ -41,8 +87,12 @@ Result<> FileGuard::check_can_write() const {
 
 int FileGuard::read(File file, std::span<uint8_t> out, int64_t offset) {
   const int status = read_below(file, out, offset);
+  // SQLite reads a leftover log in whole frames, and checks their running sum.
+  if (file.kind == Kind::log && out.size() == kFrameBytes && frame_at(offset) >= frames_.size())
+    note_frame(out.last(kPageBytes), offset);
   if (file.kind == Kind::other || out.size() != kPageBytes) return status;
-  if (status == SQLITE_OK && is_sound(file, out, offset)) return SQLITE_OK;
+  if (status == SQLITE_OK && is_sound(file, out, offset) && is_current(file, out, offset))
+    return SQLITE_OK;
   note_damage();
   // SQLCipher decrypts the page in any case, and would put an error of its own in place of this.
   std::ranges::fill(out, 0);
@@ -67,9 +117,19 @@ bool FileGuard::is_sound(File file, ByteView page, int64_t offset) {
     if (read_below(main_, start, 0) != SQLITE_OK) return false;
     keys_.emplace(key_, start);
   }
-  if (file.kind == Kind::main) return keys_->is_sound(page, offset / kPageBytes + 1);
+  if (file.kind == Kind::main) return keys_->is_sound(page, page_at(offset));
   return read_below(file, start, offset - int64_t{kFrameHeaderBytes}) == SQLITE_OK &&
          keys_->is_sound(page, big_endian_at(start, 0));
+}
+
+bool FileGuard::is_current(File file, ByteView page, int64_t offset) const {
+  if (file.kind == Kind::main) return !prints_ || prints_->is_current(page, page_at(offset));
+  return frame_at(offset) < frames_.size() && frames_[frame_at(offset)] == print_of(page);
+}
+
+void FileGuard::note_frame(ByteView page, int64_t offset) {
+  frames_.resize(std::max(frames_.size(), frame_at(offset) + 1));
+  frames_[frame_at(offset)] = print_of(page);
 }
 
 int FileGuard::write(File file, ByteView content, int64_t offset) {
@@ -85,7 +145,15 @@ int FileGuard::write(File file, ByteView content, int64_t offset) {
 }
 
 int FileGuard::write_below(File file, ByteView content, int64_t offset) {
+  const bool is_page = content.size() == kPageBytes;
+  if (file.kind == Kind::log && is_page) note_frame(content, offset);
   if (file.kind != Kind::main) return FileLayer::write(file, content, offset);
+  Bytes labelled;
+  if (prints_ && is_page && holds_first_page_back_) {
+    content = labelled = prints_->labelled(content, page_at(offset));
+  } else if (prints_ && is_page) {
+    prints_->note_write(content, page_at(offset));
+  }
   checkpoint_check_.before_write(content.size(), offset);
   const int status = FileLayer::write(file, content, offset);
   if (status == SQLITE_OK) checkpoint_check_.note_write(content, offset);
@@ -97,6 +165,7 @@ int FileGuard::truncate(File file, int64_t size) {
   const std::scoped_lock lock(sync_mutex_);  // A sync may be reading new pages back.
   growth_of(file).note_truncation(size);
   if (file.kind == Kind::main) checkpoint_check_.note_truncation(size);
+  if (file.kind == Kind::main && prints_) prints_->note_truncation(size / kPageBytes);
   return FileLayer::truncate(file, size);
 }
 
@@ -109,8 +178,15 @@ int FileGuard::sync(File file, int flags) {
 
 // SQLite reads the page from the log until the checkpoint's sync has succeeded.
 bool FileGuard::write_first_page(File file, int flags) {
-  const Bytes page = std::exchange(first_page_, {});
-  return page.empty() || (write_below(file, page, 0) == SQLITE_OK && sync_alone(file, flags));
+  Bytes page = std::exchange(first_page_, {});
+  if (page.empty()) {
+    if (!prints_ || !prints_->has_unfinished_checkpoint()) return true;
+    page.resize(kPageBytes);  // A log from before stamps may lack it, and it needs the new sum.
+    if (read(file, page, 0) != SQLITE_OK) return false;
+  }
+  if (write_below(file, page, 0) != SQLITE_OK || !sync_alone(file, flags)) return false;
+  if (prints_) prints_->finish_checkpoint();
+  return true;
 }
 
 bool FileGuard::has_kept_the_checkpoint() {

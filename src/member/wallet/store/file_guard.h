@@ -9,13 +9,15 @@
 #include "wallet/store/checkpoint_check.h"
 #include "wallet/store/file_layer.h"
 #include "wallet/store/growth_check.h"
+#include "wallet/store/page_prints.h"
 #include "wallet/store/pages.h"
 
 namespace pledger::wallet {
 
 // Linux reports a failed sync once, to whoever asks first, and SQLite drops some of those reports.
 // SQLCipher reads a damaged page as zeros, which may pass for the end of a long value. So this sees
-// every sync and checks every page, and after either fault lets nothing more be written.
+// every sync, and checks that every page is sound and in the state that was last written. After
+// either fault it lets nothing more be written.
 class FileGuard final : public sql::FileLayer {
  public:
   explicit FileGuard(const crypto::Key& key, sqlite3_vfs* below = sql::default_layer())
@@ -23,6 +25,11 @@ class FileGuard final : public sql::FileLayer {
 
   // Pages are checked under the salt of this file, which must be given before any is read.
   void take_salt_from(sqlite3_file* main_file) { main_ = beneath(main_file); }
+
+  // Learns which state each page must have, before any is read. Until then every state passes. It
+  // notes damage if the file mixes states. `is_half_copied` says that a crash cut a checkpoint
+  // short. The prints of a large store are saved beside `store`, unless that is empty.
+  Result<> load_prints(const std::filesystem::path& store, bool is_half_copied);
 
   // Only a checkpoint writes the store's own file, and it syncs that once it has copied the whole
   // log. These run before each such write and after that sync. If they fail, so does it.
@@ -52,6 +59,9 @@ class FileGuard final : public sql::FileLayer {
  private:
   int read_below(File file, std::span<uint8_t> out, int64_t offset);
   bool is_sound(File file, ByteView page, int64_t offset);
+  bool is_current(File file, ByteView page, int64_t offset) const;
+  Result<bool> has_torn_page();
+  void note_frame(ByteView page, int64_t offset);
   int write_below(File file, ByteView content, int64_t offset);
   bool has_kept_the_checkpoint();
   bool sync_alone(File file, int flags);
@@ -65,6 +75,8 @@ class FileGuard final : public sql::FileLayer {
   bool holds_first_page_back_ = false;
   Bytes first_page_;  // That of the checkpoint under way, or of one that will be tried again.
   std::optional<PageKeys> keys_;
+  std::optional<PagePrints> prints_;
+  std::vector<Print> frames_;  // The prints of the log's pages. The next opening checks its sums.
   std::array<GrowthCheck, 3> growth_;  // By kind. That of other files watches nothing.
   CheckpointCheck checkpoint_check_;
   std::mutex sync_mutex_;
@@ -72,5 +84,8 @@ class FileGuard final : public sql::FileLayer {
   std::atomic<bool> has_failed_read_ = false;
   std::atomic<bool> is_damaged_ = false;
 };
+
+// Reads an open file as it is, with no check of its pages.
+Result<NextPart> parts_of(sql::FileLayer::File file, int64_t part_bytes = 64 << 10);
 
 }  // namespace pledger::wallet

@@ -8,7 +8,6 @@
 namespace pledger::wallet {
 namespace {
 
-constexpr size_t kFrameBytes = kFrameHeaderBytes + kPageBytes;
 constexpr uint32_t kLogMagic = 0x377f0682;  // With its last bit set, checksums are big-endian.
 constexpr uint32_t kHalf = 0xffff;
 

@@ -12,6 +12,7 @@ namespace pledger::wallet {
 
 inline constexpr size_t kLogHeaderBytes = 32;
 inline constexpr size_t kFrameHeaderBytes = 24;  // They begin with the number of the frame's page.
+inline constexpr size_t kFrameBytes = kFrameHeaderBytes + kPageBytes;
 
 // The header's salts and checksum, which are new each time that the log's file is used afresh.
 inline constexpr size_t kLogIdOffset = 16;
