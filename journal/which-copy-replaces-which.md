@@ -11,6 +11,7 @@ A store cannot tell from itself whether it is current. [Declarations](declared-s
 4. A store from the seed is restored if the party made any transaction before it. It alone replaces all copies.
 5. A store is outdated if the ledger has a transaction of its own that it lacks, or a declaration that replaces it.
 6. Where a successor may have declared nothing, the mark of an unknown store counts too. That holds for a store of 0.4 until it has caught up once, and for a party's first store until it has made a transaction or met a copy.
+7. A copy whose operator said neither `--beside` nor `--replace` [replaces the stores that were not running](bugs/COPY-1-old-credentials-in-an-image.md#release-07-a-script-that-does-not-say).
 
 ## The model
 

@@ -1,6 +1,6 @@
 # COPY-1: an old image let ended credentials act
 
-**Fixed in part.** Seven of the row's eight scripts pass. What is left is under the last heading.
+**Fixed,** apart from a removal that never left its disk, for which [no fix exists](../what-one-disk-cannot-know.md).
 
 **Found by** the tester of the operator's tools, the tester of wallets, and the trial of the known bugs.
 
@@ -42,9 +42,26 @@ A removed approver's consent outlasted the confirmation where `admin` is reset w
 
 A plain `wallet restore` makes a second copy, though its help spoke of a rebuild, so a lost wallet's images kept their clerks. At a terminal it now needs `--beside` or `--replace`, and the manual names both. A script still gets a second copy, as the manual promised.
 
-## Still open
+## What release 0.6 left
 
 **A removal that never reached the ledger.** It is answered 202 with `recorded: false`, and the disk is then put back. [No rule can tell that from a restart](../which-copy-replaces-which.md#what-no-rule-can-do).
 Refusing removals in an outage would keep the clerk in for certain. Nor can any rule tell that a wallet beside which a script made a copy was in fact lost.
 
 **The tester of the fix** read the rule of copies and its model, and ran no new history with an image. As second reader: `Unconfirmed.AFileWaitsForTheConfirmation*` now changes the policy before its wait, and gains a check that a trial sends nothing.
+
+## Release 0.7: a script that does not say
+
+A script rebuilt a lost wallet with a plain `wallet restore`, which made a second copy. The lost machine's image then started, and its clerks drew.
+
+| Option | Result |
+| --- | --- |
+| Refuse a plain `restore` in scripts too | Safe and simple. But it breaks every script that makes a second copy as the manuals of 0.4 and 0.5 said, though nearly all of them do that beside a running wallet |
+| Take a plain `restore` for `--replace` | Those scripts would end the tokens of the running wallet |
+| A plain `restore` runs beside the wallets that are running, and replaces the others | Chosen |
+
+Such a copy's first declaration has the id `unsaid`, and it then draws an id of its own. A store that reads that declaration before it has first caught up was not running, and counts as restored. Release 0.6 takes it for any other copy's.
+This is the one place where the rule depends on more than the ledger's order. If it errs, a sound wallet that was stopped, or asleep at a host, loses its tokens, and nobody is let in. `--beside` and `--replace` mean what they did.
+
+Our first version saved the new id lazily. A copy that was stopped at once and restored then declared `unsaid` again, and ended a sound wallet's tokens. The second test below found that.
+
+**Tests.** `bug_COPY_1_a_wallet_that_a_script_rebuilt_lets_no_clerk_in_at_its_image` fails on 0.6. Its neighbour holds that a running wallet keeps its clerks, also when the copy is confirmed again while it is stopped.

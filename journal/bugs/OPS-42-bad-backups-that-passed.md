@@ -28,3 +28,10 @@ No check can pass the one and refuse the other, and backups of every release mus
 **Tests.** `DatabaseFaults.TheCheckOfABackupWritesNothingAndNoticesAShortFile` failed before the first fix.
 `BackupsChecksum.ABackupWithAPageOfAnEarlierOneFailsItsCheckAndIsNotRestored` and `OneThatWasCopiedOverAnotherInPartFailsItsCheck` fail without the second.
 They replace an expected failure that mixed two closed stores, where they mix two real backups. A backup that release 0.3 made was checked and restored by hand, and `tests/api/backups_test.py` checks the stores of 0.1, 0.2 and 0.3.
+
+## Release 0.7
+
+**Fixed.** No check can tell such a mix from a true store, so the wrong answer was to call it whole. `wallet check --backup` now fails with `unverifiable` for every backup that has no checksum, and the runbook's restore stops there.
+With `--allow-unverifiable` it says only that the wallet can open it, which it still does. `test_a_backup_with_no_checksum_is_never_called_whole` fails on 0.6.
+
+A store of 0.7 also carries [the sum of its pages](../prints-of-pages.md), so a mix of two of its backups is refused even when it has lost the checksum. `BackupsChecksum.AMixOfTwoThatHaveNoneIsNotRestored` makes such a mix, and has lost its mark.

@@ -8,7 +8,7 @@ namespace pledger::cli {
 
 service::Repair RestoreOptions::occasion(const service::Config& config) const {
   service::Repair repair{.is_restore = is_restore || is_beside};
-  if (is_beside) repair.new_copy = wallet::random_copy_id();
+  if (is_beside) repair.new_copy = is_unsaid ? wallet::CopyId::unsaid : wallet::random_copy_id();
   if (const auto end = service::ask_ledgers_end(config)) {
     repair.issued_at = *end;
   } else {

@@ -19,6 +19,7 @@
 #include "service/folder/store_file.h"
 #include "service/server.h"
 #include "wallet/marks.h"
+#include "wallet/store/backup_checksum.h"
 
 namespace pledger::cli {
 namespace {
@@ -36,6 +37,16 @@ struct InitOptions {
   RestoreOptions restore;
   service::NewWallet wallet;
 };
+
+const char* effect_of(const RestoreOptions& restore) {
+  if (restore.is_unsaid) {
+    return "It will run beside those of the party's other wallets that are running at the first of "
+           "those changes. The rest count as lost, and their tokens end. To choose, make it with "
+           "--beside or --replace.";
+  }
+  if (restore.is_beside) return "It will run beside the party's other wallets.";
+  return "From the first of those changes it replaces the party's other wallets, whose tokens end.";
+}
 
 Result<> init(InitOptions options) {
   Config& config = options.wallet.config;
@@ -56,11 +67,7 @@ Result<> init(InitOptions options) {
   if (options.restore.is_restore) {
     fmt::print(
         "Once it runs, add its clerks and policy, and then: pledger wallet confirm-restore\n{}\n",
-        options.restore.is_beside
-            ? "It will run beside the party's other wallets. To take the place of a lost one, make "
-              "it with --replace."
-            : "From the first of those changes it replaces the party's other wallets, whose tokens "
-              "end.");
+        effect_of(options.restore));
   }
   return {};
 }
@@ -78,13 +85,13 @@ void add_init(CLI::App& wallet, const char* name, const char* help, bool is_rest
   verb.add_option("--host", options->wallet.hosts, "Each name by which clerks reach it");
   if (is_restore) {
     verb.add_flag("--beside,!--replace", options->restore.is_beside,
-                  "Run beside the party's other wallets, which is the default in a script, or end "
-                  "their tokens");
+                  "Run beside the party's other wallets, or end their tokens. A script that gives "
+                  "neither ends the tokens of those that are not running");
   }
   on_run(verb, [options, &verb]() -> Result<> {
-    // Only the operator knows whether the other wallet is lost. Scripts have always meant a copy.
-    if (options->restore.is_restore && verb.count("--beside") == 0 &&
-        ::isatty(STDOUT_FILENO) != 0) {
+    // Only the operator knows whether the other wallet is lost. A script cannot be asked.
+    options->restore.is_unsaid = options->restore.is_restore && verb.count("--beside") == 0;
+    if (options->restore.is_unsaid && ::isatty(STDOUT_FILENO) != 0) {
       return fail("bad_request",
                   "give --replace to take the place of a lost wallet, so that no image of it lets "
                   "its clerks in, or --beside to make a further copy");
@@ -102,11 +109,23 @@ Result<> check_wallet(const fs::path& file) {
   return {};
 }
 
-Result<> check_backup(const fs::path& file, const fs::path& backup) {
+Result<> check_backup(const fs::path& file, const fs::path& backup, bool may_be_unverifiable) {
   const auto config = config::load<Config>(file);
   PLEDGER_TRY(config);
   PLEDGER_TRY(service::check_restorable(*config, backup));
-  fmt::print("{} is whole, and this wallet can be restored from it\n", backup.string());
+  if (wallet::has_checksum(backup / service::kStoreFile)) {
+    fmt::print("{} is whole, and this wallet can be restored from it\n", backup.string());
+    return {};
+  }
+  const std::string doubt = backup.string() +
+                            " is unverifiable: each page is sound, but a release before 0.4 made "
+                            "it, so nothing shows that all its pages belong to one backup";
+  if (!may_be_unverifiable) {
+    return fail("unverifiable", doubt +
+                                    ". Use a later backup, or the seed alone. If no other file "
+                                    "was ever copied over this one, add --allow-unverifiable");
+  }
+  fmt::print("{}. This wallet can open it\n", doubt);
   return {};
 }
 
@@ -188,11 +207,18 @@ void add_wallet_verb(CLI::App& app, BeforeWallet before_wallet) {
                  })
       .add_flag("--check", *only_check, "The same as `wallet check`");
   auto backup = std::make_shared<fs::path>();
-  add_configured(wallet, "check", "Check the configuration, its files and the way to the ledger",
-                 [backup](const fs::path& file) {
-                   return backup->empty() ? check_wallet(file) : check_backup(file, *backup);
-                 })
-      .add_option("--backup", *backup, "Check instead that it can be restored from this folder");
+  auto may_be_unverifiable = std::make_shared<bool>();
+  CLI::App& check = add_configured(
+      wallet, "check", "Check the configuration, its files and the way to the ledger",
+      [backup, may_be_unverifiable](const fs::path& file) {
+        return backup->empty() ? check_wallet(file)
+                               : check_backup(file, *backup, *may_be_unverifiable);
+      });
+  check.add_option("--backup", *backup, "Check instead that it can be restored from this folder");
+  check
+      .add_flag("--allow-unverifiable", *may_be_unverifiable,
+                "Accept a backup from before release 0.4, which has no checksum")
+      ->needs("--backup");
   add_configured(wallet, "seed", "Print the seed. Whoever has it can act as the party", print_seed);
   auto restore = std::make_shared<RestoreOptions>();
   CLI::App& reset = add_configured(

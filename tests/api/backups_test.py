@@ -196,12 +196,12 @@ class BackupsTest(BackupsCase):
                            mount)
         self.assertEqual(done.stdout.count("is whole"), 2)
 
-    def test_a_backup_of_an_earlier_release_needs_no_checksum(self) -> None:
+    def test_a_backup_with_no_checksum_is_never_called_whole(self) -> None:
         for release in ("0.1", "0.2", "0.3"):
             old = SOURCE / "tests/fixtures" / release / "wallets/exporter-0001"
-            done = pledger("wallet", "check", "--config", old / "wallet.toml", "--backup",
-                           old / "data")
-            self.assertIn("is whole", done.stdout)
+            check = ("wallet", "check", "--config", old / "wallet.toml", "--backup", old / "data")
+            self.assertIn("is unverifiable", pledger(*check, exits=1).stderr)
+            self.assertIn("can open it", pledger(*check, "--allow-unverifiable").stdout)
 
     def test_a_copy_that_the_place_drops_in_silence_pushes_out_no_sound_backup(self) -> None:
         self.place.mkdir()

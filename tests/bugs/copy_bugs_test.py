@@ -30,6 +30,34 @@ class Bugs(unittest.TestCase):
             self.assertFalse(has_drawn, "the removed clerk's draw committed")
 
     @staged()
+    def test_COPY_1_a_wallet_that_a_script_rebuilt_lets_no_clerk_in_at_its_image(
+            self, stage: Stage) -> None:
+        stage.start_all()
+        leaver = stage.firm.hire("leaver", "enter")
+        stage.kill(FIRMS_WALLET)
+        stage.start_firms_copy().commit("draw", "INV-1", "1")
+        stage.start(FIRMS_WALLET)
+        need(lambda: stage.firm.readiness() in ("ready", "restored"), "the image to catch up")
+        self.assertEqual(leaver.refusal("enterRequest", order("UNWANTED"))["code"], "not_signed_in")
+
+    @staged()
+    def test_COPY_1_a_wallet_that_ran_while_a_script_copied_it_keeps_its_clerks(
+            self, stage: Stage) -> None:
+        stage.start_all()
+        stage.firm.commit("draw", "INV-1", "1")
+        stage.start_firms_copy()
+        stage.firm.catch_up()  # It has now read the copy's declaration.
+        stage.firm.commit("draw", "INV-2", "1")
+        stage.kill(FIRMS_WALLET)
+        stage.stop("wallets/copy")
+        pledger("wallet", "reset-admin", "--restored", "--config", stage.config("wallets/copy"))
+        stage.start("wallets/copy")
+        stage.confirm_restore("copy").commit("draw", "INV-3", "1")
+        stage.start(FIRMS_WALLET)
+        stage.firm.await_readiness("ready", "restored")
+        stage.firm.commit("draw", "INV-4", "1")
+
+    @staged()
     def test_COPY_3_an_image_that_lacks_a_request_of_an_outage_is_noticed(
             self, stage: Stage) -> None:
         stage.start_all()

@@ -95,7 +95,7 @@ StoreId random_store_id() { return 1 + crypto::random_below(UINT32_MAX); }
 }  // namespace
 
 CopyId random_copy_id() {
-  return static_cast<CopyId>(1 + crypto::random_below(static_cast<uint32_t>(CopyId::all) - 1));
+  return static_cast<CopyId>(1 + crypto::random_below(static_cast<uint32_t>(CopyId::unsaid) - 1));
 }
 
 Result<> Marks::open(Host& host) {

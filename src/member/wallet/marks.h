@@ -14,7 +14,9 @@ namespace pledger::wallet {
 
 // A party may run several copies of its wallet, each with its own clerks. A copy keeps its id
 // through restores, and each of those gives it a new store. An id has 24 bits.
-enum class CopyId : uint32_t { first = 0, all = 0xffffff };
+// A new copy declares itself as `unsaid`, and then draws its id, if its operator did not say
+// whether the party's other wallets are lost.
+enum class CopyId : uint32_t { first = 0, unsaid = 0xfffffe, all = 0xffffff };
 constexpr CopyId last_value(CopyId) { return CopyId::all; }
 CopyId random_copy_id();
 

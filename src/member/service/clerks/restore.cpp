@@ -52,6 +52,10 @@ void Restore::on_mark(const wallet::Marks::Seen& mark) {
   provenance_.has_place = true;
   provenance_.from_seed_at.reset();
   provenance_.succession.is_new_copy = false;
+  if (CopyId& copy = provenance_.succession.copy; copy == CopyId::unsaid) {
+    copy = wallet::random_copy_id();
+    store_.when_durable([] {});  // Or a restore of this disk would replace the others again.
+  }
   if (mark.replaces == CopyId::all) provenance_.succession.has_met_other_copy = false;
   set_step(settled);
   provenance_.save(store_);
@@ -69,12 +73,21 @@ void Restore::on_others_mark(const wallet::Marks::Seen& mark) {
   if (mark.replaces) on_declared_by_another(mark.position, *mark.replaces);
 }
 
+// A store that was not running may be the image of a lost wallet. Taking a sound one for that costs
+// its tokens, and the other mistake would let its clerks in.
+bool Restore::is_replaced_by(ledger::Position position, CopyId copy) const {
+  const Succession& own = provenance_.succession;
+  if (copy == CopyId::unsaid)
+    return !has_caught_up_ && !own.is_new_copy && position >= own.issued_at;
+  return copy == own.copy || (copy == CopyId::all && !own.is_new_copy);
+}
+
 void Restore::on_declared_by_another(ledger::Position position, CopyId copy) {
   Succession& own = provenance_.succession;
-  const bool is_replaced = copy == own.copy || (copy == CopyId::all && !own.is_new_copy);
-  if (!is_replaced) {
+  if (!is_replaced_by(position, copy)) {
     own.has_met_other_copy = true;
     provenance_.save(store_);
+    if (copy == CopyId::unsaid) store_.when_durable([] {});  // A crash must not make it look lost.
     return on_past_read();
   }
   own.is_new_copy = false;
@@ -103,6 +116,7 @@ void Restore::on_past_read() {
 }
 
 void Restore::on_caught_up() {
+  has_caught_up_ = true;
   bool has_learnt = std::exchange(provenance_.suspects_strangers, false);
   if (provenance_.succession.step == settled) {
     has_learnt |= std::exchange(provenance_.from_seed_at, std::nullopt).has_value();

@@ -3,8 +3,9 @@
 // confirms.
 //
 // The ledger shows a store that it is stale in two ways: by a transaction of its own that it lacks,
-// and by another store's declaration that replaces it. Both depend only on the ledger's order, and
-// never on whether the store was running. journal/which-copy-replaces-which.md has the rule.
+// and by another store's declaration that replaces it. Both depend only on the ledger's order,
+// unless the operator did not say which stores are replaced: then it is those that were not
+// running. journal/which-copy-replaces-which.md has the rule.
 #pragma once
 
 #include <atomic>
@@ -78,6 +79,7 @@ class Restore {
   void on_mark(const wallet::Marks::Seen& mark);
   void on_others_mark(const wallet::Marks::Seen& mark);
   void on_declared_by_another(ledger::Position position, wallet::CopyId copy);
+  bool is_replaced_by(ledger::Position position, wallet::CopyId copy) const;
   void on_unknown_past();
   void on_stale(ledger::Position position, std::string_view sign);
   void on_sign(std::string_view sign);
@@ -93,6 +95,7 @@ class Restore {
   std::filesystem::path data_;
   Workers* in_order_;
   Provenance provenance_;
+  bool has_caught_up_ = false;  // Since this start.
   std::shared_ptr<Credentials> credentials_ = std::make_shared<Credentials>();
   std::vector<wallet::StoreId> stores_met_;  // Under release 0.4.
 };
