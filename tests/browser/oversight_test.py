@@ -10,7 +10,7 @@ from clerk_case import PASSWORD, ClerkCase
 
 
 class OversightTest(ClerkCase):
-    exporters = 4
+    exporters = 5
 
     def test_an_approver_decides_on_one_file_and_declines_a_change(self) -> None:
         page = self.page
@@ -52,6 +52,31 @@ class OversightTest(ClerkCase):
         page.go("Clerks")
         page.fill("#policy", above="20\n")
         page.expect("Second declined to let you raise")
+
+    def test_a_removed_approvers_consent_is_asked_for_again(self) -> None:
+        page = self.page
+        self.start_as("exporter-0005")
+        admin = self.api()
+        leaver = admin.hire("leaver", "approve")
+        admin("addClerk", {"name": "second", "roles": ["approve"], "password": PASSWORD})
+        admin("setPolicy", {"approval_above": "10"})
+        page.go("Clerks")
+        page.fill("#policy", above="900,000\n")
+        page.expect("An approver must consent")
+        leaver("consent", leaver("listChanges")["changes"][0])
+        admin("removeClerk", name="leaver")
+        page.go("Overview")
+        page.go("Clerks")
+        page.fill("#policy", above="900,000\n")
+        page.expect("An approver must consent")
+        self.assertEqual(admin("showPolicy")["approval_above"], "10.00")
+        page.click("Remove second")
+        page.confirm()
+        page.expect("only approver.*end-approvals")
+        page.click("Sign out")
+        self.sign_in("second", PASSWORD)
+        page.go("Approvals")
+        page.expect("raise the approval amount to 900000.00", "#consents")
 
     def test_history_finds_waiting_and_rejected_requests_by_whole_names(self) -> None:
         page = self.page

@@ -5,7 +5,9 @@ import secrets
 import unittest
 from pathlib import Path
 
+from described import Client
 from local_cluster import eventually
+from promises.crew import wait_until
 from real_consortium import Consortium
 
 
@@ -27,6 +29,23 @@ class AdmissionsTest(unittest.TestCase):
     def post_list(self, bank: str, trade: str, count: int) -> str:
         proposal = self.propose_list(trade, count)
         return str(self.world.ask(bank, "govern", "post", proposal)["hash"])
+
+    def test_a_removed_approvers_vote_is_not_signed_again(self) -> None:
+        world = self.world
+        looms, kilns, forges = (self.post_list("birch", trade, 2)
+                                for trade in ("Loom", "Kiln", "Forge"))
+        admin = Client(world.login("alder"))
+        leaver = admin.hire("leaver", "approve")
+        leaver("signPosted", id=kilns)
+        admin("signPosted", id=forges)
+        admin("removeClerk", name="leaver")
+        world.ask("birch", "govern", "approve", looms)
+        self.assertTrue(world.ask("cedar", "govern", "approve", looms)["enacted"])
+
+        def signers() -> dict[str, list[str]]:
+            return {one["hash"]: one["signed"] for one in admin("showAgenda")["proposals"]}
+        eventually(lambda: signers()[forges] == ["alder"], "the renewed signature")
+        self.assertFalse(wait_until(lambda: signers()[kilns], 3))
 
     def test_a_vote_for_one_list_stands_when_another_is_admitted_first(self) -> None:
         world = self.world

@@ -119,7 +119,7 @@ Result<> sign(Context& context, const Call::Ptr& call, const Slots::Slot& turn) 
                            motion = motion_of(view, open->proposal).value(),
                            answer =
                                open_json(Reviewer(context), view, *open)](const PublicView& after) {
-          standing_votes_of(context).add(hash);
+          standing_votes_of(context).add(hash, Warrant::of(call->clerk, Role::approve));
           return enact_if_carried(context, call, after, motion, answer, turn);
         };
         post_for(context, call, {post_of(open->hash, *endorsement)}, turn, then);

@@ -16,13 +16,16 @@ inline consortium::PublicView public_view(const Context& context) {
 
 const wallet::PeriodEnds& period_ends_of(const Context& context);
 
-// As with_fresh_seal, for `answer(view)`.
+// As with_fresh_seal, for `answer(view)`. That may sign for the party, and the wait may be long, so
+// the call's clerk must still have the right.
 template <class Answer>
 Result<> with_fresh_view(Context& context, const Call::Ptr& call, Answer answer) {
-  return with_fresh_seal(context, call,
-                         [&context, answer = std::move(answer)](const wallet::SealView&) mutable {
-                           return answer(public_view(context));
-                         });
+  return with_fresh_seal(
+      context, call,
+      [&context, call, answer = std::move(answer)](const wallet::SealView&) mutable -> Result<> {
+        PLEDGER_TRY(check_rights_hold(context.staff, call->clerk));
+        return answer(public_view(context));
+      });
 }
 
 // The same, and the view's time is the present, even on a ledger that has been idle.

@@ -12,10 +12,16 @@ namespace {
 using namespace consortium;
 
 // The ledger's posts do not count as votes, since a thief with an earlier key may have made them.
-constexpr std::string_view kVotesTable = "standing_votes.1";
+// Nor do the rows of `standing_votes.1`, which do not say who voted.
+constexpr std::string_view kVotesTable = "standing_votes.2";
 constexpr Duration kBetweenLooksAtVotes = std::chrono::milliseconds(500);
 // Every signer finds the majority at about the same time, and an act is large.
 constexpr Duration kBetweenEnactors = std::chrono::milliseconds(250);
+
+struct SavedVote {
+  ProposalHash proposal;
+  std::vector<Warrant> approvers;
+};
 
 Bytes grounds_of_an_act(const PublicView& view) {
   return encode(view.pool->registry().root(), ledger::format_of(view.fields));
@@ -26,17 +32,39 @@ Bytes grounds_of_an_act(const PublicView& view) {
 Result<> StandingVotes::open(Context& context, const Slots& turns) {
   context_ = &context;
   turns_ = &turns;
-  return context.wallet.store().list_as<ProposalHash>(kVotesTable).map([this](const auto& saved) {
-    for (const ProposalHash& proposal : saved) votes_[proposal];
+  return context.wallet.store().list_as<SavedVote>(kVotesTable).map([this](const auto& saved) {
+    for (const SavedVote& vote : saved) votes_[vote.proposal] = {vote.approvers};
     look_later();
   });
 }
 
-void StandingVotes::add(const ProposalHash& proposal) {
-  context_->wallet.store().put(kVotesTable, encode(proposal), encode(proposal));
-  context_->wallet.store().when_durable([] {});
-  votes_[proposal].clear();
+void StandingVotes::add(const ProposalHash& proposal, const Warrant& approver) {
+  Vote& vote = votes_[proposal];
+  if (std::ranges::count(vote.approvers, approver) == 0) vote.approvers.push_back(approver);
+  vote.grounds.clear();
+  save(proposal);
   look_later();
+}
+
+void StandingVotes::save(const ProposalHash& proposal) {
+  context_->wallet.store().put(kVotesTable, encode(proposal),
+                               encode(SavedVote{proposal, votes_.at(proposal).approvers}));
+  context_->wallet.store().when_durable([] {});
+}
+
+void StandingVotes::forget(const ProposalHash& proposal) {
+  context_->wallet.store().erase(kVotesTable, encode(proposal));
+  votes_.erase(proposal);
+}
+
+void StandingVotes::forget_lapsed() {
+  const auto has_lapsed = [this](const Warrant& one) { return !one.holds(context_->staff); };
+  for (auto next = votes_.begin(); next != votes_.end();) {
+    const ProposalHash proposal = next->first;
+    std::vector<Warrant>& approvers = (next++)->second.approvers;
+    if (std::erase_if(approvers, has_lapsed) > 0)
+      approvers.empty() ? forget(proposal) : save(proposal);
+  }
 }
 
 void StandingVotes::look_later() {
@@ -49,12 +77,13 @@ void StandingVotes::look_later() {
 }
 
 void StandingVotes::look() {
+  forget_lapsed();
   const Bytes grounds = grounds_of_an_act(public_view(*context_));
-  const auto due =
-      std::ranges::find_if(votes_, [&](const auto& vote) { return vote.second != grounds; });
+  const auto due = std::ranges::find_if(
+      votes_, [&](const auto& vote) { return vote.second.grounds != grounds; });
   const auto turn = turns_->take();
   if (due == votes_.end() || !turn) return;
-  due->second = grounds;
+  due->second.grounds = grounds;
   const ProposalHash proposal = due->first;
   sign_again(proposal, *turn);
 }
@@ -63,10 +92,7 @@ void StandingVotes::sign_again(const ProposalHash& proposal, const Slots::Slot& 
   Context& context = *context_;
   const PublicView view = public_view(context);
   const Result<OpenProposal> open = find_open(view, to_hex(proposal));
-  if (!open) {
-    votes_.erase(proposal);
-    return context.wallet.store().erase(kVotesTable, encode(proposal));
-  }
+  if (!open) return forget(proposal);
   const auto warn = [](const Error& error) {
     spdlog::warn("cannot renew this bank's signature of a proposal: {}", error.message);
   };

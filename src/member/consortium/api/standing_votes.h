@@ -1,5 +1,6 @@
-// An approver's vote stands while its proposal is open. A new format, or another list of exporters
-// that is admitted first, calls for another act, which the wallet reviews and signs by itself.
+// An approver's vote stands while its proposal is open and the approver's warrant holds. A new
+// format, or another list of exporters that is admitted first, calls for another act, which the
+// wallet reviews and signs by itself.
 #pragma once
 
 #include "consortium/agenda.h"
@@ -13,9 +14,17 @@ class StandingVotes {
   // `turns` are those of with_turn_to_post.
   Result<> open(Context& context, const Slots& turns);
   // The bank has posted its signature of this proposal.
-  void add(const consortium::ProposalHash& proposal);
+  void add(const consortium::ProposalHash& proposal, const Warrant& approver);
 
  private:
+  struct Vote {
+    std::vector<Warrant> approvers;
+    Bytes grounds{};  // What the act depended on when it was last signed.
+  };
+
+  void save(const consortium::ProposalHash& proposal);
+  void forget(const consortium::ProposalHash& proposal);
+  void forget_lapsed();
   void look_later();
   void look();
   void sign_again(const consortium::ProposalHash& proposal, const Slots::Slot& turn);
@@ -23,8 +32,7 @@ class StandingVotes {
 
   Context* context_ = nullptr;
   const Slots* turns_ = nullptr;
-  // With what the act depended on when each was last signed.
-  std::map<consortium::ProposalHash, Bytes> votes_;
+  std::map<consortium::ProposalHash, Vote> votes_;
   bool will_look_ = false;
 };
 

@@ -42,6 +42,66 @@ TEST_F(Consenting, AConsentToARoleDoesNotOutlastNewCredentials) {
   EXPECT_EQ(administer("PATCH /v1/clerks/enterer", promotion).code(), "needs_consent");
 }
 
+class ALapsedConsent : public Consenting {
+ protected:
+  void SetUp() override {
+    ASSERT_EQ(raise().code(), "needs_consent");
+    consent_to(asked().back());
+  }
+  Response raise(const std::string& clerk = "administrator") {
+    return call(clerk, "PUT /v1/policy", {{"approval_above", "900000"}});
+  }
+  // Makes a change with the consent of another approver, if it needs one.
+  Response change(std::string_view line, const json& body = {}) {
+    const Response first = call("almighty", line, body);
+    if (first.code() != "needs_consent") return first;
+    const json changes = call("both", "GET /v1/consents").json()["changes"];
+    EXPECT_EQ(call("both", "POST /v1/consents", changes.back()).status, 200);
+    return call("almighty", line, body);
+  }
+  void expect_to_be_asked_again() {
+    cut_power_and_restart();
+    wait_until_ready();
+    const json changes = call("both", "GET /v1/consents").json()["changes"];
+    ASSERT_EQ(changes.size(), 1);
+    EXPECT_EQ(raise().code(), "needs_consent");
+    ASSERT_EQ(call("both", "POST /v1/consents", changes.back()).status, 200);
+    EXPECT_EQ(raise().status, 200);
+  }
+};
+
+TEST_F(ALapsedConsent, EndsWithItsApprover) {
+  ASSERT_EQ(change("DELETE /v1/clerks/approver").status, 200);
+  expect_to_be_asked_again();
+}
+
+TEST_F(ALapsedConsent, DoesNotComeBackWithTheRole) {
+  ASSERT_EQ(change("PATCH /v1/clerks/approver", {{"roles", {"view"}}}).status, 200);
+  ASSERT_EQ(change("PATCH /v1/clerks/approver", {{"roles", {"approve"}}}).status, 200);
+  expect_to_be_asked_again();
+}
+
+TEST_F(ALapsedConsent, EndsWithTheTokenThatGaveIt) {
+  ASSERT_EQ(change("POST /v1/clerks/approver/token").status, 200);
+  expect_to_be_asked_again();
+}
+
+TEST_F(ALapsedConsent, DoesNotPassToTheAdministratorsNamesake) {
+  ASSERT_EQ(change("DELETE /v1/clerks/administrator").status, 200);
+  ASSERT_EQ(
+      change("POST /v1/clerks", {{"name", "administrator"}, {"roles", {"administer"}}}).status,
+      201);
+  const std::string token = change("POST /v1/clerks/administrator/token").json()["token"];
+  EXPECT_EQ(raise(token).code(), "needs_consent");
+}
+
+TEST_F(ALapsedConsent, IsNotOneThatOutlastsARestartAndAColleaguesRemoval) {
+  ASSERT_EQ(change("DELETE /v1/clerks/enterer").status, 200);
+  cut_power_and_restart();
+  wait_until_ready();
+  EXPECT_EQ(raise().status, 200);
+}
+
 TEST(ConsentsAlone, AConsentLastsADayFromWhenItWasGiven) {
   testing::VirtualLoop loop;
   wallet::Store store(loop, loop, std::make_shared<wallet::MemoryStorage>());

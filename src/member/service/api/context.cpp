@@ -140,6 +140,7 @@ void Context::reply_to_change_of_access(Call::Ptr call, std::string action, nloh
                                         unsigned status, std::function<Result<>()> check_holds) {
   audit_trail.add(call->clerk.name, std::move(action));
   restore.on_change_by_clerk();
+  consents.forget_lapsed();
   handover.save();
   wallet.store().when_durable([] {});
   reply_when_recorded(std::move(call), std::move(body), status, std::move(check_holds));

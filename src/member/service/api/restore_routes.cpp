@@ -45,9 +45,9 @@ Result<> list_unconfirmed(Context& context, const Call::Ptr& call) {
                    {{"files", files}, {"passwords", *passwords}});
 }
 
-bool may_still_enter(const Context& context, const std::string& name, uint64_t since_ms) {
+bool may_still(Role role, const Context& context, const std::string& name, uint64_t since_ms) {
   const Clerk* clerk = context.staff.find(name);
-  return clerk != nullptr && clerk->may(Role::enter) &&
+  return clerk != nullptr && clerk->may(role) &&
          !context.audit_trail.was_removed_since(name, since_ms);
 }
 
@@ -60,8 +60,10 @@ bool either_half_may_repeat(const wallet::Wallet& wallet, const wallet::Request&
 
 // Whether the clerks and the policy that are now in force would have let it get as far as it has.
 bool would_pass_today(const Context& context, const RequestState& state) {
-  if (state.clerk == wallet::kWalletsOwnName || !state.approver.empty()) return true;
-  return may_still_enter(context, state.clerk, state.entered_ms) &&
+  if (state.clerk == wallet::kWalletsOwnName) return true;
+  if (!state.approver.empty())
+    return may_still(Role::approve, context, state.approver, state.entered_ms);
+  return may_still(Role::enter, context, state.clerk, state.entered_ms) &&
          !either_half_may_repeat(context.wallet, state.request) &&
          (state.is_held || !context.approvals.is_needed_for(state.request));
 }
@@ -102,7 +104,7 @@ Result<> confirm_restore(Context& context, const Call::Ptr& call) {
       [&](const RequestState& state) { return !withdraws && would_pass_today(context, state); },
       call->clerk.name);
   for (const UnfinishedFile& file : *files) {
-    if (withdraws || !may_still_enter(context, file.clerk, file.entered_ms)) {
+    if (withdraws || !may_still(Role::enter, context, file.clerk, file.entered_ms)) {
       context.approvals.withdraw_rest_of(file.id, call->clerk.name);
     }
   }

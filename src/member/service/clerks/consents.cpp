@@ -47,12 +47,19 @@ std::vector<std::string> gains(const Clerk& before, const Clerk& after, bool is_
   return gains;
 }
 
+// A row is this, and since release 0.7 also the two warrants.
 struct SavedAsked {
   std::string administrator;
   std::string change;
   int64_t at_ms = 0;
   bool has_consent = false;
   std::string declined_by;
+};
+
+struct SavedWithWarrants {
+  SavedAsked asked;
+  std::optional<Warrant> asker{};
+  std::optional<Warrant> consent{};
 };
 
 const Error kNotAsked{"not_awaiting_approval", "nobody is asking for this"};
@@ -73,8 +80,9 @@ Result<> Consents::require(const std::string& administrator, const std::string& 
                               "have an approver decline some",
                               kMaxAsked));
     }
-    asked_.push_back({administrator, change, loop_.now()});
-  } else if (found->has_consent) {
+    asked_.push_back(
+        {administrator, change, loop_.now(), warrant_of(administrator, Role::administer)});
+  } else if (found->consent) {
     asked_.erase(found);
     return {};
   } else if (const std::string approver = found->declined_by; !approver.empty()) {
@@ -103,12 +111,19 @@ Result<> Consents::require(const std::string& administrator, const Clerk& before
                   [&](const Asked& one) { return one.change.starts_with(giving_to(after.name)); });
   }
   // With nobody left to ask, the administrator could then do anything.
-  if (before.name != administrator && before.can_act_as(Role::approve) &&
-      !after.can_act_as(Role::approve) && !has_approver_besides(administrator, before.name)) {
-    changes.push_back(fmt::format("stop {} from approving", before.name));
-  }
+  const bool ends_last_approver =
+      before.name != administrator && before.can_act_as(Role::approve) &&
+      !after.can_act_as(Role::approve) && !has_approver_besides(administrator, before.name);
+  if (ends_last_approver) changes.push_back(fmt::format("stop {} from approving", before.name));
   if (changes.empty()) return {};
-  return require(administrator, fmt::to_string(fmt::join(changes, " and ")));
+  Result<> allowed = require(administrator, fmt::to_string(fmt::join(changes, " and ")));
+  if (!allowed && ends_last_approver) {
+    allowed.error().message += fmt::format(
+        ". {} is the only approver. If they cannot or will not consent, ask the wallet's operator "
+        "to run `pledger wallet end-approvals`, or your host to run `pledger host end-approvals`",
+        before.name);
+  }
+  return allowed;
 }
 
 Result<> Consents::give(const std::string& approver, const std::string& administrator,
@@ -118,7 +133,8 @@ Result<> Consents::give(const std::string& approver, const std::string& administ
   if (approver == administrator) {
     return fail("own_request", "you asked for this change, so another clerk must consent");
   }
-  if (!std::exchange(found->has_consent, true)) found->at = loop_.now();
+  if (!found->consent) found->at = loop_.now();
+  found->consent = warrant_of(approver, Role::approve);
   note_change();
   return {};
 }
@@ -127,24 +143,39 @@ Result<> Consents::decline(const std::string& approver, const std::string& admin
                            const std::string& change) {
   const auto found = find(administrator, change);
   if (found == asked_.end()) return fail(kNotAsked);
-  found->has_consent = false;
+  found->consent.reset();
   found->declined_by = approver;
   note_change();
   return {};
 }
 
 const std::deque<Consents::Asked>& Consents::asked() {
-  forget_old();
+  forget_lapsed();
   return asked_;
 }
 
-void Consents::forget_old() {
-  std::erase_if(asked_, [&](const Asked& one) { return loop_.now() - one.at > kLifetime; });
+void Consents::forget_lapsed() {
+  const auto has_lapsed = [&](const std::optional<Warrant>& warrant) {
+    if (!warrant || warrant->holds(staff_)) return false;
+    note_change();
+    return true;
+  };
+  std::erase_if(asked_, [&](const Asked& one) {
+    return loop_.now() - one.at > kLifetime || has_lapsed(one.asker);
+  });
+  for (Asked& one : asked_) {
+    if (has_lapsed(one.consent)) one.consent.reset();
+  }
+}
+
+std::optional<Warrant> Consents::warrant_of(const std::string& name, Role role) const {
+  const Clerk* clerk = staff_.find(name);
+  return clerk != nullptr ? std::optional(Warrant::of(*clerk, role)) : std::nullopt;
 }
 
 std::deque<Consents::Asked>::iterator Consents::find(const std::string& administrator,
                                                      const std::string& change) {
-  forget_old();
+  forget_lapsed();
   return std::ranges::find_if(asked_, [&](const Asked& one) {
     return one.administrator == administrator && one.change == change;
   });
@@ -159,18 +190,27 @@ bool Consents::has_approver_besides(const std::string& one, const std::string& o
 HandoverPart::Rows Consents::rows(const Calendar& calendar) {
   Rows rows;
   for (const Asked& one : asked_) {
+    const SavedAsked saved{one.administrator, one.change, calendar.to_unix_ms(one.at),
+                           one.consent.has_value(), one.declined_by};
     rows.emplace(wallet::ordered_key(rows.size()),
-                 encode(SavedAsked{one.administrator, one.change, calendar.to_unix_ms(one.at),
-                                   one.has_consent, one.declined_by}));
+                 encode(SavedWithWarrants{saved, one.asker, one.consent}));
   }
   return rows;
 }
 
 Result<> Consents::take_row(ByteView, ByteView value, const Calendar& calendar) {
-  return decode<SavedAsked>(value).map([&](const SavedAsked& saved) {
-    asked_.push_back({saved.administrator, saved.change, calendar.to_instant(saved.at_ms),
-                      saved.has_consent, saved.declined_by});
-  });
+  // An earlier release did not save who had consented, so the approvers are asked again.
+  const auto with_no_warrants = [&](const Error&) {
+    return decode<SavedAsked>(value).map(
+        [](const SavedAsked& saved) { return SavedWithWarrants{saved}; });
+  };
+  return decode<SavedWithWarrants>(value)
+      .or_else(with_no_warrants)
+      .map([&](const SavedWithWarrants& row) {
+        const SavedAsked& saved = row.asked;
+        asked_.push_back({saved.administrator, saved.change, calendar.to_instant(saved.at_ms),
+                          row.asker, row.consent, saved.declined_by});
+      });
 }
 
 }  // namespace pledger::service

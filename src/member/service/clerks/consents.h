@@ -5,12 +5,13 @@
 #include <deque>
 
 #include "service/clerks/handover_part.h"
-#include "service/clerks/staff.h"
+#include "service/clerks/warrant.h"
 
 namespace pledger::service {
 
 // An administrator's call is refused and noted, an approver consents, and the same call then
-// succeeds once. If the approver declines, the next such call is told so.
+// succeeds once. If the approver declines, the next such call is told so. A question lasts only
+// while its administrator's warrant holds, and is open again once its approver's does not.
 class Consents final : public HandoverPart {
  public:
   static constexpr size_t kMaxAsked = 1000;
@@ -20,10 +21,11 @@ class Consents final : public HandoverPart {
     std::string administrator;
     std::string change;  // In words. A consent holds for these words and no others.
     Instant at;
-    bool has_consent = false;
+    std::optional<Warrant> asker{};  // An earlier release saved none.
+    std::optional<Warrant> consent{};
     std::string declined_by{};
 
-    bool is_open() const { return !has_consent && declined_by.empty(); }
+    bool is_open() const { return !consent && declined_by.empty(); }
   };
 
   Consents(const Loop& loop, const Staff& staff) : loop_(loop), staff_(staff) {}
@@ -40,6 +42,8 @@ class Consents final : public HandoverPart {
   Result<> decline(const std::string& approver, const std::string& administrator,
                    const std::string& change);
   const std::deque<Asked>& asked();
+  // Call it after each change of a clerk, so that giving a role back revives no consent.
+  void forget_lapsed();
   void forget_all() {
     asked_.clear();
     note_change();
@@ -49,7 +53,7 @@ class Consents final : public HandoverPart {
   Result<> take_row(ByteView key, ByteView value, const Calendar& calendar) override;
 
  private:
-  void forget_old();
+  std::optional<Warrant> warrant_of(const std::string& name, Role role) const;
   std::deque<Asked>::iterator find(const std::string& administrator, const std::string& change);
   bool has_approver_besides(const std::string& one, const std::string& other) const;
 
