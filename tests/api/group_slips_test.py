@@ -422,6 +422,22 @@ class GroupSlipsTest(unittest.TestCase):
         mended.set()
         eventually(lambda: self.status(0).get("no_relay_at") == [], "that member to be fit again")
 
+    def test_no_member_may_fail_while_only_the_leader_can_open_the_wallet(self) -> None:
+        self.form()
+        other = self.enterContext(closing(LocalCluster(1, validators=1)))
+        for folder in self.folders[1:]:
+            configure(folder / "wallet.toml", charter=str(other.folder / "charter"))
+        self.start(0, 1, 2)
+        eventually(lambda: is_ready(self.addresses[0], self.folders[0]), "member 0 to lead")
+        eventually(lambda: [(self.status(one)["state"], self.status(one)["no_relay_at"])
+                            for one in range(3)] == [("trusted", [])] * 3, "the others' copies")
+        self.assertFalse(wait_until(lambda: self.status(0)["may_fail"] == 1, 3))
+        self.assertEqual(self.status(0)["cannot_open_at"], [1, 2])
+        self.kill(1)
+        configure(self.folders[1] / "wallet.toml", charter=str(self.cluster.folder / "charter"))
+        self.start(1)
+        self.await_whole()
+
     def use_the_companys_certificate(self) -> Path:
         """It names 127.0.0.1 and not localhost. Gives its authority."""
         authority, key, leaf = (self.cluster.folder / f"company-{name}.pem"

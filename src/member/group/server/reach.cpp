@@ -30,6 +30,14 @@ std::string_view describe(Trouble trouble) {
   return trouble == Trouble::no_relay ? "reach the ledger" : "get its transactions to the ledger";
 }
 
+std::vector<NodeId> members_without(const std::array<bool, kMembers>& sign) {
+  std::vector<NodeId> members;
+  for (NodeId member = 0; member < kMembers; ++member) {
+    if (!sign[member]) members.push_back(member);
+  }
+  return members;
+}
+
 uint32_t seals_in(const protocol::FeedRange& range, ByteView reply) {
   if (range.part == ledger::Part::detail) {
     const auto files = protocol::split_feed_files(reply);
@@ -55,12 +63,15 @@ void Reach::start() {
   report();
 }
 
-std::vector<NodeId> Reach::cut_off() const {
-  std::vector<NodeId> members;
-  for (NodeId member = 0; member < kMembers; ++member) {
-    if (!reaches_[member]) members.push_back(member);
-  }
-  return members;
+std::vector<NodeId> Reach::cut_off() const { return members_without(reaches_); }
+
+std::vector<NodeId> Reach::unable_to_open() const { return members_without(can_open_); }
+
+size_t Reach::able() const {
+  size_t count = 0;
+  for (NodeId member = 0; member < kMembers; ++member)
+    count += reaches_[member] && can_open_[member] ? 1 : 0;
+  return count;
 }
 
 void Reach::watch() {
@@ -78,7 +89,7 @@ void Reach::on_watched(bool is_reached) {
 void Reach::report() {
   loop_.after(kBetweenReports, [this] { report(); });
   for (NodeId other = 0; other < kMembers; ++other) {
-    if (other != self_) send_(other, ReachReport{reaches_[self_]});
+    if (other != self_) send_(other, ReachReport{reaches_[self_], can_open_[self_]});
   }
 }
 
@@ -123,6 +134,7 @@ void Reach::ask(ReachAsked asked) {
 void Reach::receive(NodeId from, const ReachMessage& message) {
   if (const auto* report = std::get_if<ReachReport>(&message)) {
     reaches_.at(from) = report->is_reached;
+    can_open_.at(from) = report->can_open;
   } else if (const auto* asked = std::get_if<ReachAsked>(&message)) {
     answer(from, *asked);
   } else {

@@ -32,6 +32,7 @@ struct ReachFound {
 };
 struct ReachReport {
   bool is_reached = false;
+  bool can_open = false;
 };
 using ReachMessage = std::variant<ReachAsked, ReachFound, ReachReport>;
 
@@ -52,6 +53,11 @@ class Reach {
   // The members that are unfit, or are not known to reach a relay. Each pings one at a steady pace,
   // whether or not it leads, so the pings say nothing of how busy the party is.
   std::vector<NodeId> cut_off() const;
+  // Each member also tells the others whether it could open the wallet, if it were elected.
+  void set_can_open(bool can_open) { can_open_[self_] = can_open; }
+  std::vector<NodeId> unable_to_open() const;
+  // How many could run the wallet, by both signs.
+  size_t able() const;
 
  private:
   void watch();
@@ -74,6 +80,7 @@ class Reach {
   Task resign_;
   Callback<bool> set_unfit_;
   std::array<bool, kMembers> reaches_{};
+  std::array<bool, kMembers> can_open_{};
   uint32_t answering_server_ = 0;
   LedgerWaits waits_;
   ReachAsked asked_;  // Its round rises whenever earlier replies no longer count.

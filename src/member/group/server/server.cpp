@@ -133,6 +133,7 @@ class Process final : public service::Server {
     reach_->start();
     watch_links();
     note_generation_later();
+    watch_ledger_of_store();
     roster_search_.emplace(loop_, *links_, self_, key_of_group(materials_.seed));
     repairs_.emplace(loop_, repair_file, forwarder_, *links_);
     return {};
@@ -156,6 +157,26 @@ class Process final : public service::Server {
         (void)service::write_generation(data, provenance->generation);  // It is tried again.
       });
     });
+  }
+
+  // A follower never opens the wallet, so a wrong charter would show only once it was needed.
+  void watch_ledger_of_store() {
+    const auto again = [this] {
+      loop_.after(std::chrono::seconds(1), [this] { watch_ledger_of_store(); });
+    };
+    if (tenure_ || replica_->applier().is_adopting() || !replica_->applier().storage())
+      return again();
+    offload(
+        copying_, loop_,
+        [storage = replica_->applier().storage(), ledger = id_of(materials_.charter)] {
+          return service::has_read_another_ledger(*storage, ledger);
+        },
+        [this, again](bool is_wrong) {
+          if (is_wrong && !std::exchange(has_told_of_charter_, true))
+            spdlog::error("this member's charter is of another ledger than the group's wallet");
+          reach_->set_can_open(!is_wrong && !has_failed_to_open_);
+          again();
+        });
   }
 
   void on_call(net::HttpRequest request, std::unique_ptr<service::Channel> channel) {
@@ -213,7 +234,12 @@ class Process final : public service::Server {
     tenure_ = std::make_unique<Tenure>(
         Tenure::Parts{loop_, *replica_, key_of_group(materials_.seed), config_, materials_,
                       std::bind_front(&Process::send_parcel, this),
-                      std::bind_front(&Reach::on_waits, &*reach_), links_->restores()},
+                      std::bind_front(&Reach::on_waits, &*reach_),
+                      [this](bool has_opened) {
+                        has_failed_to_open_ = !has_opened;
+                        reach_->set_can_open(has_opened);
+                      },
+                      links_->restores()},
         make_plugins_(), std::move(storage));
     judge_early_calls();
   }
@@ -240,6 +266,8 @@ class Process final : public service::Server {
   const service::Plugins plugins_;  // Never opened. The router takes their routes.
   const service::Router router_;
   NodeId self_ = 0;
+  bool has_failed_to_open_ = false;  // The last time that it led.
+  bool has_told_of_charter_ = false;
   net::EventLoop loop_{"group"};
   std::unique_ptr<Disk> disk_;
   net::WorkerPool log_{"log", 1};

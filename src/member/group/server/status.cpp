@@ -19,9 +19,9 @@ std::string_view state_of(const Replica& replica, const order::Status& status) {
   return status.standing == order::Standing::trusted ? "trusted" : "recovering";
 }
 
-// Whichever member fails, one that is left must reach the ledger.
+// Whichever member fails, one that is left must reach the ledger and be able to open the wallet.
 uint32_t margin_of(const Replica& replica, const Reach& reach, const order::Status& status) {
-  return reach.cut_off().size() > 1 ? 0 : replica.may_fail(status);
+  return reach.able() < 2 ? 0 : replica.may_fail(status);
 }
 
 }  // namespace
@@ -44,6 +44,7 @@ net::HttpReply status_reply(NodeId self, const Replica& replica, const Reach& re
                            {"waiting_for", status.waiting_for},
                            {"no_link_to", unlinked},
                            {"no_relay_at", reach.cut_off()},
+                           {"cannot_open_at", reach.unable_to_open()},
                            {"others", others}},
                           status.in_quorum ? kOk : kUnavailable));
 }

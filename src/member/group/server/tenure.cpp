@@ -80,8 +80,10 @@ void Tenure::post(Task task) {
 void Tenure::open(service::Plugins plugins, std::shared_ptr<wallet::Storage> storage) {
   net::EventLoop& loop = runtime_.loop();
   const Instant began = loop.now();
-  const auto opened = runtime_.open(parts_.materials, std::move(plugins), std::move(storage), this,
-                                    parts_.restores);
+  const auto opened =
+      runtime_.open(parts_.materials, std::move(plugins), storage, this, parts_.restores);
+  // A copy will replace a store that is damaged, and the margin allows for that by itself.
+  if (!storage->damage()) post(std::bind_front(parts_.on_opening, opened.has_value()));
   if (!opened) {
     spdlog::error("this member cannot open the wallet, so it resigns: {}", opened.error().message);
     return loop.after(kBeforeResigning, [this] { post([this] { parts_.replica.resign(); }); });

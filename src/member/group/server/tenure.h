@@ -27,6 +27,7 @@ class Tenure final : wallet::Replication {
     const service::Materials& materials;
     std::function<void(NodeId, Parcel)> send;
     std::function<void(const LedgerWaits&)> on_waits;
+    std::function<void(bool)> on_opening;  // Whether the wallet opened.
     std::vector<service::Repair> restores;
   };
 
