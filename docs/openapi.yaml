@@ -2207,7 +2207,20 @@ paths:
                         backup: {type: [string, "null"], description: The time of its newest.}
                         changed_since_backup: {type: boolean}
                       additionalProperties: false
+                  only_in_backups:
+                    type: array
+                    items: {type: string}
+                    description: Labels that only old backups have, if any. Restore or remove each.
                 additionalProperties: false
+        default: *error
+  /v1/host/trust-disk:
+    post:
+      operationId: trustDisk
+      tags: [host]
+      x-role: operator
+      summary: Say that the host's disk is no old image, so that it serves without reading its backup folder first.
+      responses:
+        "200": *done
         default: *error
   /v1/host/invitations:
     post:
@@ -2292,7 +2305,14 @@ paths:
       x-role: operator
       summary: End a link, and the wallet of whoever opened it, unless the firm is confirmed.
       responses:
-        "200": *done
+        "200": &ended
+          description: Done. While the backup folder lacks the change, `recorded` is false, and an image of the host would undo it.
+          content:
+            application/json:
+              schema:
+                properties:
+                  recorded: {const: false}
+                additionalProperties: false
         default: *error
   /v1/host/members/{label}/add:
     parameters: *label
@@ -2381,7 +2401,7 @@ paths:
       x-role: operator
       summary: Stop serving the member, and set its folder and backups aside.
       responses:
-        "200": *done
+        "200": *ended
         default: *error
 
   /livez:
@@ -2425,6 +2445,7 @@ paths:
                   waiting_for: {type: array, items: {type: integer}}
                   no_link_to: {type: array, items: {type: integer}, description: The members to which this one has no connection.}
                   no_relay_at: {type: array, items: {type: integer}, description: The members that are not known to reach a relay.}
+                  cannot_open_at: {type: array, items: {type: integer}, description: The members that are not known to be able to open the wallet.}
                   others: {type: array, items: {type: string}}
                 additionalProperties: false
         "503": *group

@@ -31,14 +31,12 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [COPY-1: an old image let ended credentials act](bugs/COPY-1-old-credentials-in-an-image.md) | Fixed in part |
 | [COPY-3: an image lost a request that awaited approval, and said `ready`](bugs/COPY-3-images-lost-held-requests-unnoticed.md) | Fixed in part |
 | [COPY-4: sound copies ended each other's tokens](bugs/COPY-4-sound-copies-ended-each-others-tokens.md) | Fixed in part |
-| [COPY-14: a page that the disk did not rewrite passed unnoticed](bugs/COPY-14-a-dropped-page-passed-unnoticed.md) | Fixed in part |
 | [EPOCH-5: a wallet erased its notes to read a history that was gone](bugs/EPOCH-5-notes-erased-for-a-history-that-is-gone.md) | Fixed in part |
 | [EPOCH-8: smaller untrue answers after a recovery](bugs/EPOCH-8-untrue-answers-after-a-recovery.md) | Fixed in part |
 | [EPOCH-19: after a recovery has lost coded history, no validator may ever fail](bugs/EPOCH-19-no-margin-after-history-is-lost.md) | Fixed in part |
 | [EPOCH-24: after a recovery, a payback that had been spent is repaid unasked](bugs/EPOCH-24-a-spent-payback-is-repaid-unasked.md) | Open |
 | [EPOCH-37: the draws for a refund come back otherwise](bugs/EPOCH-37-a-refunds-draws-come-back-otherwise.md) | Open |
 | [GUARD-6: a replaced key showed later bids and pledges](bugs/GUARD-6-what-a-replaced-key-shows.md) | Fixed under `pledge/2` |
-| [HOST-12: an old image of a host rewrites the list of members in its backups](bugs/HOST-12-an-old-image-rewrites-the-members-in-the-backups.md) | Fixed in part |
 | [HOST-16: an upgrade had a wallet read a history that is gone](bugs/HOST-16-an-upgrade-reads-a-history-that-is-gone.md) | Fixed in part |
 | [LAG-3: a light wallet threw its proofs away, and requests starved behind mail](bugs/LAG-3-requests-starved-behind-mail.md) | Fixed in part |
 | [LAG-17: a lender's flood silences its borrower's light wallet](bugs/LAG-17-a-flood-silences-a-light-wallet.md) | Fixed in part |
@@ -192,6 +190,8 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [after-a-failed-sync](after-a-failed-sync.md) | After a failed sync, write to another file, and start only from what is on the disk | Yes |
 | [a-witness-for-a-logs-end](a-witness-for-a-logs-end.md) | A second synced file says where each log ends, so that a lost end shows | Yes |
 | [guarding-the-store](guarding-the-store.md) | Put a guard under SQLite, which remembers failed syncs and checks pages, and read its log first | Yes |
+| [prints-of-pages](prints-of-pages.md) | Check the state of every page that is read, against a sum in the store's first page | Yes |
+| [what-one-disk-cannot-know](what-one-disk-cannot-know.md) | Proofs that COPY-3, READ-1 and the rest of COPY-1 have no fix | Yes |
 | [a-damaged-disk-is-one-crash](a-damaged-disk-is-one-crash.md) | A damaged inode stops its node until `fsck`, and a sync's read-back is never off in silence | Yes |
 | [declared-succession](declared-succession.md) | A restored store declares whose place it takes, and the ledger dates the operator's credentials | Yes |
 | [which-copy-replaces-which](which-copy-replaces-which.md) | Six lines say when a store is outdated, and a model checks them. A restarted wallet catches up first | Yes |
@@ -390,6 +390,8 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [COPY-11: a restored wallet cannot be told not to repay unasked](bugs/COPY-11-a-restored-wallet-cannot-be-told-not-to-repay.md) | Fixed |
 | [COPY-15: `group replace` passed on a blank member that it could not ask](bugs/COPY-15-replace-on-a-member-that-it-cannot-ask.md) | Fixed |
 | [COPY-18: a bank that lent to another bank under 0.5 does not start on 0.6](bugs/COPY-18-a-lender-to-a-bank-cannot-upgrade.md) | Fixed |
+| [COPY-19 and HOST-28: consent and health were remembered, and not worked out](bugs/COPY-19-words-that-outlived-their-givers.md) | Fixed |
+| [COPY-14: a page that the disk did not rewrite passed unnoticed](bugs/COPY-14-a-dropped-page-passed-unnoticed.md) | Fixed |
 | [CORE-1: a validator that took a snapshot lost its standing](bugs/CORE-1-a-snapshot-cost-the-standing.md) | Fixed |
 | [CORE-2: an expired proposal was enacted across an election](bugs/CORE-2-expired-act-at-an-election.md) | Fixed |
 | [CORE-3: a damaged inode kept a validator from starting](bugs/CORE-3-a-damaged-inode.md) | Fixed: a damaged disk is one crash |
@@ -464,6 +466,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [HOST-8: a member that left a host named the wrong end of a period](bugs/HOST-8-a-leaver-named-the-wrong-end.md) | Fixed |
 | [HOST-10: a hosted wallet that wakes in an outage says `ready`](bugs/HOST-10-a-waking-wallet-says-ready-in-an-outage.md) | Fixed |
 | [HOST-11: dead connections lock a host out of its relays](bugs/HOST-11-dead-connections-lock-a-host-out.md) | Fixed |
+| [HOST-12: an old image of a host rewrites the list of members in its backups](bugs/HOST-12-an-old-image-rewrites-the-members-in-the-backups.md) | Fixed |
 | [HOST-13: a host takes another ledger's backup](bugs/HOST-13-a-host-takes-another-ledgers-backup.md) | Fixed |
 | [HOST-14: a rebuilt host shows no lag for a disk that lacks a removal](bugs/HOST-14-a-rebuilt-host-shows-no-lag.md) | Fixed |
 | [HOST-15: a link that is opened at a rehearsal stops the live host's backups](bugs/HOST-15-a-link-ends-a-rehearsal.md) | Fixed |
@@ -526,6 +529,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [MONEY-6: after a restart, a stop overtook the acceptances that shared its proof](bugs/MONEY-6-a-stop-that-shared-a-proof.md) | Fixed |
 | [MONEY-8: a rebuilt wallet split a failed pair whose draw had failed alone before](bugs/MONEY-8-a-forgotten-pair-of-unequal-rounds.md) | Ended by the upgrade and its steps |
 | [MONEY-9: an acceptance can commit after a stop that release 0.3 sent](bugs/MONEY-9-a-stop-that-0.3-sent.md) | Ended by the upgrade and its steps |
+| [NET-6: six small faults on real machines](bugs/NET-6-small-faults-on-real-machines.md) | Fixed |
 | [NODE-1: a read error that passed made a sound disk blank for good](bugs/NODE-1-a-passing-read-error.md) | Fixed: a damaged disk is one crash |
 | [NODE-2: a sync of seals that failed cost a validator its standing](bugs/NODE-2-a-failed-sync-cost-the-standing.md) | Fixed |
 | [NODE-3: damaged nullifiers were neither scrubbed nor mended](bugs/NODE-3-damaged-nullifiers-were-not-mended.md) | Fixed |
@@ -582,7 +586,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [OPS-37: the check of a backup wrote to it](bugs/OPS-37-a-check-that-wrote.md) | Fixed |
 | [OPS-40: an old group that merely started made its successor count as restored](bugs/OPS-40-an-old-group-that-marked.md) | Fixed |
 | [OPS-41: after `fsck` the spare mark was ignored, and a cut log passed for whole](bugs/OPS-41-the-spare-mark-after-fsck.md) | Fixed |
-| [OPS-42: the check of a backup called two kinds of bad one whole](bugs/OPS-42-bad-backups-that-passed.md) | Ended by the upgrade and its steps |
+| [OPS-42: the check of a backup called two kinds of bad one whole](bugs/OPS-42-bad-backups-that-passed.md) | Fixed |
 | [OPS-43: two runs of `member keys` on one folder both succeeded](bugs/OPS-43-two-runs-made-keys.md) | Fixed |
 | [OPS-50: a wallet without relays asked too few validators](bugs/OPS-50-a-wallet-without-relays-asked-too-few.md) | Fixed |
 | [OPS-51: `group replace` shut out the only member with a store](bugs/OPS-51-the-only-member-with-a-store-was-replaced.md) | Fixed |

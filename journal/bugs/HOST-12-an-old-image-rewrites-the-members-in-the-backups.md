@@ -29,7 +29,7 @@
 
 A member that is added to a trial rebuild also comes to the live host, once that has its folder back. This was left, since those backups may have the only copy of its seed.
 
-**Still open,** each with a test that is expected to fail.
+**Release 0.6 left two faults,** which the last section fixes.
 
 - If the operator has deleted what 0.5 set aside, the host's disk is like an image from before the member joined. An old backup disk then revives the member, as a restored wallet whose tokens have ended.
 - Until an image reaches the folder, it serves members that were removed since, and takes links that were revoked. It could only refuse by serving nobody whenever its backups are out of reach at a start.
@@ -40,3 +40,23 @@ Two narrower cures were worked through, and neither holds.
 - A removal could send a mark, as the removal of a clerk does. But a member is mostly removed after it has moved elsewhere, and a mark from its old store would then end the tokens of its new wallet.
 
 A member that has moved by the manual's steps is safe from the image without either, since its new key locks the old one out.
+
+## Release 0.7: a host knows its removals before it serves
+
+**Fixed.** A host that has ever had backups serves nobody until it knows that its disk lacks no removal and no revocation. It fills no empty folder meanwhile, since that would vouch for it at the next start.
+
+| Option | Result |
+| --- | --- |
+| Always wait for the backup folder, and take an empty one only on a command | Safe, but every restart while the mount is down would put all members out. So would the usual way to replace a backup disk |
+| Compare the inode and birth time of the host's files | Not built. It misses a snapshot of the volume, which is the commonest image |
+| Wait for the folder, unless a witness in the machine's memory has the files as they are | Chosen |
+
+The witness is a link in `/dev/shm` with a keyed hash of `endings.sealed`, and another for `invitations.sealed`. It outlasts the process, and no image of a disk has it. So a host that only restarts is as sure as one that never stopped.
+
+**The cost.** A machine that boots, or a container that is made afresh, while its backup folder is out of reach serves nobody. It goes on once the folder is back, or the operator runs `pledger host trust-disk`.
+An image is only as current as the folder that it is given. So `remove` and `revoke` now wait for the folder, and say so if it lacks the change. A removal that reached no other disk is [like any other that never left its disk](../which-copy-replaces-which.md#what-no-rule-can-do).
+
+**Members that 0.5 removed.** A folder with no list of removals cannot say whether a wallet that only it has has joined or left. The host marks each such wallet there before it writes its own list, and neither it nor a rebuild restores one.
+`pledger host members` names them, and the operator restores or removes each. A folder that has the list still brings its members back unasked, since confirming each would only delay a firm that is locked out.
+
+**Tests.** The two `bug_HOST_12_*` tests that were expected to fail pass, and are stricter: they also try an empty mount point and a second start. Two more hold the operator's choice and the plain restart.

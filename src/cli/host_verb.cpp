@@ -109,6 +109,14 @@ Result<> fetch_login(const Caller& caller, const Errand& errand, const char* act
   return {};
 }
 
+void say_done(const json& answer) {
+  fmt::print("Done.{}\n",
+             answer.value("recorded", true)
+                 ? ""
+                 : " The backup folder lacks this so far, so an image of the host would "
+                   "undo it. The host goes on trying.");
+}
+
 Result<> add_member(const Caller& caller, const Errand& errand) {
   const auto seed = read_seed(errand.input);
   PLEDGER_TRY(seed);
@@ -125,6 +133,12 @@ Result<> list_members(const Caller& caller, const Errand&) {
       fmt::print(kLine, text_of(each, "label"), text_of(each, "stage"), text_of(each, "problem"),
                  text_of(each, "calls"), text_of(each, "requests"), text_of(each, "proofs"),
                  each.value("store_bytes", uint64_t{0}) >> 20, text_of(each, "name"));
+    }
+    for (const json& label : answer.value("only_in_backups", json::array())) {
+      fmt::print(
+          "Only old backups have {0}, which may have been removed. Run `pledger host restore "
+          "{0}` or `pledger host remove {0}`.\n",
+          label.get<std::string>());
     }
   });
 }
@@ -194,8 +208,7 @@ void add_errands(CLI::App& host) {
     const Action plain = [name](const Caller& caller, const Errand& asked) {
       const json body =
           asked.fingerprint.empty() ? json::object() : json{{"fingerprint", asked.fingerprint}};
-      return caller.print(act(caller, asked, name, body),
-                          [](const json&) { fmt::print("Done.\n"); });
+      return caller.print(act(caller, asked, name, body), say_done);
     };
     CLI::App* verb = add(name, help, action ? action : plain);
     verb->add_option("label", errand->label, "The first part of the member's address")->required();
@@ -208,6 +221,11 @@ void add_errands(CLI::App& host) {
   };
 
   add("members", "List the members and invited firms, with what each has used", list_members);
+  add("trust-disk", "Say that the host's disk is no old image, when its backup folder is lost",
+      [](const Caller& caller, const Errand&) {
+        return caller.print(caller.api.call("POST", "/v1/host/trust-disk", json::object()),
+                            say_done);
+      });
   CLI::App* inviting = with_out(add("invite", "Make a link for each firm in a spreadsheet", invite),
                                 "The CSV file for the links");
   inviting->get_option("--out")->type_name(kSheetOutput);

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from bug_case import main, staged
 from host_bugs_test import add_member, await_backups, await_first_backups
-from known_bug import known_bug
+from local_cluster import pledger
 from local_host import LocalHost, call
 from stage import FIRMS_WALLET, RELAY, Stage, attempt, need
 
@@ -90,9 +90,32 @@ class Bugs(unittest.TestCase):
             (top / "endings.sealed").unlink()
         host.start()
         await_no_lag(host)
-        members = list(host.members())
-        with known_bug("HOST-12"):
-            self.assertEqual(members, [])
+        self.assertEqual(list(host.members()), [])
+        host.close()
+        host.start()  # The folder now has a list of removals, which knows nothing of this one.
+        await_no_lag(host)
+        self.assertEqual(list(host.members()), [])
+        self.assertIn("Only old backups have firm-1", host.operate("members"))
+
+    @staged("--wallets=1", exporters=2)
+    def test_HOST_12_the_operator_decides_on_members_that_only_old_backups_have(
+            self, stage: Stage) -> None:
+        host = stage.start_with_host(backup_interval_ms=1000)
+        for founder in (1, 2):
+            add_member(host, founder)
+        await_backups(host)
+        host.close()
+        shutil.rmtree(host.folder / "data/members")
+        (host.backups / "endings.sealed").unlink()
+        host.start()
+        await_no_lag(host)
+        host.operate("remove", "firm-1")
+        host.operate("restore", "firm-2")
+        await_no_lag(host)
+        self.assertEqual(list(host.members()), ["firm-2"])
+        self.assertNotIn("Only old backups", host.operate("members"))
+        self.assertFalse((host.backups / "members/firm-1").exists())
+        self.assertFalse((host.backups / "members/firm-2/in-doubt").exists())
 
     @staged("--wallets=1", exporters=2)
     def test_HOST_12_an_image_blames_no_good_backup_of_a_reused_label(self, stage: Stage) -> None:
@@ -117,15 +140,50 @@ class Bugs(unittest.TestCase):
         host = stage.start_with_host(backup_interval_ms=1000)
         firm = add_member(host)
         image = copy_of(stage, host, host.folder)
-        host.operate("remove", "firm-1")
-        await_no_lag(host)
-        host.close()
+        self.assertEqual(host.operate("remove", "firm-1"), "Done.\n")
+        host.kill()
         stage.put_back(HOST, image)
-        host.backups.rename(stage.new_path())
+        away = host.backups.rename(stage.new_path())
+        for _ in ("with no folder", "with an empty mount point", "after a start with that"):
+            host.start(awaits="/livez")
+            self.assertEqual(call(firm, "GET", "/v1/session")[0], 503)
+            self.assertEqual(host.watch("/readyz"), "backups_unread\n")
+            host.close()
+            host.backups.mkdir(exist_ok=True)
         host.start(awaits="/livez")
-        status, _ = call(firm, "GET", "/v1/session")
-        with known_bug("HOST-12"):
-            self.assertNotEqual(status, 200)
+        away.replace(host.backups)
+        need(lambda: call(firm, "GET", "/v1/session")[0] != 503, "the host to read its folder")
+        self.assertEqual(call(firm, "GET", "/v1/session")[0], 404)
+
+    @staged("--wallets=1")
+    def test_HOST_12_a_host_that_only_restarts_needs_no_folder(self, stage: Stage) -> None:
+        host = stage.start_with_host(backup_interval_ms=1000)
+        firm = add_member(host)
+        await_backups(host)
+        host.backups.rename(stage.new_path())
+        host.kill()
+        host.start()
+        self.assertEqual(call(firm, "GET", "/v1/session")[0], 200)
+        self.assertIn("backup folder lacks this", host.operate("remove", "firm-1"))
+
+    @staged("--wallets=1")
+    def test_HOST_28_a_restored_firm_stays_listed_until_it_confirms(self, stage: Stage) -> None:
+        host = stage.start_with_host(backup_interval_ms=1000)
+        add_member(host)
+        await_backups(host)
+        host.operate("restore", "firm-1")
+
+        def problem_after_restart() -> object:
+            await_no_lag(host)
+            host.await_all_asleep()
+            host.close()
+            host.start()
+            return host.members()["firm-1"]["problem"]
+        self.assertEqual(host.members()["firm-1"]["problem"], "restored")
+        self.assertEqual(problem_after_restart(), "restored")
+        host.operate("reset-admin", "firm-1", "--out", login := host.home / "again.toml")
+        pledger("wallet", "confirm-restore", "--yes", "--login", login)
+        self.assertIsNone(problem_after_restart())
 
 
 if __name__ == "__main__":

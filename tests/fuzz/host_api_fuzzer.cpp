@@ -109,7 +109,8 @@ class TestHost {
   Invitations invitations_{premises_.config, premises_.materials.seed};
   Roster roster_{premises_, [](const Account::Ptr&) { return make_plugins(); }};
   const service::Router operators_{BackOffice::operators_routes()};
-  std::optional<BackOffice> back_office_{std::in_place, premises_, roster_, invitations_};
+  BackupRound backups_{premises_, roster_, invitations_};
+  std::optional<BackOffice> back_office_{std::in_place, premises_, roster_, invitations_, backups_};
 };
 
 }  // namespace

@@ -210,7 +210,10 @@ class OldImageTest(JoiningCase):
         self.open_link(self.invite("Before")[0])
         self.put_image_back()
         away = self.host.backups.rename(self.host.home / "away")
-        self.host.start()
+        self.host.start(awaits="/livez")
+        self.assertEqual(self.accept(twice["Label"], twice["Link"])[0], 503)
+        self.host.operate("trust-disk")  # The operator is wrong.
+        eventually(lambda: self.host.watch("/readyz") == "ready\n", "the host")
         self.open_link(self.invite("Meanwhile")[0])
         self.open_link(twice)
         away.rename(self.host.backups)

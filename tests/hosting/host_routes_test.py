@@ -28,6 +28,7 @@ class RoutesTest(HostCase):
     def test_every_described_operation_answers_as_described_and_ignores_nothing(self) -> None:
         self.asked: set[str] = set()
         self.operator = Client(self.host.folder / "operator.toml")
+        self.ask(self.operator, "trustDisk")
         self.join()
         self.look_after_a_member()
         self.assertEqual(self.asked, set(OURS))

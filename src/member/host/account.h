@@ -35,6 +35,12 @@ struct Account {
     if (changes++ == 0) folder.set(MemberFolder::Flag::changed);
   }
 
+  // What is known of its wallet before that has been opened.
+  std::optional<Error> saved_problem() const {
+    if (!folder.is_set(MemberFolder::Flag::restored)) return std::nullopt;
+    return Error{"restored", "its restore awaits confirmation"};
+  }
+
   const std::string label;
   const MemberFolder folder;
   const notes::Seed seed;
@@ -51,7 +57,7 @@ struct Account {
   Allowances strangers_calls{20, std::chrono::seconds(1)};
   service::Authenticator* authenticator = nullptr;  // While the wallet is open.
   Meter meter;
-  std::optional<Error> problem;
+  std::optional<Error> problem = saved_problem();
   service::Backups::Status backup;  // As the backup folder was last seen.
   std::optional<uint64_t> last_backup_ms = folder.last_backup_ms();
   uint64_t changes = 0;  // That this backup lacks.

@@ -14,6 +14,8 @@ namespace {
 using nlohmann::json;
 
 constexpr const char* kProbePath = "/hostz";
+constexpr const char* kMembersPath = "/v1/host/members";
+constexpr const char* kTrustPath = "/v1/host/trust-disk";
 constexpr const char* kAcceptancePath = "/v1/invitation/acceptance";
 
 service::Input input_in(const net::HttpRequest& request) {
@@ -56,7 +58,8 @@ service::Routes BackOffice::operators_routes() {
   constexpr service::AnyClerk kOperator;
   const std::string member = "/v1/host/members/{label}/";
   service::Routes routes{
-      {"GET", "/v1/host/members", kOperator},
+      {"GET", kMembersPath, kOperator},
+      service::without_body({"POST", kTrustPath, kOperator}),
       {"GET", "/v1/host/admission", kOperator},
       service::with_query({"POST", "/v1/host/invitations", kOperator, nullptr, kMaxListBytes}),
       {"POST", member + "add", kOperator},
@@ -107,6 +110,10 @@ void BackOffice::handle(std::string label, net::HttpRequest request, Channel cha
     return refuse(std::move(channel), known.error());
   if (route.path == kProbePath)
     return service::Call({}, std::move(channel)).reply({{"hosted", true}});
+  if (const Result<> knows = backups_.check_knows_endings();
+      !knows && route.path != kMembersPath && route.path != kTrustPath) {
+    return refuse(std::move(channel), knows.error());
+  }
   // Only the holder of a link gets into the queue.
   if (!label.empty()) {
     const auto shown = joining_.show_invitation(label, input_in(request).text("link"));
@@ -140,6 +147,11 @@ Result<json> BackOffice::answer_operator(const std::string& label, const net::Ht
                                          Channel& channel) {
   const std::string_view action = request.path().substr(request.path().rfind('/') + 1);
   if (action == "members") return list();
+  if (request.path() == kTrustPath) {
+    spdlog::warn("the operator says that the host's disk is no old image");
+    backups_.trust_own_disk();
+    return json::object();
+  }
   if (action == "admission") return joining_.draft_admission();
   if (action == "invitations") return invite(request);
   PLEDGER_TRY(check_label(label));
@@ -165,8 +177,8 @@ Result<json> BackOffice::act_on(const std::string& label, std::string_view actio
     PLEDGER_TRY(body.check());
     return with_no_news(joining_.confirm(label, fingerprint));
   }
-  if (action == "revoke") return with_no_news(joining_.revoke(label));
-  if (action == "remove") return with_no_news(joining_.remove(label));
+  if (action == "revoke") return once_recorded(joining_.revoke(label));
+  if (action == "remove") return once_recorded(joining_.remove(label));
   if (action == "restart") return with_no_news(roster_.restart(label));
   if (action == "restore")
     return roster_.restore(label).map([](bool had_one) { return json{{"from_backup", had_one}}; });
@@ -176,6 +188,12 @@ Result<json> BackOffice::act_on(const std::string& label, std::string_view actio
   const auto administrator = service::NewAdministrator::of(premises_.config.common);
   return repair(label, {.administrator = administrator.clerk},
                 login_json(premises_.config, label, administrator.login), channel);
+}
+
+// Until the backup folder has it, an image of the host could undo it.
+Result<json> BackOffice::once_recorded(const Result<>& ended) {
+  return ended.map(
+      [this] { return backups_.record_endings() ? json::object() : json{{"recorded", false}}; });
 }
 
 Result<json> BackOffice::add(const std::string& label, service::Input body) {
@@ -227,7 +245,12 @@ json BackOffice::list() {
   }
   json all = json::array();
   for (auto& [label, shown] : members) all.emplace_back(std::move(shown))["label"] = label;
-  return {{"members", std::move(all)}};
+  json answer{{"members", std::move(all)}};
+  const auto in_doubt = roster_.in_doubt();
+  for (const auto& [label, sealed_seed] : *in_doubt) {
+    if (!roster_.has(label)) answer["only_in_backups"].push_back(label);
+  }
+  return answer;
 }
 
 }  // namespace pledger::host

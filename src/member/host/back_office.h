@@ -1,6 +1,7 @@
 // The calls that need no open wallet: the operator's, and those that a firm makes with its link.
 #pragma once
 
+#include "host/backup_round.h"
 #include "host/joining.h"
 #include "service/api/router.h"
 
@@ -10,8 +11,8 @@ namespace pledger::host {
 // premises stop, since a call may be waiting for a lane.
 class BackOffice {
  public:
-  BackOffice(Premises& premises, Roster& roster, Invitations& invitations)
-      : premises_(premises), roster_(roster), invitations_(invitations) {
+  BackOffice(Premises& premises, Roster& roster, Invitations& invitations, BackupRound& backups)
+      : premises_(premises), roster_(roster), invitations_(invitations), backups_(backups) {
     while (queues_.size() < 256) queues_.emplace_back(threads_, 1);
   }
 
@@ -45,11 +46,13 @@ class BackOffice {
   Result<nlohmann::json> add(const std::string& label, service::Input body);
   Result<nlohmann::json> repair(const std::string& label, const service::Repair& repair,
                                 const nlohmann::json& answer, Channel& channel);
+  Result<nlohmann::json> once_recorded(const Result<>& ended);
   nlohmann::json list();
 
   Premises& premises_;
   Roster& roster_;
   Invitations& invitations_;
+  BackupRound& backups_;
   Joining joining_{premises_, roster_, invitations_};
   const service::Router operators_router_{operators_routes()};
   const service::Router firms_router_{firms_routes()};

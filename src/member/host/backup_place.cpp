@@ -29,13 +29,15 @@ Result<bool> BackupPlace::may_write() const {
   // Either file shows whose the place is, so the other may be damaged.
   const std::optional<Bytes> content = *sealed ? unseal(host_seed_, **sealed) : std::nullopt;
   if (!content) {
-    if (seed->value_or(files_.seed) == files_.seed) return !*seed || !may_be_rehearsal_;
+    if (!*seed && doubts_.may_be_image)
+      return fail("storage", top().string() + " has none of this host's backups; is it mounted?");
+    if (seed->value_or(files_.seed) == files_.seed) return !*seed || !doubts_.may_be_rehearsal;
     return fail("storage", top().string() + " has the backups of another host");
   }
   const auto there = decode<Endings>(*content);
   PLEDGER_TRY(there);
   if (there->rebuilt_ms == endings_->rebuilt_ms) return true;
-  if (there->rebuilt_ms < endings_->rebuilt_ms) return !may_be_rehearsal_;
+  if (there->rebuilt_ms < endings_->rebuilt_ms) return !doubts_.may_be_rehearsal;
   return fail("storage",
               "a host that was rebuilt from this one has taken its backup folder over. Stop this "
               "one or, if the other was a trial, stop that and remove " +
@@ -67,11 +69,17 @@ Result<BackupPlace::Found> BackupPlace::update_own_files() const {
     PLEDGER_TRY(unknown_invitations().map([&](auto all) { news.invitations = std::move(all); }));
     // A wallet that had lost its invitation, and lacked its removal, would pass for confirmed.
     PLEDGER_TRY(make_equal(top() / kEndingsFile, *files_.endings));
+  } else {
+    // So nothing says whether a wallet that only it has has joined since, or has been removed.
+    const auto absent = labels_only_there();
+    PLEDGER_TRY(absent);
+    for (const std::string& label : *absent)
+      PLEDGER_TRY(MemberFolder(config_, host_seed_, label).set_backups_in_doubt(true));
   }
   if (!news.invitations) PLEDGER_TRY(make_equal(top() / kInvitationsFile, *files_.invitations));
   PLEDGER_TRY(make_equal(top() / kEndingsFile, *files_.endings));
   PLEDGER_TRY(make_equal(top() / service::kSeedFile, files_.seed));
-  PLEDGER_TRY(sort_out_absent_members().map([&](auto all) { news.members = std::move(all); }));
+  PLEDGER_TRY(sort_out_absent_members(found));
   return found;
 }
 
@@ -145,23 +153,31 @@ Result<bool> BackupPlace::has_rival_of(const std::string& label) const {
       [&](const std::optional<Bytes>& sealed) { return sealed != (*own)->sealed; });
 }
 
-Result<std::vector<std::string>> BackupPlace::sort_out_absent_members() const {
-  const auto there = labels_in(top());
+Result<std::vector<std::string>> BackupPlace::labels_only_there() const {
+  auto there = labels_in(top());
   const auto own = labels_in(config_.common.data);
   PLEDGER_TRY(there);
   PLEDGER_TRY(own);
-  std::vector<std::string> lacking;
-  for (const std::string& label : *there) {
-    if (std::ranges::binary_search(*own, label)) continue;
+  std::erase_if(*there, [&](const auto& label) { return std::ranges::binary_search(*own, label); });
+  return there;
+}
+
+Result<> BackupPlace::sort_out_absent_members(Found& found) const {
+  const auto absent = labels_only_there();
+  PLEDGER_TRY(absent);
+  for (const std::string& label : *absent) {
     const MemberFolder folder(config_, host_seed_, label);
     // One that cannot be read must not stop the others' backups.
-    if (const auto wallet = folder.wallet_in_backups(*endings_); !wallet || *wallet) {
-      lacking.push_back(label);
+    const auto wallet = folder.wallet_in_backups(*endings_);
+    if (wallet && *wallet && folder.are_backups_in_doubt()) {
+      found.in_doubt.emplace(label, **wallet);
+    } else if (!wallet || *wallet) {
+      found.news.members.push_back(label);
     } else if (endings_->has_label(label) && !folder.exists()) {
       PLEDGER_TRY(folder.set_backups_aside());
     }
   }
-  return lacking;
+  return {};
 }
 
 Result<BackupPlace::Sighting> BackupPlace::look_for(const Account& account,
@@ -184,6 +200,7 @@ Result<BackupPlace::Sighting> BackupPlace::look_for(const Account& account,
   }
   const bool is_own = *last && (*last)->sealed == account.sealed_seed;
   if (!is_own) return std::nullopt;
+  if (*writes && folder.are_backups_in_doubt()) PLEDGER_TRY(folder.set_backups_in_doubt(false));
   return service::BackupFolder(folder.backups(), account.sealed_seed)
       .last_if_whole(account.seed, known);
 }

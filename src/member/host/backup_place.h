@@ -29,18 +29,23 @@ class BackupPlace {
     bool has_mail = false;
     bool is_left_alone = false;
     News news{};
+    std::map<std::string, Bytes> in_doubt{};  // As Roster has it.
     bool is_behind =
         false;  // It lacks a removal or an invitation, which only one that is left alone can.
   };
 
-  // A host that `may_be_rehearsal` only reads a place that the host before it has written.
+  struct Doubts {
+    bool may_be_rehearsal = false;  // It then only reads a place that the host before it wrote.
+    bool may_be_image = false;      // It then fills no empty place, which would vouch for it later.
+  };
+
   BackupPlace(Config config, const notes::Seed& host_seed, OwnFiles files,
-              std::shared_ptr<const Endings> endings, bool may_be_rehearsal)
+              std::shared_ptr<const Endings> endings, Doubts doubts)
       : config_(std::move(config)),
         host_seed_(host_seed),
         files_(std::move(files)),
         endings_(std::move(endings)),
-        may_be_rehearsal_(may_be_rehearsal) {}
+        doubts_(doubts) {}
 
   // Brings the host's own files there up to date, and sets removed members' backups aside. It
   // writes over no file that has news.
@@ -59,14 +64,15 @@ class BackupPlace {
   Result<std::vector<Endings::Wallet>> unknown_removals() const;
   Result<std::optional<InvitationList>> unknown_invitations() const;
   Result<bool> has_rival_of(const std::string& label) const;
-  // Of the labels that only the place has, sets the removed ones aside and returns the others.
-  Result<std::vector<std::string>> sort_out_absent_members() const;
+  Result<std::vector<std::string>> labels_only_there() const;
+  // Of those, sets the removed ones aside and adds the others to `found`.
+  Result<> sort_out_absent_members(Found& found) const;
 
   Config config_;
   notes::Seed host_seed_;
   OwnFiles files_;
   std::shared_ptr<const Endings> endings_;
-  bool may_be_rehearsal_;
+  Doubts doubts_;
 };
 
 }  // namespace pledger::host

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 #include "service/folder/unless_it_hangs.h"
 
 namespace pledger::host {
@@ -72,9 +74,49 @@ void make_backup(Premises& premises, Tenant& tenant, const Account::Ptr& account
 
 void BackupRound::start() {
   if (schedule_.folder.empty()) return;
+  std::error_code unknown;
+  has_backups_file_ =
+      fs::exists(premises_.config.common.data / kHasBackupsFile, unknown) || unknown;
+  may_be_image_ = has_backups_file_ && !(invitations_.file().is_known_to_be_latest() &&
+                                         roster_.endings().file().is_known_to_be_latest());
+  if (!may_be_image_) trust_own_disk();
   const std::future<void> looked = first_look_.value().get_future();
   loop_.post([this] { go_round(); });
   looked.wait_for(kPatienceAtStart);
+  if (!may_be_image_) return;
+  spdlog::error(
+      "the host serves nobody until it has read {}, since its own disk may be an old "
+      "image. Mount that folder or, if it is lost, run `pledger host trust-disk`",
+      schedule_.folder.string());
+}
+
+Result<> BackupRound::check_knows_endings() const {
+  if (!may_be_image_) return {};
+  return fail("catching_up",
+              "the host has restarted, and cannot read its backup folder yet. Its operator must "
+              "mount that or, if it is lost, run `pledger host trust-disk`");
+}
+
+void BackupRound::trust_own_disk() {
+  invitations_.file().vouch();
+  roster_.endings().file().vouch();
+  may_be_image_ = false;
+}
+
+bool BackupRound::record_endings() {
+  if (schedule_.folder.empty()) return true;
+  const Instant asked = loop_.now();
+  std::optional<bool> is_recorded;
+  while (!is_stopping_ && loop_.now() < asked + kPatienceAtStart) {
+    premises_.reading.call([&] {
+      notice_end_of_rehearsal();
+      if (own_files_seen_at_ < asked) return update_own_files();
+      is_recorded = own_files_level_at_ >= asked;
+    });
+    if (is_recorded) break;
+    std::this_thread::sleep_for(10ms);
+  }
+  return is_recorded.value_or(false);
 }
 
 void BackupRound::stop() {
@@ -104,7 +146,7 @@ BackupPlace BackupRound::place() const {
           {premises_.materials.sealed_seed, invitations_.file().sealed(),
            roster_.endings().file().sealed()},
           roster_.endings().get(),
-          may_be_rehearsal_};
+          {may_be_rehearsal_, may_be_image_}};
 }
 
 template <class Work, class Done>
@@ -136,15 +178,19 @@ void BackupRound::end_rehearsal() {
   fs::remove(premises_.config.common.data / kAsRebuiltFile, ignored);
 }
 
-void BackupRound::go_round() {
-  const Instant before = std::exchange(last_round_at_, loop_.now());
-  loop_.after(kBetweenRounds, [this] { go_round(); });
+void BackupRound::notice_end_of_rehearsal() {
   if (may_be_rehearsal_ &&
       as_rebuilt_ != digest_of_host(*invitations_.file().sealed(),
                                     *roster_.endings().file().sealed(),
                                     roster_.all().size() + roster_.unreadable().size())) {
     end_rehearsal();
   }
+}
+
+void BackupRound::go_round() {
+  const Instant before = std::exchange(last_round_at_, loop_.now());
+  loop_.after(kBetweenRounds, [this] { go_round(); });
+  notice_end_of_rehearsal();
   update_own_files();
   std::map<Seat, Watch> known = std::exchange(watches_, {});
   queue_.clear();
@@ -159,12 +205,14 @@ void BackupRound::go_round() {
 
 void BackupRound::update_own_files() {
   if (updating_own_files_since_) return;
-  updating_own_files_since_ = last_round_at_;
-  look_at_own_files(true);
+  updating_own_files_since_ = loop_.now();
+  look_at_own_files(2);  // One for removals, one for invitations, and one to see that none is left.
 }
 
-void BackupRound::look_at_own_files(bool may_look_again) {
+void BackupRound::look_at_own_files(int more_looks) {
   const auto on_found = [=, this](const Result<BackupPlace::Found>& found) {
+    const bool has_endings = found && (!found->news.removals.empty() || found->news.invitations);
+    if (found && !has_endings) trust_own_disk();
     if (found && found->news.empty()) news_problem_.reset();
     if (!found || found->news.empty()) return on_own_files(found);
     offload(
@@ -174,8 +222,7 @@ void BackupRound::look_at_own_files(bool may_look_again) {
           if (!taken && (!news_problem_ || news_problem_->message != taken.error().message))
             spdlog::warn("the host lacks what its backups have: {}", taken.error().message);
           news_problem_ = taken ? std::nullopt : std::optional(taken.error());
-          const bool has_more = may_look_again && !found->news.removals.empty();
-          has_more ? look_at_own_files(false) : on_own_files(found);
+          has_endings&& more_looks > 0 ? look_at_own_files(more_looks - 1) : on_own_files(found);
         });
   };
   in_place([place = place()] { return place.update_own_files(); }, on_found);
@@ -195,6 +242,7 @@ Result<> BackupRound::take_in(const BackupPlace::News& news) {
 
 void BackupRound::on_own_files(const Result<BackupPlace::Found>& found) {
   const Instant began = std::exchange(updating_own_files_since_, std::nullopt).value();
+  own_files_seen_at_ = began;
   if (auto first = std::exchange(first_look_, std::nullopt)) first->set_value();
   if (!found) {
     if (!own_problem_ || own_problem_->message != found.error().message)
@@ -208,10 +256,26 @@ void BackupRound::on_own_files(const Result<BackupPlace::Found>& found) {
   }
   if (found->news.empty() && !found->is_behind) own_files_level_at_ = began;
   is_place_left_alone_ = found->is_left_alone;
+  for (const auto& [label, sealed_seed] : found->in_doubt) {
+    if (roster_.in_doubt()->contains(label)) continue;
+    spdlog::warn(
+        "member {0}: only old backups have it, and it may have been removed. Run "
+        "`pledger host restore {0}` or `pledger host remove {0}`",
+        label);
+  }
+  roster_.set_in_doubt(found->in_doubt);
+  if (!is_place_left_alone_ && !std::exchange(has_backups_file_, true)) note_has_backups();
   if (!found->has_mail && !has_mail_failed_ && next_mail_backup_ != Instant::max())
     next_mail_backup_ = {};
   begin_some();
   if (!is_place_left_alone_) back_up_mail();
+}
+
+void BackupRound::note_has_backups() {
+  offload(
+      premises_.in_order, loop_,
+      [file = premises_.config.common.data / kHasBackupsFile] { return write_file(file, {}); },
+      [this](const Result<>& written) { has_backups_file_ = written.has_value(); });
 }
 
 void BackupRound::back_up_mail() {

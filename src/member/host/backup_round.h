@@ -21,10 +21,20 @@ class BackupRound {
   BackupRound(Premises& premises, Roster& roster, Invitations& invitations)
       : premises_(premises), roster_(roster), invitations_(invitations) {}
 
-  // Waits a moment for the folder's news, so that an old image seldom serves what has ended.
+  // Waits a moment for the folder's news, so that a start seldom refuses anybody.
   void start();
-  void stop();      // Before the premises do.
-  Status status();  // Thread-safe.
+  void stop();  // Before the premises do.
+
+  // The rest are thread-safe.
+  Status status();
+  // The host's disk may be an old image, with members that were removed and links that were revoked
+  // since. This fails until the folder, or the witnesses of the host's own files, have ruled that
+  // out.
+  Result<> check_knows_endings() const;
+  // The operator's word does too.
+  void trust_own_disk();
+  // Blocks for a few seconds at most. Returns whether the folder has every removal and revocation.
+  bool record_endings();
 
  private:
   struct Watch {
@@ -44,11 +54,13 @@ class BackupRound {
   void in_place(Work work, Done done);
 
   void end_rehearsal();  // Thread-safe.
+  void notice_end_of_rehearsal();
   void go_round();
   void update_own_files();
-  void look_at_own_files(bool may_look_again);
+  void look_at_own_files(int more_looks);
   Result<> take_in(const BackupPlace::News& news);  // Blocks.
   void on_own_files(const Result<BackupPlace::Found>& found);
+  void note_has_backups();
   void back_up_mail();
   void begin_some();
   void look_for(Watch& watch);
@@ -79,6 +91,9 @@ class BackupRound {
   bool is_place_left_alone_ = false;
   std::optional<std::promise<void>> first_look_{std::in_place};
   std::optional<Error> news_problem_;
+  Instant own_files_seen_at_;  // When the last look that has ended began.
+  std::atomic<bool> may_be_image_ = false;
+  bool has_backups_file_ = false;
   std::atomic<bool> is_stopping_ = false;
   Ration taking_in_{premises_.backing_up, 1};
 };

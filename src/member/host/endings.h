@@ -37,7 +37,7 @@ class SavedEndings {
   std::shared_ptr<const Endings> get() const { return endings_.get(); }
   // Blocks until the change is durable. After an error nothing has changed.
   Result<> change(const std::function<void(Endings&)>& change);
-  const SealedFile& file() const { return file_; }
+  SealedFile& file() { return file_; }
 
  private:
   SealedFile file_;

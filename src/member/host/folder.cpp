@@ -34,6 +34,8 @@ Result<> copy_back(const Config& config, const char* file) {
 // It gives a warning, or nothing.
 Result<std::string> restore_member(const MemberFolder& folder, const std::string& label,
                                    const Endings& endings) {
+  if (folder.are_backups_in_doubt())
+    return label + " is not restored, since it may have been removed: see `pledger host members`";
   const auto restored = folder.restore(std::nullopt, endings);
   if (!restored) {
     const auto& [code, why] = restored.error();

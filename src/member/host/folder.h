@@ -13,6 +13,9 @@ inline constexpr const char* kMailFile = "mail.db";
 inline constexpr const char* kInvitationsFile = "invitations.sealed";
 inline constexpr const char* kMembersFolder = "members";
 
+// The data folder has this empty file once the backup folder has had the host's own files.
+inline constexpr const char* kHasBackupsFile = "has-backups";
+
 // A rebuilt host may be a rehearsal for as long as its data folder has this file, and the file has
 // the digest of the host as it is.
 inline constexpr const char* kAsRebuiltFile = "as-rebuilt";
@@ -66,12 +69,17 @@ class MemberFolder {
   // takes the newest that it finds, and fails with `not_found` if there is none, or with `removed`.
   Result<Restored> restore(std::optional<MemberSeed> seed, const Endings& endings) const;
   Result<> set_aside() const;
+  // For a start, since a crash may have cut a restore short.
+  static Result<> finish_replacements(const std::filesystem::path& data);
 
   // Whoever's they are, and the last first.
   Result<std::vector<std::filesystem::path>> list_backups() const;
   // The sealed seed in the last backup that is no removed wallet's.
   Result<std::optional<Bytes>> wallet_in_backups(const Endings& endings) const;
   Result<> set_backups_aside() const;
+  // Whether its wallet may have been removed by a release that recorded no removals.
+  bool are_backups_in_doubt() const;
+  Result<> set_backups_in_doubt(bool are_in_doubt) const;
   // `own` is the sealed seed of the wallet that has the label now.
   Result<> set_aside_backups_of(const Endings& endings, const Bytes& own) const;
 
@@ -85,7 +93,7 @@ class MemberFolder {
   Result<> note_last_backup(uint64_t time_ms) const;
 
   // Empty files. They are not synced, but the store's first sync makes `awake` durable.
-  enum class Flag : uint8_t { awake, changed };
+  enum class Flag : uint8_t { awake, changed, restored };
   void set(Flag flag) const;
   void clear(Flag flag) const;
   bool is_set(Flag flag) const;  // Or may be.

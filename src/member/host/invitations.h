@@ -45,7 +45,7 @@ class Invitations {
   // Blocks until the change is durable. After an error nothing has changed.
   Result<> change(const std::function<Result<>(ByLabel&)>& change);
   Result<> merge(const InvitationList& other);  // Likewise.
-  const SealedFile& file() const { return file_; }
+  SealedFile& file() { return file_; }
 
  private:
   Result<> save(InvitationList changed);

@@ -18,6 +18,8 @@ using service::kSeedFile;
 using service::kStoreFile;
 
 constexpr const char* kLastBackupFile = "backed-up";
+constexpr const char* kInDoubtFile = "in-doubt";
+constexpr const char* kSuccessorEnding = ".next";  // Of a whole folder that is to take a place.
 
 // It has a dot, and so is no label.
 fs::path name_aside(const fs::path& folder) {
@@ -74,6 +76,7 @@ Result<MemberSeed> MemberFolder::create(const notes::Seed& seed,
 
 Result<> MemberFolder::reset_administrator(const notes::Seed& seed,
                                            const service::Repair& repair) const {
+  if (repair.is_restore) set(Flag::restored);
   return service::open_storage(data(), seed).and_then([&](const auto& storage) {
     return service::Restore::reset_administrator(
         *storage, repair,
@@ -105,14 +108,44 @@ Result<bool> MemberFolder::install(
   return is_installed;
 }
 
-// The two change places in one step, so that no crash leaves the label without a folder.
+// The two change places in one step, so that no crash leaves the label without a folder. A file
+// system that cannot do that, such as NFS, takes two steps, which the next start can finish.
 Result<> MemberFolder::take_place_of(const MemberFolder& old) const {
   if (!old.exists()) return rename_durably(own_, old.own_);
   const fs::path aside = name_aside(old.own_);
   PLEDGER_TRY(rename_durably(own_, aside));
-  if (::renameat2(AT_FDCWD, aside.c_str(), AT_FDCWD, old.own_.c_str(), RENAME_EXCHANGE) != 0)
-    return io_error("replace", old.own_);
-  return sync_folder_of(old.own_);
+  if (::renameat2(AT_FDCWD, aside.c_str(), AT_FDCWD, old.own_.c_str(), RENAME_EXCHANGE) == 0)
+    return sync_folder_of(old.own_);
+  const bool is_unsupported = errno == EINVAL || errno == ENOSYS || errno == EOPNOTSUPP;
+  const Result<> failure = io_error("replace", old.own_);
+  const fs::path next = fs::path(old.own_).concat(kSuccessorEnding);
+  std::error_code reported_by_rename;
+  fs::remove_all(next, reported_by_rename);
+  const Result<> has_room =
+      is_unsupported
+          ? rename_durably(aside, next).and_then([&] { return rename_durably(old.own_, aside); })
+          : failure;
+  if (has_room) return rename_durably(next, old.own_);
+  // The new folder has a copy of the seed, and must not stay.
+  if (old.exists()) {
+    for (const fs::path& staged : {aside, next}) fs::remove_all(staged, reported_by_rename);
+  }
+  return has_room;
+}
+
+Result<> MemberFolder::finish_replacements(const fs::path& data) {
+  std::vector<fs::path> successors;
+  std::error_code error;
+  for (fs::directory_iterator entry(data / kMembersFolder, error);
+       !error && entry != fs::directory_iterator(); entry.increment(error)) {
+    if (entry->path().extension() == kSuccessorEnding) successors.push_back(entry->path());
+  }
+  for (const fs::path& next : successors) {
+    const fs::path own = fs::path(next).replace_extension();
+    if (is_missing(own)) PLEDGER_TRY(rename_durably(next, own));
+    fs::remove_all(next, error);
+  }
+  return {};
 }
 
 Result<MemberFolder::Restored> MemberFolder::restore(std::optional<MemberSeed> seed,
@@ -156,6 +189,7 @@ Result<bool> MemberFolder::restore_from(const fs::path& backup, const MemberSeed
   return install(seed, backup / kStoreFile, [&](const MemberFolder& staged) -> Result<bool> {
     const auto check = [&] { return service::check_backups_store(staged.data(), seed.seed); };
     if (!service::passes_in_two_tries(check)) return false;
+    staged.set(Flag::restored);
     PLEDGER_TRY(staged.note_last_backup(service::time_of_backup(backup.filename()).value()));
     return true;
   });
@@ -194,6 +228,15 @@ Result<std::optional<Bytes>> MemberFolder::wallet_in_backups(const Endings& endi
 }
 
 Result<> MemberFolder::set_backups_aside() const { return move_aside(backups_); }
+
+bool MemberFolder::are_backups_in_doubt() const { return !is_missing(backups_ / kInDoubtFile); }
+
+Result<> MemberFolder::set_backups_in_doubt(bool are_in_doubt) const {
+  if (are_in_doubt) return write_file(backups_ / kInDoubtFile, {});
+  std::error_code error;
+  fs::remove(backups_ / kInDoubtFile, error);
+  return error ? fail("storage", "cannot write in " + backups_.string()) : Result<>();
+}
 
 Result<> MemberFolder::set_aside_backups_of(const Endings& endings, const Bytes& own) const {
   const auto all = list_backups();
@@ -254,7 +297,7 @@ uint64_t MemberFolder::store_bytes() const {
 }
 
 fs::path MemberFolder::file_of(Flag flag) const {
-  constexpr std::array kNames{"awake", "changed"};
+  constexpr std::array kNames{"awake", "changed", "restored"};
   return data() / kNames.at(static_cast<size_t>(flag));
 }
 

@@ -6,8 +6,10 @@
 namespace pledger::host {
 namespace {
 
-std::string readiness(const Mailroom::Status& status, const net::Expiries& certificates) {
+std::string readiness(const Mailroom::Status& status, const net::Expiries& certificates,
+                      const BackupRound& backups) {
   if (status.failure) return status.failure->code;
+  if (!backups.check_knows_endings()) return "backups_unread";
   if (certificates.at("server").has_passed()) return "certificate_expired";
   if (status.obstacle) return status.obstacle->code;
   return status.is_level && status.seals_behind < ledger::kWindowSeals / 2 ? "ready"
@@ -28,10 +30,10 @@ std::string metrics_of(Premises& premises, const Roster& roster, BackupRound& ba
     sum.requests += account->meter.requests;
     sum.proofs += account->meter.proofs;
   }
-  add("ready", readiness(status, premises.materials.certificates) == "ready",
+  add("ready", readiness(status, premises.materials.certificates, backups) == "ready",
       "1 while clerks can get answers.");
   add("members", accounts.size(), "Wallets, open or closed.");
-  add("members_failing", tally.failing + roster.unreadable().size(),
+  add("members_failing", tally.failing + roster.unreadable().size() + roster.in_doubt()->size(),
       "Wallets that do not open, or have a fault.");
   add("members_awaiting_past", status.awaiting_past, "Wallets for which old seals are being read.");
   add("past_records_read", records_before(status.past_reached, *validators),
@@ -70,7 +72,7 @@ net::HttpReply answer_monitor(Premises& premises, const Roster& roster, BackupRo
   if (target == "/metrics")
     return net::make_reply(200, "text/plain; version=0.0.4", metrics_of(premises, roster, backups));
   if (target != "/readyz") return net::error_reply(404, "not_found", "there is no such path");
-  const std::string word = readiness(premises.status(), premises.materials.certificates);
+  const std::string word = readiness(premises.status(), premises.materials.certificates, backups);
   return net::make_reply(word == "ready" ? 200 : 503, "text/plain", word + "\n");
 }
 

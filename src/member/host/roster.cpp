@@ -57,6 +57,7 @@ Result<std::vector<Endings::Wallet>> unrecorded_removals(const fs::path& members
 
 Result<> Roster::load() {
   PLEDGER_TRY(endings_.load());
+  PLEDGER_TRY(MemberFolder::finish_replacements(premises_.config.common.data));
   // Its copy also shows whose the backup folder is.
   if (endings_.file().sealed()->empty()) {
     const auto earlier = unrecorded_removals(premises_.config.common.data / kMembersFolder,
@@ -198,6 +199,7 @@ Result<bool> Roster::restore_in_turn(const std::string& label) {
     const std::optional<uint64_t> last_backup_ms = folder.last_backup_ms();
     const std::scoped_lock lock(account->mutex);
     account->last_backup_ms = last_backup_ms;
+    if (restored) account->problem = account->saved_problem();
     premises_.host->let_in(account->seat);
   }
   if (!restored) return fail(restored.error().code == "removed" ? kNoSuchMember : restored.error());
@@ -211,10 +213,13 @@ Result<bool> Roster::restore_in_turn(const std::string& label) {
 Result<> Roster::remove(const std::string& label) {
   const auto turn = turn_of(label);
   const Account::Ptr account = find(label);
-  if (!account && !is_unreadable(label)) return fail(kNoSuchMember);
-  PLEDGER_TRY(endings_.change([&](Endings& endings) {
-    endings.removed.push_back({label, account ? account->sealed_seed : Bytes(), wall_clock_ms()});
-  }));
+  const auto doubtful = in_doubt();
+  if (!has(label) && !doubtful->contains(label)) return fail(kNoSuchMember);
+  const Bytes sealed_seed = account      ? account->sealed_seed
+                            : has(label) ? Bytes()
+                                         : doubtful->at(label);
+  PLEDGER_TRY(endings_.change(
+      [&](Endings& endings) { endings.removed.push_back({label, sealed_seed, wall_clock_ms()}); }));
   return unseat(label);
 }
 

@@ -22,7 +22,12 @@ class Roster {
   std::map<std::string, Error> unreadable() const;
   bool is_unreadable(const std::string& label) const { return unreadable().contains(label); }
   bool has(const std::string& label) const { return find(label) || is_unreadable(label); }
-  const SavedEndings& endings() const { return endings_; }
+  SavedEndings& endings() { return endings_; }
+  // The sealed seeds of wallets that only the backups have, and that may have been removed. The
+  // operator restores or removes each.
+  using InDoubt = std::map<std::string, Bytes>;
+  std::shared_ptr<const InDoubt> in_doubt() const { return in_doubt_.get(); }
+  void set_in_doubt(InDoubt wallets) { in_doubt_.set(std::move(wallets)); }
 
   // The rest block.
   // See MemberFolder for the first three.
@@ -59,6 +64,7 @@ class Roster {
   std::map<std::string, Error> unreadable_;
   std::set<notes::Address> addresses_;
   std::atomic<size_t> seated_ = 0;
+  Latest<InDoubt> in_doubt_{InDoubt()};
 };
 
 }  // namespace pledger::host

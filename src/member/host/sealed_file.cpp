@@ -41,7 +41,10 @@ Result<std::optional<Bytes>> read_if_there(const std::filesystem::path& file) {
 
 Result<std::optional<Bytes>> SealedFile::load() {
   auto sealed = read_if_there(file_);
-  if (!sealed || !*sealed) return sealed;
+  PLEDGER_TRY(sealed);
+  std::error_code none;
+  is_latest_ = read_symlink(witness(), none) == digest_with(sealed->value_or(Bytes()));
+  if (!*sealed) return sealed;
   std::optional<Bytes> content = unseal(host_seed_, **sealed);
   if (!content) {
     return fail("storage", file_.string() +
@@ -53,11 +56,34 @@ Result<std::optional<Bytes>> SealedFile::load() {
 }
 
 Result<> SealedFile::write(ByteView content) {
+  const std::scoped_lock lock(writing_);
   Bytes sealed = seal(host_seed_, content);
   const Result<> written = write_file(file_, sealed, Access::owner_only);
   if (!written) return fail("storage", written.error().message);
   sealed_.set(std::move(sealed));
+  if (is_latest_) tell_witness();
   return {};
+}
+
+void SealedFile::vouch() {
+  const std::scoped_lock lock(writing_);
+  if (!is_latest_.exchange(true)) tell_witness();
+}
+
+std::string SealedFile::digest_with(ByteView content) const {
+  return to_hex(crypto::hash<Digest<struct WitnessTag>>("pledger.host.witness", host_seed_.reveal(),
+                                                        as_bytes(file_.native()), content));
+}
+
+std::filesystem::path SealedFile::witness() const {
+  return "/dev/shm/pledger-host-" + digest_with(as_bytes("name"));
+}
+
+// A link takes no room. If it cannot be made, the next start waits for the backup folder.
+void SealedFile::tell_witness() {
+  std::error_code costs_only_time;
+  remove(witness(), costs_only_time);
+  create_symlink(digest_with(*sealed()), witness(), costs_only_time);
 }
 
 }  // namespace pledger::host

@@ -1,6 +1,7 @@
 // All that the host keeps is encrypted under keys from its own seed, which is no member's.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "base/codec.h"
@@ -19,7 +20,10 @@ std::optional<Bytes> unseal(const notes::Seed& host_seed, ByteView sealed);
 Result<std::optional<Bytes>> read_if_there(const std::filesystem::path& file);
 
 // A small file that the running host never reads again. Its backups come from memory, since the
-// file may go bad meanwhile. `write` takes one caller at a time.
+// file may go bad meanwhile. Thread-safe.
+//
+// A *witness* in the machine's memory says what the file last held. It outlasts the process, and no
+// image of the disk has it. So a host that is only restarted knows that the file is not an old one.
 class SealedFile {
  public:
   SealedFile(std::filesystem::path file, const notes::Seed& host_seed)
@@ -27,13 +31,22 @@ class SealedFile {
 
   Result<std::optional<Bytes>> load();
   Result<> write(ByteView content);
-  // As it was last read or written, and empty if there is no file. Thread-safe.
+  // Whether the witness has it as it was loaded, or `vouch` has been called since.
+  bool is_known_to_be_latest() const { return is_latest_; }
+  void vouch();
+  // As it was last read or written, and empty if there is no file.
   std::shared_ptr<const Bytes> sealed() const { return sealed_.get(); }
 
  private:
+  std::string digest_with(ByteView content) const;
+  std::filesystem::path witness() const;
+  void tell_witness();
+
   const std::filesystem::path file_;
   const notes::Seed host_seed_;
+  std::mutex writing_;
   Latest<Bytes> sealed_{Bytes()};
+  std::atomic<bool> is_latest_ = false;
 };
 
 }  // namespace pledger::host

@@ -106,6 +106,7 @@ class RunningHost {
     if (back_office_->takes(*label, head)) return back_office_->screen(*label, head);
     if (page_for(head)) return std::nullopt;
     if (router_.route_of(head) == nullptr) return service::guarded(router_.reply_to_unknown(head));
+    if (const Result<> knows = backups_.check_knows_endings(); !knows) return refusal(knows);
     const Account::Ptr account = roster_.find(*label);
     if (!account && roster_.is_unreadable(*label)) return refusal(fail(kStoreDoesNotOpen));
     return refusal(account ? reception_.screen(*account, head) : fail(kNoWalletHere));
@@ -129,7 +130,7 @@ class RunningHost {
   const service::Router router_{plugins_for(nullptr)};
   Reception reception_{premises_, router_};
   BackupRound backups_{premises_, roster_, invitations_};
-  std::optional<BackOffice> back_office_{std::in_place, premises_, roster_, invitations_};
+  std::optional<BackOffice> back_office_{std::in_place, premises_, roster_, invitations_, backups_};
   std::unique_ptr<net::HttpServer> clerks_;
   std::unique_ptr<net::HttpServer> monitor_;
 };

@@ -12,10 +12,11 @@ void note_problem(Account& account, const std::optional<Error>& problem, bool is
     spdlog::error("member {}: {}", account.label, problem->message);
 }
 
-// Only its wallet knows that, so the host's next start must wake it.
-bool awaits_confirmation(Account& account) {
+// Only its wallet knows whether a problem still holds, so the host's next start must wake it. After
+// a rebuild every member is `restored`, so that has a flag of its own.
+bool must_wake_at_next_start(Account& account) {
   const std::scoped_lock lock(account.mutex);
-  return account.problem && account.problem->code == "recovered";
+  return account.problem && account.problem->code != "restored";
 }
 
 }  // namespace
@@ -33,7 +34,8 @@ Member Tenant::member_for(Premises& premises, const Account::Ptr& account,
             return tenant;
           },
           [account] {
-            if (!awaits_confirmation(*account)) account->folder.clear(MemberFolder::Flag::awake);
+            if (!must_wake_at_next_start(*account))
+              account->folder.clear(MemberFolder::Flag::awake);
           },
           [account] {
             note_problem(*account, Error{"internal", "its wallet made a mistake, and starts again"},
@@ -87,10 +89,10 @@ Result<> Tenant::open(service::Plugins plugins, wallet::Ports ports) {
   service_ = std::move(*service);
   // Even a call that only reads may leave an entry, which the backups must get.
   service_->context().audit_trail.set_observer([account = account_] { account->note_change(); });
+  report();
   report_now_and_then();
   const std::scoped_lock lock(account_->mutex);
   account_->authenticator = &service_->context().authenticator;
-  account_->problem.reset();
   return {};
 }
 
@@ -118,6 +120,13 @@ void Tenant::report() {
     if (!problem && !confirmed) problem = confirmed.error();
   }
   note_problem(*account_, problem, is_for_operator);
+  if (const bool is_restored = service_->awaits_confirmation();
+      std::exchange(has_flag_of_restore_, is_restored) != is_restored) {
+    premises_.in_order.run([account = account_, is_restored] {
+      is_restored ? account->folder.set(MemberFolder::Flag::restored)
+                  : account->folder.clear(MemberFolder::Flag::restored);
+    });
+  }
 
   const wallet::Counters& counters = wallet().counters();
   const uint64_t requests = counters.committed + counters.refused;

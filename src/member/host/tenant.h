@@ -50,6 +50,7 @@ class Tenant final : public Guest {
   Account::Meter reported_;
   Timer report_;
   bool has_had_call_ = false;
+  std::optional<bool> has_flag_of_restore_;  // Unknown until its first report.
 };
 
 }  // namespace pledger::host
