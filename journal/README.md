@@ -101,6 +101,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | --- | --- | --- |
 | [own-consensus-core](own-consensus-core.md) | Write our own core, which allows for disks that come back old | Yes |
 | [a-jump-of-every-clock](a-jump-of-every-clock.md) | A validator reports no jump of its calendar until that has lasted (PEER-27) | Yes |
+| [a-leader-that-commits-nothing](a-leader-that-commits-nothing.md) | Followers leave a leader that commits or seals nothing for five seconds (NET-7) | Yes |
 | [elections](elections.md) | Candidates take turns, and give way to a better one | Yes |
 | [slow-leader](slow-leader.md) | Followers replace a punctual leader as soon as it is late, and trials catch the rest | Yes |
 | [changing-voters](changing-voters.md) | Change the voters in two entries, since one is unsafe with old disks | Yes |
@@ -138,6 +139,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | --- | --- | --- |
 | [relay-reads-once](relay-reads-once.md) | One relay process checks and caches each seal, in place of HAProxy | Yes, but certificates replaced its two witnesses |
 | [judging-a-path-by-progress](judging-a-path-by-progress.md) | Relays and a group's leader are judged by answers and seals, and not by pings (NET-1, NET-2) | Yes |
+| [slow-lines-and-proxies](slow-lines-and-proxies.md) | Timeouts measure standing still, addresses are raced, and `HTTPS_PROXY` is heeded (NET-3, NET-4, NET-5) | Yes |
 | [relay-cpu](relay-cpu.md) | The relay ends TLS itself, and encrypts each reply from shared buffers | Yes |
 | [relay-connections](relay-connections.md) | Calls travel on HTTP/2, on few connections, through HAProxy | HTTP/2 does. relay-reads-once supersedes the HAProxy parts |
 | [one-member-against-the-rest](one-member-against-the-rest.md) | The relay limits each member, and validators answer cheaply whatever cannot commit | Yes, though no longer through HAProxy |
