@@ -3060,6 +3060,7 @@ components:
         - too_soon # 409
         - undone # 409
         - wrong_ledger # 409
+        - upload_too_slow # 408
         - body_too_large # 413
         - too_large # 413
         - bad_opening # 422
