@@ -125,12 +125,17 @@ class OldWalletTest(unittest.TestCase):
         login.write_text(f"wallet = '127.0.0.1:{server.server_port}'\n"
                          "authority = 'authority.pem'\ntoken = 'any'\n")
         rows.write_text("reference,operation,amount\nA,draw,1\n")
-        sessions: list[dict[str, str]] = [{}, {"release": "0.3.0"}]  # 0.2 does not name itself.
+        sessions: list[dict[str, str]] = [{}, {"release": "0.5.0"}]  # 0.2 does not name itself.
         for session in sessions:
             for said in (pledger("wallet", "accept", "P9-0", "--login", login, exits=1),
+                         pledger("wallet", "draw", "A", "1", "--login", login, exits=1),
+                         pledger("wallet", "balances", "--login", login, exits=1),
                          pledger("import", rows, "--login", login, exits=1)):
                 self.assertIn("earlier release", said.stderr)
-        self.assertEqual([path for path in posted if not path.endswith("previews")], [])
+        self.assertEqual(posted, [])
+        session = {"release": "0.6.0"}
+        pledger("wallet", "accept", "P9-0", "--login", login, exits=1)
+        self.assertEqual(posted, ["/v1/payments/accept"])
 
 
 class WalletTest(unittest.TestCase):

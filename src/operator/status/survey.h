@@ -35,9 +35,9 @@ struct Standing {
   std::string change;  // What a change of the validators waits for, if there is one.
   std::vector<std::string> format_awaits;  // The voters that a new format waits for.
   bool commits_are_stuck = false;          // It leads, but no majority saves its entries.
-  std::string release;                     // Empty before 0.3.
-  std::vector<uint32_t> no_link_to;        // Voters. Empty before 0.4.
-  std::string needs_recovery;              // Why nothing commits, if a recovery act is the cure.
+  std::string release;
+  std::vector<uint32_t> no_link_to;  // Voters.
+  std::string needs_recovery;        // Why nothing commits, if a recovery act is the cure.
   uint32_t old_disks = 0;
   uint32_t old_disks_wanted = 0;  // More, if the smallest set that has voted caps the bound.
   uint32_t growth_limit = 0;      // A validator of release 0.6 does not say.

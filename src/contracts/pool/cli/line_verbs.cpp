@@ -105,8 +105,6 @@ void add_answer(CLI::App& wallet, const std::string& name, const char* help) {
   if (name == "accept")
     add_detail(*verb, body->second, "value_date", "The day of the wire, if it is not today");
   on_call(*verb, [body, name](const Caller& caller) -> Result<> {
-    // An earlier release would commit an acceptance, and name nobody to wire it.
-    if (name == "accept") PLEDGER_TRY(caller.api.check_release());
     json stated = body->second.details;
     stated.update({{"ids", body->first}, {"try_again", body->second.try_again}});
     return post_and_wait(caller, "/v1/payments/" + name, stated).and_then([&](const json& reply) {

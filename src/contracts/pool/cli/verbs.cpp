@@ -13,11 +13,6 @@ using nlohmann::json;
 
 Result<json> get_report(const Caller& caller, const char* path, const Query& query) {
   Result<json> report = caller.api.get(target(path, query));
-  // Before 0.5 a wallet ignored this parameter.
-  const bool is_of_the_past = query.contains("until") && !query.at("until").empty();
-  if (report && is_of_the_past && std::string_view(path) == "/v1/balances" &&
-      !report->contains("until"))
-    return fail("not_supported", "this wallet's release gives no past figures; upgrade it first");
   if (report && !report->value("complete", true)) {
     fmt::print(stderr, "warning: that time has not come, so these are the figures of {}\n",
                text_of(*report, "until"));

@@ -16,8 +16,7 @@ void add_ref(CLI::App& verb, Order& order) {
   verb.add_option("ref", order.ref, "Your own name for it, such as an invoice number")->required();
 }
 
-// Whoever sees an acceptance succeed wires the money. A wallet of an earlier release does not say
-// who that is, so it succeeds for nobody there.
+// Whoever sees an acceptance succeed wires the money.
 bool is_not_callers_to_wire(const json& request) {
   return request["operation"] == "accept" && request["status"] == "committed" &&
          request.value(json::json_pointer("/wire/by"), "") != "you";

@@ -15,6 +15,8 @@ namespace {
 
 using nlohmann::json;
 
+// An older wallet would take some calls, and mean something else by them.
+constexpr std::string_view kOldestWallet = "0.6";
 constexpr std::chrono::minutes kTimeout{5};          // Time for the longest statement.
 constexpr size_t kMaxAnswerBytes = size_t{2} << 30;  // Room for the longest statement.
 constexpr std::chrono::milliseconds kPause{250};
@@ -62,6 +64,14 @@ std::pair<int, int> series_of(std::string_view release) {
   return series;
 }
 
+Result<> check_is_from(std::string_view oldest, const json& session) {
+  if (series_of(session.value("release", "")) >= series_of(oldest)) return {};
+  return fail("old_wallet",
+              fmt::format("the wallet runs an earlier release than {}, so nothing was "
+                          "entered. Restart the wallet to upgrade it",
+                          oldest));
+}
+
 }  // namespace
 
 Result<ApiClient> ApiClient::open(const std::filesystem::path& login_file) {
@@ -73,16 +83,30 @@ Result<ApiClient> ApiClient::open(const std::filesystem::path& login_file) {
 }
 
 Result<net::HttpResponse> ApiClient::send(net::HttpRequest request) const {
-  request.headers.emplace_back("Authorization", "Bearer " + login_.token);
-  std::promise<Result<net::HttpResponse>> outcome;
   net::EventLoop loop("call");
   FailoverClient client(loop, login_, {.tls = tls_, .max_body_bytes = kMaxAnswerBytes});
-  loop.call([&] {
-    client.request(std::move(request), kTimeout, [&](Result<net::HttpResponse> response) {
-      outcome.set_value(std::move(response));
+  const auto exchange = [&](net::HttpRequest one) {
+    one.headers.emplace_back("Authorization", "Bearer " + login_.token);
+    auto outcome = std::make_shared<std::promise<Result<net::HttpResponse>>>();
+    loop.call([&] {
+      client.request(std::move(one), kTimeout, [outcome](Result<net::HttpResponse> response) {
+        outcome->set_value(std::move(response));
+      });
     });
-  });
-  Result<net::HttpResponse> response = outcome.get_future().get();
+    return outcome->get_future().get();
+  };
+  const auto check_once = [&]() -> Result<> {
+    if (*is_release_checked_) return {};
+    const Result<net::HttpResponse> reply = exchange({.method = "GET", .target = "/v1/session"});
+    PLEDGER_TRY(reply);
+    // With no session, the call itself gets the error that says why.
+    const Result<json> session = read_response(*reply);
+    if (session) PLEDGER_TRY(check_is_from(kOldestWallet, *session));
+    *is_release_checked_ = session.has_value();
+    return {};
+  };
+  Result<net::HttpResponse> response =
+      check_once().and_then([&] { return exchange(std::move(request)); });
   loop.stop();
   return response;
 }
@@ -151,11 +175,7 @@ Result<> ApiClient::check_release() const {
   const Result<json> session =
       send_patiently({.method = "GET", .target = "/v1/session"}, {}, false).and_then(read_response);
   PLEDGER_TRY(session);
-  if (series_of(session->value("release", "")) >= series_of(release())) return {};
-  return fail("old_wallet",
-              fmt::format("the wallet runs an earlier release than this command's {}, so "
-                          "nothing was entered. Restart the wallet to upgrade it",
-                          release()));
+  return check_is_from(release(), *session);
 }
 
 bool ApiClient::waits_in_vain(const OnDelay& on_delay) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <nlohmann/json.hpp>
 
@@ -25,7 +26,8 @@ class ApiClient {
   // For an answer that is not JSON, or is too long to parse whole.
   Result<Bytes> call_for_text(const std::string& method, const std::string& target,
                               const nlohmann::json& body) const;
-  // For bodies that are not JSON. Any status is a response.
+  // For bodies that are not JSON. Any status is a response. Like every call, it fails with
+  // `old_wallet` if the wallet's release is too old to run beside this one.
   Result<net::HttpResponse> send(net::HttpRequest request) const;
   // For a request that does nothing twice. It is sent again through a restart or a takeover, but
   // only for some seconds if the wallet has never been reached. Any other request needs
@@ -59,6 +61,7 @@ class ApiClient {
 
   Login login_;
   net::Tls tls_;
+  std::shared_ptr<std::atomic<bool>> is_release_checked_ = std::make_shared<std::atomic<bool>>();
 };
 
 // A response's JSON, or the error that it carries.
