@@ -256,7 +256,8 @@ class Bugs(TestCase):
             files = Reader(reply.body)
             true = files.counted()
             first, last = int(path.split("/")[3]), Reader(true[1 + len(MARK):]).number()
-            longer, headers = first_file(stage, f"/v1/seals/{first - 1}/{last - first + 2}/summary")
+            longer, headers = first_file(
+                stage, f"/v1/seals/{first - 1}/{last - first + 2}/summary/certified")
             base = reply.headers["Summary-Base"][:64] + headers["Summary-Base"][64:]
             false = longer[:end_of_cover(longer)] + true[end_of_cover(true):]
             return Reply(200, reply.headers | {"Summary-Base": base},

@@ -228,12 +228,11 @@ net::HttpReply RecentSeals::summary_from_memory(const protocol::FeedRange& range
   }
   const auto certified = std::find_if(
       run.rbegin(), run.rend(), [](const Seal* seal) { return seal->certificate != nullptr; });
-  if (range.with_certificate && certified != run.rend()) run.erase(certified.base(), run.end());
+  if (certified != run.rend()) run.erase(certified.base(), run.end());
 
   const Seal& last = *run.back();
   net::HttpReply reply;  // The usual headers would take 3% of a light wallet's link.
-  if (!range.with_certificate || !last.certificate)
-    reply.headers.emplace_back(protocol::kFeedSignatureHeader, last.signature);
+  if (!last.certificate) reply.headers.emplace_back(protocol::kFeedSignatureHeader, last.signature);
   reply.body.reserve(run.size() + 3);
   for (const Seal* seal : run) reply.body.push_back(seal->outline);
   net::SharedBytes head = last.summary_head;
@@ -243,8 +242,7 @@ net::HttpReply RecentSeals::summary_from_memory(const protocol::FeedRange& range
     head = summary_head(*last.header, cover, run.size(), net::body_size(reply));
   }
   reply.body.insert(reply.body.begin(), std::move(head));
-  if (range.with_certificate)
-    reply.body.push_back(last.certificate ? last.certificate : framed({}, {}));
+  reply.body.push_back(last.certificate ? last.certificate : framed({}, {}));
   return reply;
 }
 

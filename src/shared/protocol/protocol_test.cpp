@@ -72,9 +72,10 @@ TEST(Routes, ReadWhatTheyWriteAndNothingElse) {
   const FeedRange summary{.first = 7, .count = 9, .with_certificate = true, .is_summary = true};
   EXPECT_EQ(parse_feed_path(feed_path(summary)), summary);
   EXPECT_EQ(parse_call_path(call_path(59)), 59);
-  for (const char* path : {"/v1/seals/0/1/scan", "/v1/seals/1/0/scan", "/v1/seals/1/1025/scan",
-                           "/v1/seals/-1/1/scan", "/v1/seals/1/1/x", "/v1/seals/1/1/scan/",
-                           "/v1/seals/certified", "/v1/seals/1/1/detail/certified"}) {
+  for (const char* path :
+       {"/v1/seals/0/1/scan", "/v1/seals/1/0/scan", "/v1/seals/1/1025/scan", "/v1/seals/-1/1/scan",
+        "/v1/seals/1/1/x", "/v1/seals/1/1/scan/", "/v1/seals/certified", "/v1/seals/1/1/summary",
+        "/v1/seals/1/1/detail/certified"}) {
     EXPECT_FALSE(parse_feed_path(path)) << path;
   }
   EXPECT_FALSE(parse_call_path("/v1/call/5x"));

@@ -68,7 +68,7 @@ std::optional<FeedRange> parse_feed_path(std::string_view path) {
       is_header_only || is_summary ? kPartNames.begin() : std::ranges::find(kPartNames, words[2]);
   if (!first || *first == 0 || *first > UINT64_MAX - kMaxFeedSeals || !count || *count == 0 ||
       *count > kMaxFeedSeals || part == kPartNames.end() ||
-      (with_certificate && part != kPartNames.begin())) {
+      (with_certificate ? part != kPartNames.begin() : is_summary)) {
     return std::nullopt;
   }
   return FeedRange{*first,         *count,           ledger::kParts[part - kPartNames.begin()],

@@ -28,7 +28,8 @@ inline constexpr const char* kUpdatesHeader = "Pledger-Updates";
 // The PART `summary` gives one file, which is a ledger::Summary of all the reply's seals. It ends
 // at the newest of them that has a certificate, if any has. With `/certified` after `scan`,
 // `header` or `summary`, one more item ends the reply: the certificate of the newest of its seals
-// for which the server has one. That item is empty if it has none.
+// for which the server has one. That item is empty if it has none. A summary is served only so.
+// Wallets read scan files only so, and relays and the audit also read them without.
 struct FeedRange {
   ledger::SealNumber first = 1;
   uint32_t count = 1;

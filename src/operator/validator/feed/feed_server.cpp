@@ -166,17 +166,15 @@ Result<net::HttpReply> FeedServer::summary_reply(const Request& request,
   PLEDGER_TRY(singles);
   const auto base = cache.base_of(range.first);
   PLEDGER_TRY(base);
-  std::optional<ledger::Certificate> certificate;
-  if (range.with_certificate)
-    certificate = request.certificates->newest_within(range.first, singles->back().header.number);
+  const std::optional<ledger::Certificate> certificate =
+      request.certificates->newest_within(range.first, singles->back().header.number);
   if (certificate) singles->resize(certificate->seal.number + 1 - range.first);
 
   ledger::Summary summary = std::move(singles->front());
   for (ledger::Summary& next : std::span(*singles).subspan(1)) summary.append(std::move(next));
   Bytes body;
   protocol::append_feed_file(body, encode_summary(summary));
-  if (range.with_certificate)
-    protocol::append_feed_file(body, certificate ? encode_certificate(*certificate) : Bytes{});
+  protocol::append_feed_file(body, certificate ? encode_certificate(*certificate) : Bytes{});
   net::HttpReply reply = fanout::seals_reply({share_counted(std::move(body), busy_bytes_)},
                                              singles->size() == range.count, sign(summary.header));
   reply.headers.emplace_back(protocol::kSummaryBaseHeader,
