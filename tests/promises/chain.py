@@ -11,7 +11,7 @@ from promises.wire import Reader, digest, number
 
 PARTS = ["scan", "detail", "evidence"]
 # By the first byte of a seal's files. Only the filler of an aged ledger is in format 1.
-HEADER_BYTES = {1: 200, wire.FORMAT: 280}
+HEADER_BYTES = {1: 200} | dict.fromkeys(wire.FORMATS, 280)
 DETAIL_ROW_BYTES = 32 * wire.NULLIFIERS + wire.OWN_BOX_BYTES + 32
 SCAN_ROW_BYTES = 32 + wire.DELIVERY_BYTES
 WINDOW = 64
@@ -31,16 +31,17 @@ class Header:
     root: str
     parts: list[str]
     hash: str
+    format: int
 
     @staticmethod
     def read(scan: bytes) -> "Header":
         header = scan[1:1 + HEADER_BYTES[scan[0]]]
-        reader = Reader(header.removeprefix(wire.MARK))
+        reader = Reader(header.removeprefix(wire.mark_of(scan[0])))
         seal, previous = reader.number(), reader.take(32).hex()
         reader.take(16)
         return Header(seal, previous, reader.number(), reader.number(), reader.take(32).hex(),
                       [reader.take(32).hex() for _ in PARTS],
-                      digest("pledger.seal", header).hex())
+                      digest("pledger.seal", header).hex(), scan[0])
 
 
 @dataclass(slots=True)
@@ -110,11 +111,12 @@ def read_rows(scan: bytes, detail: bytes, evidence: bytes, end: int) -> Iterator
             details.take(DETAIL_ROW_BYTES)
         else:
             start = records.at
-            records.mark()
+            if records.mark() != scan[0]:
+                raise ValueError("a transaction is not in its seal's format")
             contract, anchor, root = records.take(32), records.number(), records.take(32)
             fields = records.transcript()
             nullifiers = details.take(32 * wire.NULLIFIERS)
-            delivery_at = (1 + HEADER_BYTES[wire.FORMAT] + 4
+            delivery_at = (1 + HEADER_BYTES[scan[0]] + 4
                            + (position - first) * SCAN_ROW_BYTES + 32)
             statement = (records.since(start), nullifiers, records.take(wire.NOTES_BYTES),
                          scan[delivery_at:delivery_at + wire.DELIVERY_BYTES],
@@ -132,7 +134,7 @@ def read_rows(scan: bytes, detail: bytes, evidence: bytes, end: int) -> Iterator
 
 def by_row_hashes(detail: bytes) -> bytes:
     """A detail file's content as it is hashed: each row by its own hash and its contract."""
-    if detail[0] != wire.FORMAT:
+    if detail[0] not in wire.FORMATS:
         return detail[1:]
     reader = Reader(detail[1:])
     rows = [wire.detail_hash(reader.take(32 * wire.NULLIFIERS), reader.take(wire.OWN_BOX_BYTES))
@@ -186,6 +188,12 @@ class Ledger:
         return range(self.first + max(bisect_left(self.ends, position) - 1, 0),
                      self.first + bisect_right(self.ends, position))
 
-    def is_recent(self, anchor: int, root: str, head: int) -> bool:
+    def format_after(self, seal: int) -> int:
+        """The format of the transactions that may name this seal's root."""
+        return self.seals[min(max(seal + 1, self.first), self.last) - self.first].header.format
+
+    def is_recent(self, anchor: int, root: str, head: int, ledger_format: int) -> bool:
+        """A switch of format leaves only its own seal's root valid, and only in the new format."""
         known = self.seal(anchor)
-        return head - WINDOW < anchor <= head and (known is None or known.header.root == root)
+        return (head - WINDOW < anchor <= head and (known is None or known.header.root == root)
+                and self.format_after(anchor) == self.format_after(head) == ledger_format)

@@ -12,6 +12,7 @@ from promises.crew import Crew
 from promises.https import LOST
 from promises.parties import to_cents
 from promises.record import AgendaRead, Enacted, GovernanceRead, Proposed, Tape, TotalRead
+from promises.wire import FORMAT
 
 Body = dict[str, Any]
 ROUTES = "/v1/governance"
@@ -145,14 +146,21 @@ class Council:
                               {"shares": shares})
         self.tape.add(TotalRead(seal, to_cents(opened["outstanding"])))
 
-    def sit(self, change_a_key: Callable[[], None]) -> None:
+    def switch_format(self, present_format: Callable[[], int]) -> None:
+        """It waits for the switch, which would void a later proposal that holds a consent."""
+        self.carry({"action": "new-format", "ledger_format": FORMAT})
+        self.persist(lambda: present_format() == FORMAT, "the switch of format")
+
+    def sit(self, change_a_key: Callable[[], None], present_format: Callable[[], int]) -> None:
         """Takes each measure once, and then some at random until it is finished. Other load would
         take a freeze's refusals for wrong answers, and the check has no share of its banks'."""
         pool = self.show()
         if 2 * (len(self.banks) - 1) <= len(pool["banks"]) - 1:  # No majority, once one retires.
             return
         again = [self.suspend_a_member, self.try_without_a_majority, change_a_key]
-        once = [self.retire_a_bank]
+        once: list[Callable[[], None]] = [self.retire_a_bank]
+        if present_format() < FORMAT:
+            once.append(partial(self.switch_format, present_format))
         if pool["members"] == len(self.offices):
             again.append(self.freeze)
             once.append(self.open_the_total)

@@ -35,7 +35,7 @@ def transcript_of(made: Made) -> bytes:
 def forge(genesis: Genesis, draft: Made) -> Forged:
     keys = [draft.key or fresh_key(), *(fresh_key() for _ in range(wire.REQUEST_KEYS - 1))]
     statement = b"".join([
-        wire.MARK, genesis.pool, number(draft.anchor), bytes.fromhex(draft.root),
+        wire.mark_of(draft.format), genesis.pool, number(draft.anchor), bytes.fromhex(draft.root),
         transcript_of(draft), *map(bytes.fromhex, draft.nullifiers),
         os.urandom(wire.NOTES_BYTES + wire.DELIVERY_BYTES + wire.OWN_BOX_BYTES),
         *sorted(map(bytes.fromhex, keys))])

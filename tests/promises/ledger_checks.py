@@ -88,13 +88,14 @@ def only_recent_roots_commit(seen: Evidence) -> Cases:
     for seal in seen.ledger.seals:
         for row in seal.rows:
             if row.id:
-                yield seen.ledger.is_recent(row.anchor, row.root, seal.header.number - 1), row
+                yield seen.ledger.is_recent(row.anchor, row.root, seal.header.number - 1,
+                                            seal.header.format), row
 
 
 def recent_roots_are_accepted(seen: Evidence) -> Cases:
     for call in seen.answered("stale_root"):
         made = seen.made[call.transaction]
-        yield any(not seen.ledger.is_recent(made.anchor, made.root, head)
+        yield any(not seen.ledger.is_recent(made.anchor, made.root, head, made.format)
                   for head in seen.ledger.heads_at(call.position)), (call, made)
 
 

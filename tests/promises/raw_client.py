@@ -12,6 +12,7 @@ from promises.crew import Crew, wait_until
 from promises.forge import Forged, forge, fresh_key, fresh_nullifiers
 from promises.record import Made
 from promises.validators import VERDICTS, Validators
+from promises.wire import FORMAT, FORMATS
 
 MAX_CALLS_AT_ONCE = 200
 RESENDS_A_MOVE = 2
@@ -27,6 +28,7 @@ class RawClient:
         self.free_callers = threading.Semaphore(MAX_CALLS_AT_ONCE)
         self.first_seal = first_seal
         self.roots: list[str] = []
+        self.format = FORMAT  # Of the newest seal that it has read.
         self.earlier: list[Forged] = []
         self.unsettled: dict[str, Forged] = {}  # Those that no validator is holding now.
 
@@ -56,7 +58,10 @@ class RawClient:
     def follow(self) -> None:
         source = self.dice.choice(self.validators.likely_ready())
         for scan in self.validators.feed(source, self.head() + 1, 16, 0, timeout_s=1.5):
-            self.roots.append(Header.read(scan).root)
+            header = Header.read(scan)
+            if header.format in FORMATS:  # An aged ledger's filler may be older.
+                self.format = header.format
+            self.roots.append(header.root)
 
     def watch(self, place: int) -> None:
         validator = self.validators.ids[place]
@@ -84,7 +89,8 @@ class RawClient:
 
     def draft(self, age: int = 0) -> Made:
         anchor = max(self.head() - age, self.first_seal)
-        return Made("", anchor, self.roots[anchor - self.first_seal], fresh_nullifiers())
+        return Made("", anchor, self.roots[anchor - self.first_seal], fresh_nullifiers(),
+                    format=self.format)
 
     def submit(self, draft: Made, copies: int = 1) -> None:
         forged = forge(self.validators.genesis, draft)

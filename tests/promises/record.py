@@ -10,6 +10,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, TypeVar
 
+from promises.wire import FORMAT
+
 
 @dataclass
 class Made:
@@ -23,6 +25,7 @@ class Made:
     cap: int = 0
     is_resent: bool = True  # Until it has a final answer.
     key: str = ""  # One of its request keys. The others are random.
+    format: int = FORMAT
 
 
 @dataclass

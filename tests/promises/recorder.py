@@ -162,7 +162,8 @@ class Recorder:
         # The lender has a vote. Its borrowers are left out, so that no act bars their draws.
         self.council = Council(self.offices + self.loan_offices[:1], self.tape, self.seed)
         changes = KeyChanges(self.council, self.folder, self.new_seeds, self.make_wallet)
-        self.council.crew.start(partial(self.council.sit, changes.change))
+        self.council.crew.start(partial(self.council.sit, changes.change,
+                                        lambda: self.raw_client.format))
         self.clerks.repeat(changes.steal, 0.3)
         self.note("recording")
 

@@ -12,12 +12,20 @@ REQUEST_KEYS = 64
 KEY_BYTES = 10
 PROOF_BYTES = 192
 HINT_BYTES = 8
-FORMAT = 3
-MARK = b"\xff" * 7 + bytes([FORMAT])  # Before each statement, motion and header.
+FORMAT = 4  # Of a new ledger.
+FORMATS = (3, FORMAT)  # Those that the check reads. Their sizes are the same.
 
 # What follows the field's name in each kind of query: a size, a list, or an optional contract.
 QUERY_LAYOUTS: list[list[int | str]] = [
     ["list"], ["list"], [16], [64], ["list", 1, "contract"], ["list", "list"], []]
+
+
+def mark_of(ledger_format: int) -> bytes:
+    """It comes before each statement, motion and header."""
+    return b"\xff" * 7 + bytes([ledger_format])
+
+
+MARK = mark_of(FORMAT)
 
 
 def number(value: int, size: int = 8) -> bytes:
@@ -38,16 +46,17 @@ def detail_hash(nullifiers: bytes, own_box: bytes) -> bytes:
 
 def transaction_id(statement: bytes) -> bytes:
     reader = Reader(statement)
-    reader.mark()
+    version = number(reader.mark(), 1)
     contract, start = reader.take(32), reader.at
     reader.take(40)
     reader.transcript()
     anchor_and_transcript = reader.since(start)
     nullifiers, notes = reader.take(32 * NULLIFIERS), reader.take(NOTES_BYTES)
-    delivery = digest("pledger.delivery", reader.take(DELIVERY_BYTES))
+    delivery = (digest("pledger.delivery", reader.take(DELIVERY_BYTES)) if version == b"\3"
+                else digest("pledger.marked-delivery", version, reader.take(DELIVERY_BYTES)))
     side = digest("pledger.side", notes[:64], detail_hash(nullifiers, reader.take(OWN_BOX_BYTES)))
     leaf = digest("pledger.whole-leaf", contract, side, notes[64:], delivery)
-    return digest("pledger.id", number(FORMAT, 1), leaf, anchor_and_transcript,
+    return digest("pledger.id", version, leaf, anchor_and_transcript,
                   number(REQUEST_KEYS, 4), reader.take(REQUEST_KEYS * KEY_BYTES))
 
 
@@ -79,9 +88,12 @@ class Reader:
             raise ValueError(f"the check knows only version {known} of this format")
         return self
 
-    def mark(self) -> None:
-        if self.take(len(MARK)) != MARK:
-            raise ValueError(f"the check knows only ledgers of format {FORMAT}")
+    def mark(self) -> int:
+        """Gives the format that it names."""
+        mark = self.take(len(MARK))
+        if mark not in map(mark_of, FORMATS):
+            raise ValueError(f"the check knows only ledgers of the formats {FORMATS}")
+        return mark[-1]
 
     def lists(self) -> list[bytes]:
         """Everything that is left, as lists one after another."""

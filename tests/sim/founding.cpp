@@ -59,8 +59,12 @@ class ActPlanner {
     suspend(kMill, false);
     suspend(kAlder, true);
     suspend(kAlder, false);
+    plan_switch();
+  }
+
+  void plan_switch() {
     if (rehearsal_.anchor().format != ledger::kCurrentFormat)
-      add(NewFormat{ledger::kCurrentFormat});
+      add(consortium::NewFormat{ledger::kCurrentFormat});
   }
 
  private:
@@ -145,7 +149,8 @@ class ActPlanner {
 };
 
 Founding found(const Shape& shape) {
-  const auto [validators, everyone_verifies, pieces, format, changes, key_change] = shape;
+  const auto [validators, everyone_verifies, pieces, format, changes, key_change, only_switches] =
+      shape;
   const testing::SeededRandom seeded(0);
   Founding founding;
   const uint32_t verifiers = everyone_verifies ? ledger::kEveryValidatorVerifies : 2;
@@ -171,7 +176,8 @@ Founding found(const Shape& shape) {
   }
   if (key_change != KeyChange::none) founding.changes_keys = key_change == KeyChange::bank ? 1 : 2;
   founding.pool = rehearsal.state();
-  ActPlanner(founding, rehearsal, plan_changes(founding, changes)).plan();
+  ActPlanner planner(founding, rehearsal, plan_changes(founding, changes));
+  only_switches ? planner.plan_switch() : planner.plan();
   founding.last_pool = rehearsal.state();
   for (const PlannedAct& act : founding.acts) founding.voter_sets.insert(act.voters);
   if (format == ledger::Format::v1) turn_back_to_format1(founding);

@@ -70,6 +70,7 @@ struct Shape {
   ledger::Format format{};
   size_t changes = 0;
   KeyChange key_change{};
+  bool only_switches = false;  // Its one act is the switch to the current format.
   auto operator<=>(const Shape&) const = default;
 };
 

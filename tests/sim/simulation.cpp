@@ -84,7 +84,10 @@ class Simulation {
     return report_;
   }
 
-  Report run_loans() {
+  Report run_loans(bool switches) {
+    if (switches)
+      world_.scheduler.after(world_.dice.up_to(kStormWithLoans),
+                             [this] { governors_.enact_next(); });
     schedule_loans(world_, offices_, kStormWithLoans);
     faults_.schedule(kStormWithLoans);
     pass(kStormWithLoans);
@@ -292,7 +295,8 @@ Report run_seed(size_t validators, uint64_t seed, bool has_light_wallets, bool i
   Dice dice(~seed);
   const bool everyone_verifies = dice.one_in(4) || validators < 2;
   // A ledger of an earlier format is switched to the current one by its last act.
-  const ledger::Format later = seed % 3 == 0 ? ledger::Format::v2 : ledger::kCurrentFormat;
+  constexpr std::array kLater{ledger::Format::v2, ledger::Format::v3, ledger::kCurrentFormat};
+  const ledger::Format later = kLater[seed % kLater.size()];
   const ledger::Format format = dice.one_in(3) ? ledger::Format::v1 : later;
   const uint16_t pieces = dice.any_of({1, 8});
   const uint64_t random_seed = dice.next();
@@ -313,12 +317,14 @@ Report simulate(size_t validators, uint64_t seed, bool is_traced) {
 }
 
 Report simulate_loans(size_t validators, uint64_t seed, bool is_traced) {
+  const ledger::Format format = seed % 2 == 0 ? ledger::kCurrentFormat : ledger::Format::v3;
+  const bool switches = seed % 4 == 1;
   const Founding& founding =
-      founding_for({validators, validators < 2, 1, ledger::kCurrentFormat, 0, KeyChange::none});
+      founding_for({validators, validators < 2, 1, format, 0, KeyChange::none, switches});
   const testing::SeededRandom seeded(seed);
   return Simulation(founding, seed, /*has_group=*/false, /*has_light_wallets=*/seed % 3 == 0,
                     is_traced)
-      .run_loans();
+      .run_loans(switches);
 }
 
 Report simulate_light(size_t validators, uint64_t seed, bool is_traced) {
