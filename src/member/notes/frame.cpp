@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "crypto/hash.h"
+#include "notes/watermark.h"
 
 namespace pledger::notes {
 namespace {
@@ -75,8 +76,12 @@ ledger::Delivery tags_for(const Frame& frame, const Secrets& secrets,
   const uint32_t own = counters.own % (is_sought ? kOwnCounters : kUnsoughtCounters);
   // With no counterparty, the second part must differ whenever the first does.
   const uint32_t peer = frame.parcel ? counters.peer % kPeerCounters : own;
-  const ledger::Hint hint(anchor.seal, hint_part(own_key, anchor.seal, own),
-                          hint_part(peer_key, anchor.seal, peer));
+  ledger::Hint::Part own_part = hint_part(own_key, anchor.seal, own);
+  if (enforces_watermarks(anchor.format) && frame.sender.member.role == Role::bank &&
+      frame.parcel && frame.parcel->receiver.member.role == Role::exporter) {
+    own_part = Watermark(peer_key, anchor.seal, peer, frame.parcel->most_cut).on(own_part);
+  }
+  const ledger::Hint hint(anchor.seal, own_part, hint_part(peer_key, anchor.seal, peer));
   return {frame.salt, own_tag, hint.tag()};
 }
 

@@ -16,6 +16,7 @@ struct Parcel {
   Membership receiver;
   Content content;
   Message message;
+  Amount most_cut{};  // For the watermark of a bank's row to an exporter: see watermark.h.
 };
 
 // The viewing keys that a member had before its present one. A note's nullifier comes from the key

@@ -35,6 +35,8 @@ Watermark::Watermark(const TagKey& pairs_key, ledger::SealNumber anchor, uint32_
     : anchor_(anchor),
       low_bits_((mask_of(pairs_key, anchor, peer_counter) ^ code_for(most_cut)) & kWatermarkBits) {}
 
+Hint::Part Watermark::on(Hint::Part own) const { return (own & ~kWatermarkBits) | low_bits_; }
+
 std::optional<uint16_t> Watermark::own_counter(const TagKey& own_key, uint16_t start,
                                                std::span<const uint16_t> taken) const {
   constexpr uint32_t kBlocks = kUnsoughtCounters / kCountersInBlock;

@@ -2,8 +2,9 @@
 // that exporter's line. So a light wallet can tell that a draw is covered before it has read its
 // mail.
 //
-// Nobody searches for the own part of a bank's hint, and the bank may choose among many. It chooses
-// one whose low bits, under a mask that only the pair can work out, are the watermark's code.
+// The watermark's code is in the low bits of the hint's own part, under a mask that only the pair
+// can work out. Nobody searches for a bank's own part, so those bits are free. From format 4 the
+// relation puts the code there. In format 3 the bank's wallet searches for a counter that gives it.
 #pragma once
 
 #include "notes/amount.h"
@@ -11,7 +12,10 @@
 
 namespace pledger::notes {
 
-// One hint in 128 bears a watermark by chance. So many in a row show that their sender watermarks.
+constexpr bool enforces_watermarks(ledger::Format format) { return format >= ledger::Format::v4; }
+
+// In format 3, one hint in 128 bears a watermark by chance. So many in a row show that their sender
+// watermarks.
 inline constexpr size_t kWatermarksThatConvince = 5;
 
 class Watermark {
@@ -19,6 +23,9 @@ class Watermark {
   // For the row that has this counter in the channel with this key.
   Watermark(const TagKey& pairs_key, ledger::SealNumber anchor, uint32_t peer_counter,
             Amount most_cut);
+
+  // The own part, with this watermark in it.
+  ledger::Hint::Part on(ledger::Hint::Part own) const;
 
   // A counter that gives the sender's own part this watermark, and is none of the sorted `taken`.
   // The search begins at `start`. About 16 will do, so it all but never fails.

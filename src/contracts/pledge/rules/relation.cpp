@@ -40,7 +40,7 @@ Result<> check(const Pledge& pledge, const notes::Member& sender, const notes::M
 }
 
 Result<> check_parcel(const notes::Frame& frame) {
-  const auto& [bank, content, message] = frame.parcel.value();
+  const auto& [bank, content, message, most_cut] = frame.parcel.value();
   PLEDGER_TRY(notes::require(frame.sender.member.may_start_business(),
                              "a suspended member pledges nothing"));
   return check(pledge_in(content, message), frame.sender.member, bank.member);
@@ -73,7 +73,7 @@ Result<> PledgeWitness::satisfies(const ledger::LedgerId& ledger,
   // A bank must not be able to pass off a pledge that it received as its book.
   PLEDGER_TRY(notes::require(frame.parcel && !frame.parcel->content.spare,
                              "a pledge sends one note, which is no book"));
-  const auto& [bank, content, message] = *frame.parcel;
+  const auto& [bank, content, message, most_cut] = *frame.parcel;
   const bool opens = frame.inputs.empty() && frame.markers == std::vector<Bytes>{opening()};
   const bool goes_on =
       frame.inputs.size() == 1 && frame.markers.empty() && frame.inputs[0].held.note.content.spare;

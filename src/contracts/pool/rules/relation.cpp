@@ -70,7 +70,8 @@ notes::Frame frame_of(const RequestWitness& witness, const Totals& totals) {
   if (witness.counterparty && totals.has_addressed) {
     frame.parcel = {
         *witness.counterparty, content_of({totals.sent}),
-        pack_message(plan.anchor.format, plan.decisions, witness.counterparty->member.role)};
+        pack_message(plan.anchor.format, plan.decisions, witness.counterparty->member.role),
+        most_cut_by(plan.decisions)};
     if (totals.has_release) frame.parcel->content.spare = released_by(witness.sender.member.id);
   }
   return frame;

@@ -171,6 +171,19 @@ Balances change_for_receiver(Operation operation, Amount amount) {
   return {};
 }
 
+Amount most_cut_by(std::span<const Decision> decisions) {
+  Amount sum;
+  for (const auto& [request, outcome] : decisions) {
+    if (outcome != Outcome::committed) continue;
+    if (request.operation == Operation::reverse) return notes::kMaxAmount;
+    if (request.operation == Operation::stop || request.operation == Operation::terms)
+      sum = std::max(sum, Amount{1});
+    if (request.operation == Operation::cut)
+      sum = std::min(sum + request.amount, notes::kMaxAmount);
+  }
+  return sum;
+}
+
 std::optional<Outcome> shortfall(const Balances& balances, Operation operation, Amount amount) {
   const Balances after = balances + change_for_sender(operation, amount);
   if (after.room < Amount{}) return Outcome::no_room;

@@ -181,6 +181,11 @@ Result<> check_has_loans(ledger::Format format);
 Balances change_for_sender(Operation operation, Amount amount);
 Balances change_for_receiver(Operation operation, Amount amount);
 
+// The most that a transaction with these decisions takes from its receiver's line, for its
+// watermark. A reversal may take any amount, since its refund needs the borrower's cash. A stop or
+// terms counts as a cent, since it bars only payments.
+Amount most_cut_by(std::span<const Decision> decisions);
+
 // Which of no_room, no_debt and no_cash stops the request, if any.
 std::optional<Outcome> shortfall(const Balances& balances, Operation operation, Amount amount);
 

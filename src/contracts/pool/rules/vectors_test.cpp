@@ -96,7 +96,7 @@ TEST(Vectors, AGrantInFormat4) {
   ASSERT_TRUE(witness.satisfies(ledger::LedgerId{{1}}, statement));
   EXPECT_EQ(to_hex(key_label(witness.plan.keys[0])), "ff03000000002c01000000000000");
   EXPECT_EQ(to_hex(ledger::id_of(statement)),
-            "29874f0986c9e35d4f1daee5cac4c43082c86e0f11c44b59131585abcdf31c16");
+            "9d32574a4f00eb704e875a0fa8375c1b5b812d8065247e0a4511e277f45aa3e9");
   EXPECT_EQ(encoded_size(ledger::Transaction{statement}), 3200U);
 }
 

@@ -15,7 +15,7 @@ using consortium::kMill;
 struct LightFlood : ::testing::Test, LightWorld {
   static constexpr int64_t kLine = 50'000;  // Beyond its opening limit, which is all drawn.
 
-  LightFlood() {
+  explicit LightFlood(ledger::Format format = ledger::kCurrentFormat) : LightWorld(format) {
     EXPECT_TRUE(mill.ask(draw("OWN ROOM", mill.balances().room.cents)).final->is_committed());
     grant(kMill, kLine);
     catch_up(mill);
@@ -30,10 +30,16 @@ struct LightFlood : ::testing::Test, LightWorld {
     send_rows(operation, 100);
     EXPECT_GT(waiting_rows(), 70U);
   }
-  // As a wallet of release 0.5 does, or an altered one.
-  void flood_without_watermarks() {
-    for (int count = 0; count < 100; ++count) grant(kMill);
-    loop.run_for(1s);
+  // A wallet that knows no watermarks could draw this counter at random. It is not yet sealed.
+  void cut_that_passes_for_a_grant() {
+    const notes::Member& receiver = *mill->follower().self();
+    const notes::ViewingKey key = notes::viewing_key(ledger.key(kAlder));
+    const notes::Watermark chance(notes::Channel::to(key, kAlder, kMill, receiver.keys)->tag_key(),
+                                  ledger.anchor().seal, /*peer_counter=*/0, /*most_cut=*/{});
+    Plan cut = ledger.plan(kAlder, {{{Operation::cut, "CUT", {kLine + 100}, kMill}}});
+    cut.counters = {chance.own_counter(notes::Channel::own(key).tag_key(), 0, {}).value(), 0};
+    ASSERT_EQ(ledger.submit(ledger.prove(kAlder, cut).value())->verdict,
+              ledger::Verdict::committed);
   }
   void fetches_fail(bool fail) {
     for (auto& validator : network.validators) {
@@ -93,6 +99,49 @@ struct LightFlood : ::testing::Test, LightWorld {
   std::vector<SharedTold> told;
   int refs = 0;
 };
+
+// The test ledger's own rows have no watermarks in this format, as an altered wallet's may not.
+struct LightFloodInFormat3 : LightFlood {
+  LightFloodInFormat3() : LightFlood(ledger::Format::v3) {}
+
+  void flood_without_watermarks() {
+    for (int count = 0; count < 100; ++count) grant(kMill);
+    loop.run_for(1s);
+  }
+};
+
+TEST_F(LightFloodInFormat3, OfGrantsDelaysNoDrawOnceWatermarksAreBelieved) {
+  flood();
+  expect_prompt_draws(10);
+  EXPECT_GT(waiting_rows(), 0U);
+}
+
+TEST_F(LightFloodInFormat3, AnUnreadCutFromBeforeTheSwitchIsNotTakenForAWatermarkedOne) {
+  alder.cut_power();
+  mill.cut_power_and_restart();
+  catch_up(mill);
+  fetches_fail(true);
+  cut_that_passes_for_a_grant();
+  ledger.seal();
+  ledger.switch_format();
+  grant(kMill);
+  loop.run_for(1s);
+  const SharedTold drawn = mill.enter(next_draw());
+  loop.run_for(10s);
+  fetches_fail(false);
+  mill.settle(200s);
+  EXPECT_EQ(drawn->outcome(), Outcome::no_room);
+}
+
+TEST_F(LightFlood, ABanksFirstRowAfterAStartDelaysNoDraw) {
+  mill.cut_power_and_restart();
+  catch_up(mill);
+  fetches_fail(true);
+  grant(kMill);
+  loop.run_for(1s);
+  expect_prompt_draws(1);
+  EXPECT_EQ(waiting_rows(), 1U);
+}
 
 TEST_F(LightFlood, OfGrantsDelaysNoDrawAndChangesNoCall) {
   flood();
@@ -176,7 +225,7 @@ TEST_P(LightQueue, SoonStopsForACutOrAStopThatIsBehindAFlood) {
 
 INSTANTIATE_TEST_SUITE_P(Rows, LightQueue, ::testing::Values(Operation::cut, Operation::stop));
 
-TEST_F(LightFlood, OfWatermarksHidesNoCutThatHasNone) {
+TEST_F(LightFloodInFormat3, OfWatermarksHidesNoCutThatHasNone) {
   flood();
   for (const char* ref : {"A", "B", "C", "D"})  // One alone might bear a watermark by chance.
     ledger.commit(kAlder, {Operation::cut, ref, {(kLine + 100) / 4}, kMill});
@@ -186,25 +235,17 @@ TEST_F(LightFlood, OfWatermarksHidesNoCutThatHasNone) {
   EXPECT_EQ(drawn->outcome(), Outcome::no_room);
 }
 
-// A copy of release 0.5 draws its counter at random, and this one passes for a grant's watermark.
 TEST_F(LightFlood, OfWatermarksHidesNoCutThatBearsOneByChance) {
   flood();
-  const notes::Member& receiver = *mill->follower().self();
-  const notes::ViewingKey key = notes::viewing_key(ledger.key(kAlder));
-  const notes::Watermark chance(notes::Channel::to(key, kAlder, kMill, receiver.keys)->tag_key(),
-                                ledger.anchor().seal, /*peer_counter=*/0, /*most_cut=*/{});
-  Plan cut = ledger.plan(kAlder, {{{Operation::cut, "CUT", {kLine + 100}, kMill}}});
-  cut.counters = {chance.own_counter(notes::Channel::own(key).tag_key(), 0, {}).value(), 0};
-  ASSERT_EQ(ledger.submit(ledger.prove(kAlder, cut).value())->verdict, ledger::Verdict::committed);
+  cut_that_passes_for_a_grant();
   ledger.seal();
   loop.run_for(1s);
   const SharedTold drawn = mill.enter(next_draw());
   mill.settle(200s);
-  const pledger::testing::KnownBug mark("LAG-26");
   EXPECT_EQ(drawn->outcome(), Outcome::no_room);
 }
 
-TEST_F(LightFlood, WithoutWatermarksDelaysNoDrawOnOtherRoom) {
+TEST_F(LightFloodInFormat3, WithoutWatermarksDelaysNoDrawOnOtherRoom) {
   for (const char* ref : {"A", "B", "C"})
     ledger.commit(kBirch, {Operation::grant, ref, {60'000}, kMill});
   catch_up(mill);
@@ -212,7 +253,7 @@ TEST_F(LightFlood, WithoutWatermarksDelaysNoDrawOnOtherRoom) {
   expect_prompt_draws(15);
 }
 
-TEST_F(LightFlood, WithoutWatermarksChangesNoCallWhileDrawsWait) {
+TEST_F(LightFloodInFormat3, WithoutWatermarksChangesNoCallWhileDrawsWait) {
   flood_without_watermarks();
   expect_usual_calls([&] { return next_draw(); });
   EXPECT_FALSE(told.front()->final);
@@ -226,7 +267,7 @@ TEST_F(LightFlood, ChangesNoCallWhilePairsWait) {
   EXPECT_EQ(mill->counters().proofs_again, 0U);
 }
 
-TEST_F(LightFlood, OfAFewRowsAddsNoTransaction) {
+TEST_F(LightFloodInFormat3, OfAFewRowsAddsNoTransaction) {
   for (int count = 0; count < 4; ++count) grant(kMill);
   loop.run_for(100ms);
   network.envelopes.clear();
@@ -235,7 +276,7 @@ TEST_F(LightFlood, OfAFewRowsAddsNoTransaction) {
 }
 
 // A relay could match a call with the row that has just come.
-TEST_F(LightFlood, OfAFewRowsAddsNoCallWhileADrawWaits) {
+TEST_F(LightFloodInFormat3, OfAFewRowsAddsNoCallWhileADrawWaits) {
   alder.cut_power();
   fetches_fail(true);
   grant(kMill);
@@ -251,7 +292,7 @@ TEST_F(LightFlood, OfAFewRowsAddsNoCallWhileADrawWaits) {
   EXPECT_FALSE(drawn->final);
 }
 
-TEST_F(LightFlood, OfOneRowThatARelayWithholdsSilencesNoWallet) {
+TEST_F(LightFloodInFormat3, OfOneRowThatARelayWithholdsSilencesNoWallet) {
   fetches_fail(true);
   grant(kMill);
   loop.run_for(1s);
@@ -284,7 +325,7 @@ TEST_F(LightFlood, AChangeOfSourceKeepsWhatWasSpentAheadOfTheHead) {
   expect_can_spend_everything(mill);
 }
 
-TEST_F(LightFlood, ARecoveryTakesBackStandInsThatWereAheadOfTheHead) {
+TEST_F(LightFloodInFormat3, ARecoveryTakesBackStandInsThatWereAheadOfTheHead) {
   flood_without_watermarks();
   const ledger::SealNumber kept = ledger.seals().size();
   enter_in_turn(15, [&] { return next_draw(); });
@@ -298,7 +339,7 @@ TEST_F(LightFlood, ARecoveryTakesBackStandInsThatWereAheadOfTheHead) {
   expect_can_spend_everything(mill);
 }
 
-TEST_F(LightFlood, WithoutWatermarksSilencesNoProgramThatAwaitsEachAnswer) {
+TEST_F(LightFloodInFormat3, WithoutWatermarksSilencesNoProgramThatAwaitsEachAnswer) {
   flood_without_watermarks();
   const SharedTold drawn = mill.enter(next_draw());
   loop.run_for(5s);

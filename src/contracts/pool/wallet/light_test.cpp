@@ -164,7 +164,9 @@ TEST_F(LightWallet, InAFloodOnlyActsThatConcernItHoldProofsBack) {
     return told;
   };
   const auto name_of = [&](MemberId id) { return ledger.state()->registry().find(id)->name; };
-  for (int count = 0; count < 2; ++count) grant(kMill);
+  // By their watermarks they could take the whole line, so the draw waits for them.
+  for (const char* ref : {"C1", "C2"})
+    ledger.commit(consortium::kAlder, {Operation::cut, ref, {20'000}, kMill});
   loop.run_for(100ms);
   const SharedTold behind_two_rows = mill.enter(draw("A", 1));
   for (int count = 0; count < 20; ++count) grant(kMill);

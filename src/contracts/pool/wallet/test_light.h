@@ -12,7 +12,8 @@ namespace pledger::pool {
 inline const PartyOptions kLight{.feed = wallet::FeedMode::light};
 
 struct LightWorld : testing::SeededRandom, TestWorld {
-  LightWorld() : SeededRandom(test_seed(0)), TestWorld(consortium::sample_consortium(16)) {
+  explicit LightWorld(ledger::Format format = ledger::kCurrentFormat)
+      : SeededRandom(test_seed(0)), TestWorld(members_in(format)) {
     await_light_feed();
   }
 
@@ -72,6 +73,12 @@ struct LightWorld : testing::SeededRandom, TestWorld {
   size_t dormant = 0;
 
  private:
+  static consortium::TestConsortium members_in(ledger::Format format) {
+    consortium::TestConsortium members = consortium::sample_consortium(16);
+    members.format = format;
+    return members;
+  }
+
   // Only the store that took a request knows its clerk.
   static std::vector<Bytes> statement_of(TestParty& party) {
     std::vector<Bytes> lines;

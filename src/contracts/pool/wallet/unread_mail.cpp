@@ -2,19 +2,6 @@
 
 namespace pledger::pool {
 
-Amount most_cut_by(std::span<const Decision> decisions) {
-  Amount sum;
-  for (const auto& [request, outcome] : decisions) {
-    if (outcome != Outcome::committed) continue;
-    if (request.operation == Operation::reverse) return notes::kMaxAmount;
-    if (request.operation == Operation::stop || request.operation == Operation::terms)
-      sum = std::max(sum, Amount{1});
-    if (request.operation == Operation::cut)
-      sum = std::min(sum + request.amount, notes::kMaxAmount);
-  }
-  return sum;
-}
-
 // A bank can call back only what it granted, and a grant that is unread brings its own room. A
 // payback may free more of an earlier cut, which is then reserved too.
 void UnreadMail::weigh(const LineBook& book, const plan::Planner& planner) {

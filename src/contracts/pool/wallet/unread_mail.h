@@ -6,11 +6,6 @@
 
 namespace pledger::pool {
 
-// The most that a transaction with these decisions takes from its receiver's line, for its
-// watermark. A reversal may take any amount, since its refund needs the borrower's cash. A stop or
-// terms counts as a cent, since it bars only payments.
-Amount most_cut_by(std::span<const Decision> decisions);
-
 // A request waits for the rows that came before it, unless it is a draw or a repayment that commits
 // whatever their watermarks leave open.
 class UnreadMail final : public plan::Mail {

@@ -2,6 +2,7 @@
 
 #include "ledger/period_end.h"
 #include "ledger/recovery.h"
+#include "notes/watermark.h"
 
 namespace pledger::wallet {
 
@@ -33,6 +34,7 @@ Result<HintSearch::Searched> HintSearch::read(ByteView file, const SharedSeal& b
   for (ledger::Outline& outline : summary->outlines) {
     last = {last.number + 1, outline.unix_time_ms, first + outline.hints.size(),
             hash_after(last.outlines, outline)};
+    const ledger::Format format = ledger::format_of(state->fields);  // Before this seal's changes.
     Leap::Stop stop = last;
     stop.changes = std::move(outline.changes);
     stop.acts = std::move(outline.acts);
@@ -44,7 +46,7 @@ Result<HintSearch::Searched> HintSearch::read(ByteView file, const SharedSeal& b
     }
     meet(state->registry());
     const size_t earlier_hits = searched.hits.size();
-    find(stop.number, first, outline.hints, searched);
+    find(stop.number, format, first, outline.hints, searched);
     first = has_news ? ledger::start_of_next_seal(state->fields, stop.end) : stop.end;
     if (has_news || searched.hits.size() > earlier_hits || stop.number == summary->header.number) {
       searched.leap.stops.push_back(std::move(stop));
@@ -66,7 +68,7 @@ Result<SharedSeal> HintSearch::state_at(const Leap::Stop& stop, const SharedSeal
   return view;
 }
 
-void HintSearch::find(ledger::SealNumber seal, ledger::Position first,
+void HintSearch::find(ledger::SealNumber seal, ledger::Format format, ledger::Position first,
                       std::span<const ledger::Tag> hints, Searched& searched) const {
   if (hints.empty()) return;
   const notes::RowSearch& search = scanner_->search();
@@ -75,7 +77,8 @@ void HintSearch::find(ledger::SealNumber seal, ledger::Position first,
     if (hits.empty() || hits.back().position != first + row) {
       hits.push_back({first + row, ends.sender});
       searched.cues[first + row] = {ends.sender,
-                                    search.watermark_of(ends, seal, ledger::Hint(hints[row]))};
+                                    search.watermark_of(ends, seal, ledger::Hint(hints[row])),
+                                    notes::enforces_watermarks(format)};
     } else {
       searched.cues.erase(first + row);
     }

@@ -36,8 +36,8 @@ class HintSearch {
 
  private:
   Result<SharedSeal> state_at(const Leap::Stop& stop, const SharedSeal& before) const;
-  void find(ledger::SealNumber seal, ledger::Position first, std::span<const ledger::Tag> hints,
-            Searched& searched) const;
+  void find(ledger::SealNumber seal, ledger::Format format, ledger::Position first,
+            std::span<const ledger::Tag> hints, Searched& searched) const;
 
   notes::MemberId self_;
   ledger::ActCheck check_acts_;

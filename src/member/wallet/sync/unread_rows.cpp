@@ -6,13 +6,14 @@ namespace pledger::wallet {
 
 void UnreadRows::add(ledger::Position position, std::optional<Cue> cue) {
   rows_[position] = cue;
-  if (!cue) return;
+  if (!cue || cue->is_enforced) return;
   Run& run = runs_[cue->sender];
   if (run.length >= notes::kWatermarksThatConvince) return;
   run = cue->watermark ? Run{run.length == 0 ? position : run.first, run.length + 1} : Run{};
 }
 
 bool UnreadRows::is_believed(ledger::Position position, const Cue& cue) const {
+  if (cue.is_enforced) return cue.watermark.has_value();
   const Run& run = runs_.at(cue.sender);
   return cue.watermark && run.length >= notes::kWatermarksThatConvince && run.first <= position;
 }

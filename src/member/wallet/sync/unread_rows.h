@@ -9,6 +9,7 @@ namespace pledger::wallet {
 struct Cue {
   notes::MemberId sender = 0;
   std::optional<notes::Amount> watermark;
+  bool is_enforced = false;  // The row's format has the relation check its watermark.
 };
 
 class UnreadRows {
@@ -23,8 +24,8 @@ class UnreadRows {
   std::optional<CutsByBank> unread_cuts() const;
 
  private:
-  // A bank's first run of watermarks that is too long for chance, or else its present run. A wallet
-  // of release 0.5 watermarks nothing.
+  // A bank's first run of watermarks that is too long for chance, or else its present run. In
+  // format 3 a row may have been written with no watermark.
   struct Run {
     ledger::Position first = 0;
     size_t length = 0;
