@@ -32,7 +32,7 @@ paths:
                   type: boolean
                   description: >
                     States that this is a new request, though another has the same content and a `ref` that
-                    differs only in spacing or punctuation. Without it, such a call gets `lookalike`.
+                    is nearly the same, as `417` and `INV-000417` are. Without it, such a call gets `lookalike`.
                     For a pledge or a listing, any content counts as the same.
                 try_again:
                   type: boolean
@@ -67,6 +67,7 @@ paths:
       description: >
         An `accept` or a `return` is answered with its own last attempt. If the payment has had only
         the other of the two, the answer is `conflict`, with that one as `error.request`.
+        A reference that has been tried more than once also has `tries`.
       parameters:
         - {name: operation, in: query, required: true, schema: {anyOf: [{$ref: "#/components/schemas/Operation"}, {const: draw-and-pay}]}}
         - {name: ref, in: query, required: true, schema: {type: string}}
@@ -184,6 +185,9 @@ paths:
       operationId: approve
       x-role: approve
       summary: Approve other clerks' requests, all or none, by restating their content.
+      description: >
+        The answer is `lookalike` if another copy of the wallet has entered the same content under nearly
+        the same `ref`, unless that request is restated with `different`.
       requestBody: {$ref: "#/components/requestBodies/Restated"}
       responses:
         "200": &done {$ref: "#/components/responses/Done"}
@@ -364,6 +368,13 @@ paths:
         - $ref: "#/components/parameters/limit"
         - {name: before, in: query, description: The last page's `next_before`., schema: *count}
         - {name: after, in: query, description: Only entries with a higher `sequence`., schema: *count}
+        - name: by
+          in: query
+          description: >-
+            The requests of one receipt take effect together, and the ledger may list them in any order.
+            With `receipt`, each entry's `balances` are those after its whole receipt, and `for_you` says
+            when each request was entered. With `entry` they are a running sum in the ledger's order.
+          schema: {enum: [entry, receipt], default: entry}
       responses:
         "200":
           description: One page.
@@ -382,6 +393,7 @@ paths:
                         pair: {$ref: "#/components/schemas/Pair"}
                         status: {description: "With `reason`, that of the draw for which a payment was withdrawn."}
                         reason: {type: object}
+                        entered_at: {type: string}
                         tried_again: {const: true, description: The request has had a later attempt.}
                   next_before: {type: [integer, "null"]}
         default: *error
@@ -2511,7 +2523,12 @@ components:
             required: [requests]
             properties:
               requests:
-                {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Content"}}
+                type: array
+                minItems: 1
+                maxItems: 1000
+                items:
+                  allOf: [{$ref: "#/components/schemas/Content"}]
+                  properties: {different: *different}
     Spreadsheet:
       required: true
       description: >-
@@ -2710,6 +2727,26 @@ components:
         undone: {$ref: "#/components/schemas/Undone"}
         wire: {$ref: "#/components/schemas/Wire"}
         pair: {$ref: "#/components/schemas/Pair"}
+        tries:
+          description: >
+            Only in a look-up of a reference that has been tried more than once. It has every try, the oldest
+            first. A try that committed stands, whatever became of later ones, unless it has `undone`.
+          type: array
+          items:
+            required: [try, operation, amount, status, receipt, reason]
+            properties:
+              try: {type: integer, minimum: 1}
+              operation: {$ref: "#/components/schemas/Operation"}
+              amount: {$ref: "#/components/schemas/Amount"}
+              counterparty: *text-or-null
+              details: {type: object}
+              status: {enum: [awaiting_approval, pending, committed, refused, rejected]}
+              entered_by: *text-or-null
+              approved_by: *text-or-null
+              receipt: *receipt
+              reason: *reason
+              payment: {$ref: "#/components/schemas/PaymentNow"}
+              undone: {$ref: "#/components/schemas/Undone"}
         may_repay_again: {const: true, description: "A later draw under this repayment's `ref` has come back, so `try_again` would repay afresh."}
         reversal:
           description: A committed `reverse` is `pending` until the borrower's wallet has given the cash back.
@@ -2770,7 +2807,7 @@ components:
         code:
           enum: [no_room, no_debt, no_cash, frozen, suspended, rejected, withdrawn, conflict,
                  auction_closed, auction_full, not_allowed, no_change, accepted_by_another, cancelled,
-                 not_entered]
+                 closed, not_entered]
         message: {type: string}
     Balances:
       required: [limit, drawn, cash]
