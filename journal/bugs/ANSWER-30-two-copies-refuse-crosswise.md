@@ -19,3 +19,5 @@ A request key that every transaction with a refusal takes would end it, since on
 So are two of `CrossedRefusalsOfKnownCopies.*`: one with 65 requests waiting, and one after a dropped proof. With 64 and no drop, the same history passes. It is enough that one of the two copies is exempt.
 
 **The tester of the fix** read the change, and found no fault in it. It was not tried on the real programs.
+
+**Release 0.7.** In format 4, [refusal keys](../copies-without-clocks.md#refusals) end it, and the three tests pass. It stays open in format 3, where `CrossedRefusals.AreNotGivenInFormat3ByCopiesThatHaveYetToMeet` is expected to fail.

@@ -16,3 +16,5 @@ Dating them once the doubt has ended would be exact, but the other copy's stamp 
 **Tests.** `PausedCopy.KeepsALaterStop*` failed before the fix. `PausedCopy.KeepsALaterResumption` is expected to fail.
 
 **The tester of the repair** read it, and ran the finder's case once on the real programs. The stop committed. No new case was tried.
+
+**Release 0.7.** [Positions now decide](../copies-without-clocks.md), and no clock is read. `PausedCopy.*` and `Scene.ACopyThatCannotCatchUp…` test that.

@@ -31,3 +31,5 @@ That excuse is now `may_feed_an_earlier_one`. It holds only for the request that
 
 A light wallet with a round trip of 50 ms kept up with 450 draws a second as 0.5 did. The manual's table of cores had not stated this cost, and does now.
 The test of notes for many cores was given a clerk for each transaction. It still tests the notes as strictly, but was the only one to time one clerk's burst, so `ManyCores.OneProgramOnASlowLink…` now bounds that. `may_feed_an_earlier_one` excuses less than the check that it replaces.
+
+**Release 0.7.** [The log of outcomes](../log-of-outcomes.md) ends what was left, and the three tests pass. `TwoOnTheirWay.*` and `judge_sim --overtakes` are new.

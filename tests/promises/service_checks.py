@@ -34,6 +34,8 @@ def rejections_are_asked_for(seen: Evidence) -> Cases:
     for key, entries in seen.entries_of.items():
         requests = seen.requests_of[key]
         for entry in entries:
+            if entry.reason == "overtaken":  # The wallet did that. See `files_run_in_order`.
+                continue
             if entry.status == "rejected" and requests[0].verb != "draw_and_pay":
                 verb = {"rejected": "reject", "withdrawn": "withdraw"}.get(entry.reason, "")
                 yield bool(decisions_before(seen, requests, [verb], entry)), (key, entry)
@@ -80,11 +82,21 @@ def files_run_in_order(seen: Evidence) -> Cases:
             state = book.states[book.count_below(min((one.position for one in entries), default=0))]
             expected = []
             barred = {entry.ref for entry in entries if entry.reason in BARS}  # See `bars_hold`.
+            overtaken = {entry.ref for entry in entries if entry.reason == "overtaken"}
             for operation, ref, amount in first.rows:
-                is_covered = ref not in barred and min(after(state, operation, amount)) >= 0
-                expected.append("committed" if is_covered else "refused")
+                is_covered = (ref not in barred | overtaken
+                              and min(after(state, operation, amount)) >= 0)
+                failure = "rejected" if ref in overtaken else "refused"
+                expected.append("committed" if is_covered else failure)
                 state = after(state, operation, amount * is_covered)
             yield [entry.status for entry in entries] == expected, (expected, entries)
+            for index, entry in enumerate(entries):
+                below = entries[index + 1:]
+                if entry.ref in barred:  # A bar that came before it came before those below too.
+                    yield not any(one.status == "committed" and one.position < entry.position
+                                  for one in below), (entry, below)
+                if entry.ref in overtaken:
+                    yield bool(below), entry
 
 
 def saved_files_are_finished(seen: Evidence) -> Cases:

@@ -52,7 +52,9 @@ void Approvals::decide(Case& one, wallet::Wallet& wallet) {
 
 void Approvals::close(Case& one, const wallet::RequestState& state) {
   one.is_over = true;
-  const bool is_withdrawn = state.outcome == wallet::Outcome::withdrawn;
+  // One that was overtaken had been approved, and a clerk's withdrawal would bear her name.
+  const bool is_withdrawn =
+      state.outcome == wallet::Outcome::withdrawn && state.declined_by != wallet::kOvertaken;
   world_.report[Count::withdrawals] += is_withdrawn;
   world_.report.require(
       one.withdrawn.value_or(is_withdrawn) == is_withdrawn, Promise::decision_holds,
