@@ -2805,7 +2805,8 @@ components:
       required: [code, message]
       properties:
         code:
-          enum: [no_room, no_debt, no_cash, frozen, suspended, rejected, withdrawn, conflict,
+          description: "`overtaken` comes with the status `rejected`, but nobody said no: send the request again with `try_again`."
+          enum: [no_room, no_debt, no_cash, frozen, suspended, rejected, withdrawn, overtaken, conflict,
                  auction_closed, auction_full, not_allowed, no_change, accepted_by_another, cancelled,
                  closed, not_entered]
         message: {type: string}

@@ -10,16 +10,13 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 
 | Bug | State |
 | --- | --- |
-| [ANSWER-7: a later request took an earlier one's balance](bugs/ANSWER-7-a-held-payment-takes-a-later-rows-cash.md) | Fixed in part |
 | [ANSWER-8: a draw-and-pay races a cut or a repayment](bugs/ANSWER-8-races-of-a-draw-and-pay.md) | Open. [One fix](bugs/ANSWER-8-repaying-unasked.patch) failed |
 | [ANSWER-10: a returned pair's amount, a first upload, and many notes](bugs/ANSWER-10-a-returned-pair-an-upload-and-many-notes.md) | Fixed in part |
 | [ANSWER-12: busy clerks starved at a full limit](bugs/ANSWER-12-clerks-starved-at-a-full-limit.md) | Fixed in part |
 | [ANSWER-21: checks at entry ignore an earlier acceptance or cancellation](bugs/ANSWER-21-checks-ignore-an-earlier-acceptance-or-cancellation.md) | Fixed in part |
-| [ANSWER-30: two copies each refuse what the other's commit covers](bugs/ANSWER-30-two-copies-refuse-crosswise.md) | Fixed in part |
-| [ANSWER-33: a copy that had been paused withdrew a later stop](bugs/ANSWER-33-a-paused-copy-withdraws-a-later-stop.md) | Fixed in part |
+| [ANSWER-30: two copies each refuse what the other's commit covers](bugs/ANSWER-30-two-copies-refuse-crosswise.md) | Fixed in format 4 |
 | [ANSWER-41: a failed try hides a committed repayment](bugs/ANSWER-41-a-failed-try-hides-a-committed-repayment.md) | Fixed in part |
 | [ANSWER-48: a stop waits behind a parked acceptance](bugs/ANSWER-48-a-stop-waits-behind-a-parked-acceptance.md) | Fixed in part |
-| [ANSWER-51: a parked payback lives off a later row](bugs/ANSWER-51-a-parked-payback-lives-off-a-later-row.md) | Open |
 | [BOOK-12: a wire is taken for the repeat of a payback of principal](bugs/BOOK-12-a-wire-repeats-a-payback-of-principal.md) | Fixed in part |
 | [BOOK-17: a fast clock dates a wire in the future](bugs/BOOK-17-a-fast-clock-dates-a-wire-in-the-future.md) | Fixed in part |
 | [BOOK-19: a bank keeps a time that a slow validator held back](bugs/BOOK-19-a-bank-keeps-a-time-that-was-held-back.md) | Fixed in part |
@@ -70,7 +67,9 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [large-loan-books](large-loan-books.md) | Keep open loans in memory and index the rest, and let screens lag by a seal | Yes |
 | [review-of-loans-and-hosting](review-of-loans-and-hosting.md) | Use the new features from the manual alone, and fix what breaks | Yes |
 | [judging-lines](judging-lines.md) | Judge a line's request again on a confirmed view, and say when a committed request is undone | In part. one-judge replaced its queue |
-| [lanes-in-turn](lanes-in-turn.md) | Send one clerk's or file's vying requests in turn, until it is busy | Yes |
+| [lanes-in-turn](lanes-in-turn.md) | Send one clerk's or file's vying requests in turn, until it is busy | No: the log of outcomes replaced it |
+| [log-of-outcomes](log-of-outcomes.md) | A request that a later one has passed keeps its outcome, or is withdrawn as overtaken | Yes |
+| [copies-without-clocks](copies-without-clocks.md) | Positions order two copies' switches, and a numbered key their refusals | Yes |
 | [draw-and-pay](draw-and-pay.md) | Save the link from a payment to its draw once, and let everything else read it | No. pairs-and-files-whole replaced it |
 | [partial-disclosure](partial-disclosure.md) | An extract proves some lines of each transaction, without the viewing key | Yes |
 | [format-3](format-3.md) | The first plan for the bytes of format 3 | In part |
@@ -303,6 +302,9 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | Bug | State |
 | --- | --- |
 | [ANSWER-1: a draw-and-pay that was tried again drew twice, or not at all](bugs/ANSWER-1-a-retry-drew-twice.md) | Fixed |
+| [ANSWER-7: a later request took an earlier one's balance](bugs/ANSWER-7-a-held-payment-takes-a-later-rows-cash.md) | Fixed |
+| [ANSWER-33: a copy that had been paused withdrew a later stop](bugs/ANSWER-33-a-paused-copy-withdraws-a-later-stop.md) | Fixed |
+| [ANSWER-51: a parked payback lives off a later row](bugs/ANSWER-51-a-parked-payback-lives-off-a-later-row.md) | Fixed |
 | [ANSWER-2: approving a draw also approved a payment](bugs/ANSWER-2-approval-covered-an-unseen-payment.md) | Fixed |
 | [ANSWER-3: a clerk was told to wire a payment that goes back](bugs/ANSWER-3-told-to-wire-a-payment-that-goes-back.md) | Fixed |
 | [ANSWER-4: an earlier resumption undid a later stop](bugs/ANSWER-4-earlier-resumption-undid-a-stop.md) | Fixed |
