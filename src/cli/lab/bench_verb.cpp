@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <nlohmann/json.hpp>
+
 #include "base/files.h"
 #include "bench/regional_run.h"
 #include "bench/report.h"
@@ -31,6 +33,7 @@ struct Options {
   bool is_group = false;
   double step_s = 0;
   uint32_t dormant = 0;
+  uint32_t members = 0;
   uint32_t subscribers = 1;
   uint32_t seconds = 60;
 };
@@ -166,6 +169,20 @@ Result<> check(Options& options) {
     options.regional->stages.push_back(bench::stage_times_between(*before, *after));
   }
   return report(options, *workload, *played);
+}
+
+Result<> print_places(Options& options) {
+  const auto world = regions::read_world(options.across.file);
+  PLEDGER_TRY(world);
+  nlohmann::json places = {{"validators", world->place_validators(options.plan.validators)},
+                           {"members", world->place_members(options.members)}};
+  for (regions::RegionId from = 0; from < world->size(); ++from) {
+    places["regions"].push_back(world->name_of(from));
+    for (const Duration trip : world->round_trips[from])
+      places["round_trip_ms"][from].push_back(trip.count() / 1e3);
+  }
+  fmt::print("{}\n", places.dump());
+  return {};
 }
 
 Result<> subscribe(Options& options) {
@@ -370,6 +387,12 @@ void add_bench_verb(CLI::App& app) {
   step->add_option("--metrics", options->metrics,
                    "For each validator in turn, its /metrics at the start and at the end")
       ->needs("--regions");
+
+  step = verb->add_subcommand("place", "Print the region of each validator and member, as JSON");
+  on_run(*step, [options] { return print_places(*options); });
+  add_regions(*step, *options)->required();
+  add_validators(*step, *options);
+  step->add_option("--members", options->members, "How many")->check(CLI::Range(0, 1'000'000));
 
   step = add_step("subscribe", "Time the feed for many separate readers", subscribe);
   step->add_option("--subscribers", options->subscribers, "How many")->check(CLI::PositiveNumber);
