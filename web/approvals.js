@@ -42,7 +42,7 @@ export function policyText({ approval_above: above }) {
 
 // Each operation is added up apart, since draws plus repayments mean nothing.
 function summarise(requests) {
-  const sums = (same) => same.map((request) => ({ amount: wholeSum(request) }));
+  const sums = (same) => same.map((request) => ({ amount: request.whole ?? wholeSum(request) }));
   const worth = (same) => (hasAmount(same[0]) ? ` for ${totalOf(sums(same))}` : "");
   const [first] = requests;
   if (requests.length === 1) return `${describe(first)} ${refOf(first)}${worth(requests)}`;

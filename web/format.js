@@ -89,11 +89,8 @@ export function dueWords(due, time) {
   return `Due ${due}${hasPassed(due, time) ? ", which has already passed" : ""}`;
 }
 
-export function ifPast(time) {
-  return new Date(time) <= new Date() ? time : undefined;
-}
-
 // The API's period for two days of the clerk's own calendar, both included. Either may be empty.
+// Every screen and file takes the end of a day from here, so that their figures agree.
 export function periodOf(firstDay, lastDay) {
   const isFarOff = (day) => day && !(parseInt(day, 10) > 1970 && parseInt(day, 10) < 3000);
   if ([firstDay, lastDay].some(isFarOff)) throw new Error("Give each day a year from 1971 to 2999.");

@@ -18,7 +18,7 @@ import {
 } from "./dom.js";
 import { enteredBy } from "./entered.js";
 import { filterForm, reportReader } from "./filters.js";
-import { capitalise, count, ifPast, money, periodOf, requireAmount } from "./format.js";
+import { capitalise, count, money, periodOf, requireAmount } from "./format.js";
 import { askForTerms } from "./loan_dialogs.js";
 import { drawReach } from "./overview.js";
 
@@ -117,11 +117,15 @@ function drawTotals(totals) {
   );
 }
 
+function rangeOf(first, all) {
+  return `${count(first + 1)} to ${count(Math.min(first + pageSize, all))}`;
+}
+
 // Of all this, a borrower gets only the day and the button.
 function lentCard(isBank, actionColumn, saveButton, onChange) {
-  let offset = 0;
-  const turnTo = (first) => {
-    offset = first;
+  let cursors = []; // Of each page after the first, up to the one that is shown.
+  const turnTo = (pages) => {
+    cursors = pages;
     onChange();
   };
   const choices = [
@@ -140,14 +144,14 @@ function lentCard(isBank, actionColumn, saveButton, onChange) {
     field(
       "Order",
       select("order", [
-        ["", "By name"],
+        ["name", "By name"],
         ["exposure", "Largest exposure"],
         ["limit", "Largest limit"],
       ]),
     ),
   ];
   const moment = dayField("At the end of", "day");
-  const filters = filterForm(() => turnTo(0), isBank && choices, moment, saveButton);
+  const filters = filterForm(() => turnTo([]), isBank && choices, moment, saveButton);
   const operationsOn = (line) => [line.stopped ? "resume" : "stop", "cut", "write-off", "terms"];
   const columns = (shown, isPast) => [
     memberColumn("Borrower", "received"),
@@ -155,31 +159,32 @@ function lentCard(isBank, actionColumn, saveButton, onChange) {
     ...actionColumn(operationsOn, isPast),
   ];
   const list = live(
-    ({ lines = [], all, first, whenEmpty, isPast }) => [
+    ({ lines = [], all, pages, next, whenEmpty, isPast }) => [
       table(columns(lines, isPast), lines, whenEmpty),
-      all > lines.length && [
-        hint(`These are ${count(first + 1)} to ${count(first + lines.length)} of ${count(all, "line")}.`),
+      (next || pages.length > 0) && [
+        hint(`These are ${rangeOf(pages.length * pageSize, all)} of ${count(all, "line")}.`),
         h(
           "div",
           { class: "buttons" },
-          first > 0 && button("Previous page", () => turnTo(first - pageSize)),
-          first + pageSize < all && button("Next page", () => turnTo(first + pageSize)),
+          pages.length > 0 && button("Previous page", () => turnTo(pages.slice(0, -1))),
+          next && button("Next page", () => turnTo([...pages, next])),
         ),
       ],
     ],
     { id: "lines" },
   );
-  const query = () => {
+  const choice = () => {
     const { day, ...rest } = filters.values();
-    return { ...rest, until: ifPast(periodOf("", day).until), limit: pageSize, offset };
+    return { ...rest, as_of: periodOf("", day).until };
   };
-  const update = ({ lines, count: all, totals, error }, isPast) => {
+  const query = () => ({ ...choice(), limit: pageSize, after: cursors.at(-1) });
+  const update = ({ lines, count: all, next_after: next, totals, error }, isPast) => {
     const whenEmpty = error ?? (totals.limit === "0.00" ? "A grant opens a line." : "No line matches.");
-    if (offset > 0 && offset >= all) return turnTo(0);
-    list.update({ lines, all, first: offset, whenEmpty, isPast });
+    if (cursors.length > 0 && lines?.length === 0 && !next) return turnTo([]);
+    list.update({ lines, all, pages: cursors, next, whenEmpty, isPast });
   };
   const element = isBank ? card("Lent", filters.element, list.element) : filters.element;
-  return { element, update, query };
+  return { element, update, choice, query };
 }
 
 export function linesScreen(session, signal) {
@@ -204,7 +209,7 @@ export function linesScreen(session, signal) {
   const borrowedColumns = (lines, isPast) => [
     memberColumn("Bank", "sent"),
     ...amountColumns(borrowedAmounts, lines),
-    ...actionColumn((line) => (line.stopped ? [] : ["draw-and-pay"]), isPast),
+    ...actionColumn((line) => (line.stopped || line.expired ? [] : ["draw-and-pay"]), isPast),
   ];
   const borrowed = live(
     ({ borrowed: lines = [], error, isPast }) =>
@@ -218,14 +223,13 @@ export function linesScreen(session, signal) {
   const totals = live((sums) => sums && drawTotals(sums));
   const save = () =>
     problem.attempt(() =>
-      download(withQuery("/v1/lines", { until: lent.query().until, format: "csv" })),
+      download(withQuery("/v1/lines", { ...lent.choice(), format: "csv" })),
     );
   const lent = lentCard(isBank, actionColumn, button("Download CSV", save), () => refresh());
   const readLines = reportReader("/v1/lines");
   const refresh = keepFresh(signal, async () => {
-    let asked = {};
-    const book = await readLines(() => (asked = lent.query()));
-    const isPast = Boolean(asked.until);
+    const book = await readLines(lent.query);
+    const isPast = Boolean(book.until);
     lent.update(book, isPast);
     totals.update(book.totals ?? null);
     borrowed.update({ borrowed: book.borrowed, error: book.error, isPast });

@@ -1,5 +1,5 @@
 // What a bank enters about loans: terms, paybacks and corrections.
-import { currentSession } from "./api.js";
+import { currentSession, get } from "./api.js";
 import { describe, figures, wholeSum } from "./columns.js";
 import { ask } from "./dialog.js";
 import { button, dayField, field, h, hint, input, select, valuesIn } from "./dom.js";
@@ -18,13 +18,15 @@ const undoings = {
   "write-back": { label: "Write back", effect: "The amount counts as exposure again." },
 };
 
+const percentages = { rate: "rate", late_margin: "late margin", fee: "fee" };
+
 // `toDetails` turns the values of the fields into the request's details.
 function askForDetails(order, label, toDetails, words, ...fields) {
   const all = h("div", { class: "fields" }, field("Reference", input("ref")), fields);
   const send = () => {
-    const { ref, ...values } = valuesIn(all);
+    const { ref, amount = "0", ...values } = valuesIn(all);
     if (!ref) throw new Error("Give it a reference of your own.");
-    retryHooks.enter({ ...order, ref, amount: "0", details: toDetails(values) });
+    retryHooks.enter({ ...order, ref, amount, details: toDetails(values, amount) });
   };
   ask(describe(order), label, send, words, all);
 }
@@ -39,6 +41,13 @@ export function askForTerms({ member, terms }) {
   basis.value = terms?.basis ?? basis.value;
   const toDetails = ({ tenor, ...rest }) => {
     if (!rest.rate) throw new Error("Give the rate, such as 6.5.");
+    for (const [name, words] of Object.entries(percentages)) {
+      if (/^(\d{1,2}(\.\d{1,4})?|100(\.0{1,4})?)$/.test(rest[name] ?? "0")) continue;
+      throw new Error(`Give the ${words} like 6.5: up to 100, with a point and at most four decimals.`);
+    }
+    if (!/^[+-]((0\d|1[0-3]):[0-5]\d|14:00)$/.test(rest.utc_offset ?? "+00:00")) {
+      throw new Error("Give the offset like +08:00, from -14:00 to +14:00.");
+    }
     if (!/^\d*$/.test(tenor ?? "")) throw new Error("Give the tenor as a number of days.");
     return { ...rest, tenor: tenor && Number(tenor) };
   };
@@ -57,7 +66,30 @@ export function askForTerms({ member, terms }) {
   );
 }
 
-export function askForPayback(loan) {
+// The borrower accepts this payment, and only then wires the money.
+function askForPaybackByBank(loan) {
+  const toDetails = (_values, amount) => {
+    requireAmount(amount);
+    return { loan: loan.id };
+  };
+  askForDetails(
+    { operation: "pay", counterparty: loan.member },
+    "Pay back",
+    toDetails,
+    [
+      figures(loan, ["outstanding"]),
+      hint(
+        `Enter this before any wire. ${loan.member} then accepts it and wires the money, which ` +
+          `repays ${loan.ref ?? loan.id}. A payback between banks records no interest.`,
+      ),
+    ],
+    field("Principal", input("amount", { inputmode: "decimal", value: loan.outstanding })),
+  );
+}
+
+export async function askForPayback(loan) {
+  const { from_role: role } = await get(`/v1/payments/${loan.id}`);
+  if (role === "bank") return askForPaybackByBank(loan);
   askForDetails(
     { operation: "pay", counterparty: loan.member },
     "Pay back",

@@ -17,23 +17,35 @@ import {
   table,
 } from "./dom.js";
 import { enteredBy } from "./entered.js";
-import { filterForm, getUnlessMistyped, memberField, reportReader } from "./filters.js";
-import { capitalise, count, ifPast, money, periodOf, sumOf, when } from "./format.js";
+import { filterForm, memberField, reportReader } from "./filters.js";
+import { capitalise, count, money, periodOf, sumOf, when } from "./format.js";
 import { askForExtension, askForPayback, undoButton } from "./loan_dialogs.js";
 
 const pageSize = 50;
 const shownLines = 10;
+const shownFigures = [
+  "principal",
+  "repaid",
+  "interest",
+  "interest_paid",
+  "fee",
+  "fee_paid",
+  "owed",
+  "written_off",
+];
 const amountColumn = (name) => moneyColumn(capitalise(name), (row) => row[name]);
 
-function standing({ status, days_overdue: days, owed }) {
+function standing({ status, days_overdue: days, owed, written_off: lost }) {
   if (status === "repaid" && owed !== "0.00") {
     const badge = h("span", { class: "badge awaiting" }, "Owes charges");
     return [badge, h("span", { class: "detail" }, `of ${money(owed)}`)];
   }
   const kind = { open: "awaiting", repaid: "accepted" }[status] ?? status;
+  const isLost = status === "written_off";
   return [
     h("span", { class: `badge ${kind}` }, capitalise(status)),
-    days > 0 && h("span", { class: "detail" }, `by ${count(days, "day")}`),
+    days > 0 && h("span", { class: "detail" }, `${isLost ? "overdue " : ""}by ${count(days, "day")}`),
+    lost && !isLost && h("div", { class: "detail" }, `${money(lost)} is written off`),
   ];
 }
 
@@ -65,7 +77,7 @@ function showLoan(loan, mayCorrect) {
       ".",
       loan.extensions.map(({ due, time }) => ` Extended to ${due} on ${when(time)}.`),
     ]),
-    figures(loan, ["principal", "repaid", "interest", "interest_paid", "fee", "fee_paid", "owed"]),
+    figures(loan, shownFigures),
     loan.beyond_terms !== "0.00" &&
       hint(`${money(loan.beyond_terms)} of interest and fees was paid beyond its terms.`),
     table(columns, instalments, "Nothing has been paid back."),
@@ -73,14 +85,16 @@ function showLoan(loan, mayCorrect) {
   );
 }
 
-function loanColumns(mayCorrect, problem) {
+// `end` is the time of the list's figures, if that is not the present.
+function loanColumns({ mayCorrect, end }, problem) {
   const action = (label, act, loan) =>
     button(label, () => act(loan), { "aria-label": `${label} ${loan.ref ?? loan.id}` });
   const open = ({ id }) =>
-    problem.attempt(async () => showLoan(await get(`/v1/loans/${id}`), mayCorrect));
+    problem.attempt(async () => showLoan(await get(`/v1/loans/${id}`, { as_of: end }), mayCorrect));
+  const payBack = (loan) => problem.attempt(() => askForPayback(loan));
   const actions = (loan) => [
     action("Details", open, loan),
-    mayCorrect && loan.owed !== "0.00" && action("Pay back", askForPayback, loan),
+    mayCorrect && loan.owed !== "0.00" && action("Pay back", payBack, loan),
     mayCorrect && loan.due && loan.outstanding !== "0.00" && action("Extend", askForExtension, loan),
   ];
   return [
@@ -114,10 +128,11 @@ function policyCard(session, signal) {
 function filterFields({ party }) {
   const choices = (...names) => names.map((name) => [name, capitalise(name)]);
   const isBank = party?.role === "bank";
+  const statuses = ["open", "overdue", "owing", isBank && "written_off", "repaid", "cancelled", "any"];
   return [
     field("Whole reference, or id", input("ref", { type: "search" })),
     memberField(isBank ? "Member" : "Bank", "member", party),
-    field("Status", select("status", choices("open", "overdue", "repaid", "cancelled", "any"))),
+    field("Status", select("status", choices(...statuses.filter((name) => name)))),
     field("Overdue by", select("age", [["", "Any"], ...ages])),
     dayField("Due from", "due_from"),
     dayField("Due before", "due_until"),
@@ -134,30 +149,33 @@ export function loansScreen(session, signal) {
     after = place;
     refresh();
   };
-  // The day is each loan's own, wherever the reader is, so the books are those of its end everywhere.
-  // A coming day shows the loans as they will stand if nothing more is paid.
-  const queries = () => {
-    const { day, status, side, member, ...rest } = filters.values();
-    const end = periodOf(day, day).from && new Date(`${day}T24:00-12:00`).toISOString();
-    const whole = { side, member, until: ifPast(end), on: day };
-    return { whole, listed: { ...whole, ...rest, status: status === "any" ? "" : status } };
+  let idSought; // What was typed, if no loan has that reference and it has the shape of an id.
+  // A coming day shows the loans as they will stand if nothing more is entered.
+  const queries = (id = idSought) => {
+    const { day, status, side, member, ref, ...rest } = filters.values();
+    const whole = { side, member, as_of: periodOf("", day).until };
+    const named = ref === id ? { id } : { ref };
+    const listed = { ...whole, ...rest, ...named, status: status === "any" ? "" : status };
+    // Below all the open loans, the screen has those that owe only charges.
+    const hasBoth = status === "open" && ![day, ref, ...Object.values(rest)].some((value) => value);
+    return { whole, listed, hasBoth, saved: hasBoth ? { ...listed, status: "owing" } : listed };
   };
   const saveButton = (path, part) =>
     button("Download CSV", () =>
       problem.attempt(() => download(withQuery(path, { ...queries()[part], format: "csv" }))),
     );
-  const filters = filterForm(turnTo, filterFields(session), saveButton("/v1/loans", "listed"));
+  const filters = filterForm(turnTo, filterFields(session), saveButton("/v1/loans", "saved"));
   const charts = live((ageing) => ageing.totals && drawCharts(ageing), { class: "stack", id: "charts" });
   const lines = live((ageing) => ageing.totals && drawLines(ageing), { id: "ageing" });
   const list = live(
-    ({ loans = [], next_after: next, mayCorrect, error, isFirst, unpaid }) => [
-      table(loanColumns(mayCorrect, problem), loans, error ?? "No loan matches."),
+    ({ loans = [], next_after: next, view, error, isFirst, unpaid }) => [
+      table(loanColumns(view, problem), loans, error ?? "No loan matches."),
       !isFirst && button("First", () => turnTo()),
       next && button("Next", () => turnTo(next)),
       unpaid?.loans?.length > 0 && [
         h("h3", {}, "Repaid but for interest or fees"),
-        table(loanColumns(mayCorrect, problem), unpaid.loans),
-        unpaid.more && hint("There are more. Choose a member, or the status Repaid."),
+        table(loanColumns(view, problem), unpaid.loans),
+        unpaid.more && hint("There are more. Choose a member, or the status Owing."),
       ],
     ],
     { id: "loans" },
@@ -166,22 +184,24 @@ export function loansScreen(session, signal) {
   const [readAgeing, readLoans, readUnpaid] = reports.map(reportReader);
   let mustShowList = location.hash.includes("?");
   const refresh = keepFresh(signal, async () => {
-    const { side, member, day, status, ...narrower } = filters.values();
-    const isAllOpen = status === "open" && !day && !Object.values(narrower).some((value) => value);
-    const readPage = (ref) => readLoans(() => ({ ...queries().listed, ref, limit: pageSize, after }));
-    let [ageing, page, unpaid] = await Promise.all([
+    const { side, member, day, ref } = filters.values();
+    let asked = {};
+    const readPage = (id) =>
+      readLoans(() => ({ ...(asked = queries(id)).listed, limit: pageSize, after }));
+    const readList = async () => {
+      const byRef = await readPage(null);
+      idSought = byRef.loans?.length === 0 && /^P\d+-\d+$/.test(ref) ? ref : null;
+      return idSought ? readPage(idSought) : byRef;
+    };
+    const [ageing, page, unpaid] = await Promise.all([
       readAgeing(() => ({ ...queries().whole, limit: shownLines })),
-      readPage(narrower.ref),
-      isAllOpen && readUnpaid(() => ({ side, member })),
+      readList(),
+      asked.hasBoth && readUnpaid(() => ({ side, member })),
     ]);
-    if (page.loans?.length === 0 && /^P\d+-\d+$/.test(narrower.ref)) {
-      const { ref } = await getUnlessMistyped(`/v1/loans/${narrower.ref}`);
-      const alike = ref ? await readPage(ref) : page;
-      page = { ...alike, loans: alike.loans?.filter(({ id }) => id === narrower.ref) };
-    }
     for (const part of [charts, lines]) part.update({ ...ageing, kept: { side, member, day } });
     const mayCorrect = side === "lent" && !day && session.roles.includes("enter");
-    list.update({ ...page, mayCorrect, isFirst: !after, unpaid });
+    const view = { mayCorrect, end: asked.whole?.as_of };
+    list.update({ ...page, view, isFirst: !after, unpaid });
     if (mustShowList) filters.element.scrollIntoView({ block: "center" });
     mustShowList = false;
   });

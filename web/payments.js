@@ -1,7 +1,7 @@
 // Payments to banks: where each stands, and the bank's decision on those that await it.
 import { acceptedCard } from "./accepted.js";
 import { download, keepFresh, sendDecision, withQuery } from "./api.js";
-import { column } from "./columns.js";
+import { column, moneyColumn } from "./columns.js";
 import { ask } from "./dialog.js";
 import {
   button,
@@ -85,17 +85,36 @@ function summarise(payments) {
   return `${count(payments.length, "payment")} from ${payers} for ${totalOf(payments)}`;
 }
 
+// It follows the field in which the clerk gives the day of the wire.
+function overdueNotice(payments, field) {
+  const notice = h("div", { role: "status" });
+  const warn = () => {
+    const day = field.querySelector("input").value;
+    const late = payments.filter(({ due }) => due && (hasPassed(due) || due < day)).length;
+    const words = `${count(late, "loan")} would be overdue at once.`;
+    show(notice, late > 0 && h("p", { class: "notice" }, words));
+  };
+  field.addEventListener("input", warn);
+  warn();
+  return notice;
+}
+
 function paybacksList({ party }, signal, filters) {
-  const reversalOf = ({ from, to, ref, amount, details, reversal }) =>
+  const reversalOf = ({ from, to, ref, amount, details, reversal, irreversible }) =>
     reversal
       ? h("span", { class: "badge" }, reversal === "done" ? "Reversed" : "Reversal pending")
-      : from === party.name && undoButton("reverse", { ref, amount, details, counterparty: to });
+      : from === party.name &&
+        !irreversible &&
+        undoButton("reverse", { ref, amount, details, counterparty: to });
   const columns = [
     column.time,
     { title: "From", class: "words", cell: (payback) => payback.from },
     { title: "To", class: "words", cell: (payback) => payback.to },
     { title: "Reference", class: "words", cell: (payback) => payback.ref },
-    column.amount,
+    moneyColumn("Principal", (payback) => payback.amount),
+    moneyColumn("Interest", (payback) => payback.details?.interest),
+    moneyColumn("Fees", (payback) => payback.details?.fees),
+    { ...column.amount, title: "Total" },
     { title: "Reversal", class: "actions", cell: reversalOf },
   ];
   const read = (before) => {
@@ -147,9 +166,7 @@ export function paymentsScreen(session, signal) {
         const warning = decision === "accept" && payments.some(isFromBank) && hint(betweenBanks);
         const day = decision === "accept" && dayField("Day of the wire, if not today", "value_date");
         const act = () => send(decision, payments, day && valuesIn(day));
-        const late = payments.filter(({ due }) => day && due && hasPassed(due)).length;
-        const overdue =
-          late > 0 && h("p", { class: "notice" }, `${count(late, "loan")} would be overdue at once.`);
+        const overdue = day && overdueNotice(payments, day);
         ask(question, verb, act, hint(effects[decision]), warning, overdue, day);
       };
       return button(`${verb} ${which}`.trim(), onclick, { "aria-label": `${verb} ${name}` });
@@ -231,7 +248,7 @@ export function paymentsScreen(session, signal) {
     outcomes.element,
     card(
       "Paid back",
-      hint("What a line has paid out is its accepted payments less these, unless reversed."),
+      hint("What a line has paid out is its accepted payments less the principal of these, unless reversed."),
       paybacks.element,
     ),
   ];

@@ -10,6 +10,7 @@ import {
   hint,
   input,
   problemBox,
+  select,
   show,
   submitButton,
   table,
@@ -74,7 +75,7 @@ function drawStatement({ opening, entries, closing, isWhole, complete }) {
         orLabel(column.time),
         orLabel(column.operation, ({ label }) => h("strong", {}, label)),
         column.ref,
-        column.amount,
+        { ...column.amount, title: "Total" },
         balance("Limit"),
         balance("Drawn"),
         balance("Cash"),
@@ -89,16 +90,22 @@ function drawStatement({ opening, entries, closing, isWhole, complete }) {
 function loanFiles({ party }, period) {
   const problem = problemBox();
   const member = memberField("Line with", "member", party);
+  const sides = [
+    ["both", "Lent and borrowed"],
+    ["lent", "Lent"],
+    ["borrowed", "Borrowed"],
+  ];
+  const side = party?.role === "bank" && field("Side", select("side", sides));
+  const chosen = () => ({ ...period(), ...valuesIn(member), ...(side && valuesIn(side)) });
   const save = (label, path, rest) =>
-    button(label, () =>
-      problem.attempt(() => download(withQuery(path, { ...period(), ...valuesIn(member), ...rest }))),
-    );
+    button(label, () => problem.attempt(() => download(withQuery(path, { ...chosen(), ...rest }))));
   return card(
     "Loans in this period",
     h(
       "div",
       { class: "fields", id: "loan-files" },
       member,
+      side,
       save("Line statement", "/v1/lines/statement", { format: "csv" }),
       save("Journal for an ERP", "/v1/journal"),
     ),

@@ -20,7 +20,12 @@ async function readLoan(id) {
 
 async function readPayback(ref) {
   const payback = await get("/v1/requests", { operation: "pay", ref });
-  return { subject: `It undoes the whole wire of ${money(wholeSum(payback))}.` };
+  const { value_date: day, loan } = payback.details ?? {};
+  const named = loan && (await get(`/v1/payments/${loan}`));
+  const whole = wholeSum(payback);
+  const target = named ? `the loan ${named.ref ?? loan}` : "the loans that were due first";
+  const dated = day ? `, with the value date ${day}` : "";
+  return { whole, subject: `It undoes the whole wire of ${money(whole)} for ${target}${dated}.` };
 }
 
 function read(request) {

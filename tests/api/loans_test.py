@@ -67,9 +67,9 @@ class Line:
         return payment
 
     def loans(self, *options: str) -> dict[str, Any]:
-        """By reference, once both sides have the same."""
+        """By reference, once both sides have the same. Only the bank knows of a write-off."""
         def seen(side: Client, other: str) -> dict[str, Any]:
-            return {loan["ref"]: {**loan, "member": None}
+            return {loan["ref"]: {**loan, "member": None, "written_off": None}
                     for loan in listed(side, "loans", "--member", other, *options)}
         eventually(lambda: seen(self.bank, self.name) == seen(self.mill, BANK), "agreement")
         return seen(self.mill, BANK)

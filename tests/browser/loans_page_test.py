@@ -1,14 +1,22 @@
 """A bank's and a borrower's work on loans, on the page."""
 
+import os
 import unittest
+from unittest import mock
 
 from clerk_case import ClerkCase
-from loans_test import BANK, OFFSET, Line, day
+from loans_test import BANK, HOURS_AHEAD, OFFSET, Line, day
 from local_cluster import eventually
 
 
 class LoansPageTest(ClerkCase):
-    exporters = 4
+    exporters = 6
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        """A day ends at the clerk's midnight, and this clerk is in the lines' time zone."""
+        with mock.patch.dict(os.environ, TZ=f"Etc/GMT{-HOURS_AHEAD:+}"):
+            super().setUpClass()
 
     def downloaded(self, name: str) -> str:
         file = self.page.downloads / name
@@ -104,6 +112,44 @@ class LoansPageTest(ClerkCase):
         self.page.click("Journal for an ERP")
         self.assertIn("loans payable,,700.00", self.downloaded("journal.csv"))
 
+    def test_slips_stay_in_their_dialogs_and_what_would_be_refused_is_not_offered(self) -> None:
+        line = Line(self.cluster, 5, "--fee", "1")
+        line.lend("CREDITED", "100", due=30)
+        line.by_bank("pay", "OVERPAID", "99", "--fees", "2")
+        line.mill("drawAndPay", {"ref": "EARLY", "amount": "5", "counterparty": BANK,
+                                 "details": {"due": day(3)}}, wait=60)
+        self.start_as(BANK)
+        self.page.go("Payments")
+        self.page.expect("FEE CREDIT", "#paybacks")
+        self.page.click("Accept EARLY")
+        self.page.pick(value_date=day(5))
+        self.page.expect("1 loan would be overdue at once", "dialog")
+        self.page.click("Cancel", "dialog")
+
+        self.page.go("Lines")
+        self.page.click(f"Terms {line.name}")
+        self.page.fill("dialog", ref="ENDED", rate="6,5")
+        self.page.pick(expiry=day(-1))
+        self.page.agree()
+        self.page.expect("Give the rate like 6.5", "dialog")
+        self.page.fill("dialog", rate="6.5")
+        self.page.agree()
+        self.expect_answer("Set terms.*Committed")
+        self.start_as(line.name)
+        self.page.go("Lines")
+        self.page.expect("Expired", "#borrowed")
+        self.assertNotIn("Draw and pay", self.page.text("#borrowed"))
+
+    def test_a_write_off_shows_on_its_loans(self) -> None:
+        line = Line(self.cluster, 6)
+        for ref, due in (("LOST", -5), ("PARTLY", 5)):
+            line.lend(ref, "100", due, paid_out=-10)
+        line.by_bank("write-off", "GIVEN-UP", "130")
+        self.start_as(BANK)
+        self.page.go("Loans")
+        self.page.pick(member=line.name, status="written_off")
+        self.page.expect(r"(?s)PARTLY.*\$30.00 is written off.*LOST.*Written off", "#loans")
+
     def test_each_correction(self) -> None:
         line = Line(self.cluster, 3)
         line.lend("KEPT", "900", due=-3)
@@ -142,6 +188,26 @@ class LoansPageTest(ClerkCase):
         self.page.expect(line.name, "#lines")
         self.page.pick(day=day(-2))
         self.page.expect("A grant opens a line", "#lines")
+
+
+class BetweenBanksPageTest(ClerkCase):
+    exporters = 1
+    banks = 2
+
+    def test_a_loan_to_a_bank_is_paid_back_by_a_payment_that_the_borrower_accepts(self) -> None:
+        lender, borrower = self.api("bank-02"), self.api(BANK)
+        lender("enterRequest", {"operation": "grant", "ref": "G", "amount": "900",
+                                "counterparty": BANK}, wait=60)
+        asked = borrower("drawAndPay", {"ref": "INTERBANK", "amount": "900",
+                                        "counterparty": "bank-02"}, wait=60)
+        lender("acceptPayments", {"ids": [asked["pay"]["payment"]["id"]]}, wait=60)
+        self.start_as("bank-02")
+        self.page.go("Loans")
+        self.page.click("Pay back INTERBANK")
+        self.page.fill("dialog", ref="BACK", amount="400")
+        self.page.expect("before any wire", "dialog")
+        self.page.agree()
+        self.expect_answer(r"\$400.00.*Awaits the bank")
 
 
 if __name__ == "__main__":

@@ -30,7 +30,8 @@ class ApproversTest(ClerkCase):
         page.go("Approvals")
         for ref, facts in (("E-1", rf"{day(60)}.*INV-7 is of \$5,000.00.*now due on {day(30)}"),
                            ("UNWIRED", r"UNWIRED for \$70.00"),
-                           ("WIRE-88", r"whole wire of \$3,000.00"),
+                           ("WIRE-88", r"WIRE-88 for \$3,000.00.*whole wire of \$3,000.00 "
+                                       f"for the loan.*value date {day(0)}"),
                            ("LATE", f"{day(-300)}, which has already passed")):
             page.click(f"Approve {ref}")
             page.expect(f"(?s){facts}", "dialog")

@@ -37,7 +37,7 @@ class Bugs(unittest.TestCase):
         bank.command("disclose", "statement", "--viewing-key", key, "--out", file)
         self.assertEqual([each for each in values if f'"{each}"' in file.read_text()], values)
 
-    @staged()
+    @staged("--format=3")
     def test_BOOK_5_proofs_as_release_0_5_spells_them_are_true(self, stage: Stage) -> None:
         stage.start_all()
         bank, firm = stage.bank, stage.firm

@@ -8,6 +8,16 @@
 
 namespace pledger::service {
 
+// On a new store, since its first start may have saved that it was restored from the seed.
+inline void start_as_a_copy(TestService& copy) {
+  copy.storage = std::make_shared<wallet::MemoryStorage>();
+  for (const auto& [name, role] : {std::pair("viewer", Role::view), {"enterer", Role::enter}})
+    ASSERT_TRUE(Staff::install(*copy.storage, {name, {role}, "", hash_token(name)}));
+  ASSERT_TRUE(Provenance{.has_place = true}.save(*copy.storage));
+  copy.cut_power_and_restart();
+  copy.wait_until_ready();
+}
+
 // Virtual time begins at 08:00 UTC on 2027-01-15.
 struct LoanDesk {
   using CsvRow = std::map<std::string, std::string>;
@@ -29,7 +39,7 @@ struct LoanDesk {
 
   json order(const char* operation, const std::string& amount, json details = json::object()) {
     json whole{{"operation", operation},
-               {"ref", "R" + std::to_string(++refs)},
+               {"ref", "ORDER-" + std::to_string(++refs)},
                {"counterparty", "mill"},
                {"details", std::move(details)}};
     if (!amount.empty()) whole["amount"] = amount;
@@ -54,7 +64,7 @@ struct LoanDesk {
   }
   // Each payment is of 100.00.
   std::string ask(int due) {
-    const json pair{{"ref", "INV" + std::to_string(++refs)},
+    const json pair{{"ref", "INVOICE-" + std::to_string(++refs)},
                     {"amount", "100"},
                     {"counterparty", "alder"},
                     {"details", {{"due", day(due)}}}};

@@ -1,7 +1,7 @@
 // A wire is split as if it were booked alone, at its place in the ledger's order.
 #include <fmt/format.h>
 
-#include "service/testing/story.h"
+#include "contracts/pool/api/test_loan_desk.h"
 
 namespace pledger::service::wires_test {
 namespace {
@@ -9,16 +9,6 @@ namespace {
 using consortium::kAlder;
 using consortium::kMill;
 using enum pool::Operation;
-
-// On a new store, since its first start may have saved that it was restored from the seed.
-void start_as_a_copy(TestService& copy) {
-  copy.storage = std::make_shared<wallet::MemoryStorage>();
-  for (const auto& [name, role] : {std::pair("viewer", Role::view), {"enterer", Role::enter}})
-    ASSERT_TRUE(Staff::install(*copy.storage, {name, {role}, "", hash_token(name)}));
-  ASSERT_TRUE(Provenance{.has_place = true}.save(*copy.storage));
-  copy.cut_power_and_restart();
-  copy.wait_until_ready();
-}
 
 // The mill's line has a fee of 1%, and its rate comes to 0.1% a day.
 class Wires : public ::testing::Test, public TestService {

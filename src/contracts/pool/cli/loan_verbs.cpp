@@ -10,7 +10,8 @@ using nlohmann::json;
 
 void add_accounts(CLI::App& verb, Query& query) {
   add_parameter(verb, query, "member", "Only the line with this member");
-  add_parameter(verb, query, "side", "lent, as a bank does by default, or borrowed");
+  add_parameter(verb, query, "side",
+                "lent, as a bank does by default, or borrowed; a journal also takes both");
 }
 
 void add_moment(CLI::App& verb, Query& query) {
@@ -26,6 +27,8 @@ void print_loans(const json& list) {
     fmt::print(kRow, of("id"), of("ref"), of("member"), of("principal"), of("outstanding"),
                of("interest"), of("due"),
                of("status") + (loan["days_overdue"] > 0 ? " by " + of("days_overdue") + " d" : ""));
+    if (loan.contains("written_off") && of("status") != "written_off")
+      fmt::print("{:<12} {} of it is written off\n", "", of("written_off"));
     if (loan.value("beyond_terms", "0.00") != "0.00")
       fmt::print("{:<12} {} of interest and fees was paid beyond its terms\n", "",
                  of("beyond_terms"));
@@ -53,7 +56,8 @@ void add_loan_lists(CLI::App& wallet) {
   Query& which = add_list(loans, "/v1/loans", print_loans);
   add_accounts(loans, which);
   add_moment(loans, which);
-  add_parameter(loans, which, "status", "open, which includes overdue, or repaid or cancelled");
+  add_parameter(loans, which, "status",
+                "open, which includes overdue and written_off, or owing, repaid or cancelled");
   add_parameter(loans, which, "ref", "Only the loan of this invoice");
 
   CLI::App& ageing = *wallet.add_subcommand("ageing", "Show what is overdue on each line");

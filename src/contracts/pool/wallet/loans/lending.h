@@ -24,7 +24,6 @@ class Lending {
   const PaybackCash& payback_cash() const { return payback_cash_; }
   void on_taken(const Serial& serial, std::span<const Decision> decisions);
   uint64_t next_serial(MemberId borrower) const;
-  void set_reads_passing(MemberId /*borrower*/, bool /*does*/) {}  // Every borrower now does.
   StatedPrincipal& stated_principal() { return stated_principal_; }
   const StatedPrincipal& stated_principal() const { return stated_principal_; }
 
