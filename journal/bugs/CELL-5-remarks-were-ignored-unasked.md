@@ -27,3 +27,14 @@ The scripts' own bugs were false refusals, and stay fixed: `Profiles.ASoundFileW
 
 As second reader: the tests that go through `sheet_of`, and `changed_files_test.py`, are as strict about every other doubt, since they confirm nothing if one is open. They no longer show that a file with an unused column asks nothing, as intended.
 `sheet_of` also confirms the question whether the operation lasts, which is never asked alone. The helper of the lookalikes' tests now takes any proposal, and their assertions are unchanged. So are those of the browser's upload test, whose first file lost a customer's name.
+
+## In 0.7
+
+**What is fixed.** A profile now keeps the remarks that its clerks have confirmed. If at least two thirds of a file's remarks are known, each new one is asked about, and a `skip` holds from then on. So `already paid` among last month's `Cloth` and `Tea` keeps its row out. `Profiles.ARemarkInALaterFileKeepsItsRowOut` has lost its mark.
+
+**What is left, and why.** Where most remarks are new each month, nothing is asked. Take two later files whose remarks are `Jute, already paid, Rice` and `Jute, carded wool, Rice`. To a reader that does not know the words, they are the same file with other letters, so it treats them alike. It has two choices.
+
+- It asks about both. Then it asks about every row with a new remark, each month. The clerk reads the whole column, which she can do in the spreadsheet as well, and no program can upload unattended.
+- It asks about neither, and draws the first.
+
+A longer list of words only moves the pair to the next wording or language. We chose the second, because the clerk has said that the column may be ignored, and an expected total catches the row. So a fix exists, but only by ending unattended uploads of any file with free text. `Profiles.ARemarkAmongOthersThatAreAllNewKeepsItsRowOut` is expected to fail.

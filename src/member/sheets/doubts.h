@@ -72,8 +72,10 @@ class Doubts {
   }
   // Fails with `columns_unclear` once there are so many that reading on would only fill the memory.
   Result<> check_room() const;
-  // The profile gains the answer unasked, if a clerk confirms this file.
-  void remember(Topic topic, const char* answer = kYes) { remembered_[topic] = answer; }
+  // The profile gains the answer unasked, if a clerk confirms this file. Returns whether it is new.
+  bool remember(Topic topic, const char* answer = kYes) {
+    return remembered_.insert_or_assign(topic, answer).second;
+  }
   // The file contradicts the saved answer, so the profile loses it.
   void forget(Topic topic) { forgotten_.push_back(topic); }
   // Once a clerk confirms this file, the doubt's answer is that to the topic as well.

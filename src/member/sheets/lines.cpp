@@ -178,6 +178,12 @@ class LineReader {
     if (line.reference.size() < 3 || (!may_name_a_unit(text) && !may_unmake_a_row(fold(text)))) {
       return;
     }
+    // A total of other columns, such as rates, is bad by itself.
+    if (may_be_a_total(fold(line.reference)) && !figures_in(text).empty() &&
+        !may_name_a_unit(line.reference)) {
+      line.flaw = in_quotes(text) + " seems to be a total: delete the row";
+      return;
+    }
     line.flaw = in_quotes(text) + " has no amount, and may say something of the other rows: " +
                 "delete the row if it does not";
     line.flaw_spoils_others = true;

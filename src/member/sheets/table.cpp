@@ -203,6 +203,11 @@ Result<> read_into(Table& table, ByteView file, const Form& form, const ReadOpti
   if (std::ranges::none_of(table.lines, &Line::flaw_spoils_others)) {
     PLEDGER_TRY(account_for(grid, *is_guessed, options, doubts, traits, units, details, table));
   } else {
+    // Rows whose meaning depends on an answer, or on their details, are then neither good nor bad.
+    doubt_operations(table.lines, grid.layout, false, doubts);
+    std::erase_if(table.lines, [](const Line& line) {
+      return line.flaw.empty() && (!line.details.empty() || !line.doubts.empty());
+    });
     for (Line& line : table.lines) line.details.clear();
   }
   reading.ignored_columns = list_headings(grid.layout, columns_read(grid.layout, table.lines));

@@ -106,6 +106,26 @@ void Values::look_at_gap(size_t column, Line& line) {
   }));
 }
 
+void Values::look_at_remark(size_t column, std::string_view cell, Line& line) {
+  constexpr size_t kMostRemembered = 40;
+  constexpr size_t kMostAnswers = 500;  // Free text must not crowd a profile's other answers out.
+  Seen& seen = columns_[column];
+  const Answers& saved = layout_.known.answers;
+  const Topic topic = topic_of("remark", layout_.key_of(column), pattern_of(cell));
+  const auto answer = saved.find(topic);
+  const bool is_new = answer == saved.end();
+  ++(is_new ? seen.rows_with_new_remarks : seen.rows_with_known_remarks);
+  if (is_new && saved.size() < kMostAnswers && seen.remarks_remembered < kMostRemembered)
+    seen.remarks_remembered += doubts_.remember(topic, kEnter) ? 1 : 0;
+  if (is_new ? seen.new_remarks.size() > kMostKinds : answer->second != kSkip) return;
+  line.doubts.push_back(doubts_.raise(topic, [&] {
+    Doubt doubt = doubt_of_value(layout_, column, in_quotes(cell));
+    doubt.question.insert(0, "Earlier files had the other rows' remarks, but not this one. ");
+    return doubt;
+  }));
+  if (is_new) seen.new_remarks.insert(line.doubts.back());
+}
+
 void Values::look_at(const Record& record, size_t column, bool is_unused, Line& line) {
   if (column >= columns_.size()) columns_.resize(column + 1);
   Seen& seen = columns_[column];
@@ -135,6 +155,7 @@ void Values::look_at(const Record& record, size_t column, bool is_unused, Line& 
   if (is_figure && seen.headed == Headed::unknown)
     traits_.note_figure(column, cell, record.look(column), line);
   if (is_remark) traits_.note_remark(column, cell, line);
+  if (is_remark && is_unused && seen.headed == Headed::remarks) look_at_remark(column, cell, line);
   const auto note_unused = [&](bool passes) {
     if (!is_unused || (seen.is_passed_over && is_figure)) return;
     seen.has_passed |= passes;
@@ -194,6 +215,11 @@ void Values::finish(size_t column, std::vector<DoubtId>& dropped) {
       !has_many && (was_asked || (seen.kinds > (seen.rows > 2 ? 1 : 0) && seen.values.size() > 1));
   const bool is_of_names = seems_free || (is_free_text(seen.headed) && !has_kinds);
   if (!is_of_names) doubt_multiples(column);
+  // If most remarks are new, to ask about each would be to have the clerk read the whole file.
+  if (!is_of_names || seen.new_remarks.size() > kMostKinds ||
+      seen.rows_with_known_remarks < 2 * seen.rows_with_new_remarks) {
+    dropped.insert(dropped.end(), seen.new_remarks.begin(), seen.new_remarks.end());
+  }
   seen.has_passed |= is_of_names && !seen.examples.empty();
   if (!is_of_names || (seems_free && has_firms)) traits_.forget_remarks(column);
   if (seen.has_too_many && !is_of_names) {

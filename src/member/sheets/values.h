@@ -1,6 +1,7 @@
 // Accounting for the cells that a request is not read from. Figures and remarks are only compared
 // with their neighbours, and names pass. Any other word may be a type, a status or a unit, and so
-// is a doubt. A clerk confirms once that the columns whose cells pass may be ignored.
+// is a doubt. A clerk confirms once that the columns whose cells pass may be ignored. Where a
+// column's remarks recur from file to file, one that no clerk has seen is a doubt too.
 #pragma once
 
 #include "sheets/traits.h"
@@ -35,6 +36,10 @@ class Values {
     bool has_passed = false;      // An unused cell gets no question of its own.
     bool is_beside_names = false;       // Such rows take details, so the column may matter anew.
     std::vector<std::string> examples;  // Of the unused cells that say something.
+    std::set<DoubtId> new_remarks;
+    size_t rows_with_new_remarks = 0;
+    size_t rows_with_known_remarks = 0;
+    size_t remarks_remembered = 0;
     size_t rows = 0;
     size_t kinds = 0;  // Cells such as "Invoice", so that its other values may be kinds too.
     int firms_less_others = 0;
@@ -43,6 +48,7 @@ class Values {
   };
 
   DoubtId alarm_of(size_t column, std::string_view cell);
+  void look_at_remark(size_t column, std::string_view cell, Line& line);
   void look_at_gap(size_t column, Line& line);
   void finish(size_t column, std::vector<DoubtId>& dropped);
   void doubt_multiples(size_t column);

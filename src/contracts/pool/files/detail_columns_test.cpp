@@ -203,6 +203,16 @@ TEST(Rates, OneOddCellNeverOverturnsSavedFractions) {
   EXPECT_THAT(insisted_on(file("0.1", "6.5"), mixed), HasSubstr("0.1% (percent) or 10%"));
 }
 
+TEST(Rates, ARowThatIsNoRequestMakesNoSoundRowBad) {
+  const std::string file =
+      kTop + "rate,tenor\nT-1,set-terms,mill,,6.125,90\nT-2,set-terms,kiln,,11.75,180\n";
+  for (const char* last :
+       {"Total,,,,17.875,270", "Cancelled,,,,1,2", "ref,amount,type,to,tenor,rate"}) {
+    EXPECT_THAT(failure(file + last, {}, kBank).bad_rows, ElementsAre(is_bad(4, ""))) << last;
+  }
+  EXPECT_TRUE(failure(file + "Total,,,,17.875,270", {}, kBank).may_leave_out);
+}
+
 TEST(Rates, ASumOfMoneyIsNoneAndTheReverse) {
   EXPECT_THAT(booked(kTop + "rate,Fee ($)\nT,set-terms,mill,,6.5,3"),
               ElementsAre(HasSubstr("must be a percentage")));

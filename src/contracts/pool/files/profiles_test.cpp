@@ -306,8 +306,19 @@ TEST(Profiles, ARemarkInALaterFileKeepsItsRowOut) {
     return "Ref,Type,Amount,Remarks\nA-1,draw,5,Cloth\nA-2,draw,6," + remark + "\nA-3,draw,8,Tea\n";
   };
   const ReadOptions known = after({}, file("Wool"));
-  const testing::KnownBug bug("CELL-5");
   EXPECT_THAT(held_back(file("already paid"), known), ElementsAre(3));
+  const ReadOptions told = after({kSkip}, file("already paid"), known);
+  EXPECT_THAT(read("Ref,Type,Amount,Remarks\nA-4,draw,5,Jute\nA-5,draw,6,already paid", told),
+              ElementsAre("draw A-4 5.00"));
+  EXPECT_EQ(code_of(file("disputed"), after({kIgnore}, file("Jute"), known)), "accepted");
+}
+
+TEST(Profiles, ARemarkAmongOthersThatAreAllNewKeepsItsRowOut) {
+  const std::string top = "Ref,Type,Amount,Remarks\n";
+  const ReadOptions known = after({}, top + "A-1,draw,5,Cloth\nA-2,draw,6,Wool\nA-3,draw,8,Tea");
+  const testing::KnownBug bug("CELL-5");
+  EXPECT_THAT(held_back(top + "A-4,draw,5,Jute\nA-5,draw,6,already paid\nA-6,draw,8,Rice", known),
+              ::testing::Contains(3));
 }
 
 }  // namespace
