@@ -145,7 +145,7 @@ export async function getHistory(query, unwanted) {
 
 // The same for screens that nobody wires from.
 export async function getHistoryToBrowse(query, unwanted) {
-  const page = await getHistory(query, unwanted);
+  const page = await getHistory({ ...query, by: "receipt" }, unwanted);
   return { ...page, entries: page.entries.map((entry) => ({ ...entry, wire: undefined })) };
 }
 

@@ -186,8 +186,13 @@ async function followSession(signal) {
     ?.focus();
 }
 
-function screensOf({ roles, party, hosted }) {
-  if (hosted && !party) return [{ id: "joining", title: "Joining", draw: joiningScreen }];
+function screensOf({ roles, party, hosted, restored, recovered }) {
+  if (hosted && !party) {
+    // A restore or a recovery is confirmed under Clerks, also before the firm is admitted.
+    const mustConfirm = (restored || recovered) && roles.includes("administer");
+    const clerks = screens.filter(({ id }) => mustConfirm && id === "clerks");
+    return [{ id: "joining", title: "Joining", draw: joiningScreen }, ...clerks];
+  }
   return screens.filter(
     ({ role, ofBanks }) => (!role || roles.includes(role)) && (!ofBanks || party?.role === "bank"),
   );
@@ -206,7 +211,7 @@ function showScreen() {
     document.body,
     header(allowed, screen, signal),
     banners.element,
-    trouble.element,
+    h("div", { class: "overlay" }, trouble.element),
     h("main", {}, title, screen.draw(session, signal)),
   );
   (document.querySelector("[data-first]") ?? title).focus();

@@ -24,6 +24,7 @@ import { newPasswordFields } from "./passwords.js";
 import { recoveryCard } from "./recovery.js";
 import { restoreCard } from "./restore.js";
 
+const settlingMs = 1000; // A click that comes sooner was aimed at where the rows had been.
 const roles = ["view", "enter", "approve", "administer"];
 
 function roleBoxes(held, attributes = {}) {
@@ -62,16 +63,28 @@ function staffCard(signal) {
   const problem = problemBox();
   const panel = h("div", { "aria-live": "polite" });
   let changes = 0; // Part of the list's data, so that a refused tick is drawn back.
+  let movedAtMs = -Infinity;
   const change = async (action) => {
     show(panel);
     await problem.attempt(action);
     ++changes;
     refresh();
   };
-  const setRoles =
+  // Each tick changes one role, in its turn, so that it undoes neither an earlier tick nor a colleague's.
+  let lastTick = Promise.resolve();
+  const setRole =
     (clerk) =>
-    ({ currentTarget }) =>
-      change(() => call("PATCH", pathOf(clerk), { roles: tickedIn(currentTarget) }));
+    ({ target: { value: role, checked } }) => {
+      const hasJustMoved = performance.now() - movedAtMs < settlingMs;
+      const send = async () => {
+        if (hasJustMoved) throw new Error("The list had just changed, so nothing was done. Tick it again.");
+        const { clerks } = await get("/v1/clerks");
+        const held = (clerks.find(({ name }) => name === clerk.name) ?? clerk).roles;
+        const others = held.filter((each) => each !== role);
+        await call("PATCH", pathOf(clerk), { roles: checked ? [...others, role] : others });
+      };
+      lastTick = lastTick.then(() => change(send));
+    };
   const newToken = (clerk) =>
     change(async () => {
       if (clerk.has_token && !confirm(`End the token that ${clerk.name} has now?`)) return;
@@ -108,22 +121,33 @@ function staffCard(signal) {
   ];
   const columns = [
     { title: "Name", cell: (clerk) => clerk.name },
-    { title: "Roles", cell: (clerk) => roleBoxes(clerk.roles, { onchange: setRoles(clerk) }) },
+    { title: "Roles", cell: (clerk) => roleBoxes(clerk.roles, { onchange: setRole(clerk) }) },
     { title: "Access", class: "actions", cell: actions },
   ];
   const unrecorded =
     "The latest changes to clerks and approvals are in force, but the ledger has no record of " +
     "them yet. If this wallet's machine is put back to an earlier state meanwhile, make them again.";
+  // The notice is under the list, so that its coming and going moves no row.
   const list = live(
     ({ clerks, recorded }) => [
-      recorded === false && h("p", { class: "notice", role: "status" }, unrecorded),
       table(columns, clerks),
+      recorded === false && h("p", { class: "notice", role: "status" }, unrecorded),
     ],
     { id: "staff" },
   );
-  const refresh = keepFresh(signal, async () =>
-    list.update({ ...(await get("/v1/clerks")), changes }),
-  );
+  const places = () =>
+    new Map(
+      [...list.element.querySelectorAll("tbody tr")].map((row) => {
+        const { x, y } = row.querySelector("input").getBoundingClientRect();
+        return [`${Math.round(x + scrollX)} ${Math.round(y + scrollY)}`, row.firstChild.textContent];
+      }),
+    );
+  const refresh = keepFresh(signal, async () => {
+    const staff = await get("/v1/clerks");
+    const before = places();
+    list.update({ ...staff, changes });
+    if ([...places()].some(([place, name]) => (before.get(place) ?? name) !== name)) movedAtMs = performance.now();
+  });
   return { element: card("Who has access", list.element, problem.element, panel), refresh };
 }
 

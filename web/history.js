@@ -1,11 +1,12 @@
 // Searching the history, and the requests that have no answer yet. The results stay current.
 import { get, getHistoryToBrowse, keepFresh, newestEntry } from "./api.js";
-import { column, moneyColumn } from "./columns.js";
+import { column } from "./columns.js";
 import { button, field, h, hint, input, live, problemBox, show, table } from "./dom.js";
 import { anyOf, filterForm, memberField } from "./filters.js";
-import { periodOf, sentence } from "./format.js";
+import { money, periodOf, sentence } from "./format.js";
 import { undoButton } from "./loan_dialogs.js";
 import { withPairsJoined } from "./pairs.js";
+import { byReceipt } from "./receipts.js";
 import { statusColumn, withRetriesMarked } from "./retry.js";
 import { canBeRetried, mayBeUndone } from "./standing.js";
 
@@ -19,6 +20,8 @@ const operations = [
 ];
 const writeBack = (entry) =>
   entry.operation === "write-off" && mayBeUndone(entry) && undoButton("write-back", entry);
+const drawnAfter = ({ balances, isWithLast }) =>
+  balances?.drawn ? money(balances.drawn) : isWithLast && h("span", { class: "detail" }, "Same receipt");
 const columns = [
   column.time,
   column.operation,
@@ -26,7 +29,7 @@ const columns = [
   column.amount,
   { ...statusColumn, cell: (entry) => [statusColumn.cell(entry), writeBack(entry)] },
   column.clerk,
-  moneyColumn("Drawn after", (entry) => entry.balances?.drawn),
+  { title: "Drawn after", class: "number", cell: drawnAfter },
 ];
 
 async function findOpen({ status, ...query }, wanted, signal) {
@@ -79,7 +82,7 @@ function historyFinder(query, signal) {
 }
 
 function rowsOf(open, entries) {
-  return withRetriesMarked([...open, ...withPairsJoined(entries)]);
+  return withRetriesMarked([...open, ...byReceipt(withPairsJoined(entries))]);
 }
 
 function resultsOf(query, signal) {

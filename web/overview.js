@@ -5,7 +5,8 @@ import { column, tile } from "./columns.js";
 import { card, h, live, table } from "./dom.js";
 import { entryCard } from "./entry.js";
 import { count, money, when } from "./format.js";
-import { withPairsJoined } from "./pairs.js";
+import { isARequest, withPairsJoined } from "./pairs.js";
+import { byReceipt } from "./receipts.js";
 import { statusColumn } from "./retry.js";
 
 function describeCash({ cash, reserved_cash: reserved }) {
@@ -58,7 +59,7 @@ function drawLastKnown(known) {
     `Last known, as of ${when(known.as_of.time)}`,
     h("p", { class: "notice" }, "These are not current. Anything that has happened since is missing."),
     limit && h("p", {}, `Limit ${money(limit)}, drawn ${money(drawn)}, cash ${money(cash)}.`),
-    table([time, operation, ref, amount, status], known.entries, "Nothing yet."),
+    table([time, operation, ref, amount, status], known.entries.filter(isARequest), "Nothing yet."),
   );
 }
 
@@ -92,7 +93,7 @@ export function overviewScreen(session, signal) {
     tiles.update(balances);
     reach.update(balances.ledger_reachable);
     const { entries, unanswered } = await readLatest();
-    latest.update([...unanswered, ...withPairsJoined(entries)]);
+    latest.update([...unanswered, ...byReceipt(withPairsJoined(entries))]);
     await chart.follow(entries[0]?.sequence);
   });
   const mayEnter = session.roles.includes("enter");

@@ -8,6 +8,12 @@ export function asWhole(request) {
   return { ...request, operation: "draw-and-pay", counterparty, details };
 }
 
+// Whether it records a request. When a payback is reversed, the wallet also closes the reference under
+// which it would have repaid with that cash. Nobody entered that, and it moves nothing.
+export function isARequest({ reason }) {
+  return reason?.code !== "closed";
+}
+
 // For entries of the history, which a filter or the end of a page may have left with one half.
 export function withPairsJoined(entries) {
   const keyOf = ({ pair, ref }, operation) => pair && `${operation} ${pair.attempt} ${ref}`;
@@ -16,5 +22,5 @@ export function withPairsJoined(entries) {
     const [draw, pay] = ["draw", "pay"].map((operation) => halves.get(keyOf(entry, operation)));
     return entry === (draw && draw.status !== "committed" ? draw : (pay ?? draw));
   };
-  return entries.filter((entry) => !entry.pair || standsForIt(entry)).map(asWhole);
+  return entries.filter((entry) => isARequest(entry) && (!entry.pair || standsForIt(entry))).map(asWhole);
 }

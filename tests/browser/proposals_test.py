@@ -53,6 +53,18 @@ class ProposalsTest(ClerkCase):
         self.restart()
         self.assertEqual(self.api()("listClosedProposals"), before)
 
+    def test_of_two_posts_of_one_measure_every_bank_is_offered_the_same(self) -> None:
+        twins = [self.post(bank, action="deploy", contract="twin/1") for bank in (ALDER, BIRCH)]
+        for bank in (BIRCH, ALDER):
+            self.start_as(bank)
+            self.page.go("Governance")
+            self.page.expect("twin/1", "#agenda")
+            self.assertEqual(self.page.text("#agenda").count("twin/1"), 1)
+            self.page.click(f"Sign: {twins[0]['description']}")
+            self.page.agree()
+            self.page.persist(lambda: "Sending" not in self.page.text("#agenda"), "the signature")
+        self.page.expect(r"twin/1\s+Enacted", "#closed")
+
     def test_an_expired_proposal_says_so(self) -> None:
         soon = datetime.now(timezone.utc) + timedelta(hours=1)
         self.post(action="deploy", contract="late/1", expires=soon.isoformat())

@@ -110,7 +110,7 @@ class UndonePageTest(ClerkCase):
         self.expect_answer("Awaits the bank")
         self.assertEqual(self.balances()["drawn"], "100.00")
 
-    def test_a_repayment_that_nobody_entered_cannot_be_tried_again(self) -> None:
+    def test_a_reversal_leaves_no_repayment_that_nobody_entered(self) -> None:
         line = Line(self.cluster, 4)
         line.lend("OWED", "100", 30)
         order = {"operation": "pay", "ref": "SLIP", "amount": "40", "counterparty": line.name}
@@ -118,9 +118,11 @@ class UndonePageTest(ClerkCase):
         self.api(BANK)("showBalances")  # It waits for the payback's seal.
         self.by_bank("reverse", "SLIP")
         self.start_as(line.name)
-        self.page.go("History")
-        self.page.expect("(?s)PAYBACK.*Withdrawn", "#history")
-        self.assertNotIn("Try again", self.page.text("#history"))
+        eventually(lambda: line.mill("showHistory", status="rejected")["entries"], "the closing")
+        for screen, rows in (("History", "#history"), ("Overview", "#latest")):
+            self.page.go(screen)
+            self.page.expect("SLIP", rows)
+            self.assertNotRegex(self.page.text(rows), "Try again|Rejected|Withdrawn")
 
 
 if __name__ == "__main__":

@@ -7,6 +7,7 @@
 #include "contracts/pool/api/wiring.h"
 #include "contracts/pool/rules/details_json.h"
 #include "contracts/pool/wallet/line_rules.h"
+#include "contracts/pool/wallet/loans/payback_cash.h"
 #include "service/api/orders.h"
 #include "wallet/sync/ledger_clock.h"
 
@@ -102,12 +103,30 @@ nlohmann::json PoolPlugin::show_details(wallet::Operation /*operation*/, ByteVie
   return details_json(pool::unpack_details(details).value());
 }
 
+namespace {
+
+// So that no other copy of the wallet repays with the cash of a payback that is being refunded.
+bool is_a_closing(const wallet::HistoryEntry& entry) {
+  const auto* own = std::get_if<wallet::Decision>(&entry.what);
+  return own != nullptr && own->outcome == wallet::Outcome::withdrawn &&
+         own->request.operation == to_wallet(pool::Operation::repay) &&
+         pool::payback_of_repayment(own->request.ref).has_value();
+}
+
+}  // namespace
+
 void PoolPlugin::add_to_view(const wallet::HistoryEntry& entry, nlohmann::json& view) const {
   const auto change = pool::Balances::of(entry.change);
   if (std::holds_alternative<wallet::Opening>(entry.what))
     view["amount"] = to_string(change.limit());
   view["change"] = balances_json(change);
   view["balances"] = balances_json(pool::Balances::of(entry.after));
+  if (is_a_closing(entry)) {
+    view["reason"] = {
+        {"code", "closed"},
+        {"message",
+         "The wallet closed this reference when its payback was reversed. Nothing moved."}};
+  }
   if (entry.about.empty()) return;
   // A payment is about its id, and an answer, whose `ref` is that id, about the payment's `ref`.
   const bool is_payment = view["operation"] == "pay";

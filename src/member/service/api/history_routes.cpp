@@ -28,7 +28,8 @@ RequestState state_in(const HistoryEntry& entry, const wallet::Decision& own) {
 
 // What the entries mean for the caller, by their sequence numbers. It stands apart from them, since
 // they are the same for every clerk.
-json for_caller(const Context& context, const Call& call, std::span<const HistoryEntry> entries) {
+json for_caller(const Context& context, const Call& call, std::span<const HistoryEntry> entries,
+                bool has_times_of_entry) {
   json all = json::object();
   for (const HistoryEntry& entry : entries) {
     const auto* own = std::get_if<wallet::Decision>(&entry.what);
@@ -42,6 +43,8 @@ json for_caller(const Context& context, const Call& call, std::span<const Histor
     if (latest && *latest && (*latest)->request.round > own->request.round) {
       added["tried_again"] = true;
     }
+    if (has_times_of_entry && latest && *latest && (*latest)->position == entry.position)
+      added["entered_at"] = time_text((*latest)->entered_ms);
     if (!added.is_null()) all[std::to_string(entry.sequence)] = std::move(added);
   }
   return all;
@@ -57,6 +60,7 @@ struct Reading {
   Slots::Slot slot{};
   json as_of =
       json();  // Only if the entries may be out of date. Nobody is then told to act on them.
+  bool is_by_receipt = false;
   std::vector<HistoryEntry> found{};
   json for_you = json::object();
 
@@ -70,13 +74,38 @@ struct Reading {
         if (reading.search.names(entry)) reading.found.push_back(entry);
       }
       if (entries->size() < reading.query.limit || reading.found.size() > reading.limit) {
-        return std::move(reading).reply_when_fresh();
+        return std::move(reading).end_receipts();
       }
       if (!reading.call->is_wanted()) return;
       reading.query.until_sequence = entries->back().sequence;
       reading.query.limit = kMaxPageEntries;
       std::move(reading).read(&wallet::Wallet::more_history);
     });
+  }
+
+  // Gives each entry, from `first` on, the balances after the last entry of its receipt, which the
+  // search may not name.
+  void end_receipts(size_t first = 0) && {
+    constexpr size_t kMostEntriesOfAReceipt = 256;
+    if (!is_by_receipt || first >= std::min(limit, found.size()))
+      return std::move(*this).reply_when_fresh();
+    const ledger::Position position = found[first].position;
+    const uint64_t sequence = found[first].sequence;
+    const HistoryQuery rest{.from_sequence = sequence,
+                            .until_sequence = sequence + kMostEntriesOfAReceipt,
+                            .newest_first = false,
+                            .limit = kMostEntriesOfAReceipt};
+    wallet::Wallet& wallet = context.wallet;
+    wallet.more_history(
+        rest, [reading = std::move(*this), first, position](const auto& entries) mutable {
+          if (!entries) return reading.call->send_error(entries.error());
+          notes::Values after = reading.found[first].after;
+          for (const HistoryEntry& entry : *entries)
+            after = entry.position == position ? entry.after : after;
+          for (; first < reading.found.size() && reading.found[first].position == position; ++first)
+            reading.found[first].after = after;
+          std::move(reading).end_receipts(first);
+        });
   }
 
   // The history can be read without fresh books too. It then tells nobody to act.
@@ -96,7 +125,8 @@ struct Reading {
   void reply(size_t first = 0) && {
     const size_t count = std::min(limit, found.size());
     const size_t end = std::min(count, first + Slicer::kRows);
-    for_you.update(for_caller(context, *call, std::span(found).first(end).subspan(first)));
+    for_you.update(
+        for_caller(context, *call, std::span(found).first(end).subspan(first), is_by_receipt));
     if (end < count) {
       Context& owner = context;
       const Call::Ptr caller = call;
@@ -175,6 +205,8 @@ Result<> show_history(Context& context, const Call::Ptr& call) {
   const auto before = input.number("before", 0, HistoryQuery::kNoEnd);
   const auto after = input.number("after", 0, HistoryQuery::kNoEnd - 1);
   const auto label = label_for(input.optional_text("status"));
+  const std::string by = input.optional_text("by").value_or("entry");
+  if (by != "entry" && by != "receipt") return fail("bad_request", "`by` is entry or receipt");
   const auto search = Search::read(context, input);
   PLEDGER_TRY(search);
   PLEDGER_TRY(label);
@@ -186,6 +218,7 @@ Result<> show_history(Context& context, const Call::Ptr& call) {
   const auto slot = query.containing.empty() ? Slots::Slot() : context.search_slots.take();
   PLEDGER_TRY(slot);
   Reading reading{context, call, *search, std::move(query), limit, *slot};
+  reading.is_by_receipt = by == "receipt";
   if (kFreshness == Freshness::last_known) {
     const auto head = current_seal(context);
     PLEDGER_TRY(head);

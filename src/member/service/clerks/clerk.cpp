@@ -58,8 +58,8 @@ Result<std::string> normalise_clerk_name(std::string_view text) {
   if (text.empty() || text.size() > kMaxNameBytes || !absl::ascii_isalnum(text.front()) ||
       !std::ranges::all_of(text, is_allowed)) {
     return fail("bad_request",
-                "a clerk's name is 1 to 64 letters, digits and . - _ @, and starts with a letter "
-                "or a digit");
+                "a clerk's name has 1 to 64 characters: the letters a to z with no accents, digits "
+                "and . - _ @. It starts with a letter or a digit");
   }
   return absl::AsciiStrToLower(std::string(text));
 }

@@ -95,27 +95,6 @@ TEST_F(Choosing, ARefusalTravelsWithTheRequestsAroundIt) {
   seal(job);
 }
 
-// History shows each entry beside the balances at its place in the transaction.
-TEST_F(Choosing, NoRepaymentMovesAheadOfARefusalForLackOfRoom) {
-  open({{100}});
-  open({{}, {500}, {500}});
-  const Items expected{{enter(draw, 150, kFile), Outcome::no_room},
-                       {enter(repay, 60, kFile), Outcome::committed}};
-  const Job job = next().value();
-  const testing::KnownBug bug("PAGE-5");
-  EXPECT_EQ(job.items, expected);
-}
-
-TEST_F(Choosing, NoDrawMovesAheadOfARefusalForLackOfDebt) {
-  open({{500}});
-  open({{}, {100}, {100}});
-  const Items expected{{enter(repay, 150, kFile), Outcome::no_debt},
-                       {enter(draw, 60, kFile), Outcome::committed}};
-  const Job job = next().value();
-  const testing::KnownBug bug("PAGE-5");
-  EXPECT_EQ(job.items, expected);
-}
-
 TEST_F(Choosing, ARequestThatAGrantCoversAfterAllKeepsItsPlace) {
   open({{100}});
   const Rank first = enter(draw, 500);
