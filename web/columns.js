@@ -54,9 +54,24 @@ export function particulars(request) {
   ];
 }
 
+// A failure says nothing of an earlier try under its reference, which may stand.
+function otherTries({ tries = [], receipt }) {
+  const others = tries.filter((one) => one.receipt?.position !== receipt?.position);
+  const line = (one) => {
+    const { label, detail } = standingOf(one);
+    const sum = hasAmount(one) ? `, for ${money(wholeSum(one))}` : "";
+    return h("div", { class: "detail" }, `Try ${one.try}${sum}: ${label}. ${detail ?? ""}`);
+  };
+  return others.length > 0 && h("div", { class: "tries" }, others.map(line));
+}
+
 export function status(request) {
   const { kind, label, detail } = standingOf(request);
-  return [h("span", { class: `badge ${kind}` }, label), h("span", { class: "detail" }, detail)];
+  return [
+    h("span", { class: `badge ${kind}` }, label),
+    h("span", { class: "detail" }, detail),
+    otherTries(request),
+  ];
 }
 
 function clerks(request) {

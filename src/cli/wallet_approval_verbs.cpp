@@ -10,6 +10,14 @@ namespace {
 
 using nlohmann::json;
 
+void print_tries(const json& request) {
+  for (json one : request.value("tries", json::array())) {
+    one["ref"] = request["ref"];
+    fmt::print("try {}: {}\n", text_of(one, "try"), describe(one));
+  }
+  if (request.contains("tries")) fmt::print("The reference's answer now: ");
+}
+
 void add_show(CLI::App& wallet) {
   auto order = std::make_shared<Order>();
   auto wait = std::make_shared<std::string>();
@@ -18,10 +26,10 @@ void add_show(CLI::App& wallet) {
   verb->add_option("ref", order->ref, "Its reference")->required();
   verb->add_option("--wait", *wait, "Seconds to wait for a final answer, 60 at most");
   on_call(*verb, [order, wait](const Caller& caller) {
-    return report(caller,
-                  caller.api.get(service::with_query(
-                      "/v1/requests",
-                      {{"operation", order->operation}, {"ref", order->ref}, {"wait", *wait}})));
+    const Result<json> request = caller.api.get(service::with_query(
+        "/v1/requests", {{"operation", order->operation}, {"ref", order->ref}, {"wait", *wait}}));
+    if (request && !caller.wants_json) print_tries(*request);
+    return report(caller, request);
   });
 }
 
@@ -46,9 +54,11 @@ void add_decision(CLI::App& wallet, const std::string& decision, const char* hel
   verb->add_option("--to", order->counterparty, "Its counterparty, if it has one");
   auto details = std::make_shared<std::string>("{}");
   verb->add_option("--details", *details, "Its details as `approvals` lists them, if it has any");
+  if (decision == "approve") add_different(*verb, order->is_different);
   on_call(*verb, [order, details, decision](const Caller& caller) -> Result<> {
     json restated = order->content();
     restated["details"] = document::parse_untrusted(*details);
+    if (order->is_different) restated["different"] = true;
     const auto done = caller.api.call("POST", "/v1/approvals/" + decision,
                                       {{"requests", json::array({restated})}});
     PLEDGER_TRY(caller.print(done, [](const json&) {}));

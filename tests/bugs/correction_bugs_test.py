@@ -4,8 +4,8 @@ import unittest
 from typing import Any
 
 from bug_case import main, staged
+from clerk import need
 from clerk_bugs_test import HEADINGS
-from known_bug import known_bug
 from month_end_test import SET_CLOCK
 from page_bugs_test import sign_in_at_the_bank
 from stage import BANK, FIRM, Party, Stage, call, day
@@ -54,8 +54,30 @@ class Bugs(unittest.TestCase):
         firm.commit("draw", "INV 7", "1250")
         file = stage.write(f"{HEADINGS}\nINV-7,draw,,1250.00")
         done = firm.attempt("import", file, "--try-again", "--different-rows", "2")
-        with known_bug("CELL-16"):
-            self.assertEqual(done.returncode, 0, done.stdout)
+        self.assertEqual(done.returncode, 0, done.stdout)
+
+    @staged()
+    def test_ANSWER_52_a_retry_repeats_no_request_with_more_zeros(self, stage: Stage) -> None:
+        stage.start_all()
+        firm = stage.firm
+        self.assertEqual(firm.enter("draw", "417", "125000000000")["status"], "refused")
+        _, upload = send_file(firm, "/v1/imports", HEADINGS, "417,draw,,1250.00")
+        firm.commit("draw", "000417", "1250")
+        _, retry = call(firm, "POST", f"/v1/imports/{upload['id']}/retry?rows=corrected", {})
+        need(lambda: firm("showImport", id=retry["id"])["pending"] == 0, "the retry to end")
+        self.assertEqual(firm("showBalances")["drawn"], "1250.00")
+        for words in (("417", "1250", "--try-again"), ("INV-0417", "1250")):
+            self.assertIn("may repeat", firm.attempt("wallet", "draw", *words).stdout)
+
+    @staged()
+    def test_ANSWER_41_a_look_up_shows_every_try(self, stage: Stage) -> None:
+        stage.start_all()
+        firm = stage.firm
+        self.assertEqual(firm.enter("repay", "INV-7", "40")["status"], "refused")
+        firm.commit("draw", "INV-7", "100")
+        firm.command("wallet", "repay", "INV-7", "60", "--try-again")
+        self.assertRegex(firm.command("wallet", "show", "repay", "INV-7"),
+                         r"try 1: repay INV-7 40.00: refused.*\ntry 2: .* 60.00: committed")
 
     @staged()
     def test_PAGE_11_a_past_day_offers_no_change_to_a_line(self, stage: Stage) -> None:

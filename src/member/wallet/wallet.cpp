@@ -193,7 +193,11 @@ class RunningWallet final : public Wallet, Host {
   }
   Result<std::vector<std::string>> refs_like(Operation operation,
                                              const std::string& ref) const override {
-    return book_.spellings().like(operation, ref);
+    return book_.refs_like(operation, ref);
+  }
+  Result<std::vector<RequestState>> latest_tries(Operation operation,
+                                                 const std::string& ref) const override {
+    return book_.latest_tries(operation, ref);
   }
   Result<> when_final(const Request& request, Duration patience,
                       Callback<const Answer&> done) override {

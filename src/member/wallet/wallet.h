@@ -153,7 +153,11 @@ class Wallet {
   // Of an operation whose commits last: the newest round that committed with this content, even if
   // `find` gives a later one. The reference is normalised.
   virtual Result<std::optional<RequestState>> find_lasting_commit(const Request& asked) const = 0;
-  // References that differ from this one only in spacing or punctuation, and that `find` may know.
+  // The tries that are not sealed, after the last one that is. The history has the earlier ones.
+  // `ref` is as the wallet spells it.
+  virtual Result<std::vector<RequestState>> latest_tries(Operation operation,
+                                                         const std::string& ref) const = 0;
+  // References that are like this one, as notes::are_alike has it, and that `find` may know.
   virtual Result<std::vector<std::string>> refs_like(Operation operation,
                                                      const std::string& ref) const = 0;
   // Waits for the outcome of a request that an answer or `find` gave. When patience runs out,

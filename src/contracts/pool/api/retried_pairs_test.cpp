@@ -3,7 +3,6 @@
 
 #include "contracts/pool/wallet/engine.h"
 #include "service/testing/story.h"
-#include "testing/known_bug.h"
 #include "wallet/requests/book_tables.h"
 
 namespace pledger::service {
@@ -240,11 +239,30 @@ TEST_F(RepaidInvoice, IsNotRepaidByItsFileAgainOnceALaterTryIsRefused) {
   EXPECT_EQ(drawn(), "400.00");
 }
 
-TEST_F(RepaidInvoice, IsLookedUpAsCommittedOnceALaterTryIsRefused) {
+TEST_F(RepaidInvoice, ALookUpShowsEveryTry) {
+  EXPECT_FALSE(first.contains("tries"));
+  const auto tries = [&] {
+    json all;
+    const json shown = get("/v1/requests?operation=repay&ref=inv");
+    for (const json& one : shown.at("tries"))
+      all.push_back(json::array({one["try"], one["amount"], one["status"]}));
+    EXPECT_EQ(shown["tries"][0]["receipt"], first["receipt"]);
+    return all.dump();
+  };
   EXPECT_EQ(repay_again("900")["status"], "refused");
-  const json shown = state_of("repay");
-  const pledger::testing::KnownBug mark("ANSWER-41");
-  EXPECT_EQ(shown.at("status"), "committed");
+  EXPECT_EQ(tries(), R"([[1,"400.00","committed"],[2,"900.00","refused"]])");
+  EXPECT_EQ(repay_again("901")["status"], "refused");
+  require_approval_above("100");
+  EXPECT_EQ(repay_again("400")["status"], "awaiting_approval");
+  for (const bool restarts : {false, true}) {
+    if (restarts) {
+      loop.run_for(20s);
+      cut_power_and_restart();
+      wait_until_ready();
+    }
+    EXPECT_EQ(tries(), R"([[1,"400.00","committed"],[2,"900.00","refused"],[3,"901.00","refused"],)"
+                       R"([4,"400.00","awaiting_approval"]])");
+  }
 }
 
 TEST_F(RepaidInvoice, IsNotRepaidByItsFileAgainOnceALaterTryIsRejected) {

@@ -4,7 +4,6 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
-#include <absl/container/inlined_vector.h>
 
 #include <map>
 #include <span>
@@ -24,7 +23,9 @@ Likeness likeness_of(std::string_view text);
 std::vector<Likeness> likenesses_in_other_encodings(const std::string& reference);
 
 // A row looks like a request with its operation, amount and counterparty if that request's
-// reference is like the row's, or like another of the row's cells.
+// reference is like the row's, as notes::are_alike has it. A file has more to go by than a typed
+// request, so it is enough too if the reference is in another of the row's cells, or is the row's
+// in another encoding.
 class Lookalikes {
  public:
   // A draw-and-pay has two of these.
@@ -49,12 +50,11 @@ class Lookalikes {
   std::span<const Mark> find(const pool::LedgerRequest& request, Role role, uint64_t text) const;
 
   bool has_only_stops_ = true;
+  bool has_other_cells_ = false;
   std::vector<Mark> marks_;
   absl::flat_hash_set<uint64_t> contents_;
   std::vector<std::pair<uint32_t, std::string>> refs_;  // With their rows.
-  // These two give places in those.
-  absl::flat_hash_map<uint64_t, uint32_t> firsts_;
-  absl::flat_hash_map<uint64_t, absl::InlinedVector<uint32_t, 2>> spellings_;
+  absl::flat_hash_map<uint64_t, uint32_t> firsts_;      // Places in those, by content and key.
   std::map<Place, std::string> problems_;  // Empty for one that is known by its own reference.
 };
 

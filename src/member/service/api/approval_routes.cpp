@@ -1,4 +1,5 @@
 // The second clerk's part, and the rule that calls for it.
+#include "service/api/lookalikes.h"
 #include "service/api/open_requests.h"
 #include "service/api/orders.h"
 #include "service/api/routes.h"
@@ -15,7 +16,19 @@ Result<> list_awaiting(Context& context, const Call::Ptr& call) {
   return list_open(context, call, context.wallet.held());
 }
 
-Result<std::vector<Restated>> read_restated(Context& context, const Call::Ptr& call) {
+// Either half of a pair is enough to finance an invoice again.
+Result<> check_may_approve(const wallet::Wallet& wallet, const wallet::Request& named) {
+  const wallet::RecordView half = wallet.find_unsealed(named.operation, named.ref);
+  if (!half || !half->state().is_held) return {};
+  for (const wallet::RecordView& each :
+       {half, wallet::RecordView(half->second), wallet::RecordView(half->first.lock())}) {
+    if (each) PLEDGER_TRY(check_unlike_unseen_others(wallet, each->request()));
+  }
+  return {};
+}
+
+Result<std::vector<Restated>> read_restated(Context& context, const Call::Ptr& call,
+                                            std::vector<bool>* different = nullptr) {
   Input body = body_of(*call);
   std::vector<Input> restated = body.objects("requests", kMaxAtOnce);
   PLEDGER_TRY(body.check());
@@ -23,16 +36,23 @@ Result<std::vector<Restated>> read_restated(Context& context, const Call::Ptr& c
   for (Input& input : restated) {
     const bool is_pair =
         context.wallet.catalogue().find_second_of(Input(input).text("operation")).has_value();
+    const bool is_different = input.flag("different");
     auto request = read_request(context, input, /*may_be_pair=*/true);
     PLEDGER_TRY(request);
+    if (different != nullptr) different->push_back(is_different);
     requests.push_back({std::move(*request), is_pair});
   }
   return requests;
 }
 
 Result<> approve(Context& context, const Call::Ptr& call) {
-  const auto requests = read_restated(context, call);
+  std::vector<bool> different;
+  const auto requests = read_restated(context, call, &different);
   PLEDGER_TRY(requests);
+  for (size_t index = 0; index < requests->size(); ++index) {
+    if (!different[index])
+      PLEDGER_TRY(check_may_approve(context.wallet, (*requests)[index].request));
+  }
   PLEDGER_TRY(context.approvals.approve(*requests, call->clerk));
   context.reply_when_durable(call, json::object());
   return {};

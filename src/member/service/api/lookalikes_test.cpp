@@ -1,3 +1,4 @@
+#include "service/testing/second_copy.h"
 #include "service/testing/story.h"
 
 namespace pledger::service {
@@ -22,7 +23,8 @@ TEST_F(TypedAgain, OtherSpacingOrPunctuationAsksWhetherTheFirstIsOpenOrSealed) {
 }
 
 TEST_F(TypedAgain, OtherAmountsDigitsLettersAndGroupsAskNothing) {
-  for (const char* ref : {"A 1-11", "A 11-1", "A 1-12", "\u00C4 1-11", "A 1B11", "A 1-11+"}) {
+  for (const char* ref :
+       {"A 1-11", "A 11-1", "A 1-12", "B 1-11", "A 1B11", "\u5408-5", "\u540C-5"}) {
     EXPECT_EQ(enter(draw(ref, "5")).json()["status"], "committed") << ref;
   }
   EXPECT_EQ(enter(draw("A-1-11", "6")).json()["status"], "committed");
@@ -53,6 +55,34 @@ TEST_F(TypedAgain, ATryAgainAsksOnlyIfItsCorrectionMakesItALookalike) {
   too_large.erase("different");
   too_large["try_again"] = true;
   EXPECT_EQ(enter(too_large).json()["status"], "refused");
+}
+
+TEST_F(TypedAgain, AnApproverIsAskedAboutWhatAnotherCopyHasEnteredMeanwhile) {
+  TestService copy(consortium::kMill, *this);
+  start_as_a_copy(copy);
+  require_approval_above("1");
+  ASSERT_EQ(enter(draw("417", "5")).json()["status"], "awaiting_approval");
+  ASSERT_EQ(copy.call("enterer", "POST /v1/requests?wait=30", draw("000417", "5")).status, 200);
+  ASSERT_EQ(drawn(), "305.00");
+  nlohmann::json held = draw("417", "5");
+  EXPECT_EQ(decide("approver", "approve", held).code(), "lookalike");
+  EXPECT_EQ(drawn(), "305.00");
+  held["different"] = true;
+  EXPECT_EQ(decide("approver", "approve", held).status, 200);
+  EXPECT_EQ(drawn(), "310.00");
+}
+
+TEST_F(TypedAgain, NorIsAFailureTriedAgainOnceAnotherCopyHasEnteredItsLookalike) {
+  TestService copy(consortium::kMill, *this);
+  start_as_a_copy(copy);
+  require_approval_above("1");
+  enter(draw("417", "5"));
+  ASSERT_EQ(copy.call("enterer", "POST /v1/requests?wait=30", draw("000417", "5")).status, 200);
+  ASSERT_EQ(decide("approver", "reject", draw("417", "5")).status, 200);
+  ASSERT_EQ(drawn(), "305.00");
+  nlohmann::json again = draw("417", "5");
+  again["try_again"] = true;
+  EXPECT_EQ(enter(again).code(), "lookalike");
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include "service/api/open_requests.h"
 #include "service/api/orders.h"
 #include "service/api/routes.h"
+#include "service/api/tries.h"
 
 namespace pledger::service {
 namespace {
@@ -117,7 +118,7 @@ void reply_if_asked_for(Context& context, const Call::Ptr& call, wallet::Operati
   }
   when_presentable(
       context, call, state, /*is_repeat=*/false,
-      [&context, call, state](const Result<>&) { call->reply(view_for(context, *call, state)); });
+      [&context, call, state](const Result<>&) { reply_with_tries(context, call, state); });
 }
 
 Result<> show(Context& context, const Call::Ptr& call) {

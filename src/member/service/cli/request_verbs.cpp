@@ -105,7 +105,7 @@ void add_try_again(CLI::App& verb, bool& try_again) {
 
 void add_different(CLI::App& verb, bool& is_different) {
   verb.add_flag("--different", is_different,
-                "It is new, though another's reference differs only in spacing or punctuation");
+                "It is new, though another's reference is nearly the same");
 }
 
 void add_entry_flags(CLI::App& verb, Order& order) {

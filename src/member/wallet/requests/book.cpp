@@ -127,7 +127,7 @@ Result<SharedRecord> Book::find(Operation operation, const std::string& ref) con
   if (!record || *record) return record;
   const std::string plain = notes::plain_ref(ref);
   if (plain != ref) return find(operation, plain);
-  const auto others = spellings_.like(operation, plain);
+  const auto others = spellings_.guarded_forms_of(operation, plain);
   PLEDGER_TRY(others);
   for (const std::string& other : *others) {
     if (notes::plain_ref(other) == plain) record = find_exactly(operation, other);

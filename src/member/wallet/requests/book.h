@@ -42,7 +42,10 @@ class Book {
   // The one with this request's identity, unless its outcome is sealed.
   SharedRecord find_unsealed(const Request& request) const;
   Result<SharedRecord> find_round_before(Request request) const;  // Or null.
-  const Spellings& spellings() const { return spellings_; }
+  // The rounds under exactly this reference that are not sealed, after the last one that is.
+  Result<std::vector<RequestState>> latest_tries(Operation operation, const std::string& ref) const;
+  // The other references that may be in use, and are like this one.
+  Result<std::vector<std::string>> refs_like(Operation operation, const std::string& ref) const;
   // Requests with no outcome: those that await approval, and all the others.
   const ByTicket& held() const { return held_; }
   const ByTicket& pending() const { return pending_; }

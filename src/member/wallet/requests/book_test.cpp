@@ -47,7 +47,7 @@ TEST_F(References, AStoreThatKeptNoPatternsGetsThemFromItsAnswers) {
   store.put("wallet_format", {0}, {3});
   loop.run_for(2 * Store::kLinger);
   ASSERT_TRUE(upgrade_tables(store));
-  EXPECT_EQ(book.spellings().like({}, "INV-17").value(), std::vector<std::string>{"INV 17"});
+  EXPECT_EQ(book.refs_like({}, "INV-17").value(), std::vector<std::string>{"INV 17"});
 }
 
 TEST_F(References, ThoseReadFromTheLedgerAfterARestoreAreFoundToo) {

@@ -4,31 +4,55 @@
 
 #include <algorithm>
 
+#include "notes/likeness.h"
 #include "notes/ref.h"
-#include "notes/spelling.h"
+#include "wallet/requests/ref_pattern.h"
 
 namespace pledger::wallet {
 namespace {
 
-// By operation, the pattern's letters and digits, and the pattern, which is also the value.
-constexpr std::string_view kTable = "ref_patterns.1";
+// By family and pattern, which is also the value.
+constexpr std::string_view kTable = "ref_patterns.2";
 
-std::string pattern_of(std::string ref) {
-  std::ranges::replace_if(ref, absl::ascii_isdigit, '0');
-  return ref;
+// These bound the work for a bare number, which may be a part of any series.
+constexpr size_t kMostPatternsByRemains = 4'096;
+constexpr size_t kMostSeeks = 8'192;
+constexpr size_t kMostSeeksForAShape = 1'024;
+
+// A family has the patterns of one operation that have the same letters in one of their forms.
+enum class By : uint8_t { outline, remains, plain_form };
+
+std::string letters_of(std::string form) {
+  std::erase_if(form,
+                [](char each) { return absl::ascii_isascii(each) && !absl::ascii_isalpha(each); });
+  return form;
 }
 
-Bytes family_of(Operation operation, const std::string& ref) {
-  return encode(operation, pattern_of(notes::letters_and_digits(ref)));
+Bytes family_of(Operation operation, By by, const std::string& form) {
+  return encode(operation, by, by == By::plain_form ? pattern_of(form) : letters_of(form));
 }
 
 std::string with_digits_of(std::string_view ref, std::string pattern) {
   const auto* digit = ref.begin();
   for (char& place : pattern) {
     digit = std::find_if(digit, ref.end(), absl::ascii_isdigit);
-    if (place == '0' && digit != ref.end()) place = *digit++;
+    if ((place == kAnyDigit || absl::ascii_isdigit(place)) && digit != ref.end()) place = *digit++;
   }
   return pattern;
+}
+
+// It leaps from each reference in use to the next text that could match, and back.
+Result<> add_matches(const std::string& shape, Spellings::Seek seek, size_t& seeks_left,
+                     std::set<std::string>& found) {
+  const size_t end = seeks_left - std::min(seeks_left, kMostSeeksForAShape);
+  for (auto next = first_match(shape, ""); next && seeks_left > end; --seeks_left) {
+    const auto used = seek(*next);
+    PLEDGER_TRY(used);
+    if (!*used) break;
+    if (first_match(shape, **used) == *used) found.insert(**used);
+    next = first_match(shape, **used + '\0');
+  }
+  return {};
 }
 
 }  // namespace
@@ -43,25 +67,69 @@ Result<const Spellings::Patterns*> Spellings::patterns_in(const Bytes& family) c
   return &(patterns_by_family_[family] = std::move(*saved));
 }
 
-void Spellings::remember(Operation operation, const std::string& ref) {
-  const std::string pattern = pattern_of(ref);
-  Bytes key = family_of(operation, ref);
-  const Result<const Patterns*> known = patterns_in(key);
-  if (known && std::ranges::count(**known, pattern) > 0) return;
-  patterns_by_family_.erase(key);
+bool Spellings::add(Bytes family, const std::string& pattern, size_t most) {
+  if (const Result<const Patterns*> known = patterns_in(family)) {
+    if ((*known)->size() >= most || std::ranges::count(**known, pattern) > 0) return false;
+    patterns_by_family_.at(family).push_back(pattern);
+  }
   Bytes value = encode(pattern);
-  key.insert(key.end(), value.begin(), value.end());
-  store_.put(kTable, std::move(key), std::move(value));
+  family.insert(family.end(), value.begin(), value.end());
+  store_.put(kTable, std::move(family), std::move(value));
+  return true;
 }
 
-Result<std::vector<std::string>> Spellings::like(Operation operation,
-                                                 const std::string& ref) const {
-  const Result<const Patterns*> patterns = patterns_in(family_of(operation, ref));
-  PLEDGER_TRY(patterns);
+void Spellings::remember(Operation operation, const std::string& ref) {
+  const std::string pattern = pattern_of(ref);
+  const std::string plain = notes::plain_ref(ref);
+  if (!add(family_of(operation, By::outline, notes::outline_of(plain)), pattern)) return;
+  if (plain != ref) add(family_of(operation, By::plain_form, plain), pattern);
+  const notes::Forms forms = notes::forms_of(plain);
+  std::set<std::string> families;
+  for (const std::string& form : forms.remains) families.insert(letters_of(form));
+  // Which of its numbers are remains may differ from one reference of the pattern to the next.
+  if (!notes::is_a_random_code(plain) && pattern != ref) families.insert("");
+  families.erase(letters_of(forms.outline));
+  for (const std::string& letters : families)
+    add(family_of(operation, By::remains, letters), pattern, kMostPatternsByRemains);
+}
+
+Result<std::vector<std::string>> Spellings::guarded_forms_of(Operation operation,
+                                                             const std::string& plain) const {
+  return patterns_in(family_of(operation, By::plain_form, plain))
+      .map([&](const Patterns* patterns) {
+        std::vector<std::string> found = *patterns;
+        for (std::string& each : found) each = with_digits_of(plain, std::move(each));
+        return found;
+      });
+}
+
+Result<std::vector<std::string>> Spellings::like(Operation operation, const std::string& ref,
+                                                 std::span<const Seek> places) const {
+  const notes::Forms forms = notes::forms_of(notes::plain_ref(ref));
+  std::set<std::string> shapes;
+  const auto fill = [&](By by, const std::string& form, auto add_to) {
+    return patterns_in(family_of(operation, by, form)).map([&](const Patterns* patterns) {
+      for (const std::string& pattern : *patterns) add_to(pattern, form, shapes);
+    });
+  };
+  PLEDGER_TRY(fill(By::outline, forms.outline, add_with_remains));
+  PLEDGER_TRY(fill(By::remains, forms.outline, add_with_remains));
+  for (const std::string& form : forms.remains)
+    PLEDGER_TRY(fill(By::outline, form, add_with_outline));
+
+  std::set<std::string> refs;
+  size_t seeks_left = kMostSeeks;
+  for (const std::string& shape : shapes) {
+    if (shape.find(kAnyDigit) == std::string::npos) {
+      refs.insert(shape);
+      continue;
+    }
+    for (const Seek seek : places) PLEDGER_TRY(add_matches(shape, seek, seeks_left, refs));
+  }
   std::vector<std::string> found;
-  for (const std::string& pattern : **patterns) {
-    std::string other = with_digits_of(ref, pattern);
-    if (notes::are_spelt_alike(ref, other)) found.push_back(std::move(other));
+  for (const std::string& other : refs) {
+    if (other != ref && forms.is_like(notes::forms_of(notes::plain_ref(other))))
+      found.push_back(other);
   }
   return found;
 }

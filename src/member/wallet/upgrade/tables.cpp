@@ -14,7 +14,7 @@ namespace {
 constexpr std::string_view kFormatTable = "wallet_format";
 // An earlier release refuses a later version. So raise it whenever the wallet saves something that
 // the last release would misread or overlook, even in a new table.
-constexpr uint8_t kTablesVersion = 5;
+constexpr uint8_t kTablesVersion = 6;
 
 Result<> remember_spellings_of_answers(Store& store) {
   constexpr size_t kKeysAtOnce = 10'000;
@@ -102,15 +102,18 @@ Result<> upgrade_tables(Store& store) {
     PLEDGER_TRY(decode_versioned<std::monostate>(kTablesVersion, **version));
   }
   if (*version < encode(uint8_t{4})) {
-    PLEDGER_TRY(remember_spellings_of_answers(store));
     PLEDGER_TRY(drop_table(store, "spellings"));
     PLEDGER_TRY(version3::upgrade_open_requests(store));
   }
-  if (*version != encode(kTablesVersion)) {
+  if (*version < encode(uint8_t{6})) {
+    PLEDGER_TRY(remember_spellings_of_answers(store));
+    PLEDGER_TRY(drop_table(store, "ref_patterns.1"));
+  }
+  if (*version < encode(uint8_t{5})) {
     PLEDGER_TRY(restore_standing_draws(store));
     PLEDGER_TRY(make_retries_whole(store));
-    store.put(kFormatTable, key, encode(kTablesVersion));
   }
+  if (*version != encode(kTablesVersion)) store.put(kFormatTable, key, encode(kTablesVersion));
   // Whatever the version, since release 0.2 upgraded the cursor only when it next moved.
   return upgrade_cursor(store);
 }

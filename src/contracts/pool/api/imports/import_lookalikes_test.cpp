@@ -161,6 +161,63 @@ TEST_F(Lookalike, ACorrectedRowIsNotTriedAgainIfAColleagueHasEnteredItMeanwhile)
   EXPECT_EQ(drawn(), "311.00");
 }
 
+TEST_F(Lookalike, EveryDoorHasTheSameTest) {
+  const std::vector<std::pair<std::string, std::string>> alike = {
+      {"417", "000417"},          {"INV-0042", "INV 42"},
+      {"2027.10", "2027.1"},      {"2027.20", "2027-20"},
+      {"SO-0900", "900"},         {"INV-2027-0518", "518"},
+      {"C12-619", "619"},         {"2027-0720", "20270720"},
+      {"Müller-18", "Muller-18"}, {"123456789012345678", "123456789012345000"}};
+  int amount = 0;
+  for (const bool is_reversed : {false, true}) {
+    for (auto [first, second] : alike) {
+      if (is_reversed) std::swap(first, second);
+      SCOPED_TRACE(first + " and " + second);
+      // Each way round has an operation of its own, so that its references are free.
+      const char* operation = is_reversed ? "repay" : "draw";
+      const auto order = [&, sum = std::to_string(++amount)](const std::string& ref) {
+        return json{{"operation", operation}, {"ref", ref}, {"amount", sum}};
+      };
+      const auto row = [&](const std::string& ref) {
+        return fmt::format("{},{},{}\n", ref, operation, amount);
+      };
+      EXPECT_EQ(alike_in(row(first) + row(second)), "3");
+      const Response both =
+          call("enterer", "POST /v1/requests/many", {{"requests", {order(first), order(second)}}});
+      EXPECT_THAT(both.text, ::testing::HasSubstr("lookalike"));
+      EXPECT_EQ(enter(order(second)).code(), "lookalike");
+      loop.run_for(5s);
+      EXPECT_EQ(enter(order(second)).code(), "lookalike");
+      EXPECT_EQ(alike_in(row(second)), "2");
+    }
+    EXPECT_EQ(drawn(), is_reversed ? "200.00" : "355.00");
+  }
+}
+
+TEST_F(Lookalike, ARetryTurnsAwayARowWhoseZerosAColleagueHasEnteredMeanwhile) {
+  upload("417,draw,125000000\n");
+  ASSERT_EQ(drawn(), "300.00");
+  const std::string id = upload("417,draw,5\n").json().at("id");
+  enter(draw("000417", "5"));
+  ASSERT_EQ(call("enterer", "POST /v1/imports/" + id + "/retry?rows=corrected").status, 202);
+  EXPECT_EQ(drawn(), "305.00");
+}
+
+TEST_F(Lookalike, ARetryHeedsTheClerksWordForWhatHadBeenEnteredByThen) {
+  upload(
+      "INV-7,draw,125000000\nINV-8,draw,125000001\nINV-9,draw,125000002\nINV-09,draw,125000003\n");
+  enter(draw("INV 7", "1"));
+  const std::string file =
+      "ref,type,amount\nINV-7,draw,1\nINV-8,draw,10\nINV-9,draw,100\nINV-09,draw,100\n";
+  const std::string id = send_file(file, "?different_rows=2,3,5").json().at("id");
+  loop.run_for(5s);
+  enter(draw("INV-008", "10"));
+  cut_power_and_restart();
+  wait_until_ready();
+  ASSERT_EQ(call("enterer", "POST /v1/imports/" + id + "/retry?rows=corrected").status, 202);
+  EXPECT_EQ(drawn(), "512.00");
+}
+
 TEST_F(Lookalike, TwoFormsOfARowThatAreUploadedAtOneMomentAreDrawnOnce) {
   const auto one = begin(request_by("enterer", "POST /v1/imports", "ref,type,amount\n0517,draw,1"));
   const auto two = begin(request_by("enterer", "POST /v1/imports", "ref,type,amount\n517,draw,1"));

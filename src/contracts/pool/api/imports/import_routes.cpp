@@ -25,6 +25,7 @@ struct Upload {
   std::string previewed;  // The reading that the caller was shown, if it says.
   std::string reading;    // That of this call: its requests, and the rows that it leaves out.
   std::shared_ptr<const Imports::Offered> offered;  // Null in a preview.
+  sheets::RowRanges different_rows;
   Slots::Slot turn;
 };
 
@@ -247,8 +248,9 @@ Result<> with_upload(Context& context, const Call::Ptr& call) {
         sheet->left_out.empty() && check_figures(*sheet, terms.figures, terms.requires_figures);
     const auto offered = kEnters ? std::make_shared<Imports::Offered>(sheet->rows) : nullptr;
     if (offered) offered->index.add(offered->rows, 0);
-    return Upload{name,   std::move(*sheet), id, is_sound, terms.read.asks_again, previewed, "",
-                  offered};
+    return Upload{
+        name,    std::move(*sheet),        id, is_sound, terms.read.asks_again, previewed, "",
+        offered, terms.read.different_rows};
   };
   const auto go_on = [&context, call, terms = *terms](std::optional<Upload> read) -> Result<> {
     if (!read) return {};
@@ -356,6 +358,7 @@ Result<> begin(Context& context, const Call::Ptr& call, Upload upload) {
   PLEDGER_TRY(ImportProfiles(context.wallet.store())
                   .remember(std::move(sheet.profile), upload.forgets_profiles));
   const uint64_t entered_ms = context.audit_trail.date_entry_by(call->clerk.name);
+  imports_of(context).tables().note_different(upload.id, upload.different_rows, entered_ms);
   begin_once(context, call, {upload.id, upload.name, call->clerk.name, entered_ms, sheet.sums},
              std::move(sheet.rows),
              {sheet.encoding.empty(), std::move(sheet.left_out), sheet.detail_names},

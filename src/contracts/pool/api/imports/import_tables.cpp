@@ -17,8 +17,9 @@ constexpr const char* kSourcesTable = "import_sources.1";
 constexpr const char* kLeftOutTable = "import_left_out.1";      // By import and row.
 constexpr const char* kCellsTable = "import_left_out_cells.1";  // By import and row.
 constexpr const char* kEnteredTable = "import_entered.1";
-constexpr const char* kTurnedAwayTable = "import_turned_away.1";  // By import and row.
-constexpr const char* kDoneTable = "import_done.2";               // By import, epoch and slice.
+constexpr const char* kTurnedAwayTable = "import_turned_away.1";    // By import and row.
+constexpr const char* kDifferentTable = "import_different_rows.1";  // By import and range.
+constexpr const char* kDoneTable = "import_done.2";                 // By import, epoch and slice.
 
 // SQLite reads a whole value whenever it compares another key with that value's key. So one large
 // value would slow down every read and write near it, whatever its table.
@@ -31,6 +32,12 @@ struct SavedSource {
   std::vector<std::string> detail_names;
 };
 bool read_custom(Decoder& in, SavedSource& source) { return read_as_far_as_stored(in, source); }
+
+struct DifferentRows {
+  uint32_t first = 0;
+  uint32_t last = 0;
+  uint64_t unix_ms = 0;
+};
 
 struct SavedBadRow {
   uint32_t number = 0;
@@ -136,6 +143,23 @@ Result<uint64_t> ImportTables::entered(const Import& import) const {
 
 void ImportTables::set_entered(const ImportId& id, uint64_t requests) {
   store_.put(kEnteredTable, encode(id), encode(requests));
+}
+
+void ImportTables::note_different(const ImportId& id, const sheets::RowRanges& rows,
+                                  uint64_t unix_ms) {
+  for (const auto& [first, last] : rows)
+    store_.put(kDifferentTable, encode(id, first, last),
+               encode(DifferentRows{first, last, unix_ms}));
+}
+
+Result<uint64_t> ImportTables::stated_different_at(const ImportId& id, uint32_t row) const {
+  return store_.list_as<DifferentRows>(kDifferentTable, encode(id)).map([&](const auto& ranges) {
+    uint64_t latest = 0;
+    for (const auto& [first, last, unix_ms] : ranges) {
+      if (first <= row && row <= last) latest = std::max(latest, unix_ms);
+    }
+    return latest;
+  });
 }
 
 void ImportTables::put(const TurnedAway& row) {

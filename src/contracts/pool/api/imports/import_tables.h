@@ -37,6 +37,10 @@ class ImportTables {
   Result<uint64_t> entered(const Import& import) const;
   void set_entered(const ImportId& id, uint64_t requests);
 
+  // A clerk has stated, at this time, that these rows only look like other requests.
+  void note_different(const ImportId& id, const sheets::RowRanges& rows, uint64_t unix_ms);
+  Result<uint64_t> stated_different_at(const ImportId& id, uint32_t row) const;  // Or 0.
+
   // A row that the wallet could no longer take when its turn came.
   struct TurnedAway {
     ImportId import;

@@ -1,8 +1,6 @@
 #include "contracts/pool/api/imports/imports.h"
 #include "contracts/pool/wallet/judge/limits.h"
 
-#include <absl/hash/hash.h>
-
 #include <ranges>
 
 #include "base/check.h"
@@ -10,7 +8,6 @@
 #include "contracts/pool/api/wiring.h"
 #include "contracts/pool/wallet/engine.h"
 #include "notes/ref.h"
-#include "notes/spelling.h"
 #include "service/api/lookalikes.h"
 #include "service/api/orders.h"
 
@@ -32,7 +29,9 @@ Result<std::vector<sheets::Row>> whole_slice(const Imports::Rows& rows, size_t f
   return slice;
 }
 
-size_t spelling_of(const std::string& ref) { return absl::HashOf(notes::letters_and_digits(ref)); }
+notes::LikenessKeys keys_of(const std::string& ref) {
+  return notes::keys_of(notes::forms_of(notes::plain_ref(ref)));
+}
 
 }  // namespace
 
@@ -40,8 +39,21 @@ void Imports::Index::add(std::span<const sheets::Row> rows, size_t first) {
   for (const sheets::Row& row : rows) {
     if (const auto line = pool::judging::line_switched_by(row.request))
       last_switches[{row.request.operation, *line}] = first;
-    by_spelling.emplace(spelling_of(row.request.ref), first++);
+    for (const uint64_t key : keys_of(row.request.ref).filed) by_likeness.emplace(key, first);
+    ++first;
   }
+}
+
+std::vector<uint32_t> Imports::Index::find(const notes::LikenessKeys& keys, size_t from) const {
+  constexpr size_t kMostPlaces = 1'024;  // All rows may have one year among their remains.
+  std::vector<uint32_t> places;
+  for (const uint64_t key : keys.sought) {
+    for (auto at = by_likeness.lower_bound(key);
+         at != by_likeness.end() && at->first == key && places.size() < kMostPlaces; ++at) {
+      if (at->second >= from) places.push_back(at->second);
+    }
+  }
+  return places;
 }
 
 Result<> Imports::load() {
@@ -162,24 +174,20 @@ std::vector<ImportId> Imports::being_entered() const {
 
 Result<std::vector<wallet::Request>> Imports::unentered_like(const wallet::Request& request) const {
   std::vector<wallet::Request> found;
-  const auto candidates_in = [&](const Index& index) {
-    const auto [begin, end] = index.by_spelling.equal_range(spelling_of(request.ref));
-    return std::views::values(std::ranges::subrange(begin, end));
-  };
+  if (announced_.empty() && entering_.empty()) return found;
+  const notes::LikenessKeys keys = keys_of(request.ref);
   const auto add_if_alike = [&](const pool::LedgerRequest& row) {
-    if (notes::are_spelt_alike(notes::plain_ref(request.ref), notes::plain_ref(row.ref)))
-      found.push_back(to_wallet(row));
+    if (notes::plain_ref(request.ref) != notes::plain_ref(row.ref)) found.push_back(to_wallet(row));
   };
   for (const auto& each : announced_) {
     const std::shared_ptr<const Offered> upload = each.lock();
     if (!upload) continue;
-    for (const uint32_t at : candidates_in(upload->index)) add_if_alike(upload->rows[at].request);
+    for (const uint32_t at : upload->index.find(keys)) add_if_alike(upload->rows[at].request);
   }
   // Their details are not complete until they have been checked, so any may turn out the same.
   for (wallet::Request& row : found) row.details = request.details;
   for (const auto& [id, file] : entering_) {
-    for (const uint32_t at : candidates_in(file.index)) {
-      if (at < file.entered) continue;
+    for (const uint32_t at : file.index.find(keys, file.entered)) {
       const auto rows = tables_.slice(id, at);
       PLEDGER_TRY(rows);
       add_if_alike(rows->at(0).request);
@@ -374,22 +382,44 @@ void Imports::turn_away(const ImportId& id, const sheets::Row& row, const std::s
     tables_.put(ImportTables::TurnedAway{id, row.number, why});
 }
 
+// When a clerk last stated that the row is a request of its own, at any upload of its file, or 0.
+Result<uint64_t> Imports::stated_different_at(const ImportId& id, uint32_t row) const {
+  const auto origin = tables_.origin(id);
+  PLEDGER_TRY(origin);
+  return *origin ? stated_different_at(**origin, row) : tables_.stated_different_at(id, row);
+}
+
 // An old image sought the file's lookalikes in books that lacked some requests. And a clerk may
 // have entered a row that was turned away or corrected, spelt otherwise, before its retry.
-void Imports::turn_away_if_alike(const Import& import, std::span<const sheets::Row> halves,
+void Imports::turn_away_if_alike(const Entering& file, std::span<const sheets::Row> halves,
                                  bool try_again) {
+  const Import& import = file.import;
   if (!import.is_retry && !context_.audit_trail.was_restored_since(import.entered_ms)) return;
   for (const sheets::Row& half : halves) {
     const auto state = look_up(half);
     if (!state) continue;
-    if (import.is_retry) {
-      const Result<> unlike = check_unlike_others(context_, to_wallet(half.request), {try_again});
-      if (!unlike) turn_away(import.id, half, unlike.error().message);
-    } else if (!*state && may_repeat_a_forgotten_one(wallet_, to_wallet(half.request))) {
-      turn_away(import.id, half,
-                "it may repeat a request from before the restore, whose reference differs only in "
-                "spacing or punctuation");
+    if (!import.is_retry) {
+      if (*state || !may_repeat_a_forgotten_one(wallet_, to_wallet(half.request))) continue;
+      turn_away(
+          import.id, half,
+          "it may repeat a request from before the restore, whose reference is nearly the same");
+      continue;
     }
+    // The upload compared the file's rows with each other. A clerk's word that a row is different
+    // covers what had been entered by then.
+    const auto is_excused = [&](const RequestState& other) {
+      const auto is_it = [&](uint32_t at) {
+        const auto rows = tables_.slice(import.id, at);
+        return rows && same_content(to_wallet(rows->at(0).request), other.request) &&
+               notes::plain_ref(rows->at(0).request.ref) == notes::plain_ref(other.request.ref);
+      };
+      return std::ranges::any_of(file.index.find(keys_of(other.request.ref)), is_it) ||
+             (other.entered_ms > 0 &&
+              other.entered_ms <= stated_different_at(import.id, half.number).value_or(0));
+    };
+    const Result<> unlike =
+        check_unlike_others(context_, to_wallet(half.request), {try_again}, is_excused);
+    if (!unlike) turn_away(import.id, half, unlike.error().message);
   }
 }
 
@@ -432,7 +462,7 @@ Result<> Imports::enter_some(Entering& file, size_t most) {
         import.is_retry ? has_moved_on(import, file.entered + index, row) : true;
     PLEDGER_TRY(is_done);
     turn_away_if_spoilt(import.id, row, /*try_again=*/!*is_done);
-    turn_away_if_alike(import, std::span(*rows).first(index + 1).last(is_pair ? 2 : 1),
+    turn_away_if_alike(file, std::span(*rows).first(index + 1).last(is_pair ? 2 : 1),
                        /*try_again=*/!*is_done);
     if (turned_away_.contains({import.id, row.number})) continue;
     // A row that has repaid must not wait for a later try under its reference.

@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "contracts/pool/api/imports/import_tables.h"
+#include "notes/likeness.h"
 #include "service/api/context.h"
 
 namespace pledger::service {
@@ -43,11 +44,12 @@ class Imports {
 
   // Where a file has the rows that a new request must be held against.
   struct Index {
-    // By a hash of the letters and digits of their references.
-    absl::btree_multimap<size_t, uint32_t> by_spelling;
+    absl::btree_multimap<uint64_t, uint32_t> by_likeness;  // Under notes::LikenessKeys::filed.
     std::map<std::pair<pool::Operation, notes::MemberId>, uint32_t> last_switches;
 
     void add(std::span<const sheets::Row> rows, size_t first);
+    // The places of the rows whose references are like the one that has these keys, or are it.
+    std::vector<uint32_t> find(const notes::LikenessKeys& keys, size_t from = 0) const;
   };
   // The rows of an upload that is not saved yet.
   struct Offered {
@@ -71,7 +73,7 @@ class Imports {
   void begin_once(Saving saving);
   // The files that are saved, and of which the desk lacks some rows.
   std::vector<ImportId> being_entered() const;
-  // The saved or announced rows that the desk lacks, and that are spelt like this request.
+  // The saved or announced rows that the desk lacks, and whose references are like this request's.
   Result<std::vector<wallet::Request>> unentered_like(const wallet::Request& request) const;
   // Fails with `busy` if a new request would have to wait for a saved row that the desk lacks.
   Result<> check_awaits_no_row(const wallet::Request& request) const;
@@ -129,7 +131,8 @@ class Imports {
   Result<> enter_some(Entering& file, size_t most);
   bool has_come_in_since(const ImportId& id, const WholeRow& turned_away) const;
   void turn_away(const ImportId& id, const sheets::Row& row, const std::string& why);
-  void turn_away_if_alike(const Import& import, std::span<const sheets::Row> halves,
+  Result<uint64_t> stated_different_at(const ImportId& id, uint32_t row) const;
+  void turn_away_if_alike(const Entering& file, std::span<const sheets::Row> halves,
                           bool try_again);
   void turn_away_if_spoilt(const ImportId& id, const sheets::Row& row, bool try_again);
   Result<std::vector<sheets::Row>> open_rows_among(std::vector<sheets::Row>& rows,
