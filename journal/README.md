@@ -15,7 +15,6 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [ANSWER-12: busy clerks starved at a full limit](bugs/ANSWER-12-clerks-starved-at-a-full-limit.md) | Fixed in part |
 | [ANSWER-21: checks at entry ignore an earlier acceptance or cancellation](bugs/ANSWER-21-checks-ignore-an-earlier-acceptance-or-cancellation.md) | Fixed in part |
 | [ANSWER-30: two copies each refuse what the other's commit covers](bugs/ANSWER-30-two-copies-refuse-crosswise.md) | Fixed in format 4 |
-| [ANSWER-41: a failed try hides a committed repayment](bugs/ANSWER-41-a-failed-try-hides-a-committed-repayment.md) | Fixed in part |
 | [ANSWER-48: a stop waits behind a parked acceptance](bugs/ANSWER-48-a-stop-waits-behind-a-parked-acceptance.md) | Fixed in part |
 | [BOOK-12: a wire is taken for the repeat of a payback of principal](bugs/BOOK-12-a-wire-repeats-a-payback-of-principal.md) | Fixed in part |
 | [BOOK-17: a fast clock dates a wire in the future](bugs/BOOK-17-a-fast-clock-dates-a-wire-in-the-future.md) | Fixed in part |
@@ -24,7 +23,6 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [BOOK-32: after a recovery, a line waits for a release that has lost its room](bugs/BOOK-32-a-line-waits-for-a-release-with-no-room.md) | Open |
 | [BOOK-34: after a recovery, a repayment waits for the cash of a reversed credit](bugs/BOOK-34-a-repayment-waits-for-a-reversed-credits-cash.md) | Open |
 | [CELL-5: rows whose remark said "already paid" were financed with no question](bugs/CELL-5-remarks-were-ignored-unasked.md) | Fixed in part |
-| [CELL-16: a retry forgets that a corrected row was stated to be different](bugs/CELL-16-a-retry-forgets-that-a-row-is-different.md) | Open |
 | [COPY-1: an old image let ended credentials act](bugs/COPY-1-old-credentials-in-an-image.md) | Fixed in part |
 | [COPY-3: an image lost a request that awaited approval, and said `ready`](bugs/COPY-3-images-lost-held-requests-unnoticed.md) | Fixed in part |
 | [COPY-4: sound copies ended each other's tokens](bugs/COPY-4-sound-copies-ended-each-others-tokens.md) | Fixed in part |
@@ -38,7 +36,6 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [LAG-3: a light wallet threw its proofs away, and requests starved behind mail](bugs/LAG-3-requests-starved-behind-mail.md) | Fixed in part |
 | [LAG-17: a lender's flood silences its borrower's light wallet](bugs/LAG-17-a-flood-silences-a-light-wallet.md) | Fixed in part |
 | [LAG-26: a cut from a bank's copy of 0.5 can pass for a watermark](bugs/LAG-26-an-old-copys-cut-passes-for-a-watermark.md) | Open |
-| [PAGE-5: smaller faults of the page](bugs/PAGE-5-smaller-faults-of-the-page.md) | Fixed in part. [One fix](keeping-refusals-in-place.patch) failed |
 | [PEER-12: one uncertified seal stops a bank's wallet, and accuses the banks](bugs/PEER-12-an-uncertified-seal-stops-a-bank.md) | Fixed in part |
 | [POOL-14: returns starved a bank's clerks, a later file an earlier one, and small repayments a large one](bugs/POOL-14-starvation.md) | Fixed, but for requests that need thousands of notes |
 | [REC-52: draw-and-pays overshot a line that had shrunk](bugs/REC-52-pairs-overshot-a-line-that-had-shrunk.md) | Fixed, but for a race with what has been sent |
@@ -226,6 +223,8 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [nothing-passed-over](nothing-passed-over.md) | Refuse every value that a route does not read and every cursor that the ledger did not give, and check all output once | Yes |
 | [patterns-of-references](patterns-of-references.md) | Find a reference that was typed again by the patterns that a member uses, with no index of references | Yes |
 | [answers-and-their-evidence](answers-and-their-evidence.md) | Saved answers and their evidence | Yes |
+| [one-test-of-likeness](one-test-of-likeness.md) | One test of like references at every door, with patterns in place of an index (ANSWER-52) | Yes |
+| [balances-by-receipt](balances-by-receipt.md) | History shows one balance for each receipt. [Another fix](keeping-refusals-in-place.patch) failed | Yes |
 | [backups-by-comparison](backups-by-comparison.md) | A host judges its backups by what is in the folder | Yes |
 
 ## Tests and measurements
@@ -333,6 +332,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [ANSWER-49: a row that has repaid holds up its file](bugs/ANSWER-49-a-repaid-row-holds-up-its-file.md) | Fixed |
 | [ANSWER-50: the planner aborts on its second pass](bugs/ANSWER-50-the-planner-aborts-on-its-second-pass.md) | Fixed |
 | [ANSWER-40: a corrected try passes the check for lookalikes](bugs/ANSWER-40-a-corrected-try-passes-the-check-for-lookalikes.md) | Fixed |
+| [ANSWER-41: a failed try hides a committed repayment](bugs/ANSWER-41-a-failed-try-hides-a-committed-repayment.md) | Fixed |
 | [BOOK-1: a wire was split at its entry, and never again](bugs/BOOK-1-a-wire-was-split-at-its-entry.md) | Fixed |
 | [BOOK-2: one wire was booked as `WIRE-88` and as `WIRE 88`](bugs/BOOK-2-a-respelt-wire-was-booked-twice.md) | Fixed |
 | [BOOK-3: two copies booked paybacks from the same books](bugs/BOOK-3-two-copies-booked-from-the-same-books.md) | Fixed |
@@ -366,6 +366,10 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [CELL-13: a due date beside terms is dropped unasked](bugs/CELL-13-a-due-date-beside-terms-is-dropped.md) | Fixed |
 | [CELL-14: a corrected row repeats a request whose zeros it lacks](bugs/CELL-14-a-corrected-row-repeats-one-with-its-zeros.md) | Fixed |
 | [CELL-15: an upload that is sent again gets `reading_changed`](bugs/CELL-15-an-upload-that-is-sent-again-reads-otherwise.md) | Fixed |
+| [CELL-16: a retry forgets that a corrected row was stated to be different](bugs/CELL-16-a-retry-forgets-that-a-row-is-different.md) | Fixed |
+| [CELL-17: a saved unit outranked the file](bugs/CELL-17-a-saved-unit-outranked-the-file.md) | Fixed |
+| [CELL-18: one odd cell overturned a saved order of dates](bugs/CELL-18-one-odd-cell-overturned-a-saved-order.md) | Fixed |
+| [CELL-19: a total made sound rows of terms bad](bugs/CELL-19-a-total-made-sound-rows-bad.md) | Fixed |
 | [CHECK-3: the simulator never struck a growth of the validators](bugs/CHECK-3-a-growth-that-was-never-struck.md) | Fixed |
 | [CLIENT-1: a restored wallet said that another copy's clerk wires](bugs/CLIENT-1-no-clerk-after-a-restore.md) | Fixed |
 | [CLIENT-2: the page followed an entry that a restore had lost for good](bugs/CLIENT-2-lost-entries-on-the-page.md) | Fixed |
@@ -613,10 +617,13 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [PAGE-3: an approver did not see all that she approved](bugs/PAGE-3-an-approver-did-not-see-all.md) | Fixed |
 | [PAGE-6: Try again turns a dated payback of principal into a wire](bugs/PAGE-6-try-again-turns-principal-into-a-wire.md) | Fixed |
 | [PAGE-4: old passwords came back unseen, and the recovery sheet's screens misled](bugs/PAGE-4-passwords-and-the-recovery-sheet.md) | Fixed |
+| [PAGE-5: smaller faults of the page](bugs/PAGE-5-smaller-faults-of-the-page.md) | Fixed |
 | [PAGE-9: an approved wire reads "Too late"](bugs/PAGE-9-an-approved-wire-reads-too-late.md) | Fixed |
 | [PAGE-10: two dialogs show a wire as $0.00](bugs/PAGE-10-two-dialogs-show-a-wire-as-nothing.md) | Fixed |
 | [PAGE-11: Lines on a past day fills Terms with that day's terms](bugs/PAGE-11-a-past-day-fills-in-old-terms.md) | Fixed |
 | [PAGE-12: Undo acceptance fails for a loan that was partly set off](bugs/PAGE-12-a-loan-that-was-set-off-cannot-be-undone.md) | Fixed |
+| [PAGE-14: the page said or did something else than the clerk meant](bugs/PAGE-14-the-page-said-or-did-something-else.md) | Fixed |
+| [PAGE-15: smaller faults of the page](bugs/PAGE-15-smaller-faults-of-the-page.md) | Fixed |
 | [PEER-1: one operator's false snapshot got a second spend certified](bugs/PEER-1-a-false-snapshot-certified-a-second-spend.md) | Fixed |
 | [PEER-2: one request from a follower aborted every other validator](bugs/PEER-2-one-request-aborted-every-peer.md) | Fixed |
 | [PEER-3: one holder's false shards made sound validators serve false seals](bugs/PEER-3-false-shards-were-served.md) | Fixed |
