@@ -51,6 +51,7 @@ void Engine::tidy_later() {
 void Engine::enter_unasked(size_t slices_left) {
   // What was worked out during a wave of lost requests would go after it, and be out of date.
   if (!host_->ready() || slices_left == 0 || host_->replay().holds_new_requests()) return;
+  if (!replay_->put_back_unspent_paybacks()) return;
   const auto withdraw = [this](const wallet::RecordView& record) {
     if (!record) return;
     host_->rule(*record, wallet::Outcome::withdrawn);

@@ -134,6 +134,12 @@ bool LostTransfers::awaits(MemberId from, ledger::Position before,
                      });
 }
 
+bool LostTransfers::is_missing(Spot was) const {
+  const auto awaited = awaited_in_order_.lower_bound({was, 0});
+  return (awaited != awaited_in_order_.end() && awaited->first == was) ||
+         std::ranges::any_of(late_, [&](const auto& one) { return one.second.was == was; });
+}
+
 bool LostTransfers::lacks(MemberId from, Operation operation,
                           absl::FunctionRef<bool(const Transfer&)> is_meant) const {
   for (auto each = late_.lower_bound({from, operation, {}, {}}); each != late_.end(); ++each) {

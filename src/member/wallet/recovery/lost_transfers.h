@@ -52,7 +52,8 @@ class LostTransfers {
   // Whether one from that member and from before that position, of which `is_meant` holds, is.
   bool awaits(MemberId from, ledger::Position before,
               absl::FunctionRef<bool(const Spot& was, const Transfer&)> is_meant) const;
-  // These two count those that are no longer awaited too.
+  // These three count those that are no longer awaited too.
+  bool is_missing(Spot was) const;
   bool lacks_any() const { return !awaited_.empty() || !late_.empty(); }
   bool lacks(MemberId from, Operation operation,
              absl::FunctionRef<bool(const Transfer&)> is_meant) const;

@@ -158,6 +158,9 @@ Result<> Reconciliation::forget_feed() {
   Rollback& rollback = parts_.rollback;
   spdlog::warn("a recovery has left out seals that the wallet read. It needs no restore, and {}",
                rollback.has_point() ? "goes back to before them" : "reads the ledger again");
+  for (const auto& contract : parts_.contracts) {
+    if (!is_rereading()) PLEDGER_TRY(contract->replay_rules().save_before_forgetting());
+  }
   saved_.is_rereading = true;
   saved_.first_unchecked = rollback.has_point() ? rollback.history_end() : 0;
   save();

@@ -57,6 +57,9 @@ class ReplayRules {
   }
   virtual ~ReplayRules() = default;
 
+  // The wallet is about to forget the lost seals. Saves what the contract had worked out from them,
+  // and could not work out alike from a replay.
+  virtual Result<> save_before_forgetting() const { return {}; }
   // Whether the wallet enters the request by itself, whenever the ledger calls for it. No clerk
   // watches such a duty, so one that no longer fits is dropped, and gets no refusal.
   virtual bool is_duty(const RequestState& /*state*/) const { return false; }

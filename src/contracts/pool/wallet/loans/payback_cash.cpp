@@ -124,6 +124,10 @@ void PaybackCash::apply(std::span<const wallet::HistoryLine> lines, const LineBo
       if (reversal != nullptr) add(reversal->payback, reversal->line.lender, request.amount);
     }
   }
+  keep_within(cash);
+}
+
+void PaybackCash::keep_within(Amount cash) {
   while (!unspent_.empty() && total_ > cash) take(unspent_.begin()->first, total_ - cash);
 }
 

@@ -39,6 +39,7 @@ class PaybackCash {
   Result<> load(absl::FunctionRef<Result<std::optional<MemberId>>(const Place&)> bank_of);
   Result<> erase_saved();
   void add(const Place& payback, MemberId bank, Amount amount);
+  void keep_within(Amount cash);  // The oldest payback's goes first.
   // Takes a transaction's lines, and the cash that is then left for paybacks to be part of.
   void apply(std::span<const wallet::HistoryLine> lines, const LineBook& book, Amount cash,
              IsLater is_later, IsKept is_kept, HasOwnCash has_own_cash);

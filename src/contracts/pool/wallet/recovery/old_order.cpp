@@ -82,9 +82,26 @@ Amount PoolReplay::payback_cash_after(std::span<const Decision> decisions) const
   return payback_cash_after(was_at);
 }
 
+Result<> PoolReplay::save_before_forgetting() const {
+  const wallet::SharedSeal& head = parts_.host.follower().head();
+  return head ? unspent_paybacks_.save(parts_.lending.payback_cash(), head->header.end)
+              : Result<>();
+}
+
+Result<> PoolReplay::put_back_unspent_paybacks() {
+  const wallet::RequestReplay& replay = parts_.host.replay();
+  if (!replay.may_derive({to_wallet(Operation::repay)})) return {};
+  return unspent_paybacks_.put_back(parts_.lending.payback_cash(), replay.transfers(),
+                                    Amount{int64_t(sealed({judging::Counter::other_cash}))});
+}
+
 void PoolReplay::on_entered(const wallet::RequestRecord& record) {
-  if (parts_.host.replay().repeats(record))
-    repeated_refs_.insert(judging::number_of(record.request().ref));
+  const std::optional<ledger::Position> was_at = parts_.host.replay().repeats(record);
+  if (was_at) repeated_refs_.insert(judging::number_of(record.request().ref));
+  const Operation operation = from_wallet(record.request().operation);
+  // After a read that fails the store saves nothing more.
+  if (!record.saved.ruling && (operation == Operation::repay || operation == Operation::refund))
+    (void)unspent_paybacks_.on_spending(was_at.value_or(UINT64_MAX));
 }
 
 void PoolReplay::on_settled(const wallet::RequestRecord& record) {

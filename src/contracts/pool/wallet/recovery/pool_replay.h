@@ -3,6 +3,7 @@
 
 #include "contracts/pool/wallet/loans/lending.h"
 #include "contracts/pool/wallet/open_requests.h"
+#include "contracts/pool/wallet/recovery/unspent_paybacks.h"
 #include "wallet/contract.h"
 
 namespace pledger::pool {
@@ -14,7 +15,7 @@ class PoolReplay final : public wallet::ReplayRules {
     wallet::Host& host;
     const wallet::Contract& engine;
     const OpenRequests& open;
-    const Lending& lending;
+    Lending& lending;
     std::function<const LineBook&()> book;
     std::function<judging::Cents(judging::Counter)> sealed;
     std::function<std::vector<wallet::Request>(size_t most)> due_unasked;
@@ -22,6 +23,7 @@ class PoolReplay final : public wallet::ReplayRules {
 
   explicit PoolReplay(Parts parts) : parts_(std::move(parts)) {}
 
+  Result<> save_before_forgetting() const override;
   bool is_duty(const wallet::RequestState& state) const override;
   wallet::Transfer lasting_form(const wallet::Transfer& transfer,
                                 const std::string& about) const override;
@@ -40,6 +42,8 @@ class PoolReplay final : public wallet::ReplayRules {
   // The engine calls these two as it hears of each request.
   void on_entered(const wallet::RequestRecord& record);
   void on_settled(const wallet::RequestRecord& record);
+  // Call it before the wallet works out its duties. They must wait if it fails.
+  Result<> put_back_unspent_paybacks();
   // See Counter::is_repeated.
   bool is_repeated(uint64_t ref_number) const { return repeated_refs_.contains(ref_number); }
 
@@ -62,6 +66,7 @@ class PoolReplay final : public wallet::ReplayRules {
   ledger::Position old_position_of(const wallet::Request& request) const;  // UINT64_MAX if none.
 
   Parts parts_;
+  mutable UnspentPaybacks unspent_paybacks_{parts_.host.store()};
   std::set<uint64_t> repeated_refs_;
 };
 

@@ -1,0 +1,62 @@
+#include "contracts/pool/wallet/recovery/unspent_paybacks.h"
+
+namespace pledger::pool {
+namespace {
+
+constexpr std::string_view kUnspentTable = "unspent_before_recovery.1";  // One row, with no key.
+
+}  // namespace
+
+Result<> UnspentPaybacks::load() {
+  if (is_loaded_) return {};
+  return store_.get_as<Saved>(kUnspentTable, {}).map([this](std::optional<Saved>&& saved) {
+    saved_ = std::move(saved);
+    is_loaded_ = true;
+  });
+}
+
+Result<> UnspentPaybacks::save(const PaybackCash& cash, ledger::Position end) {
+  PLEDGER_TRY(load());
+  if (saved_) return {};
+  saved_ = Saved{end};
+  for (const auto& [payback, left] : cash.unspent()) saved_->unspent.push_back({payback, left});
+  store_.put(kUnspentTable, {}, encode(*saved_));
+  return {};
+}
+
+Result<> UnspentPaybacks::on_spending(ledger::Position was_at) {
+  PLEDGER_TRY(load());
+  if (saved_ && was_at >= saved_->end && !std::exchange(saved_->has_spent_since, true))
+    store_.put(kUnspentTable, {}, encode(*saved_));
+  return {};
+}
+
+// A payback that has yet to come again was spent by nothing that is back, and so needs no record.
+Result<> UnspentPaybacks::put_back(PaybackCash& cash, const wallet::LostTransfers& transfers,
+                                   Amount most) {
+  PLEDGER_TRY(load());
+  if (!saved_) return {};
+  std::map<Place, PaybackCash::Unspent> wanted;
+  for (const auto& [id, left] : cash.unspent()) {
+    if (transfers.spots_of({id.position, id.index}).back().position < saved_->end)
+      wanted[id] = {{}, left.bank};
+  }
+  for (const auto& [was, left] : saved_->unspent) {
+    const auto now = wallet::LostTransfers::last_known(store_, {was.position, was.index});
+    PLEDGER_TRY(now);
+    if (!transfers.is_missing(*now)) wanted[{now->position, now->index}] = left;
+  }
+  for (const auto& [id, left] : wanted) {
+    const auto found = cash.unspent().find(id);
+    const Amount change =
+        left.amount - (found != cash.unspent().end() ? found->second.amount : Amount{});
+    if (change < Amount{} || (change > Amount{} && !saved_->has_spent_since))
+      cash.add(id, left.bank, change);
+  }
+  cash.keep_within(most);
+  saved_.reset();
+  store_.erase(kUnspentTable, {});
+  return {};
+}
+
+}  // namespace pledger::pool
