@@ -155,6 +155,21 @@ Result<Share> give_share(const PublicView& view, const PeriodEnd& end,
                number};
 }
 
+Result<> check_apart_from(const PublicView& view, const PeriodEnd& end,
+                          std::span<const SharedTotal> shared) {
+  const uint64_t interval_ms = decryption_interval_ms(view.fields);
+  for (const auto& [time_ms, outstanding] : shared) {
+    const auto [earlier, later] = std::minmax(time_ms, end.unix_time_ms);
+    if (outstanding == end.outstanding || later - earlier >= interval_ms) continue;
+    return fail("too_soon",
+                fmt::format("this wallet gave its share for an end at {}, which a recovery has "
+                            "lost. The two totals would show the deals between them, so end the "
+                            "next period an interval after this one",
+                            format_time(time_ms)));
+  }
+  return {};
+}
+
 Result<Combined> combine_shares(const PublicView& view, const PeriodEnd& end,
                                 std::span<const Share> shares) {
   const std::vector<Sum> sums = sums_of(view.fields);

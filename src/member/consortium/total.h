@@ -43,6 +43,16 @@ Result<> check_period_may_end(const PublicView& view, std::span<const PeriodEnd>
 Result<Share> give_share(const PublicView& view, const PeriodEnd& end,
                          const notes::SpendingKey& key, uint64_t now_ms);
 
+// What a bank remembers of a share that it gave, since a recovery may lose that period's end.
+struct SharedTotal {
+  uint64_t unix_time_ms = 0;  // Of the end.
+  crypto::CiphertextBytes outstanding;
+};
+
+// Fails with `too_soon` if the end has another total than one of those, within an interval of it.
+Result<> check_apart_from(const PublicView& view, const PeriodEnd& end,
+                          std::span<const SharedTotal> shared);
+
 struct Combined {
   crypto::Point point;  // The amount times the generator.
   // If set, the amount is only the change since this time, when a sum was closed.

@@ -39,14 +39,23 @@ Result<> list_periods(Context& context, const Call::Ptr& call) {
   });
 }
 
+// The share leaves only once the record of it is durable.
 Result<> share(Context& context, const Call::Ptr& call) {
-  return with_fresh_view(context, call, [&context, call](const PublicView& view) {
-    return period_of(context, *call)
-        .and_then([&](const PeriodEnd& end) {
-          return give_share(view, end, notes::spending_key(context.setup.seed),
-                            context.loop.unix_time_ms());
-        })
-        .map([&](const Share& given) { call->reply({{"share", to_document(given)}}); });
+  constexpr std::string_view kSharedTable = "shared_totals.1";  // By the whole row.
+  return with_fresh_view(context, call, [=, &context](const PublicView& view) -> Result<> {
+    wallet::Store& store = context.wallet.store();
+    const Result<PeriodEnd> end = period_of(context, *call);
+    PLEDGER_TRY(end);
+    const Result<Share> given = give_share(view, *end, notes::spending_key(context.setup.seed),
+                                           context.loop.unix_time_ms());
+    PLEDGER_TRY(given);
+    const auto shared = store.list_as<SharedTotal>(kSharedTable);
+    PLEDGER_TRY(shared);
+    PLEDGER_TRY(check_apart_from(view, *end, *shared));
+    const Bytes row = encode(SharedTotal{end->unix_time_ms, end->outstanding});
+    store.put(kSharedTable, row, row);
+    context.reply_when_durable(call, {{"share", to_document(*given)}});
+    return {};
   });
 }
 

@@ -7,8 +7,7 @@ namespace pledger::wallet {
 
 Error contradiction(ledger::SealNumber seal) {
   return {"feed_contradicted",
-          "a certificate contradicts seal " + std::to_string(seal) +
-              " of this wallet; audit the validators, then restore this wallet from its seed"};
+          "a certificate contradicts seal " + std::to_string(seal) + " as this wallet had read it"};
 }
 
 Chain::Chain(const ledger::LedgerId& ledger, const SharedSeal& from, ledger::ActCheck check_acts,
