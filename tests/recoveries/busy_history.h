@@ -29,6 +29,7 @@ class BusyHistory : public Line {
     const ledger::SealNumber kept = seals[below(seals.size())];
     SCOPED_TRACE(fmt::format("Kept up to position {}. Before: {}",
                              bank.ledger.seals().at(kept - 1).header.end, mill.story()));
+    if (below(3) == 0) without_undo_log = {&bank, &mill};
     recover(kept);
     std::ranges::sort(parties, {},
                       [this, ranks = std::array{dice_(), dice_(), dice_()}](Party* one) {

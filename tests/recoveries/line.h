@@ -34,6 +34,16 @@ struct Party : TestService {
     EXPECT_TRUE(Provenance{.has_place = true}.save(*storage));
     cut_power_and_restart();
   }
+  // So it must read the whole ledger again after a recovery.
+  void lose_undo_log() {
+    loop.run_for(2s);
+    wallet::WriteBatch batch;
+    for (const auto rows = storage->list("undo.1", {}); const wallet::Row& row : rows.value())
+      batch.tables["undo.1"][row.key] = std::nullopt;
+    EXPECT_TRUE(storage->apply_and_sync(batch));
+    cut_power_and_restart();
+    wait_until_ready();
+  }
   void confirm() {
     const json seen{{"last", get("/v1/recovery").at("last")}};
     EXPECT_EQ(call("administrator", "POST /v1/recovery/confirm", seen).status, 200);
@@ -57,11 +67,14 @@ struct Party : TestService {
     }
     return text;
   }
-  // In full, but for the name of the other side.
+  // In full, but for the name of the other side and the write-offs, which only a bank knows.
   std::multiset<std::string> loans_with(const std::string& member) {
     std::multiset<std::string> all;
     for (const json loans = get("/v1/loans?limit=1000"); json loan : loans.at("loans")) {
-      if (loan.at("member") == member && loan.erase("member") > 0) all.insert(loan.dump());
+      if (loan.at("member") != member) continue;
+      for (const char* field : {"member", "written_off"}) loan.erase(field);
+      if (loan["status"] == "written_off") loan["status"] = "open";
+      all.insert(loan.dump());
     }
     return all;
   }
@@ -101,6 +114,7 @@ struct Line {
   Party mill{consortium::kMill, bank};
   testing::VirtualLoop& loop = bank.loop;
   ledger::SealNumber gone = 0;
+  std::vector<Party*> without_undo_log;  // At each recovery.
 
   ledger::SealNumber now() {
     loop.run_for(1s);
@@ -121,6 +135,7 @@ struct Line {
         if (seal <= gone) file.clear();
       };
     }
+    for (Party* party : without_undo_log) party->lose_undo_log();
     for (auto& relay : bank.network.relays) relay = {.refuses = true};
     loop.run_for(5s);
     bank.network.recover(kept);

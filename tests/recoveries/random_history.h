@@ -31,10 +31,14 @@ class RandomHistory : public Line {
     const ledger::SealNumber kept = seals[below(seals.size())];
     const ledger::Position end = bank.ledger.seals().at(kept - 1).header.end;
     const bool is_bank_first = below(2) == 0;
-    expect_all_back(kept, is_bank_first, int(below(4)) * 700ms);
+    const Duration crash_after = int(below(4)) * 700ms;
+    if (!loses_history && below(2) == 0) without_undo_log = {&bank, &mill};
+    expect_all_back(kept, is_bank_first, crash_after);
     for (const json& payment : bank.payments("accepted")) {
       json answer = bank.enter("accept", payment["id"]);
-      EXPECT_EQ(answer["wire"]["by"], answer["receipt"]["position"] < end ? "you" : "unknown");
+      const json status = bank.get("/v1/loans/" + payment.value("id", "")).at("status");
+      const char* if_kept = status == "open" ? "you" : "nobody";
+      EXPECT_EQ(answer["wire"]["by"], answer["receipt"]["position"] < end ? if_kept : "unknown");
     }
   }
 

@@ -55,12 +55,14 @@ Result<> Premises::start() {
     own_chronicle_.fates.on_seal(seal, {});
     publish();
   };
+  const auto load = [this, publish] {
+    own_chronicle_ = {};
+    return own_chronicle_.attach(host->mailroom().store()).map(publish);
+  };
   Result<> started;
   reading.call([&] {
-    host->mailroom().observe({consortium::Chronicle::heeds, note});
-    started = own_chronicle_.attach(host->mailroom().store()).map(publish).and_then([this] {
-      return host->start();
-    });
+    host->mailroom().observe({consortium::Chronicle::heeds, note, load});
+    started = load().and_then([this] { return host->start(); });
     if (!started && host->mailroom().store().storage()->damage()) started = fail(fault_of_mail());
   });
   return started;

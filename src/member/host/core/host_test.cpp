@@ -5,7 +5,6 @@
 #include <random>
 
 #include "contracts/pool/wallet/test_party.h"
-#include "testing/known_bug.h"
 
 namespace pledger::pool {
 namespace {
@@ -194,6 +193,14 @@ struct HostedWorld : TestWorld {
   }
 };
 
+// Without the undo log, which lasts a day.
+size_t lasting_bytes_of(wallet::MemoryStorage& mail) {
+  size_t bytes = mail.size_bytes();
+  for (const auto rows = mail.list("undo.1", {}); const wallet::Row& row : rows.value())
+    bytes -= row.key.size() + row.value.size();
+  return bytes;
+}
+
 class Hosting : public ::testing::Test, public HostedWorld {};
 
 TEST_F(Hosting, WakingFetchesNothingAndWaitsForNoSealHoweverLongTheWalletSlept) {
@@ -201,11 +208,11 @@ TEST_F(Hosting, WakingFetchesNothingAndWaitsForNoSealHoweverLongTheWalletSlept) 
   EXPECT_EQ(host.ask(kMill, draw("INV-1", 1000)), Outcome::committed);
   host.wait_until_all_sleep();
   const size_t syncs = host.stores[kMill]->syncs();
-  const size_t mail_bytes = host.mail->size_bytes();
+  const size_t mail_bytes = lasting_bytes_of(*host.mail);
   add_seals(*this, 150);
   loop.run_for(5s);
   EXPECT_EQ(host.stores[kMill]->syncs(), syncs);
-  EXPECT_LT(host.mail->size_bytes(), mail_bytes + 1000);
+  EXPECT_LT(lasting_bytes_of(*host.mail), mail_bytes + 1000);
 
   for (auto& relay : network.relays) relay.silent = true;
   const Instant before = loop.now();
@@ -330,14 +337,14 @@ TEST_F(Hosting, MailGoesOnceABackupHasItAndAnOlderBackupWaitsForTheLedgersPast) 
   TestHost host(*this);
   host.ask(kMill, draw("INV-1", 100));
   const auto older = host.back_up(kMill);
-  const size_t at_first = host.mail->size_bytes();
+  const size_t at_first = lasting_bytes_of(*host.mail);
   for (int number = 0; number < 70; ++number) host.ask(kMill, draw(std::to_string(number), 1));
   host.wait_until_all_sleep();
-  const size_t growth = host.mail->size_bytes() - at_first;
+  const size_t growth = lasting_bytes_of(*host.mail) - at_first;
   const auto newest = host.back_up(kMill);
   from_alder(Operation::grant, kMill, 900);
   host.wait_until_all_sleep();
-  EXPECT_LT(host.mail->size_bytes(), at_first + growth / 5);
+  EXPECT_LT(lasting_bytes_of(*host.mail), at_first + growth / 5);
 
   for (const auto& backup : {newest, older}) {
     host.wait_until_all_sleep();
@@ -462,8 +469,76 @@ TEST_F(Hosting, AMemberGoesOnThoughARecoveryHasLostTheOldHistoryToo) {
     *has_gone_on = guest && (*guest)->wallet().ready() && (*guest)->wallet().losses().last() > 0;
   });
   loop.run_for(20s);
-  const testing::KnownBug bug("EPOCH-5");
   EXPECT_TRUE(*has_gone_on);
+}
+
+TEST_F(Hosting, NorDoesItNeedTheOldHistoryForMailThatABackupHadMadeNeedless) {
+  TestHost host(*this);
+  for (const MemberId member : {kMill, kPress}) host.ask(member, draw("OLD", 100));
+  add_seals(*this, 60);
+  host.wait_until_all_sleep();
+  const ledger::SealNumber gone = ledger.anchor().seal;
+  host.ask(kMill, draw("KEPT", 5));
+  loop.run_for(3s);
+  const ledger::SealNumber kept = ledger.anchor().seal;
+  from_alder(Operation::grant, kMill, 900);
+  loop.run_for(3s);
+  host.wait_until_all_sleep();
+  for (const MemberId member : {kMill, kPress}) host.back_up(member);
+  loop.run_for(3s);
+  network.recover(kept);
+  for (auto& relay : network.relays) {
+    relay.tamper = [gone](ledger::SealNumber seal, ledger::Part, Bytes& file) {
+      if (seal < gone) file.clear();
+    };
+  }
+  loop.run_for(20s);
+  EXPECT_EQ(host.wallet_of(kMill).losses().all().size(), 1U);
+  host.wallet_of(kMill).confirm_losses();
+  for (const MemberId member : {kMill, kPress}) {
+    const int64_t room = ledger.restore(member).balances.room.cents;
+    EXPECT_EQ(host.ask(member, draw("THE REST", room)), Outcome::committed);
+  }
+}
+
+TEST_F(Hosting, AHostThatWentBackToARivalSealReadsTheLedgerAgain) {
+  TestHost host(*this);
+  host.ask(kMill, draw("KEPT", 100));
+  loop.run_for(3s);
+  const ledger::SealNumber common = ledger.anchor().seal;
+  for (const char* ref : {"A", "B", "C"}) {
+    host.ask(kMill, draw(ref, 1));
+    loop.run_for(40s);
+  }
+  for (auto& relay : network.relays) relay = {.refuses = true};
+  loop.run_for(5s);
+  ledger.go_back_to(common);
+  from_alder(Operation::grant, kMill, 900);
+  network.recover(ledger.anchor().seal);
+  for (auto& relay : network.relays) relay = {};
+  loop.run_for(120s);
+  EXPECT_EQ(host.wallet_of(kMill).losses().all().size(), 3U);
+  host.wallet_of(kMill).confirm_losses();
+  EXPECT_EQ(host.ask(kMill, draw("C", 1)), Outcome::committed);
+  loop.run_for(5s);
+  const int64_t room = ledger.restore(kMill).balances.room.cents;
+  EXPECT_EQ(host.ask(kMill, draw("THE REST", room)), Outcome::committed);
+}
+
+TEST_F(Hosting, TheMailsUndoLogLastsADay) {
+  TestHost host(*this);
+  for (int number = 0; number < 30; ++number) host.ask(kMill, draw(std::to_string(number), 1));
+  host.wait_until_all_sleep();
+  host.back_up(kMill);
+  loop.run_for(3s);
+  const auto log_bytes = [&] { return host.mail->size_bytes() - lasting_bytes_of(*host.mail); };
+  const size_t full = log_bytes();
+  loop.set_clock_error(wallet::UndoLog::kOldest + 1h);
+  for (int batch = 0; batch < 3; ++batch) {
+    add_seals(*this, 1);
+    loop.run_for(3s);
+  }
+  EXPECT_LT(log_bytes(), full / 10);
 }
 
 TEST_F(Hosting, OneMembersFileDelaysAnothersDrawByLessThanAProof) {

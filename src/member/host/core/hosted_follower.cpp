@@ -10,6 +10,8 @@ namespace {
 // What a wallet learns from its mail it can learn again, so that may wait for the sync of its next
 // request. This halves a quiet wallet's syncs.
 constexpr Duration kLingerWithMail = std::chrono::seconds(30);
+constexpr Duration kPauseForHost = std::chrono::milliseconds(500);
+constexpr Duration kPatienceForMail = std::chrono::seconds(30);
 
 // It is *level* while it has all its mail. Its head is then the window's, and moves with no work
 // here. Otherwise its head is the last seal that it took, and it is collecting the rest.
@@ -112,16 +114,16 @@ class HostedFollower final : public wallet::Follower, Window::Addressee {
     collect();
   }
 
-  // The host has read the lost seals too, so it reads the ledger again before it has a head.
+  // The host has read the lost seals too, so it must first have gone back itself.
   void when_all_is_readable(Task task) override {
-    constexpr Duration kPause = std::chrono::milliseconds(500);
-    ports_.loop.after(kPause, lifetime_.guard([this, task = std::move(task)]() mutable {
-      const SharedSeal& head = window_.head();
-      head&& ledger::epoch_start_of(head->fields).epoch >= epoch_
-          ? task()
-          : when_all_is_readable(std::move(task));
-    }));
+    when_readable_ = std::move(task);
+    try_next_start_after(kPauseForHost);
   }
+  std::optional<ledger::SealHeader> last_seal_to_start_from() const override {
+    if (cursor_.number == 0) return std::nullopt;
+    return last_told_.number > cursor_.number ? last_told_ : cursor_;
+  }
+  bool needs_waypoints() const override { return false; }
 
   Result<> forget_all() override {
     PLEDGER_CHECK(is_stopped_);
@@ -155,6 +157,28 @@ class HostedFollower final : public wallet::Follower, Window::Addressee {
     stop();
     ports_.loop.post(
         lifetime_.guard([this] { ports_.on_recovery ? ports_.on_recovery() : go_on(); }));
+  }
+
+  void try_next_start_after(Duration delay) {
+    next_try_ = ports_.loop.start_timer(delay, [this] { try_next_start(); });
+  }
+
+  // The host's answer shows that the cursor is on the recovered ledger, and that all the mail after
+  // it is at hand. Mail from the genesis on may take a reading of the whole ledger, so it comes
+  // last.
+  void try_next_start() {
+    const SharedSeal& head = window_.head();
+    if (!head || ledger::epoch_start_of(head->fields).epoch < epoch_ || ports_.store.is_writing())
+      return try_next_start_after(kPauseForHost);
+    std::optional<wallet::DryStart> start = ports_.next_start();
+    if (!start) start = ports_.next_start();
+    try_next_start_after(kPatienceForMail);
+    window_.collect(seat_, start ? start->cursor : ledger::SealHeader(),
+                    trying_.emplace().guard([this](const Result<Bundle>& bundle) {
+                      if (!bundle) return try_next_start_after(kPauseForHost);
+                      next_try_ = {};
+                      ports_.loop.post(lifetime_.guard(std::move(when_readable_)));
+                    }));
   }
 
   void bring_tree_to_head() const {
@@ -271,6 +295,7 @@ class HostedFollower final : public wallet::Follower, Window::Addressee {
       }
     }
     telling_ = parcel;
+    last_told_ = seal->header;
     for (wallet::Listener* listener : listeners_) listener->on_seal(*seal, findings);
     telling_ = nullptr;
     if (parcel != nullptr) tree_.save();
@@ -290,6 +315,7 @@ class HostedFollower final : public wallet::Follower, Window::Addressee {
   wallet::Keyring keyring_;
   ledger::Epoch epoch_ = ports_.epoch;
   ledger::SealHeader cursor_;  // The last seal that had mail.
+  ledger::SealHeader last_told_;
 
   mutable wallet::SparseTree tree_;
   mutable std::shared_ptr<const Window::Edge> edge_;  // Where the tree is. Null unless it is level.
@@ -303,6 +329,9 @@ class HostedFollower final : public wallet::Follower, Window::Addressee {
   std::multimap<ledger::Position, Task> waiters_;
   std::optional<Error> failure_;
   std::optional<Lifetime> collecting_;
+  Task when_readable_;
+  Timer next_try_;
+  std::optional<Lifetime> trying_;
   Lifetime lifetime_;
 };
 

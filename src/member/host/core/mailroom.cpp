@@ -12,8 +12,16 @@ constexpr std::string_view kSavedTable = "mail.state.1";  // It has one row, wit
 constexpr std::string_view kLostHeads = "mail.lost_heads.1";
 constexpr std::string_view kEnrolments = "mail.members.1";
 
+// The log has the mail that one round of backups has made needless, for all the members together.
+constexpr uint64_t kMostUndoBytes = 1 << 30;
+
 constexpr Duration kPauseAfterFalseSeals = std::chrono::seconds(1);
 constexpr Duration kBetweenLooksAtStore = std::chrono::seconds(1);
+
+// What the host knows of recoveries and of validators never goes back.
+bool goes_back(std::string_view table) {
+  return table != kLostHeads && table != "sync.updates" && table != "sync.grounds";
+}
 
 }  // namespace
 
@@ -28,7 +36,14 @@ Mailroom::Mailroom(ReadingPorts ports, Workers& disk, std::shared_ptr<wallet::St
     : ports_(std::move(ports)),
       on_post_(std::move(on_post)),
       store_(ports_.loop, disk, std::move(storage)),
-      client_(ports_.loop, ports_.transport, ports_.validators) {}
+      client_(ports_.loop, ports_.transport, ports_.validators),
+      undo_log_(
+          store_, goes_back,
+          [this]() -> std::optional<wallet::UndoLog::Label> {
+            if (!head_) return std::nullopt;
+            return wallet::UndoLog::Label{head_->header.number, head_->header.unix_time_ms};
+          },
+          kMostUndoBytes) {}
 
 Result<> Mailroom::prepare(wallet::Store& store, const SealView& seal) {
   wallet::Bookmark bookmark(store);
@@ -54,13 +69,18 @@ void Mailroom::remove(Seat seat) {
   lacking_past_.erase(seat);
 }
 
-Result<> Mailroom::start() {
+Result<> Mailroom::load_head() {
   const auto saved = store_.get_as<Saved>(kSavedTable, {});
   PLEDGER_TRY(saved);
   saved_ = saved->value_or(Saved());
-  const auto head = wallet::Bookmark(store_).load(ports_.validators->ledger);
-  PLEDGER_TRY(head);
-  head_ = *head;
+  return wallet::Bookmark(store_).load(ports_.validators->ledger).map([this](SharedSeal&& head) {
+    head_ = std::move(head);
+  });
+}
+
+Result<> Mailroom::start() {
+  PLEDGER_TRY(load_head());
+  PLEDGER_TRY(undo_log_.load(head_ ? head_->header.number : 0));
   if (head_) ports_.validators->note_governors(ledger::governors_hash(head_->fields));
   PLEDGER_TRY(updates_.load(client_, head_ != nullptr));
   PLEDGER_TRY(load_lost_heads());
@@ -274,33 +294,82 @@ void Mailroom::on_recovery(bool is_contradicted) {
     sorter_.reset();
     backfill_.reset();
     lacking_past_.clear();
-    store_.when_durable([=, this] {
-      const auto kept = recovery_ahead();
-      if (is_contradicted || (kept && head_->header.number >= kept->number &&
-                              ledger::hash_of(head_->header) != kept->hash)) {
-        if (const Result<> emptied = start_over(); !emptied) return stop(emptied.error());
-      }
-      saved_.epoch = ports_.validators->set()->epoch();
-      store_.put(kSavedTable, {}, encode(saved_));
-      is_recovering_ = false;
-      confirm();
-      read_on();
-      post();
-      serve_all();
-    });
+    heed_recovery(is_contradicted);
   }));
 }
 
+void Mailroom::heed_recovery(bool is_contradicted) {
+  store_.when_durable([=, this] {
+    if (!store_.is_all_saved()) return heed_recovery(is_contradicted);
+    const auto kept = recovery_ahead();
+    const bool has_lost_seals = is_contradicted || (kept && head_->header.number >= kept->number &&
+                                                    ledger::hash_of(head_->header) != kept->hash);
+    if (const Result<> left = has_lost_seals ? leave_lost_seals() : Result<>(); !left)
+      return stop(left.error());
+    saved_.epoch = ports_.validators->set()->epoch();
+    store_.put(kSavedTable, {}, encode(saved_));
+    // The shelves show only what is durable.
+    store_.when_durable([=, this] { go_on_after_recovery(has_lost_seals); });
+  });
+}
+
+void Mailroom::go_on_after_recovery(bool has_left_seals) {
+  is_recovering_ = false;
+  if (saved_.epoch < ports_.validators->set()->epoch()) return on_recovery(false);
+  confirm();
+  read_on();
+  if (has_left_seals && head_ && !failure_) {
+    stop_at_head();
+    for (const auto& [seat, member] : members_) {
+      if (!member.enrolment.was_stranger || head_->registry().find(member.enrolment.address))
+        note_mail(seat, std::nullopt);
+    }
+  }
+  post();
+  serve_all();
+}
+
+Result<> Mailroom::leave_lost_seals() {
+  const SharedSeal lost = head_;
+  const Result<bool> has_rolled_back = roll_back();
+  PLEDGER_TRY(has_rolled_back);
+  if (!*has_rolled_back) PLEDGER_TRY(start_over());
+  store_.put(
+      kLostHeads, wallet::ordered_key(lost_heads_.size()),
+      encode(ledger::PublicState{lost->header, lost->tree.frontier(), lost->fields.entries()}));
+  lost_heads_.push_back(lost);
+  for (auto& [seat, member] : members_) member.last_mail = 0;
+  return {};
+}
+
+// It tries once. If the histories had parted sooner, reading on meets a contradiction.
+Result<bool> Mailroom::roll_back() {
+  const ledger::SharedSet validators = ports_.validators->set();
+  const ledger::Epoch epoch = ledger::epoch_start_of(head_->fields).epoch;
+  const ledger::Recovery& act = *validators->recovery_after(epoch);
+  const ledger::SealNumber agreed = std::min(act.kept.number, act.certificate.seal.number);
+  const auto point = agreed < head_->header.number ? undo_log_.last_point_at(agreed) : std::nullopt;
+  PLEDGER_TRY(point);
+  if (!*point) return false;
+  const auto way = undo_log_.way_back_to(**point);
+  PLEDGER_TRY(way);
+  PLEDGER_TRY(undo_log_.erase_all());
+  for (const auto& [table, rows] : *way) store_.write_all(table, rows);
+  PLEDGER_TRY(load_head());
+  spdlog::warn("a recovery has left out seals that the host read, and it goes back to seal {}",
+               head_->header.number);
+  PLEDGER_TRY(load_enrolments());
+  if (observer_) PLEDGER_TRY(observer_->load_again());
+  return true;
+}
+
 Result<> Mailroom::start_over() {
+  spdlog::warn("a recovery has left out seals that the host read, and it reads the ledger again");
   PLEDGER_TRY(shelves_.clear());
   PLEDGER_TRY(store_.clear({kEnrolments}));
   PLEDGER_TRY(bookmark_->start_over());
   bookmark_->save();
-  store_.put(
-      kLostHeads, wallet::ordered_key(lost_heads_.size()),
-      encode(ledger::PublicState{head_->header, head_->tree.frontier(), head_->fields.entries()}));
-  lost_heads_.push_back(std::exchange(head_, nullptr));
-  for (auto& [seat, member] : members_) member.last_mail = 0;
+  head_ = nullptr;
   saved_.last_stop = 0;
   return {};
 }

@@ -2,10 +2,12 @@
 //
 // A member is *enrolled* at some seal, and its mail is kept from there on. If its wallet needs any
 // from before, a Backfill fetches that. An empty store first reads up to the present with no
-// search, and enrols everyone there. So a new host, a lost store and a recovery take one path.
+// search, and enrols everyone there. So a new host and a lost store take one path. After a
+// recovery the mailroom undoes the lost seals, and takes that path only if its undo log cannot.
 #pragma once
 
 #include "host/core/backfill.h"
+#include "wallet/store/undo_log.h"
 #include "wallet/sync/bookmark.h"
 #include "wallet/sync/saved_updates.h"
 
@@ -31,6 +33,7 @@ class Mailroom {
   struct Observer {
     std::function<bool(const SealView* before, const SealView&)> heeds;
     std::function<void(const SealView&)> on_seal;  // For those, once they are certified.
+    std::function<Result<>()> load_again;          // The store has gone back to an earlier seal.
   };
 
   Mailroom(ReadingPorts ports, Workers& disk, std::shared_ptr<wallet::Storage> storage,
@@ -81,6 +84,7 @@ class Mailroom {
     bool has_had_backfill = false;
   };
 
+  Result<> load_head();
   Result<> load_lost_heads();
   Result<> load_enrolments();
   void enrol(Member& member);
@@ -97,7 +101,11 @@ class Mailroom {
   void confirm();
   std::optional<ledger::KeptSeal> recovery_ahead() const;
   void on_recovery(bool is_contradicted);
+  void heed_recovery(bool is_contradicted);
+  Result<> leave_lost_seals();
+  Result<bool> roll_back();
   Result<> start_over();
+  void go_on_after_recovery(bool has_left_seals);
   void watch_store();
   void stop(Error error);
 
@@ -117,6 +125,7 @@ class Mailroom {
   wallet::Client client_;
   wallet::SavedUpdates updates_{store_};
   Shelves shelves_{store_};
+  wallet::UndoLog undo_log_;
   Saved saved_;
   std::optional<Observer> observer_;
   std::map<Seat, Member> members_;

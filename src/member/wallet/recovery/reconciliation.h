@@ -6,11 +6,10 @@
 // wallet reads it before the new epoch's first seal.
 //
 // Most wallets' seals are the recovered ledger's, and their claims are only quick answers. Any
-// other erases what its contracts derive from the feed, and reads the ledger again. If that cannot
-// be read from the start, it goes back only as far as it must: see Rollback. Its history
-// stays as far as the ledger agrees with it, and the rest becomes claims.
-// RequestReplay then asks again for what is lost.
-// Each step that changes what the contracts have loaded ends in a reopening of the wallet.
+// other goes back to before the lost seals: see Rollback. If it cannot, it erases what its
+// contracts derive from the feed, and reads the ledger again. Its history stays as far as the
+// ledger agrees with it, and the rest becomes claims. RequestReplay then asks again for what is
+// lost. Each step that changes what the contracts have loaded ends in a reopening of the wallet.
 #pragma once
 
 #include "wallet/contract.h"

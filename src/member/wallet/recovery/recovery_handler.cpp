@@ -34,7 +34,6 @@ void RecoveryHandler::on_recovery() {
         "that the validators serve the ledger's history");
     stands_still_ = true;
     parts_.stand_still();
-    rollback_.begin_at_genesis();
     parts_.host.follower().when_all_is_readable(
         [this] { parts_.store.when_durable([this] { heed(); }); });
   });
@@ -47,14 +46,13 @@ void RecoveryHandler::heed() {
 }
 
 std::optional<DryStart> RecoveryHandler::next_start() {
-  return rollback_.next_start(parts_.client.validators().ledger,
-                              *validators().recovery_after(reconciliation_.epoch_read()));
+  return rollback_.next_start(*validators().recovery_after(reconciliation_.epoch_read()));
 }
 
 std::optional<UndoLog::Label> RecoveryHandler::label_of_batch() const {
-  const Follower& follower = parts_.host.follower();
-  if (!follower.can_start_midway() || !follower.was_level() || is_rereading()) return std::nullopt;
-  return UndoLog::Label{follower.progress().seal, follower.head()->header.unix_time_ms};
+  const std::optional<ledger::SealHeader> seal = parts_.host.follower().last_seal_to_start_from();
+  if (!seal || is_rereading()) return std::nullopt;
+  return UndoLog::Label{seal->number, seal->unix_time_ms};
 }
 
 void RecoveryHandler::on_caught_up(bool is_sole_witness) {

@@ -2,7 +2,7 @@
 // turn:
 //
 // 1. Reconciliation compares what the wallet had shown with the recovered ledger. If the wallet had
-//    read a lost seal, it reads the ledger again, or Rollback undoes the lost seals.
+//    read a lost seal, Rollback undoes those, or else it reads the whole ledger again.
 // 2. Losses lists the difference, which an administrator confirms.
 // 3. RequestReplay asks again for the member's lost requests, in their old order.
 #pragma once
@@ -37,7 +37,9 @@ class RecoveryHandler {
 
   Result<> load();  // The book must be loaded.
   // Call it in the task that opens the follower.
-  Result<> open(const Follower& follower) { return rollback_.load(follower); }
+  Result<> open(const Follower& follower) {
+    return rollback_.load(follower, parts_.client.validators().ledger);
+  }
   void close() { is_closing_ = true; }  // The wallet is about to reopen.
 
   // These three are for FollowerPorts.

@@ -20,11 +20,6 @@ bool is_logged(std::string_view table) {
   return std::ranges::none_of(kPrefixes, [&](auto prefix) { return table.starts_with(prefix); });
 }
 
-void write(Store& store, const std::string& table, const WriteBatch::Table& rows) {
-  for (const auto& [key, value] : rows)
-    value ? store.put(table, key, *value) : store.erase(table, key);
-}
-
 }  // namespace
 
 Rollback::Rollback(Loop& loop, Workers& disk, Store& store, std::shared_ptr<Commons> commons,
@@ -35,19 +30,25 @@ Rollback::Rollback(Loop& loop, Workers& disk, Store& store, std::shared_ptr<Comm
       commons_(std::move(commons)),
       log_(store, is_logged, std::move(label)) {}
 
-std::optional<DryStart> Rollback::next_start(const ledger::LedgerId& ledger,
-                                             const ledger::Recovery& act) {
+Result<> Rollback::load(const Follower& follower, const ledger::LedgerId& ledger) {
+  ledger_ = ledger;
+  needs_waypoint_ = follower.needs_waypoints();
+  return Bookmark::cursor_in(store_, ledger).and_then([this](const ledger::SealHeader& cursor) {
+    return log_.load(cursor.number);
+  });
+}
+
+std::optional<DryStart> Rollback::next_start(const ledger::Recovery& act) {
   if (std::exchange(point_, std::nullopt) || store_.is_writing()) return std::nullopt;
   const ledger::SealNumber agreed = std::min(act.kept.number, act.certificate.seal.number);
   std::optional<DryStart> start =
-      find_start(ledger, agreed - std::min(agreed, further_back_), /*may_step_back=*/true)
+      find_start(agreed - std::min(agreed, further_back_), /*may_step_back=*/true)
           .value_or(std::nullopt);
   further_back_ = start ? 2 * further_back_ + 1 : 0;
   return start;
 }
 
-Result<std::optional<DryStart>> Rollback::find_start(const ledger::LedgerId& ledger,
-                                                     ledger::SealNumber last, bool may_step_back) {
+Result<std::optional<DryStart>> Rollback::find_start(ledger::SealNumber last, bool may_step_back) {
   const auto point = log_.last_point_at(last);
   PLEDGER_TRY(point);
   if (!*point) return std::nullopt;
@@ -55,15 +56,21 @@ Result<std::optional<DryStart>> Rollback::find_start(const ledger::LedgerId& led
   PLEDGER_TRY(way);
   // It is gone within this task, so it saves nothing.
   Store as_then(loop_, disk_, store_.storage());
-  for (auto& [table, rows] : *way) write(as_then, table, rows);
+  for (auto& [table, rows] : *way) as_then.write_all(table, rows);
+  if (!needs_waypoint_) {
+    return Bookmark::cursor_in(as_then, ledger_).map([&](const ledger::SealHeader& cursor) {
+      point_ = *point;
+      return std::optional(DryStart{nullptr, cursor});
+    });
+  }
   Bookmark bookmark(as_then, commons_);
-  const Result<SharedSeal> waypoint = bookmark.load(ledger);
+  const Result<SharedSeal> waypoint = bookmark.load(ledger_);
   PLEDGER_TRY(waypoint);
   if (!*waypoint) return std::nullopt;
   const ledger::SealHeader cursor = bookmark.cursor();
   // The seals after the saved cursor have left traces too, and the dry run cannot vouch for them.
   if (may_step_back && cursor.number < (*point)->label.seal) {
-    auto earlier = find_start(ledger, cursor.number, /*may_step_back=*/false);
+    auto earlier = find_start(cursor.number, /*may_step_back=*/false);
     PLEDGER_TRY(earlier);
     if (*earlier) return DryStart{(*earlier)->waypoint, cursor};
   }
@@ -73,7 +80,6 @@ Result<std::optional<DryStart>> Rollback::find_start(const ledger::LedgerId& led
 
 Result<> Rollback::go(const Follower& follower, Marks* marks,
                       absl::FunctionRef<Result<>()> forget) {
-  const ledger::LedgerId ledger = follower.head()->ledger;
   const ledger::SealNumber read = follower.progress().seal;
   auto tables = store_.tables_changed_by(forget);
   PLEDGER_TRY(tables);
@@ -83,11 +89,11 @@ Result<> Rollback::go(const Follower& follower, Marks* marks,
   PLEDGER_TRY(way);
   Store as_then(loop_, disk_, store_.storage());  // For the tables that stay as they are.
   for (const auto& [table, rows] : *way)
-    write(tables->contains(table) ? store_ : as_then, table, rows);
+    (tables->contains(table) ? store_ : as_then).write_all(table, rows);
   if (marks != nullptr) PLEDGER_TRY(marks->skip_to(as_then));
   // Any seal that it had read may hold a transaction of the member's.
   Bookmark bookmark(store_, commons_);
-  PLEDGER_TRY(bookmark.load(ledger));
+  PLEDGER_TRY(bookmark.load(ledger_));
   bookmark.set_details_for_others(std::max(bookmark.details_for_others(), read));
   bookmark.save();
   return {};

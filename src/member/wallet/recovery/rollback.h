@@ -1,5 +1,5 @@
-// Takes a wallet back to before the seals that a recovery has lost, when the ledger's older history
-// is gone too, and cannot be read again. See Reconciliation for the usual way.
+// Takes a wallet back to before the seals that a recovery has lost, by its store's undo log. The
+// wallet then needs none of the ledger's older history, which takes long to read and may be gone.
 #pragma once
 
 #include "wallet/store/undo_log.h"
@@ -14,12 +14,11 @@ class Rollback {
   // `label` is as for UndoLog.
   Rollback(Loop& loop, Workers& disk, Store& store, std::shared_ptr<Commons> commons,
            std::function<std::optional<UndoLog::Label>()> label);
-  Result<> load(const Follower& follower) { return log_.load(follower.progress().seal); }
+  Result<> load(const Follower& follower, const ledger::LedgerId& ledger);
 
-  void begin_at_genesis() { point_.reset(); }
-  // For FollowerPorts::next_start. It alternates between the genesis and earlier states of the
-  // store, which go further back each time, since the histories may have parted at any seal.
-  std::optional<DryStart> next_start(const ledger::LedgerId& ledger, const ledger::Recovery& act);
+  // For FollowerPorts::next_start. It alternates between earlier states of the store and the
+  // genesis. The states go further back each time, since the histories may have parted at any seal.
+  std::optional<DryStart> next_start(const ledger::Recovery& act);
   // Whether the last start was such a state, and where its history ended.
   bool has_point() const { return point_.has_value(); }
   uint64_t history_end() const { return point_.value().history_end; }
@@ -28,14 +27,15 @@ class Rollback {
   Result<> go(const Follower& follower, Marks* marks, absl::FunctionRef<Result<>()> forget);
 
  private:
-  Result<std::optional<DryStart>> find_start(const ledger::LedgerId& ledger,
-                                             ledger::SealNumber last, bool may_step_back);
+  Result<std::optional<DryStart>> find_start(ledger::SealNumber last, bool may_step_back);
 
   Loop& loop_;
   Workers& disk_;
   Store& store_;
   std::shared_ptr<Commons> commons_;
   UndoLog log_;
+  ledger::LedgerId ledger_;
+  bool needs_waypoint_ = true;
   std::optional<UndoLog::Point> point_;
   ledger::SealNumber further_back_ = 0;
 };

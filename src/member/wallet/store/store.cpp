@@ -44,6 +44,10 @@ void Store::erase(std::string_view table, Bytes key) {
   open_table(table).insert_or_assign(std::move(key), std::nullopt);
 }
 
+void Store::write_all(std::string_view table, const WriteBatch::Table& rows) {
+  for (const auto& [key, value] : rows) value ? put(table, key, *value) : erase(table, key);
+}
+
 Result<> Store::clear(std::initializer_list<std::string_view> tables) {
   for (const std::string_view table : tables) {
     if (only_noting_) {
@@ -186,6 +190,7 @@ void Store::count_write(size_t bytes) {
   constexpr size_t kBytesPerRow =
       100;  // Finding a row's place costs about as much as writing these.
   open_bytes_ += kBytesPerRow + bytes;
+  ++writes_;
   write_within(is_full() ? Duration{} : linger_);
 }
 

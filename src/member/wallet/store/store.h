@@ -60,6 +60,7 @@ class Store {
 
   void put(std::string_view table, Bytes key, Bytes value);
   void erase(std::string_view table, Bytes key);
+  void write_all(std::string_view table, const WriteBatch::Table& rows);  // No value erases one.
   // Erases every row of each table, which it must first read.
   Result<> clear(std::initializer_list<std::string_view> tables);
   void append(HistoryRow row);
@@ -76,6 +77,7 @@ class Store {
   // The tables that `work` writes to or clears. None of those writes takes effect.
   Result<std::set<std::string>> tables_changed_by(absl::FunctionRef<Result<>()> work);
 
+  uint64_t writes() const { return writes_; }  // So far, in this run.
   bool is_writing() const { return writing_ != nullptr; }
   bool is_all_saved() const { return open_.empty() && !writing_; }
   // Whether the unsaved writes are as many as one batch should have. Readers wait while a batch is
@@ -149,6 +151,7 @@ class Store {
   Duration linger_ = kLinger;
   WriteBatch open_;
   size_t open_bytes_ = 0;
+  uint64_t writes_ = 0;
   std::function<void(const WriteBatch&)> before_batch_;
   std::optional<std::set<std::string>> only_noting_;  // Within `tables_changed_by`.
   std::vector<Task> open_waiters_;

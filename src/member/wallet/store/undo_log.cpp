@@ -83,7 +83,7 @@ Result<> UndoLog::add(const WriteBatch& batch) {
 Result<> UndoLog::trim(const Point& newest) {
   constexpr size_t kMostAtOnce = 64;
   const auto is_too_old = [&](const Point& point) {
-    return newest.offset - point.offset > kMostBytes ||
+    return newest.offset - point.offset > most_bytes_ ||
            point.label.unix_time_ms + kOldest / std::chrono::milliseconds(1) <
                newest.label.unix_time_ms;
   };

@@ -25,10 +25,14 @@ class UndoLog {
   using IsLogged = bool (*)(std::string_view table);
 
   // While `label` gives none, the log is empty.
-  UndoLog(Store& store, IsLogged is_logged, std::function<std::optional<Label>()> label)
-      : store_(store), is_logged_(is_logged), label_(std::move(label)) {}
+  UndoLog(Store& store, IsLogged is_logged, std::function<std::optional<Label>()> label,
+          uint64_t most_bytes = kMostBytes)
+      : store_(store), is_logged_(is_logged), label_(std::move(label)), most_bytes_(most_bytes) {}
   // It must come before the store's first batch. A log that ends before `seal` has missed some.
   Result<> load(uint64_t seal);
+
+  // The log begins again with this batch. The store must be durable.
+  Result<> erase_all();
 
   // For these two, no batch may be on its way to the disk.
   // The last point at which no seal after that one had been read, if the log goes back so far.
@@ -40,11 +44,11 @@ class UndoLog {
   Result<WriteBatch::Tables> overwritten() const;
   Result<> add(const WriteBatch& batch);
   Result<> trim(const Point& newest);
-  Result<> erase_all();
 
   Store& store_;
   IsLogged is_logged_;
   std::function<std::optional<Label>()> label_;
+  const uint64_t most_bytes_;
   uint64_t end_ = 0;        // The next offset. Zero if the log is empty.
   uint64_t last_seal_ = 0;  // A restart may read again from an earlier one.
   std::optional<Point> next_to_age_;

@@ -132,6 +132,7 @@ void Applier::take(const SharedSeal& given, std::span<const FoundRow> found, boo
   bookmark_.advance(*seal);
   taken_ = seal;
   if (is_new || seal->header.number >= head_number()) head_ = seal;
+  const uint64_t writes = ports_.store.writes();
   if (is_new) apply(seal, found);
   if (!is_new && !bookmark_.is_certified()) {
     for (Listener* listener : listeners_) {
@@ -140,7 +141,8 @@ void Applier::take(const SharedSeal& given, std::span<const FoundRow> found, boo
     }
   }
   if (skipped || is_waypoint) return save_waypoint(seal);
-  if (is_new && !found.empty()) save();
+  // A store must know of every seal that has left a trace in it, in case a recovery loses that.
+  if (is_new && (!found.empty() || ports_.store.writes() != writes)) save();
 }
 
 void Applier::apply(const SharedSeal& seal, std::span<const FoundRow> found) {

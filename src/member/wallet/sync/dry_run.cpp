@@ -11,7 +11,7 @@ constexpr Duration kPauseAfterFailure = std::chrono::seconds(5);
 DryRun::DryRun(const FollowerPorts& ports, const notes::Address& member, ledger::Epoch epoch,
                Task done)
     : ports_(ports), member_(member), epoch_(epoch), done_(std::move(done)) {
-  start(std::nullopt);
+  start(ports_.next_start());
 }
 
 void DryRun::start(const std::optional<DryStart>& from) {

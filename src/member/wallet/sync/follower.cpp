@@ -1,5 +1,7 @@
 #include "wallet/sync/follower.h"
 
+#include <spdlog/spdlog.h>
+
 #include "ledger/system_fields.h"
 #include "wallet/sync/chain.h"
 #include "wallet/sync/dry_run.h"
@@ -96,7 +98,9 @@ class FeedFollower final : public Follower {
   void when_all_is_readable(Task task) override {
     dry_run_.emplace(ports_, keyring_.first_address(), epoch_, std::move(task));
   }
-  bool can_start_midway() const override { return true; }
+  std::optional<ledger::SealHeader> last_seal_to_start_from() const override {
+    return was_level() ? std::optional(applier_.bookmark().cursor()) : std::nullopt;
+  }
   Result<> forget_all() override {
     has_forgotten_ = true;
     return applier_.forget_all();
@@ -127,7 +131,11 @@ class FeedFollower final : public Follower {
   // The seals that a recovery keeps may be rivals of those that the old validators certified.
   void on_contradicted() {
     if (ports_.on_recovery && head() && ledger::epoch_start_of(head()->fields).epoch < epoch_)
-      on_recovery();
+      return on_recovery();
+    failure_.value().message +=
+        ", and no recovery explains that. Audit the validators, and then restore this wallet from "
+        "its seed";
+    spdlog::error("{}", failure_->message);
   }
 
   const FollowerPorts ports_;

@@ -80,7 +80,8 @@ struct FollowerPorts {
   std::function<std::unique_ptr<SealSource>(const SourceParts&)> source = {};
   // Follower::tip or may_name_tip may have changed, though listeners have seen no seal.
   std::function<void()> on_tip = [] {};
-  // Where `when_all_is_readable` tries next, once it is stuck. None stands for the genesis.
+  // Where `when_all_is_readable` tries first, and whenever it is stuck. None stands for the
+  // genesis.
   std::function<std::optional<DryStart>()> next_start = [] { return std::nullopt; };
 };
 
@@ -158,10 +159,12 @@ class Follower {
   // While it is stopped, listeners see nothing and no waiter runs.
   virtual void stop() = 0;
   virtual void go_on() = 0;
-  // Runs `task` once the recovered ledger has proved to be readable from the start, or from the
-  // last `next_start`, which may be never. This one must stay stopped.
+  // Runs `task` once the recovered ledger has proved to be readable from the last `next_start`,
+  // which may be never. This one must stay stopped.
   virtual void when_all_is_readable(Task task) = 0;
-  virtual bool can_start_midway() const { return false; }  // Whether that asks `next_start`.
+  // The last seal that listeners have seen, if the store as it is now could be such a start.
+  virtual std::optional<ledger::SealHeader> last_seal_to_start_from() const { return {}; }
+  virtual bool needs_waypoints() const { return true; }  // Whether a start must have one.
   // Has the next follower on this store read from the start. This one must stay stopped.
   virtual Result<> forget_all() = 0;
 
