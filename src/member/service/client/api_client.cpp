@@ -89,7 +89,8 @@ Result<net::HttpResponse> ApiClient::send(net::HttpRequest request) const {
     one.headers.emplace_back("Authorization", "Bearer " + login_.token);
     auto outcome = std::make_shared<std::promise<Result<net::HttpResponse>>>();
     loop.call([&] {
-      client.request(std::move(one), kTimeout, [outcome](Result<net::HttpResponse> response) {
+      const Duration timeout = kTimeout + net::time_for_upload(one.body.size());
+      client.request(std::move(one), timeout, [outcome](Result<net::HttpResponse> response) {
         outcome->set_value(std::move(response));
       });
     });
