@@ -16,9 +16,6 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [ANSWER-21: checks at entry ignore an earlier acceptance or cancellation](bugs/ANSWER-21-checks-ignore-an-earlier-acceptance-or-cancellation.md) | Fixed in part |
 | [ANSWER-30: two copies each refuse what the other's commit covers](bugs/ANSWER-30-two-copies-refuse-crosswise.md) | Fixed in format 4 |
 | [ANSWER-48: a stop waits behind a parked acceptance](bugs/ANSWER-48-a-stop-waits-behind-a-parked-acceptance.md) | Fixed in part |
-| [BOOK-12: a wire is taken for the repeat of a payback of principal](bugs/BOOK-12-a-wire-repeats-a-payback-of-principal.md) | Fixed in part |
-| [BOOK-17: a fast clock dates a wire in the future](bugs/BOOK-17-a-fast-clock-dates-a-wire-in-the-future.md) | Fixed in part |
-| [BOOK-19: a bank keeps a time that a slow validator held back](bugs/BOOK-19-a-bank-keeps-a-time-that-was-held-back.md) | Fixed in part |
 | [BOOK-20: a bank that upgrades last misses its borrowers' greetings](bugs/BOOK-20-a-bank-that-upgrades-last-misses-greetings.md) | Open |
 | [BOOK-32: after a recovery, a line waits for a release that has lost its room](bugs/BOOK-32-a-line-waits-for-a-release-with-no-room.md) | Open |
 | [BOOK-34: after a recovery, a repayment waits for the cash of a reversed credit](bugs/BOOK-34-a-repayment-waits-for-a-reversed-credits-cash.md) | Open |
@@ -345,15 +342,22 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [BOOK-9: a borrower's disclosed statement lacked its rates and charges](bugs/BOOK-9-a-statement-lacked-what-was-received.md) | Fixed |
 | [BOOK-10: after a recovery, a wire repays another loan](bugs/BOOK-10-a-recovery-moves-a-wire-to-another-loan.md) | Fixed |
 | [BOOK-11: a wire that came to nothing reads as a payback of principal](bugs/BOOK-11-a-failed-wire-reads-as-principal.md) | Fixed |
+| [BOOK-12: a wire is taken for the repeat of a payback of principal](bugs/BOOK-12-a-wire-repeats-a-payback-of-principal.md) | Fixed |
 | [BOOK-13: a late payback's repeat is a conflict without its value date](bugs/BOOK-13-a-late-paybacks-repeat-is-a-conflict.md) | Fixed |
 | [BOOK-14: a recovery reopened a loan that had been repaid after a credit](bugs/BOOK-14-a-recovery-reopened-a-loan-behind-a-credit.md) | Fixed |
 | [BOOK-15: an undated payback of principal overtakes a credit](bugs/BOOK-15-a-payback-overtakes-a-credit.md) | Fixed |
 | [BOOK-16: a credit that awaited its reversal misled a wire](bugs/BOOK-16-a-stale-credit-misled-a-wire.md) | Fixed |
+| [BOOK-17: a fast clock dates a wire in the future](bugs/BOOK-17-a-fast-clock-dates-a-wire-in-the-future.md) | Fixed |
 | [BOOK-18: a slow clock that is put right dates a waiting wire back](bugs/BOOK-18-a-mended-clock-dates-a-wire-back.md) | Fixed |
+| [BOOK-19: a bank keeps a time that a slow validator held back](bugs/BOOK-19-a-bank-keeps-a-time-that-was-held-back.md) | Fixed |
 | [BOOK-24: a credit was booked and reversed for ever](bugs/BOOK-24-a-credit-was-booked-and-reversed-for-ever.md) | Fixed |
 | [BOOK-26: a late wire is said to be dated before its loan](bugs/BOOK-26-a-late-wire-is-said-to-be-before-its-loan.md) | Fixed |
 | [BOOK-30: each dated wire of a file reads every loan](bugs/BOOK-30-each-dated-wire-reads-every-loan.md) | Fixed |
 | [BOOK-31: after a recovery, requests wait for a credit that never comes](bugs/BOOK-31-requests-wait-for-a-credit-that-never-comes.md) | Fixed |
+| [BOOK-35: a wire repays a loan that is not paid out yet](bugs/BOOK-35-a-wire-repays-a-loan-that-is-not-paid-out.md) | Fixed |
+| [BOOK-36: a payback could be dated tomorrow, and the journal had days of its own](bugs/BOOK-36-entries-had-several-days.md) | Fixed |
+| [BOOK-37: an extension between two pages hid loans](bugs/BOOK-37-a-cursor-moved-with-its-loan.md) | Fixed |
+| [BOOK-38: repaid and written-off loans misled a bank](bugs/BOOK-38-closed-loans-misled-a-bank.md) | Fixed |
 | [BUILD-1: a program that had linked could not load](bugs/BUILD-1-a-linked-program-could-not-load.md) | Fixed |
 | [CELL-1: a saved answer outranked the file](bugs/CELL-1-saved-answers-outranked-the-file.md) | Fixed |
 | [CELL-2: loan columns had a second, laxer reader](bugs/CELL-2-loan-columns-had-a-laxer-reader.md) | Fixed |
@@ -622,6 +626,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [PAGE-10: two dialogs show a wire as $0.00](bugs/PAGE-10-two-dialogs-show-a-wire-as-nothing.md) | Fixed |
 | [PAGE-11: Lines on a past day fills Terms with that day's terms](bugs/PAGE-11-a-past-day-fills-in-old-terms.md) | Fixed |
 | [PAGE-12: Undo acceptance fails for a loan that was partly set off](bugs/PAGE-12-a-loan-that-was-set-off-cannot-be-undone.md) | Fixed |
+| [PAGE-13: the reports of one closed day disagreed](bugs/PAGE-13-reports-of-a-closed-day-disagreed.md) | Fixed |
 | [PAGE-14: the page said or did something else than the clerk meant](bugs/PAGE-14-the-page-said-or-did-something-else.md) | Fixed |
 | [PAGE-15: smaller faults of the page](bugs/PAGE-15-smaller-faults-of-the-page.md) | Fixed |
 | [PEER-1: one operator's false snapshot got a second spend certified](bugs/PEER-1-a-false-snapshot-certified-a-second-spend.md) | Fixed |

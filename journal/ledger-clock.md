@@ -22,4 +22,4 @@ While it is in doubt, calls wait up to two seconds, no transaction is planned, a
 After a jump in an outage, wires and value dates get `catching_up` until the outage ends. A wrong clock costs one more row in the store for each open request.
 A stop is never turned away. One that is entered in doubt is dated by the steady clock after a jump, and by the calendar if the ledger was lost just after a start.
 
-**What goes by the calendar still.** An exporter's own check of a line's tenor and expiry does, which is [what is left of BOOK-17](bugs/BOOK-17-a-fast-clock-dates-a-wire-in-the-future.md). Governance takes the earlier of the calendar and the seal on purpose, as a check on validators that lie about the time. If the validators' own clocks jump on an idle ledger, a running wallet learns of it only from the next seal.
+**What goes by the calendar still.** Since 0.7, an exporter whose line has a tenor or an expiry [checks its clock too](bugs/BOOK-17-a-fast-clock-dates-a-wire-in-the-future.md). Any other exporter's reports go by its calendar, and nothing that it decides does. Governance takes the earlier of the calendar and the seal on purpose, as a check on validators that lie about the time. If the validators' own clocks jump on an idle ledger, a running wallet learns of it only from the next seal.

@@ -1,6 +1,6 @@
 # BOOK-12: a wire is taken for the repeat of a payback of principal
 
-**Found by** the tester of the clients and their record, before release 0.6.
+**Fixed. Found by** the tester of the clients and their record, before release 0.6.
 
 **How it showed.** A clerk entered 4,000.00 as principal, and it awaited approval. The same reference with `wired` got 202, and later 200 `committed`, and a `pay-wired` row was `committed` too. The loan's fee and interest of 200.00 were not paid. Other details are to get 409 `conflict`, as they do if the wire comes first.
 
@@ -18,8 +18,13 @@ The serial of its transaction has a bit for each, which tells the other copies a
 **The third fix.** A payback that fails has no bit, so at another copy a wire got its refusal in place of `conflict`. But the ledger has a wire that failed as a whole sum. So another copy's failed payback of principal alone now counts as stated.
 That is wrong for a dated wire with no charge that was split before it failed, by release 0.5 or before a recovery. Its repeat at another copy gets `conflict` in place of its refusal. Neither books anything, and it can be tried again.
 
-**Left.** The check is made at entry, so a wire that is already waiting at another copy, or in a file, takes the payback's answer. Sending it again gives `conflict`. `WiresAtTwoCopies.NorIsOneThatWasAlreadyWaiting…` is expected to fail.
+**Left in 0.6.** The check was made at entry, so a wire that was already waiting at another copy, or in a file, took the payback's answer.
 A cure would put the serial's bit into the wallet's own form of the payback, where the comparison of repeats can see it. History, disclosures and the check after a recovery all read that form, so it was not tried.
+
+**The last fix, in 0.7.** A dated payback of principal now says so itself. From its entry it states that it passes over newer loans, which it does anyway and which no wire states. So the plain comparison of two requests tells them apart, whether the payback is open, committed or refused, at every copy and in every file.
+That is the mark which was not chosen above, and only 0.5 stood in its way. It costs such a payback two bytes, unless it names a loan. The triage proposed asking `StatedPrincipal` wherever requests are compared, which would have put the store behind a dozen pure functions.
+The serial's bit stays for the paybacks of 0.6. So a wire that is waiting at a copy on 0.7 can still take the answer of a payback that a copy on 0.6 books meanwhile, until that copy is upgraded.
+`WiresAtTwoCopies.NorIsOneThatWasAlreadyWaiting…` lost its mark, and `AWaitingOneGetsAConflict…` adds a single wire and a refused payback.
 
 **Tests.** `bug_BOOK_12_*`, `Wires.OneIsNoRepeatOfAPaybackOfPrincipal`, which lost its mark, and `WiresAtTwoCopies.*`.
 
