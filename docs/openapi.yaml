@@ -1464,6 +1464,7 @@ paths:
                 required: [next_act, capacity, frozen, members, banks, suspended, locked, retired, contracts]
                 properties:
                   next_act: {type: integer, description: "How many acts there have been, with the genesis."}
+                  ledger_format: {type: integer, description: "The one in use. It rises when the validators carry out a `new-format` act."}
                   capacity: {$ref: "#/components/schemas/Amount"}
                   frozen: {type: boolean}
                   members: {type: integer}

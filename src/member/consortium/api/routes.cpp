@@ -21,6 +21,7 @@ Json with(Json object, const char* key, Json value) {
 
 Json governance_json(const PublicView& view) {
   Json answer{{"next_act", act_count(view.fields)},
+              {"ledger_format", static_cast<int>(ledger::format_of(view.fields))},
               {"capacity", to_string(view.pool->capacity())},
               {"frozen", view.pool->terms().frozen},
               {"members", view.pool->registry().size()}};
