@@ -467,14 +467,20 @@ paths:
       parameters:
         - &format {name: format, in: query, schema: {enum: [json, csv], default: json}}
         - $ref: "#/components/parameters/until"
+        - &as-of
+          name: as_of
+          in: query
+          description: In place of `until`. A time that is still to come gives what will be then if nothing more is entered.
+          schema: {type: string}
         - {name: search, in: query, description: "This and the rest choose among `lines`. Text in the member's name, in any case.", schema: {type: string}}
         - name: only
           in: query
           description: Those where this is above zero, or true.
           schema: &line-measure {enum: [limit, exposure, awaiting, cut, written_off, reversing, stopped]}
-        - {name: order, in: query, description: The largest first., schema: *line-measure}
+        - {name: order, in: query, description: "The largest first, or by name.", schema: {anyOf: [*line-measure, {enum: [name]}]}}
         - {name: limit, in: query, description: "By default, all.", schema: *count}
-        - {name: offset, in: query, schema: *count}
+        - {name: after, in: query, description: "The last page's `next_after`. Each page has the lines that the first chose, in their order then, with their present figures.", schema: {type: string}}
+        - {name: offset, in: query, description: "How many to leave out. To read page by page use `after`, since a line's place can change.", schema: *count}
       responses:
         "200":
           description: With `limit` or `order` they go by name, and otherwise by the members' admission.
@@ -487,6 +493,7 @@ paths:
                   totals: {$ref: "#/components/schemas/LineAmounts", description: "Of all that it lends, chosen or not."}
                   borrowed: {type: array, items: {$ref: "#/components/schemas/Line"}}
                   count: {type: integer, description: "With `limit`, how many were chosen."}
+                  next_after: {type: [string, "null"]}
                   until: *closed-until
                   complete: *complete
             text/csv:
@@ -499,7 +506,7 @@ paths:
       summary: What happened on one line in a period, and what it cost. Periods add up exactly.
       parameters:
         - {name: member, in: query, required: true, schema: {type: string}}
-        - &side {name: side, in: query, description: "By default, `lent` for a bank.", schema: {enum: [lent, borrowed]}}
+        - &sides {name: side, in: query, description: "By default, `lent` for a bank. Only CSV has `both`, with what is lent first.", schema: {enum: [lent, borrowed, both]}}
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/until"
         - *format
@@ -528,6 +535,7 @@ paths:
                         id: {type: [string, "null"], description: Of the payment or the payback.}
                         amount: {$ref: "#/components/schemas/Amount"}
                         details: {$ref: "#/components/schemas/LoanDetails"}
+                        value_date: {$ref: "#/components/schemas/Date", description: "If it moved money, or undoes an entry that did."}
                         change: {$ref: "#/components/schemas/Amount", description: "To `paid_out` less `set_off`."}
                         line: {$ref: "#/components/schemas/LineAmounts", description: After it.}
                         receipt: {$ref: "#/components/schemas/Receipt"}
@@ -548,7 +556,7 @@ paths:
       x-role: view
       summary: The accepted payments, with what is owed on each.
       parameters:
-        - *side
+        - &side {name: side, in: query, description: "By default, `lent` for a bank.", schema: {enum: [lent, borrowed]}}
         - &line-member {name: member, in: query, description: The other side of the line., schema: {type: string}}
         - &on
           name: "on"
@@ -556,19 +564,25 @@ paths:
           description: As they would stand on this day if nothing more were paid. What has a later value date is left out.
           schema: {$ref: "#/components/schemas/Date"}
         - $ref: "#/components/parameters/until"
-        - {name: status, in: query, description: "`open` includes `overdue`.", schema: &loan-status {enum: [open, overdue, repaid, cancelled]}}
+        - *as-of
+        - name: status
+          in: query
+          description: "`open` is all that have principal outstanding, and `owing` also those that owe only charges. `written_off` includes those that are so in part."
+          schema: {enum: [open, overdue, owing, written_off, repaid, cancelled]}
         - {name: age, in: query, description: Open ones that are so many days overdue., schema: &age {enum: [current, 1-30, 31-60, 61-90, over-90]}}
         - {name: due_from, in: query, schema: {$ref: "#/components/schemas/Date"}}
         - {name: due_until, in: query, description: Not included., schema: {$ref: "#/components/schemas/Date"}}
         - {name: ref, in: query, description: The whole reference of the payment., schema: {type: string}}
+        - {name: id, in: query, schema: {type: string}}
         - {name: limit, in: query, description: "By default, all.", schema: {type: integer, minimum: 1, maximum: 1000}}
         - {name: after, in: query, description: The last page's `next_after`., schema: {type: string}}
         - *format
       responses:
         "200":
           description: >
-            They go line by line, the newest first. But with `limit` and no `ref`, for the present or a coming day,
-            `open` and `overdue` ones go by their due dates.
+            They go line by line, the newest first. But with `limit` and no `ref` or `id`, for the present or a coming day,
+            `open` and `overdue` ones go by their due dates. Every page then has the loans that were open at the first
+            page, in their order then. One that no longer passes is left out, so a page may be short though more follow.
           content:
             application/json:
               schema:
@@ -588,6 +602,8 @@ paths:
       summary: One loan, with all that was booked on it.
       parameters:
         - {name: id, in: path, required: true, schema: {type: string}}
+        - $ref: "#/components/parameters/until"
+        - *as-of
       responses:
         "200":
           description: The loan as it stands.
@@ -621,7 +637,7 @@ paths:
       parameters: [*side, *line-member]
       responses:
         "200":
-          description: They are as they stand now. `/v1/loans` has them all among the `repaid`.
+          description: They are as they stand now. `/v1/loans` has them all among the `owing`.
           content:
             application/json:
               schema:
@@ -640,6 +656,7 @@ paths:
         - *line-member
         - *on
         - $ref: "#/components/parameters/until"
+        - *as-of
         - {name: limit, in: query, description: "The most `lines`. By default, all.", schema: *count}
         - *format
       responses:
@@ -681,7 +698,7 @@ paths:
       x-role: view
       summary: A period's loans in double entry, with each line's accrued interest and fees at its end.
       parameters:
-        - *side
+        - *sides
         - *line-member
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/until"
@@ -826,6 +843,7 @@ paths:
                         time: {type: string}
                         details: {type: object, description: Any `interest` and `fees` that were wired beside the amount.}
                         reversal: {enum: [pending, done]}
+                        irreversible: {const: true, description: "It is between banks, or the wallet made it from a credit, so no clerk reverses it."}
                       additionalProperties: false
         default: *error
   /v1/payments/{id}:
@@ -2768,7 +2786,7 @@ components:
     Wire:
       description: >
         Who wires the real money. An acceptance has it when it is entered or asked after. It is `nobody`
-        unless the acceptance has committed. Pass one that is `unknown` to an administrator. A wallet that
+        unless the acceptance has committed, and once its loan is repaid or written off. Pass one that is `unknown` to an administrator. A wallet that
         would say `you`, and is not level with the ledger, answers `catching_up` instead.
       required: [by, message]
       properties:
@@ -2881,7 +2899,7 @@ components:
         amount: {$ref: "#/components/schemas/Amount"}
         time: *time
         status: {$ref: "#/components/schemas/PaymentStatus"}
-        due: {$ref: "#/components/schemas/Date", description: If it has one. Accepting the payment agrees to it.}
+        due: {$ref: "#/components/schemas/Date", description: "If it has one. Accepting the payment agrees to it, and an extension of its loan changes it."}
         reason: {enum: *objections, description: "Why it goes back, unless a clerk simply returned it."}
         decided_at: *text-or-null
         decided_by: {type: [string, "null"], description: "At the bank, the clerk who accepted, returned or cancelled it, if known."}
@@ -2898,7 +2916,8 @@ components:
         ref: *text-or-null
         member: {type: string, description: The other side.}
         "on": {$ref: "#/components/schemas/Date", description: The day of these figures.}
-        status: *loan-status
+        status: {enum: [open, overdue, written_off, repaid, cancelled], description: Only a bank knows that one is written off.}
+        written_off: {$ref: "#/components/schemas/Amount", description: "At a bank, the part of `outstanding` that is, if any."}
         principal: {$ref: "#/components/schemas/Amount"}
         repaid: {$ref: "#/components/schemas/Amount"}
         outstanding: {$ref: "#/components/schemas/Amount"}
