@@ -1,6 +1,6 @@
 # EPOCH-19: after a recovery has lost coded history, no validator may ever fail
 
-**Fixed in part. Found by** the tester of the fix of [EPOCH-5](EPOCH-5-notes-erased-for-a-history-that-is-gone.md), before release 0.6.
+**Fixed,** in part for release 0.6 and [wholly for 0.7](#release-07-the-verdict-is-saved). **Found by** the tester of the fix of [EPOCH-5](EPOCH-5-notes-erased-for-a-history-that-is-gone.md), before release 0.6.
 
 **How it showed.** Nine validators were recovered with `--accept-loss`, seven of them on blank disks. The ledger committed, but `pledger status` went on showing those seven as `rebuilding`, and said that 0 more may fail. Where only the oldest segment was lost, all nine were still `rebuilding` after two minutes.
 The runbook's restart waits for `--may-fail 1`, so an operator who follows it can never restart or upgrade a validator. Changes of the set and of the bound on old disks wait for the same, which was read and not run.
@@ -15,9 +15,15 @@ Nothing is saved or erased. A segment that is gone is tried again every 30 s, an
 
 **Cost.** One more kind of message, which a validator on 0.5 counts as a bad one. After a start, a validator tries each lost segment once before it is ready.
 
-**What is left.** If all validators restart while one stays down, and that one could hold the last shard needed, they are `rebuilding` until it is started or replaced. `ShortOfShards.LostHistoryStaysUncountedWhenAllRestartWhileOneIsDown` is expected to fail. Saving what is gone would cure it, and was not tried.
+**What 0.6 left.** If all validators restart while one stays down, and that one could hold the last shard needed, they are `rebuilding` until it is started or replaced. `ShortOfShards.LostHistoryStaysUncountedWhenAllRestartWhileOneIsDown` is expected to fail. Saving what is gone would cure it, and was not tried.
 
 **Tests.** `bug_EPOCH_19_*` was expected to fail, and now passes. `NewEpoch.GetsItsMarginBackThoughHistoryIsLostAndKeepsItAcrossRestarts` and `RebuildsLostHistoryOnceAnotherShardOfItTurnsUp` fail without the fix. `GivesUpNoHistoryOfWhichAValidatorThatIsDownHasTheLastShardNeeded` guards it.
 
 **The tester of the fix** recovered seven validators from one disk, with four segments lost. All served, counted those four as gone, and had a margin of three. The staged test asserts what it did, and only waits longer.
 The margin counts a validator that has given a segment up, which misled the drafter in [EPOCH-31](EPOCH-31-a-drafter-that-wakes-drops-the-only-copy.md).
+
+## Release 0.7: the verdict is saved
+
+A validator now notes the segments that it has given up in `gone-segments`, and a start takes that note for any whose shard is still missing. It goes on trying them, from its peers and from [archives](../archive.md), and takes a segment off the note once it has the shard.
+Without that last step, a shard that was rebuilt and later rotted would not count against the margin, which `ASegmentThatWasGoneAndIsRebuiltCountsAgainWhenItsShardIsLost` guards.
+If the note is lost, the validator counts again as in 0.6. `LostHistoryStaysUncountedWhenAllRestartWhileOneIsDown` failed on 43f3483d, and lost only its mark.

@@ -161,7 +161,7 @@ Result<Contents::SharedObject> Contents::object_with(ledger::SealNumber seal) {
     auto object = get_seals(*bucket_, name, *set);
     if (!object && !is_lost_object(object.error())) return fail(object.error());
     if (!object) continue;
-    const auto shared = std::make_shared<const SealsObject>(std::move(*object));
+    auto shared = std::make_shared<const SealsObject>(std::move(*object));
     lock.lock();
     if (set == set_) recent_.push_front(shared);
     size_t bytes = 0;

@@ -23,7 +23,7 @@ Result<> JudgedLedger::open_disk() try {
 }
 
 Result<> JudgedLedger::open() {
-  const Result<> opened = open_disk();
+  Result<> opened = open_disk();
   if (opened || opened.error().code != store::kDamaged) return opened;
   spdlog::warn("{}; making the ledger's state again from the archive", opened.error().message);
   return start_again();

@@ -42,7 +42,8 @@ class DiskSource final : public Source {
     PLEDGER_TRY(certificates);
     certificates_ = std::move(*certificates);
     if (newest) certificates_->add(*newest);
-    return store::Archive::open(disk_).map([&](auto&& seals) { seals_ = std::move(seals); });
+    return store::Archive::open(disk_).map(
+        [&](std::unique_ptr<store::Archive>&& seals) { seals_ = std::move(seals); });
   }
 
   std::string name() const override { return name_; }

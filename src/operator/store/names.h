@@ -19,6 +19,7 @@ inline constexpr const char* kCertificateName = "certificate";
 inline constexpr const char* kRivalsName = "rivals";
 inline constexpr const char* kBadProofName = "bad-proof";
 inline constexpr const char* kEpochName = "epoch";
+inline constexpr const char* kGoneName = "gone-segments";
 
 // A number follows each of these.
 inline constexpr const char* kLogPrefix = "log-";
@@ -48,7 +49,8 @@ inline constexpr size_t kNumberDigits = 12;
 inline bool is_stores_name(std::string_view name) {
   constexpr std::array kNames{kIdentityName, kCheckpointName,  kSuspectRunsName, kSnapshotName,
                               kAddressName,  kCertificateName, kRivalsName,      kEpochName,
-                              kBadProofName, kSpentAuditName,  kOwnerName,       kClocksName};
+                              kBadProofName, kSpentAuditName,  kOwnerName,       kGoneName,
+                              kClocksName};
   constexpr std::array kPrefixes{kLogPrefix,        kNewestLogPrefix,    kSetAsidePrefix,
                                  kSparePrefix,      kSealsPrefix,        kIndexPrefix,
                                  kRepairPrefix,     kRunPrefix,          kKeptCheckpointPrefix,

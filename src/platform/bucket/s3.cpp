@@ -55,7 +55,7 @@ Result<std::string> read_s3_key(const std::filesystem::path& file) {
   if (file.empty()) return fail("bad_config", "`s3_endpoint` needs `s3_key_file`");
   const auto text = read_text_file(file);
   PLEDGER_TRY(text);
-  const std::string key(absl::StripAsciiWhitespace(*text));
+  std::string key(absl::StripAsciiWhitespace(*text));
   const size_t colon = key.find(':');
   if (colon == 0 || colon == std::string::npos || colon + 1 == key.size() ||
       !std::ranges::all_of(key, absl::ascii_isgraph)) {

@@ -39,8 +39,8 @@ Result<S3Document> read_s3_document(ByteView xml) {
   XML_SetCharacterDataHandler(parser.get(), [](void* state, const char* text, int size) {
     static_cast<S3Parsing*>(state)->text.append(text, size);
   });
-  if (XML_Parse(parser.get(), as_text(xml).data(), static_cast<int>(xml.size()), XML_TRUE) !=
-      XML_STATUS_OK) {
+  if (XML_Parse(parser.get(), reinterpret_cast<const char*>(xml.data()),
+                static_cast<int>(xml.size()), XML_TRUE) != XML_STATUS_OK) {
     return fail("io", "the storage's reply is not XML");
   }
   return std::move(parsing.document);

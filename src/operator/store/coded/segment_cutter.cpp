@@ -23,6 +23,7 @@ Result<> SegmentCutter::measure(const Archive& archive, ledger::SealNumber head)
 
 std::optional<ledger::SealNumber> SegmentCutter::due() const {
   if (bytes_ <= sizes_.whole_bytes || cuts_.size() == 1) return std::nullopt;
+  if (measured() - cuts_.front().last < sizes_.whole_seals) return std::nullopt;
   return cuts_.front().last;
 }
 

@@ -8,7 +8,7 @@
 namespace pledger::store {
 
 // Decides where segments end, from the sizes of the seals that are not coded. The oldest are due
-// once all of them together pass the budget for whole history.
+// once all of them together pass the budget for whole history, and enough seals follow them.
 class SegmentCutter {
  public:
   SegmentCutter(const HistorySizes& sizes, ledger::SealNumber coded_through)

@@ -3,18 +3,27 @@
 #include "base/check.h"
 #include "store/coded/catalogue.h"
 #include "store/coded/shard_file.h"
+#include "store/names.h"
 
 namespace pledger::validator {
 namespace {
 
 constexpr size_t kSegmentsInStep = 256;
+constexpr uint8_t kGoneVersion = 1;
 
 }  // namespace
+
+Result<> save_gone(store::FileSystem& disk, const std::vector<SegmentRun>& gone) {
+  return store::save_checked(disk, store::kGoneName, kGoneVersion, gone);
+}
 
 Result<> ChainWalk::step(store::FileSystem& disk, ledger::HolderId self,
                          std::span<const store::Segment> copies) {
   absent.clear();
   needs_copy = false;
+  const auto gone =
+      store::load_checked<std::vector<SegmentRun>>(disk, store::kGoneName, kGoneVersion)
+          .value_or(std::vector<SegmentRun>{});
   for (size_t count = 0; count < kSegmentsInStep && !is_done(); ++count, --unchecked) {
     auto segment = store::load_segment(disk, unchecked - 1);
     if (!segment && !store::is_lost(segment.error())) return fail(segment.error());
@@ -28,7 +37,7 @@ Result<> ChainWalk::step(store::FileSystem& disk, ledger::HolderId self,
     const store::SegmentPlan& plan = segment->plan;
     const Result<bool> is_held = plan.shard_of(self) ? has_shard(disk, *segment, self) : true;
     PLEDGER_TRY(is_held);
-    if (!*is_held) absent.push_back({plan.index, plan.first});
+    if (!*is_held) absent.push_back({plan.index, plan.first, covers(gone, plan.index)});
     expected = plan.previous;
   }
   return {};

@@ -14,6 +14,7 @@ struct ChainWalk {
   struct Absent {
     store::SegmentIndex index = 0;
     ledger::SealNumber first = 0;
+    bool was_gone = false;  // As the disk has noted.
   };
 
   ledger::CodedHistory from;
@@ -29,6 +30,10 @@ struct ChainWalk {
   Result<> step(store::FileSystem& disk, ledger::HolderId self,
                 std::span<const store::Segment> copies);
 };
+
+// Notes which segments nobody can rebuild. After a restart a validator could not find that out
+// again while another is down, since that one might have the last shard needed.
+Result<> save_gone(store::FileSystem& disk, const std::vector<SegmentRun>& gone);
 
 // A set that takes one bit of memory for each segment.
 class SegmentSet {

@@ -46,11 +46,12 @@ ShardKeeper::ShardKeeper(Context& context, std::shared_ptr<store::StoredLedger> 
       alarm_(context.threads.loop, [this] { work(); }) {}
 
 bool ShardKeeper::holds_all() const {
-  return inventory_.lost() == 0 && stored_->archive().first() <= inventory_.checked().through + 1;
+  return inventory_.lost() == 0 && !has_given_up_more_ &&
+         stored_->archive().first() <= inventory_.checked().through + 1;
 }
 
 bool ShardKeeper::has_work() const {
-  return working_ || must_check() || coding_ || inventory_.oldest_codable() ||
+  return working_ || must_check() || has_gone_changed_ || coding_ || inventory_.oldest_codable() ||
          inventory_.lost() > 0 || droppable_through() > dropped_through_;
 }
 
@@ -101,6 +102,7 @@ void ShardKeeper::work() {
   if (working_) return;
   if (context_.now() < resume_at_) return alarm_.ring_by(resume_at_);
   if (must_check()) return check_chain();
+  if (has_gone_changed_ && inventory_.lost() == 0) return save_gone_segments();
   if (!suspects_.empty()) return check_suspect();
   if (coding_) return code();
   if (rebuilding_) return fetch_for_rebuild();
@@ -156,8 +158,11 @@ void ShardKeeper::check_chain() {
 
 void ShardKeeper::walked(ChainWalk walk) {
   for (const ChainWalk::Absent& absent : walk.absent) {
-    absent.first >= stored_->archive().first() ? inventory_.note_codable(absent)
-                                               : inventory_.note_lost(absent.index);
+    if (absent.first >= stored_->archive().first()) {
+      inventory_.note_codable(absent);
+    } else {
+      absent.was_gone ? inventory_.note_gone(absent.index) : inventory_.note_lost(absent.index);
+    }
   }
   if (walk.is_done()) {
     inventory_.note_checked(std::move(walk.from));
@@ -195,6 +200,20 @@ void ShardKeeper::note_lost(store::SegmentIndex index) {
   events_.changed();
 }
 
+void ShardKeeper::note_held(store::SegmentIndex index) {
+  has_gone_changed_ |= inventory_.is_gone(index);
+  inventory_.note_held(index);
+}
+
+// It does not try again after a failure, since on a full disk that would keep it from making room.
+void ShardKeeper::save_gone_segments() {
+  has_gone_changed_ = false;
+  run([own = own_, gone = inventory_.report().gone] { return save_gone(*own.disk, gone); },
+      [this](const Result<>&) {
+        if (std::exchange(has_given_up_more_, false)) events_.changed();
+      });
+}
+
 bool ShardKeeper::can_code_plan() const {
   const store::Archive& archive = stored_->archive();
   return plan_ && !coded_plan_ && plan_->shard_of(own_.holder) &&
@@ -230,7 +249,7 @@ void ShardKeeper::coded(const CodingJob& job,
     return;
   }
   context_.metrics.segments_coded.Increment();
-  inventory_.note_held(job.index());
+  note_held(job.index());
   if (plan_ && job.plan() == plan_) {
     const ledger::CodedHistory coded{job.index() + 1, plan_->last, hash->value()};
     coded_plan_ = {job.index(), coded.last,
@@ -293,10 +312,10 @@ bool ShardKeeper::give_up_if_gone(const store::SegmentPlan& plan) {
   if (inventory_.is_gone(plan.index)) return true;
   if (!census_.is_gone(plan)) return false;
   inventory_.note_gone(plan.index);
+  has_gone_changed_ = has_given_up_more_ = true;
   if (inventory_.lost() == 0) {
     spdlog::warn("{} segments of history are lost, since too few validators have shards of them",
                  inventory_.gone());
-    events_.changed();
   }
   return true;
 }
@@ -316,7 +335,7 @@ void ShardKeeper::rebuild(std::vector<store::Chunk> chunks) {
         if (!is_done || *is_done) rebuilding_.reset();
         if (!is_done.value_or(false)) return;
         context_.metrics.shards_rebuilt.Increment();
-        inventory_.note_held(index);
+        note_held(index);
         if (inventory_.lost() + inventory_.gone() == 0) spdlog::info("every shard is rebuilt");
         events_.changed();
       });

@@ -59,6 +59,8 @@ class ShardKeeper {
   void walked(ChainWalk walk);
   void check_suspect();
   void note_lost(store::SegmentIndex index);
+  void note_held(store::SegmentIndex index);
+  void save_gone_segments();
   bool can_code_plan() const;
   void start_coding(store::SegmentIndex index, std::optional<store::SegmentPlan> plan);
   void code();
@@ -95,7 +97,9 @@ class ShardKeeper {
   std::optional<ValidatorId> giver_;  // Of that segment's content, once its shards were too few.
   ledger::SealNumber dropped_through_ = 0;
 
-  bool has_giver_failed_ = false;  // For the last segment that it tried.
+  bool has_giver_failed_ = false;   // For the last segment that it tried.
+  bool has_gone_changed_ = false;   // Since they were saved.
+  bool has_given_up_more_ = false;  // It is not ready until a restart would know that too.
   bool working_ = false;
   Instant resume_at_;
   Instant retry_gone_at_;

@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "store/names.h"
-#include "testing/known_bug.h"
 #include "validator/epoch_link.h"
 #include "validator/testing/coded_story.h"
 #include "validator/testing/recovering.h"
@@ -172,8 +171,50 @@ TEST(ShortOfShards, LostHistoryStaysUncountedWhenAllRestartWhileOneIsDown) {
   ASSERT_TRUE(story.loop.run_until([&] { return story.status(0).serving; }, 60s));
   story.cluster.kill(1);
   const bool has_become_ready = story.loop.run_until(is_ready, 60s);
-  const pledger::testing::KnownBug bug("EPOCH-19");
   EXPECT_TRUE(has_become_ready);
+}
+
+TEST(ShortOfShards, ASegmentThatWasGoneAndIsRebuiltCountsAgainWhenItsShardIsLost) {
+  Outage story;
+  ASSERT_TRUE(story.grow_old());
+  const auto found = story.shards(0);
+  story.install_all(story.draft_alone());
+  ASSERT_TRUE(story.loop.run_until([&] { return story.status(1).history.segments_gone > 0; }, 60s));
+  story.cluster.kill(0);
+  for (const auto& [name, bytes] : found)
+    ASSERT_TRUE(store::replace_whole(story.cluster.disk(0), name, bytes));
+  story.cluster.start(0);
+  const auto has_rebuilt = [&] {
+    return story.status(1).ready && story.status(1).history.segments_gone == 0;
+  };
+  ASSERT_TRUE(story.loop.run_until(has_rebuilt, 5min) && story.settle_coding());
+
+  story.cluster.kill(1);
+  ASSERT_TRUE(story.cluster.disk(1).remove(store::numbered_name(store::kShardPrefix, 0)));
+  story.cluster.set_network([](ValidatorId, ValidatorId, ByteView bytes) {
+    return is_a<BlocksCopy>(EpochLink::message_in(bytes)) ? std::nullopt
+                                                          : std::optional<Duration>(1ms);
+  });
+  story.cluster.start(1);
+  story.loop.run_for(20s);
+  EXPECT_EQ(story.status(1).history.shards_missing, 1U);
+}
+
+TEST(ShortOfShards, TheNewestSealsOutlastARecoveryThatLosesAllCodedHistory) {
+  Policy policy = coding_policy();
+  policy.history.sizes.whole_seals = store::kNewestWholeSeals;
+  Outage story(7, policy);
+  ASSERT_TRUE(story.fill_seals(kDrafter, 200) && story.settle_coding());
+  const RecoveryAct act = story.draft_alone();
+  ASSERT_GT(act.findings.undecodable, 0U);
+  story.install_all(act);
+  ASSERT_TRUE(story.fill_seals(kDrafter, 150) && story.settle_coding());
+  story.cluster.kill(kDrafter);
+  ASSERT_TRUE(story.settle());
+  const ledger::SealNumber kept = act.terms().kept.number;
+  ASSERT_GT(story.status(0).history.whole_from, kept);
+  for (auto number = kept + 1 - store::kNewestWholeSeals; number <= kept; ++number)
+    EXPECT_TRUE(story.serves(0, number)) << number;
 }
 
 TEST(ShortOfShards, AYoungLedgerIsCodedAgainFromOneSurvivorsWholeSealsAndTheGenesis) {

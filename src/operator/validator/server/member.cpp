@@ -77,6 +77,7 @@ void plan_cores(const Config& config, Member& member) {
 void plan_storage(const Config& config, Member& member) {
   Policy& policy = member.setup.policy;
   policy.history.sizes = store::HistorySizes::keeping_whole(config.whole_history_mib);
+  policy.history.sizes.whole_seals = store::kNewestWholeSeals;
   policy.history.cached_rows = config.cached_rows;
   for (const net::Address& address : config.archives)
     policy.history.archives.push_back(chain::open_feed(address, discovery::trust_anyone()));
