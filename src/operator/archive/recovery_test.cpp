@@ -115,6 +115,42 @@ TEST(ARecovery, TakesTheLongestChainFromAWitnessOrFromAnyArchive) {
   ASSERT_TRUE(install_and_start(story, from_archive));
 }
 
+TEST(ARecovery, ThatIsCalledOffLeavesTheDrafterFitToGoOn) {
+  Story story(5);
+  Rig rig(story);
+  name_archive(rig);
+  story.loop.run_for(3s);
+  story.cluster.kill(0);
+  ASSERT_TRUE(story.settle() && rig.grow(1, 10));
+  kill_all(story);
+  story.cluster.start(1);
+  ASSERT_GE(draft_at(story.cluster, 0).value().terms().kept.number, rig.end());
+  for (const ValidatorId id : {0, 2, 3, 4}) story.cluster.start(id);
+  ASSERT_TRUE(story.settle() && rig.grow(0, 2));
+}
+
+TEST(ARecovery, FromAnArchiveGoesOnAfterAPowerCutAtAnyStepOfItsDraft) {
+  CodedStory story(7);
+  Rig rig(story);
+  name_archive(rig);
+  ASSERT_TRUE(story.grow_old() && rig.follow(0));
+  const RecoveryAct whole = draft_after_losing(story).value();
+  for (ValidatorId id = 1; id < story.cluster.size(); ++id) story.cluster.start(id);
+  store::MemoryFileSystem& disk = story.cluster.disk(0);
+  for (uint64_t steps = 0;; steps += 1 + steps / 8) {
+    SCOPED_TRACE(steps);
+    disk = {};
+    disk.fail_after(steps);
+    if (draft_at(story.cluster, 0)) break;
+    disk.cut_power(steps);
+    const auto act = draft_at(story.cluster, 0);
+    ASSERT_TRUE(act) << act.error().message;
+    EXPECT_EQ(act->terms().kept, whole.terms().kept);
+    EXPECT_EQ(act->terms().certificate.seal, whole.terms().certificate.seal);
+    EXPECT_EQ(act->findings.undecodable + act->findings.unkept, 0U);
+  }
+}
+
 TEST(ARecovery, DeclaresWhatADamagedArchiveCannotGiveAndWaitsForOneThatIsDown) {
   Story story(4);
   Rig rig(story);
