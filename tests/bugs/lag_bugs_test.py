@@ -181,11 +181,15 @@ class Bugs(unittest.TestCase):
     def test_LAG_10_the_feed_goes_on_at_a_change_after_many_removals(self, stage: Stage) -> None:
         stage.start_all()
         firm, gone = stage.firm, range(3, 43)
-        stage.enact("validators", *stage.make_joiners(*gone))
+        leaving: list[str] = []
+        for first in range(0, len(gone), 3):  # Three founders may have three more at a time.
+            joining = gone[first:first + 3]
+            stage.enact("validators", *stage.make_joiners(*joining), *leaving)
+            leaving = [f"--remove=validator-{number:02}" for number in joining]
         need(lambda: stage.status_of(stage.validators[0])["set_version"], "their admission")
         stage.bank.commit("draw", "FIRST", "1")
-        stage.enact("validators", "--remove", *(f"validator-{number:02}" for number in gone))
-        stage.await_status("--gone=validator-03", "--settled")
+        stage.enact("validators", *leaving)
+        stage.await_status("--gone=validator-42", "--settled")
         proposal = stage.propose("validators", *stage.make_joiners(43))
         stage.stop(RELAY)
         stage.configure(RELAY, validators=stage.addresses + [
