@@ -1,19 +1,19 @@
 #include "contracts/pool/rules/builder.h"
 
 #include "contracts/pool/rules/earlier/disguises.h"
-#include "contracts/pool/rules/greeting.h"
+#include "contracts/pool/rules/earlier/greeting.h"
 #include "contracts/pool/rules/relation.h"
 #include "crypto/random.h"
 
 namespace pledger::pool {
 namespace {
 
-ledger::Salt fresh_salt(const notes::Registry& registry, const notes::SpendingKey& key,
-                        MemberId sender, const Plan& plan) {
+ledger::Salt fresh_salt(const State& state, const notes::SpendingKey& key, MemberId sender,
+                        const Plan& plan) {
   auto salt = crypto::random<ledger::Salt>();
   SaltStart start;
   std::copy_n(salt.bytes.begin(), start.size(), start.begin());
-  std::ranges::copy(with_greeting(start, registry, notes::viewing_key(key), sender, plan.decisions),
+  std::ranges::copy(with_greeting(start, state, notes::viewing_key(key), sender, plan.decisions),
                     salt.bytes.begin());
   return salt;
 }
@@ -41,7 +41,7 @@ Result<Unproved> build(const State::Ptr& state, const notes::SpendingKey& key, c
     PLEDGER_TRY(check_request(registry, sender->member.id, request));
     if (request.to) witness->counterparty = registry.membership(*request.to);
   }
-  witness->salt = salt ? *salt : fresh_salt(registry, key, sender->member.id, plan);
+  witness->salt = salt ? *salt : fresh_salt(*state, key, sender->member.id, plan);
 
   Result<notes::Framed> framed = witness->assemble();
   PLEDGER_TRY(framed);

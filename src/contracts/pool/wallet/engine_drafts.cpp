@@ -1,5 +1,5 @@
 // How the planner's jobs become transactions.
-#include "contracts/pool/rules/greeting.h"
+#include "contracts/pool/rules/earlier/greeting.h"
 #include "contracts/pool/rules/pair.h"
 #include "contracts/pool/wallet/engine.h"
 #include "contracts/pool/wallet/state_of.h"
@@ -113,7 +113,7 @@ wallet::Draft Engine::draft_of(const Job& job, const wallet::SealView& head) {
   }
   // The follower stops at a seal whose keys it cannot read, so it never becomes the head.
   plan.earlier_keys = earlier_keys_of(head.fields, head.registry(), viewing_key_).value();
-  const SaltStart nonce = with_greeting(crypto::random<SaltStart>(), head.registry(), viewing_key_,
+  const SaltStart nonce = with_greeting(crypto::random<SaltStart>(), *state_of(head), viewing_key_,
                                         host_->follower().self()->id, plan.decisions);
   draft.build = [state = state_of(head), key = host_->key(), plan = std::move(plan),
                  salt = wallet::salt_for(host_->key(), host_->store_id(), head.header.number,

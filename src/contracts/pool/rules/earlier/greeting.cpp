@@ -1,4 +1,4 @@
-#include "contracts/pool/rules/greeting.h"
+#include "contracts/pool/rules/earlier/greeting.h"
 
 #include <algorithm>
 
@@ -21,23 +21,16 @@ SaltStart greeting_on(const notes::Channel& channel, SaltStart start, const std:
 
 }  // namespace
 
-SaltStart with_greeting(SaltStart random, const notes::Registry& registry,
-                        const notes::ViewingKey& key, MemberId self,
-                        std::span<const Decision> decisions) {
+SaltStart with_greeting(SaltStart random, const State& state, const notes::ViewingKey& key,
+                        MemberId self, std::span<const Decision> decisions) {
+  if (state.format() >= ledger::Format::v4) return random;
+  const notes::Registry& registry = state.registry();
   const auto first =
       std::ranges::find_if(decisions, [](const Decision& one) { return is_addressed(one); });
   if (first == decisions.end() || registry.find(self)->role == notes::Role::bank) return random;
   const notes::Member& bank = *registry.find(first->request.to.value());
   const auto channel = notes::Channel::to(key, self, bank.id, bank.keys);
   return channel ? greeting_on(*channel, random, first->request.ref) : random;
-}
-
-bool is_greeted(const ledger::Salt& salt, const notes::Registry& registry,
-                const notes::ViewingKey& key, MemberId self, const Transfer& first) {
-  SaltStart start;
-  std::copy_n(salt.bytes.begin(), start.size(), start.begin());
-  const auto channel = notes::Channel::from(first.from, registry.find(first.from)->keys, key, self);
-  return channel && greeting_on(*channel, start, first.ref) == start;
 }
 
 }  // namespace pledger::pool
