@@ -32,7 +32,8 @@ class Batch {
   bool sends() const { return addressed_bytes_ > 0; }
 
  private:
-  bool take(std::optional<MemberId> to, size_t own_bytes, size_t addressed_bytes);
+  bool take(std::optional<MemberId> to, size_t own_bytes, size_t addressed_bytes,
+            const Balances& sent);
 
   const notes::Registry* registry_;
   ledger::Format format_;
@@ -40,6 +41,7 @@ class Batch {
   size_t size_ = 0;
   size_t own_bytes_ = 0;
   size_t addressed_bytes_ = 0;
+  Balances sent_;  // One cent for each request that sends that part.
 };
 
 }  // namespace pledger::pool

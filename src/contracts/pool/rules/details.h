@@ -55,11 +55,12 @@ struct Details {
   uint8_t fields() const;
 };
 
-// Requests hold their details packed, as the boxes do. Details with no field take no bytes.
+// Requests hold their details packed, as stores, receipts and the boxes of format 3 do. So this
+// packing must never change, and a later field goes behind it. Details with no field take no bytes.
 Bytes pack(const Details& details);
 // Gives nothing unless the bytes are exactly what `pack` makes of some details that are in range.
 std::optional<Details> unpack_details(ByteView bytes);
-// From a box, in which details with no field are one zero.
+// From a box of format 3, in which details with no field are one zero.
 Details read_details(notes::Unpacker& in);
 
 }  // namespace pledger::pool

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "consortium/testing/test_ledger.h"
+#include "contracts/pool/rules/body.h"
 #include "contracts/pool/rules/details_json.h"
 #include "contracts/pool/rules/memo.h"
 #include "contracts/pool/rules/relation.h"
@@ -89,16 +90,20 @@ TEST(Details, TheLongestPaybackFitsATransaction) {
   const Details most{.value_date = kLastDate,
                      .loan = Place{uint64_t{1} << 48U, 63},
                      .interest = kMaxCharge,
-                     .fees = kMaxCharge};
+                     .fees = kMaxCharge,
+                     .passing = Passing::credits_too};
   const LedgerRequest payback{
       pay, std::string(notes::kMaxRefBytes, '~'), notes::kMaxAmount, kMill, UINT16_MAX, pack(most)};
-  const TestLedger ledger;
-  ASSERT_TRUE(check_request(ledger.state()->registry(), kAlder, payback));
-  EXPECT_TRUE(Batch(ledger.state()->registry()).fits({payback}));
+  EXPECT_EQ(pack_body(most).size(), kMaxBodyBytes);
+  for (const ledger::Format format : {ledger::Format::v3, ledger::Format::v4}) {
+    const TestLedger ledger(format);
+    EXPECT_TRUE(Batch(ledger.state()->registry(), format).fits({payback}));
+    EXPECT_TRUE(build(ledger.state(), ledger.key(kAlder), {ledger.anchor(), {}, {{payback}}}));
+  }
 }
 
-TEST(Details, TheRelationHoldsEachRequestToItsOwnFields) {
-  const TestLedger ledger;
+TEST(Details, TheRelationOfFormat3HoldsEachRequestToItsOwnFields) {
+  const TestLedger ledger(ledger::Format::v3);
   const LedgerRequest honest{pay, "INV", {14}, kAlder, 0, pack({.due = Date{9}})};
   const Unproved built =
       build(ledger.state(), ledger.key(kMill), ledger.plan(kMill, {{honest}})).value();

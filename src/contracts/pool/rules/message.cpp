@@ -1,5 +1,6 @@
 #include "contracts/pool/rules/message.h"
 
+#include "contracts/pool/rules/body.h"
 #include "contracts/pool/rules/earlier/message3.h"
 
 namespace pledger::pool {
@@ -13,7 +14,7 @@ using notes::Unpacker;
 constexpr uint8_t kHasBody = 0x40;
 constexpr uint8_t kHasEnding = 0x80;  // The outcome and the round follow, as one number.
 constexpr uint64_t kOutcomes = 16;
-static_assert(uint8_t(last_value(Operation{})) < kHasBody);
+static_assert(last_value(Operation{}) < kFirstNotice && uint8_t(kLastNotice) < kHasBody);
 static_assert(uint8_t(last_value(Outcome{})) < kOutcomes);
 
 uint64_t ending_of(Outcome outcome, uint16_t round) { return round * kOutcomes + uint8_t(outcome); }
@@ -27,31 +28,31 @@ void pack_start(Packer& out, const LedgerRequest& request, Outcome outcome, uint
 
 void pack_content(Packer& out, const LedgerRequest& request) {
   pack_ref_and_amount(out, request);
-  if (!request.details.empty()) out.sized(request.details);
+  if (!request.details.empty()) out.sized(body_in(request.details));
 }
 
 Start unpack_start(Unpacker& in) {
   const uint8_t first = in.byte();
-  const uint64_t ending = (first & kHasEnding) != 0 ? in.number(kOutcomes << 16U) : 0;
+  const uint64_t ending = (first & kHasEnding) != 0 ? in.number((kOutcomes << 16U) - 1) : 0;
   const Start start{Operation(first % kHasBody), Outcome(ending % kOutcomes),
                     uint16_t(ending / kOutcomes), (first & kHasBody) != 0};
-  if (start.operation > last_value(Operation{}) || start.outcome > last_value(Outcome{}))
-    in.reject();
+  const bool is_known = start.operation <= last_value(Operation{}) || is_notice(start.operation);
+  if (!is_known || start.outcome > last_value(Outcome{})) in.reject();
   return start;
 }
 
 void unpack_content(Unpacker& in, const Start& start, LedgerRequest& request) {
   unpack_ref_and_amount(in, request);
-  if (start.has_body) request.details = in.sized();
-  if (!unpack_details(request.details)) in.reject();
+  if (start.has_body) request.details = as_details(in.sized());
 }
 
 MessageSize size_of(const Decision& decision) {
   const uint64_t ending = ending_of(decision.outcome, decision.request.round);
-  const size_t body = decision.request.details.size();
-  return {
-      1 + (ending == 0 ? 0 : notes::packed_size(ending)), 1,
-      size_of_ref_and_amount(decision.request) + (body == 0 ? 0 : notes::packed_size(body) + body)};
+  const Bytes& details = decision.request.details;
+  const size_t body = details.empty() ? 0 : body_in(details).size();
+  return {1 + (ending == 0 ? 0 : notes::packed_size(ending)), 1,
+          size_of_ref_and_amount(decision.request) +
+              (details.empty() ? 0 : notes::packed_size(body) + body)};
 }
 
 constexpr MessageCodec kCodec{pack_start, pack_content, unpack_start, unpack_content, size_of};

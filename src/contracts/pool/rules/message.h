@@ -1,5 +1,5 @@
-// How format 4 packs one request. It starts with its kind and its ending, and goes on with its
-// content: the reference, the amount and a body.
+// How format 4 packs one request, as a message. Its head has the kind, the outcome, the round, the
+// reference and the amount, and the relation checks those. Its body has the rest: see body.h.
 #pragma once
 
 #include "contracts/pool/rules/request.h"
@@ -25,7 +25,7 @@ struct MessageCodec {
   void (*pack_start)(notes::Packer&, const LedgerRequest&, Outcome, uint16_t round);
   void (*pack_content)(notes::Packer&, const LedgerRequest&);
   Start (*unpack_start)(notes::Unpacker&);
-  // Fills in the reference, the amount and the details.
+  // Fills in the reference, the amount and the details. Those of format 4 are still a body.
   void (*unpack_content)(notes::Unpacker&, const Start&, LedgerRequest&);
   MessageSize (*size_of)(const Decision&);
 };

@@ -61,7 +61,7 @@ TEST(Pool, DozensOfRequestsFitATransaction) {
   EXPECT_EQ(fill(ledger, 36, {draw, "", usual}).size(), 42U);
   EXPECT_EQ(fill(ledger, 36, {pay, "", usual, kAlder}).size(), 41U);
   EXPECT_EQ(fill(ledger, 36, {grant, "", usual, kMill}).size(), 3U);
-  EXPECT_EQ(fill(ledger, 12, {grant, "", usual, kMill}).size(), 6U);
+  EXPECT_EQ(fill(ledger, 12, {grant, "", usual, kMill}).size(), 7U);
 }
 
 Decision any_decision(const TestLedger& ledger, MemberId to, size_t number) {

@@ -1,11 +1,23 @@
 #include "contracts/pool/rules/reader.h"
 
 #include "base/check.h"
+#include "contracts/pool/rules/body.h"
 #include "contracts/pool/rules/earlier/disguises.h"
 #include "contracts/pool/rules/memo.h"
 #include "notes/boxes.h"
 
 namespace pledger::pool {
+namespace {
+
+void read_body(const notes::Registry& registry, ledger::Format format, LedgerRequest& request) {
+  if (format < ledger::Format::v4) return;
+  const notes::Member* receiver = request.to ? registry.find(*request.to) : nullptr;
+  request.details =
+      details_in_body(request.operation, receiver != nullptr && receiver->role == notes::Role::bank,
+                      body_in(request.details));
+}
+
+}  // namespace
 
 bool read_custom(Decoder& in, Transfer& transfer) {
   return in.read(transfer.from) && read_any_details(in, transfer.details) &&
@@ -34,6 +46,9 @@ std::optional<Effects> read_own(const State& state, const notes::ViewingKey& key
   std::optional<OwnMemo> memo = own ? unpack_own_memo(row.format, *own) : std::nullopt;
   if (!memo) return std::nullopt;
   Effects effects{std::move(own->record.spent), std::move(own->kept)};
+  std::erase_if(memo->decisions,
+                [](const Decision& one) { return is_notice(one.request.operation); });
+  for (Decision& one : memo->decisions) read_body(state.registry(), row.format, one.request);
   effects.take(row.format, std::move(memo->decisions), std::move(memo->keys));
   effects.save = memo->save;
   if (memo->opening) {
@@ -68,7 +83,11 @@ std::optional<std::vector<LedgerRequest>> read_incoming(const State& state,
   std::optional<std::vector<LedgerRequest>> requests =
       unpack_requests(row.format, received->message);
   if (!requests) return std::nullopt;
-  for (LedgerRequest& request : *requests) request.to = self;
+  std::erase_if(*requests, [](const LedgerRequest& one) { return is_notice(one.operation); });
+  for (LedgerRequest& request : *requests) {
+    request.to = self;
+    read_body(state.registry(), row.format, request);
+  }
   return requests;
 }
 

@@ -99,8 +99,10 @@ Result<> check_decisions(const RequestWitness& witness) {
   PLEDGER_TRY(require(!counterparty || root_of(*counterparty) == root_of(witness.sender),
                       "the counterparty is in the sender's registry"));
   for (const Decision& decision : witness.plan.decisions) {
-    PLEDGER_TRY(check_request(witness.sender.member, counterparty ? &counterparty->member : nullptr,
-                              decision.request));
+    const notes::Member* receiver = counterparty ? &counterparty->member : nullptr;
+    PLEDGER_TRY(witness.plan.anchor.format < ledger::Format::v4
+                    ? check_request(witness.sender.member, receiver, decision.request)
+                    : check_head(witness.sender.member, receiver, decision.request));
     PLEDGER_TRY(check_outcome(witness, decision));
   }
   return {};

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "contracts/pool/rules/body.h"
 #include "contracts/pool/rules/place.h"
 
 namespace pledger::pool {
@@ -15,6 +16,10 @@ constexpr std::array<std::string_view, 9> kOutcomeNames{"committed", "no_room", 
                                                         "no_cash",   "frozen",    "suspended",
                                                         "rejected",  "withdrawn", "overtaken"};
 
+bool is_a_bank(const notes::Member* member) {
+  return member != nullptr && member->role == notes::Role::bank;
+}
+
 Result<> check_roles(const notes::Member& sender, const notes::Member& receiver,
                      Operation operation) {
   if (operation == Operation::grant && sender.role != notes::Role::bank) {
@@ -24,7 +29,7 @@ Result<> check_roles(const notes::Member& sender, const notes::Member& receiver,
     if (sender.role != notes::Role::bank && receiver.role == notes::Role::bank) return {};
     return fail("not_allowed", "a refund goes from an exporter to its bank");
   }
-  if (operation > Operation::pay && sender.role != notes::Role::bank) {
+  if (operation > Operation::pay && !is_notice(operation) && sender.role != notes::Role::bank) {
     return fail("not_allowed", "only a bank can answer a payment or change a line");
   }
   if (operation == Operation::release && receiver.role != notes::Role::bank) {
@@ -65,20 +70,30 @@ Fields fields_of(Operation operation, bool is_to_bank) {
   }
 }
 
-Result<> check_amount_and_details(const LedgerRequest& request, bool is_to_bank) {
+Result<> bad_amount() {
+  return fail("bad_amount", "an amount is from 0.01 to " + to_string(notes::kMaxAmount));
+}
+
+Result<> check_amount(const LedgerRequest& request, bool is_to_bank) {
+  if (!has_amount(request.operation) && request.amount != Amount{})
+    return fail("bad_amount", "this operation has no amount");
+  const bool may_be_zero = !has_amount(request.operation) || is_notice(request.operation) ||
+                           request.operation == Operation::reverse ||
+                           (request.operation == Operation::pay && !is_to_bank);
+  if ((request.amount == Amount{} && !may_be_zero) || !notes::in_range(request.amount))
+    return bad_amount();
+  return {};
+}
+
+Result<> check_details(const LedgerRequest& request, bool is_to_bank) {
   const std::optional<Details> details = unpack_details(request.details);
   if (!details) return fail("bad_request", "one of the details is out of range");
   const unsigned fields = details->fields();
   const auto [needed, optional, rule] = fields_of(request.operation, is_to_bank);
   if ((fields & ~optional) != needed) return fail("bad_request", rule);
-
-  const bool may_be_zero = request.operation == Operation::reverse ||
-                           (fields & (Details::has_interest | Details::has_fees)) != 0;
-  if (!has_amount(request.operation)) {
-    if (request.amount != Amount{}) return fail("bad_amount", "this operation has no amount");
-  } else if ((request.amount == Amount{} && !may_be_zero) || !notes::in_range(request.amount)) {
-    return fail("bad_amount", "an amount is from 0.01 to " + to_string(notes::kMaxAmount));
-  }
+  const bool has_charges = (fields & (Details::has_interest | Details::has_fees)) != 0;
+  if (request.operation == Operation::pay && request.amount == Amount{} && !has_charges)
+    return bad_amount();
   return {};
 }
 
@@ -131,8 +146,15 @@ Result<> check_request(const notes::Member& sender, const notes::Member* receive
                        const LedgerRequest& request) {
   if (request.operation > last_value(Operation{}))
     return fail("bad_operation", "no such operation");
-  const bool is_to_bank = receiver != nullptr && receiver->role == notes::Role::bank;
-  PLEDGER_TRY(check_amount_and_details(request, is_to_bank));
+  PLEDGER_TRY(check_details(request, is_a_bank(receiver)));
+  return check_head(sender, receiver, request);
+}
+
+Result<> check_head(const notes::Member& sender, const notes::Member* receiver,
+                    const LedgerRequest& request) {
+  if (request.operation > last_value(Operation{}) && !is_notice(request.operation))
+    return fail("bad_operation", "no such operation");
+  PLEDGER_TRY(check_amount(request, is_a_bank(receiver)));
   const Result<std::string> ref = notes::normalise_ref(request.ref);
   PLEDGER_TRY(ref);
   if (*ref != request.ref) return fail("bad_ref", "the reference is not in its normal form");
@@ -151,6 +173,31 @@ Result<> check_request(const notes::Member& sender, const notes::Member* receive
     return fail("bad_counterparty", "name another member of the pool as the counterparty");
   }
   return check_roles(sender, *receiver, request.operation);
+}
+
+Bytes details_in_body(Operation operation, bool is_to_bank, ByteView body) {
+  const Fields allowed = fields_of(operation, is_to_bank);
+  const Details all = unpack_body(body);
+  Details kept;
+  const auto keep = [&](Details::Field field, auto Details::* part) {
+    if (((allowed.needed | allowed.optional) & field) != 0) kept.*part = all.*part;
+  };
+  const auto keep_or_zero = [&]<class T>(Details::Field field, std::optional<T> Details::* part) {
+    keep(field, part);
+    if ((allowed.needed & field) != 0 && !(kept.*part)) kept.*part = T{};
+  };
+  keep_or_zero(Details::has_due, &Details::due);
+  keep_or_zero(Details::has_value_date, &Details::value_date);
+  keep_or_zero(Details::has_loan, &Details::loan);
+  keep_or_zero(Details::has_payback, &Details::payback);
+  keep_or_zero(Details::has_terms, &Details::terms);
+  keep(Details::has_interest, &Details::interest);
+  keep(Details::has_fees, &Details::fees);
+  if (operation == Operation::pay) {
+    kept.passing = all.passing;
+    kept.is_asked_again = all.is_asked_again;
+  }
+  return pack(kept);
 }
 
 Balances change_for_sender(Operation operation, Amount amount) {

@@ -62,6 +62,14 @@ enum class Operation : uint8_t {
   refund,      // The borrower gives back a reversed payback's cash. The ref is the payback's Place.
 };
 constexpr Operation last_value(Operation) { return Operation::refund; }
+// Format 4 has room for kinds of message that a later release may define. Any member may send one
+// about a counterparty. It moves nothing, has no Place, and this release passes over it.
+inline constexpr Operation kFirstNotice{32};
+inline constexpr Operation kFirstUntoldNotice{48};  // These stay in the sender's own box.
+inline constexpr Operation kLastNotice{63};
+constexpr bool is_notice(Operation operation) {
+  return operation >= kFirstNotice && operation <= kLastNotice;
+}
 std::string_view to_string(Operation operation);
 // Fails with `bad_operation`.
 Result<Operation> parse_operation(std::string_view text);
@@ -162,7 +170,8 @@ struct OpeningLine {
 inline bool is_addressed(const Decision& decision) {
   const Operation operation = decision.request.operation;
   return decision.outcome == Outcome::committed && has_counterparty(operation) &&
-         operation != Operation::write_off && operation != Operation::write_back;
+         operation != Operation::write_off && operation != Operation::write_back &&
+         operation < kFirstUntoldNotice;
 }
 
 // Whether `sender` could ever make this request. Fails with `bad_amount`, `bad_ref`,
@@ -173,6 +182,14 @@ Result<> check_request(const notes::Registry& registry, MemberId sender,
 // The same, with the record of `request.to`, or null.
 Result<> check_request(const notes::Member& sender, const notes::Member* receiver,
                        const LedgerRequest& request);
+
+// All that the relation checks of a message in format 4. It never looks at the details.
+Result<> check_head(const notes::Member& sender, const notes::Member* receiver,
+                    const LedgerRequest& request);
+// What a message's body says, as packed Details that its kind may have. A field that the kind does
+// not take is left out, and one that it needs is zero if it is missing. So whatever a sender
+// writes, both sides read the same, and it is something that the sender could have sent honestly.
+Bytes details_in_body(Operation operation, bool is_to_bank, ByteView body);
 
 // Fails with `old_format` unless a ledger of this format can hold requests about loans.
 Result<> check_has_loans(ledger::Format format);

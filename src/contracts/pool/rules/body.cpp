@@ -1,0 +1,131 @@
+#include "contracts/pool/rules/body.h"
+
+#include <algorithm>
+
+namespace pledger::pool {
+namespace {
+
+using Value = std::optional<uint64_t>;  // None for a field that is not written.
+
+struct BodyField {
+  uint8_t tag = 0;  // It never changes, and is never used again.
+  uint64_t most = 0;
+  Value (*get)(const Details&) = nullptr;
+  void (*set)(Details&, uint64_t) = nullptr;
+};
+
+Value unless_zero(uint64_t value) { return value == 0 ? Value() : value; }
+Value days_of(std::optional<Date> date) { return date ? Value(date->days) : Value(); }
+Date as_date(uint64_t days) { return {uint16_t(days)}; }
+
+constexpr uint64_t kPlaces = ledger::kRequestKeysPerTx;  // In one transaction.
+constexpr uint64_t kPositions = uint64_t{1} << 49U;
+Value number_of(std::optional<Place> place, uint64_t indexes) {
+  return place ? Value(place->position * indexes + place->index) : Value();
+}
+Place as_place(uint64_t number, uint64_t indexes) {
+  return {number / indexes, uint8_t(number % indexes)};
+}
+
+LineTerms terms_of(const Details& details) { return details.terms.value_or(LineTerms()); }
+LineTerms& terms_in(Details& details) {
+  return details.terms ? *details.terms : details.terms.emplace(LineTerms());
+}
+
+constexpr uint64_t kMostOffset = UtcOffset::kMostMinutes;
+
+// clang-format off
+constexpr std::array kBodyFields{
+    BodyField{1, kLastDate.days,
+              [](const Details& d) { return days_of(d.due); },
+              [](Details& d, uint64_t n) { d.due = as_date(n); }},
+    BodyField{2, kLastDate.days,
+              [](const Details& d) { return days_of(d.value_date); },
+              [](Details& d, uint64_t n) { d.value_date = as_date(n); }},
+    BodyField{3, kPositions * kPlaces - 1,
+              [](const Details& d) { return number_of(d.loan, kPlaces); },
+              [](Details& d, uint64_t n) { d.loan = as_place(n, kPlaces); }},
+    BodyField{4, kPositions * 256 - 1,
+              [](const Details& d) { return number_of(d.payback, 256); },
+              [](Details& d, uint64_t n) { d.payback = as_place(n, 256); }},
+    BodyField{5, kMaxCharge.cents,
+              [](const Details& d) { return unless_zero(d.interest.cents); },
+              [](Details& d, uint64_t n) { d.interest = {int64_t(n)}; }},
+    BodyField{6, kMaxCharge.cents,
+              [](const Details& d) { return unless_zero(d.fees.cents); },
+              [](Details& d, uint64_t n) { d.fees = {int64_t(n)}; }},
+    BodyField{7, uint64_t(Passing::credits_too),
+              [](const Details& d) { return unless_zero(uint64_t(d.passing)); },
+              [](Details& d, uint64_t n) { d.passing = Passing(n); }},
+    BodyField{8, 1,
+              [](const Details& d) { return unless_zero(d.is_asked_again ? 1 : 0); },
+              [](Details& d, uint64_t n) { d.is_asked_again = n == 1; }},
+    BodyField{9, Rate::kWhole,
+              [](const Details& d) { return d.terms ? Value(d.terms->rate.millionths) : Value(); },
+              [](Details& d, uint64_t n) { terms_in(d).rate = {uint32_t(n)}; }},
+    BodyField{10, uint64_t(last_value(DayCount{})),
+              [](const Details& d) { return unless_zero(uint64_t(terms_of(d).basis)); },
+              [](Details& d, uint64_t n) { terms_in(d).basis = DayCount(n); }},
+    BodyField{11, Rate::kWhole,
+              [](const Details& d) { return unless_zero(terms_of(d).late_margin.millionths); },
+              [](Details& d, uint64_t n) { terms_in(d).late_margin = {uint32_t(n)}; }},
+    BodyField{12, Rate::kWhole,
+              [](const Details& d) { return unless_zero(terms_of(d).fee.millionths); },
+              [](Details& d, uint64_t n) { terms_in(d).fee = {uint32_t(n)}; }},
+    BodyField{13, kLastDate.days,
+              [](const Details& d) { return Value(terms_of(d).tenor_days); },
+              [](Details& d, uint64_t n) { terms_in(d).tenor_days = uint16_t(n); }},
+    BodyField{14, kLastDate.days,
+              [](const Details& d) { return days_of(terms_of(d).expiry); },
+              [](Details& d, uint64_t n) { terms_in(d).expiry = as_date(n); }},
+    BodyField{15, 2 * kMostOffset,
+              [](const Details& d) {
+                const int16_t minutes = terms_of(d).offset.minutes;
+                return minutes == 0 ? Value() : Value(minutes + UtcOffset::kMostMinutes);
+              },
+              [](Details& d, uint64_t n) { terms_in(d).offset = {int16_t(n - kMostOffset)}; }},
+};
+// clang-format on
+
+}  // namespace
+
+Bytes pack_body(const Details& details) {
+  notes::Packer out;
+  for (const BodyField& field : kBodyFields) {
+    const Value value = field.get(details);
+    if (!value) continue;
+    out.number(uint64_t{2} * field.tag);
+    out.number(*value);
+  }
+  return out.take();
+}
+
+Details unpack_body(ByteView body) {
+  notes::Unpacker in(body);
+  Details details;
+  while (in.has_more()) {
+    const uint64_t start = in.number(INT64_MAX);
+    const auto* field = std::ranges::find(kBodyFields, start / 2, &BodyField::tag);
+    if (start % 2 == 1) {
+      in.sized();
+    } else if (field == kBodyFields.end()) {
+      in.number(INT64_MAX);
+    } else {
+      field->set(details, in.number(field->most));
+    }
+  }
+  return in.ok() ? details : Details{};
+}
+
+Bytes body_in(ByteView details) {
+  if (!details.empty() && details.front() == kBodyFollows) return to_bytes(details.subspan(1));
+  return pack_body(unpack_details(details).value_or(Details{}));
+}
+
+Bytes as_details(ByteView body) {
+  Bytes details{kBodyFollows};
+  details.insert(details.end(), body.begin(), body.end());
+  return details;
+}
+
+}  // namespace pledger::pool
