@@ -10,16 +10,23 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from decimal import Decimal
 from pathlib import Path
+from unittest import mock
 
+from clerk import Party
 from described import Client
+from loan_history import History
 from local_cluster import LocalCluster, eventually, pledger
-from promises.program import PLEDGER, run
+from local_host import LocalHost
+from promises.program import PLEDGER, configure, run
 from steady_load import ask, steady_load
-from switching import (await_light_feed, books_of, choose_light_feed, confirm_restore,
-                       enact_switch, put_back)
+from switching import await_light_feed, books_of, confirm_restore, enact_switch, put_back
 
 BANKS = ["bank-01", "bank-02", "bank-03"]
+GROUP = BANKS[1]
 EXPORTERS = LIGHT, FULL, LATE, ASLEEP = [f"exporter-{number:04}" for number in range(1, 5)]
+# These borrow from the first bank. One is upgraded before it, and one after it.
+BORROWERS = EARLY_BORROWER, LATE_BORROWER = ["exporter-0005", "exporter-0006"]
+HOSTED = "exporter-0007"
 VALIDATORS = [f"validators/{one:02}" for one in range(5)]
 RELAYS = ["relays/00", "relays/01"]
 
@@ -28,25 +35,49 @@ class Rehearsal(unittest.TestCase):
     old_program = ""
 
     def test_no_request_fails_and_all_that_is_old_still_works(self) -> None:
-        self.cluster = self.enterContext(closing(LocalCluster(
-            len(EXPORTERS), 200, len(BANKS), len(VALIDATORS), program=self.old_program)))
-        self.cluster.run("start")
-        self.grants = 0
+        self.start_the_last_release()
         self.keep_old_things()
         with ExitStack() as clerks:
-            self.loads = {party: clerks.enter_context(steady_load(self.cluster, party, clerks=4))
-                          for party in (BANKS[1], LIGHT, FULL)}
-            with steady_load(self.cluster, LATE, clerks=4) as self.loads[LATE]:
+            self.loads = {party: clerks.enter_context(steady_load(self, party, clerks=2))
+                          for party in (GROUP, LIGHT, FULL, HOSTED)}
+            with steady_load(self, LATE, clerks=2) as self.loads[LATE]:
                 self.all_go_on_after("the last release has started")
                 self.cluster.program = PLEDGER
                 self.upgrade_the_parts()
             del self.loads[LATE]
             self.switch_with_one_wallet_late()
-            self.turn_light()
+            self.restart(f"wallets/{ASLEEP}")
+            for party in (LIGHT, ASLEEP):
+                await_light_feed(self.wallet(party))
+            self.all_go_on_after("the last wallet's upgrade")
         self.check_old_things()
+        self.host.close()
         self.cluster.run("stop")
         pledger("audit", self.cluster.folder / VALIDATORS[0] / "data",
                 "--genesis", self.cluster.folder / "genesis")
+
+    def start_the_last_release(self) -> None:
+        members = len(BANKS) + len(EXPORTERS) + len(BORROWERS)  # The hosted one comes after these.
+        self.cluster = self.enterContext(closing(LocalCluster(
+            members + 1 - len(BANKS), 200, len(BANKS), len(VALIDATORS),
+            ["--light", f"--group={GROUP}", f"--wallets={members}"], self.old_program)))
+        configure(self.login_file(FULL).with_name("wallet.toml"), feed="full")
+        with (mock.patch("local_cluster.PLEDGER", self.old_program),
+              mock.patch("promises.program.PLEDGER", self.old_program)):
+            self.host = self.enterContext(closing(LocalHost(self.cluster)))
+            self.cluster.run("start")
+            self.host.start()
+            self.host.add(HOSTED, self.host.seed_of_founder(members))
+        self.grants = 0
+        self.histories = []
+        for seed, party in enumerate(BORROWERS):
+            ask(self, BANKS[0], "grant", party, "1000000", "--to", party)
+            self.histories.append(History(Party(self.login_file(BANKS[0])),
+                                          Party(self.login_file(party)), party, seed))
+
+    def login_file(self, party: str) -> Path:
+        return self.host.home / f"{party}.toml" if party == HOSTED else (
+            self.cluster.login_file(party))
 
     def wallet(self, party: str) -> Client:
         return Client(self.cluster.login_file(party))
@@ -56,7 +87,8 @@ class Rehearsal(unittest.TestCase):
         self.cluster.run("start", "--only", *parts)
 
     def all_go_on_after(self, step: str) -> None:
-        """Every clerk gets answers, every exporter a grant, and the bank their payments."""
+        """Every clerk gets answers, every exporter a grant, and the bank their payments. Both
+        sides of each line agree on its loans."""
         began = time.monotonic()
         counts = {party: len(load) for party, load in self.loads.items()}
         eventually(lambda: all(len(self.loads[party]) > count + 8
@@ -68,6 +100,9 @@ class Rehearsal(unittest.TestCase):
             if party in counts:
                 paid = ask(self.cluster, party, "pay", f"P-{self.grants}", "1", "--to", BANKS[0])
                 self.assertEqual(paid["status"], "committed")
+        for history in self.histories:
+            history.play(steps=5)
+            history.check_loans_agree(f"after {step}")
 
     def keep_old_things(self) -> None:
         self.backups = {}
@@ -82,14 +117,20 @@ class Rehearsal(unittest.TestCase):
         self.cluster.run("stop", "--only", f"wallets/{ASLEEP}")
 
     def upgrade_the_parts(self) -> None:
-        self.restart(*VALIDATORS)
-        self.all_go_on_after("the validators' upgrade")
+        for count, validator in enumerate(VALIDATORS, 1):
+            self.restart(validator)
+            if count in (2, len(VALIDATORS)):
+                self.all_go_on_after(f"the upgrade of {count} validators")
         for relay in RELAYS:
             self.restart(relay)
         self.all_go_on_after("the relays' upgrade")
-        for parties in ([LIGHT], BANKS, [FULL]):
+        for parties in ([LIGHT, EARLY_BORROWER], [*BANKS, f"{GROUP}@1", f"{GROUP}@2"],
+                        [FULL, LATE_BORROWER]):
             self.restart(*(f"wallets/{party}" for party in parties))
             self.all_go_on_after(f"the upgrade of {', '.join(parties)}")
+        self.host.close()
+        self.host.start()
+        self.all_go_on_after("the host's upgrade")
 
     def draw_until_told_to_upgrade(self) -> int:
         """Gives the number of the draw that had no answer."""
@@ -104,24 +145,11 @@ class Rehearsal(unittest.TestCase):
         drawn = Decimal(ask(self.cluster, LATE, "balances")["drawn"])
         with ThreadPoolExecutor() as clerk:
             last = clerk.submit(self.draw_until_told_to_upgrade)
-            enact_switch(*map(self.wallet, BANKS[:2]))
+            enact_switch(*map(self.wallet, BANKS[::2]))
             self.all_go_on_after("the act")
         self.restart(f"wallets/{LATE}")
         ask(self.cluster, LATE, "draw", f"LATE-{last.result()}", "1")
         self.assertEqual(ask(self.cluster, LATE, "balances")["drawn"], str(drawn + last.result()))
-
-    def turn_light(self) -> None:
-        for number, relay in enumerate(RELAYS):
-            certificate = self.cluster.folder / relay / "relay.pem"
-            certificate.unlink()
-            pledger("certificate", "issue", certificate, "--name=relay", "--host=127.0.0.1",
-                    f"--operator=carrier-{number}", f"--authority={self.cluster.folder}/office.pem")
-            self.restart(relay)
-        for party in (LIGHT, ASLEEP):
-            choose_light_feed(self.cluster.login_file(party).parent)
-            self.restart(f"wallets/{party}")
-            await_light_feed(self.wallet(party))
-        self.all_go_on_after("the change to the light feed")
 
     def check_old_things(self) -> None:
         for party in EXPORTERS:

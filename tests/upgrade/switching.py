@@ -19,6 +19,10 @@ def enact_switch(*banks: Client) -> None:
     pledger("govern", "enact", proposal, *signatures, first)
 
 
+def await_switch(wallet: Client) -> None:
+    eventually(lambda: wallet("showGovernance")["ledger_format"] == NEW_FORMAT, "the switch")
+
+
 def choose_light_feed(wallet: Path) -> None:
     """An earlier release's file lacks the setting."""
     config = wallet / "wallet.toml"
