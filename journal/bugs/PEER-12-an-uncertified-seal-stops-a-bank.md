@@ -1,6 +1,6 @@
 # PEER-12: one uncertified seal stops a bank's wallet, and accuses the banks
 
-**Found by** the tester of the core and its readers, before release 0.6.
+**Fixed in 0.7, as the last section says. Found by** the tester of the core and its readers, before release 0.6.
 
 **How it showed.** A bank's wallet had missed 24 seals. One of its two relays gave it a made-up seal with a nonsensical act, which one of five validators had signed. The wallet stopped with `bad_act`. It said that a majority of the banks may have signed what the rules do not allow, and that the member should make no more transactions. It was still stopped 30 s after the lies had ended, and a restart cured it. Given a made-up seal with no act, it dropped that seal and caught up. The page on privacy says that a relay cannot forge a seal, since that needs a certificate.
 
@@ -28,3 +28,18 @@ A false seal there stops it, and it must be restored again. The cure is to start
 **The tester of the fix** restored wallets on a coded ledger whose validators had changed several times, and on one of 1,100 seals whose voters had all been replaced, and found nothing. `needs_upgrade` on an uncertified seal was only read.
 `ARestoreIsNotDoneOnSealsThatNoCertificateCovers` is stricter, since it keeps its first checks and now demands the true head. A restore's stop, which it used to expect, is now reached only by the test that is expected to fail, and that does not check the code.
 `ADeposedLeaderDoesNotCount` keeps its assertions, and only gives the new leader followers.
+
+## The rest of the fix, in 0.7
+
+A wallet now applies no seal on one validator's word, even in a restore. Where it used to give up waiting, it turns back to its waypoint and has `CertifiedHeaders` read on, headers only, until a certificate of the present voters covers one. Each seal that then comes with no certificate must have the hash that was found. A false one is fetched again from another source.
+It keeps the hashes of 65,536 seals, and one hash for the end of each later stretch of that length. So it needs a few megabytes for any history, and reads each header at most twice.
+
+| Option | Why not |
+| --- | --- |
+| Erase the tables and start again at another relay | It needs the erasing that a recovery does, in a store that may hold open requests. One liar could also make a restore of days start again and again |
+| Count earlier voters' certificates | History from before 0.5 has none, and a removed validator's keys may have leaked |
+| [An index of seals](../format-4.md#the-index-of-seals-is-not-built) | It would save only the first reading of the headers. The seals after its last entry, a wallet with no room to queue, and every ledger of format 3 would still need this |
+
+**Cost.** A restore of such history applies nothing until it has read the headers as far as the certificate, and a restart reads them again. That is 280 bytes a seal, twice. By arithmetic it is under 2% of what the restore reads at 70 transactions a second, and more on a quieter ledger. It was not measured on a long ledger. A restore whose history has certificates pays nothing.
+
+**Tests.** The two that were expected to fail lost their marks. `ARestoreGetsOverAFalseSealDeepInHistoryWithNoCertificates` and `HeadersAreFollowedToAFarCertificateInLittleMemoryAndReadTwiceAtMost` are new. The fake network now serves true headers, where it used to cut a reply at 150 bytes.

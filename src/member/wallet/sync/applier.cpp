@@ -89,7 +89,7 @@ bool Applier::needs_disk(ledger::SealNumber seal) const {
   return ports_.store.is_far_behind() || (seal > bookmark_.cursor().number && !ports_.may_hear());
 }
 
-// A restore cannot wait for a certificate, since years of history may come before the first.
+// A restore's source decides what it may take, since a skip or a failure brings no certificate.
 bool Applier::may_take(ledger::SealNumber seal) const {
   return !bookmark_.is_certified() || seal <= certified_;
 }
@@ -177,17 +177,12 @@ void Applier::wake_waiters() {
   const bool is_level =
       !is_stopped_ && is_at_cursor() && taken_ && taken_->header == head_->header && is_certified();
   while (is_level && !waiters_.empty() && waiters_.begin()->first <= reached()) {
-    has_woken_ = true;
     if (!bookmark_.is_certified() && !ports_.needs_every_row) {
       bookmark_.set_certified(true);
       save_at_once();
     }
     ports_.loop.post(lifetime_.guard(std::move(waiters_.extract(waiters_.begin()).mapped())));
   }
-}
-
-void Applier::give_up_certificates() {
-  if (!has_woken_) bookmark_.set_certified(false);
 }
 
 Result<> Applier::start_over() {

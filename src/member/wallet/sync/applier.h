@@ -62,8 +62,6 @@ class Applier {
   void set_stopped(bool is_stopped) { is_stopped_ = is_stopped; }
   bool is_stopped() const { return is_stopped_; }
 
-  // Goes on as a restore does, unless somebody may be showing what has been applied.
-  void give_up_certificates();
   // Reading will begin at the genesis. The listeners have had no findings.
   Result<> start_over();
   void set_details_for_others(ledger::SealNumber last);
@@ -89,7 +87,6 @@ class Applier {
   std::map<ledger::TreeHash, ledger::Position> own_ahead_;
   ledger::SealNumber certified_ = 0;
   std::multimap<ledger::Position, Task> waiters_;
-  bool has_woken_ = false;
   std::span<const FoundRow> at_hand_;  // While listeners are being told of them.
   bool is_stopped_ = false;
   Lifetime lifetime_;

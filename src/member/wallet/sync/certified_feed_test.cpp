@@ -1,6 +1,6 @@
 // What relays and a minority of validators can make a wallet believe, when they lie together.
 #include "contracts/pool/wallet/test_viewer.h"
-#include "testing/known_bug.h"
+#include "wallet/sync/certified_headers.h"
 
 namespace pledger::wallet {
 namespace {
@@ -66,9 +66,7 @@ TEST_F(CertifiedFeed, ARestoreOfHistoryWithNoCertificatesGetsOverAFalseSeal) {
   EXPECT_FALSE(catches_up(*viewer));
 
   network.relays = {{}, {}};
-  const bool has_caught_up = catches_up(*viewer, 2min);
-  const testing::KnownBug bug("PEER-12");
-  EXPECT_TRUE(has_caught_up);
+  EXPECT_TRUE(catches_up(*viewer, 2min));
 }
 
 TEST_F(CertifiedFeed, ARestoreWithNoRoomToQueueSealsGetsOverAFalseSeal) {
@@ -85,9 +83,46 @@ TEST_F(CertifiedFeed, ARestoreWithNoRoomToQueueSealsGetsOverAFalseSeal) {
 
   network.relays = {{}, {}};
   EXPECT_TRUE(catches_up(*roomy, 2min));
-  const bool has_caught_up = catches_up(*cramped, 2min);
-  const testing::KnownBug bug("PEER-12");
-  EXPECT_TRUE(has_caught_up);
+  EXPECT_TRUE(catches_up(*cramped, 2min));
+}
+
+TEST_F(CertifiedFeed, ARestoreGetsOverAFalseSealDeepInHistoryWithNoCertificates) {
+  network.keeps_certificate = [](ledger::SealNumber) { return false; };
+  add_strangers(1100, 1);
+  const ledger::SealNumber forged = forge_next_seal({.helpers = 1});
+  add_strangers(1100, 1);
+  network.max_reply_bytes = 1;  // So that no reply contradicts itself.
+  const auto viewer = open(kMill);
+  EXPECT_FALSE(catches_up(*viewer, 1min));
+  EXPECT_LT(viewer->follower->progress().seal, forged);
+
+  network.relays = {{}, {}};
+  network.max_reply_bytes = protocol::kMaxFeedBytes;
+  EXPECT_TRUE(catches_up(*viewer, 10min));
+  expect_complete(*viewer, kMill);
+}
+
+TEST_F(CertifiedFeed, HeadersAreFollowedToAFarCertificateInLittleMemoryAndReadTwiceAtMost) {
+  constexpr size_t kStretch = 100;
+  network.keeps_certificate = [](ledger::SealNumber) { return false; };
+  add_strangers(450, 1);
+  network.max_reply_bytes = 1;
+  Client client(loop, network, network.directory());
+  client.confirm([](const protocol::Reply&) {});
+  loop.run_for(1s);
+  CertifiedHeaders headers(loop, client, [] {}, kStretch);
+  std::map<ledger::SealNumber, int> served;
+  network.relays.assign(
+      2, {.tamper = [&](ledger::SealNumber seal, ledger::Part, Bytes&) { ++served[seal]; }});
+  for (const ledger::Seal& seal : ledger.seals()) {
+    std::optional<CertifiedHeaders::Known> known;
+    ASSERT_TRUE(loop.run_until(
+        [&] { return (known = headers.find(seal.header.number)).has_value(); }, 5min));
+    EXPECT_EQ(known->hash, hash_of(seal.header));
+    EXPECT_TRUE(known->backing->certifies(seal.header.number));
+  }
+  EXPECT_EQ(served[50], 1);
+  EXPECT_EQ(served[350], 2);
 }
 
 TEST_F(CertifiedFeed, AnOldSealWithABadActStopsAWalletOnlyOnceALaterCertificateCoversIt) {
@@ -185,7 +220,10 @@ TEST_F(CertifiedFeed, AWalletWithNoRoomToWaitForACertificateStillCatchesUp) {
   network.max_reply_bytes = 1;
   Viewer cramped(loop, network, notes::viewing_key(ledger.key(kMill)), storage, false,
                  {.chunk_bytes = 500});
-  EXPECT_TRUE(loop.run_until([&] { return !cramped.follower->is_certified(); }, 10s));
+  EXPECT_FALSE(loop.run_until([&] { return !cramped.follower->is_certified(); }, 10s));
+  EXPECT_TRUE(std::ranges::any_of(network.fetched, [](const protocol::FeedRange& range) {
+    return range.is_header_only && range.with_certificate;
+  }));
   expect_complete(cramped, kMill);
 }
 

@@ -56,6 +56,10 @@ void Feed::start(const SharedSeal& from, Receiver receiver) {
   if (from) learn_from(*from);
 }
 
+void Feed::certify_ahead() {
+  ahead_.emplace(loop_, client_, [this] { pump(); });
+}
+
 void Feed::acknowledge(const SealView& seal) {
   rows_handed_out_ -= weight_of(seal);
   pump();
@@ -150,7 +154,8 @@ void Feed::pump() {
   if (chain_ && chain_->needs_genesis()) compare_with_genesis();
   if (chain_ && chain_->needs_genesis()) return;
   while (chain_) {
-    if (!readings_.empty() && *readings_.front() && rows_handed_out_ <= kMostRowsAhead) {
+    if (!readings_.empty() && *readings_.front() && rows_handed_out_ <= kMostRowsAhead &&
+        may_link_next()) {
       link_next();
     } else if (readings_.size() >= kReadingsAtOnce || !read_next()) {
       break;
@@ -175,6 +180,20 @@ bool Feed::read_next() {
         *reading = std::move(seal);
         pump();
       }));
+  return true;
+}
+
+bool Feed::may_link_next() {
+  Result<FetchedSeal>& next = **readings_.front();
+  if (!ahead_ || !next || next->backing->certifies(next->header.number)) return true;
+  const std::optional<CertifiedHeaders::Known> known = ahead_->find(next->header.number);
+  if (!known) return false;
+  if (known->hash == hash_of(next->header)) {
+    next->backing = known->backing;
+  } else {
+    client_.seal_check().doubt(next->backing->signer);
+    next = fail("bad_seal", "a certificate covers another seal in its place");
+  }
   return true;
 }
 

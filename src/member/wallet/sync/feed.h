@@ -2,6 +2,7 @@
 #pragma once
 
 #include "wallet/link/confirm_loop.h"
+#include "wallet/sync/certified_headers.h"
 #include "wallet/sync/chain.h"
 #include "wallet/sync/seal_fetch.h"
 #include "wallet/sync/seal_inquiry.h"
@@ -27,6 +28,9 @@ class Feed {
 
   // Goes on after `from`, or from the genesis if that is null.
   void start(const SharedSeal& from, Receiver receiver);
+  // From now on it gives a seal that came with no certificate only once it has followed the headers
+  // from there to one. A seal that it skips to is covered by the next.
+  void certify_ahead();
   // The receiver is done with a seal. The feed stays only a little ahead of this.
   void acknowledge(const SealView& seal);
 
@@ -36,6 +40,7 @@ class Feed {
   void pump();
   void compare_with_genesis();
   bool read_next();
+  bool may_link_next();
   void link_next();
   void learn_from(const SealView& seal);
   void give(Result<SharedSeal> seal);
@@ -72,6 +77,7 @@ class Feed {
   std::optional<uint32_t> lone_signer_;  // Of the chain's last seal, unless that is certified.
   int asks_without_certificate_ = 0;
   std::optional<SealInquiry> inquiry_;
+  std::optional<CertifiedHeaders> ahead_;
   ConfirmLoop asking_;
   std::optional<Chain> chain_;  // While it runs.
 };

@@ -172,7 +172,7 @@ protocol::FeedRange FileStream::range_of(ledger::SealNumber first, const Ask& as
   return {.first = first,
           .count = ask.count,
           .part = part_,
-          .is_header_only = ask.want == Want::header,
+          .is_header_only = ask.want == Want::header || has_only_headers_,
           .with_certificate = ask.want == Want::files && part_ == ledger::Part::scan,
           .is_summary = ask.want == Want::files && last_single_.has_value()};
 }

@@ -35,6 +35,8 @@ class FileStream {
   void ask_for_summaries(ledger::SealNumber last_single) {
     last_single_ = std::max(last_single_.value_or(0), last_single);
   }
+  // Has it fetch scan files that end after their headers.
+  void ask_for_headers() { has_only_headers_ = true; }
   // Goes on from `seal`. What was fetched or asked for beyond it is kept, unless it goes back.
   void seek(ledger::SealNumber seal);
   // The file of `seal` was bad: after a pause, go on from there without its source.
@@ -123,8 +125,9 @@ class FileStream {
   ledger::SealNumber unasked_ = 0;
   ledger::SealNumber known_ = 0;
   ledger::SealNumber sought_ = 0;  // It was said to exist, and not every source has been asked yet.
-  bool is_ledger_busy_ = false;    // The last poll brought a seal.
-  bool was_certified_ = false;     // The last reply that was kept.
+  bool has_only_headers_ = false;
+  bool is_ledger_busy_ = false;  // The last poll brought a seal.
+  bool was_certified_ = false;   // The last reply that was kept.
   Instant paused_until_ = Instant::min();
   uint32_t seals_per_range_ = 1;
   size_t requests_made_ = 0;

@@ -20,7 +20,7 @@ constexpr Duration kPause = std::chrono::seconds(5);
 // At each end of a pause, for the requests that are out, and for the last seal and its writes.
 constexpr Duration kPauseMargin = std::chrono::seconds(1);
 // Validators keep a certificate far more often. History with none for so long is from before there
-// were any, or from earlier voters, and a restore cannot wait for years of it.
+// were any, or from earlier voters, and a wallet cannot queue years of it.
 constexpr uint64_t kMostAwaitingCertificate = 1024;
 
 class ScanSource final : public SealSource {
@@ -60,6 +60,7 @@ class ScanSource final : public SealSource {
     feed_.emplace(ports_.loop, ports_.workers, ports_.client, ports_.check_acts,
                   may_skip ? std::optional(parts_.keyring.first_address()) : std::nullopt,
                   ports_.commons);
+    if (certifies_ahead_) feed_->certify_ahead();
     scanner_.emplace(ports_.loop, ports_.workers, ports_.client.feed_sources(),
                      parts_.keyring.keys(), ports_.hides_member, [this] { read_ready_seals(); });
     scanner_->read_details_to(details_.last());
@@ -119,13 +120,13 @@ class ScanSource final : public SealSource {
   // The feed's pace is the pace of this, so it waits neither for listeners nor for the store.
   void read_ready_seals() {
     while (const SealScanner::Scanned* scanned = doubts_backlog() ? nullptr : scanner_->front()) {
-      if (mode_ == Mode::applying && backlog_->is_full()) break;
       const SharedSeal seal = scanned->seal;
-      ++uncertified_seals_;
       if (seal->is_certified) {
         applier_.on_certified(certified_seal_ = seal->header.number);
         uncertified_seals_ = 0;
       }
+      if (mode_ == Mode::applying && backlog_->is_full()) break;
+      if (!seal->is_certified) ++uncertified_seals_;
       if (mode_ == Mode::applying && parts_.keyring.lacks_keys(*seal)) start_over(seal);
       if (mode_ == Mode::applying) take_or_put_off(seal, scanned->found());
       scanned_ = seal->header.end;
@@ -148,11 +149,14 @@ class ScanSource final : public SealSource {
     backlog_->push(PutOffSeal::of(*seal, std::move(found)));
   }
 
-  // A false seal that has been applied stops the wallet, so even a restore waits while it can.
+  // A false seal that has been applied stops the wallet, so even a restore waits for a certificate.
   bool may_take(ledger::SealNumber seal) const {
-    return applier_.may_take(seal) &&
-           (seal <= certified_seal_ || uncertified_seals_ > kMostAwaitingCertificate ||
-            backlog_->is_stuck() || parts_.failure);
+    return applier_.may_take(seal) && (seal <= certified_seal_ || parts_.failure);
+  }
+
+  bool cannot_queue_until_certified(ledger::SealNumber next) const {
+    return !may_take(next) &&
+           (uncertified_seals_ > kMostAwaitingCertificate || backlog_->is_stuck());
   }
 
   bool is_fetching_past(ledger::Position scanned) const {
@@ -190,10 +194,9 @@ class ScanSource final : public SealSource {
       will_work_off_ = false;
       if (doubts_backlog() || mode_ != Mode::applying) return;
       if (backlog_->is_lost()) return turn_back_after({}, [this] { scratch_.folder.clear(); });
-      // With no room to wait for a certificate, a wallet that is starting goes on as a restore
-      // does.
       const ledger::SealNumber next = applier_.taken() ? applier_.taken()->header.number + 1 : 1;
-      if (backlog_->is_stuck() && !applier_.may_take(next)) applier_.give_up_certificates();
+      if (!certifies_ahead_ && cannot_queue_until_certified(next))
+        return turn_back_after({}, [this] { certifies_ahead_ = true; });
       if (!may_apply(scanned_) || !may_take(next)) return;
       if (applier_.needs_disk(next)) return wait_for_disk();
       const std::optional<PutOffSeal> oldest = backlog_->pop<PutOffSeal>();
@@ -302,6 +305,7 @@ class ScanSource final : public SealSource {
   uint64_t uncertified_seals_ = 0;  // That have been scanned since that one.
   // Whether the seals since the waypoint have another one in the cursor's place.
   bool has_rival_ = false;
+  bool certifies_ahead_ = false;  // See Feed::certify_ahead.
 };
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "wallet/testing/fake_network.h"
 
 #include "ledger/sample_recovery.h"
+#include "ledger/seal_file.h"
 #include "protocol/envelope.h"
 #include "protocol/feed_signature.h"
 
@@ -11,7 +12,6 @@ using namespace std::chrono_literals;
 using protocol::Answer;
 
 constexpr size_t kPacketBytes = 16 << 10;
-constexpr size_t kHeaderBytes = 150;  // About. Wallets do not read a header that comes alone.
 constexpr int kBadGateway = 502;
 constexpr Duration kSealInterval = 250ms;
 constexpr Duration kLookInterval = 5ms;
@@ -253,6 +253,10 @@ Response FakeNetwork::files_reply(const Relay& relay, const protocol::FeedRange&
   for (auto seal = range.first; seal < end && body.size() < max_reply_bytes; ++seal) {
     Bytes content = file(seal, range.part);
     if (relay.tamper) relay.tamper(seal, range.part, content);
+    if (range.is_header_only) {
+      const ledger::Format format = ledger_.seals().at(seal - 1).header.format;
+      content.resize(std::min(content.size(), ledger::preamble_size(format, ledger::Part::scan)));
+    }
     protocol::append_feed_file(body, content);
     signed_header = ledger_.seals().at(seal - 1).header;
     if (relay.helpers > 0) signed_header = ledger::read_header(content).value_or(signed_header);
@@ -263,7 +267,6 @@ Response FakeNetwork::files_reply(const Relay& relay, const protocol::FeedRange&
     protocol::append_feed_file(
         body, has_one ? certificate(relay, certified->first, certified->second) : Bytes());
   }
-  if (range.is_header_only) body.resize(std::min(body.size(), kHeaderBytes));
   return {Response::kOk, std::move(body), protocol::sign_feed(0, signers_.front(), signed_header)};
 }
 
