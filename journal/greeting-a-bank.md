@@ -22,3 +22,5 @@ Two attempts at the same entries under the same root now have the same salt once
 
 **Exceptions.** A payback that had committed before a recovery may pass again with no greeting, since that can be lost too.
 A wire for one loan is never refused. Behind a later wire of that loan's interest, its plain form can put some interest on the next loan, at both sides alike.
+
+**Since 0.7** a bank no longer looks for greetings, and a borrower sends them only before [format 4](format-4.md). See [BOOK-20](bugs/BOOK-20-a-bank-that-upgrades-last-misses-greetings.md).

@@ -1,0 +1,67 @@
+# Format 4
+
+**The problem.** The relation of format 3 parses every request with its details, so each new field needed a new format, or a hiding place. By release 0.6, serials, stamps and knocks posed as withdrawn requests, `Passing` lay in two spare bits of a loan's id, and greetings lay in the salt. Each of these had a bug of its own. Nothing said which releases might still be running, which left [BOOK-20](bugs/BOOK-20-a-bank-that-upgrades-last-misses-greetings.md) and [LAG-26](bugs/LAG-26-an-old-copys-cut-passes-for-a-watermark.md) open.
+The fix of ANSWER-30 also needed a request key that an exporter can take with no counterparty, and an image needed a way to see that it is behind.
+
+[The manual](../docs/developers/formats.md#the-ledgers-format) says what format 4 is. This file says why.
+
+## Numbered keys and the save
+
+A key is a series, a line, a number and a value, and the relation takes any series. The wallet gives the builder such keys on every format. Before format 4 the builder disguises a bank's three kinds as release 0.6 did, so the wallet has one way to ask for them.
+
+The save always has its room, 14 bytes with the count of keys, so that it never costs a request's place. A transaction still holds 64 draws or payments with references of 12 characters, and 42 or 41 with 36.
+
+The witness that goes to a remote prover grows only in format 4. So a prover of 0.6 works until the switch.
+
+## The leaf covers the format
+
+Formats 3 and 4 have the same sizes, and at first they had the same leaf. But a validator that serves one row to a light wallet also says the row's format. It could have called a row of format 4 one of format 3, and the wallet would have read a true box by the wrong rules. So the hash of the delivery now covers the format. `Format4.ARowCannotBePassedOffAsOneOfFormat3` tests it.
+
+## A body that nobody checks
+
+Once the relation stops reading details, a counterparty can send any bytes, and both sides must still agree.
+
+| Option | Why |
+| --- | --- |
+| Stop the wallet at a body that it cannot read | No. Any exporter could stop its bank |
+| Odd tags may be skipped, and an even one marks the line as needing an upgrade. This was the first plan | No. Any member could put that mark on a line, and every report would need a state for it. It also needs an act that says which tags may be written, and that act alone is enough |
+| Drop such a message | No. Its money has moved, and the ids of later payments count it |
+| Have the relation check the tags that it knows | No. A kind could then never take a field that another kind has |
+| **Read any body as one that the sender could have sent honestly** | Chosen. Unknown and foreign fields are passed over, and a missing one is zero. The wallet above the reader did not change |
+
+A later field that changes the books is written only after an act of a new kind. A wallet rebuilds every act from its proposal and stops at one that it does not know, so that needs no code now. A release that gives a tag a meaning must go on ignoring it in rows from before that act.
+
+Later kinds of message have a range of their own, and do not count towards a payment's id. Otherwise a release that knew a kind and one that did not would number payments differently.
+
+Requests still hold their details in the packing of format 3, since stores and receipts of every release have that. The codec converts at the boxes.
+
+## Sizes
+
+Tags cost a payback three or four bytes, and the longest one grew from 103 bytes to 109, which no longer fitted the scan row. The row had always kept nine bytes for room and nine for cash, though paybacks send only cash. It now keeps what the batch sends, which gives 112 bytes. Seven grants with references of 12 characters fit, where six did.
+A request that did not commit takes one byte more than before, since format 3 had no bits left for the outcome `overtaken`.
+
+## What went with the releases before 0.6
+
+- Every command now asks for the wallet's release before its first call, on the same connection, and refuses one older than 0.6. That costs a round trip, and replaces the checks in single verbs. `pledger import` still wants a wallet as new as itself, since the wallet reads the file.
+- A summary is served only with its certificate.
+- The scan file without a certificate stays. We had taken it for a form that only wallets of 0.4 ask for, but relays and the audit of 0.6 and 0.7 read it from validators, and a relay serves it by the same code. No wallet since 0.5 asks for it, and one of 0.4 stops at format 3.
+- `ledger::CallOff` stays, since ledgers hold it and the audit must replay it. `validator/server/wire.*` stays for the next release's messages.
+
+## Checks
+
+- Release 0.6's own code made the bytes that `earlier/vectors_test.cpp` pins.
+- `messages_fuzzer` replayed 20,000 random changes of its seeds. It has not run under libFuzzer. Its first form claimed that all details survive JSON, which is false of `Passing` in format 3 too.
+- The simulator founds its ledgers in all four formats and switches them. Its runs of loans use format 3, format 4, and a switch in their middle.
+- `scripts/rehearse-upgrade` went from 0.6 to format 4 under load, with five validators, two relays, a host, a group, light wallets and two borrowers. No request failed, and each line's loans agreed after each of the ten steps. One wallet stayed on 0.6 across the switch, said that it needed the upgrade, and then finished its request.
+- The promise check reads both formats, and switches a ledger of format 3 among its other acts.
+
+Scripts outside the project that forge or parse transactions by format 3's mark must found their ledgers with `--format=3`.
+
+## The index of seals is not built
+
+The plan was that the ledger records one hash over the Merkle roots of each 4,096 seals, so that a disclosure is checked without reading history. It was also to cure [PEER-12](bugs/PEER-12-an-uncertified-seal-stops-a-bank.md), which is now fixed without it. These points came up, and none has been tried.
+
+- **Seals from before the switch are the hard part.** Every validator must get the same hash, but one that has coded its history, or joined by a snapshot, has no old headers. A leader's word is not enough, since a false root would make forged receipts check. Either most voters sign the roots, as holders sign a segment, or the banks' wallets work them out and the act carries them.
+- **One hash needs a list behind it,** which validators must store, mend and serve, through relays and archives too. If the roots were items of a public field, every wallet would have them already, and checking a receipt would fetch nothing. With one root for 16,384 seals that is at most 250 KB a year.
+- **The header need not grow.** A header names the one before it, so the tree needs only every 64th seal's hash, and a receipt carries at most 64 headers. The ledger has that hash as `previous` when it closes a seal, and can keep the open tree's frontier in a field. A checkpoint then needs nothing new.
+- **Making a receipt must not show its seal.** A light wallet sees no headers, so it would have to keep what it needs as each of its rows passes.
