@@ -22,7 +22,7 @@ class History:
 
     def enter(self, party: Party, operation: str, ref: str = "", **fields: object) -> Any:
         self.serial += 1
-        body = {"operation": operation, "ref": ref or f"{self.name}-{self.serial}", **fields}
+        body = fields | {"operation": operation, "ref": ref or f"{self.name}-{self.serial}"}
         return call(party, "POST", f"/v1/requests?wait={WAIT_S}", body)[1]
 
     def amount(self) -> str:
@@ -43,12 +43,13 @@ class History:
             "payments", [])
 
     def pay_back(self) -> None:
-        details = self.dice.choice([{}, {"value_date": day(-5)}, {"value_date": day(-20)}])
+        age = self.dice.choice([0, 5, 20])
+        details = {"value_date": day(-age)} if age else {}
         if self.dice.random() < 0.3 and (loans := loans_of(self.bank, self.name)):
             details["loan"] = self.dice.choice(sorted(loans))
-        fields = self.dice.choice([{"details": details | {"wired": self.amount()}},
-                                   {"details": details, "amount": self.amount()}])
-        answer = self.enter(self.bank, "pay", counterparty=self.name, **fields)
+        forms: list[dict[str, Any]] = [{"details": details | {"wired": self.amount()}},
+                                       {"details": details, "amount": self.amount()}]
+        answer = self.enter(self.bank, "pay", counterparty=self.name, **self.dice.choice(forms))
         if answer.get("status") == "committed":
             self.paybacks.append(answer["ref"])
 
