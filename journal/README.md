@@ -16,7 +16,6 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [ANSWER-21: checks at entry ignore an earlier acceptance or cancellation](bugs/ANSWER-21-checks-ignore-an-earlier-acceptance-or-cancellation.md) | Fixed in part |
 | [ANSWER-30: two copies each refuse what the other's commit covers](bugs/ANSWER-30-two-copies-refuse-crosswise.md) | Fixed in format 4 |
 | [ANSWER-48: a stop waits behind a parked acceptance](bugs/ANSWER-48-a-stop-waits-behind-a-parked-acceptance.md) | Fixed in part |
-| [BOOK-20: a bank that upgrades last misses its borrowers' greetings](bugs/BOOK-20-a-bank-that-upgrades-last-misses-greetings.md) | Open |
 | [BOOK-32: after a recovery, a line waits for a release that has lost its room](bugs/BOOK-32-a-line-waits-for-a-release-with-no-room.md) | Open |
 | [BOOK-34: after a recovery, a repayment waits for the cash of a reversed credit](bugs/BOOK-34-a-repayment-waits-for-a-reversed-credits-cash.md) | Open |
 | [CELL-5: rows whose remark said "already paid" were financed with no question](bugs/CELL-5-remarks-were-ignored-unasked.md) | Fixed in part |
@@ -32,8 +31,6 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [HOST-16: an upgrade had a wallet read a history that is gone](bugs/HOST-16-an-upgrade-reads-a-history-that-is-gone.md) | Fixed in part |
 | [LAG-3: a light wallet threw its proofs away, and requests starved behind mail](bugs/LAG-3-requests-starved-behind-mail.md) | Fixed in part |
 | [LAG-17: a lender's flood silences its borrower's light wallet](bugs/LAG-17-a-flood-silences-a-light-wallet.md) | Fixed in part |
-| [LAG-26: a cut from a bank's copy of 0.5 can pass for a watermark](bugs/LAG-26-an-old-copys-cut-passes-for-a-watermark.md) | Open |
-| [PEER-12: one uncertified seal stops a bank's wallet, and accuses the banks](bugs/PEER-12-an-uncertified-seal-stops-a-bank.md) | Fixed in part |
 | [POOL-14: returns starved a bank's clerks, a later file an earlier one, and small repayments a large one](bugs/POOL-14-starvation.md) | Fixed, but for requests that need thousands of notes |
 | [REC-52: draw-and-pays overshot a line that had shrunk](bugs/REC-52-pairs-overshot-a-line-that-had-shrunk.md) | Fixed, but for a race with what has been sent |
 | [TEST-4: checks that could fail for the wrong reason](bugs/TEST-4-fragile-checks.md) | Fixed in part |
@@ -67,6 +64,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [draw-and-pay](draw-and-pay.md) | Save the link from a payment to its draw once, and let everything else read it | No. pairs-and-files-whole replaced it |
 | [partial-disclosure](partial-disclosure.md) | An extract proves some lines of each transaction, without the viewing key | Yes |
 | [format-3](format-3.md) | The first plan for the bytes of format 3 | In part |
+| [format-4](format-4.md) | Check only the head of a message, give keys labels of their own, and run beside 0.6 and nothing older | Yes. The index of seals is not built |
 | [hints-and-whole-leaves](hints-and-whole-leaves.md) | One hint with hidden counters serves banks, hosts and light wallets, and a leaf covers both rows | Yes |
 | [dormant-members](dormant-members.md) | A bank still tries every member's key, but with vector AES | Yes |
 | [privacy-of-light-wallets](privacy-of-light-wallets.md) | An independent review: the format holds, and five ways of routing calls did not | Yes |
@@ -350,6 +348,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [BOOK-17: a fast clock dates a wire in the future](bugs/BOOK-17-a-fast-clock-dates-a-wire-in-the-future.md) | Fixed |
 | [BOOK-18: a slow clock that is put right dates a waiting wire back](bugs/BOOK-18-a-mended-clock-dates-a-wire-back.md) | Fixed |
 | [BOOK-19: a bank keeps a time that a slow validator held back](bugs/BOOK-19-a-bank-keeps-a-time-that-was-held-back.md) | Fixed |
+| [BOOK-20: a bank that upgrades last misses its borrowers' greetings](bugs/BOOK-20-a-bank-that-upgrades-last-misses-greetings.md) | Fixed |
 | [BOOK-24: a credit was booked and reversed for ever](bugs/BOOK-24-a-credit-was-booked-and-reversed-for-ever.md) | Fixed |
 | [BOOK-26: a late wire is said to be dated before its loan](bugs/BOOK-26-a-late-wire-is-said-to-be-before-its-loan.md) | Fixed |
 | [BOOK-30: each dated wire of a file reads every loan](bugs/BOOK-30-each-dated-wire-reads-every-loan.md) | Fixed |
@@ -509,6 +508,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [LAG-19: one validator's status 429 holds a wallet's transactions](bugs/LAG-19-one-validators-429-holds-a-wallet.md) | Fixed |
 | [LAG-20: the relays' nearest validator can keep a light wallet from catching up](bugs/LAG-20-false-summaries-keep-a-light-wallet-behind.md) | Fixed |
 | [LAG-25: reviewing hundreds of waiting proofs kept a wallet from reading its seals](bugs/LAG-25-reviews-kept-a-wallet-from-its-seals.md) | Fixed |
+| [LAG-26: a cut from a bank's copy of 0.5 can pass for a watermark](bugs/LAG-26-an-old-copys-cut-passes-for-a-watermark.md) | Fixed |
 | [LAG-27: a restored hosted wallet was not ready for minutes in one storm](bugs/LAG-27-a-restore-was-not-confirmed-in-a-storm.md) | Fixed |
 | [LOAD-3: other programs could starve a validator's verifiers](bugs/LOAD-3-starved-verifiers.md) | Fixed |
 | [LOAD-4: banks that fell behind together never caught up](bugs/LOAD-4-banks-that-never-caught-up.md) | Fixed |
@@ -647,6 +647,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [PEER-25: `pledger status` follows a change of the voters that a recovery lost](bugs/PEER-25-status-follows-a-lost-change.md) | Fixed |
 | [PEER-10: one witness of a recovery moves the ledger's time](bugs/PEER-10-one-witness-moves-the-ledgers-time.md) | Fixed |
 | [PEER-11: one witness names the last term, and the recovered ledger never commits](bugs/PEER-11-one-witness-names-the-last-term.md) | Fixed |
+| [PEER-12: one uncertified seal stops a bank's wallet, and accuses the banks](bugs/PEER-12-an-uncertified-seal-stops-a-bank.md) | Fixed |
 | [PEER-26: the office's lists of addresses slip when a recovery loses a joiner](bugs/PEER-26-the-offices-lists-slip.md) | Fixed |
 | [POOL-1: a draw-and-pay that was tried again at once was judged by the failed try](bugs/POOL-1-new-try-judged-as-the-old.md) | Fixed |
 | [POOL-2: a later request took the cash of a draw-and-pay](bugs/POOL-2-later-request-takes-the-cash.md) | Fixed |

@@ -30,3 +30,5 @@ We found this by reading, and did not get it to happen again. We built 0.5, and 
 | --- | --- | --- | --- |
 | 0.6 | 0.5 | 6 | 0 |
 | 0.6 | 0.6 | 4 | 0 |
+| 0.7 | 0.6 | 2 | 0 |
+| 0.6 | 0.7 | 2 | 0 |
