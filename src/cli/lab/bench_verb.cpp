@@ -82,7 +82,7 @@ Result<bench::Workload> prepare(Options& options) {
   if (wanted.asleep > 0) {
     if (options.play.history.owned)
       return fail("bad_option", "--asleep does not go with --owned-history");
-    options.play.history.format = ledger::kCurrentFormat;
+    options.play.history.format = std::max(options.plan.format, ledger::Format::v3);
   }
   auto workload = bench::read_workload(options.workload);
   PLEDGER_TRY(workload);
@@ -312,6 +312,8 @@ void add_plan_options(CLI::App& verb, Options& options) {
                   "How many notes a member's room is cut into, and likewise its debt; default 8")
       ->check(CLI::Range(1, 1000));
   verb.add_option("--verifiers", options.plan.verifiers, "Of each proof; 0 means every validator");
+  verb.add_option("--format", options.plan.format,
+                  "Of the ledger: give an earlier one to rehearse the switch");
 }
 
 }  // namespace

@@ -180,7 +180,7 @@ CLI::App* add_plan_options(CLI::App& verb, ClusterOptions& options) {
   group->add_option("--old-disks", options.plan.old_disks,
                     "How many disks may be old at once; the largest minority by default");
   group->add_option("--format", options.plan.format,
-                    "Of the ledger: give 2 to rehearse the switch");
+                    "Of the ledger: give an earlier one to rehearse the switch");
   group->add_option("--verifiers", options.plan.verifiers,
                     "Of each proof: 2 by default, 0 for all");
   return group;
