@@ -1,4 +1,5 @@
 // A recovery has lost old history too, so a wallet cannot read the ledger again.
+#include "consortium/total.h"
 #include "recoveries/line.h"
 #include "testing/known_bug.h"
 
@@ -78,10 +79,10 @@ class UpgradeAfterARecovery : public ::testing::Test, public Line {
   UpgradeAfterARecovery() { mill.enter("draw", "OLD", {{"amount", "1"}}); }
 
   // Starts the borrower on that store, as one of release 0.5 that a host has made.
-  void upgrade(const std::shared_ptr<wallet::MemoryStorage>& store) {
+  void upgrade(const std::shared_ptr<wallet::MemoryStorage>& store, uint8_t tables_version = 4) {
     ASSERT_TRUE(AuditTrail::add(*store, "made this wallet"));
     ASSERT_TRUE(store->apply_and_sync(
-        {.tables = {{"wallet_format", {{encode(uint8_t{0}), encode(uint8_t{4})}}}}}));
+        {.tables = {{"wallet_format", {{encode(uint8_t{0}), encode(tables_version)}}}}}));
     mill.storage = store;
     mill.cut_power_and_restart();
     loop.run_for(200s);
@@ -114,8 +115,27 @@ TEST_F(UpgradeAfterARecovery, AWalletThatWasHostedLearnsTheEndsOfPeriods) {
   ASSERT_TRUE(store->apply_and_sync({.tables = {{"period_ends", {{ends[0].key, std::nullopt}}}}}));
   upgrade(store);
   const json periods = mill.get("/v1/totals");
-  const testing::KnownBug bug("HOST-16");
   EXPECT_EQ(periods, bank.get("/v1/totals"));
+}
+
+// Release 0.6 had upgraded this store, and had kept the later seal that it named.
+TEST_F(UpgradeAfterARecovery, OneListsNoWrongEndForAsLongAsTheHistoryIsGone) {
+  bank.ledger.enact(consortium::EndPeriod{});
+  lose_history_so_far();
+  recover(now());
+  const auto store = mill.storage->after_power_cut();
+  const wallet::Row row = store->list("period_ends", {}).value().at(0);
+  auto wrong = decode<consortium::PeriodEnd>(row.value).value();
+  ++wrong.seal;
+  ASSERT_TRUE(store->apply_and_sync({.tables = {{"period_ends", {{row.key, encode(wrong)}}}}}));
+  upgrade(store, /*tables_version=*/5);
+  ASSERT_EQ(mill.enter("draw", "AFTER", {{"amount", "1"}})["status"], "committed");
+  EXPECT_EQ(mill.get("/v1/totals")["periods"], json::array());
+
+  for (auto& relay : bank.network.relays) relay = {};
+  mill.cut_power_and_restart();
+  loop.run_for(60s);
+  EXPECT_EQ(mill.get("/v1/totals"), bank.get("/v1/totals"));
 }
 
 }  // namespace

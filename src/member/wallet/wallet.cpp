@@ -59,13 +59,16 @@ class RunningWallet final : public Wallet, Host {
         is_only_copy_(options.is_only_copy),
         may_send_(options.may_send),
         store_(ports_.loop, ports_.disk, ports_.storage, ports_.replication),
-        client_(ports_.loop, ports_.transport, std::move(ledger), &ports_.scanning),
+        client_(ports_.loop, ports_.transport, ledger, &ports_.scanning),
         contracts_(std::move(contracts)),
         marks_(marks_among(contracts_)),
         catalogue_(catalogue_of(contracts_)),
         book_(
             ports_.loop, store_, catalogue_,
             [this](SharedRecord record) { announce(std::move(record)); }, observers_.on_hold_ended),
+        left_host_({ports_.loop, ports_.scanning, ports_.transport, store_, std::move(ledger),
+                    ports_.check_acts, ports_.commons, notes::address_of(notes::viewing_key(key_)),
+                    [this] { reopen(); }}),
         desk_({ports_.loop, store_, book_, contracts_, catalogue_, counters_, options.max_pending,
                [this] {
                  return follower_->check_key().and_then(check_may_act_).and_then([this] {
@@ -79,12 +82,10 @@ class RunningWallet final : public Wallet, Host {
                  [this] { reopen(); }}) {}
 
   Result<> open(FeedMode feed) {
-    const Result<bool> is_of_05 = is_of_release_05(store_);
-    PLEDGER_TRY(is_of_05);
+    const Result<LastWriter> last_writer = last_writer_of(store_);
+    PLEDGER_TRY(last_writer);
     PLEDGER_TRY(upgrade_tables(store_));
-    PLEDGER_TRY(left_host_.open(*is_of_05, Bookmark(store_, ports_.commons),
-                                client_.validators().ledger,
-                                notes::address_of(notes::viewing_key(key_))));
+    PLEDGER_TRY(left_host_.open(*last_writer));
     const auto unanswered = book_.load();
     PLEDGER_TRY(unanswered);
     PLEDGER_TRY(outage_.load());
@@ -320,7 +321,7 @@ class RunningWallet final : public Wallet, Host {
   void on_ready() {
     if (is_closing_) return;
     if (!knows_its_losses()) return follower_->catch_up([this] { on_ready(); });
-    if (left_host_.on_caught_up(client_.validators().set()->epoch() > 0)) return reopen();
+    if (left_host_.on_caught_up()) return reopen();
     clock_->start();
     outage_.on_caught_up(/*is_store_old=*/!check_may_act_());
     is_ready_ = true;
@@ -436,7 +437,7 @@ class RunningWallet final : public Wallet, Host {
                              contracts_, catalogue_, book_, outage_, marks_, ports_.describe_act,
                              [this] { stand_still(); },
                              std::bind_front(&RunningWallet::on_recovery_heeded, this)}};
-  LeftHost left_host_{store_};
+  LeftHost left_host_;
   Desk desk_;
   Reader reader_;
   ClocksEar clocks_ear_{clock_};

@@ -83,9 +83,10 @@ Result<> upgrade_cursor(Store& store) {
 
 }  // namespace
 
-Result<bool> is_of_release_05(const Store& store) {
+Result<LastWriter> last_writer_of(const Store& store) {
   return store.get(kFormatTable, encode(uint8_t{0})).map([](const std::optional<Bytes>& version) {
-    return version == encode(uint8_t{4});
+    if (version == encode(uint8_t{4})) return LastWriter::release_05;
+    return version == encode(uint8_t{5}) ? LastWriter::release_06 : LastWriter::other;
   });
 }
 

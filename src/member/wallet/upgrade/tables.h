@@ -8,7 +8,8 @@ namespace pledger::wallet {
 // write, which a group replicates. Fails with `unknown_version` on a store from a later release.
 Result<> upgrade_tables(Store& store);
 
-// Whether release 0.5 wrote the store last. Ask before the upgrade.
-Result<bool> is_of_release_05(const Store& store);
+enum class LastWriter : uint8_t { other, release_05, release_06 };
+// Which release wrote the store last. Ask before the upgrade.
+Result<LastWriter> last_writer_of(const Store& store);
 
 }  // namespace pledger::wallet
