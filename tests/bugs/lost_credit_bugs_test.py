@@ -1,11 +1,10 @@
-"""Bugs in what had lived off a payback from a credit that a recovery has lost."""
+"""What had lived off a payback from a credit that a recovery has lost."""
 
 import time
 import unittest
 
 from bug_case import main, staged
-from known_bug import known_bug
-from stage import FIRM, Stage, confirm_recovery, need, within
+from stage import FIRM, Stage, confirm_recovery, need
 
 
 class Bugs(unittest.TestCase):
@@ -35,10 +34,9 @@ class Bugs(unittest.TestCase):
         confirm_recovery(bank, firm)
         need(lambda: bank("showRequest", operation="reverse", ref="WRONG")["status"] == "committed",
              "the reversal to come back")
-        within(15, lambda: status() == "committed")
-        seen = status()
-        with known_bug("BOOK-34"):
-            self.assertEqual(seen, "committed")
+        need(lambda: status() != "pending", "the repayment's outcome")
+        self.assertEqual(status(), "committed")
+        need(lambda: drawn_and_cash() == ("100.00", "0.00"), "both refunds to come back")
 
 
 if __name__ == "__main__":

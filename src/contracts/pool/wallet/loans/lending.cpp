@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "contracts/pool/rules/wire.h"
-#include "contracts/pool/wallet/loans/lost_refunds.h"
 #include "contracts/pool/wallet/state_of.h"
 #include "wallet/recovery/request_replay.h"
 #include "wallet/sync/ledger_clock.h"
@@ -319,16 +318,6 @@ bool Lending::is_to_be_withdrawn(const wallet::Request& unasked) const {
   return lines_.reversals().contains(payback_of_repayment(unasked.ref).value());
 }
 
-Amount Lending::cash_for_other_refunds(const Place& payback) const {
-  Amount cash;
-  for (const auto& [other, reversal] : lines_.reversals()) {
-    const auto left = payback_cash_.unspent().find(other);
-    if (other != payback && !reversal.is_refunded && left != payback_cash_.unspent().end())
-      cash += left->second.amount;
-  }
-  return cash;
-}
-
 // It spends what is left of that bank's paybacks, and draws the rest. It draws only within that
 // bank's own limit, or a bank could take the room that others granted.
 void Lending::add_refund(const LineBook::Reversal& reversal, std::vector<wallet::Request>& requests,
@@ -349,11 +338,6 @@ void Lending::add_refund(const LineBook::Reversal& reversal, std::vector<wallet:
   const auto can_draw = [&](Amount sum) {
     return line.paid_out + line.awaiting <= line.limit && sum <= free.room && may_draw();
   };
-  if (const std::optional<Amount> then = cash_of_lost_refund(host_, payback)) {
-    const bool has_drawn = is_sealed_as_committed(Operation::draw, ref_of_redraw(payback, 1));
-    if (!has_drawn && can_draw(amount - *then)) unspent = std::min(unspent, *then);
-    unspent = std::max(unspent, std::min(*then, free.cash - cash_for_other_refunds(payback)));
-  }
   if (payback.position < upgrade_.first_new_position()) unspent = free.cash;  // It was not traced.
   const Amount lacking = amount - std::clamp(std::min(unspent, free.cash), Amount{}, amount);
   if (lacking > Amount{} && !can_draw(lacking)) return;

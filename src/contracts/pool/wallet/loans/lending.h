@@ -75,7 +75,6 @@ class Lending {
   const Payment* payment_of(const LedgerRequest& acceptance) const;
   bool close_repayment(const LineBook::Reversal& reversal,
                        std::vector<wallet::Request>& requests) const;
-  Amount cash_for_other_refunds(const Place& payback) const;
   void add_refund(const LineBook::Reversal& reversal, std::vector<wallet::Request>& requests,
                   Balances& free, PaybackCash::Shares& earmarked) const;
   Result<std::optional<MemberId>> bank_of(const Place& payback) const;
