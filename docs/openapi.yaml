@@ -367,7 +367,7 @@ paths:
         - $ref: "#/components/parameters/until"
         - $ref: "#/components/parameters/limit"
         - {name: before, in: query, description: The last page's `next_before`., schema: *count}
-        - {name: after, in: query, description: Only entries with a higher `sequence`., schema: *count}
+        - {name: after, in: query, description: Only entries after the one with this `event_id` or `sequence`., schema: {type: [string, integer]}}
         - name: by
           in: query
           description: >-
@@ -422,11 +422,11 @@ paths:
       x-role: view
       summary: Every entry of the history, in order, and then each new one.
       parameters:
-        - {name: after, in: query, description: The last id already seen., schema: *count}
-        - {name: Last-Event-ID, in: header, description: Overrides `after`., schema: *count}
+        - {name: after, in: query, description: The `event_id` or `sequence` of the last entry already seen., schema: {type: [string, integer]}}
+        - {name: Last-Event-ID, in: header, description: Overrides `after`., schema: {type: [string, integer]}}
       responses:
         "200":
-          description: Server-sent events. Each one's data is an Entry, and its id the `sequence`.
+          description: Server-sent events. Each one's data is an Entry, and its id the `event_id`.
           content:
             text/event-stream:
               schema: {type: string}
@@ -2836,10 +2836,11 @@ components:
         drawn: {$ref: "#/components/schemas/Amount"}
         cash: {$ref: "#/components/schemas/Amount"}
     Entry:
-      required: [sequence, time, operation, received, ref, amount, counterparty, status, entered_by,
-                 approved_by, receipt, reason, change, balances]
+      required: [sequence, event_id, time, operation, received, ref, amount, counterparty, status,
+                 entered_by, approved_by, receipt, reason, change, balances]
       properties:
         sequence: {type: integer, description: "Rises, with gaps."}
+        event_id: {type: string, description: Give it as `after` to go on from this entry.}
         time: *time
         reversal: {enum: [pending, done], description: Only if it was reversed.}
         operation: {anyOf: [{$ref: "#/components/schemas/Operation"}, {const: opening}]}

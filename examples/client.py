@@ -56,13 +56,13 @@ class Wallet:
                 if request["status"] != "pending":
                     return request
 
-    def events(self, after: int | None = None) -> Iterator[Any]:
-        """Each entry of the history once. Save the last `sequence` to resume from it later."""
+    def events(self, after: str | None = None) -> Iterator[Any]:
+        """Each entry of the history once. Save the last `event_id` to resume from it later."""
         while True:
             for line in self.lines("/v1/events" + ("" if after is None else f"?after={after}")):
                 if line.startswith(b"data:"):
                     entry = json.loads(line.removeprefix(b"data:"))
-                    after = entry["sequence"]
+                    after = entry["event_id"]
                     yield entry
 
 

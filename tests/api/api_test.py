@@ -130,7 +130,7 @@ class ApiTest(unittest.TestCase):
                          Decimal(statement["closing"]["drawn"]))
         self.assertIn('"closing balance"', admin("showStatement", format="csv"))
         event = admin("streamEvents", after=entries[1]["sequence"]).splitlines()
-        self.assertEqual(event[0], f"id: {entries[0]['sequence']}")
+        self.assertEqual(event[0], f"id: {entries[0]['event_id']}")
         validate(json.loads(event[1][5:]), DESCRIPTION["components"]["schemas"]["Entry"])
 
     def manage_clerks(self, admin: Client) -> None:

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "service/api/event_id.h"
 #include "service/api/views.h"
 
 namespace pledger::service {
@@ -74,7 +75,7 @@ Duration Events::hand_out(Reader& reader, uint64_t from_sequence, const Page& pa
   std::map<uint64_t, size_t> offsets;  // Where the event of each sequence starts in `text`.
   for (const wallet::HistoryEntry& entry : page) {
     offsets[entry.sequence] = text.size();
-    text += fmt::format("id: {}\ndata: {}\n\n", entry.sequence, to_text(views.entry(entry)));
+    text += fmt::format("id: {}\ndata: {}\n\n", event_id_of(entry), to_text(views.entry(entry)));
   }
   const bool reaches_the_end = page.size() < kPageEntries;
   std::map<size_t, net::SharedBytes> tails;  // By offset, so that streams in step share one.

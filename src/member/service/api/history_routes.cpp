@@ -1,8 +1,9 @@
 // The history: searching it, and following it as it grows.
+#include "service/api/event_id.h"
 #include "service/api/orders.h"
 #include "service/api/routes.h"
 #include "service/api/search.h"
-#include "wallet/history/renumbering.h"
+#include "wallet/recovery/blind_spot.h"
 
 namespace pledger::service {
 namespace {
@@ -149,39 +150,47 @@ struct Reading {
 using ReadFrom = std::function<Result<>(uint64_t sequence)>;
 using Entries = std::vector<HistoryEntry>;
 
-// Another store may have renumbered the entry after a recovery.
-std::optional<uint64_t> next_after(uint64_t cursor, const Entries& near) {
-  for (const HistoryEntry& entry : near) {
-    if (cursor == entry.sequence || cursor == wallet::renumbered(entry)) return entry.sequence + 1;
-  }
-  return std::nullopt;
+// A program may have had the number from another store, before a recovery, and for another entry.
+// The page, which sends no token, asks only by numbers that it has just read here.
+Result<> check_is_unambiguous(const Context& context, const Call& call, const Cursor& cursor,
+                              const HistoryEntry& entry) {
+  if (!cursor.check.empty() || !net::find_header(call.request.headers, "Authorization")) return {};
+  const auto blind_spot = wallet::BlindSpot::load(context.wallet.store());
+  PLEDGER_TRY(blind_spot);
+  if (entry.position >= blind_spot->end) return {};
+  return fail(
+      "bad_request",
+      "`after` is from before a recovery of the ledger, and another copy of this wallet may "
+      "have given that sequence to another entry: give the entry's `event_id`, or read "
+      "again from the start");
 }
 
 // Runs `found` with the next sequence if the history has this entry, and otherwise `missing`.
-void look_for_entry(Context& context, const Call::Ptr& call, uint64_t sequence, ReadFrom found,
+void look_for_entry(Context& context, const Call::Ptr& call, const Cursor& cursor, ReadFrom found,
                     std::function<Result<>()> missing) {
-  context.wallet.more_history({.from_sequence = wallet::ledgers_sequence_of(sequence),
-                               .until_sequence = sequence + 1,
-                               .limit = kMaxPageEntries},
-                              [call, sequence, found = std::move(found),
-                               missing = std::move(missing)](const auto& entries) {
-                                if (!entries && entries.error().code != "catching_up") {
-                                  return call->send_error(entries.error());
-                                }
-                                const std::optional<uint64_t> next =
-                                    next_after(sequence, entries.value_or(Entries()));
-                                const Result<> done = next ? found(*next) : missing();
-                                if (!done) call->send_error(done.error());
-                              });
+  context.wallet.more_history(
+      cursor.where_to_look(), [&context, call, cursor, found = std::move(found),
+                               missing = std::move(missing)](const Result<Entries>& read) {
+        if (!read && read.error().code != "catching_up") return call->send_error(read.error());
+        const Entries near = read.value_or(Entries());
+        const auto entry = std::ranges::find_if(near, std::bind_front(&Cursor::names, cursor));
+        const Result<> done =
+            entry == near.end()
+                ? missing()
+                : check_is_unambiguous(context, *call, cursor, *entry).and_then([&] {
+                    return found(entry->sequence + 1);
+                  });
+        if (!done) call->send_error(done.error());
+      });
 }
 
-// Runs `read` if the cursor is zero or the sequence of an entry. Any other number is from another
-// ledger or member, or was lost, and going on from it would pass over entries. Another copy of this
-// wallet may have given it a moment ago, so it is refused only once this one has caught up.
-Result<> from_cursor(Context& context, const Call::Ptr& call, std::optional<uint64_t> cursor,
+// Runs `read` if the cursor is zero or names an entry. Any other is from another ledger or member,
+// or was lost, and going on from it would pass over entries. Another copy of this wallet may have
+// given it a moment ago, so it is refused only once this one has caught up.
+Result<> from_cursor(Context& context, const Call::Ptr& call, const std::optional<Cursor>& cursor,
                      const ReadFrom& read) {
-  if (!cursor || *cursor == 0) return read(cursor ? 1 : 0);
-  const uint64_t after = *cursor;
+  if (!cursor || (cursor->sequence == 0 && cursor->check.empty())) return read(cursor ? 1 : 0);
+  const Cursor& after = *cursor;
   const auto refuse = []() -> Result<> {
     return fail("bad_request",
                 "`after` is not the sequence of any entry of this member on this ledger: check "
@@ -203,7 +212,7 @@ Result<> show_history(Context& context, const Call::Ptr& call) {
   Input input = query_of(*call);
   const size_t limit = input.number("limit", 1, kMaxPageEntries).value_or(50);
   const auto before = input.number("before", 0, HistoryQuery::kNoEnd);
-  const auto after = input.number("after", 0, HistoryQuery::kNoEnd - 1);
+  const auto after = Cursor::read(input);
   const auto label = label_for(input.optional_text("status"));
   const std::string by = input.optional_text("by").value_or("entry");
   if (by != "entry" && by != "receipt") return fail("bad_request", "`by` is entry or receipt");
@@ -242,7 +251,7 @@ Result<> stream_events(Context& context, const Call::Ptr& call) {
   if (const auto id = net::find_header(call->request.headers, "Last-Event-ID"))
     given["after"] = *id;
   Input query(std::move(given));
-  const std::optional<uint64_t> after = query.number("after", 0, HistoryQuery::kNoEnd - 1);
+  const std::optional<Cursor> after = Cursor::read(query);
   PLEDGER_TRY(query.check());
   return from_cursor(context, call, after, [&context, call](uint64_t sequence) {
     return context.events.subscribe(call, sequence);

@@ -2,7 +2,6 @@
 #include <ranges>
 
 #include "service/testing/story.h"
-#include "testing/known_bug.h"
 
 namespace pledger::service {
 namespace {
@@ -165,8 +164,11 @@ TEST_F(Recovered, ARequestToAMemberWhoseAdmissionWasLostIsDropped) {
 enum class Sight : uint8_t { quick_answers, seals };
 using Rivalry = std::tuple<std::string, Sight, /*crash_after=*/int>;
 
-Response after(const json& entry, TestService& party, const std::string& clerk = "viewer") {
-  return party.call(clerk, "GET /v1/history?after=" + entry.at("sequence").dump());
+// `field` is either of those that a program may go on from.
+Response after(const json& entry, const char* field, TestService& party, const std::string& clerk) {
+  const json& cursor = entry.at(field);
+  return party.call(clerk, "GET /v1/history?after=" +
+                               (cursor.is_string() ? cursor.get<std::string>() : cursor.dump()));
 }
 
 // What a program would miss if it had read up to one of these entries, and goes on from there.
@@ -177,13 +179,15 @@ std::set<std::string> refs_skipped_after_each_of(const json& entries, TestServic
   std::set<json> read;
   for (const json& cursor : std::views::reverse(entries)) {
     read.insert(cursor["ref"]);
-    const Response rest = after(cursor, party, clerk);
-    if (rest.code() == "bad_request") continue;
-    std::set<json> seen = read;
-    for (const json page = rest.json(); const json& entry : page.at("entries"))
-      seen.insert(entry["ref"]);
-    for (const json& entry : all) {
-      if (!seen.contains(entry["ref"])) skipped.insert(entry["ref"].dump());
+    for (const char* field : {"sequence", "event_id"}) {
+      const Response rest = after(cursor, field, party, clerk);
+      if (rest.code() == "bad_request") continue;
+      std::set<json> seen = read;
+      for (const json page = rest.json(); const json& entry : page.at("entries"))
+        seen.insert(entry["ref"]);
+      for (const json& entry : all) {
+        if (!seen.contains(entry["ref"])) skipped.insert(entry["ref"].dump());
+      }
     }
   }
   return skipped;
@@ -269,15 +273,12 @@ TEST_P(RivalEnding, EachAnswerIsInTheLedgerOrListedAndTakesEffectOnce) {
   from_seed.put_back(from_seed.storage->after_power_cut());
   from_seed.wait_until_ready();
   for (const json now = get("/v1/history"); const json& entry : now.at("entries")) {
-    json rest = after(entry, *this).json();
-    json same = after(entry, from_seed, kFirstAdministrator).json();
+    json rest = after(entry, "sequence", *this, "viewer").json();
+    json same = after(entry, "event_id", from_seed, kFirstAdministrator).json();
     ASSERT_TRUE(same.contains("entries")) << same << entry;
     EXPECT_EQ(same["entries"].size(), rest.at("entries").size());
   }
-  if (sight == Sight::seals && ending == "G|A|") {
-    const testing::KnownBug bug("EPOCH-8");
-    EXPECT_THAT(refs_skipped_after_each_of(shown, from_seed, kFirstAdministrator), ElementsAre());
-  }
+  EXPECT_THAT(refs_skipped_after_each_of(shown, from_seed, kFirstAdministrator), ElementsAre());
 }
 
 INSTANTIATE_TEST_SUITE_P(Recovered, RivalEnding,

@@ -2,6 +2,8 @@
 
 #include <absl/time/time.h>
 
+#include "service/api/event_id.h"
+
 namespace pledger::service {
 namespace {
 
@@ -49,6 +51,7 @@ json Views::state(const RequestState& state) const {
 
 json Views::entry(const wallet::HistoryEntry& entry) const {
   json view = recorded(entry);
+  view["event_id"] = event_id_of(entry);
   for (const auto& plugin : plugins_.all()) plugin->add_present(wallet_, entry, view);
   return view;
 }

@@ -13,7 +13,6 @@ namespace {
 // Each has at most one row, with no key.
 constexpr std::string_view kEpochTable = "epoch.1";
 constexpr std::string_view kOldMembersTable = "epoch.members";
-constexpr std::string_view kBlindSpotTable = "epoch.blind_spot";
 
 // In all but the clerks' names, which the ledger does not have.
 bool is_same_entry(const HistoryEntry& one, const HistoryEntry& other) {
@@ -48,9 +47,7 @@ Result<> Reconciliation::load() {
   auto members = parts_.store.get_as<std::vector<std::string>>(kOldMembersTable, {});
   PLEDGER_TRY(members);
   if (*members) members_ = std::move(**members);
-  const auto blind_spot = parts_.store.get_as<BlindSpot>(kBlindSpotTable, {});
-  PLEDGER_TRY(blind_spot);
-  blind_spot_ = blind_spot->value_or(BlindSpot());
+  PLEDGER_TRY(BlindSpot::load(parts_.store).map([this](BlindSpot saved) { blind_spot_ = saved; }));
   PLEDGER_TRY(seen_acts_.load());
   PLEDGER_TRY(renumbering_.load());
   return unverified_.load();
@@ -136,7 +133,7 @@ void Reconciliation::on_caught_up(bool is_sole_witness) {
 
 void Reconciliation::save_blind_spot(ledger::Position end) {
   blind_spot_ = {epoch(), end};
-  parts_.store.put(kBlindSpotTable, {}, encode(blind_spot_));
+  parts_.store.put(BlindSpot::kTable, {}, encode(blind_spot_));
 }
 
 // A wallet that is behind the kept seal finds out by reading on, and then heeds the recovery again.

@@ -15,6 +15,7 @@
 #include "wallet/contract.h"
 #include "wallet/history/renumbering.h"
 #include "wallet/outage.h"
+#include "wallet/recovery/blind_spot.h"
 #include "wallet/recovery/request_replay.h"
 #include "wallet/recovery/rollback.h"
 #include "wallet/recovery/seen_acts.h"
@@ -75,12 +76,6 @@ class Reconciliation {
     ledger::Epoch epoch = 0;
     bool is_rereading = false;
     uint64_t first_unchecked = HistoryQuery::kNoEnd;
-  };
-
-  // Another store may have answered what came before this position, in seals that were lost.
-  struct BlindSpot {
-    ledger::Epoch epoch = 0;  // The last for which that was decided.
-    ledger::Position end = 0;
   };
 
   bool claim_open_requests();
