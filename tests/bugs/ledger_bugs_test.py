@@ -68,6 +68,23 @@ class Bugs(unittest.TestCase):
         self.assertEqual(firm("showBalances")["drawn"], drawn)
 
     @staged("--history-notes=100000", "--whole-history-mib=0", validators=9)
+    def test_EPOCH_5_a_host_and_its_wallets_go_on_too(self, stage: Stage) -> None:
+        host = stage.start_with_host()
+        stage.stop(FIRMS_WALLET)
+        firm = Party(host.add("loom", host.seed_of_founder(1)).login_file)
+        firm.commit("draw", "OLD", "1000")
+        with lost_with_the_old_history(stage, firm):
+            firm.commit("repay", "LOST", "1060")
+            stage.enact("end-period")
+            need(lambda: firm("listPeriods")["periods"], "the period's end")
+            drawn = firm("showBalances")["drawn"]
+        confirm_recovery(firm)
+        self.assertEqual(firm("listPeriods")["periods"], [])
+        firm.commit("draw", "NEW", "5")
+        firm.commit("repay", "NEW", "5")
+        self.assertEqual(firm("showBalances")["drawn"], drawn)
+
+    @staged("--history-notes=100000", "--whole-history-mib=0", validators=9)
     def test_EPOCH_17_a_wallet_that_goes_back_forgets_lost_acts(self, stage: Stage) -> None:
         stage.start_all()
         bank = stage.bank
