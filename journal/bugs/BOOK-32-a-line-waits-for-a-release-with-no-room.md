@@ -1,6 +1,8 @@
 # BOOK-32: after a recovery, a line waits for a release that has lost its room
 
-**Open. Found by** the tester of the fix of [EPOCH-21](EPOCH-21-a-lost-repayment-spends-other-cash.md).
+**Fixed** by [replaying duties from the record](../replaying-duties.md). The rest of this file is as of release 0.6.
+
+**Found by** the tester of the fix of [EPOCH-21](EPOCH-21-a-lost-repayment-spends-other-cash.md).
 
 **How it showed.** Under random load, two banks had cut one borrower's lines, and only the second bank's cuts had been released. After a recovery the first bank's later grants came back early, and its release took the room. The second bank's next cut then waited for its own release, and its confirmed paybacks and reversals waited behind that. Everyone had confirmed. By the code the wait ends after a day.
 

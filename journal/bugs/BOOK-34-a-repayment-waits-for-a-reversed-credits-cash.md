@@ -1,6 +1,8 @@
 # BOOK-34: after a recovery, a repayment waits for the cash of a reversed credit
 
-**Open. Found by** the tester of the fix of [BOOK-31](BOOK-31-requests-wait-for-a-credit-that-never-comes.md). The programs from before that fix do the same.
+**Fixed** by [replaying duties from the record](../replaying-duties.md). The rest of this file is as of release 0.6.
+
+**Found by** the tester of the fix of [BOOK-31](BOOK-31-requests-wait-for-a-credit-that-never-comes.md). The programs from before that fix do the same.
 
 **How it showed.** A bank's payback overpaid a fee, and its wallet settled the loan's last 2.00 from that credit. The borrower repaid all its cash, which was 100.00. The bank then reversed the payback, and its wallet reversed the credit. A recovery lost all that, and both confirmed.
 The confirmed repayment stayed `pending`, and so did the borrower's later and new draws and repayments, and the bank's later and new paybacks on that line. With a repayment of 98.00, everything came back.

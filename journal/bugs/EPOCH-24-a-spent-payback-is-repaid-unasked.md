@@ -1,6 +1,8 @@
 # EPOCH-24: after a recovery, a payback that had been spent is repaid unasked
 
-**Open. Found by** the seeded `RecoveredHistory`, during the fix of [EPOCH-21](EPOCH-21-a-lost-repayment-spends-other-cash.md).
+**Fixed** by [replaying duties from the record](../replaying-duties.md). The rest of this file is as of release 0.6.
+
+**Found by** the seeded `RecoveredHistory`, during the fix of [EPOCH-21](EPOCH-21-a-lost-repayment-spends-other-cash.md).
 
 **How it showed.** A borrower had `repay-unasked` on. A clerk spent a payback's cash in the few seconds before the wallet would have repaid it. A recovery lost both. Afterwards the wallet repaid that payback from other cash, so the borrower had that much less drawn and less cash. Its net debt was the same, and every request had its old outcome. In other histories a refund drew that much again, so that only the history differed. Three fresh histories of 1,600 showed one or the other (seeds 30360, 30563 and 31447).
 On the real programs, with busy clerks and reversals, three recoveries of three did, by 24.05 to 984.24. Once that gave a waiting cut its room.

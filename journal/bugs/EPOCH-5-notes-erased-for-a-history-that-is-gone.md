@@ -1,5 +1,7 @@
 # EPOCH-5: a wallet erased its notes to read a history that was gone
 
+**Fixed where the ledger has an archive.** Hosts and their wallets now [undo lost seals](../undoing-first.md#going-back-epoch-5) too, and that entry says what is left without one. The rest of this file is as of release 0.6.
+
 **Fixed in part.** The act declares the loss, and the wallet keeps its notes. One that is not hosted also goes on without the old history.
 
 **Found by** the tester of recoveries.

@@ -1,6 +1,8 @@
 # EPOCH-8: smaller untrue answers after a recovery
 
-**Fixed in part. Found by** the tester who followed up the leads on recoveries.
+**Fixed.** An event now has [an id that any store can check](../undoing-first.md#events-ids-epoch-8). The rest of this file is as of release 0.6.
+
+**Found by** the tester who followed up the leads on recoveries.
 
 **A restarted host forgot who must confirm.** Only an open wallet reports that problem, and a stopped one sleeps. Such a member now keeps its flag `awake`, so the next start wakes it once. `bug_EPOCH_8_a_restarted_host_*` tests that.
 

@@ -1,6 +1,8 @@
 # HOST-16: an upgrade had a wallet read a history that is gone
 
-**Fixed in part. Found by** the tester of the fix of [HOST-8](HOST-8-a-leaver-named-the-wrong-end.md), which caused it.
+**Fixed.** Such a store now [lists no end that it has not checked](../undoing-first.md#a-store-that-left-a-host-host-16). The rest of this file is as of release 0.6.
+
+**Found by** the tester of the fix of [HOST-8](HOST-8-a-leaver-named-the-wrong-end.md), which caused it.
 
 **How it showed.** Under 0.5 a recovery lost old coded history, and an exporter's wallet went on working. It had had `reset-admin` twice. After the upgrade it said `catching_up` for good, and its seed could not have rebuilt it. A wallet without those resets went on.
 

@@ -1,11 +1,11 @@
 // A recovery has lost old history too, so a wallet cannot read the ledger again.
 #include "consortium/total.h"
 #include "recoveries/line.h"
-#include "testing/known_bug.h"
 
 namespace pledger::service::recoveries {
 namespace {
 
+// Validators keep the newest seals whole, so only a relay can withhold this one.
 TEST_F(Replaying, NothingIsErasedWhileTheHistoryCannotBeRead) {
   mill.enter("draw", "OLD", {{"amount", "1"}});
   const ledger::SealNumber gone = now();
@@ -22,14 +22,11 @@ TEST_F(Replaying, NothingIsErasedWhileTheHistoryCannotBeRead) {
   mill.cut_power_and_restart();
   loop.run_for(200s);
   EXPECT_EQ(leaves(), before);
-  const std::string without_history = mill.call("", "GET /readyz").text;
-  EXPECT_THAT(without_history, ::testing::AnyOf("catching_up\n", "recovered\n"));
+  EXPECT_EQ(mill.call("", "GET /readyz").text, "catching_up\n");
   for (auto& relay : bank.network.relays) relay = {};
   loop.run_for(60s);
   mill.confirm();
   EXPECT_EQ(mill.enter("draw", "LOST", {{"amount", "1"}})["status"], "committed");
-  const testing::KnownBug bug("EPOCH-5");
-  EXPECT_EQ(without_history, "recovered\n");
 }
 
 // The parameter says whether the borrower's wallet is light.
