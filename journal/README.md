@@ -16,19 +16,13 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [ANSWER-21: checks at entry ignore an earlier acceptance or cancellation](bugs/ANSWER-21-checks-ignore-an-earlier-acceptance-or-cancellation.md) | Fixed in part |
 | [ANSWER-30: two copies each refuse what the other's commit covers](bugs/ANSWER-30-two-copies-refuse-crosswise.md) | Fixed in format 4 |
 | [ANSWER-48: a stop waits behind a parked acceptance](bugs/ANSWER-48-a-stop-waits-behind-a-parked-acceptance.md) | Fixed in part |
-| [BOOK-32: after a recovery, a line waits for a release that has lost its room](bugs/BOOK-32-a-line-waits-for-a-release-with-no-room.md) | Open |
-| [BOOK-34: after a recovery, a repayment waits for the cash of a reversed credit](bugs/BOOK-34-a-repayment-waits-for-a-reversed-credits-cash.md) | Open |
 | [CELL-5: rows whose remark said "already paid" were financed with no question](bugs/CELL-5-remarks-were-ignored-unasked.md) | Fixed in part |
 | [COPY-1: an old image let ended credentials act](bugs/COPY-1-old-credentials-in-an-image.md) | Fixed in part |
 | [COPY-3: an image lost a request that awaited approval, and said `ready`](bugs/COPY-3-images-lost-held-requests-unnoticed.md) | Fixed in part |
 | [COPY-4: sound copies ended each other's tokens](bugs/COPY-4-sound-copies-ended-each-others-tokens.md) | Fixed in part |
 | [EPOCH-5: a wallet erased its notes to read a history that was gone](bugs/EPOCH-5-notes-erased-for-a-history-that-is-gone.md) | Fixed in part |
-| [EPOCH-8: smaller untrue answers after a recovery](bugs/EPOCH-8-untrue-answers-after-a-recovery.md) | Fixed in part |
 | [EPOCH-19: after a recovery has lost coded history, no validator may ever fail](bugs/EPOCH-19-no-margin-after-history-is-lost.md) | Fixed in part |
-| [EPOCH-24: after a recovery, a payback that had been spent is repaid unasked](bugs/EPOCH-24-a-spent-payback-is-repaid-unasked.md) | Open |
-| [EPOCH-37: the draws for a refund come back otherwise](bugs/EPOCH-37-a-refunds-draws-come-back-otherwise.md) | Open |
 | [GUARD-6: a replaced key showed later bids and pledges](bugs/GUARD-6-what-a-replaced-key-shows.md) | Fixed under `pledge/2` |
-| [HOST-16: an upgrade had a wallet read a history that is gone](bugs/HOST-16-an-upgrade-reads-a-history-that-is-gone.md) | Fixed in part |
 | [LAG-3: a light wallet threw its proofs away, and requests starved behind mail](bugs/LAG-3-requests-starved-behind-mail.md) | Fixed in part |
 | [LAG-17: a lender's flood silences its borrower's light wallet](bugs/LAG-17-a-flood-silences-a-light-wallet.md) | Fixed in part |
 | [POOL-14: returns starved a bank's clerks, a later file an earlier one, and small repayments a large one](bugs/POOL-14-starvation.md) | Fixed, but for requests that need thousands of notes |
@@ -146,7 +140,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [tls-channel](tls-channel.md) | One class drives OpenSSL for the mesh and for HTTP | Yes |
 | [certificates-at-readers](certificates-at-readers.md) | Every reply of the feed carries its certificate. Banks check all of it, and exporters two signatures | Yes |
 | [restarting-in-an-outage](restarting-in-an-outage.md) | A wallet notes when answers stop, so that it can restart and serve without taking one back | No. which-copy-replaces-which has it catch up first |
-| [turning-back](turning-back.md) | After a recovery a wallet reads the kept seals again, and asks for its lost requests again once confirmed | Yes |
+| [turning-back](turning-back.md) | After a recovery a wallet reads the kept seals again, and asks for its lost requests again once confirmed | It now undoes the lost seals first |
 
 ## Wallets
 
@@ -194,7 +188,9 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [fresh-books](fresh-books.md) | Which answers need fresh books | Yes |
 | [refusals-beside-grants](refusals-beside-grants.md) | Refusals beside grants | Yes |
 | [retries-in-their-turn](retries-in-their-turn.md) | Retries in their turn | Yes |
-| [asking-again-as-a-history](asking-again-as-a-history.md) | Asking again for a history | Yes |
+| [asking-again-as-a-history](asking-again-as-a-history.md) | Asking again for a history | But for duties |
+| [replaying-duties](replaying-duties.md) | After a recovery a wallet replays its own duties from its record, and the two sides of a line take turns | Yes |
+| [undoing-first](undoing-first.md) | Wallets and hosts undo lost seals before they read the ledger again. Events' ids and shares hold across a recovery | Yes |
 | [marking-a-payment-that-is-asked-again](marking-a-payment-that-is-asked-again.md) | Marking a payment that is asked again | Yes |
 
 ## Clerks and operators
@@ -353,6 +349,8 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [BOOK-26: a late wire is said to be dated before its loan](bugs/BOOK-26-a-late-wire-is-said-to-be-before-its-loan.md) | Fixed |
 | [BOOK-30: each dated wire of a file reads every loan](bugs/BOOK-30-each-dated-wire-reads-every-loan.md) | Fixed |
 | [BOOK-31: after a recovery, requests wait for a credit that never comes](bugs/BOOK-31-requests-wait-for-a-credit-that-never-comes.md) | Fixed |
+| [BOOK-32: after a recovery, a line waits for a release that has lost its room](bugs/BOOK-32-a-line-waits-for-a-release-with-no-room.md) | Fixed |
+| [BOOK-34: after a recovery, a repayment waits for the cash of a reversed credit](bugs/BOOK-34-a-repayment-waits-for-a-reversed-credits-cash.md) | Fixed |
 | [BOOK-35: a wire repays a loan that is not paid out yet](bugs/BOOK-35-a-wire-repays-a-loan-that-is-not-paid-out.md) | Fixed |
 | [BOOK-36: a payback could be dated tomorrow, and the journal had days of its own](bugs/BOOK-36-entries-had-several-days.md) | Fixed |
 | [BOOK-37: an extension between two pages hid loans](bugs/BOOK-37-a-cursor-moved-with-its-loan.md) | Fixed |
@@ -424,13 +422,16 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [EPOCH-4: lost locks, acts and declarations were listed nowhere](bugs/EPOCH-4-lost-locks-acts-and-declarations.md) | Fixed |
 | [EPOCH-6: the banks' hash left out the losses, and a draft passed over a certificate](bugs/EPOCH-6-the-hash-left-out-the-losses.md) | Fixed |
 | [EPOCH-7: a recovery with seven blank disks of nine may not commit](bugs/EPOCH-7-a-recovery-with-seven-blank-disks-stalls.md) | Fixed |
+| [EPOCH-8: smaller untrue answers after a recovery](bugs/EPOCH-8-untrue-answers-after-a-recovery.md) | Fixed |
 | [EPOCH-9: a repeat that names a loan by its old id is told that nothing was entered](bugs/EPOCH-9-a-repeat-names-a-loan-by-its-old-id.md) | Fixed |
 | [EPOCH-10: a lost loan is judged by a later day](bugs/EPOCH-10-a-lost-loan-is-judged-by-a-later-day.md) | Fixed |
 | [EPOCH-11: an acceptance between banks is not made again after a recovery](bugs/EPOCH-11-an-acceptance-between-banks-is-not-made-again.md) | Fixed |
 | [EPOCH-15: a recovery waits for the validators that it was to do without](bugs/EPOCH-15-a-recovery-waits-for-the-returning.md) | Fixed |
 | [EPOCH-17: a wallet that went back kept the acts that a recovery had lost](bugs/EPOCH-17-going-back-kept-lost-acts.md) | Fixed |
 | [EPOCH-18: a wallet that went back replaced its member's second copy](bugs/EPOCH-18-going-back-replaced-a-second-copy.md) | Fixed |
+| [EPOCH-24: after a recovery, a payback that had been spent is repaid unasked](bugs/EPOCH-24-a-spent-payback-is-repaid-unasked.md) | Fixed |
 | [EPOCH-26: a draft counts a validator that is rebuilding as a holder of shards](bugs/EPOCH-26-a-rebuilding-witness-counts-as-a-holder.md) | Fixed |
+| [EPOCH-37: the draws for a refund come back otherwise](bugs/EPOCH-37-a-refunds-draws-come-back-otherwise.md) | Fixed |
 | [EPOCH-38: an act lost what it did not declare](bugs/EPOCH-38-an-act-lost-what-it-did-not-declare.md) | Fixed |
 | [EPOCH-28: an act understates the history that it loses](bugs/EPOCH-28-an-act-understates-the-lost-history.md) | Fixed |
 | [EPOCH-21: a lost repayment spends other cash than it had](bugs/EPOCH-21-a-lost-repayment-spends-other-cash.md) | Fixed |
@@ -481,6 +482,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [HOST-13: a host takes another ledger's backup](bugs/HOST-13-a-host-takes-another-ledgers-backup.md) | Fixed |
 | [HOST-14: a rebuilt host shows no lag for a disk that lacks a removal](bugs/HOST-14-a-rebuilt-host-shows-no-lag.md) | Fixed |
 | [HOST-15: a link that is opened at a rehearsal stops the live host's backups](bugs/HOST-15-a-link-ends-a-rehearsal.md) | Fixed |
+| [HOST-16: an upgrade had a wallet read a history that is gone](bugs/HOST-16-an-upgrade-reads-a-history-that-is-gone.md) | Fixed |
 | [HOST-19: a revoke that is cut short leaves the wrong holder's wallet as `confirmed`](bugs/HOST-19-a-revoke-that-is-cut-short.md) | Fixed |
 | [HOST-20: a host's image overlooks the first mark after a recovery](bugs/HOST-20-an-image-overlooks-the-first-mark.md) | Fixed |
 | [HOST-21: a host does not back up the entry of a download](bugs/HOST-21-a-download-is-not-backed-up.md) | Fixed |
