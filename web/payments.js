@@ -111,10 +111,10 @@ function paybacksList({ party }, signal, filters) {
     { title: "From", class: "words", cell: (payback) => payback.from },
     { title: "To", class: "words", cell: (payback) => payback.to },
     { title: "Reference", class: "words", cell: (payback) => payback.ref },
+    { ...column.amount, title: "Total" },
     moneyColumn("Principal", (payback) => payback.amount),
     moneyColumn("Interest", (payback) => payback.details?.interest),
     moneyColumn("Fees", (payback) => payback.details?.fees),
-    { ...column.amount, title: "Total" },
     { title: "Reversal", class: "actions", cell: reversalOf },
   ];
   const read = (before) => {

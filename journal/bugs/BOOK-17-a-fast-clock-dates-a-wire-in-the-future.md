@@ -13,6 +13,7 @@ Checking every exporter's clock was built, and cost too much.
 
 **The last fix, in 0.7.** An exporter's wallet checks its clock as a bank's does, but only if one of its lines has a tenor or an expiry. Asking for a seal only before a refusal would still have drawn for a payment that a fast clock lets through, and the seal would have shown a relay what was entered. While the date is in doubt, the check at entry leaves the terms to the judge.
 It costs such an exporter one empty seal at a start on an idle ledger, and at most one an hour while it is in use. Its first transaction after a start waits for that seal, and so for any mail before it.
+My first version began the check as the terms were read. With a slow feed that asked for a seal at once, and so showed a relay which seal was the wallet's. It now begins at the next call or request (`BorrowersClock.*`).
 
 **Tests.** `bug_BOOK_17_*`, `BanksClock.*`, and `Days/WrongClock.*` for a clock that is fast or slow, on an idle ledger. The borrower's lost its mark in 0.7, and has a twin for the expiry and a restart.
 

@@ -26,5 +26,5 @@ A bank now states `Passing` to every borrower, since none is older than 0.6. Tha
 
 **A wrong guess.** I expected only future value dates to matter. The model showed at once that "today" in UTC is tomorrow for a loan at -12:00, so two of its first 100 histories had been paying coming loans all along.
 
-**Tests.** `Formats/ValueDates.*` on both formats compare the bank's instalments with the borrower's. `loan_sim` now pays out in the coming week too, plays odd seeds on format 3, and books what the ledger states in place of guessing it. In its first 300 histories, all on format 3, a name steered 169 paybacks and 51 were refused for want of one. That is far more than a real book would have, since its due dates are random.
+**Tests.** `Formats/ValueDates.*` on both formats compare the bank's instalments with the borrower's. `loan_sim` now pays out in the coming week too, plays odd seeds on format 3, and books what the ledger states in place of guessing it. It passed 3,000 fresh histories. In the half on format 3, a name steered 1,050 paybacks and 334 were refused for want of one. That is far more than a real book would have, since its due dates are random.
 On real processes, four random histories ran on 0.6, then with one side on 0.7, and then across the switch. The two sides had the same loans and instalments at each stage, and the upgrade changed no figure.

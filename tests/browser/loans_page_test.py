@@ -121,6 +121,10 @@ class LoansPageTest(ClerkCase):
         self.start_as(BANK)
         self.page.go("Payments")
         self.page.expect("FEE CREDIT", "#paybacks")
+        offered = self.page.driver.find_elements("css selector", "#paybacks button[aria-label]")
+        labels = [button.get_attribute("aria-label") for button in offered]
+        self.assertEqual([label for label in labels if "CREDIT" in label or "OVERPAID" in label],
+                         ["Reverse OVERPAID"])
         self.page.click("Accept EARLY")
         self.page.pick(value_date=day(5))
         self.page.expect("1 loan would be overdue at once", "dialog")

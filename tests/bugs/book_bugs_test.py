@@ -4,6 +4,8 @@ import json
 import unittest
 
 from bug_case import main, staged
+from loans_test import OFFSET
+from loans_test import day as lines_day
 from stage import FIRM, Stage, day, need
 
 
@@ -52,6 +54,26 @@ class Bugs(unittest.TestCase):
             for loan, code in (("P0-191", 0), ("P0-127", 1)):
                 file.write_text(f'{before}"loan": "{loan}"{after}')
                 self.assertEqual(bank.attempt("disclose", f"check-{kind}", file).returncode, code)
+
+    @staged()
+    def test_BOOK_38_closed_loans_mislead_no_bank(self, stage: Stage) -> None:
+        stage.start_all()
+        bank, firm = stage.bank, stage.firm
+        bank.commit("terms", "T-1", "", FIRM, rate="6.5", utc_offset=OFFSET)
+        bank.accept(repaid := firm.ask_for("A", "10000"), value_date=lines_day(-90))
+        with self.subTest("a wire that is one cent too large"):
+            order = {"operation": "pay", "ref": "W-1", "counterparty": FIRM,
+                     "details": {"wired": "10162.51", "invoice": "A"}}
+            self.assertIn("10162.50", bank("enterRequest", order, wait=60)["reason"]["message"])
+        bank.commit("pay", "W-2", "", FIRM, wired="10162.50")
+        need(lambda: bank("showLoan", id=repaid)["owed"] == "0.00", "the payback")
+        with self.subTest("a repaid loan"):
+            answer = bank("showRequest", operation="accept", ref=repaid)
+            self.assertEqual(answer["wire"]["by"], "nobody")
+        bank.accept(lost := firm.ask_for("B", "10000"), value_date=lines_day(-90))
+        bank.commit("write-off", "OFF", "10000", FIRM)
+        with self.subTest("a loan that is written off"):
+            self.assertEqual(bank("showLoan", id=lost)["status"], "written_off")
 
 
 if __name__ == "__main__":

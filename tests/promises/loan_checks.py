@@ -75,6 +75,9 @@ def loans_follow_the_manual(seen: Evidence) -> Cases:
                 shown = {one["id"]: one for one in listed
                          if one["member"] == other and one["status"] != "cancelled"}
                 yield shown.keys() == loans.keys(), (books.wallet, shown.keys() ^ loans.keys())
+                lost = sum(to_cents(one.get("written_off", "0")) for one in shown.values())
+                known = totals["written_off"] * (books.party == LENDER.name)
+                yield lost == known, (books.wallet, lost, known)
                 for name in shown.keys() & loans.keys():
                     right, given = loans[name].figures(day_of(day)), shown[name]
                     yield right.items() <= given.items(), (books.wallet, given, right)

@@ -171,8 +171,8 @@ void check_like_one_with_no_mistakes(Report& report, const HeldLoans& lender, Me
 std::vector<pool::Loan> loans_once_mended(const wallet::Store& store) {
   testing::VirtualLoop loop;
   wallet::Store copy(loop, loop, std::make_shared<wallet::MemoryStorage>());
-  for (const char* table :
-       {"postings.1", "loans.1", "open_loans.1", "charged_loans.1", "loan_backlogs.1"}) {
+  for (const char* table : {"postings.1", "loans.1", "open_loans.1", "charged_loans.1",
+                            "loan_backlogs.1", "written_off_loans.1"}) {
     auto rows = store.list(table);
     for (wallet::Row& row : rows.value()) copy.put(table, std::move(row.key), std::move(row.value));
   }
@@ -212,6 +212,12 @@ void check_sums(Report& report, const HeldLoans& held) {
     for (const auto& [place, loan] : standings_on(held, id)) outstanding += loan.outstanding;
     report.require(outstanding == std::max(line.paid_out, {}), Promise::loans_agree,
                    "a line's open loans do not add up to what it has paid out");
+    Amount written_off;
+    for (const pool::Loan& loan :
+         held.loans.contains(id) ? std::span(held.loans.at(id)) : std::span<const pool::Loan>())
+      written_off += impairment_of(loan, {}, final_standing(loan)).written_off;
+    report.require(written_off == line.written_off, Promise::loans_agree,
+                   "a line's loans do not add up to what it has written off");
   }
 }
 

@@ -163,6 +163,20 @@ TEST_P(WrongClock, ABorrowerThatRestartsGoesByTheLedgersDayForALinesExpiry) {
   }
 }
 
+TEST(BorrowersClock, IsNotCheckedJustAfterTheSealThatBringsItsTerms) {
+  Party mill;
+  mill.loop.run_for(1min);
+  for (auto& relay : mill.network.relays) relay.feed_delay = 3s;
+  mill.loop.run_for(1min);
+  mill.set_terms({.tenor_days = 30});
+  const size_t seals = mill.ledger.seals().size();
+  mill.loop.run_for(1min);
+  EXPECT_EQ(mill.ledger.seals().size(), seals);
+  mill.get("/v1/balances");
+  mill.loop.run_for(1min);
+  EXPECT_EQ(mill.ledger.seals().size(), seals + 1);
+}
+
 TEST(BanksClock, IsMeasuredAgainWheneverItIsSet) {
   Bank bank;
   for (const bool restarts : {false, true}) {

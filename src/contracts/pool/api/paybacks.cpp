@@ -1,6 +1,7 @@
 #include "contracts/pool/api/paybacks.h"
 
 #include "contracts/pool/api/plugin.h"
+#include "contracts/pool/rules/credit.h"
 
 namespace pledger::service {
 namespace {
@@ -42,6 +43,8 @@ Result<std::optional<json>> payback_in(const Context& context, const PaybackQuer
   if (details.interest != notes::Amount{})
     view["details"]["interest"] = to_string(details.interest);
   if (details.fees != notes::Amount{}) view["details"]["fees"] = to_string(details.fees);
+  // The wallet itself reverses what it has paid from a credit, and another bank cancels its wire.
+  if (!entry.about.empty() || pool::is_ref_of_credit(ref)) view["irreversible"] = true;
   const auto& reversals = engine_of(context).book().reversals();
   for (const auto& [id, reversal] : std::ranges::subrange(
            reversals.lower_bound({entry.position}), reversals.lower_bound({entry.position + 1}))) {

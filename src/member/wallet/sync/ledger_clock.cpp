@@ -34,7 +34,6 @@ void LedgerClock::look() {
   if (!has_started_ || !is_checked()) return;
   if (const int64_t lead_ms = calendar_lead_ms();
       !lead_ms_ || std::abs(lead_ms - *lead_ms_) > kSlackMs) {
-    if (lead_ms_ && !correction_before_jump_ms_) correction_before_jump_ms_ = correction_ms_;
     correct_by(correction_ms_ + lead_ms_.value_or(lead_ms) - lead_ms);
     lead_ms_ = lead_ms;
     doubt();
@@ -47,16 +46,15 @@ void LedgerClock::look() {
   if (is_due && !is_asking_) ask(kFirstPatience);
 }
 
-uint64_t LedgerClock::now_ms() {
+void LedgerClock::look_for_a_caller() {
+  is_relied_on_ |= is_to_be_relied_on_;
   look();
-  const SharedSeal& head = follower_.head();
-  return std::max<int64_t>(unbounded_ms(), head ? int64_t(head->header.unix_time_ms) : 0);
 }
 
-uint64_t LedgerClock::latest_ms() {
-  const uint64_t guess_ms = now_ms();
-  if (!correction_before_jump_ms_) return guess_ms;
-  return std::max(guess_ms, loop_.unix_time_ms() + *correction_before_jump_ms_);
+uint64_t LedgerClock::now_ms() {
+  look_for_a_caller();
+  const SharedSeal& head = follower_.head();
+  return std::max<int64_t>(unbounded_ms(), head ? int64_t(head->header.unix_time_ms) : 0);
 }
 
 bool LedgerClock::is_sure() {
@@ -70,7 +68,7 @@ Result<> LedgerClock::check_is_sure() {
 }
 
 bool LedgerClock::is_worth_awaiting() {
-  look();
+  look_for_a_caller();
   return is_awaited_;
 }
 
@@ -141,7 +139,6 @@ void LedgerClock::end_waiting() {
 
 void LedgerClock::settle() {
   checked_at_ = loop_.now();
-  correction_before_jump_ms_.reset();
   watch();
   if (!std::exchange(is_in_doubt_, false)) return;
   if (waiting_.empty()) is_awaited_ = false;

@@ -21,15 +21,15 @@ class LedgerClock {
 
   // The follower has caught up, so a seal that is closed from now on soon comes.
   void start();
-  // From now on an outcome of this member's may depend on the date, as a bank's always can.
-  void rely_on() { is_relied_on_ = true; }
+  // From now on an outcome of this member's may depend on the date, as a bank's always can. The
+  // checks begin at the start, or else when the time is next needed. If they began as a seal is
+  // read, asking for another would show a relay that this one was the member's.
+  void rely_on() { (has_started_ ? is_to_be_relied_on_ : is_relied_on_) = true; }
   // Heeds the calendar and the newest seal. Call it as each seal comes, when that says most.
   void look();
 
   // Unix time. It is a guess unless `is_sure`, but never before the newest seal.
   uint64_t now_ms();
-  // The latest that it may be. That is later while a jump of the calendar may have been a pause.
-  uint64_t latest_ms();
   bool is_sure();
   // Fails with `catching_up` unless it is sure.
   Result<> check_is_sure();
@@ -48,6 +48,7 @@ class LedgerClock {
 
  private:
   bool is_checked() const;
+  void look_for_a_caller();
   int64_t calendar_lead_ms() const;
   int64_t unbounded_ms() const;
   void heed(int64_t sealed_ms);
@@ -64,6 +65,7 @@ class LedgerClock {
   Task on_sure_;
   FreshSeal fresh_seal_;
   bool has_started_ = false;
+  bool is_to_be_relied_on_ = false;
   bool is_relied_on_ = false;
   bool is_asking_ = false;
   bool is_watching_ = false;
@@ -73,7 +75,6 @@ class LedgerClock {
   std::deque<Task> before_a_seal_;  // The first few may have asked for theirs.
   int64_t correction_ms_ = 0;       // Added to the calendar, it gives the ledger's time.
   std::optional<int64_t> lead_ms_;  // The calendar's over the steady clock, which a jump changes.
-  std::optional<int64_t> correction_before_jump_ms_;  // Until the doubt has ended.
   Instant checked_at_{};
   ledger::SealNumber heeded_ = 0;
   uint64_t corrections_ = 0;

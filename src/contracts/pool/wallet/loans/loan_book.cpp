@@ -74,8 +74,8 @@ Result<> LoanBook::load() {
 Result<> LoanBook::erase_saved() {
   backlogs_.clear();
   PLEDGER_TRY(open_.erase_saved());
-  return store_.clear(
-      {kTable, kChargedTable, kIndexTable, kBacklogsTable, DueCredits::kTable, WriteOffs::kTable});
+  return store_.clear({kTable, kChargedTable, kIndexTable, kBacklogsTable, DueCredits::kTable,
+                       WriteOffs::kTable, kWriteOffsSpreadTable});
 }
 
 Result<std::optional<Loan>> LoanBook::find(const Account& account, const Place& id) const {

@@ -108,6 +108,9 @@ class LoanBook {
 
  private:
   static constexpr std::string_view kBacklogsTable = "loan_backlogs.1";  // By account.
+  // One row, with no key. It goes with the loans, so a book that a recovery takes back to before
+  // the upgrade is upgraded again.
+  static constexpr std::string_view kWriteOffsSpreadTable = "write_offs_spread.1";
 
   // Where in its line's history a change belongs, and when it is made.
   struct Booking {

@@ -7,8 +7,6 @@
 namespace pledger::pool {
 namespace {
 
-constexpr std::string_view kWriteOffsSpreadTable = "write_offs_spread.1";  // One row, with no key.
-
 // A store that lives within one task of the loop, and so never gets to save anything.
 struct Scratch final : Workers {
   explicit Scratch(Loop& loop) : store(loop, *this, std::make_shared<wallet::MemoryStorage>()) {}
