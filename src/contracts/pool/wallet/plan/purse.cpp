@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "contracts/pool/rules/pair.h"
+#include "contracts/pool/wallet/plan/weave.h"
 
 namespace pledger::pool::plan {
 namespace {
@@ -87,6 +88,7 @@ void Purse::add(const Run::Offer& offer) {
   has_serial_ |= offer.needs_serial;
   has_refusal_key_ |= offer.needs_refusal_key;
   needs_ = needs_with(offer);
+  is_weavable_ = stays_weavable_with(offer);
   offers_.push_back(offer);
   if (offer.outcome != Outcome::committed) return;
   change_ += offer.change();
@@ -94,23 +96,41 @@ void Purse::add(const Run::Offer& offer) {
 }
 
 bool Purse::add_if_covered(const Run::Offer& offer, const Pieces& claimed) {
-  if (!cover(needs_with(offer), claimed)) return false;
+  if (!cover(needs_with(offer), claimed, &offer)) return false;
   add(offer);
   return true;
 }
 
-bool Purse::cover(const Needs& needs, Pieces claimed) {
+// The order of two requests with one reference decides whose cash the later one finds.
+bool Purse::stays_weavable_with(const Run::Offer& offer) const {
+  return is_weavable_ && may_be_woven(offer) &&
+         std::ranges::none_of(offers_, [&](const Run::Offer& earlier) {
+           return earlier.want->request.ref == offer.want->request.ref;
+         });
+}
+
+std::vector<const Run::Offer*> Purse::offers_with(const Run::Offer* more) const {
+  std::vector<const Run::Offer*> all;
+  for (const Run::Offer& offer : offers_) all.push_back(&offer);
+  if (more != nullptr) all.push_back(more);
+  return all;
+}
+
+bool Purse::cover(const Needs& needs, Pieces claimed, const Run::Offer* more) {
+  const bool is_weavable = more != nullptr ? stays_weavable_with(*more) : is_weavable_;
   std::erase_if(claimed, [&](const Piece& note) { return std::ranges::count(inputs_, note) > 0; });
   std::optional<Pieces> best;
   for (const Need& need : needs) {
     if (need.is_ruled_out) continue;
+    const bool weaves = is_weavable && need.first.need != Sums{} && need.rest.need != Sums{};
+    const Sums all = weaves ? weave(offers_with(more), *need.first_operation).need : need.all();
     std::optional<Pieces> inputs = inputs_;
-    if ((sum_of(inputs_) - need.all()).is_short()) {
-      inputs = free_ != nullptr ? free_->cover(need.all(), claimed) : std::nullopt;
-    }
+    if ((sum_of(inputs_) - all).is_short())
+      inputs = free_ != nullptr ? free_->cover(all, claimed) : std::nullopt;
     if (!inputs || (best && inputs->size() >= best->size())) continue;
     best = std::move(inputs);
     first_operation_ = need.first_operation;
+    is_woven_ = weaves;
     if (!is_thrifty_) break;
   }
   if (best) inputs_ = std::move(*best);
@@ -118,14 +138,18 @@ bool Purse::cover(const Needs& needs, Pieces claimed) {
 }
 
 Job Purse::job() const {
-  std::vector<Run::Offer> in_order = offers_;
-  std::ranges::stable_partition(in_order, [this](const Run::Offer& offer) {
-    return offer.want->request.operation == first_operation_;
-  });
+  std::vector<const Run::Offer*> in_order = offers_with(nullptr);
+  if (is_woven_) {
+    in_order = weave(in_order, first_operation_.value()).order;
+  } else {
+    std::ranges::stable_partition(in_order, [this](const Run::Offer* offer) {
+      return offer->want->request.operation == first_operation_;
+    });
+  }
   Job job{.inputs = inputs_, .receiver = space_.sends() ? counterparty() : std::nullopt};
-  for (const Run::Offer& offer : in_order) {
-    job.items.push_back({offer.want->rank, offer.outcome, offer.only_pays()});
-    if (offer.stamp) job.stamps[offer.want->rank] = *offer.stamp;
+  for (const Run::Offer* offer : in_order) {
+    job.items.push_back({offer->want->rank, offer->outcome, offer->only_pays()});
+    if (offer->stamp) job.stamps[offer->want->rank] = *offer->stamp;
   }
   return job;
 }

@@ -16,7 +16,8 @@ struct Capacity {
 };
 
 // A transaction commits whole, so it may run its requests in another order than they were judged
-// in. It needs notes only for the net amount of one side if those that yield that side go first.
+// in. It needs notes only for the net amount of one side if those that yield that side go first,
+// or are woven with the others.
 // Only plain draws and repayments are moved, since the order of the others decides their lines.
 class Purse {
  public:
@@ -30,7 +31,7 @@ class Purse {
   // Without a look at the notes, so `cover` must follow.
   void add(const Run::Offer& offer);
   // Both return whether notes other than the claimed ones cover all the requests.
-  bool cover(const Pieces& claimed) { return cover(needs_, claimed); }
+  bool cover(const Pieces& claimed) { return cover(needs_, claimed, nullptr); }
   bool add_if_covered(const Run::Offer& offer, const Pieces& claimed);
 
   const std::vector<Run::Offer>& offers() const { return offers_; }
@@ -63,7 +64,10 @@ class Purse {
   bool add_to(Batch& space, const Run::Offer& offer) const;
   bool would_be_read_as_a_pair(const Run::Offer& offer) const;
   Needs needs_with(const Run::Offer& offer) const;
-  bool cover(const Needs& needs, Pieces claimed);
+  bool stays_weavable_with(const Run::Offer& offer) const;
+  std::vector<const Run::Offer*> offers_with(const Run::Offer* more) const;
+  // `more` is an offer that `needs` has, and that is yet to be added.
+  bool cover(const Needs& needs, Pieces claimed, const Run::Offer* more);
 
   Batch space_;
   size_t most_requests_;
@@ -71,6 +75,8 @@ class Purse {
   bool is_thrifty_ = false;
   bool has_serial_ = false;
   bool has_refusal_key_ = false;
+  bool is_weavable_ = true;
+  bool is_woven_ = false;  // In the order that the inputs cover.
   std::vector<Run::Offer> offers_;
   Sums change_;
   Sums largest_;
