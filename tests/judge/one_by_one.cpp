@@ -165,7 +165,9 @@ class Search {
       const Node& passed = nodes_[earlier];
       const auto in_its_turn = run(in_order, passed.step.deed);
       if (in_its_turn != run(passing, passed.step.deed)) return false;
-      const bool was_bound = in_its_turn && passed.unblocked <= node.step.began &&
+      const bool takes_a_balance = passed.step.deed.operation <= Operation::pay;
+      const bool was_bound = in_its_turn && takes_a_balance &&
+                             passed.unblocked <= node.step.began &&
                              node.step.outcome == Outcome::committed;
       if (was_bound && passed.step.outcome != Outcome::committed) return false;
     }

@@ -97,6 +97,8 @@ bool was_overtaken(const Record& record, const Step& step) {
            view.at("ref") == step.last->ref &&
            view["receipt"].at("position") == step.last->position;
   });
+  // An act can fail a colleague's proof that had begun, and whose gains the request counted on.
+  constexpr Duration kTimeOfAProof = std::chrono::seconds(1);
   const size_t index = step.entry - record.entries.data();
   const bool is_followed = std::ranges::any_of(record.entries, [&](const Entry& later) {
     return std::ranges::count(later.follows, index) > 0 && later.entered < step.ended;
@@ -109,7 +111,9 @@ bool was_overtaken(const Record& record, const Step& step) {
     return !event.sending || event.sending->copy != step.entry->copy;
   };
   const bool has_cause = std::ranges::any_of(events_before(record, *step.first), [&](auto& event) {
-    return event.position >= step.entry->read && (was_parked || is_anothers(event));
+    const bool was_news =
+        event.position >= step.entry->read || event.at + kTimeOfAProof >= step.began;
+    return was_news && (was_parked || is_anothers(event));
   });
   return is_told && is_followed && has_cause;
 }

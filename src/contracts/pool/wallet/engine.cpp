@@ -84,7 +84,7 @@ judging::Cents Engine::sealed(judging::Counter counter) const {
       return old_numbers_->first_free(
           Stamp{MemberId(counter.of), stamps_->next_number(MemberId(counter.of))});
     case Counter::refusal:
-      return refusal_keys_->next_number();
+      return refusal_keys_->next_number(MemberId(counter.of));
     case Counter::other_cash:
       return in_range(sealed({Counter::cash}) - returned_cash_->total().cents).cents;
     case Counter::all_returned:

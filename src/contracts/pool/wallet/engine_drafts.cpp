@@ -100,7 +100,7 @@ wallet::Draft Engine::draft_of(const Job& job, const wallet::SealView& head) {
     lending_->stated_principal().mark(*serial, plan.decisions, entries);
     plan.keys.push_back(key_of(*serial));
   }
-  if (job.refusal_key) plan.keys.push_back({.series = Series::refusal, .number = *job.refusal_key});
+  std::ranges::copy(job.refusal_keys, std::back_inserter(plan.keys));
   if (job.knock) plan.keys.push_back(key_of(*job.knock));
   const auto addressed =
       std::ranges::find_if(plan.decisions, [](const Decision& one) { return is_addressed(one); });

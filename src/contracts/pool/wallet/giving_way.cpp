@@ -7,7 +7,8 @@ namespace {
 
 bool defeats(const Effects& effects, const plan::Job& job) {
   const auto is_needed = [&](const NumberedKey& key) {
-    if (key.series == Series::refusal) return job.refusal_key.has_value();
+    if (key.series == Series::refusal)
+      return std::ranges::count(job.refusal_keys, key.line, &NumberedKey::line) > 0;
     if (key.series == Series::stamp) return !job.stamps.empty() && job.receiver == key.line;
     return key.series == Series::serial && job.serial && job.serial->borrower == key.line;
   };

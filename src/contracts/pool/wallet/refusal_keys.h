@@ -1,6 +1,8 @@
-// The member's last key of Series::refusal, as of the newest seal. Each transaction that refuses a
-// request for a lack takes the next, so two copies cannot each refuse what the other has covered.
+// The member's last key of Series::refusal in each chain, as of the newest seal. They keep two
+// copies from each refusing what the other has covered: see judging::kRefusalChains.
 #pragma once
+
+#include <map>
 
 #include "contracts/pool/rules/numbered_key.h"
 #include "wallet/store/store.h"
@@ -12,24 +14,27 @@ class RefusalKeys {
   explicit RefusalKeys(wallet::Store& store) : store_(store) {}
 
   Result<> load() {
-    return store_.get_as<uint64_t>(kTable, {}).map([this](std::optional<uint64_t> saved) {
-      next_ = saved.value_or(0);
+    return store_.list_as<NumberedKey>(kTable).map([this](const auto& saved) {
+      for (const NumberedKey& key : saved) next_[key.line] = key.number + 1;
     });
   }
   Result<> erase_saved() { return store_.clear({kTable}); }
 
   void on_taken(const NumberedKey& key) {
-    if (key.series != Series::refusal || key.number < next_) return;
-    next_ = key.number + 1;
-    store_.put(kTable, {}, encode(next_));
+    if (key.series != Series::refusal || key.number < next_number(key.line)) return;
+    next_[key.line] = key.number + 1;
+    store_.put(kTable, encode(key.line), encode(key));
   }
-  uint64_t next_number() const { return next_; }
+  uint64_t next_number(notes::MemberId chain) const {
+    const auto found = next_.find(chain);
+    return found != next_.end() ? found->second : 0;
+  }
 
  private:
-  static constexpr std::string_view kTable = "refusal_keys.1";  // One row, with no key.
+  static constexpr std::string_view kTable = "refusal_keys.1";  // By chain.
 
   wallet::Store& store_;
-  uint64_t next_ = 0;
+  std::map<notes::MemberId, uint64_t> next_;
 };
 
 }  // namespace pledger::pool

@@ -128,7 +128,13 @@ void Judge::start(JobId id, Run run, const Sums& inputs) {
     for (Entry* rival : docket_.rivals_of(*entry, Precedence::withdraws_it))
       withdraw(rival->want.rank);
   }
-  bind(run, id);
+  // It may pass refusals for a freeze or a suspension, which would not outlast that. Nor would its
+  // proof, so this costs none.
+  if (const Cents standing = sealed_({Counter::standing});
+      standing < standing_under(std::nullopt) && passes_in_a_lane(job)) {
+    Cents& ceiling = job.stakes[{Counter::standing}].bounds.ceiling;
+    ceiling = std::min(ceiling, standing + 1);
+  }
   job.needs_confirming = job.needs_confirming || nets_in_a_lane(job, inputs);
   count(job, 1);
 
@@ -136,6 +142,7 @@ void Judge::start(JobId id, Run run, const Sums& inputs) {
     job.last_arrival = std::max(job.last_arrival, entry->arrival);
   job.is_second_try = run.is_second_try_;
   unconfirmed_[id] = docket_.arrivals();
+  bind(run, id);
   fix_lacks();
   docket_.bring_forward(!std::ranges::all_of(job.entries, &Entry::is_row));
 }

@@ -32,16 +32,36 @@ void Judge::bind(const Run& run, JobId id) {
     Rank& rank = entry->job == id ? last[entry->lane].in_the_job : last[entry->lane].outside;
     rank = std::max(rank, entry->want.rank);
   }
+  // A refusal for a freeze or a suspension that has ended can no longer commit.
+  const bool is_barred = sealed_({Counter::standing}) < standing_under(std::nullopt);
+  std::vector<Entry*> in_other_jobs;  // That are to succeed, and have no receipt.
+  for (const auto& [other_id, other] : jobs_) {
+    if (other_id == id || other.stage >= Job::committed) continue;
+    for (Entry* entry : other.entries) {
+      const auto found = last.find(entry->lane);
+      if (found == last.end() || entry->want.ruling) continue;
+      const Outcome outcome = outcome_in(entry->result);
+      if (outcome == Outcome::committed)
+        found->second.outside = std::max(found->second.outside, entry->want.rank);
+      const bool was_barred = outcome == Outcome::frozen || outcome == Outcome::suspended;
+      if (succeeds(entry->result) || (was_barred && !is_barred)) in_other_jobs.push_back(entry);
+    }
+  }
   const auto bind_if_followed = [&](Entry& entry) {
     const auto found = entry.want.is_bound ? last.end() : last.find(entry.lane);
     if (found == last.end()) return;
-    const auto [in_the_job, outside] = found->second;
+    const Rank in_the_job = found->second.in_the_job;
+    const Rank outside = found->second.outside;
     if (entry.want.rank < (entry.job == id ? outside : std::max(in_the_job, outside)))
       docket_.set_bound(entry, true);
   };
+  absl::flat_hash_map<const Lane*, Rank> first_unbound;
   const auto follow_verdict = [&](Entry& entry, bool would_succeed) {
     if (would_succeed) return bind_if_followed(entry);
-    if (!entry.is_overtaken() && !entry.may_be_overtaken()) docket_.set_bound(entry, false);
+    if (!entry.want.is_bound || entry.is_overtaken() || entry.may_be_overtaken()) return;
+    docket_.set_bound(entry, false);
+    const auto [first, is_new] = first_unbound.emplace(entry.lane, entry.want.rank);
+    first->second = std::min(first->second, entry.want.rank);
   };
 
   for (const auto& [entry, is_early, result] : run.admitted_) {
@@ -50,10 +70,17 @@ void Judge::bind(const Run& run, JobId id) {
     follow_verdict(*entry, succeeds(*result));
   }
   for (const auto& [entry, would_succeed] : run.parked_) follow_verdict(*entry, would_succeed);
-  for (const auto& [other_id, other] : jobs_) {
-    if (other_id == id || other.stage >= Job::committed) continue;
-    for (Entry* entry : other.entries) {
-      if (succeeds(entry->result)) bind_if_followed(*entry);
+  for (Entry* entry : in_other_jobs) bind_if_followed(*entry);
+  // Those proofs count on its being bound, and it may be about to succeed again when they are sent.
+  for (const auto& [other_id, other] : std::ranges::subrange(jobs_.begin(), jobs_.find(id))) {
+    const auto passes_one = [&](const Entry* entry) {
+      const auto first = first_unbound.find(entry->lane);
+      return first != first_unbound.end() && entry->want.rank > first->second &&
+             outcome_in(entry->result) == Outcome::committed;
+    };
+    if (!first_unbound.empty() && other.stage == Job::unsent &&
+        std::ranges::any_of(other.entries, passes_one)) {
+      doom(other_id);
     }
   }
 }

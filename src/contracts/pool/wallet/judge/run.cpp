@@ -235,13 +235,39 @@ class Run::Pass {
            std::ranges::any_of(verdict.stakes, needs_a_seal);
   }
 
-  // Another copy may be refusing a request for lack of just what this run gives, and no order would
-  // explain both. So each transaction that refuses for a lack takes the member's next refusal key,
-  // and of two that were judged without each other only one commits. Nothing lifts the refusal of
-  // an acceptance, so that needs none.
-  bool needs_refusal_key(const Entry& entry, Outcome outcome) const {
+  // Whether the refusal is true only after what its own transaction takes.
+  bool rests_on_the_run(const Verdict& verdict) {
+    return std::ranges::any_of(verdict.stakes, [this](const Stake& stake) {
+      const Stake* in_run = run_.stakes_.find(stake.counter);
+      return in_run != nullptr &&
+             now(stake.counter).expected + in_run->taken >= stake.bounds.ceiling;
+    });
+  }
+
+  // Another copy may be refusing a request for lack of just what this run gives. No order would
+  // explain both if either refusal rests on its own transaction, as a second try's may come to. So
+  // such a transaction takes a key of every chain, and any other with a refusal takes one. Of two
+  // that were judged without each other, only one then commits. Nothing lifts the refusal of an
+  // acceptance, so that needs none.
+  size_t refusal_keys_for(const Entry& entry, const Verdict& verdict) {
     const bool is_final = entry.want.ruling || entry.want.request.operation == Operation::accept;
-    return run_.docket_->has_refusal_keys() && !is_final && is_a_lack(outcome);
+    if (!run_.docket_->has_refusal_keys() || is_final || !is_a_lack(*verdict.outcome)) return 0;
+    const bool is_second_try = entry.arrival <= run_.docket_->set_back_through();
+    return (is_second_try && run_.amounts_ > 0) || rests_on_the_run(verdict) ? kRefusalChains : 1;
+  }
+
+  // The chain with the lowest number was used longest ago.
+  void take_refusal_keys(size_t count) {
+    std::vector<NumberedKey>& keys = run_.refusal_keys_;
+    if (keys.size() >= count) return;
+    std::vector<MemberId> chains;
+    for (MemberId chain = 0; chain < kRefusalChains; ++chain) {
+      if (std::ranges::count(keys, chain, &NumberedKey::line) == 0) chains.push_back(chain);
+    }
+    std::ranges::stable_sort(
+        chains, {}, [this](MemberId chain) { return now({Counter::refusal, chain}).expected; });
+    for (const MemberId chain : std::span(chains).first(count - keys.size()))
+      keys.push_back({Series::refusal, chain, take_number({Counter::refusal, chain})});
   }
 
   // Without those keys, a refusal waits for the seal of the requests that cause it. A long queue or
@@ -253,11 +279,7 @@ class Run::Pass {
         entry.arrival <= docket.set_back_through()) {
       return false;
     }
-    return std::ranges::any_of(verdict.stakes, [this](const Stake& stake) {
-      const Stake* in_run = run_.stakes_.find(stake.counter);
-      return in_run != nullptr &&
-             now(stake.counter).expected + in_run->taken >= stake.bounds.ceiling;
-    });
+    return rests_on_the_run(verdict);
   }
 
   bool is_booking(const Entry& entry) {
@@ -308,10 +330,10 @@ class Run::Pass {
     std::optional<uint64_t> stamp;
     if (verdict.outcome == Outcome::committed && is_stamped(entry.want.request.operation))
       stamp = uint64_t(now({Counter::stamp, to}).expected);
-    const bool needs_key = needs_refusal_key(entry, *verdict.outcome);
+    const size_t refusal_keys = refusal_keys_for(entry, verdict);
     const Reply reply =
         planner_({&entry.want, *verdict.outcome, entry.is_row, had_better_wait(entry, verdict),
-                  is_serial, verdict.redraws, stamp, needs_key});
+                  is_serial, verdict.redraws, stamp, refusal_keys});
     has_stopped_ = reply == Reply::stop;
     if (reply != Reply::take) return reply;
     for (Stake& stake : verdict.stakes) {
@@ -323,7 +345,7 @@ class Run::Pass {
     if (verdict.outcome == Outcome::committed) run_.amounts_ += entry.want.request.amount.cents;
     if (is_serial && !run_.serial_) run_.serial_ = {to, take_number({Counter::serial, to})};
     if (entry.want.request.to) run_.counterparty_ = to;
-    if (needs_key && !run_.refusal_key_) run_.refusal_key_ = take_number({Counter::refusal});
+    take_refusal_keys(refusal_keys);
     if (stamp) take_number({Counter::stamp, to});
     run_.needs_confirming_ |= verdict.needs_confirming;
     run_.is_second_try_ |=

@@ -11,6 +11,10 @@
 
 namespace pledger::pool::judging {
 
+// A transaction that refuses for a lack takes the next key of one chain, or of all. So this many
+// can be on their way at once. See Run::Pass::refusal_keys_for.
+inline constexpr size_t kRefusalChains = 8;
+
 // A counter once the transactions in flight have committed, and the least and most that it may be.
 struct Outlook {
   Cents expected = 0;
@@ -46,7 +50,7 @@ class Run {
     bool needs_serial = false;
     bool redraws = false;
     std::optional<uint64_t> stamp{};  // Its number, if the request needs a Stamp.
-    bool needs_refusal_key = false;
+    size_t refusal_keys = 0;          // That its transaction must have.
 
     Sums change() const { return want->change(redraws); }
     // Whether it is a pair that goes without its draw. Only a draw can carry the other outcomes.
@@ -74,7 +78,7 @@ class Run {
   bool is_unfinished() const { return is_unfinished_; }
   const Stakes& stakes() const { return stakes_; }
   std::optional<Serial> serial() const { return serial_; }
-  std::optional<uint64_t> refusal_key() const { return refusal_key_; }  // Its number.
+  const std::vector<NumberedKey>& refusal_keys() const { return refusal_keys_; }
 
  private:
   friend class Judge;
@@ -96,7 +100,7 @@ class Run {
   absl::flat_hash_map<Entry*, bool> parked_;
   Stakes stakes_;
   std::optional<Serial> serial_;
-  std::optional<uint64_t> refusal_key_;
+  std::vector<NumberedKey> refusal_keys_;
   std::optional<MemberId> counterparty_;
   Cents amounts_ = 0;  // Of the requests that commit.
   bool needs_confirming_ = false;

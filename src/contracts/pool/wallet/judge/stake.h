@@ -41,7 +41,7 @@ struct Counter {
     steady,  // Likewise for each correction of loans, and 0 while the loans are being booked again.
     serial,  // The number of the line's next Serial. No rule reads it.
     stamp,   // Likewise for its next Stamp.
-    refusal,  // And for the member's next key of Series::refusal, which belongs to no line.
+    refusal,  // And for the next key of Series::refusal in the chain `of`.
 
     acceptable,  // The amount of the payment `of`, or 0 unless it awaits an answer.
     is_loan,     // 1 once that payment has been accepted, even if that is cancelled later.

@@ -60,11 +60,11 @@ struct Job {
   ledger::SealNumber anchor = 0;
   std::optional<Serial> serial{};
   std::map<Rank, uint64_t> stamps{};  // The numbers of those that its requests need.
-  std::optional<uint64_t> refusal_key{};
+  std::vector<NumberedKey> refusal_keys{};
   std::optional<Knock> knock{};  // Such a job has nothing else.
 
   // Whether another copy could take one of its numbered keys first.
-  bool competes() const { return serial || refusal_key || !stamps.empty(); }
+  bool competes() const { return serial || !refusal_keys.empty() || !stamps.empty(); }
 };
 
 }  // namespace pledger::pool::plan

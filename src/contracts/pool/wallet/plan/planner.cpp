@@ -16,7 +16,7 @@ bool commits(const Run::Offer& offer, Operation operation) {
 
 // A stop is too urgent to give way.
 bool could_compete(const Run::Offer& offer) {
-  return offer.needs_serial || offer.needs_refusal_key || offer.change().losses() != Sums{} ||
+  return offer.needs_serial || offer.refusal_keys > 0 || offer.change().losses() != Sums{} ||
          (offer.stamp && !commits(offer, Operation::stop));
 }
 
@@ -277,11 +277,12 @@ Choice Planner::compose(const Capacity& capacity, size_t cores, std::span<const 
   for (const auto& [id, job] : jobs_) {
     if (std::ranges::count(without, id) > 0) continue;
     if (job.serial) ++serials[job.serial->borrower];
-    if (job.refusal_key) ++refusal_keys;
+    refusal_keys += job.refusal_keys.size();
   }
   const auto is_ordinary = [&](const Run::Offer& offer) {
     if (offer.needs_serial && serials[*offer.want->request.to] >= kLongestChain) return false;
-    if (offer.needs_refusal_key && refusal_keys >= kLongestChain) return false;
+    if (offer.refusal_keys > 0 && refusal_keys >= kLongestChain * judging::kRefusalChains)
+      return false;
     if (std::ranges::count(out_of_reach, offer.want->request.to) > 0) return false;
     if (mail_ != nullptr && mail_->holds_up(offer)) return false;
     if (gives_way_ && could_compete(offer)) return false;
@@ -391,7 +392,7 @@ Job Planner::start(Choice choice) {
   for (const JobId id : job.replaces) forget(id, /*is_replaced=*/true);
   job.id = next_job_.take();
   job.anchor = anchor_.seal;
-  job.refusal_key = choice.run.refusal_key();
+  job.refusal_keys = choice.run.refusal_keys();
   if (!has_just_given_back_ || job.is_merge) has_just_merged_ = job.is_merge;
   if (!job.items.empty()) calls_until_dormant_ = kCallsUntilDormant;
   for (const Piece& input : job.inputs) {

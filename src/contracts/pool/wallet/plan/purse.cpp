@@ -33,9 +33,8 @@ Purse::Purse(const Capacity& capacity, Pieces inputs)
       inputs_(std::move(inputs)) {}
 
 bool Purse::add_to(Batch& space, const Run::Offer& offer) const {
-  if (offer.needs_refusal_key && !has_refusal_key_ &&
-      !space.add(NumberedKey{.series = Series::refusal, .number = kMaxKeyValue})) {
-    return false;
+  for (size_t keys = refusal_keys_; keys < offer.refusal_keys; ++keys) {
+    if (!space.add(NumberedKey{Series::refusal, MemberId(keys), kMaxKeyValue})) return false;
   }
   if (offer.needs_serial && !has_serial_ &&
       !space.add(key_of(Serial{offer.want->request.to.value(), Serial::kLastNumber, UINT32_MAX}))) {
@@ -86,7 +85,7 @@ void Purse::Need::add(const Run::Offer& offer) {
 void Purse::add(const Run::Offer& offer) {
   PLEDGER_CHECK(add_to(space_, offer));
   has_serial_ |= offer.needs_serial;
-  has_refusal_key_ |= offer.needs_refusal_key;
+  refusal_keys_ = std::max(refusal_keys_, offer.refusal_keys);
   needs_ = needs_with(offer);
   is_weavable_ = stays_weavable_with(offer);
   offers_.push_back(offer);

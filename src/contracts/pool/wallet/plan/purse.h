@@ -74,7 +74,7 @@ class Purse {
   const Stock* free_ = nullptr;
   bool is_thrifty_ = false;
   bool has_serial_ = false;
-  bool has_refusal_key_ = false;
+  size_t refusal_keys_ = 0;
   bool is_weavable_ = true;
   bool is_woven_ = false;  // In the order that the inputs cover.
   std::vector<Run::Offer> offers_;

@@ -1,6 +1,8 @@
 // Files whose rows depend on each other.
 #include <gtest/gtest.h>
 
+#include <deque>
+
 #include "contracts/pool/wallet/plan/testing/by_hand.h"
 #include "contracts/pool/wallet/plan/testing/dice.h"
 #include "testing/seeds.h"
@@ -53,6 +55,50 @@ TEST(Runs, FreezesFailuresApprovalsAndRestartsChangeNoOtherOutcome) {
   }
   EXPECT_GT(frozen, 500U);
   EXPECT_GT(refused, 1000U);
+}
+
+// A program that finances shipments repays its oldest draws until the next one fits, and never
+// awaits an answer. The limit holds thirty.
+TEST(Runs, AProgramThatRollsItsLoansOverAtAFullLimitDoesNotFallBehind) {
+  constexpr int64_t kAverage = 450'000;
+  for (const Duration commit : {20ms, 300ms}) {
+    Dice dice(test_seed(1));
+    Party party({.commit = commit});
+    const auto shipment = [&] { return kAverage / 3 + dice.below(4 * kAverage / 3); };
+    std::deque<int64_t> financed;
+    int64_t room = 30 * kAverage;
+    while (room > 2 * kAverage) {
+      const int64_t cents = financed.emplace_back(shipment());
+      party.rehearsal.open({.drawn = {cents}, .cash = {cents}});
+      room -= cents;
+    }
+    party.rehearsal.open({.room = {room}});
+    for (int64_t wanted = shipment(), left = 2'000; left > 0; --left) {
+      if (wanted <= room) {
+        party.enter(draw, financed.emplace_back(wanted));
+        room -= std::exchange(wanted, shipment());
+      } else {
+        party.enter(repay, financed.front());
+        room += financed.front();
+        financed.pop_front();
+      }
+      party.loop.run_for(10ms);
+    }
+    ASSERT_TRUE(party.settle());
+    EXPECT_THAT(party.outcomes(), ::testing::Each(Outcome::committed));
+    EXPECT_LT(party.longest_wait(), 5s);
+  }
+}
+
+TEST(Runs, AFarProgramsRefusalsDoNotWaitForEachOthersCommits) {
+  Party party({.commit = 300ms});
+  party.open_room(1'000, 1);
+  for (int count = 0; count < 1'000; ++count) {
+    party.enter(draw, 2'000);
+    party.loop.run_for(10ms);
+  }
+  ASSERT_TRUE(party.settle());
+  EXPECT_LT(party.longest_wait(), 2s);
 }
 
 // The rows count as having overtaken, either their own first row or a colleague's request.

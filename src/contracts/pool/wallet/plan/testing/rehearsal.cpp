@@ -35,7 +35,7 @@ judging::Cents Rehearsal::sealed(judging::Counter counter) const {
   if (counter.kind == Counter::standing) {
     return judging::standing_under(bar(seems_frozen_, {}, Operation::draw));
   }
-  if (counter.kind == Counter::refusal) return next_refusal_key_;
+  if (counter.kind == Counter::refusal) return next_refusal_keys_.at(counter.of);
   const bool is_reserve =
       counter.kind <= Counter::kept_cash || counter.kind == Counter::called_back;
   return is_reserve || counter.kind >= Counter::returned_cash ? 0 : judging::kFar / 2;
@@ -228,9 +228,12 @@ void Rehearsal::judge(const Job& job, uint32_t life) {
   const auto is_decided = [&](const Job::Item& item) {
     return !pending_.contains(item.rank) || !pending_.at(item.rank).done;
   };
+  const auto is_taken = [&](const NumberedKey& key) {
+    return taken_keys_.contains({key.line, key.number});
+  };
   const bool has_lost = std::ranges::any_of(job.inputs, is_spent) ||
                         std::ranges::any_of(job.items, is_decided) ||
-                        (job.refusal_key && taken_keys_.contains(*job.refusal_key));
+                        std::ranges::any_of(job.refusal_keys, is_taken);
   // Only a job from before a restart can have a rival.
   PLEDGER_CHECK(!has_lost || life_ > 0);
   if (has_lost || !fits_the_terms(job) || fails()) {
@@ -248,7 +251,7 @@ void Rehearsal::judge(const Job& job, uint32_t life) {
   for (const auto& [rank, outcome, only_pays] : job.items) {
     std::exchange(pending_.at(rank).done, nullptr)(outcome);
   }
-  if (job.refusal_key) taken_keys_.insert(*job.refusal_key);
+  for (const NumberedKey& key : job.refusal_keys) taken_keys_.emplace(key.line, key.number);
   if (life == life_) judge_->on_committed(job.id);
   wake();
   at_next_seal([this, job, life] { seal(job, life); });
@@ -278,7 +281,7 @@ Balances Rehearsal::check(const Job& job) const {
 
   Balances change;
   Batch batch(*settings_.registry);
-  if (job.refusal_key) PLEDGER_CHECK(batch.add(NumberedKey{Series::refusal, 0, *job.refusal_key}));
+  for (const NumberedKey& key : job.refusal_keys) PLEDGER_CHECK(batch.add(key));
   for (const auto& [rank, outcome, only_pays] : job.items) {
     const auto& [want, done, entered_at, since] = pending_.at(rank);
     const LedgerRequest& request = want.request;
@@ -314,7 +317,7 @@ void Rehearsal::seal(const Job& job, uint32_t life) {
     if (item.outcome == Outcome::committed) commits.push_back(item.rank);
   }
   life == life_ ? planner_->finish(job.id) : judge_->on_earlier_commits(commits);
-  if (job.refusal_key) next_refusal_key_ = *job.refusal_key + 1;
+  for (const NumberedKey& key : job.refusal_keys) next_refusal_keys_.at(key.line) = key.number + 1;
   for (const Piece& input : job.inputs) {
     planner_->remove(input);
     balances_ -= input.balances;

@@ -123,8 +123,8 @@ class Rehearsal {
 
   // The ledger, as of its newest commit.
   std::vector<Balances> history_{{}};
-  std::set<notes::PieceId> spent_;  // And not sealed yet.
-  std::set<uint64_t> taken_keys_;   // Of Series::refusal.
+  std::set<notes::PieceId> spent_;                      // And not sealed yet.
+  std::set<std::pair<MemberId, uint64_t>> taken_keys_;  // Of Series::refusal.
   bool is_frozen_ = false;
   std::vector<Instant> arrivals_{Instant{}};  // When the wallet gets each seal, if that varies.
 
@@ -133,7 +133,7 @@ class Rehearsal {
   absl::btree_map<notes::PieceId, Balances> sealed_;
   Balances balances_;
   bool seems_frozen_ = false;
-  uint64_t next_refusal_key_ = 0;
+  std::array<uint64_t, judging::kRefusalChains> next_refusal_keys_{};
   Rank next_rank_{1};
   ledger::Position next_position_ = 0;
 
