@@ -22,7 +22,7 @@ The cost is that a resumption or terms gets `catching_up` while the ledger is ou
 
 ## Refusals
 
-Each transaction that refuses a request for a lack takes the member's next refusal key, and is sent only once the last has a receipt.
+The member has eight chains of refusal keys. A transaction that refuses a request for a lack takes the next key of one, and is sent only once that chain's last has a receipt. If the refusal rests on its own transaction, it takes a key of all eight.
 
 We first meant to give the key only to refusals that rest on their own transaction. That is not enough. One copy's refusal may be true of the ledger when it is sent, and still be crossed by the other's transaction, so the two must conflict.
 Had the next key been sent without waiting, a copy could lose one key and win the next without having read the winner.
@@ -35,6 +35,18 @@ The model had always excused these histories. It no longer does in format 4.
 | On a starved machine the first proof went stale, and each one behind it was sent, failed and made again in turn | A held proof whose root is stale is made again unsent, and the oldest failed job goes first |
 | A copy with a stream of refusals always has its next proof ready | Exporters knock as banks do, for refusal keys and for stamps |
 
-Several keys, of which a plain refusal takes one and the others take all, would let plain refusals overlap. That costs slots in just the transactions that are near a limit, and was not built.
+The first version had one chain. Two refusals that are each true of the ledger cannot contradict each other, so they need not conflict. These are p99 waits in seconds from `planning_bench`, on virtual time, in one run each, with commits of 300 ms. With commits of 20 ms no figure changed by more than 0.01.
+
+| One exporter's stream | Release 0.6 | One chain | **Eight chains** |
+| --- | --- | --- | --- |
+| 100 a second, all refused | 1.45 | 3.26 | 1.45 |
+| Four programs at 20 a second together, 6% refused | 3.80 | 1.83 | 1.90 |
+| The same, half refused | 3.30 | 3.34 | 3.19 |
+| One program at 450 a second on 32 cores, 6% refused | 35 | 36 | 34 |
+
+The last two rows have another cause. A refused draw holds its amount in escrow until it commits, since it would be judged again if its transaction failed. So its clerk's later requests wait for it, and such a lane still gets one transaction for each commit.
+Fixing a refusal once it has been sent would end that. It was not built.
+
+A transaction that takes all eight keys holds 56 requests, and not 64.
 
 Format 3 has no key that an exporter can take without showing a false request to a copy of 0.6. So it keeps the rule of 0.6, and ANSWER-30 stays open there until the ledger switches.

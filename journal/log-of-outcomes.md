@@ -40,6 +40,7 @@ No design protects an image from what its original still has on the way. It may 
 | An image binds all of its clerks' open requests | Two copies in tests have one store id, so new requests were bound, and true refusals became withdrawals | Only those from before its start |
 | Let any request pass an earlier one that lacks notes | A file of draws and repayments lost a row to a short freeze, for no gain | Passing needs another counterparty, since only that saves a proof |
 | Nothing passes a repeated row, which has no outcome in this lane | 900 new rows waited for an approval in another file | They pass if that row waits for a person, and else wait for it |
+| A request that a freeze refused was no longer bound, and the freeze then ended | Seeds 7001171 and 7001835, of 30,000 histories | Unbinding drops the later proofs. A proof that passes such a refusal falls with the thaw, and a later one binds it |
 | Bind every request that an old store had given a turn | The upgrade from 0.4 gives turns with no verdict, and its refusals became withdrawals | Only in stores of 0.5 and 0.6 |
 
 ## The new ending
@@ -47,9 +48,38 @@ No design protects an image from what its original still has on the way. It may 
 `overtaken` has the status `rejected`, like any withdrawal, and a reason of its own. A status of `refused` would have said that the rules turned it down, and would differ between copies in format 3.
 Format 4 records the reason on the ledger. In format 3 only the store that withdrew it knows, and another copy or a restore shows `withdrawn`. A file's retry takes such rows with the refused ones.
 
+## What it gains
+
+These are p99 waits in seconds from `planning_bench`, on virtual time, in one run each. Three in ten requests are repayments, and the limit is far.
+
+| Stream | Commits | Release 0.6 | With the log | And weaving |
+| --- | --- | --- | --- | --- |
+| Four programs at 20 a second together | 20 ms | 1.14 | 1.14 | 1.14 |
+| | 300 ms | 17.1 | **1.42** | 1.42 |
+| One program at 450 a second, on 32 cores | 20 ms | 1.29 | 1.18 | 1.18 |
+| | 300 ms | 8.95 | **1.69** | 1.69 |
+
+### Weaving
+
+A program that repays its oldest draws to make room for new ones gained nothing from the log. With room scarce, a transaction ran all its repayments first, and so held debt notes for their sum.
+It now runs each draw as soon as that is covered, and otherwise the next repayment (`plan/weave.h`). First tries of draw-and-pays are woven too. A transaction that has one reference twice is not, since their order decides whose cash the later finds.
+
+| 100 requests a second, by the draws that the limit holds | Commits | Release 0.6 | With the log | And weaving |
+| --- | --- | --- | --- | --- |
+| 30 | 20 ms | 22.9 | 22.9 | **1.50** |
+| | 300 ms | 72 | 72 | **2.42** |
+| 10 | 20 ms | 37.8 | 37.8 | **1.63** |
+| | 300 ms | 198 | 198 | 4.47 |
+| 6 | 20 ms | 36.8 | 36.8 | 7.05 |
+| | 300 ms | 205 | 197 | 18.0 |
+
+A transaction must hold its largest request's worth of the limit for a turnaround, which is 1.3 s at one site. So such a stream gets at most 64 requests for each of these, whichever is fewest: the limit divided by the largest request and by a turnaround, the cores divided by a proof's time, and the commits in a second.
+Weaving needs two or three times that least amount, which is why a limit of six draws still falls behind. A relation that checked only the net would reach the bound, but a member with no limit could then get a true receipt for any draw.
+
 ## What it costs
 
 - A race that 0.6 ended with a true refusal, since a small lane went in turn, can now end as `overtaken`. Four scenes changed in that way.
 - Two payments to one bank that are on their way at a cut can commit in either order, so the earlier may be the one that is returned. Both have committed, so neither can be withdrawn.
 - A row that adds to a balance now always waits for a row above it that takes from it and awaits approval ([ANSWER-51](bugs/ANSWER-51-a-parked-payback-lives-off-a-later-row.md)).
+- A request that is passed while it lacks something is not bound. If a grant then covers it, and a cut comes before the wallet has taken it up again, it is refused though it would have fitted in between. No history has shown that.
 - Each bound request takes one more row in the store until it is sealed.
