@@ -204,7 +204,6 @@ std::optional<std::string_view> kind_of_retry(const Context& context, const shee
                                               const RequestState& state) {
   if (!came_to_nothing(context, state)) return std::nullopt;
   if (ending_of(row.request, state) == Ending::conflict) return "corrected";
-  if (state.declined_by == wallet::kOvertaken) return "refused";  // Nobody said no to it.
   return status_of(state) == Status::committed ? "returned" : to_string(status_of(state));
 }
 
@@ -238,7 +237,10 @@ struct RetriedRows {
             ? context.approvals.find(name_of(state->request)).value_or(state).value()
             : *state;
     const auto kind = kind_of_retry(context, row, holder);
-    if (kind && kinds.contains(*kind)) add(whole, holder.request.round);
+    // Nobody said no to one that was overtaken, so it goes with the refused ones too.
+    const bool is_overtaken = kind == "rejected" && holder.declined_by == wallet::kOvertaken;
+    if (kind && (kinds.contains(*kind) || (is_overtaken && kinds.contains("refused"))))
+      add(whole, holder.request.round);
     return true;
   }
 
