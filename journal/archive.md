@@ -1,0 +1,86 @@
+# An archive that nobody need trust
+
+## The problem
+
+History existed only on the validators. One bad release, or one attack on all of them, ended the ledger: with five disks blank, a draft kept the genesis and nothing else ([EPOCH-38](bugs/EPOCH-38-an-act-lost-what-it-did-not-declare.md)).
+A lesser disaster could leave too few shards of old history, and then no wallet could be restored from its seed, and some could not go on at all ([EPOCH-5](bugs/EPOCH-5-notes-erased-for-a-history-that-is-gone.md)).
+A study had shown that release 0.6 could already recover from a copy of one validator's seals and certificates. So the task was to keep such a copy, and to make every recovery use it.
+
+## The decision
+
+`pledger archive run` reads certified seals from the validators' feed, judges them with the audit's code, and writes them once. It serves the same feed. [The manual](../docs/operators/archive.md) says how to run it, and [storage](../docs/developers/storage.md#an-archives-objects) has its objects.
+
+One class, `chain::Reader`, checks seals for all five users: the archive as it follows, its own mending, a recovery's draft, a validator that has lost history, and the audit. It reads headers as far as a certificate, and only then the files.
+We first meant to gather seals until a certificate came. But an aged test ledger has gigabytes before its first certificate, and so has a validator that began from a snapshot. Hashes cost 32 bytes a seal.
+
+### What it writes
+
+| Option | Outcome |
+| --- | --- |
+| A validator's folder, kept by a validator that does not vote | It needs the mesh and a place in the set, and such a folder is rewritten in place, which S3 cannot do. Not built |
+| A small object each second, replaced later by one large one, as the study proposed | It needs the right to delete, so whoever takes the machine can erase the history. A reader must also cope with both forms. Not built |
+| One kind of object, never deleted | Chosen. The key needs no right to delete, and the bucket can be locked |
+
+The price is the number of objects. A ledger that is never idle makes up to 63 million a year, and reading old history from S3 then takes a round trip for each half second of it. Large objects could be added as further copies, with no change to what is there.
+
+Seals alone are not enough. The ledger records only the hash of each coded segment's description, and a validator without the descriptions never becomes ready. Making them again would mean guessing who the holders were, and which release coded it.
+So validators have a new route for descriptions, and the archive writes each before the seal that records it. Validators on 0.6 lack the route, and the archive fetches the descriptions once one of them is upgraded.
+
+### After a recovery
+
+A recovery can leave out seals that the archive has, and give their numbers to others. Our first sketch named objects by their seals' epoch. That fails when the banks choose the other side of a fork, since both sides then have one epoch, and no act says where they part.
+So the archive begins a *branch*, whose name says from which seal it replaces the earlier ones. It steps back by doubling until the new chain links to its own.
+
+A certified seal that fails the audit stops the archive, since writing it would pass it off as judged. But the banks may keep such a seal, and an archive that stopped for good would leave the ledger with no protection. It therefore takes the seal once a recovery has kept it.
+
+### In a recovery
+
+The drafter fetches the longest certified chain into its own disk, and then goes on as before. So the act has its old form, and the other validators fetch the ledger from the drafter as they would from a lone survivor.
+The study's design, in which validators take a snapshot of the archive's own nullifiers, would spare the drafter a disk for the whole history. At five years that is 36 TB and 31 hours of adding nullifiers (extrapolated), so **it is still needed** before a ledger is that old.
+
+- An archive that does not answer stops the draft, until `--without` names it. A warning would be missed on just the day when it matters.
+- The draft asks again after it has fetched, since an archive may still be writing its last seals. If an archive or a relay keeps getting further, the ledger lives on elsewhere, and the act declares the newest seal lost.
+- Rival chains stop the draft if an archive or a relay has one. Between validators alone we kept the old rule, by which the act keeps the drafter's side and declares the other lost, since the runbook's steps for a fork rely on it.
+- Witnesses serve their seals to the drafter from their disks, since their feed is closed while they have no quorum.
+- A relay keeps no proofs, so it can give seals only while it reaches a validator. Its certificate counts either way. Relays are asked only with `--relays`, since a validator's operator has no member's certificate as a rule.
+
+A draft counts an archive as a holder of old history only after it has read those seals from it. Validators then serve them from the archive, and code their shards from it.
+
+### The newest seals are never coded
+
+A wallet that undoes lost seals reads on from a point up to 100 seals earlier. At ten times the peak, the whole history of 1 GiB is about 128 seals, so a recovery could lose those with the coded ones.
+The triage proposed to pin the seals before each recovery's end. But by then they may be gone, and a pin would be a second kind of whole seal that snapshots must carry. Instead the leader codes no seal among the newest 128.
+They are then whole on every validator when a disaster comes, and are coded among the new validators like any others. A later recovery may lose them, but a wallet that has slept through both needs all the seals between, too.
+
+### S3
+
+The client is libcurl with its SigV4, and Expat for listings. Linking libcurl took `pledger --version` from 16 to 22 ms, in 50 runs of each, and every clerk's command would have paid that. It is now loaded only by a process that uses S3.
+The tests run against MinIO on the loopback interface, over TLS and without. No other storage was tried.
+
+## Measurements
+
+These are from one machine of 32 cores that other work kept at a load of 70 to 100, on a folder. They show that it works, and are no benchmark.
+
+| What | Result |
+| --- | --- |
+| `lag_seconds` under 40 s of the benchmark's traffic on five validators, sampled 349 times | Median 0.14 s, worst 0.47 s. The workload asked for 2,000 requests a second, but the crowded machine sealed only 34 MB, which is about 260 transactions a second, and the benchmark never ended. So **the lag at the peak is not measured** |
+| A new archive on an aged ledger of 500,000 notes and 160 MB, from seven validators' shards | 4.6 and 4.8 s |
+| `pledger archive check` of it | 0.33 s, from the page cache |
+| All seven disks erased: the draft, the signatures and seven installations | 6.9 and 7.1 s |
+| From the erasure until the cluster could commit | 42 and 43 s |
+| Until every validator had its shards | 48 and 53 s |
+
+Most of that time went on six blank validators that all wanted the drafter's snapshot. The one whose log we read gave up on it after nine seconds, and got it from another 20 s later. We did not find out whether the load or the lone giver was the cause.
+In proportion, 50 million notes would take about 70 minutes (extrapolated), against the two hours that payment systems are allowed. That has yet to be run.
+
+## Tests
+
+`archive_test` has the stories, on validators in memory that it reads through their real routes. They cover outages, power cuts, a lying validator, altered, lost and repeated objects, forks, recoveries, and a power cut at each step of a draft.
+`tests/archive` uses real processes, on a folder and on MinIO. `disaster_every_disk_is_lost_*` erases seven validators with coded history and the archive's own state, while clerks draw, and follows only the manual's blocks. A wallet from the seed must then find just the draws that the clerks were told of.
+
+## What is left
+
+- The archive's snapshot, as above. Pruning, receipts and the removal of coded history were left out on purpose.
+- An archive cannot begin on a ledger with a gap in its history, nor on a test ledger whose filler is its members' own, which the audit refuses too.
+- The simulator and the storms of the fault harness run no archive.
+- A validator asks the archives when it installs an act, but not again at each start.
