@@ -21,7 +21,6 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [COPY-3: an image lost a request that awaited approval, and said `ready`](bugs/COPY-3-images-lost-held-requests-unnoticed.md) | Fixed in part |
 | [COPY-4: sound copies ended each other's tokens](bugs/COPY-4-sound-copies-ended-each-others-tokens.md) | Fixed in part |
 | [EPOCH-5: a wallet erased its notes to read a history that was gone](bugs/EPOCH-5-notes-erased-for-a-history-that-is-gone.md) | Fixed in part |
-| [EPOCH-19: after a recovery has lost coded history, no validator may ever fail](bugs/EPOCH-19-no-margin-after-history-is-lost.md) | Fixed in part |
 | [GUARD-6: a replaced key showed later bids and pledges](bugs/GUARD-6-what-a-replaced-key-shows.md) | Fixed under `pledge/2` |
 | [LAG-3: a light wallet threw its proofs away, and requests starved behind mail](bugs/LAG-3-requests-starved-behind-mail.md) | Fixed in part |
 | [LAG-17: a lender's flood silences its borrower's light wallet](bugs/LAG-17-a-flood-silences-a-light-wallet.md) | Fixed in part |
@@ -115,6 +114,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [bound-on-old-disks-in-the-core](bound-on-old-disks-in-the-core.md) | The log carries the ledger's bound on old disks, in place of guessing at disks from before a change | Yes |
 | [recovery-act](recovery-act.md) | The banks begin a new epoch by an act that anyone with the charter can check, in place of the operators' override | Yes |
 | [long-lived-core](long-lived-core.md) | A repair closes only the ledger, and the core goes on voting | Yes |
+| [archive](archive.md) | An archive judges certified seals and writes them once, and every recovery takes the longest chain | Yes |
 | [stale-recovery-acts](stale-recovery-acts.md) | An act may be stale by the time that it is signed | Yes |
 | [vouching-for-nullifiers](vouching-for-nullifiers.md) | Who vouches for a snapshot's nullifiers | Yes |
 
@@ -430,6 +430,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [EPOCH-17: a wallet that went back kept the acts that a recovery had lost](bugs/EPOCH-17-going-back-kept-lost-acts.md) | Fixed |
 | [EPOCH-18: a wallet that went back replaced its member's second copy](bugs/EPOCH-18-going-back-replaced-a-second-copy.md) | Fixed |
 | [EPOCH-24: after a recovery, a payback that had been spent is repaid unasked](bugs/EPOCH-24-a-spent-payback-is-repaid-unasked.md) | Fixed |
+| [EPOCH-19: after a recovery has lost coded history, no validator may ever fail](bugs/EPOCH-19-no-margin-after-history-is-lost.md) | Fixed |
 | [EPOCH-26: a draft counts a validator that is rebuilding as a holder of shards](bugs/EPOCH-26-a-rebuilding-witness-counts-as-a-holder.md) | Fixed |
 | [EPOCH-37: the draws for a refund come back otherwise](bugs/EPOCH-37-a-refunds-draws-come-back-otherwise.md) | Fixed |
 | [EPOCH-38: an act lost what it did not declare](bugs/EPOCH-38-an-act-lost-what-it-did-not-declare.md) | Fixed |
