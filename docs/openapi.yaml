@@ -2836,11 +2836,11 @@ components:
         drawn: {$ref: "#/components/schemas/Amount"}
         cash: {$ref: "#/components/schemas/Amount"}
     Entry:
-      required: [sequence, event_id, time, operation, received, ref, amount, counterparty, status,
+      required: [sequence, time, operation, received, ref, amount, counterparty, status,
                  entered_by, approved_by, receipt, reason, change, balances]
       properties:
         sequence: {type: integer, description: "Rises, with gaps."}
-        event_id: {type: string, description: Give it as `after` to go on from this entry.}
+        event_id: {type: string, description: Give it as `after` to go on from this entry. A statement leaves it out.}
         time: *time
         reversal: {enum: [pending, done], description: Only if it was reversed.}
         operation: {anyOf: [{$ref: "#/components/schemas/Operation"}, {const: opening}]}
