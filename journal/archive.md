@@ -70,7 +70,7 @@ These are from one machine of 32 cores that other work kept at a load of 70 to 1
 | From the erasure until the cluster could commit | 42 and 43 s |
 | Until every validator had its shards | 48 and 53 s |
 
-Most of that time went on six blank validators that all wanted the drafter's snapshot. The one whose log we read gave up on it after nine seconds, and got it from another 20 s later. We did not find out whether the load or the lone giver was the cause.
+Most of that time went on six blank validators that all wanted the drafter's snapshot. The one whose log we read gave up on it after nine seconds, and got it from another 20 s later. By the code, three seconds of silence end such a fetch, and the giver's readers have the lowest priority, so the load is the likely cause. A giver that has failed is then shunned for four times as long as the fetch had run, even if it is the only one. That would cost hours on a large ledger, and should be looked at with the run below.
 In proportion, 50 million notes would take about 70 minutes (extrapolated), against the two hours that payment systems are allowed. That has yet to be run.
 
 ## Tests

@@ -19,4 +19,4 @@ for page in share/doc/pledger/{,docs/,docs/*/}*.md; do
   done
 done
 promtool check rules share/pledger/alerts.yml
-bin/pledger demo --proving-ms 200
+bin/pledger demo --proving-ms 200 --archive

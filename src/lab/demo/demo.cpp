@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "archive/check.h"
+#include "archive/notes.h"
+
 #include <future>
 
 #include "cluster/sample.h"
@@ -82,15 +85,34 @@ Result<> show_views(const Clerks& clerks, const cluster::Cluster& cluster) {
   return show_ledger(cluster, clerks.committed());
 }
 
+Result<> show_archive(const cluster::Cluster& cluster) {
+  announce("9. An archive has judged every seal, and keeps the ledger apart from the validators.");
+  const cluster::Layout& layout = cluster.layout();
+  const cluster::Part part{cluster::Kind::archive, 0};
+  PLEDGER_TRY(cluster.await_ready(part));
+  const auto config = config::load<archive::Config>(layout.config_of(part));
+  PLEDGER_TRY(config);
+  const auto contents = archive::open_contents(*config, layout.charter());
+  PLEDGER_TRY(contents);
+  const ledger::SealNumber last = (*contents)->end().number();
+  const auto found = archive::check_seals(**contents, {1, last});
+  PLEDGER_TRY(found);
+  if (!found->lost.empty()) return fail("damaged", "the archive has lost seals");
+  fmt::print("   Its {} objects are whole, and certified up to seal {}.\n", found->objects, last);
+  return {};
+}
+
 }  // namespace
 
-Result<> run(const std::filesystem::path& folder, std::chrono::milliseconds proving_time) {
+Result<> run(const std::filesystem::path& folder, std::chrono::milliseconds proving_time,
+             bool has_archive) {
   fmt::print(
       "1. Starting five validators, two relays, and the wallets of two banks and three "
       "exporters.\n   A proof costs {} ms of CPU. It is a mock, and not fit for real money.\n",
       proving_time.count());
   const auto layout = cluster::Layout::create(
       folder, {.consortium = cluster::sample_consortium(2, 3),
+               .archives = has_archive ? 1U : 0U,
                .wallets = {kFirstBank, kSecondBank, kFirst, kSecond, kThird},
                .proving_time = proving_time});
   PLEDGER_TRY(layout);
@@ -105,6 +127,7 @@ Result<> run(const std::filesystem::path& folder, std::chrono::milliseconds prov
   PLEDGER_TRY(exceed_a_limit(clerks));
   PLEDGER_TRY(pay_out(clerks));
   PLEDGER_TRY(show_views(clerks, cluster));
+  if (has_archive) PLEDGER_TRY(show_archive(cluster));
   cluster.stop();
   PLEDGER_TRY(search_for_leaks(*layout, clerks.committed()));
   announce("Every answer and balance was right, and everything has stopped.");
