@@ -218,7 +218,8 @@ class RegionalReport {
                              const std::function<double(double)>& seconds_at) {
     std::vector<std::string> times(shares.size());
     std::ranges::transform(shares, times.begin(), [&](double share) {
-      return fmt::format("{:.0f}", std::round(1e3 * seconds_at(share)) + 0.0);
+      const double ms = std::round(1e3 * seconds_at(share)) + 0.0;  // Which is never -0.
+      return std::isfinite(ms) ? fmt::format("{:.0f}", ms) : "more";
     });
     return fmt::format("{}", fmt::join(times, "/"));
   }
