@@ -132,6 +132,20 @@ TEST_F(LightWallet, ScansEmptySealsThatAreOlderThanValidatorsServe) {
   expect_books_of_a_full_wallet(mill);
 }
 
+// LAG-28. No transaction has come since, and a reply takes longer than the gap between reviews.
+TEST_F(LightWallet, GetsPastSuchEmptySealsFromADistance) {
+  mill.cut_power();
+  for (int count = 0; count < 100; ++count) ledger.seal(/*even_if_empty=*/true);
+  network.served_from = ledger.seals().back().header.end;
+  network.summaries_from = ledger.seals().size();
+  for (auto& relay : network.relays) relay.feed_delay = 1200ms;
+
+  mill.cut_power_and_restart();
+
+  EXPECT_TRUE(loop.run_until(
+      [&] { return mill->follower().progress().seal >= network.summaries_from; }, 120s));
+}
+
 TEST_F(LightWallet, SoonScansForARowThatNoValidatorServesAnyMore) {
   for (auto& validator : network.validators) {
     validator.lie_in_fetch = [](protocol::Fetched& fetched) {

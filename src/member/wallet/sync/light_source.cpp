@@ -55,8 +55,9 @@ class LightSource final : public SealSource {
   bool may_leap_from(const SealView& seal) const {
     const notes::Member* member = applier_.member_in(seal);
     return applier_.bookmark().is_certified() && seal.header.format >= ledger::Format::v3 &&
-           seal.header.end >= scans_until_ && member != nullptr &&
-           member->role == notes::Role::exporter &&
+           seal.header.end >= scans_until_ &&
+           (seal.header.end > scans_until_ || seal.header.number >= empty_until_) &&
+           member != nullptr && member->role == notes::Role::exporter &&
            member->key_number() >= parts_.keyring.own_number();
   }
 
@@ -115,6 +116,7 @@ class LightSource final : public SealSource {
         std::exchange(needed_at_last_review_, needed) == needed && needed < served;
     reviews_stuck_ = lacks_summary || lacks_row ? reviews_stuck_ + 1 : 0;
     if (reviews_stuck_ < (lacks_summary ? kReviewsStuckAtSummary : kReviewsStuckAtRow)) return;
+    empty_until_ = lacks_summary ? parts_.ports.client.newest_seal() : 0;
     // What they serve moves on meanwhile.
     scan_until(served + (std::max(start, served) - served) / 8,
                "it is further behind than the light feed reaches");
@@ -133,6 +135,9 @@ class LightSource final : public SealSource {
   std::unique_ptr<SummarySource> summaries_;
   std::unique_ptr<SealSource> scans_;
   ledger::Position scans_until_ = 0;
+  // Empty seals all end at one position, and the first of them may not be served. So just at that
+  // position it goes on reading scan files, up to this seal.
+  ledger::SealNumber empty_until_ = 0;
   ledger::Position needed_at_last_review_ = 0;
   ledger::SealNumber seal_at_last_review_ = 0;
   int reviews_stuck_ = 0;
