@@ -11,6 +11,7 @@ from pathlib import Path
 from faults import quorum, sandbox, schedules
 from faults.crowd import Crowd
 from faults.network import Network
+from faults.regions import Regions
 from faults.rig import Rig
 from promises.evidence import Evidence
 from promises.parties import BORROWERS, HOSTED, LENDER, PARTIES, workload_lines
@@ -39,6 +40,8 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--whole-history-mib", type=int,
                         help="with 7 or more validators: a small number makes them code history")
     parser.add_argument("--verifiers", type=int, default=2, help="of each proof; 0 is everyone")
+    parser.add_argument("--format", type=int, choices=[3, 4], default=4,
+                        help="of the ledger; one of 3 is switched to 4 during the run")
     parser.add_argument("--only", nargs="+", default=[], help="a tour's faults, or their lanes")
     parser.add_argument("--groups", nargs="+", default=[],
                         choices=[one.name for one in PARTIES if not one.changes_keys],
@@ -47,6 +50,10 @@ def parse() -> argparse.Namespace:
                         help="add loans, light wallets, and a host with its faults")
     parser.add_argument("--replace-validators", action="store_true",
                         help="also replace validators by acts")
+    parser.add_argument("--regions", type=Path,
+                        help="a file such as bench/regions.json: adds distance and its faults")
+    parser.add_argument("--known-bug", action="append", default=[], metavar="CHECK",
+                        help="a check that an open bug is expected to break")
     parser.add_argument("--storms", type=int, default=20, help="in a soak")
     parser.add_argument("--keep", type=Path, help="work in this new folder, and keep it")
     options = parser.parse_args()
@@ -65,6 +72,7 @@ def soak(options: argparse.Namespace) -> bool:
         storm += ["--groups", *options.groups] if options.groups else []
         storm += ["--whole-history-mib=1"] if 3 + seed % 5 == 7 else []
         storm += ["--replace-validators"] * options.replace_validators + ["--mixed"] * options.mixed
+        storm += [f"--regions={options.regions}"] if options.regions else []
         print("== scripts/faults", *storm, flush=True)
         if subprocess.run([sys.executable, "-B", "-m", "faults", *storm]).returncode != 0:
             failed.append(seed)
@@ -89,8 +97,9 @@ def try_schedule(options: argparse.Namespace, folder: Path) -> bool:
     history = f"--history-notes={options.history_notes}"
     mib = options.whole_history_mib
     coding = [] if mib is None else [f"--whole-history-mib={mib}"]
-    rig = Rig(Network(), folder, options.validators, options.seed, members,
-              [history, f"--verifiers={options.verifiers}", *coding])
+    regions = Regions.read(options.regions, options.validators) if options.regions else None
+    rig = Rig(Network(regions), folder, options.validators, options.seed, members,
+              [history, f"--verifiers={options.verifiers}", f"--format={options.format}", *coding])
     rig.replaces_validators = options.replace_validators
     if options.mixed:
         rig.recorder.mix()
@@ -103,7 +112,7 @@ def try_schedule(options: argparse.Namespace, folder: Path) -> bool:
     playing = [partial(crowd.play, rig.layout, rig.tape, history)] if crowd else []
     rig.recorder.together([schedule, *playing])
     rig.finish()
-    return report(Evidence.load(rig.recorder.folder))
+    return report(Evidence.load(rig.recorder.folder), options.known_bug)
 
 
 def main() -> bool:

@@ -33,7 +33,11 @@ class Rig:
                  members: str, options: Sequence[str] = ()) -> None:
         self.network = network
         self.layout = folder / "cluster"
-        places = [self.network.add_machine() for _ in range(validators + RELAYS)]
+        homes = [0] * (validators + RELAYS)
+        if regions := network.regions:
+            count = len(regions.regions)
+            homes = regions.validators + [relay % count for relay in range(max(RELAYS, count))]
+        places = [self.network.add_machine(home) for home in homes]
         hosts = [f"{name_of(place)}:{place.port}" for place in places]
         (folder / "members.jsonl").write_text(members)
         run(PLEDGER, "bench", *options, "lay-out", "--workload", folder / "members.jsonl", "--dir",

@@ -3,7 +3,7 @@ if(NOT PLEDGER_TESTS)
 endif()
 
 pledger_part(simulator FOLDERS lying ALONE lying/mutation.cpp
-  DEPS pledger_audit pledger_consortium_testing pledger_group_testing pledger_relay pledger_validator_testing pledger_pool_wallet pledger_wallet_auction)
+  DEPS pledger_audit pledger_consortium_testing pledger_group_testing pledger_regions pledger_relay pledger_validator_testing pledger_pool_wallet pledger_wallet_auction)
 target_include_directories(pledger_simulator PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 
 find_package(CLI11 REQUIRED)
@@ -13,6 +13,9 @@ add_test(NAME Simulator.FixedSeedsKeepEveryPromise
          COMMAND pledger_sim --validators 3-6 --seeds 1-60 --threads 4)
 add_test(NAME Simulator.FixedSeedsKeepEveryPromiseWithCodedHistory
          COMMAND pledger_sim --validators 7-9 --seeds 1-12 --threads 4)
+add_test(NAME Simulator.FixedSeedsKeepEveryPromiseAcrossRegions
+         COMMAND pledger_sim --regions ${PROJECT_SOURCE_DIR}/bench/regions.json --validators 5-6
+                 --seeds 1-12 --threads 4)
 add_test(NAME Simulator.FixedSeedsKeepEveryPromiseWithALiar
          COMMAND pledger_sim --liar --validators 3-8 --seeds 1-240 --threads 4)
 add_test(NAME Simulator.FixedSeedsKeepEveryPromiseWithLightWallets

@@ -108,7 +108,13 @@ void Faults::suspend(Process& process) {
 }
 
 void Faults::split() {
-  validators_.split(victims(validators_.size() / 2));
+  ValidatorIds side = victims(validators_.size() / 2);
+  if (const Distances& distances = world_.distances; distances.has_regions() && dice_.one_in(2)) {
+    const Distances::Place lost = distances.of_validator(victim());
+    side = validators_.all();
+    std::erase_if(side, [&](ValidatorId id) { return distances.of_validator(id) != lost; });
+  }
+  validators_.split(side);
   undo_later([this] { validators_.heal(); });
 }
 

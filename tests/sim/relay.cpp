@@ -49,9 +49,10 @@ class Relays::Connection final : public wallet::Transport {
             const std::function<bool()>& is_waiting = nullptr) {
     request.client_name = process_.name();
     World& world = relays_.world_;
-    world.carry(world.to_wallets, [=, &relays = relays_] {
-      relays.serve(relays.machines_.at(relay), request, is_waiting, deliver);
-    });
+    world.carry(relays_.weather_between(relays_.machines_.at(relay), process_.name()),
+                [=, &relays = relays_] {
+                  relays.serve(relays.machines_.at(relay), request, is_waiting, deliver);
+                });
   }
 
   // The first response wins, and the timeout is one.
@@ -88,9 +89,19 @@ std::unique_ptr<wallet::Transport> Relays::connect(Process& process) {
   return std::make_unique<Connection>(*this, process);
 }
 
+std::string Relays::name_of(const Machine& machine) const {
+  return fmt::format("r{}", &machine - machines_.data());
+}
+
+Weather Relays::weather_between(const Machine& machine, const std::string& wallet) const {
+  const Distances& distances = world_.distances;
+  return world_.to_wallets.over(
+      distances.between(distances.of_process(name_of(machine)), distances.of_process(wallet)));
+}
+
 void Relays::start(Machine& machine) {
   if (machine.process != nullptr) return;
-  Process& process = world_.start_process(fmt::format("r{}", &machine - machines_.data()));
+  Process& process = world_.start_process(name_of(machine));
   machine.process = &process;
   machine.upstream = links_.connect(process);
   relay::Upstream& upstream = *machine.upstream;
@@ -172,7 +183,8 @@ Task Relays::strike() {
 void Relays::serve(Machine& machine, net::HttpRequest request,
                    const std::function<bool()>& is_waiting, const Deliver& deliver) {
   if (machine.process == nullptr) {
-    if (machine.refuses) world_.carry(world_.to_wallets, [deliver] { deliver({}); });
+    if (machine.refuses)
+      world_.carry(weather_between(machine, request.client_name), [deliver] { deliver({}); });
     return;
   }
   machine.process->post([=, this, &machine, request = std::move(request)] {
@@ -191,7 +203,7 @@ void Relays::send_back(Machine& machine, const net::HttpRequest& request, Respon
   if (range && machine.has_false_pace) response.pace = protocol::write_pace(protocol::kSlowestPace);
   if (machine.lies) falsify(response);
   const bool is_slowed = range && machine.slowed_wallet == request.client_name;
-  Weather weather = world_.to_wallets;
+  Weather weather = weather_between(machine, request.client_name);
   if (is_slowed) weather.delay += machine.added_delay += 30ms;
   world_.carry(weather, [deliver, response = std::move(response)]() mutable {
     deliver(std::move(response));

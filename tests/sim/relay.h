@@ -40,6 +40,8 @@ class Relays {
     Duration added_delay{};
   };
 
+  std::string name_of(const Machine& machine) const;
+  Weather weather_between(const Machine& machine, const std::string& wallet) const;
   void start(Machine& machine);
   Task stop(uint32_t id);
   Task hang(uint32_t id);

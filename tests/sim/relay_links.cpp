@@ -29,8 +29,19 @@ class RelayLinks::Link final : public relay::Upstream {
     };
     process_.after(timeout, [this, key] { finish(key, fail("timeout", "no answer in time")); });
     if (control) control->on_cancel = [deliver] { deliver(fail("timeout", "cancelled")); };
-    request.method == "POST" ? links_.post(to, net::share(request.body), deliver)
-                             : links_.get(to, request.target, deliver);
+    World& world = links_.world_;
+    const Duration way = world.distances.between(world.distances.of_process(process_.name()),
+                                                 world.distances.of_validator(to));
+    const auto travel = [&world, way](Task arrive) {
+      way == Duration{} ? arrive() : world.scheduler.after(way, std::move(arrive));
+    };
+    const Deliver send_back = [=](Result<net::HttpResponse> outcome) {
+      travel([deliver, outcome = std::move(outcome)]() mutable { deliver(std::move(outcome)); });
+    };
+    travel([&links = links_, to, request, send_back] {
+      request.method == "POST" ? links.post(to, net::share(request.body), send_back)
+                               : links.get(to, request.target, send_back);
+    });
   }
 
   void hang_up(ValidatorId validator) override {

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/cores.h"
+#include "sim/distances.h"
 #include "sim/lying/trial.h"
 #include "sim/sweep.h"
 
@@ -43,7 +44,14 @@ int main(int argc, char** argv) {
       ->excludes("--liar");
   app.add_flag("--loans", sweep.has_loans, "Have the clerks lend, and correct their mistakes")
       ->excludes("--liar", "--light");
+  app.add_option("--regions", sweep.regions,
+                 "Spread the machines by a file such as bench/regions.json");
   app.callback([&] {
+    if (!sweep.regions.empty()) {
+      const auto world = pledger::regions::read_world(sweep.regions);
+      if (!world) throw CLI::ValidationError("--regions", world.error().message);
+      pledger::sim::Distances::use(*world);
+    }
     if (sweep.has_liar && (sweep.validators.first < pledger::sim::kFewestWithLiar ||
                            sweep.validators.last > pledger::sim::kMostWithLiar)) {
       throw CLI::ValidationError("--liar", "it needs 3 to 60 validators");

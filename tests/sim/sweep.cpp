@@ -72,7 +72,8 @@ class Sweeper {
   }
 
   void complain(uint64_t seed, std::string_view promise, std::string_view detail) const {
-    fmt::print("{}--validators {} --seeds {} broke {}: {}\n", option_of(sweep_),
+    fmt::print("{}{}--validators {} --seeds {} broke {}: {}\n",
+               sweep_.regions.empty() ? "" : "--regions " + sweep_.regions + " ", option_of(sweep_),
                validators_for(seed), seed, promise, detail);
     std::fflush(stdout);
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 
 namespace pledger::sim {
 
@@ -21,6 +22,7 @@ struct Sweep {
   bool has_liar = false;
   bool has_light_wallets = false;
   bool has_loans = false;
+  std::string regions = {};  // The file that Distances::use was given, if any.
 };
 
 // Prints each violation and the totals. Returns how many seeds failed.

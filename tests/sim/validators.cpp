@@ -131,9 +131,12 @@ void Validators::transmit(ValidatorId from, ValidatorId to, validator::SharedByt
 
 void Validators::carry(ValidatorId from, ValidatorId to, validator::SharedBytes message) {
   auto read = [this, from, to, message = std::move(message)] { node(to).receive(from, *message); };
-  world_.carry(world_.between_validators, [this, from, to, read = std::move(read)]() mutable {
-    if (!is_cut(from, to) && is_up(to)) machines_[to].process->post(std::move(read));
-  });
+  const Distances& distances = world_.distances;
+  const Duration way = distances.between(distances.of_validator(from), distances.of_validator(to));
+  world_.carry(world_.between_validators.over(way),
+               [this, from, to, read = std::move(read)]() mutable {
+                 if (!is_cut(from, to) && is_up(to)) machines_[to].process->post(std::move(read));
+               });
 }
 
 std::string Validators::describe() const {

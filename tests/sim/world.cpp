@@ -26,7 +26,11 @@ class LogTap final : public spdlog::sinks::base_sink<spdlog::details::null_mutex
 }  // namespace
 
 World::World(uint64_t seed, const Founding& given, bool is_traced, bool with_light_wallets)
-    : founding(given), has_light_wallets(with_light_wallets), dice(seed), is_traced_(is_traced) {
+    : founding(given),
+      has_light_wallets(with_light_wallets),
+      distances(given.founders(), seed),
+      dice(seed),
+      is_traced_(is_traced) {
   spdlog::default_logger()->sinks() = {std::make_shared<LogTap>(*this)};
   spdlog::set_level(spdlog::level::trace);
 }

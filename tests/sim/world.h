@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include "sim/distances.h"
 #include "sim/founding.h"
 #include "sim/leak_check.h"
 #include "sim/scheduler.h"
@@ -17,6 +18,12 @@ struct Weather {
   unsigned duplicate_percent = 0;
   unsigned straggler_percent = 0;
   Duration longest_straggle = 2s;
+
+  Weather over(Duration distance) const {
+    Weather further = *this;
+    further.delay += distance;
+    return further;
+  }
 };
 
 class World {
@@ -42,6 +49,7 @@ class World {
 
   const Founding& founding;
   const bool has_light_wallets;
+  const Distances distances;
   Dice dice;
   // Whose wallet ran in two copies or was restored, so that it may not have known all in flight.
   std::array<bool, kMembers> was_copied{};
