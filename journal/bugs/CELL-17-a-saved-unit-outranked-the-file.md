@@ -29,6 +29,8 @@ The mark outlasts everything that drops answers: `--ask-again`, another operatio
 - A column that a clerk had ignored, or a column of remarks, could say `USD thousands` unasked. So could a heading over an empty column.
 - A file with rows in `kUSD` and rows in `USD` would have been read in one unit. It is refused.
 
+**A wrong first version.** Any expected total settled the unit. But a report in thousands has its total in thousands, and the page tells the clerk to copy it from there. So 12,500.00 would have been drawn as 12.50. A total that equals the bare numbers now confirms dollars only if no words of the file name a multiple. Words can so add a question, and never remove one.
+
 **What became weaker.** A title that said "dollars" and then vanishes no longer asks. The file is then read as a first file with no title is.
 
 **Tests.** `tests/browser/saved_answers_test.py` has three cases that fail with 0.6. `Units.*` has the other forms, and replaces three tests of `Profiles` that expected a saved unit to be reused.

@@ -133,7 +133,7 @@ void Notes::look_at_title(const std::string& where, std::string_view text, bool 
   units_.doubt({topic_of("note", fmt::format("{}", fmt::join(telling, " ")),
                          fmt::format("{}", fmt::join(unknown, " "))),
                 fmt::format("{} says {}", where, in_quotes(text)),
-                !is_alarming(text) && figures.size() < 2, figures_of_scale(text, figures)});
+                !is_alarming(text) && figures.size() < 2, text, figures_of_scale(text, figures)});
 }
 
 // Spreadsheets name a new sheet with one word of their own language and a 1, so one word alone is
@@ -158,12 +158,13 @@ void Notes::look_at_heading(size_t column) {
   if (!layout_.holds_amounts(column)) {
     // A report may give its unit in the row of headings, over a column with nothing in it.
     if (layout_.ignores(column) && says_a_multiple_of_dollars(fold(heading)))
-      units_.doubt({topic, "A column is headed " + in_quotes(heading)});
+      units_.doubt({topic, "A column is headed " + in_quotes(heading), false, heading});
     return;
   }
   if (unknown_words_in(heading).empty()) return;
   if (words_in(heading).size() == 1 && !may_give_a_unit(heading)) return;
-  units_.doubt({topic, "The amounts are headed " + in_quotes(heading), !may_name_a_unit(heading)});
+  units_.doubt(
+      {topic, "The amounts are headed " + in_quotes(heading), !may_name_a_unit(heading), heading});
 }
 
 void Notes::look_at_note(const Record& record) {

@@ -164,6 +164,7 @@ Result<> account_for(const Grid& grid, bool is_guessed, const ReadOptions& optio
   if (table.lines.empty()) return fail("no_rows", "none of the file's rows is a request");
   return units.settle(table.lines, profile).map([&](Unit unit) {
     reading.unit = unit;
+    reading.has_words_against_dollars = units.has_words_against_dollars();
     details.read(table.lines, unit);
   });
 }

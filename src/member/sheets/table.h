@@ -19,8 +19,9 @@ struct Reading {
   std::optional<std::string> ref_to_check;
   NumberFormat number_format{};
   Unit unit{};
-  Profile profile;   // To be saved once the file is entered.
-  Profile known;     // What it had before.
+  bool has_words_against_dollars = false;  // Such as "in thousands".
+  Profile profile;                         // To be saved once the file is entered.
+  Profile known;                           // What it had before.
   size_t notes = 0;  // Rows such as titles, which have text and cannot be requests.
   Skipped skipped;
   std::vector<std::string> headings;  // The first few.

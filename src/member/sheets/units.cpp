@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "sheets/text.h"
+#include "sheets/vocabulary.h"
 
 namespace pledger::sheets {
 namespace {
@@ -61,6 +62,15 @@ Units::Units(const Layout& layout, const ReadOptions& options, Doubts& doubts)
       given_(options.unit) {}
 
 DoubtId Units::doubt(const Words& words) {
+  const Topic topic =
+      words.figures.empty()
+          ? words.topic
+          : topic_of("figures", std::to_string(uint64_t(words.topic)), words.figures);
+  const auto saved = layout_.known.answers.find(topic);
+  has_words_against_dollars_ = has_words_against_dollars_ ||
+                               says_a_multiple_of_dollars(fold(words.text)) ||
+                               (saved != layout_.known.answers.end() &&
+                                is_another_unit(saved->second) && may_name_a_multiple(words.text));
   if (given_ || earlier_) {
     return doubts_.raise(words.topic, [&] {
       return Doubt{.fact = words.fact,
@@ -75,10 +85,6 @@ DoubtId Units::doubt(const Words& words) {
                    .takes_any_saved_answer = true};
     });
   }
-  const Topic topic =
-      words.figures.empty()
-          ? words.topic
-          : topic_of("figures", std::to_string(uint64_t(words.topic)), words.figures);
   const DoubtId id = doubts_.raise(topic, [&] {
     return Doubt{
         .fact = words.fact,
@@ -95,9 +101,9 @@ DoubtId Units::doubt(const Words& words) {
 }
 
 DoubtId Units::doubt_cell(size_t column, std::string_view cell) {
-  const DoubtId id =
-      doubt({topic_of("unit in a cell", layout_.key_of(column), fold(cell)),
-             fmt::format("Column {} says {}", layout_.name_of(column), in_quotes(cell))});
+  const DoubtId id = doubt(
+      {topic_of("unit in a cell", layout_.key_of(column), fold(cell)),
+       fmt::format("Column {} says {}", layout_.name_of(column), in_quotes(cell)), false, cell});
   doubts_[id].is_of_file = false;
   of_file_.erase(id);
   of_cells_[id] = column;

@@ -23,6 +23,7 @@ class Units {
     Topic topic{};
     std::string fact;
     bool seem_harmless = false;
+    std::string_view text{};
     std::string figures{};  // Those that may give the unit, as in "Scaling factor: 3".
   };
   DoubtId doubt(const Words& words);
@@ -30,6 +31,9 @@ class Units {
   DoubtId doubt_cell(size_t column, std::string_view cell);
   // Call it once all lines are read.
   void doubt_layout(const std::vector<Line>& lines);
+
+  // Whether some of those words name a multiple, and either plainly or as a clerk has read them.
+  bool has_words_against_dollars() const { return has_words_against_dollars_; }
 
   // For once the doubts are settled and applied. It notes any other unit than dollars in the
   // profile, and fails with `columns_unclear` if the file has two.
@@ -44,6 +48,7 @@ class Units {
   Doubts& doubts_;
   std::optional<Unit> earlier_;  // The layout's other unit.
   std::optional<Unit> given_;    // By the call, and not by an answer to a doubt.
+  bool has_words_against_dollars_ = false;
   std::set<DoubtId> of_file_;
   std::map<DoubtId, size_t> of_cells_;  // Each with its column.
 };

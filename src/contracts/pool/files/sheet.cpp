@@ -281,7 +281,12 @@ tl::expected<Sheet, ReadError> read_unsettled(ByteView file, const ReadOptions& 
   for (const char* name : kUnitNames) {
     stated.unit = unit_named(name);
     auto in_unit = read_once(file, stated, members);
-    if (in_unit && check_figures(*in_unit, {.total = expected_total}, false)) return in_unit;
+    if (!in_unit || !check_figures(*in_unit, {.total = expected_total}, false)) continue;
+    if (stated.unit != Unit::dollars || !in_unit->has_words_against_dollars) return in_unit;
+    // A report in thousands has its total in thousands too, and a clerk may have copied that.
+    sheet.error().error.message +=
+        ". The expected total is the sum of its bare numbers, so it may not be in dollars";
+    return sheet;
   }
   sheet.error().error.message += ". Its rows add up to the expected total in no unit";
   return sheet;

@@ -68,6 +68,17 @@ TEST(Units, AnExpectedTotalInDollarsSettlesIt) {
   EXPECT_EQ(with_total("0").error().error.code, kAsks);
 }
 
+TEST(Units, ATotalThatWasCopiedInThousandsDoesNotMakeThemDollars) {
+  for (const std::string title :
+       {"Amounts in thousands", "Summat tuhansina", "Scaling factor: 3"}) {
+    const ReadOptions known = after({"thousands"}, title + kTable);
+    const auto sheet =
+        read_unsettled(as_bytes(title + kTable), known, {}, parse_total("1250").value());
+    ASSERT_FALSE(sheet) << title;
+    EXPECT_THAT(sheet.error().error.message, HasSubstr("may not be in dollars"));
+  }
+}
+
 TEST(Units, AReplyMayComeAgainWithItsOwnFileAndNoOther) {
   const std::string file = "In thousands" + kTable;
   ReadOptions options;
