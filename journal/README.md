@@ -16,6 +16,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [ANSWER-21: checks at entry ignore an earlier acceptance or cancellation](bugs/ANSWER-21-checks-ignore-an-earlier-acceptance-or-cancellation.md) | Fixed in part |
 | [ANSWER-30: two copies each refuse what the other's commit covers](bugs/ANSWER-30-two-copies-refuse-crosswise.md) | Fixed in format 4 |
 | [ANSWER-48: a stop waits behind a parked acceptance](bugs/ANSWER-48-a-stop-waits-behind-a-parked-acceptance.md) | Fixed in part |
+| [ANSWER-53: a file of 200,000 draws had not ended after 160 s](bugs/ANSWER-53-a-long-file-of-uuids.md) | Fixed in part |
 | [CELL-5: rows whose remark said "already paid" were financed with no question](bugs/CELL-5-remarks-were-ignored-unasked.md) | Fixed in part |
 | [COPY-1: an old image let ended credentials act](bugs/COPY-1-old-credentials-in-an-image.md) | Fixed in part |
 | [COPY-3: an image lost a request that awaited approval, and said `ready`](bugs/COPY-3-images-lost-held-requests-unnoticed.md) | Fixed in part |

@@ -43,7 +43,7 @@ A seeded test compares the search with brute force, over references that were ma
 
 - A program that uses both `17` and `INV-17` for equal amounts now gets `lookalike`, and must send `different`. The changelog has the step.
 - Two references whose letters outside ASCII differ are no longer alike in themselves, so `合-5` and `同-5` pass. An upload still holds them back if an encoding explains the difference.
-- A code such as a UUID has no remains but its spelling without punctuation. Otherwise each would add patterns that every bare number must try.
+- A code such as a UUID is like only its spellings with other punctuation. All such codes of one shape share a pattern, which also [made long files of them quicker](bugs/ANSWER-53-a-long-file-of-uuids.md).
 - A bare number is tried against the first 4,096 patterns of an operation, and against 1,024 values of the digits that stay open. Beyond that, only an upload finds that it is a *part* of a longer reference. Zeros, punctuation and prefixes have no such bound.
 - The first start of 0.7 reads the keys of all answers once, to make the new patterns.
 

@@ -94,6 +94,7 @@ void add_parts(const std::string& ref, const std::vector<std::string>& runs,
 std::vector<std::string> remains_of(const std::string& ref, const std::string& outline) {
   static const RE2 kGrouped(R"(\d+(?:[,. ']\d{3})+(?:[.,]00?)?)");
   std::vector<std::string> remains;
+  if (is_a_random_code(ref)) return remains;
   std::vector<std::string> runs = runs_of_digits_in(ref);
   if (runs.size() == 1 && runs[0].size() == ref.size()) {
     add_cut_numbers(outline, remains);
@@ -113,7 +114,6 @@ std::vector<std::string> remains_of(const std::string& ref, const std::string& o
     remains.push_back(letters_and_numbers(digits));
     return remains;
   }
-  if (is_a_random_code(ref)) return remains;
   if (!runs.empty()) add_parts(ref, runs, remains);
   if (runs.size() > 1) remains.push_back(letters_and_numbers(only(ref, absl::ascii_isdigit)));
   if (!is_foreign) return remains;
@@ -141,6 +141,7 @@ std::string skeleton_of(std::string_view text) {
 }
 
 std::string outline_of(const std::string& ref) {
+  if (is_a_random_code(ref)) return "#" + only(ref, absl::ascii_isalnum);
   if (is_ascii(ref)) return skeleton_of(ref);
   std::string others = letters_and_digits(ref);
   std::erase_if(others, absl::ascii_isascii);
@@ -149,11 +150,18 @@ std::string outline_of(const std::string& ref) {
 }
 
 bool is_a_random_code(std::string_view ref) {
-  constexpr size_t kLeastChanges = 3;
+  constexpr size_t kLeastCharacters = 16;
+  constexpr size_t kLeastChanges = 4;
+  size_t characters = 0;
   size_t changes = 0;  // From a digit to a letter.
-  for (size_t at = 1; at < ref.size(); ++at)
-    changes += absl::ascii_isdigit(ref[at - 1]) && absl::ascii_isalpha(ref[at]) ? 1 : 0;
-  return changes >= kLeastChanges;
+  char last = 0;
+  for (const char next : ref) {
+    if (!absl::ascii_isalnum(next)) continue;
+    ++characters;
+    changes += absl::ascii_isdigit(last) && absl::ascii_isalpha(next) ? 1 : 0;
+    last = next;
+  }
+  return characters >= kLeastCharacters && changes >= kLeastChanges;
 }
 
 Forms forms_of(const std::string& ref) {

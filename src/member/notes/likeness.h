@@ -31,7 +31,8 @@ Forms forms_of(const std::string& ref);
 // For references that are normalised. One is not like itself.
 bool are_alike(const std::string& one, const std::string& other);
 
-// A code such as a UUID, which no format shortens to one of its numbers.
+// A code such as a UUID. No spreadsheet takes it for a number, so only its punctuation may change.
+// Its outline is "#" and then its letters and digits, and it has no remains.
 bool is_a_random_code(std::string_view ref);
 
 inline constexpr size_t kDigitsThatSpreadsheetsKeep = 15;

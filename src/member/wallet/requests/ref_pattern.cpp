@@ -74,6 +74,10 @@ void add_longer_numbers(const std::string& pattern, const std::string& digits, c
 
 std::string pattern_of(std::string_view ref) {
   std::string pattern(ref);
+  if (notes::is_a_random_code(ref)) {
+    std::ranges::replace_if(pattern, absl::ascii_isalnum, kAnyDigit);
+    return pattern;
+  }
   for (auto at = pattern.begin(); at != pattern.end();) {
     at = std::find_if(at, pattern.end(), absl::ascii_isdigit);
     const auto end = std::find_if_not(at, pattern.end(), absl::ascii_isdigit);

@@ -12,7 +12,8 @@ namespace pledger::wallet {
 // Stands for a digit. No reference has it.
 inline constexpr char kAnyDigit = '\x01';
 
-// Each digit becomes kAnyDigit, but for leading zeros and years, which a series keeps for long.
+// Each digit becomes kAnyDigit, but for leading zeros and years, which a series keeps for long. In
+// a random code each letter does too, so that all UUIDs have one pattern.
 std::string pattern_of(std::string_view ref);
 // A reference that has the pattern.
 std::string example_of(std::string pattern);

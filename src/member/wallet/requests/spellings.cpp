@@ -20,7 +20,7 @@ constexpr size_t kMostSeeks = 8'192;
 constexpr size_t kMostSeeksForAShape = 1'024;
 
 // A family has the patterns of one operation that have the same letters in one of their forms.
-enum class By : uint8_t { outline, remains, plain_form };
+enum class By : uint8_t { outline, remains, plain_form, length_of_code };
 
 std::string letters_of(std::string form) {
   std::erase_if(form,
@@ -29,14 +29,17 @@ std::string letters_of(std::string form) {
 }
 
 Bytes family_of(Operation operation, By by, const std::string& form) {
+  if (by == By::length_of_code)
+    return encode(operation, by, uint8_t(std::ranges::count_if(form, absl::ascii_isalnum)));
   return encode(operation, by, by == By::plain_form ? pattern_of(form) : letters_of(form));
 }
 
+// The pattern is that of a reference with the same letters and digits.
 std::string with_digits_of(std::string_view ref, std::string pattern) {
-  const auto* digit = ref.begin();
+  const auto* next = ref.begin();
   for (char& place : pattern) {
-    digit = std::find_if(digit, ref.end(), absl::ascii_isdigit);
-    if ((place == kAnyDigit || absl::ascii_isdigit(place)) && digit != ref.end()) place = *digit++;
+    next = std::find_if(next, ref.end(), absl::ascii_isalnum);
+    if ((place == kAnyDigit || absl::ascii_isalnum(place)) && next != ref.end()) place = *next++;
   }
   return pattern;
 }
@@ -58,7 +61,7 @@ Result<> add_matches(const std::string& shape, Spellings::Seek seek, size_t& see
 }  // namespace
 
 Result<const Spellings::Patterns*> Spellings::patterns_in(const Bytes& family) const {
-  constexpr size_t kMostFamilies = 1024;  // References with random letters have one each.
+  constexpr size_t kMostFamilies = 1024;  // Short codes of random letters have one each.
   const auto known = patterns_by_family_.find(family);
   if (known != patterns_by_family_.end()) return &known->second;
   auto saved = store_.list_as<std::string>(kTable, family);
@@ -81,13 +84,17 @@ bool Spellings::add(Bytes family, const std::string& pattern, size_t most) {
 void Spellings::remember(Operation operation, const std::string& ref) {
   const std::string pattern = pattern_of(ref);
   const std::string plain = notes::plain_ref(ref);
-  if (!add(family_of(operation, By::outline, notes::outline_of(plain)), pattern)) return;
+  const bool is_code = notes::is_a_random_code(plain);
+  const Bytes own = is_code ? family_of(operation, By::length_of_code, plain)
+                            : family_of(operation, By::outline, notes::outline_of(plain));
+  if (!add(own, pattern)) return;
   if (plain != ref) add(family_of(operation, By::plain_form, plain), pattern);
+  if (is_code) return;
   const notes::Forms forms = notes::forms_of(plain);
   std::set<std::string> families;
   for (const std::string& form : forms.remains) families.insert(letters_of(form));
   // Which of its numbers are remains may differ from one reference of the pattern to the next.
-  if (!notes::is_a_random_code(plain) && pattern != ref) families.insert("");
+  if (pattern != ref) families.insert("");
   families.erase(letters_of(forms.outline));
   for (const std::string& letters : families)
     add(family_of(operation, By::remains, letters), pattern, kMostPatternsByRemains);
@@ -95,16 +102,23 @@ void Spellings::remember(Operation operation, const std::string& ref) {
 
 Result<std::vector<std::string>> Spellings::guarded_forms_of(Operation operation,
                                                              const std::string& plain) const {
-  return patterns_in(family_of(operation, By::plain_form, plain))
-      .map([&](const Patterns* patterns) {
-        std::vector<std::string> found = *patterns;
-        for (std::string& each : found) each = with_digits_of(plain, std::move(each));
-        return found;
-      });
+  return refs_in(family_of(operation, By::plain_form, plain), plain);
+}
+
+Result<std::vector<std::string>> Spellings::refs_in(const Bytes& family,
+                                                    const std::string& ref) const {
+  return patterns_in(family).map([&](const Patterns* patterns) {
+    std::vector<std::string> found = *patterns;
+    for (std::string& each : found) each = with_digits_of(ref, std::move(each));
+    std::erase(found, ref);
+    return found;
+  });
 }
 
 Result<std::vector<std::string>> Spellings::like(Operation operation, const std::string& ref,
                                                  std::span<const Seek> places) const {
+  if (notes::is_a_random_code(ref))
+    return refs_in(family_of(operation, By::length_of_code, ref), ref);
   const notes::Forms forms = notes::forms_of(notes::plain_ref(ref));
   std::set<std::string> shapes;
   const auto fill = [&](By by, const std::string& form, auto add_to) {

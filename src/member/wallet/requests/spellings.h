@@ -37,6 +37,8 @@ class Spellings {
   using Patterns = std::vector<std::string>;
 
   Result<const Patterns*> patterns_in(const Bytes& family) const;
+  // The other references that have its letters and digits, in each pattern of the family.
+  Result<std::vector<std::string>> refs_in(const Bytes& family, const std::string& ref) const;
   // Returns whether the family lacked it.
   bool add(Bytes family, const std::string& pattern, size_t most = SIZE_MAX);
 

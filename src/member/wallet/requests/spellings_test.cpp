@@ -96,5 +96,20 @@ TEST(SpellingsTest, ASeriesHasFewPatternsAndItsNextReferenceNeedsNoLookUp) {
   EXPECT_LE(store.list("ref_patterns.2").value().size(), 10);
 }
 
+TEST(SpellingsTest, RandomCodesShareAPatternAndAreFoundWithOtherPunctuation) {
+  testing::VirtualLoop loop;
+  Store store{loop, loop, std::make_shared<MemoryStorage>()};
+  Spellings spellings(store);
+  std::mt19937_64 random(1);
+  for (int count = 0; count < 1'000; ++count)
+    spellings.remember({}, fmt::format("{:016X}-{:016X}", random(), random()));
+  EXPECT_LT(store.list("ref_patterns.2").value().size(), 100);
+  const std::string code = "3F2504E04F8941D3-9A0C0305E82C3301";
+  spellings.remember({}, "'" + code);
+  EXPECT_THAT(spellings.like({}, "3F2504E04F8941D39A0C0305E82C3301").value(),
+              ::testing::Contains(code));
+  EXPECT_THAT(spellings.guarded_forms_of({}, code).value(), ::testing::ElementsAre("'" + code));
+}
+
 }  // namespace
 }  // namespace pledger::wallet::spellings_test

@@ -1,0 +1,30 @@
+# ANSWER-53: a file of 200,000 draws had not ended after 160 s
+
+**Fixed in part.** The cause is traced, and half of it is gone.
+
+**How it showed.** A script uploads 200,000 draws whose references are UUIDs, with proofs of 5 ms. It ended within 160 s under 0.5, and not under 0.6.
+
+**What we measured.** All runs were on a machine with a load of 80 to 120 on 32 cores, so only runs that were made side by side compare. Each figure is from one run.
+
+| Side by side | Rows answered after about a minute |
+| --- | --- |
+| References in one series | 200,000 |
+| UUIDs | 57,500 |
+| UUIDs, with the file's progress polled all the time | 51,800 |
+
+**A wrong guess.** Each poll of the progress took up to 26 s, so we first blamed the polls for taking turns from the rows. The table shows that they cost a tenth.
+
+**Cause.** Only a few hundred requests were ever pending, so the judge, the planner and the outbox were waiting for rows. The disk thread was the busiest, in SQLite. A random reference dirties a page of its own in the table of answers. It did so again in the table of references' patterns, where each UUID had a pattern of its own. Each such page is encrypted and written, and the cache holds 512 of them. A file's next rows wait while the store is full.
+
+**Fix.** All random codes of one shape [share a pattern](../one-test-of-likeness.md), so that table costs them nothing.
+
+| Side by side, UUIDs and polls | The upload's answer | Rows answered after about a minute |
+| --- | --- | --- |
+| 0.6 | 37.8 s | 45,600 |
+| With a pattern for each UUID | 39.3 s | 44,200 |
+| With one pattern | 13.2 s | 79,800 |
+
+**What is left.** The table of answers is still written in the order of the references, which for UUIDs is no order. The script has not been seen to pass, since no quiet machine was at hand. Nor did we build 0.5, so we do not know which change of 0.6 made each page dearer.
+The next things to try are a larger cache, and to write answers to that table in larger batches, since the history already holds them.
+
+**Test.** `SpellingsTest.RandomCodesShareAPattern…`.
