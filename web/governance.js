@@ -72,11 +72,13 @@ function withoutTwins(proposals) {
   return proposals.filter((open) => !hasBetterTwin(open));
 }
 
-// The act that voided an admission may have admitted some of its firms.
-async function dropMembersFrom(closed) {
+// The act that voided an admission may have admitted some of its firms, and others may be up
+// for the vote again.
+async function dropMembersFrom(closed, open) {
   const admissions = closed.filter(({ mayGoAgain, proposal }) => mayGoAgain && proposal.action === "admit");
   if (admissions.length === 0) return;
-  const names = new Set((await get("/v1/members")).members.map(({ name }) => name));
+  const { members } = await get("/v1/members");
+  const names = new Set([...members, ...open.flatMap(({ newcomers = [] }) => newcomers)].map(({ name }) => name));
   for (const one of admissions) {
     const rest = one.proposal.members.filter(({ name }) => !names.has(name));
     one.mayGoAgain = rest.length > 0;
@@ -161,7 +163,7 @@ export function governanceScreen(session, signal) {
       const isSame = ({ description }) => description === one.description;
       one.mayGoAgain = one.proposal && ![...open, ...closed.slice(0, index)].some(isSame);
     }
-    await dropMembersFrom(closed);
+    await dropMembersFrom(closed, open);
     list.update({ open: withoutTwins(open), later, underWay: [...underWay] });
     earlier.update({ closed, underWay: [...underWay] });
     barred.update(governance);

@@ -62,7 +62,7 @@ class SpreadsheetsTest(unittest.TestCase):
         rows = "".join(f'"{ref}",draw,1.10\n' for ref in REFERENCES)
         result = self.folder / "result.csv"
         may = self.write("may.csv", "ref,type,amount\n" + rows)
-        different = str(REFERENCES.index("TRUE") + 2)
+        different = ",".join(str(REFERENCES.index(ref) + 2) for ref in ("(5)", "TRUE", "INV-007"))
         asked = self.clerk.refusal("beginImport", may.read_bytes(), different_rows=different)
         self.run_as_clerk("import", may, "--different-rows", different, "--result", result,
                           "--confirm", asked["confirm"], "--answers", "1=ignore-column")

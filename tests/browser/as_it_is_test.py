@@ -15,6 +15,22 @@ PLACES_OF_BOXES = """
         return [x + scrollX, y + scrollY];
     })"""
 
+# As a wallet answers whose ledger has lost a member's admission, and a grant to that member.
+AS_IF_RECOVERED = """
+    const direct = window.fetch;
+    const grant = { operation: "grant", ref: "G-1", amount: "5.00", counterparty: "loom" };
+    const lost = [
+      { kind: "act", operation: "act", ref: "", amount: "0.00", about: "Admit loom" },
+      { ...grant, kind: "answer", was: "committed" },
+      { ...grant, kind: "dropped" }];
+    const list = { lost, moved: [], last: 3, next_after: null };
+    window.fetch = async (target, request) => {
+      if (target === "/v1/recovery") return Response.json(list);
+      const response = await direct(target, request);
+      if (target !== "/v1/session") return response;
+      return Response.json({ ...(await response.json()), recovered: true });
+    };"""
+
 
 def order(operation: str, ref: str, amount: int, **more: object) -> dict[str, object]:
     return {"operation": operation, "ref": ref, "amount": str(amount)} | more
@@ -86,6 +102,13 @@ class AsItIsTest(ClerkCase):
         eventually(lambda: "enter" in roles(), "the tick")
         self.assertEqual(roles(), ["view", "enter"])
 
+    def test_a_recoverys_list_has_each_loss_once(self) -> None:
+        self.start_as("exporter-0001")
+        self.page.go("Clerks")
+        self.page.driver.execute_script(AS_IF_RECOVERED)
+        self.page.expect("G-1.*Was committed. Dropped", "#losses")
+        self.assertEqual(re.findall(r"\$[\d.]+", self.page.text("#losses")), ["$5.00"])
+
     def history_rows(self) -> list[tuple[str, str]]:
         """Each one's reference and what it shows as drawn afterwards, the oldest first."""
         return list(reversed(self.page.driver.execute_script("""
@@ -94,18 +117,18 @@ class AsItIsTest(ClerkCase):
 
     def enter_in_turn(self, mill: Client) -> dict[str, int]:
         """Gives what was drawn after each request. They wait in an outage, and share receipts."""
-        mill("enterRequest", order("draw", "R-0", 100), wait=60)
-        drawn, after = 100, {"R-0": 100}
+        mill("enterRequest", order("draw", "R-0", 1000), wait=60)
         with self.without_quorum():
             for number in range(1, 25):
-                change = (10 + number) * (1 if number % 2 else -1)
-                refused = number % 8 == 0
-                mill("enterRequest", order("draw" if change > 0 else "repay", f"R-{number}",
-                                           9000 if refused else abs(change)))
-                drawn += 0 if refused else change
-                after[f"R-{number}"] = drawn
-        mill("showRequest", operation="repay", ref="R-24", wait=60)
-        eventually(lambda: mill("showBalances")["pending"] == 0, "all answers")
+                mill("enterRequest", order("draw" if number % 2 else "repay", f"R-{number}",
+                                           9000 if number % 8 == 0 else 10 + number))
+        eventually(lambda: len(mill("showHistory", search="R-")["entries"]) == 25, "all answers")
+        drawn, after = 0, {}
+        # A request may have a later receipt than one that does not depend on it.
+        for entry in sorted(mill("showHistory", search="R-")["entries"],
+                            key=lambda one: (one["receipt"]["position"], int(one["ref"][2:]))):
+            drawn += int(float(entry["change"]["drawn"]))
+            after[entry["ref"]] = drawn
         return after
 
     def test_history_shows_only_balances_that_were(self) -> None:
@@ -119,7 +142,7 @@ class AsItIsTest(ClerkCase):
         self.assertEqual([ref for ref, _ in rows], list(after))
         shown = {ref: text for ref, text in rows if text.startswith("$")}
         self.assertLess(len(shown), len(rows) - 3, "no two requests shared a receipt")
-        self.assertEqual(shown, {ref: f"${after[ref]}.00" for ref in shown})
+        self.assertEqual(shown, {ref: f"${after[ref]:,}.00" for ref in shown})
         self.assertFalse({"R-8", "R-16", "R-24"} & set(shown), "a refusal has a balance")
 
         # A search finds one request of a receipt, and has the balance after all of them.

@@ -21,6 +21,21 @@ THROTTLED = """
     window.fetch = async (target, request) => target === "/v1/session"
       ? Response.json({ error }, { status: 429 }) : direct(target, request);"""
 
+AS_IF_RESTORED = """
+    const direct = window.fetch;
+    window.fetch = async (target, request) => {
+      const response = await direct(target, request);
+      if (target !== "/v1/session") return response;
+      return Response.json({ ...(await response.json()), restored: true });
+    };"""
+SHEET_FAILS_ONCE = """
+    const direct = window.fetch;
+    window.fetch = async (target, request) => {
+      if (target !== "/v1/joining/sheet") return direct(target, request);
+      window.fetch = direct;
+      throw new TypeError("offline");
+    };"""
+
 
 class JoiningPageTest(unittest.TestCase):
     def test_from_a_link_to_a_draw_and_a_lost_password(self) -> None:
@@ -39,6 +54,7 @@ class JoiningPageTest(unittest.TestCase):
         page.driver.get(firm["Link"])
         page.expect(f"(?s){name}.*can read all your.*can spend in your name.*Choose a password")
         page.look("invitation")
+        page.driver.execute_script(SHEET_FAILS_ONCE)
         page.fill(".sign-in", password=PASSWORD, again=PASSWORD + "\n")
         page.expect("Recovery code", "#sheet")
         page.look("recovery-sheet")
@@ -50,6 +66,10 @@ class JoiningPageTest(unittest.TestCase):
             page.click("Check it")
             page.expect(answer)
         page.look("admission")
+        page.driver.execute_script(AS_IF_RESTORED)
+        page.go("Clerks")
+        page.go("Joining")
+        page.driver.refresh()
 
         def as_bank(number: int, *words: str | Path) -> str:
             return pledger(*words, "--login", cluster.login_file(f"bank-0{number}")).stdout

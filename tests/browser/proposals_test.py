@@ -1,5 +1,6 @@
 """What becomes of proposals, as a bank's approver sees it."""
 
+import json
 import unittest
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -64,6 +65,30 @@ class ProposalsTest(ClerkCase):
             self.page.agree()
             self.page.persist(lambda: "Sending" not in self.page.text("#agenda"), "the signature")
         self.page.expect(r"twin/1\s+Enacted", "#closed")
+
+    def test_a_voided_admission_goes_again_without_those_who_are_members(self) -> None:
+        self.party = ALDER
+        for name in ("loom", "kiln"):
+            run(PLEDGER, "member", "keys", "--dir", self.folder / name, f"--name={name}",
+                "--role=exporter")
+        posted = []
+        for names in (["loom", "kiln"], ["loom"]):
+            file = self.folder / f"admit-{len(names)}.json"
+            self.command("govern", "propose", "admit",
+                         *(self.folder / name / "member.json" for name in names), "--out", file)
+            posted.append(json.loads(self.command("govern", "post", file, "--json")))
+        for bank in (ALDER, BIRCH):
+            self.api(bank)("signPosted", id=posted[1]["hash"])
+        self.start_as(ALDER)
+        self.page.go("Governance")
+        self.page.click("Propose again: Admit kiln")
+        self.page.agree()
+        self.page.expect("Admit exporter kiln", "#agenda")
+        self.assertNotIn("loom", self.page.text("#agenda"))
+        self.page.persist(lambda: "Propose again" not in self.page.text("#closed"), "no offer")
+        [again] = self.api()("showAgenda")["proposals"]
+        for bank in (ALDER, BIRCH):
+            self.api(bank)("signPosted", id=again["hash"])
 
     def test_an_expired_proposal_says_so(self) -> None:
         soon = datetime.now(timezone.utc) + timedelta(hours=1)

@@ -123,6 +123,10 @@ class SavedAnswersTest(ClerkCase):
         self.begin_as("exporter-0007")
         self.upload("Ref,Type,Amount\nA,draw,9\n")
         page.expect("Enter 1 request", "#preview")
+        page.fill("#expected", expect_rows="one\t")
+        page.expect(r"The expected number of rows must be a whole number\.", "#preview")
+        page.fill("#expected", expect_rows="1\t")
+        page.expect("Enter 1 request", "#preview")
         page.fill("#expected", expect_total="9")
         actions: Any = webdriver.ActionChains
         actions(page.driver).click_and_hold(page.find("#preview .primary")).pause(0.3).release(
