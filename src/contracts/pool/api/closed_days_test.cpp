@@ -1,5 +1,7 @@
 // Over random days of late wires, coming payouts, corrections and changes of time zone, all the
 // reports and exports of a closed day agree with each other, and never change afterwards.
+#include <fmt/format.h>
+
 #include <random>
 
 #include "contracts/pool/api/test_loan_desk.h"
@@ -101,15 +103,15 @@ class ClosedDays : public ::testing::TestWithParam<uint32_t>, public LoanDesk {
     const std::string member = std::string("?member=") + other;
     const std::string from = "&from=" + time_text(end_ms - kDayMs);
     for (const std::string& report :
-         {"loans" + member, "loans" + member + "&status=open&limit=50", "ageing" + member,
-          "lines?search=" + std::string(other), "lines/statement" + member + from}) {
+         {"loans" + member, fmt::format("loans{}&status=open&limit=50", member), "ageing" + member,
+          "lines?search=" + std::string(other), fmt::format("lines/statement{}{}", member, from)}) {
       for (const char* format : {"&format=json", "&format=csv"}) reports[report + format];
     }
     reports["journal" + member + from];
     reports["statement?format=csv" + from];
     for (auto& [target, text] : reports) {
       const Response reply =
-          office.call("viewer", "GET /v1/" + target + "&until=" + time_text(end_ms));
+          office.call("viewer", fmt::format("GET /v1/{}&until={}", target, time_text(end_ms)));
       EXPECT_EQ(reply.status, 200) << target << reply.text;
       text = reply.text;
     }
@@ -135,7 +137,7 @@ class ClosedDays : public ::testing::TestWithParam<uint32_t>, public LoanDesk {
       by_age[loan["days_overdue"] > 0 ? "overdue" : "current"] += cents(loan["outstanding"]);
     }
     for (std::string after; !after.ends_with('=');) {
-      const json page = get("loans?status=open&limit=2&" + until + after);
+      const json page = get(fmt::format("loans?status=open&limit=2&{}{}", until, after));
       for (const json& loan : page.at("loans")) EXPECT_EQ(open.erase(loan["id"]), 1U);
       after = "&after=" + (page["next_after"].is_null() ? "" : page.value("next_after", ""));
     }
@@ -153,7 +155,7 @@ class ClosedDays : public ::testing::TestWithParam<uint32_t>, public LoanDesk {
     Balances journal = balances_in(table("journal?" + until));
     const auto line_file = table("lines?format=csv&search=mill&" + until);
     EXPECT_EQ(sum_of(loans, "outstanding"), cents(line["paid_out"]));
-    EXPECT_EQ(line_file.at(0).at("paid out"), line["paid_out"]);
+    EXPECT_EQ(line["paid_out"], line_file.at(0).at("paid out"));
     EXPECT_EQ(statement["closing"]["paid_out"], line["paid_out"]);
     EXPECT_EQ(journal["loans receivable"], cents(line["paid_out"]) - cents(line["set_off"]));
     EXPECT_EQ(sum_of(loans, "written_off"), cents(line["written_off"]));

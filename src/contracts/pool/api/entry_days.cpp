@@ -83,7 +83,7 @@ Result<EntryDay> EntryDays::of(const pool::Posting& posting, wallet::Storage& st
 // It goes by the loans that the payback was first booked on, whatever corrections have done since.
 Result<EntryDay> EntryDays::of_payback(const pool::Posting& payback, wallet::Storage& storage) {
   const bool had_loans = line_.first_payout && *line_.first_payout < payback.step;
-  const EntryDay usual{
+  EntryDay usual{
       value_date_of(payback, had_loans ? line_.offset : offset_under(payback.after.terms))};
   const bool is_dated = pool::unpack_details(payback.details).value().value_date.has_value();
   if (!credit_spent_by(payback) && (is_dated || !line_.has_other_offsets)) return usual;
