@@ -51,6 +51,7 @@ A draft counts an archive as a holder of old history only after it has read thos
 A wallet that undoes lost seals reads on from a point up to 100 seals earlier. At ten times the peak, the whole history of 1 GiB is about 128 seals, so a recovery could lose those with the coded ones.
 The triage proposed to pin the seals before each recovery's end. But by then they may be gone, and a pin would be a second kind of whole seal that snapshots must carry. Instead the leader codes no seal among the newest 128.
 They are then whole on every validator when a disaster comes, and are coded among the new validators like any others. A later recovery may lose them, but a wallet that has slept through both needs all the seals between, too.
+The cost falls on tests that wait for coding with a tiny `whole_history_mib`, which now takes half a minute more. `bug_EPOCH_28_*` first draws its way to seal 128, and then waits as it did. `TheNewestSealsOutlastARecoveryThatLosesAllCodedHistory` tests the rule.
 
 ### S3
 

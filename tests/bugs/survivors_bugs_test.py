@@ -12,6 +12,8 @@ from http.client import HTTPSConnection
 from bug_case import main, staged
 from stage import Stage, attempt, need, within
 
+NEWEST_WHOLE_SEALS = 128  # Coding begins only after so many.
+
 
 def draft(stage: Stage, *options: str) -> str:
     """What a draft at the first validator prints. It must have stopped."""
@@ -121,6 +123,8 @@ class Bugs(unittest.TestCase):
         for part in every:
             stage.configure(part, whole_history_mib=0)  # And `cached_rows` keeps its default.
         stage.start_all()
+        while stage.status_of(survivor)["seal"] < NEWEST_WHOLE_SEALS:
+            stage.firm.commit("draw", f"INV-{time.monotonic_ns()}", "1")
         need(lambda: stage.firm.commit("draw", f"INV-{time.monotonic_ns()}", "1")
              and stage.status_of(survivor)["coded_through"] > 100, "coded history")
         need(lambda: not any(stage.status_of(part)["coding"] for part in every), "the shards")

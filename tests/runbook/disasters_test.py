@@ -166,8 +166,9 @@ class DisastersTest(unittest.TestCase):
             machine.run(CODE_SOON)
             machine.follow("A rolling restart")
         with self.clerks_at_work():
-            eventually(lambda: any(site.folder.glob("objects/segments/*/[0-9]*")), "coded history")
-            self.await_commits()
+            while not any(site.folder.glob("objects/segments/*/[0-9]*")):
+                self.assertLess(len(self.record), 5000, "no history is coded")
+                self.await_commits()
             self.freeze(self.validators)
             for machine in (*self.validators, archive):
                 machine.switch_off()
