@@ -73,11 +73,15 @@ bool may_follow(const FinalLedger& final, MemberId member, const Decided& earlie
   if (outcome != Outcome::committed) return true;
   if (request.operation == Operation::pay) {
     const auto& of_receiver = final.decided[*request.to];
-    const auto answers = of_receiver.find({Operation::accept, to_string(earlier.place)});
-    if (answers == of_receiver.end()) return false;
-    const auto& [answer, place, beside, fitted, before] = answers->second.back();
-    return answer.request.operation == Operation::return_payment &&
-           answer.outcome == Outcome::committed && place.position < position;
+    const auto was_sent_back = [&](Operation listed_under, Operation by) {
+      const auto answers = of_receiver.find({listed_under, to_string(earlier.place)});
+      if (answers == of_receiver.end()) return false;
+      const auto& [answer, place, beside, fitted, before] = answers->second.back();
+      return answer.request.operation == by && answer.outcome == Outcome::committed &&
+             place.position < position;
+    };
+    return was_sent_back(Operation::accept, Operation::return_payment) ||
+           was_sent_back(Operation::cancel, Operation::cancel);
   }
   const bool stops = request.operation == Operation::stop;
   if (!stops && request.operation != Operation::resume) return false;
