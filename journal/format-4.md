@@ -53,7 +53,8 @@ A request that did not commit takes one byte more than before, since format 3 ha
 - `messages_fuzzer` replayed 20,000 random changes of its seeds. It has not run under libFuzzer. Its first form claimed that all details survive JSON, which is false of `Passing` in format 3 too.
 - The simulator founds its ledgers in all four formats and switches them. Its runs of loans use format 3, format 4, and a switch in their middle.
 - `scripts/rehearse-upgrade` went from 0.6 to format 4 under load, with five validators, two relays, a host, a group, light wallets and two borrowers. No request failed, and each line's loans agreed after each of the ten steps. One wallet stayed on 0.6 across the switch, said that it needed the upgrade, and then finished its request.
-- The promise check reads both formats, and switches a ledger of format 3 among its other acts.
+- With those formats, the simulator's seed 50 among five validators broke `exactly_once`. An acceptance came just after a stop, was cancelled, and the borrower tried its payment again. The manual allows that, and the check knew only of returned payments. It now knows of cancelled ones too.
+- The promise check reads both formats, and switches a ledger of format 3 among its other acts. One storm of 45 s with loans, a host and light wallets crossed the switch. It kept 80 promises and broke six, and the cases that we read were of one request from before the switch. Its wallet had withdrawn it as `overtaken`, which format 3 cannot record, so the other copy and a restore said `withdrawn`. No run in CI crosses the switch yet.
 
 Scripts outside the project that forge or parse transactions by format 3's mark must found their ledgers with `--format=3`.
 
