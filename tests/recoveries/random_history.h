@@ -33,17 +33,21 @@ class RandomHistory : public Line {
     const bool is_bank_first = below(2) == 0;
     const Duration crash_after = int(below(4)) * 700ms;
     if (!loses_history && below(2) == 0) without_undo_log = {&bank, &mill};
+    loop.run_for(90s);
+    std::map<json, json> wirers;  // By payment.
+    for (const json& payment : bank.payments("accepted"))
+      wirers[payment["id"]] = accept_again(payment)["wire"]["by"];
     expect_all_back(kept, is_bank_first, crash_after);
     for (const json& payment : bank.payments("accepted")) {
-      json answer = bank.enter("accept", payment["id"]);
-      const json status = bank.get("/v1/loans/" + payment.value("id", "")).at("status");
-      const char* if_kept = status == "open" ? "you" : "nobody";
-      EXPECT_EQ(answer["wire"]["by"], answer["receipt"]["position"] < end ? if_kept : "unknown");
+      json answer = accept_again(payment);
+      EXPECT_EQ(answer["wire"]["by"],
+                answer["receipt"]["position"] < end ? wirers[payment["id"]] : json("unknown"));
     }
   }
 
  private:
   size_t below(size_t end) { return dice_() % end; }
+  json accept_again(const json& payment) { return bank.enter("accept", payment["id"]); }
   json any_payment(const std::string& status) {
     const std::vector<json> all = bank.payments(status);
     return all.empty() ? json() : all[below(all.size())];

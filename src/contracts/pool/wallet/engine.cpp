@@ -114,9 +114,9 @@ Result<> Engine::open(wallet::Host& host) {
   PLEDGER_TRY(book_.emplace(host.store()).load());
   PLEDGER_TRY(lending_.emplace(host, *book_).load());
   planner_.set_completer(completing_.emplace(judge_, *open_, *lending_));
-  replay_.emplace(PoolReplay::Parts{
-      host, *this, *open_, *lending_, std::bind_front(&Engine::book, this),
-      std::bind_front(&Engine::sealed, this), std::bind_front(&Engine::due_unasked, this)});
+  replay_.emplace(PoolReplay::Parts{host, *this, *open_, *lending_,
+                                    std::bind_front(&Engine::book, this),
+                                    std::bind_front(&Engine::sealed, this)});
   PLEDGER_TRY(late_acceptances_.emplace(host, *book_).load());
   if (!book_->has_begun()) {
     PLEDGER_TRY(

@@ -270,9 +270,13 @@ void narrow_line(Transcript& books, Cents amount, MemberId borrower) {
   books.move({uncut, borrower}, -1);
 }
 
-void cut(Transcript& books, Cents amount, MemberId borrower) {
+// One that had committed before a recovery may have raced a release, and cut less than it said.
+void cut(Transcript& books, const LedgerRequest& request) {
+  const Cents amount = request.amount.cents;
+  const MemberId borrower = request.to.value();
   books.confirm();
-  books.take({cuttable, borrower}, amount, Outcome::no_room);
+  repeats_a_commit(books, request) ? void(books.drain({cuttable, borrower}, amount))
+                                   : books.take({cuttable, borrower}, amount, Outcome::no_room);
   narrow_line(books, amount, borrower);
 }
 
@@ -365,7 +369,7 @@ void apply_rule(Transcript& books, const LedgerRequest& request, PayKind kind) {
       books.move({steady, other}, -1);
       return books.keep_order_on({terms, other});
     case Operation::cut:
-      return cut(books, amount, other);
+      return cut(books, request);
     case Operation::write_off:
       books.confirm();
       books.need({unmended, other}, 1, std::nullopt);

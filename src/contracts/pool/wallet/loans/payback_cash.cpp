@@ -107,10 +107,11 @@ void PaybackCash::apply(std::span<const wallet::HistoryLine> lines, const LineBo
     const auto found = payback ? book.reversals().find(*payback) : book.reversals().end();
     return found != book.reversals().end() ? &found->second : nullptr;
   };
+  const wallet::Request* last = nullptr;
   for (const wallet::HistoryLine& line : lines) {
     const auto* own = std::get_if<wallet::Decision>(&line.what);
     if (own == nullptr || own->outcome != wallet::Outcome::committed) continue;
-    const wallet::Request& request = own->request;
+    const wallet::Request& request = *(last = &own->request);
     if (request.operation == to_wallet(Operation::repay)) {
       spend(request, is_later, is_kept, has_own_cash);
     } else if (request.operation == to_wallet(Operation::refund)) {
@@ -123,6 +124,11 @@ void PaybackCash::apply(std::span<const wallet::HistoryLine> lines, const LineBo
       const LineBook::Reversal* reversal = reversal_of(payback_of_redraw(request.ref));
       if (reversal != nullptr) add(reversal->payback, reversal->line.lender, request.amount);
     }
+  }
+  for (auto next = unspent_.begin(); last != nullptr && total_ > cash && next != unspent_.end();) {
+    const Place payback = next->first;
+    if (!is_later(*last, payback)) take(payback, total_ - cash);
+    next = unspent_.upper_bound(payback);
   }
   keep_within(cash);
 }

@@ -91,7 +91,8 @@ Result<> LostDuties::fit_to_its_cause(wallet::Request& duty) const {
   switch (from_wallet(duty.operation)) {
     case Operation::release:
       return unless_gone(duty.amount <= book.borrowed_from(*duty.to).cut);
-    case Operation::draw:
+    case Operation::draw:  // It may have come after the refund, which had found other cash.
+      return unless_gone(book.reversals().contains(payback_behind(duty).value()));
     case Operation::refund: {
       const auto reversal = book.reversals().find(payback_behind(duty).value());
       return unless_gone(reversal != book.reversals().end() && !reversal->second.is_refunded);

@@ -92,7 +92,8 @@ Result<> PoolReplay::put_back_unspent_paybacks() {
   const wallet::RequestReplay& replay = parts_.host.replay();
   if (!replay.may_derive({to_wallet(Operation::repay)})) return {};
   return unspent_paybacks_.put_back(parts_.lending.payback_cash(), replay.transfers(),
-                                    Amount{int64_t(sealed({judging::Counter::other_cash}))});
+                                    Amount{int64_t(sealed({judging::Counter::other_cash}))},
+                                    parts_.host.follower().head()->header.end);
 }
 
 void PoolReplay::on_entered(const wallet::RequestRecord& record) {

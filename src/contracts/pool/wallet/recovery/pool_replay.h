@@ -18,7 +18,6 @@ class PoolReplay final : public wallet::ReplayRules {
     Lending& lending;
     std::function<const LineBook&()> book;
     std::function<judging::Cents(judging::Counter)> sealed;
-    std::function<std::vector<wallet::Request>(size_t most)> due_unasked;
   };
 
   explicit PoolReplay(Parts parts) : parts_(std::move(parts)) {}

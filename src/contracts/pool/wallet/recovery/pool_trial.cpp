@@ -86,7 +86,7 @@ class PoolReplay::PoolTrial final : public wallet::Trial {
     }
     const wallet::Request& request = record.request();
     if (const std::optional<Place> payback = payback_behind(request))
-      paybacks_held_.insert(*payback);
+      paybacks_held_.insert(payback);
     holds_a_spender_ |= request.operation == to_wallet(Operation::repay)
                             ? !payback_of_repayment(request.ref)
                             : request.operation == to_wallet(Operation::pay) && !effect.loans_of;

@@ -17,8 +17,8 @@ Result<> UnspentPaybacks::load() {
 
 Result<> UnspentPaybacks::save(const PaybackCash& cash, ledger::Position end) {
   PLEDGER_TRY(load());
-  if (saved_) return {};
-  saved_ = Saved{end};
+  if (saved_ && saved_->first_open == 0) return {};
+  saved_ = Saved{end, saved_ ? std::move(saved_->unspent) : std::vector<Left>()};
   for (const auto& [payback, left] : cash.unspent()) saved_->unspent.push_back({payback, left});
   store_.put(kUnspentTable, {}, encode(*saved_));
   return {};
@@ -31,20 +31,22 @@ Result<> UnspentPaybacks::on_spending(ledger::Position was_at) {
   return {};
 }
 
-// A payback that has yet to come again was spent by nothing that is back, and so needs no record.
 Result<> UnspentPaybacks::put_back(PaybackCash& cash, const wallet::LostTransfers& transfers,
-                                   Amount most) {
+                                   Amount most, ledger::Position head_end) {
   PLEDGER_TRY(load());
-  if (!saved_) return {};
+  if (!saved_ || saved_->first_open == head_end) return {};
   std::map<Place, PaybackCash::Unspent> wanted;
-  for (const auto& [id, left] : cash.unspent()) {
+  std::vector<Left> missing;
+  for (const auto& [id, left] : std::ranges::subrange(
+           cash.unspent().lower_bound({saved_->first_open}), cash.unspent().end())) {
     if (transfers.spots_of({id.position, id.index}).back().position < saved_->end)
       wanted[id] = {{}, left.bank};
   }
   for (const auto& [was, left] : saved_->unspent) {
     const auto now = wallet::LostTransfers::last_known(store_, {was.position, was.index});
     PLEDGER_TRY(now);
-    if (!transfers.is_missing(*now)) wanted[{now->position, now->index}] = left;
+    const Place id{now->position, now->index};
+    transfers.is_missing(*now) ? missing.push_back({id, left}) : void(wanted[id] = left);
   }
   for (const auto& [id, left] : wanted) {
     const auto found = cash.unspent().find(id);
@@ -54,6 +56,12 @@ Result<> UnspentPaybacks::put_back(PaybackCash& cash, const wallet::LostTransfer
       cash.add(id, left.bank, change);
   }
   cash.keep_within(most);
+  if (transfers.awaits_any_before(UINT64_MAX)) {
+    const bool has_changed = !wanted.empty() || saved_->has_spent_since || saved_->first_open == 0;
+    saved_ = Saved{saved_->end, std::move(missing), false, head_end};
+    if (has_changed) store_.put(kUnspentTable, {}, encode(*saved_));
+    return {};
+  }
   saved_.reset();
   store_.erase(kUnspentTable, {});
   return {};

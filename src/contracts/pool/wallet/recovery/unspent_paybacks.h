@@ -20,8 +20,10 @@ class UnspentPaybacks {
   // The wallet is about to spend paybacks by name or by amount. `was_at` is where that request had
   // committed, or UINT64_MAX.
   Result<> on_spending(ledger::Position was_at);
-  // No request that waits may have spent any. `most` is all the cash that paybacks can be part of.
-  Result<> put_back(PaybackCash& cash, const wallet::LostTransfers& transfers, Amount most);
+  // No request that waits may have spent any. Call it until all lost paybacks have come again.
+  // `most` is all the cash that paybacks can be part of.
+  Result<> put_back(PaybackCash& cash, const wallet::LostTransfers& transfers, Amount most,
+                    ledger::Position head_end);
 
  private:
   struct Left {
@@ -31,7 +33,8 @@ class UnspentPaybacks {
   struct Saved {
     ledger::Position end = 0;
     std::vector<Left> unspent{};
-    bool has_spent_since = false;  // Then a payback has no more than both answers leave it.
+    bool has_spent_since = false;     // Then a payback has no more than both answers leave it.
+    ledger::Position first_open = 0;  // The paybacks before this have been put back.
   };
 
   Result<> load();
