@@ -57,7 +57,7 @@ A request that did not commit takes one byte more than before, since format 3 ha
 - With those formats, the simulator's seed 50 among five validators broke `exactly_once`. An acceptance came just after a stop, was cancelled, and the borrower tried its payment again. The manual allows that, and the check knew only of returned payments. It now knows of cancelled ones too.
 - The promise check reads both formats, and switches a ledger of format 3 among its other acts. One storm of 45 s with loans, a host and light wallets crossed the switch. It kept 80 promises and broke six, and the cases that we read were of one request from before the switch. Its wallet had withdrawn it as `overtaken`, which format 3 cannot record, so the other copy and a restore said `withdrawn`. No run in CI crosses the switch yet.
 
-Scripts outside the project that forge or parse transactions by format 3's mark must found their ledgers with `--format=3`.
+Scripts outside the project that forge or parse transactions by format 3's mark must found their ledgers with `--format=3`. The testers' `false_shard_is_served` and `false_snapshot_certifies_second_spend` pass that way.
 
 ## The index of seals is not built
 
