@@ -16,4 +16,6 @@ The page lists a receipt's requests in that order, shows the balance once, and s
 
 Rows of one file have one time of entry, so within a receipt they keep the ledger's order. So do the requests of another copy of the wallet.
 
+A statement still has a running sum in the ledger's order, on its screen and in its files, since each line must be the one above plus its change. Its opening and closing balances are always those of whole receipts.
+
 Two marked tests of the planner demanded the first option, and are gone. `test_history_shows_only_balances_that_were` in `tests/browser/as_it_is_test.py` replaces them, and fails with 0.6.

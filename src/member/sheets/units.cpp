@@ -105,6 +105,8 @@ DoubtId Units::doubt_cell(size_t column, std::string_view cell) {
       {topic_of("unit in a cell", layout_.key_of(column), fold(cell)),
        fmt::format("Column {} says {}", layout_.name_of(column), in_quotes(cell)), false, cell});
   doubts_[id].is_of_file = false;
+  // Such a layout is asked for its unit anyway, unless the call says dollars in spite of the cell.
+  doubts_[id].is_presumed = earlier_ && given_ != Unit::dollars;
   of_file_.erase(id);
   of_cells_[id] = column;
   return id;

@@ -126,6 +126,16 @@ TEST(Units, AColumnMayGiveIt) {
   EXPECT_THAT(insisted_on(with_column("All in USD thousands", "", "")), kAsksForUnit);
 }
 
+TEST(Units, OnlyStatedDollarsAskAboutSuchACellOnceTheLayoutHasHadAnotherUnit) {
+  const std::string file = with_column("Currency", "kUSD", "kUSD");
+  ReadOptions known = after({"thousands", kEnter}, file);
+  // Release 0.6 saved no answer about the cell's unit.
+  ASSERT_EQ(known.profiles[0].answers.erase(topic_of("unit in a cell", "currency", "kusd")), 1);
+  EXPECT_TRUE(read_unsettled(as_bytes(file), known, {}, parse_total("16500").value()));
+  EXPECT_FALSE(read_unsettled(as_bytes(file), known, {}, parse_total("16.50").value()));
+  EXPECT_THAT(insisted_on(file, in_unit(Unit::dollars, known)), HasSubstr("kUSD"));
+}
+
 TEST(Units, OrdinaryCellsGiveNone) {
   for (const char* cell :
        {"\"Deposit of $1,000 paid\"", "USD 5k order", "2m USD deal", "Milestone"}) {
