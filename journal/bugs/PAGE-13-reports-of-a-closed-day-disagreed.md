@@ -20,6 +20,7 @@
 **Tests.** `tests/browser/closed_day_test.py` has eight, with a clerk in Tokyo and a correction at 01:00 the next morning. Each failed on 0.6.
 `ClosedDays.ReportsAgreeAndNeverChange` plays six random days of late wires, coming payouts, corrections, write-offs and changes of offset. For each it compares every list, total, value date and export, at the bank and its borrower. At the end it reads them all again, after a restart and at a wallet from the seed.
 It passed 966 histories, once it allowed that interest which was paid ahead is still earned after a write-off. Eight had failed for want of that.
+I then planted five faults: a cancellation dated today, a payout in its line's present time zone, a payback in one time zone only, corrections until noon of the next day, and income after a write-off. Its six seeds missed the second and the last. So terms now often change before an acceptance, and income is bounded loan by loan. Each fault then failed one to five of the six seeds, and 300 fresh histories passed.
 
 ## The loans' points of PAGE-15
 

@@ -56,12 +56,7 @@ class ClosedDays : public ::testing::TestWithParam<uint32_t>, public LoanDesk {
     if (kind < 4) return lend_or_ask();
     if (kind < 9) return pay_back();
     if (kind == 9) {
-      commit(
-          order("terms", "",
-                {{"rate", std::to_string(5 + roll(60))},
-                 {"late_margin", std::to_string(10 * roll(3))},
-                 {"fee", std::to_string(roll(3))},
-                 {"utc_offset", std::array{"-11:00", "+00:00", "+05:30", "+14:00"}.at(roll(4))}}));
+      change_terms();
     } else if (kind == 10) {
       enter({{"operation", "cancel"}, {"ref", any_of(accepted_)}});
     } else if (kind == 11) {
@@ -74,15 +69,23 @@ class ClosedDays : public ::testing::TestWithParam<uint32_t>, public LoanDesk {
       enter(any_of(undoings_));
     }
   }
+  void change_terms() {
+    commit(order("terms", "",
+                 {{"rate", std::to_string(5 + roll(60))},
+                  {"late_margin", std::to_string(10 * roll(3))},
+                  {"fee", std::to_string(roll(3))},
+                  {"utc_offset", std::array{"-11:00", "+00:00", "+05:30", "+14:00"}.at(roll(4))}}));
+  }
   std::string exposure() { return get("lines")["totals"]["exposure"]; }
   // The terms may change before a payment is accepted.
   void lend_or_ask() {
     if (undecided_.empty()) {
       if (cents(get("lines?search=mill")["lines"][0]["available"]) < 10'000) return;
       undecided_ = ask(roll(20) - 5);
-      if (roll(3) == 0) return;
+      if (roll(3) == 0) change_terms();
+      if (roll(4) == 0) return;
     }
-    commit(acceptance(undecided_, roll(3) == 0 ? json::object() : on(roll(20) - 15)));
+    commit(acceptance(undecided_, roll(2) == 0 ? json::object() : on(roll(20) - 15)));
     accepted_.emplace_back(std::exchange(undecided_, ""));
   }
   void pay_back() {
@@ -213,6 +216,18 @@ class ClosedDays : public ::testing::TestWithParam<uint32_t>, public LoanDesk {
     }
   }
 
+  // For a day with no entries. Interest that was paid ahead is earned even after a write-off.
+  static void expect_no_income_from_write_offs(const json& before, const json& after,
+                                               Balances journal) {
+    ASSERT_EQ(before.size(), after.size());
+    int64_t most = 0;
+    for (size_t row = 0; row < after.size(); ++row) {
+      if (before[row]["status"] != "written_off" || cents(before[row]["beyond_terms"]) > 0)
+        most += cents(after[row]["interest"]) - cents(before[row]["interest"]);
+    }
+    EXPECT_LE(-journal["interest income"], most);
+  }
+
   void expect_the_borrower_to_agree(json loans, const std::string& until) {
     json borrowed = mill.call("viewer", "GET /v1/loans?" + until).json().at("loans");
     ASSERT_EQ(borrowed.size(), loans.size());
@@ -264,11 +279,8 @@ TEST_P(ClosedDays, ReportsAgreeAndNeverChange) {
   for (int days = 0; days < 6 && !HasFailure(); ++days, end_ms += kDayMs) {
     const std::string until = "until=" + time_text(end_ms);
     SCOPED_TRACE(until);
-    const bool is_quiet = days > 0 && roll(5) == 0;
-    // Interest that was paid ahead is earned even after a write-off.
+    const bool is_quiet = days == 5 || (days > 0 && roll(6) == 0);
     const json before = get("loans?until=" + time_text(end_ms - kDayMs)).at("loans");
-    const bool earns_nothing =
-        is_quiet && cents(exposure()) == 0 && sum_of(before, "beyond_terms") == 0;
     for (int acts = is_quiet ? 0 : 3 + roll(6); acts > 0; --acts) {
       go_to(end_ms - (1 + acts * (1 + roll(2))) * kHourMs);
       act();
@@ -285,9 +297,7 @@ TEST_P(ClosedDays, ReportsAgreeAndNeverChange) {
     expect_the_borrower_to_agree(loans, until);
     const auto journal = table("journal?from=" + time_text(end_ms - kDayMs) + "&" + until);
     EXPECT_EQ(by_days = balances_in(journal, by_days), balances_in(table("journal?" + until)));
-    if (earns_nothing && sum_of(loans, "written_off") == sum_of(loans, "outstanding")) {
-      EXPECT_FALSE(balances_in(journal).contains("interest income"));
-    }
+    if (is_quiet) expect_no_income_from_write_offs(before, loans, balances_in(journal));
     at_bank[end_ms] = reports_of(bank, end_ms, "mill");
     at_mill[end_ms] = reports_of(mill, end_ms, "alder");
   }
