@@ -1,0 +1,22 @@
+# NET-8: a busy party falls behind at a distance
+
+**Fixed in part.** Its test is `faults_across_regions`, which marks the check `requests_end_soon`. No answer is wrong.
+
+In 0.6 a clerk's transactions are sent one for each commit, so that they keep their order. Proofs start every 125 ms whatever a commit takes. Between regions a commit takes 240 to 400 ms, so proved transactions queue, each with few requests.
+
+| Where | What we saw |
+| --- | --- |
+| [Full size](../where-the-time-goes.md) | Dubai's busiest party had a median of 8.8 s and a p99 of 23 s, nearly all of it between the proof and the sending |
+| `pledger bench` with `--programs 5 --exporters 100 --rate 150 --seconds 20`, and the leader in Hong Kong | Four programs with 20 requests a second together had a median of 7.9 s, and the longest wait was 23.6 s |
+| `scripts/faults tour --regions bench/regions.json --only lose_a_region split_the_regions slow_a_region` | Three requests stayed open for 30 to 37 s with no fault. We infer that the cause is the same, and did not trace them |
+
+## What is left
+
+Since c2bae431, which fixed ANSWER-7, a clerk's transactions no longer wait for each other's commits. These were run again at 1155ba92, once each and on a busy machine.
+
+| Where | What we saw |
+| --- | --- |
+| The same programs | A median of 1.7 s, a p99 of 2.6 and a longest wait of 3.6. A proved transaction still waited 0.1 to 0.4 s at the median to be sent, and 0.7 to 1.2 s at the 99% |
+| The same tour | One file took 56 s with no fault. We did not trace it. Its rows may each have needed the change of the one before, which costs a certified seal |
+
+The next step is to find what a proved transaction still waits for. `Outbox::review` is where it is held, and a confirmed position is the first suspect, since it takes up to six crossings between regions.
