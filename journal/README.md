@@ -25,6 +25,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [GUARD-6: a replaced key showed later bids and pledges](bugs/GUARD-6-what-a-replaced-key-shows.md) | Fixed under `pledge/2` |
 | [LAG-3: a light wallet threw its proofs away, and requests starved behind mail](bugs/LAG-3-requests-starved-behind-mail.md) | Fixed in part |
 | [LAG-17: a lender's flood silences its borrower's light wallet](bugs/LAG-17-a-flood-silences-a-light-wallet.md) | Fixed in part |
+| [NET-8: a busy party falls behind at a distance](bugs/NET-8-a-busy-party-falls-behind-at-a-distance.md) | Fixed in part |
 | [POOL-14: returns starved a bank's clerks, a later file an earlier one, and small repayments a large one](bugs/POOL-14-starvation.md) | Fixed, but for requests that need thousands of notes |
 | [REC-52: draw-and-pays overshot a line that had shrunk](bugs/REC-52-pairs-overshot-a-line-that-had-shrunk.md) | Fixed, but for a race with what has been sent |
 | [TEST-4: checks that could fail for the wrong reason](bugs/TEST-4-fragile-checks.md) | Fixed in part |
@@ -233,6 +234,8 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [own-feeds](own-feeds.md) | Each of the benchmark's wallets reads its own feed, from a prepared store | Yes |
 | [own-feeds-on-sixty-machines](own-feeds-on-sixty-machines.md) | Measure 60 machines with every wallet on its own feed | Yes |
 | [ten-times-on-many-machines](ten-times-on-many-machines.md) | The runs with 30,200 parties, and what they showed | Yes |
+| [distance-in-the-tools](distance-in-the-tools.md) | Delay real packets between network namespaces, and give all three tools one file of regions | Yes |
+| [where-the-time-goes](where-the-time-goes.md) | The main job at full size in five regions: each phase beside its limit, and what stands in the way | A record |
 | [one-machine](one-machine.md) | Run the whole benchmark with own feeds on 32 cores, with no priorities | Yes |
 | [baseline](baseline.md) | The first commit that ran the main job is the baseline | A record |
 | [sixty-machines](sixty-machines.md) | Follow the bottleneck on 60 real machines | A record of release 0.1 |
@@ -514,6 +517,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [LAG-25: reviewing hundreds of waiting proofs kept a wallet from reading its seals](bugs/LAG-25-reviews-kept-a-wallet-from-its-seals.md) | Fixed |
 | [LAG-26: a cut from a bank's copy of 0.5 can pass for a watermark](bugs/LAG-26-an-old-copys-cut-passes-for-a-watermark.md) | Fixed |
 | [LAG-27: a restored hosted wallet was not ready for minutes in one storm](bugs/LAG-27-a-restore-was-not-confirmed-in-a-storm.md) | Fixed |
+| [LAG-28: a far light wallet never got past empty seals](bugs/LAG-28-a-far-light-wallet-among-empty-seals.md) | Fixed |
 | [LOAD-3: other programs could starve a validator's verifiers](bugs/LOAD-3-starved-verifiers.md) | Fixed |
 | [LOAD-4: banks that fell behind together never caught up](bugs/LOAD-4-banks-that-never-caught-up.md) | Fixed |
 | [LOSS-1: a wallet acknowledged requests while every sync failed](bugs/LOSS-1-failed-syncs.md) | Fixed |
