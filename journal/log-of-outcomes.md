@@ -83,3 +83,12 @@ Weaving needs two or three times that least amount, which is why a limit of six 
 - A row that adds to a balance now always waits for a row above it that takes from it and awaits approval ([ANSWER-51](bugs/ANSWER-51-a-parked-payback-lives-off-a-later-row.md)).
 - A request that is passed while it lacks something is not bound. If a grant then covers it, and a cut comes before the wallet has taken it up again, it is refused though it would have fitted in between. No history has shown that.
 - Each bound request takes one more row in the store until it is sealed.
+
+## What is left
+
+- **One state machine.** A transaction still has three lives, in the outbox, the judge and the planner. Right answers came first, and the log changed only the judge, so the three were not merged.
+  The judge's stages now change in one place, `Judge::set_stage`, which also keeps the lanes. The planner's `failed_`, `held_back_` and `ahead_` should become stages of that table next, and the outbox's eight after them.
+- **ANSWER-53** is open. A file of 200,000 draws with random references had not ended after 160 s, on a machine with three times as much work as cores, and 0.6 beside it was no quicker.
+  In a profile of five seconds the judge and the planner did not show. The disk's thread had 40% of the wallet's samples, over a third of those in checkpoints. Half of the loop's time went into entering rows, mostly to read and decipher pages for `Book::find`. So look at the store's cache and its random keys next, on a quiet machine.
+- **ANSWER-8, 12, 21 and 48** are as in 0.6, and keep their tests that are expected to fail.
+- A wallet that has never been busy keeps too few notes for its first rush. That is probably most of what the program at 450 a second lacks to reach 1.5 s, but it was not traced.

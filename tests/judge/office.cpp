@@ -190,7 +190,11 @@ service::Response Office::offer(const Act& act, const std::vector<Order>& orders
       const json after = look_up(name, act.clerk);
       was_ignored = was_ignored && is_free(before[name], act) && !is_answer(order.operation) &&
                     after == before[name];
-      auto attempt = new_attempt(name, before[name], after);
+      // The draw that shows now is that of the open try, which this call has only repeated.
+      const bool is_redraw = order.is_pair && name.first == Operation::draw && !is_retry(act) &&
+                             !before[name].is_null() && !is_open(before[name]) &&
+                             is_open(before[{Operation::pay, order.ref}]);
+      auto attempt = is_redraw ? std::nullopt : new_attempt(name, before[name], after);
       if (!attempt || (!is_open(after) && had_left_before(called, *attempt))) continue;
       // A retry may follow a refusal at another copy that this one read only during the call.
       if (is_retry(act) && !is_open(before[name]) && is_open(after)) {

@@ -413,9 +413,13 @@ bool may_feed_an_earlier_one(const Record& record, const Entry& later) {
   };
   const auto is_fed = [&](size_t index) {
     const Entry& earlier = record.entries[index];
+    // A pair that is tried again may pay with its returned cash.
+    const bool may_take_cash = earlier.order.is_pair && earlier.attempts.size() == 1;
     return record.is_open(earlier) &&
-           !std::ranges::equal(change_by(earlier.order), change_by(later.order),
-                               [](int64_t first, int64_t then) { return first >= 0 || then <= 0; });
+           ((may_take_cash && change_by(later.order).back() > 0) ||
+            !std::ranges::equal(
+                change_by(earlier.order), change_by(later.order),
+                [](int64_t first, int64_t then) { return first >= 0 || then <= 0; }));
   };
   return std::ranges::any_of(later.follows, is_fed);
 }

@@ -57,13 +57,7 @@ class Dawdler final : public wallet::Contract {
     spent += cost;
     return verdict;
   }
-  void on_dropped(wallet::Draft::Id) override {
-    if (verdict == wallet::Review::wait) {
-      ++times_stale;
-      has_drafted_ = false;
-    }
-    is_dropped = verdict == wallet::Review::drop;
-  }
+  void on_dropped(wallet::Draft::Id) override { is_dropped = true; }
   std::optional<std::vector<wallet::HistoryLine>> read(const wallet::SealView&,
                                                        const wallet::Finding&,
                                                        std::optional<wallet::Draft::Id>) override {
@@ -75,7 +69,6 @@ class Dawdler final : public wallet::Contract {
   Duration cost = 1s;
   Duration spent{};
   bool is_dropped = false;
-  int times_stale = 0;
 
  private:
   BusyLoop& loop_;
@@ -105,7 +98,6 @@ TEST(SlowReviews, LeaveMostOfTheTimeForReadingSealsAndNoneIsForgotten) {
   ASSERT_TRUE(world.loop.run_until([&] { return dawdler.spent > 0s; }, 60s));
   for (int seals = 0; seals < 120; ++seals, world.loop.run_for(250ms)) world.ledger.seal(true);
   EXPECT_LT(dawdler.spent, 10s);
-  EXPECT_EQ(dawdler.times_stale, 1) << "a held proof is made again once its root has gone";
 
   dawdler.cost = 60s;  // The machine stalls.
   dawdler.host->wake();

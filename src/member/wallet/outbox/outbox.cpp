@@ -350,9 +350,11 @@ void Outbox::review(Attempt& attempt) {
     case Review::wait:
       // Held until the mail is in, it would name an older root than others, and so show the mail.
       if (awaits_mail() && !follows_one_under_way(attempt)) return drop(attempt.id);
-      // Sent in its turn, it would only fail, and those behind it would each wait for a new proof.
-      if (attempt.transaction.statement.anchor.seal + ledger::kWindowSeals <=
-          parts_.follower.tip()->header.number) {
+      // Sent in its turn it would only fail, and its requests would wait for a new proof after
+      // that.
+      if (!attempt.items.empty() &&
+          attempt.transaction.statement.anchor.seal + ledger::kWindowSeals <=
+              parts_.follower.tip()->header.number) {
         return drop(attempt.id);
       }
       in_review_.insert(attempt.id);
