@@ -82,6 +82,7 @@ Weaving needs two or three times that least amount, which is why a limit of six 
 - Two payments to one bank that are on their way at a cut can commit in either order, so the earlier may be the one that is returned. Both have committed, so neither can be withdrawn.
 - A row that adds to a balance now always waits for a row above it that takes from it and awaits approval ([ANSWER-51](bugs/ANSWER-51-a-parked-payback-lives-off-a-later-row.md)).
 - A request that is passed while it lacks something is not bound. If a grant then covers it, and a cut comes before the wallet has taken it up again, it is refused though it would have fitted in between. No history has shown that.
+- After a restart a colleague's gain can lift an earlier refusal, which then takes what a bound request counted on. That one ends as `overtaken` though nobody outside has acted (seed 8000266).
 - Each bound request takes one more row in the store until it is sealed.
 
 ## What is left

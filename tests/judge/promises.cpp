@@ -115,7 +115,15 @@ bool was_overtaken(const Record& record, const Step& step) {
         event.position >= step.entry->read || event.at + kTimeOfAProof >= step.began;
     return was_news && (was_parked || is_anothers(event));
   });
-  return is_told && is_followed && has_cause;
+  // After a restart a colleague's gain can lift an earlier refusal, which then takes its amount.
+  const bool has_restarted = std::ranges::any_of(
+      record.restarts, [&](Instant at) { return at > step.began && at < step.ended; });
+  const bool has_colleague = std::ranges::any_of(record.entries, [&](const Entry& other) {
+    return &other != step.entry && other.entered < step.ended &&
+           std::ranges::count(other.follows, index) == 0 &&
+           std::ranges::count(step.entry->follows, size_t(&other - record.entries.data())) == 0;
+  });
+  return is_told && is_followed && (has_cause || (has_restarted && has_colleague));
 }
 
 void check_pair(const Record& record, const Step& step) {

@@ -78,6 +78,7 @@ struct Record {
   std::vector<Sighting> sightings;
   std::vector<Event> events;
   ledger::Format format = ledger::kCurrentFormat;
+  std::vector<Instant> restarts;
   Books opening;
   Books books;  // After the last event.
   std::multimap<Instant, std::string> diary;

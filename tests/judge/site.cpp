@@ -100,6 +100,7 @@ service::Response Site::call(const std::string& clerk, std::string_view line,
 
 void Site::cut_power(Duration span) {
   if (!service_) return;
+  world_.record.restarts.push_back(world_.loop.now());
   service_.reset();
   storage_ = storage_->after_power_cut();
   world_.loop.after(span, [this] { start(); });
