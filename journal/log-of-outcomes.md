@@ -46,7 +46,8 @@ No design protects an image from what its original still has on the way. It may 
 ## The new ending
 
 `overtaken` has the status `rejected`, like any withdrawal, and a reason of its own. A status of `refused` would have said that the rules turned it down, and would differ between copies in format 3.
-Format 4 records the reason on the ledger. In format 3 only the store that withdrew it knows, and another copy or a restore shows `withdrawn`. A file's retry takes such rows with the refused ones.
+Format 4 records the reason on the ledger. In format 3 only the store that withdrew it knows. That store at first gave the new code there too, and the promise check found that its copies and its restore then gave another. So in format 3 the code is `withdrawn` everywhere, and that store adds `"overtaken": true`, as every store does in format 4.
+A file's retry takes such rows with the refused ones.
 
 ## What it gains
 

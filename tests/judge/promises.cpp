@@ -91,10 +91,11 @@ void check_approval(const Step& step) {
 // Whether the wallet said so, and had cause: a later request of its clerk or file was open, and
 // somebody else acted before it ended. A colleague counts only behind a request that was parked.
 bool was_overtaken(const Record& record, const Step& step) {
+  const char* code = record.format < ledger::Format::v4 ? "withdrawn" : "overtaken";
   const bool is_told = std::ranges::any_of(record.sightings, [&](const Sighting& sighting) {
     const nlohmann::json& view = sighting.view;
-    return view.at("reason").is_object() && view["reason"].at("code") == "overtaken" &&
-           view.at("ref") == step.last->ref &&
+    return view.at("reason").is_object() && view["reason"].value("overtaken", false) &&
+           view["reason"].at("code") == code && view.at("ref") == step.last->ref &&
            view["receipt"].at("position") == step.last->position;
   });
   // An act can fail a colleague's proof that had begun, and whose gains the request counted on.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "wallet/requests/overtaken.h"
+
 namespace pledger::sim {
 
 void Approvals::schedule(Duration span) {
@@ -54,7 +56,7 @@ void Approvals::close(Case& one, const wallet::RequestState& state) {
   one.is_over = true;
   // One that was overtaken had been approved, and a clerk's withdrawal would bear her name.
   const bool is_withdrawn =
-      state.outcome == wallet::Outcome::withdrawn && state.declined_by != wallet::kOvertaken;
+      state.outcome == wallet::Outcome::withdrawn && !wallet::means_overtaken(state.declined_by);
   world_.report[Count::withdrawals] += is_withdrawn;
   world_.report.require(
       one.withdrawn.value_or(is_withdrawn) == is_withdrawn, Promise::decision_holds,

@@ -2,6 +2,7 @@
 
 #include "contracts/pool/rules/wire.h"
 #include "contracts/pool/wallet/pairs.h"
+#include "wallet/requests/overtaken.h"
 
 namespace pledger::pool {
 namespace {
@@ -166,7 +167,9 @@ bool OpenRequests::save_admissions() {
     const auto found = ranked_.find(rank);
     if (found == ranked_.end() || found->second->is_decided()) continue;  // The first is a seat.
     const wallet::RecordView record = found->second;
-    host_.rule(*record, wallet::Outcome::withdrawn, is_overtaken ? wallet::kOvertaken : "");
+    const bool is_recorded = host_.follower().head()->anchor().format >= ledger::Format::v4;
+    const char* overtaker = is_recorded ? wallet::kOvertaken : wallet::kOvertakenUnrecorded;
+    host_.rule(*record, wallet::Outcome::withdrawn, is_overtaken ? overtaker : "");
     if (judge_.entry_of(rank).want.is_blocked) on_entered(record);
   }
   return !changes.empty();

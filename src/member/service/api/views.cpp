@@ -3,6 +3,7 @@
 #include <absl/time/time.h>
 
 #include "service/api/event_id.h"
+#include "wallet/requests/overtaken.h"
 
 namespace pledger::service {
 namespace {
@@ -42,7 +43,7 @@ json Views::state(const RequestState& state) const {
   view["entered_at"] = time_text(state.entered_ms);
   view["entered_by"] = text_or_null(state.clerk);
   view["approved_by"] = text_or_null(state.approver);
-  if (!state.outcome && !state.declined_by.empty() && state.declined_by != wallet::kOvertaken)
+  if (!state.outcome && !state.declined_by.empty() && !wallet::means_overtaken(state.declined_by))
     view["declined_by"] = state.declined_by;
   add_outcome(view, state.request.operation, state.outcome, state.position, state.declined_by);
   for (const auto& plugin : plugins_.all()) plugin->add_present(wallet_, state, view);
@@ -94,9 +95,10 @@ void Views::add_outcome(json& view, wallet::Operation operation, std::optional<O
     view["reason"] = {{"code", refusal->name}, {"message", refusal->message}};
     return;
   }
-  if (declined_by == wallet::kOvertaken) {
+  if (wallet::means_overtaken(declined_by)) {
     view["reason"] = {
-        {"code", "overtaken"},
+        {"code", declined_by == wallet::kOvertaken ? "overtaken" : "withdrawn"},
+        {"overtaken", true},
         {"message",
          "A cut, a freeze or another copy of the wallet came between this request and "
          "a later one, which had gone ahead. It had no effect: try it again."}};

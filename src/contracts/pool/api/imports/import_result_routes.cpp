@@ -8,6 +8,7 @@
 #include "contracts/pool/rules/pair.h"
 #include "crypto/hash.h"
 #include "service/api/input.h"
+#include "wallet/requests/overtaken.h"
 
 namespace pledger::service {
 namespace {
@@ -238,7 +239,7 @@ struct RetriedRows {
             : *state;
     const auto kind = kind_of_retry(context, row, holder);
     // Nobody said no to one that was overtaken, so it goes with the refused ones too.
-    const bool is_overtaken = kind == "rejected" && holder.declined_by == wallet::kOvertaken;
+    const bool is_overtaken = kind == "rejected" && wallet::means_overtaken(holder.declined_by);
     if (kind && (kinds.contains(*kind) || (is_overtaken && kinds.contains("refused"))))
       add(whole, holder.request.round);
     return true;

@@ -110,6 +110,7 @@ bool Purse::stays_weavable_with(const Run::Offer& offer) const {
 
 std::vector<const Run::Offer*> Purse::offers_with(const Run::Offer* more) const {
   std::vector<const Run::Offer*> all;
+  all.reserve(offers_.size() + 1);
   for (const Run::Offer& offer : offers_) all.push_back(&offer);
   if (more != nullptr) all.push_back(more);
   return all;
