@@ -2829,6 +2829,9 @@ components:
                  auction_closed, auction_full, not_allowed, no_change, accepted_by_another, cancelled,
                  closed, not_entered]
         message: {type: string}
+        overtaken:
+          const: true
+          description: Set with the code `overtaken`. Before format 4 that code is `withdrawn`, and only the store that withdrew the request sets this.
     Balances:
       required: [limit, drawn, cash]
       properties:
