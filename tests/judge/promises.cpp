@@ -88,8 +88,9 @@ void check_approval(const Step& step) {
           "approval", step, "nobody had approved it");
 }
 
-// Whether the wallet said so, and had cause: a later request of its clerk or file was open, and
-// somebody else acted before it ended. A colleague counts only behind a request that was parked.
+// Whether the wallet said so, and had cause: a later request of its clerk or file had gone ahead,
+// and somebody else acted before it ended. A colleague counts only behind a request that was
+// parked.
 bool was_overtaken(const Record& record, const Step& step) {
   const char* code = record.format < ledger::Format::v4 ? "withdrawn" : "overtaken";
   const bool is_told = std::ranges::any_of(record.sightings, [&](const Sighting& sighting) {
@@ -101,12 +102,22 @@ bool was_overtaken(const Record& record, const Step& step) {
   // An act can fail a colleague's proof that had begun, and whose gains the request counted on.
   constexpr Duration kTimeOfAProof = std::chrono::seconds(1);
   const size_t index = step.entry - record.entries.data();
+  // A restarted wallet cannot know whether the later one has left.
+  const bool has_restarted = std::ranges::any_of(
+      record.restarts, [&](Instant at) { return at > step.began && at < step.ended; });
+  const auto has_gone_ahead = [&](const Attempt& attempt) {
+    const Event* ending = record.ending(attempt);
+    return ending != nullptr && ending->has_committed() && ending->sending->at < step.ended;
+  };
   const bool is_followed = std::ranges::any_of(record.entries, [&](const Entry& later) {
-    return std::ranges::count(later.follows, index) > 0 && later.entered < step.ended;
+    return std::ranges::count(later.follows, index) > 0 && later.entered < step.ended &&
+           (has_restarted || std::ranges::any_of(later.attempts, has_gone_ahead));
   });
   const bool was_parked = std::ranges::any_of(step.entry->follows, [&](size_t earlier) {
     const Entry& above = record.entries[earlier];
-    return above.started != above.entered || above.entered != step.entry->entered;
+    const bool is_repeated = step.entry->is_row ? above.entered != step.entry->entered
+                                                : above.is_row || above.clerk != step.entry->clerk;
+    return above.started != above.entered || is_repeated;
   });
   const auto is_anothers = [&](const Event& event) {
     return !event.sending || event.sending->copy != step.entry->copy;
@@ -117,8 +128,6 @@ bool was_overtaken(const Record& record, const Step& step) {
     return was_news && (was_parked || is_anothers(event));
   });
   // After a restart a colleague's gain can lift an earlier refusal, which then takes its amount.
-  const bool has_restarted = std::ranges::any_of(
-      record.restarts, [&](Instant at) { return at > step.began && at < step.ended; });
   const bool has_colleague = std::ranges::any_of(record.entries, [&](const Entry& other) {
     return &other != step.entry && other.entered < step.ended &&
            std::ranges::count(other.follows, index) == 0 &&
