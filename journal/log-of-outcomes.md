@@ -86,6 +86,19 @@ Weaving needs two or three times that least amount, which is why a limit of six 
 - After a restart a colleague's gain can lift an earlier refusal, which then takes what a bound request counted on. That one ends as `overtaken` though nobody outside has acted (seed 8000266).
 - Each bound request takes one more row in the store until it is sealed.
 
+## How it was checked
+
+| Sweep of `judge_sim` | Histories | Failures |
+| --- | --- | --- |
+| Seeds from 7000001, of six kinds | 30,000 | Two faults of the wallet, which are under "What failed", and two of the model |
+| Seeds from 8000001, of seven kinds | 42,000 | Three, all in the model's driver or its excuses |
+
+The model was loosened in four places for those: an acceptance that waits for a seal is not bound, an act just before a request's entry can overtake it, so can a restart beside a colleague, and a retried pair counts as taking cash.
+A second reader then found that it excused a withdrawal as soon as a later request had been entered. It now demands one that was sent and committed, or a restart.
+
+`Runs.FreezesFailuresApprovalsAndRestarts…` demands that more than 500 rows meet a freeze, so that it cannot pass by trying none. Its 400 histories came to have 492, and later 452, with every outcome right.
+We guessed at the rule on feeding, and were wrong. Switching off that rule, the refusal keys, weaving or the sending ahead gave counts from 451 to 479, so no one change explains it. The test now plays 100 more histories, with the same floor.
+
 ## What is left
 
 - **One state machine.** A transaction still has three lives, in the outbox, the judge and the planner. Right answers came first, and the log changed only the judge, so the three were not merged.

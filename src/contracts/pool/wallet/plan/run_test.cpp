@@ -17,7 +17,7 @@ using enum Operation;
 TEST(Runs, FreezesFailuresApprovalsAndRestartsChangeNoOtherOutcome) {
   size_t frozen = 0;
   size_t refused = 0;
-  for (const uint32_t seed : test_seeds(1, 400)) {
+  for (const uint32_t seed : test_seeds(1, 500)) {
     SCOPED_TRACE(seed);
     Dice dice(seed);
     Rehearsal::Settings settings = dice.settings();
