@@ -1,4 +1,4 @@
-"""Real validators call off an addition that would have tripled them."""
+"""Real validators call off an addition, and shrink to a size that it would have ruled out."""
 
 import unittest
 from contextlib import closing
@@ -8,9 +8,9 @@ from local_cluster import LocalCluster, eventually, pledger, reserve_address, va
 
 class NoShowsTest(unittest.TestCase):
     def test_they_are_removed_and_the_ledger_passes_its_audit(self) -> None:
-        cluster = self.enterContext(closing(LocalCluster(exporters=1, banks=1, validators=3)))
+        cluster = self.enterContext(closing(LocalCluster(exporters=1, banks=1, validators=5)))
         cluster.run("start")
-        names = [f"absent-{number}" for number in range(6)]
+        names = [f"absent-{number}" for number in range(4)]
         additions: list[str] = []
         for name in names:
             keys = cluster.folder / name
@@ -24,9 +24,10 @@ class NoShowsTest(unittest.TestCase):
             eventually(lambda: line in log.read_text(), line)
 
         cluster.run("change-validators", *additions)
-        await_set("0, 1, 2, 3, 4, 5, 6, 7, 8", voters=3)
+        await_set("0, 1, 2, 3, 4, 5, 6, 7, 8", voters=5)
         eventually(lambda: "absent-0 has yet to catch up" in cluster.run("status"), "the admission")
-        cluster.run("change-validators", *(f"--remove={name}" for name in names))
+        leavers = [*names, "validator-03", "validator-04"]  # A set of nine must keep four.
+        cluster.run("change-validators", *(f"--remove={name}" for name in leavers))
         await_set("0, 1, 2", voters=3)
         eventually(lambda: "changing" not in cluster.run("status"), "the change to end")
         cluster.run("add-validator")

@@ -223,6 +223,9 @@ STORIES = {
                          "ClerksWaiting", "CannotCommit", "ValidatorNotReady"}, fill_the_disks),
     "wrong-clock": Story({"ValidatorClockWrong"},
                          lambda watched: restart_with_clock(watched, VALIDATORS[2], 3600)),
+    "wrong-clocks": Story({"ValidatorClockWrong", "ValidatorClocksWrong"},
+                          lambda watched: [restart_with_clock(watched, name, 3600)
+                                           for name in VALIDATORS[:2]], {"validators": 5}),
     "old-certificate": Story({"CertificateExpiring"}, expect_three_expiring,
                              {"prepare": renew_a_year_ago}),
     "no-backups": Story({"BackupOld"}, options={"prepare": set_wallets(backup_folder="")}),
