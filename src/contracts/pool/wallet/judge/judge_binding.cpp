@@ -7,7 +7,7 @@
 // before the later one is sent. What a bound request gets once it can no longer succeed depends on
 // those later ones:
 //
-//   none has left, or all have failed    its refusal, and it is bound no longer
+//   none has left, or all have failed    its refusal
 //   one is on its way                    nothing, until that one's verdict
 //   one has committed                    it is withdrawn as *overtaken*, and can be tried again
 //
@@ -25,6 +25,7 @@ void Judge::bind(const Run& run, JobId id) {
   struct Last {
     Rank in_the_job;
     Rank outside;
+    Rank in_another;
   };
   absl::flat_hash_map<const Lane*, Last> last;
   for (const auto& [entry, is_early, result] : run.admitted_) {
@@ -38,11 +39,13 @@ void Judge::bind(const Run& run, JobId id) {
   for (const auto& [other_id, other] : jobs_) {
     if (other_id == id || other.stage >= Job::committed) continue;
     for (Entry* entry : other.entries) {
-      const auto found = last.find(entry->lane);
-      if (found == last.end() || entry->want.ruling) continue;
+      if (entry->want.ruling) continue;
       const Outcome outcome = outcome_in(entry->result);
-      if (outcome == Outcome::committed)
-        found->second.outside = std::max(found->second.outside, entry->want.rank);
+      if (outcome == Outcome::committed) {
+        Last& ranks = last[entry->lane];
+        ranks.in_another = std::max(ranks.in_another, entry->want.rank);
+        ranks.outside = std::max(ranks.outside, entry->want.rank);
+      }
       const bool was_barred = outcome == Outcome::frozen || outcome == Outcome::suspended;
       if (succeeds(entry->result) || (was_barred && !is_barred)) in_other_jobs.push_back(entry);
     }
@@ -55,13 +58,11 @@ void Judge::bind(const Run& run, JobId id) {
     if (entry.want.rank < (entry.job == id ? outside : std::max(in_the_job, outside)))
       docket_.set_bound(entry, true);
   };
-  absl::flat_hash_map<const Lane*, Rank> first_unbound;
   const auto follow_verdict = [&](Entry& entry, bool would_succeed) {
     if (would_succeed) return bind_if_followed(entry);
-    if (!entry.want.is_bound || entry.is_overtaken() || entry.may_be_overtaken()) return;
-    docket_.set_bound(entry, false);
-    const auto [first, is_new] = first_unbound.emplace(entry.lane, entry.want.rank);
-    first->second = std::min(first->second, entry.want.rank);
+    if (!entry.want.is_bound || entry.is_overtaken()) return;
+    // A later proof counts on its being bound, and it may be about to succeed again by the sending.
+    if (last[entry.lane].in_another < entry.want.rank) docket_.set_bound(entry, false);
   };
 
   for (const auto& [entry, is_early, result] : run.admitted_) {
@@ -71,18 +72,6 @@ void Judge::bind(const Run& run, JobId id) {
   }
   for (const auto& [entry, would_succeed] : run.parked_) follow_verdict(*entry, would_succeed);
   for (Entry* entry : in_other_jobs) bind_if_followed(*entry);
-  // Those proofs count on its being bound, and it may be about to succeed again when they are sent.
-  for (const auto& [other_id, other] : std::ranges::subrange(jobs_.begin(), jobs_.find(id))) {
-    const auto passes_one = [&](const Entry* entry) {
-      const auto first = first_unbound.find(entry->lane);
-      return first != first_unbound.end() && entry->want.rank > first->second &&
-             outcome_in(entry->result) == Outcome::committed;
-    };
-    if (!first_unbound.empty() && other.stage == Job::unsent &&
-        std::ranges::any_of(other.entries, passes_one)) {
-      doom(other_id);
-    }
-  }
 }
 
 void Judge::overtake(Entry& entry) {
