@@ -22,7 +22,7 @@ The cost is that a resumption or terms gets `catching_up` while the ledger is ou
 
 ## Refusals
 
-The member has eight chains of refusal keys. A transaction that refuses a request for a lack takes the next key of one, and is sent only once that chain's last has a receipt. If the refusal rests on its own transaction, it takes a key of all eight.
+The member has four chains of refusal keys. A transaction that refuses a request for a lack takes the next key of one, and is sent only once that chain's last has a receipt. If the refusal rests on its own transaction, it takes a key of all four.
 
 We first meant to give the key only to refusals that rest on their own transaction. That is not enough. One copy's refusal may be true of the ledger when it is sent, and still be crossed by the other's transaction, so the two must conflict.
 Had the next key been sent without waiting, a copy could lose one key and win the next without having read the winner.
@@ -37,7 +37,7 @@ The model had always excused these histories. It no longer does in format 4.
 
 The first version had one chain. Two refusals that are each true of the ledger cannot contradict each other, so they need not conflict. These are p99 waits in seconds from `planning_bench`, on virtual time, in one run each, with commits of 300 ms. With commits of 20 ms no figure changed by more than 0.01.
 
-| One exporter's stream | Release 0.6 | One chain | **Eight chains** |
+| One exporter's stream | Release 0.6 | One chain | Eight chains |
 | --- | --- | --- | --- |
 | 100 a second, all refused | 1.45 | 3.26 | 1.45 |
 | Four programs at 20 a second together, 6% refused | 3.80 | 1.83 | 1.90 |
@@ -47,6 +47,13 @@ The first version had one chain. Two refusals that are each true of the ledger c
 The last two rows have another cause. A refused draw holds its amount in escrow until it commits, since it would be judged again if its transaction failed. So its clerk's later requests wait for it, and such a lane still gets one transaction for each commit.
 Fixing a refusal once it has been sent would end that. It was not built.
 
-A transaction that takes all eight keys holds 56 requests, and not 64.
+Near a limit the keys cost time. A transaction that takes all has fewer slots for requests, and falls with any earlier one that is dropped. These are the longest waits in seconds of `FullLimit.NoRequestWaitsLongBesideAStreamOfGrants`, over nine seeds.
+
+| Chains | None | 1 | 2 | 3 | **4** | 8 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Mean | 5.6 | 7.2 | 6.4 | 6.6 | 6.1 | 8.7 |
+| Worst | 6.8 | 9.5 | 12.8 | 8.4 | 8.2 | 10.1 |
+
+Eight broke that test's limit of ten. The figures are noisy, and four is the fewest that lets eight cores' refusals overlap with commits of 300 ms.
 
 Format 3 has no key that an exporter can take without showing a false request to a copy of 0.6. So it keeps the rule of 0.6, and ANSWER-30 stays open there until the ledger switches.

@@ -40,7 +40,7 @@ No design protects an image from what its original still has on the way. It may 
 | An image binds all of its clerks' open requests | Two copies in tests have one store id, so new requests were bound, and true refusals became withdrawals | Only those from before its start |
 | Let any request pass an earlier one that lacks notes | A file of draws and repayments lost a row to a short freeze, for no gain | Passing needs another counterparty, since only that saves a proof |
 | Nothing passes a repeated row, which has no outcome in this lane | 900 new rows waited for an approval in another file | They pass if that row waits for a person, and else wait for it |
-| A request that a freeze refused was no longer bound, and the freeze then ended | Seeds 7001171 and 7001835, of 30,000 histories | Unbinding drops the later proofs. A proof that passes such a refusal falls with the thaw, and a later one binds it |
+| A request that a freeze refused was no longer bound, and the freeze then ended | Seeds 7001171 and 7001835, of 30,000 histories | It stays bound while a later proof is under way. Dropping that proof instead never ended in one of the planner's histories. A proof that passes such a refusal falls with the thaw, and a later one binds it |
 | Bind every request that an old store had given a turn | The upgrade from 0.4 gives turns with no verdict, and its refusals became withdrawals | Only in stores of 0.5 and 0.6 |
 
 ## The new ending

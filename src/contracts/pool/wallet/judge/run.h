@@ -13,7 +13,7 @@ namespace pledger::pool::judging {
 
 // A transaction that refuses for a lack takes the next key of one chain, or of all. So this many
 // can be on their way at once. See Run::Pass::refusal_keys_for.
-inline constexpr size_t kRefusalChains = 8;
+inline constexpr size_t kRefusalChains = 4;
 
 // A counter once the transactions in flight have committed, and the least and most that it may be.
 struct Outlook {
