@@ -36,7 +36,9 @@ class Tenure::Channel final : public service::Channel {
 
   void send(net::HttpReply reply) override {
     has_replied_ = true;
-    pass({id_, Reply{reply.status, to_wire(reply.headers)}, std::move(reply.body)});
+    const bool is_to_own_entry = is_to_own_entry_ && reply.status < 300;
+    pass({id_, Reply{reply.status, to_wire(reply.headers)}, std::move(reply.body)},
+         is_to_own_entry);
   }
   void begin_stream(net::Headers headers) override { pass({id_, StreamBegins{to_wire(headers)}}); }
   void write(net::SharedBytes chunk) override { pass({id_, StreamData{}, {std::move(chunk)}}); }
@@ -46,10 +48,13 @@ class Tenure::Channel final : public service::Channel {
     pass({id_, Ended{}});
   }
   bool is_open() const override { return *is_wanted_; }
+  void expect_reply_to_own_entry() override { is_to_own_entry_ = true; }
 
  private:
-  void pass(Parcel parcel) {
-    tenure_.post([&tenure = tenure_, parcel = std::move(parcel)]() mutable {
+  void pass(Parcel parcel, bool is_to_own_entry = false) {
+    tenure_.post([&tenure = tenure_, parcel = std::move(parcel), is_to_own_entry]() mutable {
+      if (is_to_own_entry && tenure.has_committed_since_arrival_of(parcel.call))
+        return tenure.answer(std::move(parcel));
       tenure.parts_.replica.confirm(
           [&tenure, parcel = std::move(parcel)]() mutable { tenure.answer(std::move(parcel)); });
     });
@@ -59,6 +64,7 @@ class Tenure::Channel final : public service::Channel {
   const CallId id_;
   const IsWanted is_wanted_;
   bool has_replied_ = false;
+  std::atomic<bool> is_to_own_entry_ = false;
 };
 
 Tenure::Tenure(Parts parts, service::Plugins plugins, std::shared_ptr<wallet::Storage> storage)
@@ -110,7 +116,9 @@ void Tenure::watch_ledger() {
 void Tenure::commit(std::shared_ptr<const wallet::WriteBatch> batch, Task done) {
   post([this, commands = to_commands(parts_.key, *batch, runtime_.loop().unix_time_ms()),
         done = std::move(done)]() mutable {
+    ++commits_begun_;
     parts_.replica.commit(std::move(commands), [this, done = std::move(done)]() mutable {
+      ++commits_ended_;
       runtime_.loop().post(std::move(done));
     });
   });
@@ -125,7 +133,7 @@ void Tenure::take(NodeId from, Parcel parcel) {
   }
   auto* head = std::get_if<Request>(&parcel.head);
   if (head == nullptr) return forget(id);
-  calls_[id] = {from, std::make_shared<std::atomic<bool>>(true)};
+  calls_[id] = {from, std::make_shared<std::atomic<bool>>(true), commits_begun_};
   net::HttpRequest request = to_http(std::move(*head), parcel.body);
   // Nothing comes of a request until the group has saved it, which a deposed leader cannot do.
   const bool is_harmless = request.method == "GET" || request.path() == "/v1/requests" ||
@@ -154,6 +162,12 @@ void Tenure::serve(CallId id, net::HttpRequest request) {
         const auto repair = decode<service::Repair>(request.body);
         if (repair) service.repair(*repair, std::move(channel));
       });
+}
+
+// A majority then still followed this member at some moment of the call.
+bool Tenure::has_committed_since_arrival_of(CallId id) const {
+  const auto call = calls_.find(id);
+  return call != calls_.end() && commits_ended_ > call->second.commits_before;
 }
 
 void Tenure::answer(Parcel parcel) {

@@ -15,7 +15,8 @@ namespace pledger::group {
 //
 // A leader may have been replaced without knowing it. So it confirms that it still leads before it
 // takes a call that may change something, and again before any answer leaves. An answer therefore
-// never lacks what a later leader did, and a later leader starts from all that was answered.
+// never lacks what a later leader did, and a later leader starts from all that was answered. The
+// answer to a new entry needs no such round trip, since saving the entry has just shown the same.
 class Tenure final : wallet::Replication {
  public:
   // The references must outlive it.
@@ -45,6 +46,7 @@ class Tenure final : wallet::Replication {
   struct Call {
     NodeId from = 0;
     IsWanted is_wanted;
+    uint64_t commits_before = 0;             // That had begun when it arrived.
     std::deque<net::SharedBytes> untaken{};  // Held, so that their writer waits for the client.
   };
 
@@ -57,12 +59,15 @@ class Tenure final : wallet::Replication {
   void post(Task task);
   void start_serving();
   void serve(CallId id, net::HttpRequest request);
+  bool has_committed_since_arrival_of(CallId id) const;
   void answer(Parcel parcel);
   void forget(CallId id);
 
   Parts parts_;
   const std::shared_ptr<std::atomic<bool>> has_ended_ = std::make_shared<std::atomic<bool>>();
   std::map<CallId, Call> calls_;
+  uint64_t commits_begun_ = 0;
+  uint64_t commits_ended_ = 0;
   bool is_serving_ = false;
   std::vector<std::pair<CallId, net::HttpRequest>> early_;  // Until it is serving.
   service::Runtime runtime_;  // Last, since its channels use the rest as they die.

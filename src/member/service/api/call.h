@@ -21,6 +21,9 @@ class Channel {
   virtual void write(net::SharedBytes chunk) = 0;
   virtual void end_stream(bool is_whole) = 0;
   virtual bool is_open() const = 0;  // Whether the client still waits. Any thread may ask.
+  // The reply that follows says only how a request stands that this very call entered. So it is
+  // true even if the wallet has been replaced since it saved that request.
+  virtual void expect_reply_to_own_entry() {}
 };
 
 // Any thread may answer it. Only the first answer is sent.
@@ -43,6 +46,8 @@ class Call {
   void write(net::SharedBytes chunk);
   void end_stream();
   size_t unsent_bytes();  // Of the stream: written, and not yet taken by the client's socket.
+
+  void expect_reply_to_own_entry() { channel_->expect_reply_to_own_entry(); }
 
   bool is_answered() const { return is_answered_; }
   // False once the caller has gone, so that long work for it can stop.

@@ -35,6 +35,7 @@ class UnlessDamaged final : public Channel {
     if (!has_ended_.exchange(true)) channel_->end_stream(is_whole && !storage_->damage());
   }
   bool is_open() const override { return !has_ended_ && channel_->is_open(); }
+  void expect_reply_to_own_entry() override { channel_->expect_reply_to_own_entry(); }
 
  private:
   const std::unique_ptr<Channel> channel_;

@@ -229,6 +229,11 @@ void reply_with_answer(const Context& context, Call& call, const wallet::Answer&
         {{"request", std::move(view)}});
   }
   view["repeat"] = answer.novelty == wallet::Novelty::repeat;
+  // Whether a clerk must wire depends on the clerks and on later requests.
+  const wallet::Operation operation = answer.state.request.operation;
+  const Plugin& owner = context.plugins.owner_of(operation, context.wallet.catalogue());
+  if (answer.novelty == wallet::Novelty::fresh && !owner.leaves_its_clerk_a_duty(operation))
+    call.expect_reply_to_own_entry();
   call.reply(view, answer.state.outcome ? 200 : 202);
 }
 
