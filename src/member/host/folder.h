@@ -86,6 +86,8 @@ class MemberFolder {
   Result<MemberSeed> read_seed() const;
   Result<std::shared_ptr<wallet::Storage>> open_store(const notes::Seed& seed) const;
   uint64_t store_bytes() const;
+  // When its wallet last wrote, if that was open at the host's end.
+  std::optional<std::filesystem::file_time_type> last_write() const;
 
   // The time of the backup that the store last made or came from. It says what to look for, and not
   // that it is there.

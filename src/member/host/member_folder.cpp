@@ -9,6 +9,7 @@
 #include "service/clerks/restore.h"
 #include "service/folder/backup_folder.h"
 #include "service/folder/seed_file.h"
+#include "wallet/store/leftover_log.h"
 
 namespace pledger::host {
 namespace {
@@ -190,6 +191,10 @@ Result<bool> MemberFolder::restore_from(const fs::path& backup, const MemberSeed
     const auto check = [&] { return service::check_backups_store(staged.data(), seed.seed); };
     if (!service::passes_in_two_tries(check)) return false;
     staged.set(Flag::restored);
+    PLEDGER_TRY(service::open_storage(staged.data(), seed.seed).and_then([&](const auto& storage) {
+      return service::AuditTrail::add(
+          *storage, "restored this wallet from the backup " + backup.filename().string());
+    }));
     PLEDGER_TRY(staged.note_last_backup(service::time_of_backup(backup.filename()).value()));
     return true;
   });
@@ -294,6 +299,12 @@ uint64_t MemberFolder::store_bytes() const {
     bytes += missing ? 0 : size;
   }
   return bytes;
+}
+
+std::optional<fs::file_time_type> MemberFolder::last_write() const {
+  std::error_code missing;
+  const fs::file_time_type time = fs::last_write_time(wallet::log_of(data() / kStoreFile), missing);
+  return missing ? std::nullopt : std::optional(time);
 }
 
 fs::path MemberFolder::file_of(Flag flag) const {

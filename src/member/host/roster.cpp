@@ -5,6 +5,7 @@
 #include <future>
 
 #include "base/clocks.h"
+#include "base/parallel.h"
 #include "crypto/random.h"
 
 namespace pledger::host {
@@ -67,7 +68,19 @@ Result<> Roster::load() {
   }
   const auto labels = labels_in(premises_.config.common.data);
   PLEDGER_TRY(labels);
-  for (const std::string& label : *labels) (void)seat(label);
+  struct Found {
+    std::string label;
+    Result<Account::Ptr> account;
+    std::optional<fs::file_time_type> last_write;
+  };
+  std::vector<Found> all(labels->size());
+  for_each_index(all.size(), premises_.threads, [&](size_t index) {
+    const std::string& label = (*labels)[index];
+    all[index] = {label, read_account(label), folder_of(label).last_write()};
+  });
+  // Wallets wake in this order. Thousands may have been open, and those with work wrote last.
+  std::ranges::stable_sort(all, std::greater(), &Found::last_write);
+  for (const Found& found : all) (void)seat(found.label, found.account);
   return {};
 }
 
@@ -82,9 +95,9 @@ std::unique_lock<std::mutex> Roster::turn_of(const std::string& label) {
   return std::unique_lock(turn);
 }
 
-Result<> Roster::claim(const notes::Seed& seed) {
+Result<> Roster::claim(const notes::Address& address) {
   const std::scoped_lock lock(mutex_);
-  if (addresses_.insert(address_from(seed)).second) return {};
+  if (addresses_.insert(address).second) return {};
   return fail("name_taken", "another member of this host has this seed");
 }
 
@@ -93,11 +106,17 @@ void Roster::release(const notes::Seed& seed) {
   addresses_.erase(address_from(seed));
 }
 
+Result<Account::Ptr> Roster::read_account(const std::string& label) const {
+  return folder_of(label).read_seed().map([&](const MemberSeed& own) {
+    return std::make_shared<Account>(premises_.config, label, folder_of(label), own);
+  });
+}
+
 // A member that it cannot seat is listed as unreadable. A crash may have cut a removal short.
-Result<> Roster::seat(const std::string& label) {
-  Result<> seated = folder_of(label).read_seed().and_then([&](const MemberSeed& own) {
-    if (endings_.get()->has_wallet(own.sealed)) return folder_of(label).set_aside();
-    return claim(own.seed).map([&] { seat_claimed(label, own); });
+Result<> Roster::seat(const std::string& label, const Result<Account::Ptr>& account) {
+  Result<> seated = account.and_then([&](const Account::Ptr& own) {
+    if (endings_.get()->has_wallet(own->sealed_seed)) return own->folder.set_aside();
+    return claim(address_of(own->key)).map([&] { seat_claimed(own); });
   });
   if (seated) return seated;
   spdlog::error("member {}: {}", label, seated.error().message);
@@ -106,9 +125,8 @@ Result<> Roster::seat(const std::string& label) {
   return seated;
 }
 
-Account::Ptr Roster::seat_claimed(const std::string& label, const MemberSeed& seed) {
-  const MemberFolder folder = folder_of(label);
-  const auto account = std::make_shared<Account>(premises_.config, label, folder, seed);
+Account::Ptr Roster::seat_claimed(const Account::Ptr& account) {
+  const MemberFolder& folder = account->folder;
   const bool was_awake = folder.is_set(Flag::awake);
   if (was_awake || folder.is_set(Flag::changed)) account->note_change();
   Host& host = *premises_.host;
@@ -116,8 +134,8 @@ Account::Ptr Roster::seat_claimed(const std::string& label, const MemberSeed& se
       host.add(Tenant::member_for(premises_, account, make_plugins_), seated_++ % host.lanes());
   if (was_awake) host.wake(account->seat);
   const std::scoped_lock lock(mutex_);
-  unreadable_.erase(label);
-  return accounts_[label] = account;
+  unreadable_.erase(account->label);
+  return accounts_[account->label] = account;
 }
 
 Account::Ptr Roster::find(std::string_view label) const {
@@ -147,14 +165,16 @@ Result<Account::Ptr> Roster::add(const std::string& label, const notes::Seed& se
   if (member != nullptr && member->role == notes::Role::bank)
     return fail("not_allowed", "this is a bank's seed, and a host holds no bank's wallet");
   const auto turn = turn_of(label);
-  PLEDGER_TRY(claim(seed));
+  PLEDGER_TRY(claim(address_from(seed)));
   const service::Repair first{.administrator = administrator,
                               .is_restore = !store.empty(),
                               .issued_at = (*head)->header.end};
   const Result<MemberSeed> made =
       folder_of(label).create(seed, first, store, id_of(premises_.materials.charter));
   if (!made) release(seed);
-  return made.map([&](const MemberSeed& own) { return seat_claimed(label, own); });
+  return made.map([&](const MemberSeed& own) {
+    return seat_claimed(std::make_shared<Account>(premises_.config, label, folder_of(label), own));
+  });
 }
 
 void Roster::shut(const Account& account, Error why) {

@@ -49,10 +49,12 @@ class Roster {
   std::unique_lock<std::mutex> turn_of(const std::string& label);
   Result<bool> restore_in_turn(const std::string& label);
   Result<> unseat(const std::string& label);
-  Result<> seat(const std::string& label);
-  Result<> claim(const notes::Seed& seed);
+  Result<> seat(const std::string& label) { return seat(label, read_account(label)); }
+  Result<> seat(const std::string& label, const Result<Account::Ptr>& account);
+  Result<Account::Ptr> read_account(const std::string& label) const;
+  Result<> claim(const notes::Address& address);
   void release(const notes::Seed& seed);
-  Account::Ptr seat_claimed(const std::string& label, const MemberSeed& seed);
+  Account::Ptr seat_claimed(const Account::Ptr& account);
   void shut(const Account& account, Error why);
 
   Premises& premises_;

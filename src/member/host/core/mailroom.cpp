@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "crypto/random.h"
+#include "host/core/tag_keys.h"
 #include "ledger/system_fields.h"
 
 namespace pledger::host {
@@ -18,9 +19,10 @@ constexpr uint64_t kMostUndoBytes = 1 << 30;
 constexpr Duration kPauseAfterFalseSeals = std::chrono::seconds(1);
 constexpr Duration kBetweenLooksAtStore = std::chrono::seconds(1);
 
-// What the host knows of recoveries and of validators never goes back.
+// What the host knows of recoveries and of validators never goes back, and tag keys need not.
 bool goes_back(std::string_view table) {
-  return table != kLostHeads && table != "sync.updates" && table != "sync.grounds";
+  return table != kLostHeads && table != kTagKeysTable && table != "sync.updates" &&
+         table != "sync.grounds";
 }
 
 }  // namespace
@@ -61,7 +63,10 @@ void Mailroom::add(Seat seat, const notes::ViewingKey& key) {
 }
 
 void Mailroom::remove(Seat seat) {
-  store_.erase(kEnrolments, encode(members_.at(seat).enrolment.address));
+  const notes::Address address = members_.at(seat).enrolment.address;
+  store_.erase(kEnrolments, encode(address));
+  if (search_) search_->stop_saving_for(address);
+  (void)TagKeys::erase(store_, address);  // `watch_store` reports a failed read.
   members_.erase(seat);
   unpublished_.erase(seat);
   unposted_.erase(seat);
@@ -174,7 +179,7 @@ void Mailroom::read_on() {
   if (!loaded) return stop(loaded.error());
   filing_.emplace(head_, saved_.last_stop);
   if (head_) {
-    search_.emplace(ports_.loop, ports_.workers, ports_.threads);
+    search_.emplace(ports_.loop, ports_.workers, ports_.threads, &store_);
     for (auto& [seat, member] : members_) {
       search_->add(seat, member.key);
       member.enrolment.since = std::min(member.enrolment.since, head_->header.number);

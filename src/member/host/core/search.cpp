@@ -1,5 +1,6 @@
 #include "host/core/search.h"
 
+#include "host/core/tag_keys.h"
 #include "notes/channel.h"
 #include "notes/row_search.h"
 
@@ -8,7 +9,9 @@ namespace pledger::host {
 // For one thread at a time.
 class Search::Share {
  public:
-  std::vector<Hit> find(const Keys& new_keys, const SealView& seal) {
+  explicit Share(std::shared_ptr<wallet::Storage> saved) : saved_(std::move(saved)) {}
+
+  Searched find(const Keys& new_keys, const SealView& seal) {
     const bool has_new_members = std::exchange(met_, seal.members) != seal.members;
     if (has_new_members) meet_banks();
     const size_t first_to_meet = has_new_members ? 0 : readers_.size();
@@ -29,7 +32,7 @@ class Search::Share {
         }
       }
     }
-    return hits;
+    return {std::move(hits), std::exchange(new_tag_keys_, {})};
   }
 
  private:
@@ -61,31 +64,38 @@ class Search::Share {
     if (member == nullptr || member->role == notes::Role::bank) return;
     const notes::KeyNumber number = member->number_of(reader.address).value();
     Generation& generation = generations_[number];
+    TagKeys tag_keys(reader.key, member->id);
     if (!std::exchange(reader.is_member, true)) {
+      if (saved_) tag_keys.load(*saved_);
       generation.readers[member->id].push_back(index);
       generation.search.add({member->id, member->id}, notes::Channel::own(reader.key).tag_key());
     }
     reader.is_present = number == member->key_number();
     for (; reader.bank_keys_met < bank_keys_.size(); ++reader.bank_keys_met) {
-      const auto& [bank, keys] = bank_keys_[reader.bank_keys_met];
-      if (const auto channel = notes::Channel::from(bank, keys, reader.key, member->id))
-        generation.search.add({bank, member->id}, channel->tag_key());
+      const BankKey& bank = bank_keys_[reader.bank_keys_met];
+      if (const auto key = tag_keys.from(bank))
+        generation.search.add({bank.bank, member->id}, *key);
     }
+    if (auto row = saved_ ? tag_keys.new_row() : std::nullopt)
+      new_tag_keys_.emplace_back(reader.address, std::move(*row));
   }
 
+  const std::shared_ptr<wallet::Storage> saved_;
+  std::vector<std::pair<notes::Address, wallet::Row>> new_tag_keys_;
   std::map<notes::MemberId, notes::KeyNumber> keys_met_;
-  std::vector<std::pair<notes::MemberId, notes::PublicKeys>> bank_keys_;
+  std::vector<BankKey> bank_keys_;
   std::vector<Reader> readers_;
   std::map<notes::KeyNumber, Generation> generations_;
   notes::Registry::Ptr met_;
 };
 
-Search::Search(Loop& loop, Workers& workers, size_t shares)
-    : loop_(loop), workers_(workers), shares_(shares), new_keys_(shares) {
-  for (auto& share : shares_) share = std::make_shared<Share>();
+Search::Search(Loop& loop, Workers& workers, size_t shares, wallet::Store* store)
+    : loop_(loop), workers_(workers), store_(store), shares_(shares), new_keys_(shares) {
+  for (auto& share : shares_) share = std::make_shared<Share>(store ? store->storage() : nullptr);
 }
 
 void Search::add(Seat seat, const notes::ViewingKey& key) {
+  unsaved_.erase(address_of(key));
   new_keys_[keys_added_++ % shares_.size()].emplace_back(seat, key);
 }
 
@@ -105,8 +115,12 @@ void Search::begin_job() {
   }
 }
 
-void Search::on_share_searched(const std::vector<Hit>& hits) {
-  std::ranges::copy(hits, std::back_inserter(jobs_.front().hits));
+void Search::on_share_searched(Searched searched) {
+  for (auto& [member, row] : searched.tag_keys) {
+    if (!unsaved_.contains(member))
+      store_->put(kTagKeysTable, std::move(row.key), std::move(row.value));
+  }
+  std::ranges::copy(searched.hits, std::back_inserter(jobs_.front().hits));
   if (--shares_left_ > 0) return;
   Job job = std::move(jobs_.front());
   jobs_.pop_front();

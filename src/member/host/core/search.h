@@ -2,9 +2,11 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "base/loop.h"
 #include "host/core/mail.h"
+#include "wallet/store/store.h"
 
 namespace pledger::host {
 
@@ -20,10 +22,13 @@ class Search {
     auto operator<=>(const Hit&) const = default;
   };
 
-  Search(Loop& loop, Workers& workers, size_t shares);
+  // With `store` it saves the keys that it has to make, and uses those that are there. See TagKeys.
+  Search(Loop& loop, Workers& workers, size_t shares, wallet::Store* store = nullptr);
 
   // It counts from the next call of `find`. The key may be admitted later. A bank's finds nothing.
   void add(Seat seat, const notes::ViewingKey& key);
+  // Saves no more keys for that member, unless it is added again. Its rows are still found.
+  void stop_saving_for(const notes::Address& member) { unsaved_.insert(member); }
   // The hits are in row order, and the answers in the order of the calls. The seals must be of one
   // chain.
   void find(SharedSeal seal, Callback<std::vector<Hit>> done);
@@ -31,6 +36,10 @@ class Search {
  private:
   class Share;
   using Keys = std::vector<std::pair<Seat, notes::ViewingKey>>;
+  struct Searched {
+    std::vector<Hit> hits;
+    std::vector<std::pair<notes::Address, wallet::Row>> tag_keys;
+  };
   struct Job {
     SharedSeal seal;
     Callback<std::vector<Hit>> done;
@@ -38,10 +47,12 @@ class Search {
   };
 
   void begin_job();
-  void on_share_searched(const std::vector<Hit>& hits);
+  void on_share_searched(Searched searched);
 
   Loop& loop_;
   Workers& workers_;
+  wallet::Store* const store_;
+  std::set<notes::Address> unsaved_;
   std::vector<std::shared_ptr<Share>> shares_;
   std::vector<Keys> new_keys_;  // By share.
   size_t keys_added_ = 0;
