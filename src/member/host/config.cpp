@@ -31,8 +31,7 @@ config::Settings settings_of(Config& config) {
       {"member_store_mib", &config.member_store_mib,
        "A member whose store is larger can enter no more requests."}};
   const auto applies = [](const config::Setting& setting) {
-    constexpr std::array kOnlyAlone{"feed", "remote_provers", "prover_key", "prover_certificates"};
-    return std::ranges::count(kOnlyAlone, setting.key) == 0;
+    return std::string_view(setting.key) != "feed";
   };
   std::ranges::copy_if(settings_of(config.common), std::inserter(settings, settings.begin() + 1),
                        applies);

@@ -46,7 +46,9 @@ std::string metrics_of(Premises& premises, const Roster& roster, BackupRound& ba
   add("provers_busy", premises.host->provers().busy, "Proofs under way.");
   add("wallets_awaiting_prover", premises.host->provers().waiting,
       "Wallets in the provers' queue.");
-  add("provers", premises.prover_count, "The most proofs at once.");
+  const size_t remote_cores = premises.host->provers().remote_cores;
+  add("provers", premises.prover_count + remote_cores, "The most proofs at once.");
+  add("remote_provers", remote_cores, "Those of them that are on other machines.");
   add("requests_total", sum.requests, "Requests that got their outcome.");
   add("proofs_total", sum.proofs, "Proofs that were started.");
   add("calls_limited_total", sum.calls_limited, "Calls that were past a member's limit.");

@@ -33,6 +33,10 @@ Result<> Premises::open() {
   if (!mail && mail.error().code == "in_use")
     return fail("in_use", "another host is running on " + config.common.data.string());
   if (!mail) return fail(fault_of_mail());
+  if (!config.common.remote_provers.empty()) {
+    remote_provers_.emplace(config.common.remote_provers, materials.provers_tls, threads,
+                            [this](size_t cores) { host->set_remote_cores(cores); });
+  }
   auto& for_mail = *transports_.emplace_back(wallet::open_https_transport(reading, endpoints));
   Ports ports{{reading, searching, threads, for_mail, validators, consortium::check_acts},
               *mail,
@@ -40,11 +44,13 @@ Result<> Premises::open() {
               disk,
               opening,
               building,
-              {provers, prover_, prover_count, config.member_provers, config.common.proving_time}};
+              {provers, prover_, prover_count, config.member_provers, config.common.proving_time,
+               remote_provers_ ? &*remote_provers_ : nullptr}};
   for (net::EventLoop& lane : lanes)
     ports.lanes.push_back({lane, *transports_.emplace_back(switchboard_.extension_on(lane))});
   spdlog::info("keeping up to {} wallets open", config.open_wallets);
   host.emplace(ports, Options{config.open_wallets, config.linger});
+  if (remote_provers_) remote_provers_->start();
   return {};
 }
 
@@ -71,6 +77,7 @@ Result<> Premises::start() {
 void Premises::stop() {
   stopping.request_stop();
   switchboard_.stop();
+  if (remote_provers_) remote_provers_->stop();
   reading.stop();
   for (net::EventLoop& lane : lanes) lane.stop();
   provers.stop();

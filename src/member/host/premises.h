@@ -5,6 +5,7 @@
 #include "consortium/api/chronicle.h"
 #include "host/config.h"
 #include "host/core/host.h"
+#include "host/remote_provers.h"
 #include "host/switchboard.h"
 #include "host/turns.h"
 #include "net/yielding_pool.h"
@@ -57,6 +58,7 @@ struct Premises {
   const proof::MockProver prover_;
   std::vector<std::unique_ptr<wallet::Transport>> transports_;
   Switchboard switchboard_{endpoints};
+  std::optional<RemoteProvers> remote_provers_;
   consortium::Chronicle own_chronicle_;
   Latest<consortium::Chronicle> chronicle_;
 

@@ -21,10 +21,10 @@ void SpreadProving::add(std::unique_ptr<Link> link) {
   poll(remotes_.emplace_back(Remote{std::move(link)}));
 }
 
-size_t SpreadProving::slots() const {
-  size_t slots = local_.slots();
-  for (const Remote& remote : remotes_) slots += remote.cores;
-  return slots;
+size_t SpreadProving::remote_cores() const {
+  size_t cores = 0;
+  for (const Remote& remote : remotes_) cores += remote.cores;
+  return cores;
 }
 
 void SpreadProving::prove(const ledger::LedgerId& ledger, wallet::Built built,
@@ -48,7 +48,7 @@ void SpreadProving::poll(Remote& remote) {
 void SpreadProving::set_aside(Remote& remote, const Error& error) {
   remote.cores = 0;
   if (std::exchange(remote.is_reported, true)) return;
-  spdlog::warn("going on with {} cores, and without the prover at {}: {}", slots(),
+  spdlog::warn("going on with {} remote cores, and without the prover at {}: {}", remote_cores(),
                remote.link->name(), error.message);
 }
 

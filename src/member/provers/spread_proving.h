@@ -20,7 +20,8 @@ class SpreadProving final : public wallet::Proving {
   // The worker's cores count once it has answered.
   void add(std::unique_ptr<Link> link);
 
-  size_t slots() const override;
+  size_t remote_cores() const;
+  size_t slots() const override { return local_.slots() + remote_cores(); }
   Duration proof_time() const override { return local_.proof_time(); }
   void prove(const ledger::LedgerId& ledger, wallet::Built built,
              Callback<Result<ledger::Transaction>> done) override;

@@ -14,7 +14,7 @@ class FairCores::Queue {
     auto operator<=>(const Place&) const = default;
   };
 
-  explicit Queue(size_t cores) : limit_(cores) {}
+  explicit Queue(size_t cores) : limit_(cores), own_cores_(cores) {}
 
   // Returns nothing if it has taken a core. Otherwise `grant` runs, on any thread, once it has.
   std::optional<Place> take_or_wait(size_t cores_held, Task grant) {
@@ -48,6 +48,14 @@ class FairCores::Queue {
     grant_free_cores(lock);
   }
 
+  void set_remote_cores(size_t cores) {
+    std::unique_lock lock(mutex_);
+    remote_cores_ = cores;
+    limit_.set_most(own_cores_ + cores);
+    grant_free_cores(lock);
+  }
+  size_t remote_cores() const { return remote_cores_; }
+
   void forget_waiters() {
     const std::scoped_lock lock(mutex_);
     waiting_.clear();
@@ -55,7 +63,7 @@ class FairCores::Queue {
 
   Load load() {
     const std::scoped_lock lock(mutex_);
-    return {load_.busy, load_.most_busy, waiting_.size()};
+    return {load_.busy, load_.most_busy, waiting_.size(), remote_cores_};
   }
 
  private:
@@ -70,6 +78,8 @@ class FairCores::Queue {
   }
 
   StartLimit limit_;
+  const size_t own_cores_;
+  std::atomic<size_t> remote_cores_ = 0;
   std::mutex mutex_;
   Load load_;
   uint64_t arrivals_ = 0;
@@ -79,17 +89,33 @@ class FairCores::Queue {
 class FairCores::Share final : public wallet::Proving {
  public:
   Share(Loop& loop, const Options& options, std::shared_ptr<Queue> queue)
-      : loop_(loop), holding_(std::make_shared<Holding>(loop, options, std::move(queue))) {}
+      : loop_(loop),
+        elsewhere_(options.elsewhere),
+        most_for_one_(options.most_for_one),
+        holding_(std::make_shared<Holding>(loop, options, std::move(queue))) {}
 
-  size_t slots() const override { return holding_->pooled.slots(); }
+  size_t slots() const override {
+    return std::min(holding_->pooled.slots() + holding_->queue->remote_cores(), most_for_one_);
+  }
   Duration proof_time() const override { return holding_->pooled.proof_time(); }
 
   void prove(const ledger::LedgerId& ledger, wallet::Built built,
              Callback<Result<ledger::Transaction>> done) override {
-    holding_->pooled.prove(ledger, std::move(built),
-                           [holding = holding_, done = std::move(done)](auto proved) mutable {
-                             done(std::move(proved));
-                           });
+    if (elsewhere_ == nullptr || holding_->queue->remote_cores() == 0)
+      return prove_here(holding_, ledger, std::move(built), std::move(done));
+    auto on_answer = [&loop = loop_, holding = holding_, ledger, built, began = loop_.now(),
+                      done = std::move(done)](Result<ledger::Transaction> proved) mutable {
+      if (!proved) return prove_here(holding, ledger, std::move(built), std::move(done));
+      holding->last_proof_time = loop.now() - began;
+      done(std::move(proved));
+    };
+    elsewhere_->prove(
+        ledger, std::move(built),
+        [&loop = loop_, on_answer = std::move(on_answer)](auto proved) mutable {
+          loop.post([on_answer = std::move(on_answer), proved = std::move(proved)]() mutable {
+            on_answer(std::move(proved));
+          });
+        });
   }
 
   Core take_core(Task try_again) override {
@@ -106,7 +132,7 @@ class FairCores::Share final : public wallet::Proving {
   }
 
   void on_made(Duration took) override {
-    holding_->queue->on_made(took - holding_->pooled.last_proof_time());
+    holding_->queue->on_made(took - holding_->last_proof_time);
   }
 
  private:
@@ -115,14 +141,25 @@ class FairCores::Share final : public wallet::Proving {
         : workers(loop, options.workers),
           pooled(loop, workers, options.prover, std::min(options.cores, options.most_for_one),
                  options.proof_time),
-          queue(std::move(queue)) {}
+          queue(std::move(queue)),
+          last_proof_time(options.proof_time) {}
 
     ContainedWorkers workers;
     wallet::PooledProving pooled;
     const std::shared_ptr<Queue> queue;
+    Duration last_proof_time;
     size_t cores = 0;
     std::optional<Queue::Place> place;
   };
+
+  static void prove_here(const std::shared_ptr<Holding>& holding, const ledger::LedgerId& ledger,
+                         wallet::Built built, Callback<Result<ledger::Transaction>> done) {
+    holding->pooled.prove(ledger, std::move(built),
+                          [holding, done = std::move(done)](auto proved) mutable {
+                            holding->last_proof_time = holding->pooled.last_proof_time();
+                            done(std::move(proved));
+                          });
+  }
 
   static Core taken_from(const std::shared_ptr<Queue>& queue) {
     return {queue.get(), [queue](void*) { queue->give_back(); }};
@@ -144,6 +181,8 @@ class FairCores::Share final : public wallet::Proving {
   }
 
   Loop& loop_;
+  ProofsElsewhere* const elsewhere_;
+  const size_t most_for_one_;
   const std::shared_ptr<Holding> holding_;
   const std::shared_ptr<Share*> self_ = std::make_shared<Share*>(this);
   Task try_again_;
@@ -158,6 +197,8 @@ FairCores::~FairCores() { queue_->forget_waiters(); }
 std::unique_ptr<wallet::Proving> FairCores::share_on(Loop& loop) const {
   return std::make_unique<Share>(loop, options_, queue_);
 }
+
+void FairCores::set_remote_cores(size_t cores) { queue_->set_remote_cores(cores); }
 
 FairCores::Load FairCores::load() const { return queue_->load(); }
 

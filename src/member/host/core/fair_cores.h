@@ -8,6 +8,15 @@
 
 namespace pledger::host {
 
+// Cores on other machines. Any thread may use it, and `done` may run on any.
+class ProofsElsewhere {
+ public:
+  virtual ~ProofsElsewhere() = default;
+  // It fails at once if none of them is free.
+  virtual void prove(const ledger::LedgerId& ledger, wallet::Built built,
+                     Callback<Result<ledger::Transaction>> done) = 0;
+};
+
 // A core that comes free goes to the waiting wallet that has the fewest, and among those to the one
 // that has waited longest. Some stay unused while the host is overloaded: see StartLimit.
 // Thread-safe.
@@ -18,12 +27,14 @@ class FairCores {
     const proof::Prover& prover;
     size_t cores = 1;
     size_t most_for_one = 8;
-    Duration proof_time{};  // As for wallet::PooledProving.
+    Duration proof_time{};                 // As for wallet::PooledProving.
+    ProofsElsewhere* elsewhere = nullptr;  // Tried first, since the host's own cores also serve.
   };
   struct Load {
     size_t busy = 0;
     size_t most_busy = 0;
     size_t waiting = 0;  // Wallets.
+    size_t remote_cores = 0;
   };
 
   explicit FairCores(const Options& options);
@@ -32,6 +43,7 @@ class FairCores {
 
   // For one wallet on that loop. A proof that outlives it keeps its core until it ends.
   std::unique_ptr<wallet::Proving> share_on(Loop& loop) const;
+  void set_remote_cores(size_t cores);
   Load load() const;
 
  private:

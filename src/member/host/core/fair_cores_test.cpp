@@ -9,7 +9,7 @@ namespace {
 
 class FairCoresTest : public ::testing::Test, public pool::TestWorld {
  protected:
-  const FairCores cores{{loop, ledger.prover(), 3, 2, std::chrono::seconds(1)}};
+  FairCores cores{{loop, ledger.prover(), 3, 2, std::chrono::seconds(1)}};
 };
 
 TEST_F(FairCoresTest, AFreeCoreGoesToTheMemberWithTheFewestThoughItAskedLast) {
@@ -29,6 +29,23 @@ TEST_F(FairCoresTest, AFreeCoreGoesToTheMemberWithTheFewestThoughItAskedLast) {
     loop.run_for(std::chrono::milliseconds(1));
   }
   EXPECT_EQ(served, (std::vector{quiet.get(), busy.get()}));
+}
+
+TEST_F(FairCoresTest, WorkersCoresCountOnlyWhileTheyAreThere) {
+  const auto member = cores.share_on(loop);
+  std::vector<wallet::Proving::Core> held;
+  std::function<void()> take_all = [&] {
+    while (auto core = member->take_core(take_all)) held.push_back(core);
+  };
+  take_all();
+  EXPECT_EQ(held.size(), 3U);
+  cores.set_remote_cores(4);
+  loop.run_for(std::chrono::milliseconds(1));
+  EXPECT_EQ(held.size(), 7U);
+  cores.set_remote_cores(0);
+  held.clear();
+  loop.run_for(std::chrono::milliseconds(1));
+  EXPECT_EQ(held.size(), 3U);
 }
 
 TEST_F(FairCoresTest, OneMemberMayNotUseThemAll) { EXPECT_EQ(cores.share_on(loop)->slots(), 2U); }

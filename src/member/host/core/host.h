@@ -58,6 +58,7 @@ class Host {
 
   const Tally& tally() const { return tally_; }
   FairCores::Load provers() const { return cores_->load(); }
+  void set_remote_cores(size_t cores) { cores_->set_remote_cores(cores); }
   // Only on the loop of `reading`.
   Mailroom& mailroom() { return mailroom_; }
 

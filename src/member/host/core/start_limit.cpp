@@ -21,6 +21,11 @@ constexpr double kLeast = 64;
 
 }  // namespace
 
+void StartLimit::set_most(size_t most) {
+  if (get() >= std::min(most_, most)) limit_ = static_cast<double>(most);
+  most_ = most;
+}
+
 void StartLimit::on_made(Duration held_up, size_t in_the_making) {
   if (held_up > kBearable)
     limit_ = std::min(limit_, kRoomAtFirst * static_cast<double>(in_the_making));

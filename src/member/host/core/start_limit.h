@@ -14,6 +14,8 @@ class StartLimit {
   explicit StartLimit(size_t most) : most_(most), limit_(static_cast<double>(most)) {}
 
   size_t get() const { return static_cast<size_t>(limit_); }
+  // Cores have come or gone. A limit that had not fallen follows at once.
+  void set_most(size_t most);
   // A transaction is ready to send. It waited this long for threads and the disk, besides the time
   // of its proof.
   void on_made(Duration held_up, size_t in_the_making);
