@@ -1,6 +1,6 @@
 # PAGE-15: smaller faults of the page
 
-These were found in a browser. This file has those about uploads, joining, governance and messages. Those about loans, consents and hosts are recorded with their own fixes.
+These were found in a browser. This file has those about uploads, joining, governance, messages, consents and hosts. Those about loans are recorded with their own fixes.
 
 | How it showed | Fix | Test |
 | --- | --- | --- |
@@ -15,3 +15,6 @@ These were found in a browser. This file has those about uploads, joining, gover
 | A recovery's list showed a grant twice, and an act as $0.00 | A request that was answered and is dropped has one row, and an act has no amount | `as_it_is_test.py`, with a made-up list |
 | "José" was refused by a message that allows letters | The message names the letters. Names stay ASCII, so that no clerk's can be made to look like another's | |
 | Messages were the parser's own, as in "The expect rows must be a whole number from 0 to 4294967295" | The page uses its own names for fields, and drops a bound that only a program could reach | `saved_answers_test.py` |
+| The page did not say what to do about an only approver who will not consent to her removal | The refusal names `end-approvals`. The consent stays, or one administrator could be both clerks | `oversight_test.py` |
+| A host's restore of a wallet was not in its audit trail | The restore writes an entry that names the backup | `joining_page_test.py` |
+| A hosted firm's Backups card showed the host's folder | It says "at your host" | The same |

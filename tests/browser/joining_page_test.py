@@ -148,6 +148,8 @@ class RecoverySheetTest(unittest.TestCase):
         self.reset()
         self.page.go("Clerks")
         self.page.expect("replaced since: ann. ", "#old-passwords")
+        self.page.expect("restored this wallet from the backup")
+        self.page.expect("The newest is .* at your host", "#backups")
 
 
 if __name__ == "__main__":
