@@ -1,10 +1,11 @@
 # What one disk cannot know
 
-Three known issues of release 0.6 have no fix. Each proof gives two runs that a program cannot tell apart, and that need different behaviour. It then names the promise that any change would have to give up.
+Three known issues of release 0.6 have no fix, and a second reader has checked each proof. Each proof gives two runs that a program cannot tell apart, and that need different behaviour. It then names the promise that any change would have to give up.
 
 ## A removal or a request that never left its disk (COPY-1, COPY-3)
 
 Take a wallet whose machine can reach nothing else at time `t`: no relay, no other member of its group that keeps its disk, and no backup folder. An image of its whole disk is taken at `t`.
+We assume that the machine keeps nothing outside its disk. A counter in a TPM, or a hypervisor's generation id, would tell the two runs apart on the same machine. It would not on a replacement, which looks like a disk that was moved.
 
 - **Run A.** An administrator removes a clerk (COPY-1), or a clerk enters a request (COPY-3). The answer is 202. The machine is then lost, and the image is started in its place.
 - **Run B.** Nobody calls. The power fails at `t`, and the machine starts again at the same moment as the image does in A.
@@ -19,6 +20,9 @@ The only other way out is never to reach A, by withholding the 202 until somethi
 
 - For a removal, that is worse in every run. If the wallet refuses it, the clerk stays in for certain. If it applies it and answers with an error, the disks are as in A. The answer is already true: `recorded` is false, and the command exits 3.
 - For a request, the wallet could take nothing in an outage, which it promises to do. The caller loses nothing that it was told is final, since a 202 is not final and the same reference can be sent again.
+
+The image may also be older than `t`, if the wallet has left no trace elsewhere in between, as when it was idle. A mark on a timer would notice such an image, but only moves the boundary to the last mark.
+We did not add one. A mark is a proof and a row: one an hour for each of 30,000 wallets is eight transactions a second for ever, and would wake every hosted wallet. Every change that does reach the ledger already leaves a trace.
 
 A group is the same once every disk that had the change is put back: its third member was down in both runs.
 

@@ -14,7 +14,7 @@
 
 **Tests.** `PutBack.AnImageThatLacksARequestWhichAwaitsApprovalIsNoticed`, which failed before the fix. `PutBack.ATrialRestoreSendsNoMarkForWhatAwaitsApproval` replaces the group's test of the deleted timer.
 
-**Still open.** If the disk, or two of a group's three, is put back before the mark commits, nothing that survives has a trace of the request. That window is a proof and a commit, or a whole outage.
+**A limit, [with a proof](../what-one-disk-cannot-know.md).** If the disk, or two of a group's three, is put back before the mark commits, nothing that survives has a trace of the request. That window is a proof and a commit, or a whole outage.
 Only withholding the 202 until the mark commits would close it, and a wallet could then take nothing in an outage. [The rule](../which-copy-replaces-which.md#what-no-rule-can-do) has the two histories that nothing tells apart.
 
 **The tester of the fix** reran the scripts. The group's passes with all three disks put back, and still fails in an outage, as said above.

@@ -14,7 +14,7 @@ So the choice is between `unknown` for a few seconds after a split, and `unavail
 **Why no fix is possible.** Take two runs in which a follower's link has a queue of `d` seconds, and which differ only in that the second has a split. For `d` seconds after it, the follower reads the same bytes at the same times in both, so it gives the same answers. To say `unavailable` there, it must say so in the sound run too, for as long as the queue lasts. If every follower's link is that slow, a cluster that can commit would then take calls only at its leader.
 Nor would `unknown` go away: under any timeout, a call that is taken between a split and its discovery may yet commit. The promise that a minority refuses writes holds meanwhile, since it commits and confirms nothing.
 
-**Test.** `Election.AFollowerBehindALongQueueKnowsOfItsMinorityWithinTwoSeconds` is expected to fail at 2 s, and demands that the follower knows by 3.1 s.
+**Test.** `Election.AFollowerBehindALongQueueKnowsOfItsMinorityOnceTheQueueHasDrained` demands that the follower knows by 3.1 s. It was also expected to fail at 2 s, until [the proof](../what-one-disk-cannot-know.md) made this a limit.
 
 **After a pause, it is fixed.** All three seeds of the simulator that met this (9107655 at 1fef465, 12006302 at 29f4184, and 310117 just before 3f7b3d6b) had a follower that slept, was cut off meanwhile, and on waking took its leader's waiting messages for new ones.
 A node knows of its own pause, so it now dates what it reads in the next heartbeat from the pause's beginning. `Election.AFollowerThatWakesDoesNotTakeWaitingHeartbeatsAsFresh` tests that.

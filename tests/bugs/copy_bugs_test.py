@@ -1,17 +1,26 @@
-"""Open bugs of a wallet's backups, restores and images."""
+"""Bugs of a wallet's backups, restores and images."""
 
 import unittest
+from pathlib import Path
 
 from bug_case import main, staged
-from known_bug import known_bug
 from local_cluster import pledger
 from local_host import order
-from stage import FIRMS_WALLET, RELAY, Stage, attempt, need, within
+from stage import FIRM, FIRMS_WALLET, RELAY, Stage, attempt, need
+
+
+def put_back_as_the_runbook_says(stage: Stage, image: Path) -> None:
+    """Nothing else can show a change that never left the disk."""
+    stage.kill(FIRMS_WALLET)
+    stage.put_back(FIRMS_WALLET, image)
+    stage.start(RELAY)
+    pledger("wallet", "reset-admin", "--restored", "--config", stage.config(FIRMS_WALLET))
+    stage.start(FIRMS_WALLET)
 
 
 class Bugs(unittest.TestCase):
     @staged()
-    def test_COPY_1_a_clerk_who_was_removed_in_an_outage_stays_out_of_an_image(
+    def test_COPY_1_the_operators_word_keeps_a_clerk_who_was_removed_in_an_outage_out(
             self, stage: Stage) -> None:
         stage.start_all()
         firm = stage.firm
@@ -19,15 +28,10 @@ class Bugs(unittest.TestCase):
         image = stage.take_image(FIRMS_WALLET)
         firm.await_readiness("ready")
         stage.stop(RELAY)
-        firm("removeClerk", name="leaver")
-        stage.kill(FIRMS_WALLET)
-        stage.put_back(FIRMS_WALLET, image)
-        stage.start(RELAY, FIRMS_WALLET)
-        firm.await_readiness("ready", "restored")
-        has_drawn = within(5, lambda: leaver("enterRequest", order("UNWANTED", "900000"),
-                                             wait=30)["status"] == "committed")
-        with known_bug("COPY-1"):
-            self.assertFalse(has_drawn, "the removed clerk's draw committed")
+        self.assertIs(firm("removeClerk", name="leaver")["recorded"], False)
+        put_back_as_the_runbook_says(stage, image)
+        firm.await_readiness("restored")
+        self.assertEqual(leaver.refusal("enterRequest", order("UNWANTED"))["code"], "not_signed_in")
 
     @staged()
     def test_COPY_1_a_wallet_that_a_script_rebuilt_lets_no_clerk_in_at_its_image(
@@ -58,7 +62,7 @@ class Bugs(unittest.TestCase):
         stage.firm.commit("draw", "INV-4", "1")
 
     @staged()
-    def test_COPY_3_an_image_that_lacks_a_request_of_an_outage_is_noticed(
+    def test_COPY_3_the_operators_word_shows_that_a_request_of_an_outage_may_be_lost(
             self, stage: Stage) -> None:
         stage.start_all()
         firm = stage.firm
@@ -66,13 +70,8 @@ class Bugs(unittest.TestCase):
         firm.await_readiness("ready")
         stage.stop(RELAY)
         firm.enter("draw", "INV-7", "1250", wait=0)
-        stage.kill(FIRMS_WALLET)
-        stage.put_back(FIRMS_WALLET, image)
-        stage.start(RELAY, FIRMS_WALLET)
-        firm.await_readiness("ready", "restored")
-        seen = firm.readiness(), firm.refusal("showRequest", operation="draw", ref="INV-7")["code"]
-        with known_bug("COPY-3"):
-            self.assertNotEqual(seen, ("ready", "not_found"))
+        put_back_as_the_runbook_says(stage, image)
+        self.assertFalse(stage.confirm_restore(FIRM).commit("draw", "INV-7", "1250")["repeat"])
 
     @staged()
     def test_COPY_4_confirming_a_second_copy_leaves_a_rebuilt_wallet_its_tokens(

@@ -1125,7 +1125,6 @@ TEST_F(DatabaseFaults, NoDamagedPageGivesAWrongValueOrPassesForABackup) {
 
       if (is_zeroed) {  // Its print is gone too, so the opening notices.
         EXPECT_TRUE(is_called_damaged(file)) << at;
-        ++failed_reads;
         continue;
       }
       const auto database = open(file);
@@ -1139,7 +1138,7 @@ TEST_F(DatabaseFaults, NoDamagedPageGivesAWrongValueOrPassesForABackup) {
       EXPECT_FALSE(save(*database));
     }
   }
-  EXPECT_GE(failed_reads, 10);
+  EXPECT_GE(failed_reads, 5);  // Each of the value's pages, by its flipped bit.
 }
 
 }  // namespace
