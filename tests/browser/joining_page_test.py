@@ -73,6 +73,7 @@ class JoiningPageTest(unittest.TestCase):
 
         def as_bank(number: int, *words: str | Path) -> str:
             return pledger(*words, "--login", cluster.login_file(f"bank-0{number}")).stdout
+        page.expect(".", "#fingerprint")
         host.operate("confirm", "loom", fingerprint := page.text("#fingerprint"))
         page.expect("Now: A bank puts")
         self.assertIn(fingerprint, page.text())

@@ -122,7 +122,7 @@ Result<> MemberFolder::take_place_of(const MemberFolder& old) const {
   const fs::path next = fs::path(old.own_).concat(kSuccessorEnding);
   std::error_code reported_by_rename;
   fs::remove_all(next, reported_by_rename);
-  const Result<> has_room =
+  Result<> has_room =
       is_unsupported
           ? rename_durably(aside, next).and_then([&] { return rename_durably(old.own_, aside); })
           : failure;

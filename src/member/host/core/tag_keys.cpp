@@ -27,7 +27,7 @@ std::optional<notes::TagKey> TagKeys::from(const BankKey& bank) {
   }
   const auto channel = notes::Channel::from(bank.bank, bank.keys, key_, member_);
   if (!channel) return std::nullopt;
-  const notes::TagKey made = channel->tag_key();
+  notes::TagKey made = channel->tag_key();
   made_.push_back({bank.name, made.reveal()});
   return made;
 }
