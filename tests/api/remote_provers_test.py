@@ -87,7 +87,7 @@ class RemoteProversTest(unittest.TestCase):
                 answers.extend(clerks.submit(firm, "enterRequest", draw, wait=60) for firm in firms)
             return any(cpu_ticks(worker) > before + 10 for worker, before in zip(workers, idle))
 
-        for doomed in ([], workers):
+        for doomed in (workers[:0], workers):
             eventually(partial(is_proving_there, list(map(cpu_ticks, workers))), "a proof there")
             for worker in doomed:
                 worker.kill()

@@ -13,7 +13,8 @@ endif()
 
 # The warm heap is mimalloc's, so its test is a program of its own that no sanitizer touches.
 if(PLEDGER_TESTS)
-  add_executable(warm_heap_test testing/warm_heap_test.cpp allocator.cpp attempt.cpp large_array.cpp)
+  add_executable(warm_heap_test testing/warm_heap_test.cpp allocator.cpp attempt.cpp cores.cpp
+                                large_array.cpp)
   target_include_directories(warm_heap_test PRIVATE ${PLEDGER_INCLUDE_ROOTS})
   target_compile_definitions(warm_heap_test PRIVATE PLEDGER_MIMALLOC)
   target_compile_options(warm_heap_test PRIVATE -fno-sanitize=all)
