@@ -46,6 +46,11 @@ def restart_with_clock(watched: Watched, name: str, offset_s: int) -> None:
     run(*wrong_clock(offset_s), PLEDGER, "cluster", "start", watched.folder, "--only", name)
 
 
+def put_two_clocks_forward(watched: Watched) -> None:
+    for name in VALIDATORS[:2]:
+        restart_with_clock(watched, name, 3600)
+
+
 def trouble_a_host(watched: Watched) -> None:
     watched.host.await_all_asleep()
     (watched.host.folder / "data/members/m2/data/wallet.db").write_bytes(b"damaged")
@@ -224,8 +229,7 @@ STORIES = {
     "wrong-clock": Story({"ValidatorClockWrong"},
                          lambda watched: restart_with_clock(watched, VALIDATORS[2], 3600)),
     "wrong-clocks": Story({"ValidatorClockWrong", "ValidatorClocksWrong"},
-                          lambda watched: [restart_with_clock(watched, name, 3600)
-                                           for name in VALIDATORS[:2]], {"validators": 5}),
+                          put_two_clocks_forward, {"validators": 5}),
     "old-certificate": Story({"CertificateExpiring"}, expect_three_expiring,
                              {"prepare": renew_a_year_ago}),
     "no-backups": Story({"BackupOld"}, options={"prepare": set_wallets(backup_folder="")}),
