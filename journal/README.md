@@ -18,8 +18,6 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [ANSWER-48: a stop waits behind a parked acceptance](bugs/ANSWER-48-a-stop-waits-behind-a-parked-acceptance.md) | Fixed in part |
 | [ANSWER-53: a file of 200,000 draws had not ended after 160 s](bugs/ANSWER-53-a-long-file-of-uuids.md) | Fixed in part |
 | [CELL-5: rows whose remark said "already paid" were financed with no question](bugs/CELL-5-remarks-were-ignored-unasked.md) | Fixed in part |
-| [COPY-1: an old image let ended credentials act](bugs/COPY-1-old-credentials-in-an-image.md) | Fixed in part |
-| [COPY-3: an image lost a request that awaited approval, and said `ready`](bugs/COPY-3-images-lost-held-requests-unnoticed.md) | Fixed in part |
 | [COPY-4: sound copies ended each other's tokens](bugs/COPY-4-sound-copies-ended-each-others-tokens.md) | Fixed in part |
 | [EPOCH-5: a wallet erased its notes to read a history that was gone](bugs/EPOCH-5-notes-erased-for-a-history-that-is-gone.md) | Fixed in part |
 | [GUARD-6: a replaced key showed later bids and pledges](bugs/GUARD-6-what-a-replaced-key-shows.md) | Fixed under `pledge/2` |
@@ -181,6 +179,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [guarding-the-store](guarding-the-store.md) | Put a guard under SQLite, which remembers failed syncs and checks pages, and read its log first | Yes |
 | [prints-of-pages](prints-of-pages.md) | Check the state of every page that is read, against a sum in the store's first page | Yes |
 | [what-one-disk-cannot-know](what-one-disk-cannot-know.md) | Proofs that COPY-3, READ-1 and the rest of COPY-1 have no fix | Yes |
+| [towards-a-replicated-host](towards-a-replicated-host.md) | Skip a group's needless confirmation, save a host's tag keys, and give hosts remote provers | Yes |
 | [a-damaged-disk-is-one-crash](a-damaged-disk-is-one-crash.md) | A damaged inode stops its node until `fsck`, and a sync's read-back is never off in silence | Yes |
 | [declared-succession](declared-succession.md) | A restored store declares whose place it takes, and the ledger dates the operator's credentials | Yes |
 | [which-copy-replaces-which](which-copy-replaces-which.md) | Six lines say when a store is outdated, and a model checks them. A restarted wallet catches up first | Yes |
@@ -274,6 +273,8 @@ These were reported as bugs. Each file says why the behaviour, or a part of it, 
 
 | Bug | State |
 | --- | --- |
+| [COPY-1: an old image let ended credentials act](bugs/COPY-1-old-credentials-in-an-image.md) | Fixed, apart from a limit that has a proof |
+| [COPY-3: an image lost a request that awaited approval, and said `ready`](bugs/COPY-3-images-lost-held-requests-unnoticed.md) | A limit that has a proof |
 | [CORE-7: the removal of a validator waits for holders of old history](bugs/CORE-7-removal-waits-for-holders.md) | Kept by design |
 | [CORE-14: founders on old disks beat the joiners' next dial, and the joiners then erased the true ledger](bugs/CORE-14-joiners-that-redial-slowly.md) | Fixed within the ledger's bound on old disks |
 | [GUARD-14: an image from before an unmarked change brings a clerk back](bugs/GUARD-14-image-before-an-unmarked-change.md) | A stated limit |
@@ -285,7 +286,7 @@ These were reported as bugs. Each file says why the behaviour, or a part of it, 
 | [OPS-36: a sound store is called damaged after a forbidden return to 0.3](bugs/OPS-36-false-damage-after-a-way-back.md) | Kept by design |
 | [OPS-55: an interrupted `validator init` often cannot be run again](bugs/OPS-55-an-interrupted-init.md) | Kept by design |
 | [OPS-67: a backup by hand could leave no room for the scheduled ones](bugs/OPS-67-no-room-after-a-backup-by-hand.md) | Kept by design |
-| [READ-1: a follower behind a long queue is slow to know that it is in a minority](bugs/READ-1-a-minority-that-hears-late.md) | Open. The one cure stops a congested follower |
+| [READ-1: a follower behind a long queue is slow to know that it is in a minority](bugs/READ-1-a-minority-that-hears-late.md) | A limit that has a proof |
 | [REC-53: a payment's id must be typed as it is, and a command may call its own entry a repeat](bugs/REC-53-two-answers-that-are-kept.md) | Kept by design |
 | [STORE-6: a copy that a wallet ran beside under 0.3 counts as never met](bugs/STORE-6-copies-met-before-the-upgrade.md) | Kept by design |
 
