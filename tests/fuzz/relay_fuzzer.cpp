@@ -121,13 +121,17 @@ void check_if_scan_files(std::string_view path, const net::HttpReply& reply, boo
   PLEDGER_CHECK(seals >= 1 && seals <= range->count);
   range->count = seals;
   // The relay gives whichever certificate it has of these seals. Only a lie may leave it none.
-  if (std::exchange(range->with_certificate, false)) {
+  Bytes truth = body_of(true_feed().answer(0, protocol::feed_path(*range)).value());
+  if (range->with_certificate) {
     const ledger::SharedSet founders = ledger::ValidatorSet::of_founders(true_feed().charter);
     PLEDGER_CHECK(given.certificate ? bool(check_past_certificate(*founders, *given.certificate))
                                     : has_liars);
-    body.resize(body.size() - given.encoded_certificate.size() - sizeof(uint32_t));
+    for (Bytes* whole : {&body, &truth}) {
+      const size_t certificate = protocol::split_feed_files(*whole).value().back().size();
+      whole->resize(whole->size() - certificate - sizeof(uint32_t));
+    }
   }
-  PLEDGER_CHECK(body == body_of(true_feed().answer(0, protocol::feed_path(*range)).value()));
+  PLEDGER_CHECK(body == truth);
 }
 
 void play(const Story& story) {
