@@ -172,7 +172,7 @@ TEST_F(Lookalike, EveryDoorHasTheSameTest) {
   for (const bool is_reversed : {false, true}) {
     for (auto [first, second] : alike) {
       if (is_reversed) std::swap(first, second);
-      SCOPED_TRACE(first + " and " + second);
+      SCOPED_TRACE(fmt::format("{} and {}", first, second));
       // Each way round has an operation of its own, so that its references are free.
       const char* operation = is_reversed ? "repay" : "draw";
       const auto order = [&, sum = std::to_string(++amount)](const std::string& ref) {
