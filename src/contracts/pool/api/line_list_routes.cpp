@@ -171,8 +171,7 @@ void send_lines(const Call::Ptr& call, const LineQuery& query, json view) {
     csv.add(row);
   };
   for (json& line : view["lines"]) add("lent", line);
-  const bool has_all = query.search.empty() && query.only == nullptr;
-  if (!view["lines"].empty()) add(has_all ? "total lent" : "total of all lines", view["totals"]);
+  if (!view["lines"].empty()) add("total lent", view["totals"]);
   for (json& line : view["borrowed"]) add("borrowed", line);
   csv.finish();
 }
