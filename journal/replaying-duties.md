@@ -39,6 +39,19 @@ This removed `is_premature`, `is_sure_to_come`, `duties_end`, the list of waits 
 - A step that does not fit, with nothing awaited, lets duties go, in case the ledger has parted from the record. A payment that had been over its line counted as not fitting, and so let a release go early. A payment may now come back as it did then.
 - A draw-and-pay that had committed and been returned was refused the second time, since the wallet now knew that the line was full. Its bank then waited a day for it. Release 0.6 did the same. It now commits again.
 
+## What fresh seeds found
+
+The first sweep of 10,200 fresh histories had five real failures, all of the busy kind. Six more were the model's own, which took every closed loan for one that nobody may wire.
+
+| Seed | What went wrong | Cure |
+| --- | --- | --- |
+| 1000319 | A spent payback came back only after the last step, and was repaid | The saved answer stays until every lost payback is back |
+| 1004603 | A payment was charged to a payback that had come back early | A step spends later paybacks last |
+| 1004991, 1009547 | A draw that had come after its refund was dropped | It needs only its reversal |
+| 1009115 | A cut had raced a release, and was refused the second time | A cut that had committed commits again |
+
+A second sweep found seed 2001411. A refund that had lacked room was made while another bank's cut was still to come. A new refund now waits for every bank's lost cuts. A seed replays only on the build that found it, so these are not pinned as tests.
+
 ## Options that were not built
 
 | Option | Why not |

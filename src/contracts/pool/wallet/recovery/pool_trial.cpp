@@ -138,18 +138,19 @@ class PoolReplay::PoolTrial final : public wallet::Trial {
     });
   }
 
-  // The borrower's steps may have run ahead of its bank's, so a release or a refund can look
-  // possible on a line that never was in that state.
+  // The borrower's steps may have run ahead of its banks', so a release or a refund can look
+  // possible in a state that never was. A refund may draw, and any bank's cut keeps room from it.
   bool awaits_the_rest_of_its_line(const wallet::Request& duty) const {
-    std::optional<MemberId> bank;
-    const auto& reversals = rules_.book().reversals();
-    if (duty.operation == to_wallet(Operation::release)) bank = duty.to;
-    if (const auto payback = payback_behind(duty); payback && reversals.contains(*payback))
-      bank = reversals.at(*payback).line.lender;
-    return bank &&
-           transfers_.awaits(*bank, UINT64_MAX, [](const auto&, const wallet::Transfer& lost) {
-             return lost.operation == to_wallet(Operation::cut) ||
-                    lost.operation == to_wallet(Operation::reverse);
+    const auto narrows = [](const auto&, const wallet::Transfer& lost) {
+      return lost.operation == to_wallet(Operation::cut) ||
+             lost.operation == to_wallet(Operation::reverse);
+    };
+    if (duty.operation == to_wallet(Operation::release))
+      return transfers_.awaits(*duty.to, UINT64_MAX, narrows);
+    const std::optional<Place> payback = payback_behind(duty);
+    return payback && rules_.book().reversals().contains(*payback) &&
+           std::ranges::any_of(rules_.book().lines(), [&](const auto& line) {
+             return transfers_.awaits(line.first.lender, UINT64_MAX, narrows);
            });
   }
 
