@@ -291,6 +291,14 @@ std::optional<ledger::KeptSeal> Mailroom::recovery_ahead() const {
   return next != nullptr ? std::optional(next->kept) : std::nullopt;
 }
 
+// A later act has kept another history, so no seal of the head's epoch is on the ledger.
+bool Mailroom::is_epoch_passed_over() const {
+  const ledger::Epoch epoch = head_ ? ledger::epoch_start_of(head_->fields).epoch : 0;
+  const ledger::SharedSet validators = ports_.validators->set();
+  const ledger::Recovery* next = validators->recovery_after(epoch);
+  return epoch > 0 && next != nullptr && validators->recovery_after(epoch - 1) == next;
+}
+
 // The sorters may be in the middle of a call, so they go in a later task.
 void Mailroom::on_recovery(bool is_contradicted) {
   if (std::exchange(is_recovering_, true)) return;
@@ -307,8 +315,9 @@ void Mailroom::heed_recovery(bool is_contradicted) {
   store_.when_durable([=, this] {
     if (!store_.is_all_saved()) return heed_recovery(is_contradicted);
     const auto kept = recovery_ahead();
-    const bool has_lost_seals = is_contradicted || (kept && head_->header.number >= kept->number &&
-                                                    ledger::hash_of(head_->header) != kept->hash);
+    const bool has_lost_seals = is_contradicted || is_epoch_passed_over() ||
+                                (kept && head_->header.number >= kept->number &&
+                                 ledger::hash_of(head_->header) != kept->hash);
     if (const Result<> left = has_lost_seals ? leave_lost_seals() : Result<>(); !left)
       return stop(left.error());
     saved_.epoch = ports_.validators->set()->epoch();
@@ -349,6 +358,7 @@ Result<> Mailroom::leave_lost_seals() {
 
 // It tries once. If the histories had parted sooner, reading on meets a contradiction.
 Result<bool> Mailroom::roll_back() {
+  if (is_epoch_passed_over()) return false;
   const ledger::SharedSet validators = ports_.validators->set();
   const ledger::Epoch epoch = ledger::epoch_start_of(head_->fields).epoch;
   const ledger::Recovery& act = *validators->recovery_after(epoch);

@@ -101,6 +101,7 @@ class Mailroom {
   void confirm();
   std::optional<ledger::KeptSeal> recovery_ahead() const;
   void on_recovery(bool is_contradicted);
+  bool is_epoch_passed_over() const;
   void heed_recovery(bool is_contradicted);
   Result<> leave_lost_seals();
   Result<bool> roll_back();
