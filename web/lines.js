@@ -153,14 +153,14 @@ function lentCard(isBank, actionColumn, saveButton, onChange) {
   const moment = dayField("At the end of", "day");
   const filters = filterForm(() => turnTo([]), isBank && choices, moment, saveButton);
   const operationsOn = (line) => [line.stopped ? "resume" : "stop", "cut", "write-off", "terms"];
-  const columns = (shown, isPast) => [
+  const columns = (shown, isOfADay) => [
     memberColumn("Borrower", "received"),
     ...amountColumns(lentAmounts, shown),
-    ...actionColumn(operationsOn, isPast),
+    ...actionColumn(operationsOn, isOfADay),
   ];
   const list = live(
-    ({ lines = [], all, pages, next, whenEmpty, isPast }) => [
-      table(columns(lines, isPast), lines, whenEmpty),
+    ({ lines = [], all, pages, next, whenEmpty, isOfADay }) => [
+      table(columns(lines, isOfADay), lines, whenEmpty),
       (next || pages.length > 0) && [
         hint(`These are ${rangeOf(pages.length * pageSize, all)} of ${count(all, "line")}.`),
         h(
@@ -178,10 +178,10 @@ function lentCard(isBank, actionColumn, saveButton, onChange) {
     return { ...rest, as_of: periodOf("", day).until };
   };
   const query = () => ({ ...choice(), limit: pageSize, after: cursors.at(-1) });
-  const update = ({ lines, count: all, next_after: next, totals, error }, isPast) => {
+  const update = ({ lines, count: all, next_after: next, totals, error }, isOfADay) => {
     const whenEmpty = error ?? (totals.limit === "0.00" ? "A grant opens a line." : "No line matches.");
     if (cursors.length > 0 && lines?.length === 0 && !next) return turnTo([]);
-    list.update({ lines, all, pages: cursors, next, whenEmpty, isPast });
+    list.update({ lines, all, pages: cursors, next, whenEmpty, isOfADay });
   };
   const element = isBank ? card("Lent", filters.element, list.element) : filters.element;
   return { element, update, choice, query };
@@ -195,9 +195,9 @@ export function linesScreen(session, signal) {
     button(actions[operation].label, () => askFor(operation, line, entered.add), {
       "aria-label": `${actions[operation].label} ${line.member}`,
     });
-  // A past day's figures and terms are no ground for a new request.
-  const actionColumn = (operationsOn, isPast) =>
-    session.roles.includes("enter") && !isPast
+  // Another day's figures and terms are no ground for a new request.
+  const actionColumn = (operationsOn, isOfADay) =>
+    session.roles.includes("enter") && !isOfADay
       ? [
           {
             title: "Action",
@@ -206,17 +206,17 @@ export function linesScreen(session, signal) {
           },
         ]
       : [];
-  const borrowedColumns = (lines, isPast) => [
+  const borrowedColumns = (lines, isOfADay) => [
     memberColumn("Bank", "sent"),
     ...amountColumns(borrowedAmounts, lines),
-    ...actionColumn((line) => (line.stopped || line.expired ? [] : ["draw-and-pay"]), isPast),
+    ...actionColumn((line) => (line.stopped || line.expired ? [] : ["draw-and-pay"]), isOfADay),
   ];
   const borrowed = live(
-    ({ borrowed: lines = [], error, isPast }) =>
+    ({ borrowed: lines = [], error, isOfADay }) =>
       (!isBank || lines.length > 0) &&
       card(
         "Borrowed",
-        table(borrowedColumns(lines, isPast), lines, error ?? "No bank has granted a line."),
+        table(borrowedColumns(lines, isOfADay), lines, error ?? "No bank has granted a line."),
       ),
     { id: "borrowed" },
   );
@@ -229,10 +229,10 @@ export function linesScreen(session, signal) {
   const readLines = reportReader("/v1/lines");
   const refresh = keepFresh(signal, async () => {
     const book = await readLines(lent.query);
-    const isPast = Boolean(book.until);
-    lent.update(book, isPast);
+    const isOfADay = Boolean(book.until ?? book.as_of);
+    lent.update(book, isOfADay);
     totals.update(book.totals ?? null);
-    borrowed.update({ borrowed: book.borrowed, error: book.error, isPast });
+    borrowed.update({ borrowed: book.borrowed, error: book.error, isOfADay });
   });
   const reach = live(drawReach, { role: "status" });
   keepFresh(signal, async () => reach.update((await get("/v1/balances")).ledger_reachable));
