@@ -84,6 +84,23 @@ class Bugs(unittest.TestCase):
         firm.commit("repay", "NEW", "5")
         self.assertEqual(firm("showBalances")["drawn"], drawn)
 
+    @staged(validators=5)
+    def test_EPOCH_5_a_host_leaves_an_epoch_that_a_second_act_passes_over(
+            self, stage: Stage) -> None:
+        host = stage.start_with_host()
+        stage.stop(FIRMS_WALLET)
+        firm = Party(host.add("loom", host.seed_of_founder(1)).login_file)
+        with stage.lost_in_a_recovery():
+            for number in range(25):  # So this history is the longer one.
+                stage.bank.commit("draw", f"OLD-{number}", "1")
+                stage.bank.catch_up()
+        firm.commit("draw", "NEW", "1")
+        firm.catch_up()
+        stage.kill(*stage.validators[:2])
+        stage.recover(stage.validators[2:], "--epoch=2")
+        confirm_recovery(firm)
+        self.assertEqual(firm.outcome("draw", "NEW")["status"], "committed")
+
     @staged("--history-notes=100000", "--whole-history-mib=0", validators=9)
     def test_EPOCH_17_a_wallet_that_goes_back_forgets_lost_acts(self, stage: Stage) -> None:
         stage.start_all()
