@@ -74,6 +74,8 @@ It now runs each draw as soon as that is covered, and otherwise the next repayme
 | 6 | 20 ms | 36.8 | 36.8 | 7.05 |
 | | 300 ms | 205 | 197 | 18.0 |
 
+On real processes with the `delay` prover, one run of the first row had a p99 of 1.51 s, and every answer was right. No stream was run across regions.
+
 A transaction must hold its largest request's worth of the limit for a turnaround, which is 1.3 s at one site. So such a stream gets at most 64 requests for each of these, whichever is fewest: the limit divided by the largest request and by a turnaround, the cores divided by a proof's time, and the commits in a second.
 Weaving needs two or three times that least amount, which is why a limit of six draws still falls behind. A relation that checked only the net would reach the bound, but a member with no limit could then get a true receipt for any draw.
 
@@ -91,9 +93,12 @@ Weaving needs two or three times that least amount, which is why a limit of six 
 | Sweep of `judge_sim` | Histories | Failures |
 | --- | --- | --- |
 | Seeds from 7000001, of six kinds | 30,000 | Two faults of the wallet, which are under "What failed", and two of the model |
-| Seeds from 8000001, of seven kinds | 42,000 | Three, all in the model's driver or its excuses |
+| Seeds from 8000001, of eight kinds | 48,000 | Three, all in the model's driver or its excuses |
+| Seeds from 9000001, of three kinds, with the stricter excuse below | 7,500 | None |
+| Seeds from 10000001, of two kinds, on the final code | 3,000 | None |
 
 The model was loosened in four places for those: an acceptance that waits for a seal is not bound, an act just before a request's entry can overtake it, so can a restart beside a colleague, and a retried pair counts as taking cash.
+Two planted faults, which refuse a passed request and forget the bindings at a restart, fail 43 and 11 of 300 histories.
 A second reader then found that it excused a withdrawal as soon as a later request had been entered. It now demands one that was sent and committed, or a restart.
 
 `Runs.FreezesFailuresApprovalsAndRestarts…` demands that more than 500 rows meet a freeze, so that it cannot pass by trying none. Its 400 histories came to have 492, and later 452, with every outcome right.
