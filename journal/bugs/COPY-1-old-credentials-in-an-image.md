@@ -63,5 +63,6 @@ Such a copy's first declaration has the id `unsaid`, and it then draws an id of 
 This is the one place where the rule depends on more than the ledger's order. If it errs, a sound wallet that was stopped, or asleep at a host, loses its tokens, and nobody is let in. `--beside` and `--replace` mean what they did.
 
 Our first version saved the new id lazily. A copy that was stopped at once and restored then declared `unsaid` again, and ended a sound wallet's tokens. The second test below found that.
+It also forgot that the wallet had been running when that reopened after a recovery, which a script of an earlier trial found. A lone wallet now remembers. A group that changes its leader at that moment does not.
 
 **Tests.** `bug_COPY_1_a_wallet_that_a_script_rebuilt_lets_no_clerk_in_at_its_image` fails on 0.6. Its neighbour holds that a running wallet keeps its clerks, also when the copy is confirmed again while it is stopped.

@@ -31,10 +31,20 @@ class Process final : public Server {
   Result<> open() {
     const std::scoped_lock lock(opening_);
     set_serving(false);
+    bool had_caught_up = false;
+    if (runtime_) {
+      runtime_->loop().call(
+          [&] { had_caught_up = runtime_->service().context().restore.has_caught_up(); });
+    }
     runtime_.emplace(config_, [this] { reopening_.run([this] { reopen(); }); });
     const auto storage = open_existing_storage(config_.data, materials_.seed);
     PLEDGER_TRY(storage);
-    return runtime_->open(materials_, make_plugins_(), *storage).map([this] { set_serving(true); });
+    Result<> opened;
+    runtime_->loop().call([&] {  // One task, so that it reads no seal in between.
+      opened = runtime_->open(materials_, make_plugins_(), *storage);
+      if (opened && had_caught_up) runtime_->service().context().restore.note_had_caught_up();
+    });
+    return opened.map([this] { set_serving(true); });
   }
 
   void reopen() {

@@ -53,7 +53,7 @@ class ALapsedConsent : public Consenting {
   }
   // Makes a change with the consent of another approver, if it needs one.
   Response change(std::string_view line, const json& body = {}) {
-    const Response first = call("almighty", line, body);
+    Response first = call("almighty", line, body);
     if (first.code() != "needs_consent") return first;
     const json changes = call("both", "GET /v1/consents").json()["changes"];
     EXPECT_EQ(call("both", "POST /v1/consents", changes.back()).status, 200);

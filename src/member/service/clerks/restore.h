@@ -45,6 +45,9 @@ class Restore {
   // The wallet has read the party's whole past, and that is not empty.
   void on_past_read();
   void on_caught_up();
+  // A wallet that reopens, as after a recovery, has been running all along if it had caught up.
+  bool has_caught_up() const { return has_caught_up_; }
+  void note_had_caught_up() { has_caught_up_ = true; }
   // Call it in the task in which a clerk changes a clerk or the policy. A restored store's first
   // such change, which may be the confirmation, declares it.
   void on_change_by_clerk();
@@ -95,7 +98,7 @@ class Restore {
   std::filesystem::path data_;
   Workers* in_order_;
   Provenance provenance_;
-  bool has_caught_up_ = false;  // Since this start.
+  bool has_caught_up_ = false;  // Since its process started.
   std::shared_ptr<Credentials> credentials_ = std::make_shared<Credentials>();
   std::vector<wallet::StoreId> stores_met_;  // Under release 0.4.
 };
