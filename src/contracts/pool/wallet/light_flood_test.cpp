@@ -110,6 +110,30 @@ struct LightFloodInFormat3 : LightFlood {
   }
 };
 
+// Grants whose hints leave open that they take the whole line. In format 3 they have no watermark,
+// and in format 4 each comes with the reversal of no payback.
+struct OpaqueFlood : LightFlood, ::testing::WithParamInterface<ledger::Format> {
+  OpaqueFlood() : LightFlood(GetParam()) {}
+
+  void opaque_grant() {
+    if (GetParam() == ledger::Format::v3) return grant(kMill);
+    const std::string ref = "O" + std::to_string(++refs);
+    const Plan plan = ledger.plan(
+        kAlder, {{{Operation::grant, ref, {1}, kMill}},
+                 {{Operation::reverse, ref, {}, kMill, 0, pack({.payback = Place{}})}}});
+    ASSERT_EQ(ledger.submit(ledger.prove(kAlder, plan).value())->verdict,
+              ledger::Verdict::committed);
+    ledger.seal();
+  }
+  void opaque_flood() {
+    for (int count = 0; count < 100; ++count) opaque_grant();
+    loop.run_for(1s);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Formats, OpaqueFlood,
+                         ::testing::Values(ledger::Format::v3, ledger::Format::v4));
+
 TEST_F(LightFloodInFormat3, OfGrantsDelaysNoDrawOnceWatermarksAreBelieved) {
   flood();
   expect_prompt_draws(10);
@@ -253,8 +277,8 @@ TEST_F(LightFloodInFormat3, WithoutWatermarksDelaysNoDrawOnOtherRoom) {
   expect_prompt_draws(15);
 }
 
-TEST_F(LightFloodInFormat3, WithoutWatermarksChangesNoCallWhileDrawsWait) {
-  flood_without_watermarks();
+TEST_P(OpaqueFlood, ChangesNoCallWhileDrawsWait) {
+  opaque_flood();
   expect_usual_calls([&] { return next_draw(); });
   EXPECT_FALSE(told.front()->final);
   expect_all_commit();
@@ -267,8 +291,8 @@ TEST_F(LightFlood, ChangesNoCallWhilePairsWait) {
   EXPECT_EQ(mill->counters().proofs_again, 0U);
 }
 
-TEST_F(LightFloodInFormat3, OfAFewRowsAddsNoTransaction) {
-  for (int count = 0; count < 4; ++count) grant(kMill);
+TEST_P(OpaqueFlood, OfAFewRowsAddsNoTransaction) {
+  for (int count = 0; count < 4; ++count) opaque_grant();
   loop.run_for(100ms);
   network.envelopes.clear();
   EXPECT_GT(mill.ask(next_draw()).wait, 2s);
@@ -276,10 +300,10 @@ TEST_F(LightFloodInFormat3, OfAFewRowsAddsNoTransaction) {
 }
 
 // A relay could match a call with the row that has just come.
-TEST_F(LightFloodInFormat3, OfAFewRowsAddsNoCallWhileADrawWaits) {
+TEST_P(OpaqueFlood, OfAFewRowsAddsNoCallWhileADrawWaits) {
   alder.cut_power();
   fetches_fail(true);
-  grant(kMill);
+  opaque_grant();
   loop.run_for(10s);
   const auto calls_in_a_while = [&] {
     network.envelopes.clear();
@@ -292,9 +316,9 @@ TEST_F(LightFloodInFormat3, OfAFewRowsAddsNoCallWhileADrawWaits) {
   EXPECT_FALSE(drawn->final);
 }
 
-TEST_F(LightFloodInFormat3, OfOneRowThatARelayWithholdsSilencesNoWallet) {
+TEST_P(OpaqueFlood, OfOneRowThatARelayWithholdsSilencesNoWallet) {
   fetches_fail(true);
-  grant(kMill);
+  opaque_grant();
   loop.run_for(1s);
   enter_in_turn(1, [&] { return next_draw(); });
   loop.run_for(6s);
@@ -325,8 +349,8 @@ TEST_F(LightFlood, AChangeOfSourceKeepsWhatWasSpentAheadOfTheHead) {
   expect_can_spend_everything(mill);
 }
 
-TEST_F(LightFloodInFormat3, ARecoveryTakesBackStandInsThatWereAheadOfTheHead) {
-  flood_without_watermarks();
+TEST_P(OpaqueFlood, ARecoveryTakesBackStandInsThatWereAheadOfTheHead) {
+  opaque_flood();
   const ledger::SealNumber kept = ledger.seals().size();
   enter_in_turn(15, [&] { return next_draw(); });
   network.recover(kept);
