@@ -50,7 +50,7 @@ The first sweep of 10,200 fresh histories had five real failures, all of the bus
 | 1004991, 1009547 | A draw that had come after its refund was dropped | It needs only its reversal |
 | 1009115 | A cut had raced a release, and was refused the second time | A cut that had committed commits again |
 
-A second sweep found seed 2001411. A refund that had lacked room was made while another bank's cut was still to come. A new refund now waits for every bank's lost cuts. A seed replays only on the build that found it, so these are not pinned as tests.
+A second sweep, of 10,000, had one failure, seed 2001411. A refund that had lacked room was made while another bank's cut was still to come. A new refund now waits for every bank's lost cuts. A seed replays only on the build that found it, so these are not pinned as tests. A third sweep had found nothing when it was stopped after 290 s on four cores, short of its 10,000.
 
 ## Options that were not built
 
