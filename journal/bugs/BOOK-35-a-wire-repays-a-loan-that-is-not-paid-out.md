@@ -1,6 +1,6 @@
 # BOOK-35: a wire repays a loan that is not paid out yet
 
-**Fixed.** On format 3 one rare wire is refused, and must be entered loan by loan.
+**Fixed from format 4, and in part on format 3.** There one rare wire must be entered loan by loan, and a correction can still move a payback to a coming loan.
 
 **How it showed.** A loan was accepted with a value date next week, and was due before the one that was out. Today's wire settled the new loan, and the old one went on accruing: 766.67 of interest where 666.67 was right.
 

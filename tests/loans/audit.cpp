@@ -43,8 +43,9 @@ void audit_payback(const History& history, const json& entry, LineModel& line, C
     const auto paid = std::ranges::count_if(split.shares, is_paid);
     const bool names_another = !asked.loan.empty() && (split.shares.at(0).first != asked.loan ||
                                                        !is_paid(split.shares.at(0)));
-    insist(split.passes_a_coming_loan && (paid > 1 || names_another),
-           "a payback that fits is not refused", entry);
+    insist(
+        !history.goes_by_value_dates() && split.passes_a_coming_loan && (paid > 1 || names_another),
+        "a payback that fits is not refused", entry);
     ++counts["paybacks that no name can steer"];
     return;
   }
