@@ -1,6 +1,7 @@
 # Where the time goes, across five regions
 
 At full size the median request is within 1.07 to 1.24 times its floor. **Every region misses its p99 target, and Dubai's p99 is 22 s.** No machine was busy: they mostly waited, for other regions and for their own earlier transactions. So the next speed work must change how the parts coordinate.
+That run was of release 0.6. A later change has [cut the worst tail](#after-transactions-stopped-waiting-for-each-other) from about 18 s to between 2 and 5 on one machine, and the targets are still missed.
 
 ## The question for many machines
 
@@ -95,7 +96,7 @@ A median validator's memory went from 2.96 to 3.07 GB, a relay's from 0.92 to 1.
 
 | | What | The measurement that shows it | What removing it should give |
 | --- | --- | --- | --- |
-| 1 | **A busy party's proved transactions wait for one another's commits** ([NET-8](bugs/NET-8-a-busy-party-falls-behind-at-a-distance.md)) | `turn` has a p99 of 0.5 to 20 s outside Frankfurt. On one machine, four programs with 20 requests a second waited up to 23 s | The p99 falls to that of the other parties, about 1.8 s. This is all that is beyond twice the limit. **Since this run, c2bae431 has removed much of it** |
+| 1 | **A busy party's proved transactions wait for one another's commits** ([NET-8](bugs/NET-8-a-busy-party-falls-behind-at-a-distance.md)) | `turn` has a p99 of 0.5 to 20 s outside Frankfurt. On one machine, four programs with 20 requests a second waited up to 23 s | The p99 falls to that of the other parties, about 1.8 s. This is all that is beyond twice the limit. **Since this run, [most of it has gone](#after-transactions-stopped-waiting-for-each-other),** but `turn` is still where most of the slowest requests lose most |
 | 2 | **A commit crosses between regions four times, where two would do** | From sending to the receipt, the median is 340, 351, 291 and 243 ms in Singapore, Hong Kong, Dubai and Virginia, against floors of 168, 196, 120 and 95. An origin at home is no quicker than one in Frankfurt | About 150 ms from every such request. Until then even the median misses the target. It gains nothing unless wallets also choose origins at home |
 | 3 | **Wallets choose origins in third regions** | Between 1 and 14% of a region's requests go to a region that is neither their own, nor Frankfurt, nor next door, and take 330 to 550 ms. So from sending to the receipt the p99 is 510 to 540 ms everywhere, and off the peak the whole wait's is 1.5 to 1.6 s | Their p99 falls by 200 to 350 ms |
 | 4 | **The lead stays wherever it was elected** | On these machines the first election chose Hong Kong. On one machine that raised Frankfurt's median from 1.42 to 2.07 s, and nothing moved it | The table above holds only because we moved the lead first |
@@ -133,3 +134,21 @@ Release 0.6 and main at f4142d98 alternated on the same workloads. These are all
 **Only the first three rows are good timings.** From the fourth run on, the machine's cores waited 800 to 1,450 s in all for their host, against under 80 before, and the late packets show it. The rest say only this: a new leader took over 0.8 and 0.9 s after Frankfurt was lost, and degraded links moved no leader.
 
 The tail is much worse here than at full size. A tenth of the parties send the same traffic, through a tenth of the clerks, so many more of them queue as in row 1. One machine is therefore a good place to work on that row.
+
+## After transactions stopped waiting for each other
+
+c2bae431 lets a clerk's transactions be sent without waiting for each other's commits. So 0.6 and main at b5dc0504 alternated three times on the case `world`, with the leader in Frankfurt and a fresh seed for each pair. Main has many other changes too, and we did not measure that one by itself. These are all the runs, and every answer was right.
+
+| Seed | Build | Packets over 5 ms late | All | Frankfurt | Singapore | Hong Kong | Dubai | Virginia |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 710 | 0.6 | 0.00% | 1.59, 18.0 | 1.36, 2.6 | 1.66, 20.3 | 1.65, 19.4 | 1.98, 14.3 | 1.78, 10.1 |
+| | Main | 0.10% | 1.98, 4.8 | 1.93, 5.1 | 1.93, 3.7 | 2.09, 4.7 | 2.12, 5.5 | 1.86, 4.6 |
+| 711 | 0.6 | 0.01% | 1.82, 18.0 | 2.12, 7.0 | 1.78, 18.1 | 1.65, 20.9 | 2.07, 13.2 | 1.63, 10.2 |
+| | Main | 0.00% | 1.39, 2.1 | 1.29, 2.0 | 1.46, 2.2 | 1.47, 2.1 | 1.39, 2.1 | 1.32, 1.9 |
+| 712 | 0.6 | 0.00% | 1.71, 20.2 | 1.41, 3.2 | 1.76, 21.6 | 1.75, 22.4 | 2.25, 14.8 | 2.07, 10.9 |
+| | Main | 0.01% | 1.46, 2.5 | 1.51, 2.9 | 1.52, 2.5 | 1.54, 2.2 | 1.42, 2.2 | 1.32, 2.1 |
+
+Main's first run had a worse median than 0.6's. Its cores waited 277 s for their host, against 25 to 72 in the other five, and 4.5% of its packets were over 1 ms late, against under 0.8%. So read that figure too: this load leaves one machine little to spare.
+
+In main's other two runs, `turn` had a p99 of 0.5 to 1.0 s, and 63 to 84% of the slowest hundredth still lost most there. They now belong to many parties. We have not found what those transactions wait for. Rows 2, 3, 7 and 9 of the list, and the 41 kB among 15 validators, are as they were.
+Main has not been run at full size.

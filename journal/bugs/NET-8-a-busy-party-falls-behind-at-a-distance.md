@@ -12,7 +12,8 @@ In 0.6 a clerk's transactions are sent one for each commit, so that they keep th
 
 ## What is left
 
-Since c2bae431, which fixed ANSWER-7, a clerk's transactions no longer wait for each other's commits. These were run again at 1155ba92, once each and on a busy machine.
+Since c2bae431, which fixed ANSWER-7, a clerk's transactions no longer wait for each other's commits. On a quiet machine that took [the p99 of all requests](../where-the-time-goes.md#after-transactions-stopped-waiting-for-each-other) from 18 to 20 s down to 2.1 to 4.8.
+These were run again at 1155ba92, once each and on a busy machine.
 
 | Where | What we saw |
 | --- | --- |
