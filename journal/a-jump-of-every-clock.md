@@ -38,6 +38,6 @@ An operator confirms a jump by restarting the validator, which then takes the ma
 
 `JumpingClocks.*`, of which three failed while the machine's calendar was reported, and `bug_PEER_27_*` on real processes, which failed on 43f3483d.
 
-Older stories make a clock wrong by a jump. They would have passed without testing anything, so their validators, and seven in eight of the simulator's, now follow a jump at once, like one that started with that clock.
+Older stories make a clock wrong by a jump. They would have passed without testing anything, so their validators, and seven in eight of the simulator's, now follow a jump at once, like one that started with that clock. So the real doubt of an hour runs only in the simulator's eighth run and on real processes, and `JumpingClocks.*` has one of 30 s.
 
 An outside script about statements across a change to summer time moved every running validator's clock by months, and waited four seconds. That is the very jump that is now doubted, so it can no longer stage its case. A copy that also restarts the validators after each jump passes, with its checks unchanged.

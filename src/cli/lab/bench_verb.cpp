@@ -47,7 +47,8 @@ Result<> place(Options& options, const bench::Workload& workload) {
   const auto drivers = bench::find_regions(*world, options.driver_regions);
   PLEDGER_TRY(members);
   PLEDGER_TRY(drivers);
-  options.regional = {{*world, world->place_validators(options.plan.validators), *members}};
+  options.regional = bench::Regional{
+      .placement = {*world, world->place_validators(options.plan.validators), *members}};
   options.play.regions_of_members = *members;
   options.play.regions_of_drivers = *drivers;
   if (uint32_t& relays = options.plan.relays; relays > 0)

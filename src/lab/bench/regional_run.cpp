@@ -215,7 +215,7 @@ class RegionalRun {
 
 Result<RegionId> first_leader_in(const Placement& placement, const std::string& name) {
   if (name.empty()) return placement.validators.front();
-  const auto region = placement.world.find(name);
+  auto region = placement.world.find(name);
   if (region && std::ranges::count(placement.validators, *region) == 0) {
     return fail("bad_option", fmt::format("{} has none of the {} validators, so it cannot lead",
                                           name, placement.validators.size()));
