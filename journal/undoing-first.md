@@ -22,7 +22,7 @@ The first version also went back within an epoch that a second act had passed ov
 
 **Cost.** Each write to `mail.db` or a hosted store costs one more read, and its old value is written again. Mail that a backup made needless stays for a day. The time was not measured.
 
-**What is left.** Without an archive, a wallet cannot go on if old history is gone and it had read lost seals for over a day, or for more than its log holds. `UndoReach` keeps those two marks. Validators keep the newest 128 seals whole, so the seals that a wallet needs before the lost ones no longer go.
+**What is left.** Without an archive, a wallet cannot go on if old history is gone and it had read lost seals for over a day, or for more than its log holds. `UndoReach` keeps those two marks. Validators keep the newest 128 seals whole, so the seals that a wallet needs before the lost ones no longer go. The wallet itself is no better there: it still waits if one of those is withheld. `ShortHistory` and `NothingIsErasedWhileTheHistoryCannotBeRead` lost their marks on that changed premise.
 
 **Tests.** `Hosting.AMemberGoesOnThoughARecoveryHasLostTheOldHistoryToo` lost its mark. The two tests after it have dropped mail and a fork. `bug_EPOCH_5_a_host_and_its_wallets_go_on_too` has real processes.
 

@@ -35,8 +35,11 @@ class RandomHistory : public Line {
     if (!loses_history && below(2) == 0) without_undo_log = {&bank, &mill};
     loop.run_for(90s);
     std::map<json, json> wirers;  // By payment.
-    for (const json& payment : bank.payments("accepted"))
-      wirers[payment["id"]] = accept_again(payment)["wire"]["by"];
+    for (const json& payment : bank.payments("accepted")) {
+      const json& wirer = wirers[payment["id"]] = accept_again(payment)["wire"]["by"];
+      const bool is_open = bank.get("/v1/loans/" + payment.value("id", "")).at("status") == "open";
+      EXPECT_TRUE(wirer == "you" || (!is_open && wirer == "nobody")) << wirer;
+    }
     expect_all_back(kept, is_bank_first, crash_after);
     for (const json& payment : bank.payments("accepted")) {
       json answer = accept_again(payment);
