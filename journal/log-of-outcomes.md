@@ -104,6 +104,9 @@ A second reader then found that it excused a withdrawal as soon as a later reque
 `Runs.FreezesFailuresApprovalsAndRestarts…` demands that more than 500 rows meet a freeze, so that it cannot pass by trying none. Its 400 histories came to have 492, and later 452, with every outcome right.
 We guessed at the rule on feeding, and were wrong. Switching off that rule, the refusal keys, weaving or the sending ahead gave counts from 451 to 479, so no one change explains it. The test now plays 100 more histories, with the same floor.
 
+A run of the promise check then broke `files_add_up`, since its recorder had never kept a file's count of rejected rows. It now does.
+That run had 14 overtaken requests in some 7,800 transactions, beside five freezes and two suspensions. The seven rows that we traced were all bound when their wallets restarted, two positions after a freeze. No later row had in fact committed, which a restarted wallet cannot know.
+
 ## What is left
 
 - **One state machine.** A transaction still has three lives, in the outbox, the judge and the planner. Right answers came first, and the log changed only the judge, so the three were not merged.

@@ -10,7 +10,7 @@ from promises.parties import to_cents, to_text
 from promises.record import Request, Upload
 from promises.wallets import Wallet
 
-TALLIES = ["committed", "refused", "conflicts"]
+TALLIES = ["committed", "refused", "rejected", "conflicts"]
 
 
 @dataclass(frozen=True)
