@@ -35,9 +35,9 @@ TEST_F(ClosedLoans, NobodyIsToldToWireOneThatIsRepaidOrWrittenOff) {
   EXPECT_EQ(json({wirer_of(repaid), wirer_of(lost)}), json({"nobody", "you"}));
   commit(order("write-off", "100.00"));
   EXPECT_EQ(wirer_of(lost), "nobody");
-  for (const json& entry :
-       bank.call("enterer", "GET /v1/history?operation=accept").json()["entries"])
-    EXPECT_EQ(entry["wire"]["by"], "nobody");
+  const json history = bank.call("enterer", "GET /v1/history?operation=accept").json();
+  EXPECT_EQ(history.at("for_you").size(), 2);
+  for (const json& entry : history.at("for_you")) EXPECT_EQ(entry.at("wire").at("by"), "nobody");
   commit({{"operation", "reverse"}, {"ref", payback["ref"]}});
   EXPECT_EQ(wirer_of(repaid), "you");
 }
