@@ -20,7 +20,7 @@
 
 **The fix** separates the rule that chooses from the rule that books. `LoanBook::complete` always chooses among the loans that were out on the payback's day. It then looks for the shortest form that the books of this format turn into exactly those shares, by booking each form on a draft.
 From format 4 the books pass over such a loan by themselves, whatever the payback states, so no form takes more bytes than before. A posting and a loan each remember their format. So a loan that was accepted just before the switch keeps the old rule, and needs no special case.
-On format 3 the payback names the loan that it pays. If it pays several and a coming loan is due before the last of them, no form exists. It is then refused, and the refusal says to enter it loan by loan. A correction on format 3 books later paybacks again by the old rule, which both sides must keep, so one that named no loan can still land on a coming loan there.
+On format 3 the payback names the loan that it pays. If it pays several and a coming loan is due before the last of them, no form exists. It is then refused, and the refusal says to enter it loan by loan. A correction on format 3 books later paybacks again by the old rule, which both sides must keep, so one that named no loan can still land on a coming loan there. `ACorrectionMovesNoPaybackToAComingLoan` is expected to fail on format 3 for that.
 
 A bank now states `Passing` to every borrower, since none is older than 0.6. That deleted its table of greetings, and the forms that were only the nearest that 0.5 could read.
 

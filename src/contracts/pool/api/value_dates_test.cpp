@@ -1,5 +1,6 @@
 // A payback pays only loans that were out on its day, and every report gives an entry that day.
 #include "contracts/pool/api/test_loan_desk.h"
+#include "testing/known_bug.h"
 
 namespace pledger::service::value_dates_test {
 namespace {
@@ -68,6 +69,18 @@ TEST_P(ValueDates, AWirePassesAComingLoanOnItsWayToTwoOthers) {
   EXPECT_EQ(outstanding(first), "0.00");
   EXPECT_EQ(outstanding(second), "50.00");
   EXPECT_EQ(outstanding(coming), "100.00");
+}
+
+TEST_P(ValueDates, ACorrectionMovesNoPaybackToAComingLoan) {
+  const std::string mistake = lend(-10, 5);
+  lend(-10, 90);
+  const std::string coming = lend(6, 36);
+  commit(order("pay", "50.00"));
+  commit({{"operation", "cancel"}, {"ref", mistake}});
+  const std::string left = outstanding(coming);
+  std::optional<testing::KnownBug> mark;
+  if (GetParam() == ledger::Format::v3) mark.emplace("BOOK-35");
+  EXPECT_EQ(left, "100.00");
 }
 
 TEST_P(ValueDates, APaybackMayNotBeDatedAheadOfItsLineOrOfItsLoan) {
