@@ -257,6 +257,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [staged-tests-that-failed-by-chance](staged-tests-that-failed-by-chance.md) | Why the tests of fixed bugs failed now and then, and what they now wait for | Yes |
 | [promises-that-disagreed](promises-that-disagreed.md) | How the documents' contradictions were settled, and what went back into the manual | Yes |
 | [cost-of-the-fixes-in-0.6](cost-of-the-fixes-in-0.6.md) | What the fixes of 0.6 cost | Yes |
+| [cost-of-the-rank-1-fixes](cost-of-the-rank-1-fixes.md) | What the first fixes of 0.7 cost | A record |
 | [what-the-records-admitted](what-the-records-admitted.md) | What became of the suspected losses and stalls that 0.5's records listed | Yes |
 
 ## Details behind the manual
