@@ -12,7 +12,7 @@ Several timeouts measured how long a whole operation took, where they should hav
 | A command never reached a name's second address | The next address is tried after 250 ms, within one dial | `SlowNames.AnAddressThatNeverAnswersDoesNotHideTheNext` |
 | `relay.example.` failed its certificate's check, and `mill.localhost` was unknown | Both are treated as curl treats them | `EitherVersion.ANameWithAFinalDotMatchesItsCertificate`, `SlowNames.EveryNameUnderLocalhostIsThisMachine` |
 | `HTTPS_PROXY` was ignored | Every HTTP client tunnels through it | `company_network_test` |
-| A vanished client kept its event stream for a quarter of an hour | Data that is not acknowledged for 45 s ends the connection | `SlowNames.AConnectionGivesUpOnAVanishedPeerWithinAMinute`, which only reads the socket's setting |
+| A vanished client kept its event stream for a quarter of an hour | Data that is not acknowledged for 90 s ends the connection | `SlowNames.AConnectionGivesUpOnAVanishedPeerWithinTwoMinutes`, which only reads the socket's setting |
 
 The outside scripts for the first five and the last pass too. They use real TCP over slow links.
 
@@ -21,6 +21,8 @@ The outside scripts for the first five and the last pass too. They use real TCP 
 **A limit for each step, and not one that doubles.** A limit that grows after each failed dial would also grow through an ordinary outage, and the wallet would then be slow to notice its end.
 
 **The kernel's count of acknowledged bytes, and not bytes written.** A write to a socket succeeds at once for megabytes, whether or not they leave. The machine of a *paused* member also acknowledges what fits its buffers, so a small call's bytes do not count as life.
+
+**90 s for a vanished peer, and not 45.** Linux applies that limit to a reader whose window is closed too. We first chose 45 s, and an outside script's paused download was then cut off on a very busy machine. That was not traced, but a wallet had always given such a reader 90 s, so the limit now does too.
 
 **Racing addresses replaced taking turns.** Release 0.6 remembered a silent address and began the process's next dial with another. A command makes only one dial. The race costs 250 ms for each new connection while the first address is dead, and connections are kept.
 

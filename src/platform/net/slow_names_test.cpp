@@ -131,7 +131,7 @@ TEST_F(SlowNames, EveryNameUnderLocalhostIsThisMachine) {
   EXPECT_TRUE(connects(dial("mill.localhost.")));
 }
 
-TEST_F(SlowNames, AConnectionGivesUpOnAVanishedPeerWithinAMinute) {
+TEST_F(SlowNames, AConnectionGivesUpOnAVanishedPeerWithinTwoMinutes) {
   Dial& made = dial("a.west.test");
   ASSERT_TRUE(connects(made));
   std::optional<Descriptor> descriptor;
@@ -139,8 +139,8 @@ TEST_F(SlowNames, AConnectionGivesUpOnAVanishedPeerWithinAMinute) {
   unsigned limit_ms = 0;
   socklen_t size = sizeof limit_ms;
   ASSERT_EQ(::getsockopt(descriptor->get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &limit_ms, &size), 0);
-  EXPECT_GT(limit_ms, 0);
-  EXPECT_LE(limit_ms, 60'000);
+  EXPECT_GE(limit_ms, 90'000) << "a wallet waits this long for a reader that has paused";
+  EXPECT_LE(limit_ms, 120'000);
 }
 
 TEST_F(SlowNames, ANameThatMovesIsFollowed) {

@@ -27,7 +27,8 @@ void tune(TcpSocket& socket) {
   socket.set_option(tcp::no_delay(true), ignored);
   ::fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
   // Otherwise Linux repeats what a vanished peer does not acknowledge for a quarter of an hour.
-  constexpr unsigned kUnacknowledgedMs = 45'000;
+  // It also ends a reader that has paused, so it is no shorter than any server's `idle_limit`.
+  constexpr unsigned kUnacknowledgedMs = 90'000;
   ::setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &kUnacknowledgedMs,
                sizeof kUnacknowledgedMs);
 }
