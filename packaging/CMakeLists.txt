@@ -5,6 +5,7 @@ install(TARGETS pledger DESTINATION bin)
 install(FILES pledger-host.service pledger-relay.service pledger-validator.service pledger-wallet.service
         DESTINATION lib/systemd/system)
 install(FILES pledger-archive.service pledger-prover.service DESTINATION lib/systemd/system)
+install(FILES modules.conf DESTINATION lib/modules-load.d RENAME pledger.conf)
 install(FILES alerts.yml prometheus.yml DESTINATION share/pledger)
 
 # The manual keeps the source's layout, and has every file that it links to.

@@ -5,7 +5,7 @@
 #include <semaphore>
 
 #include "../meters.h"
-#include "net/mesh.h"
+#include "mesh_pair.h"
 #include "net/ports.h"
 
 namespace pledger {
@@ -17,18 +17,6 @@ struct Options {
   size_t rounds = 20'000;
 };
 
-std::array<net::MeshOptions, 2> make_pair(const net::ReservedPorts& ports) {
-  std::array<net::MeshOptions, 2> pair;
-  for (net::PeerId id = 0; id < 2; ++id) {
-    const net::Identity authority = net::make_authority("peer");
-    pair[id].self = id;
-    pair[id].listen = net::Address{"127.0.0.1", ports.first()}.plus(id);
-    pair[id].identity = net::issue(authority, {.name = "peer"}).value();
-    for (auto& each : pair) each.peers.push_back({pair[id].listen, authority.certificate_pem});
-  }
-  return pair;
-}
-
 double cpu_seconds_of(net::EventLoop& loop) {
   double seconds = 0;
   loop.call([&] { seconds = seconds_of(CLOCK_THREAD_CPUTIME_ID); });
@@ -38,7 +26,8 @@ double cpu_seconds_of(net::EventLoop& loop) {
 // Each burst waits for the last to arrive, so every one pays for waking both threads.
 void run(const Options& options) {
   const auto ports = net::ReservedPorts::reserve(2).value();
-  const auto pair = make_pair(ports);
+  const net::Address first{"127.0.0.1", ports.first()};
+  const auto pair = make_mesh_pair({first, first.plus(1)});
   const net::SharedBytes frame = net::share(Bytes(options.frame_bytes));
   const size_t frames = options.rounds * options.burst;
   std::binary_semaphore finished(0);

@@ -6,12 +6,13 @@
 
 #include "base/codec.h"
 #include "validator/messages.h"
+#include "validator/ports.h"
 #include "validator/server/wire.h"
 
 namespace pledger::validator {
 namespace {
 
-constexpr uint32_t kNextVersion = kWireVersion + 1;
+constexpr uint32_t kNextVersion = kLinkVersion + 1;
 constexpr uint64_t kNewField = 0x6e657874;
 
 bool has_changed(ByteView message, uint32_t version) {
@@ -23,7 +24,7 @@ bool has_changed(ByteView message, uint32_t version) {
 
 }  // namespace
 
-WireVersions wire_versions() { return {kWireVersion, kNextVersion}; }
+WireVersions wire_versions() { return {kLinkVersion, kNextVersion}; }
 
 net::SharedBytes frame_of(net::SharedBytes message, uint32_t version) {
   if (!has_changed(*message, version)) return message;

@@ -26,6 +26,7 @@ class EpochLink final : public Transport {
   void send(ValidatorId to, SharedBytes message) override;
   bool reaches(ValidatorId peer) const override { return below_.reaches(peer); }
   size_t queued_bytes(ValidatorId peer) const override { return below_.queued_bytes(peer); }
+  bool is_up_to_date(ValidatorId peer) const override { return below_.is_up_to_date(peer); }
   void follow(const ledger::SharedSet& validators) override { below_.follow(validators); }
   void note_governors(const ledger::GovernorsHash& governors) override {
     below_.note_governors(governors);

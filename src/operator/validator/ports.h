@@ -13,6 +13,10 @@ namespace pledger::validator {
 using ValidatorId = order::NodeId;  // As in ledger/validator_change.h.
 using net::SharedBytes;
 
+// What two peers agree on as they connect. One of version 5, which is release 0.6, would refuse the
+// kinds of message that were added since, so it must be sent none.
+inline constexpr uint32_t kLinkVersion = 6;
+
 // Carries messages to the other validators, which learn truly who sent them. It may drop, delay,
 // repeat or reorder them. Called only on the node's loop.
 class Transport {
@@ -22,6 +26,8 @@ class Transport {
   // Two hints, which may be wrong: whether there is a connection, and how much waits to leave.
   virtual bool reaches(ValidatorId peer) const = 0;
   virtual size_t queued_bytes(ValidatorId peer) const = 0;
+  // Whether it is connected, and knows every kind of message that this release has.
+  virtual bool is_up_to_date(ValidatorId peer) const { return reaches(peer); }
 
   // The set is newer than the one that the node started with, and its members are the peers now.
   virtual void follow(const ledger::SharedSet& validators) = 0;

@@ -1,30 +1,13 @@
 #include "net/line.h"
 
-#include <netinet/in.h>
-#include <netinet/tcp.h>
-
-#include "base/check.h"
+#include "net/detail/tcp_info.h"
 
 namespace pledger::net {
 namespace {
 
-// The C library's tcp_info ends before the counts that Linux has added.
-struct TcpCounts {
-  std::array<uint8_t, 104> start;
-  uint64_t pacing_rate, max_pacing_rate, bytes_acked, bytes_received;
-  uint32_t segs_out, segs_in;
-};
-
-TcpCounts counts_of(int socket) {
-  TcpCounts counts{};
-  socklen_t size = sizeof counts;
-  PLEDGER_CHECK(::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &counts, &size) == 0);
-  return counts;
-}
-
 void add_counts_of(int socket, Line::Carried& carried) {
   constexpr uint64_t kHeaderBytes = 52;  // Of IPv4, and of TCP with its timestamps.
-  const TcpCounts counts = counts_of(socket);
+  const TcpInfo counts = tcp_info_of(socket);
   carried.received_bytes += counts.bytes_received + kHeaderBytes * counts.segs_in;
   carried.sent_bytes += counts.bytes_acked + kHeaderBytes * counts.segs_out;
 }
@@ -32,7 +15,7 @@ void add_counts_of(int socket, Line::Carried& carried) {
 }  // namespace
 
 uint64_t bytes_moved_on(int socket) {
-  const TcpCounts counts = counts_of(socket);
+  const TcpInfo counts = tcp_info_of(socket);
   return counts.bytes_acked + counts.bytes_received;
 }
 

@@ -18,6 +18,8 @@ constexpr Duration kSlowestRedial = 250ms;
 constexpr Duration kRedialAfterRefusal = 1s;  // Each such attempt costs both ends a handshake.
 constexpr Duration kLastWords = 500ms;
 constexpr size_t kSpareStrangers = 64;
+// The urgent lane shows that a peer is alive, so the others need far fewer packets to stay open.
+constexpr uint64_t kTicksForSideLanes = 4;
 
 using Link = std::shared_ptr<MeshLink>;
 using Roots = std::map<Fingerprint, PeerId>;
@@ -69,22 +71,30 @@ class TlsMesh final : public Mesh, MeshLink::Owner {
     return {};
   }
 
-  bool send(PeerId to, SharedBytes frame) override {
+  bool send(PeerId to, SharedBytes frame, Lane lane) override {
     PLEDGER_CHECK(!frame->empty());
     if (!is_connected(to) || frame->size() > options_.max_frame_bytes) return false;
-    const size_t queued = queued_bytes(to);
+    MeshLink& link = has_own_connection(to, lane) ? *peers_[to].on(lane) : *peers_[to].link;
+    // Other lanes take no room from urgent frames.
+    const size_t queued = lane == Lane::urgent ? link.queued_bytes() : queued_bytes(to);
     if (queued > 0 && queued + frame->size() > options_.max_queue_bytes) return false;
-    peers_[to].link->send_frame(std::move(frame));
+    link.send_frame(std::move(frame));
     return true;
   }
 
   bool is_connected(PeerId peer) const override {
-    return peer < peers_.size() && peers_[peer].link && peers_[peer].link->is_greeted() &&
-           !peers_[peer].link->is_closed();
+    return peer < peers_.size() && is_open(peers_[peer].link);
+  }
+
+  bool has_own_connection(PeerId peer, Lane lane) const override {
+    return is_connected(peer) && is_open(peers_[peer].on(lane));
   }
 
   size_t queued_bytes(PeerId peer) const override {
-    return is_connected(peer) ? peers_[peer].link->queued_bytes() : 0;
+    if (!is_connected(peer)) return 0;
+    size_t bytes = peers_[peer].link->queued_bytes();
+    for (const Link& side : peers_[peer].sides) bytes += side ? side->queued_bytes() : 0;
+    return bytes;
   }
 
   uint32_t version_for(PeerId peer) const override {
@@ -116,9 +126,15 @@ class TlsMesh final : public Mesh, MeshLink::Owner {
  private:
   struct Peer {
     Link link;
+    std::array<Link, 2> sides;  // The other lanes. They end with `link`.
     Duration redial = kFirstRedial;
     std::string complaint;  // The last one logged, so that retries do not fill the log.
+
+    Link& on(Lane lane) { return lane == Lane::urgent ? link : sides[lane == Lane::background]; }
+    const Link& on(Lane lane) const { return const_cast<Peer&>(*this).on(lane); }
   };
+
+  static bool is_open(const Link& link) { return link && link->is_greeted() && !link->is_closed(); }
 
   Link make_link() {
     return std::make_shared<MeshLink>(loop_, tls_, options_, static_cast<Owner&>(*this));
@@ -146,12 +162,28 @@ class TlsMesh final : public Mesh, MeshLink::Owner {
   void dial(PeerId peer) {
     if (peers_[peer].link || is_gone(peer)) return;
     peers_[peer].link = make_link();
-    peers_[peer].link->dial(peer);
+    peers_[peer].link->dial(peer, Lane::urgent);
+  }
+
+  void dial_side_lanes(PeerId id) {
+    Peer& peer = peers_[id];
+    if (id >= options_.self || !is_connected(id) || is_gone(id) ||
+        peer.link->version() < options_.lanes_since_version.value_or(UINT32_MAX) ||
+        peer.link->socket().least_round_trip() < options_.lanes_from_round_trip) {
+      return;
+    }
+    for (const Lane lane : {Lane::bulk, Lane::background}) {
+      if (!peer.on(lane)) (peer.on(lane) = make_link())->dial(id, lane);
+    }
+  }
+
+  static void end_side_lane(Link& side) {
+    if (side) std::exchange(side, nullptr)->close();
   }
 
   // The oldest stranger makes way, so idle connections cannot keep a real peer out.
   void accept(Descriptor socket) {
-    if (strangers_.size() >= peers_.size() + kSpareStrangers) {
+    if (strangers_.size() >= 2 * peers_.size() + kSpareStrangers) {
       strangers_.front()->close();
       strangers_.pop_front();
     }
@@ -162,6 +194,7 @@ class TlsMesh final : public Mesh, MeshLink::Owner {
     std::vector<Link> links(strangers_.begin(), strangers_.end());
     for (const Peer& peer : peers_) {
       if (peer.link) links.push_back(peer.link);
+      std::ranges::copy_if(peer.sides, std::back_inserter(links), &Link::get);
     }
     return links;
   }
@@ -169,9 +202,11 @@ class TlsMesh final : public Mesh, MeshLink::Owner {
   void tick() {
     loop_.after(options_.silence_limit / MeshLink::kTicksOfSilence,
                 lifetime_->guard([this] { tick(); }));
+    const bool is_for_all = ++ticks_ % kTicksForSideLanes == 0;
     for (const Link& link : all_links()) {
-      if (!link->is_closed()) link->tick();
+      if (!link->is_closed() && (is_for_all || link->lane() == Lane::urgent)) link->tick();
     }
+    for (PeerId peer = 0; is_for_all && peer < options_.self; ++peer) dial_side_lanes(peer);
   }
 
   std::optional<PeerId> peer_with_root(const Fingerprint& root) const override {
@@ -182,6 +217,7 @@ class TlsMesh final : public Mesh, MeshLink::Owner {
   void on_greeted(MeshLink& link) override {
     const PeerId id = *link.peer();
     Peer& peer = peers_[id];
+    if (link.lane() != Lane::urgent) return take_side_lane(link);
     if (Link stranger = take_stranger(link)) {
       if (peer.link) peer.link->abort({"closed", "it has connected anew"});
       peer.link = std::move(stranger);
@@ -189,7 +225,19 @@ class TlsMesh final : public Mesh, MeshLink::Owner {
     peer.redial = kFirstRedial;
     peer.complaint.clear();
     spdlog::debug("{}: connected to peer {}", options_.name, id);
+    dial_side_lanes(id);
     if (handlers_.on_connected) handlers_.on_connected(id);
+  }
+
+  // Its frames are read in the version that the urgent lane agreed.
+  void take_side_lane(MeshLink& link) {
+    const PeerId id = *link.peer();
+    Link& side = peers_[id].on(link.lane());
+    if (Link stranger = take_stranger(link)) {
+      end_side_lane(side);
+      side = std::move(stranger);
+    }
+    if (version_for(id) != link.version()) end_side_lane(side);
   }
 
   void on_frame(PeerId from, ByteView frame) override {
@@ -214,7 +262,9 @@ class TlsMesh final : public Mesh, MeshLink::Owner {
     }
     const PeerId id = *link.peer();
     Peer& peer = peers_[id];
+    if (link.lane() != Lane::urgent) return end_side_lane(peer.on(link.lane()));
     peer.link.reset();
+    std::ranges::for_each(peer.sides, end_side_lane);
     if (std::exchange(peer.complaint, reason.message) != reason.message) {
       const auto level = refused             ? spdlog::level::warn
                          : link.is_greeted() ? spdlog::level::info
@@ -246,6 +296,7 @@ class TlsMesh final : public Mesh, MeshLink::Owner {
   std::vector<Peer> peers_;
   std::deque<Link> strangers_;  // Accepted, and not yet greeted.
   std::string strangers_complaint_;
+  uint64_t ticks_ = 0;
   std::optional<Listener> listener_;
   std::optional<Lifetime> lifetime_{std::in_place};
 };

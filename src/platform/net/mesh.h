@@ -9,6 +9,14 @@ namespace pledger::net {
 
 using PeerId = uint32_t;
 
+// TCP delivers in order, so a lost packet holds up all that follows it for a round trip, and a full
+// window holds it up for longer. Each lane to a far peer is therefore a connection of its own.
+enum class Lane : uint8_t {
+  urgent,      // Small frames, such as votes.
+  bulk,        // Large ones that somebody waits for.
+  background,  // Copies of what is stored.
+};
+
 struct MeshPeer {
   Address address;
   // Whoever shows a certificate from this root is this peer. With none, there is no such peer.
@@ -35,6 +43,10 @@ struct MeshOptions {
   size_t max_frame_bytes = 16 << 20;
   size_t max_queue_bytes = 32 << 20;                 // For each peer.
   Duration silence_limit = std::chrono::seconds(3);  // Then the connection is made anew.
+  // Peers that agree on this version or a later one have lanes, if they are at least this far
+  // apart. Nearer ones mend a loss at once, and save packets by sharing one connection.
+  std::optional<uint32_t> lanes_since_version;
+  Duration lanes_from_round_trip = std::chrono::milliseconds(10);
 };
 
 // Each runs on the mesh's loop, never from inside a call to the mesh, and any may be left empty.
@@ -49,9 +61,11 @@ struct MeshHandlers {
   Callback<PeerId> on_receiving;
 };
 
-// One mutual-TLS connection to each peer, remade whenever it breaks. Frames arrive whole and in
-// order, but any may be lost, so senders must recover. Open and destroy it on any thread; use it
-// only on its loop. Frames sent by one task leave together when that task ends.
+// A mutual-TLS connection to each peer, remade whenever it breaks. Frames arrive whole, but any may
+// be lost, so senders must recover. Urgent ones arrive in order. So do those of another lane,
+// except as its connection comes or goes: without one, they travel with the urgent ones.
+// Open and destroy it on any thread; use it only on its loop. Frames sent by one task leave
+// together when that task ends.
 class Mesh {
  public:
   static Result<std::unique_ptr<Mesh>> open(EventLoop& loop, MeshOptions options,
@@ -60,10 +74,11 @@ class Mesh {
 
   // False if the frame was dropped, since the peer is not connected, its queue is full, or the
   // frame has more than `max_frame_bytes`. A frame is never empty.
-  virtual bool send(PeerId to, SharedBytes frame) = 0;
+  virtual bool send(PeerId to, SharedBytes frame, Lane lane = Lane::urgent) = 0;
 
   virtual bool is_connected(PeerId peer) const = 0;
-  virtual size_t queued_bytes(PeerId peer) const = 0;
+  virtual bool has_own_connection(PeerId peer, Lane lane) const = 0;
+  virtual size_t queued_bytes(PeerId peer) const = 0;   // In all lanes.
   virtual uint32_t version_for(PeerId peer) const = 0;  // The agreed one, or 0 if not connected.
 
   // Replaces those two options. A peer that is in both lists keeps its connection. One that has

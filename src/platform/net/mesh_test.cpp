@@ -35,8 +35,11 @@ class Member {
   bool reaches(PeerId peer) {
     return ask([&] { return mesh_->is_connected(peer); });
   }
-  bool send(PeerId to, const Bytes& frame) {
-    return ask([&] { return mesh_->send(to, share(frame)); });
+  bool has_lane(PeerId peer, Lane lane) {
+    return ask([&] { return mesh_->has_own_connection(peer, lane); });
+  }
+  bool send(PeerId to, const Bytes& frame, Lane lane = Lane::urgent) {
+    return ask([&] { return mesh_->send(to, share(frame), lane); });
   }
   size_t queued_for(PeerId peer) {
     return ask([&] { return mesh_->queued_bytes(peer); });
@@ -107,6 +110,13 @@ class MeshTest : public ::testing::Test {
     EXPECT_EQ(one.connections, 1);
   }
 
+  void make_all_far() {
+    for (MeshOptions& one : options) {
+      one.lanes_since_version = 1;
+      one.lanes_from_round_trip = {};
+    }
+  }
+
   ReservedPorts ports = ReservedPorts::reserve(3).value();
   std::vector<MeshOptions> options;
 };
@@ -155,6 +165,55 @@ TEST_F(MeshTest, APausedPeerCostsBoundedMemory) {
     EXPECT_LE(zero.queued_for(1), (1 << 20) + 4);
   }
   EXPECT_TRUE(eventually([&] { return one.frames_from(0).size() == taken; }));
+}
+
+TEST_F(MeshTest, AnUrgentFrameToAFarPeerOvertakesAFullLane) {
+  make_all_far();
+  Member zero(options[0]), one(options[1]);
+  for (const Lane lane : {Lane::bulk, Lane::background}) {
+    ASSERT_TRUE(eventually([&] { return zero.has_lane(1, lane) && one.has_lane(0, lane); }));
+    const size_t before = one.frames_from(0).size();
+    size_t taken = 0;
+    {
+      const auto paused = one.pause();
+      while (zero.send(1, Bytes(1 << 20), lane)) ++taken;
+      EXPECT_TRUE(zero.send(1, {7}));
+    }
+    ASSERT_TRUE(eventually([&] { return zero.queued_for(1) == 0; }));
+    ASSERT_TRUE(eventually([&] { return one.frames_from(0).size() == before + taken + 1; }));
+    EXPECT_EQ(one.frames_from(0).back().size(), 1 << 20);
+  }
+}
+
+TEST_F(MeshTest, LanesEndWithTheirPeerAndComeBackWithIt) {
+  make_all_far();
+  Member one(options[1]);
+  int closings = 0;
+  for (const PeerId peer : {0, 2, 0, 2}) {
+    {
+      Member other(options[peer]);
+      ASSERT_TRUE(eventually([&] { return one.has_lane(peer, Lane::bulk); }));
+      one.send(peer, {9}, Lane::bulk);
+      ASSERT_TRUE(eventually([&] { return !other.frames_from(1).empty(); }));
+    }
+    ASSERT_TRUE(eventually([&] { return !one.reaches(peer); }));
+    EXPECT_EQ(one.closings, ++closings);
+    EXPECT_EQ(one.connections, closings);
+  }
+}
+
+TEST_F(MeshTest, APeerOfAVersionWithoutLanesGetsEveryFrameInOrder) {
+  make_all_far();
+  options[1].version = 2;
+  options[1].oldest_version = 1;
+  options[1].lanes_since_version = 2;
+  Member old(options[0]), upgraded(options[1]);
+  ASSERT_TRUE(eventually([&] { return upgraded.send(0, {1}, Lane::background); }));
+  upgraded.send(0, {2}, Lane::bulk);
+  upgraded.send(0, {3});
+  ASSERT_TRUE(eventually([&] { return old.frames_from(1).size() == 3; }));
+  EXPECT_EQ(old.frames_from(1), (std::vector<Bytes>{{1}, {2}, {3}}));
+  EXPECT_FALSE(upgraded.has_lane(0, Lane::bulk));
 }
 
 TEST_F(MeshTest, ASilentPeerIsDroppedAndReachedAgainWhenItWakes) {

@@ -12,6 +12,8 @@
 #include "store/identity.h"
 #include "store/names.h"
 #include "store/wary_disk.h"
+#include "validator/epoch_link.h"
+#include "validator/lanes.h"
 #include "validator/node.h"
 #include "validator/server/member.h"
 #include "validator/server/recovery.h"
@@ -79,7 +81,8 @@ net::MeshOptions mesh_options(const Config& config, const Member& member) {
                            .identity = member.certificate,
                            .version = wire_versions().newest,
                            .oldest_version = wire_versions().oldest,
-                           .digest = to_bytes(ledger::id_of(charter))};
+                           .digest = to_bytes(ledger::id_of(charter)),
+                           .lanes_since_version = kLinkVersion};
   // The joiners come later, by way of `set_peers`, since a fault in one's root must stop nobody.
   options.peers = peers_of(*member.setup.validators, config.peers, member.setup.self);
   for (size_t id = charter.validators.size(); id < options.peers.size(); ++id)
@@ -149,10 +152,14 @@ class RunningServer final : public Server, public Transport {
   }
 
   void send(ValidatorId to, SharedBytes message) override {
-    if (mesh_->is_connected(to))
-      mesh_->send(to, frame_of(std::move(message), mesh_->version_for(to)));
+    if (!mesh_->is_connected(to)) return;
+    const net::Lane lane = lane_of(EpochLink::message_in(*message));
+    mesh_->send(to, frame_of(std::move(message), mesh_->version_for(to)), lane);
   }
   bool reaches(ValidatorId peer) const override { return mesh_->version_for(peer) > 0; }
+  bool is_up_to_date(ValidatorId peer) const override {
+    return mesh_->version_for(peer) >= kLinkVersion;
+  }
   size_t queued_bytes(ValidatorId peer) const override { return mesh_->queued_bytes(peer); }
 
   void follow(const ledger::SharedSet& validators) override {

@@ -35,6 +35,10 @@ class Machines::Link final : public Transport {
     machines_.send(self_, to, std::move(message));
   }
   bool reaches(ValidatorId peer) const override { return machines_.reaches(self_, peer); }
+  bool is_up_to_date(ValidatorId peer) const override {
+    const auto& all = machines_.machines_;
+    return reaches(peer) && !all[self_].has_old_links && !all[peer].has_old_links;
+  }
   size_t queued_bytes(ValidatorId) const override { return 0; }
   // Nothing is kept, which is the worst that can happen to a real machine's file.
   void follow(const ledger::SharedSet&) override {}

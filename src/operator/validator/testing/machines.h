@@ -48,6 +48,9 @@ class Machines {
     machines_[id].certificate_expiry = expiry;
   }
 
+  // Its links are those of release 0.6: it and its peers take each other for out of date.
+  void set_old_links(ValidatorId id, bool are_old) { machines_[id].has_old_links = are_old; }
+
   Policy& policy() { return policy_; }  // For every later start.
 
   // Of those that think they lead, the one in the highest term.
@@ -78,6 +81,7 @@ class Machines {
     ledger::SharedSet validators;  // A joiner keeps this beside its keys.
     std::chrono::sys_seconds certificate_expiry;
     store::FileSystem* front = nullptr;
+    bool has_old_links = false;
   };
 
   std::shared_ptr<const ledger::Genesis> genesis_;

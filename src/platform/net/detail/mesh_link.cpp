@@ -28,7 +28,13 @@ Error unknown_peer() {
       "one end does not know the other's certificate; it may have missed a change of the peers"};
 }
 
-Result<> check(const Hello& hello, const MeshOptions& ours) {
+// The hello cannot grow, so the end that dials says in this name which lane it opens.
+std::string name_of(const MeshOptions& options, Lane lane) {
+  constexpr std::array kEndings{"", "/bulk", "/background"};
+  return options.name + kEndings[static_cast<size_t>(lane)];
+}
+
+Result<Lane> check(const Hello& hello, const MeshOptions& ours) {
   if (hello.digest != ours.digest) {
     return fail("mismatch", "it belongs to another ledger; compare the two genesis files");
   }
@@ -37,10 +43,10 @@ Result<> check(const Hello& hello, const MeshOptions& ours) {
     return fail("mismatch", fmt::format("it speaks version {}, and this release speaks {}",
                                         hello.version, ours.version));
   }
-  if (hello.mesh != ours.name) {
-    return fail("mismatch", "that port serves another purpose; check the peers' addresses");
+  for (const Lane lane : {Lane::urgent, Lane::bulk, Lane::background}) {
+    if (hello.mesh == name_of(ours, lane)) return lane;
   }
-  return {};
+  return fail("mismatch", "that port serves another purpose; check the peers' addresses");
 }
 
 size_t largest_frame(const MeshOptions& options) {
@@ -54,8 +60,9 @@ MeshLink::MeshLink(EventLoop& loop, const Tls& tls, const MeshOptions& options, 
       options_(options),
       owner_(owner) {}
 
-void MeshLink::dial(PeerId peer) {
+void MeshLink::dial(PeerId peer, Lane lane) {
   peer_ = peer;
+  lane_ = lane;
   connect(options_.peers[peer].address, "");  // The root names the peer, wherever it runs.
 }
 
@@ -84,8 +91,8 @@ void MeshLink::on_established() {
   if (shown) peer_ = shown;
   send_frame(share(encode_versioned(
       kHelloVersion,
-      Hello{options_.name, options_.version, options_.oldest_version.value_or(options_.version),
-            options_.digest, knows_peer_})));
+      Hello{name_of(options_, lane_), options_.version,
+            options_.oldest_version.value_or(options_.version), options_.digest, knows_peer_})));
   flush();  // Before we can refuse its hello, so that both ends can log the reason.
 }
 
@@ -119,7 +126,7 @@ size_t MeshLink::frame_limit() const {
 
 void MeshLink::receive_hello(ByteView frame) {
   const auto hello = decode_versioned<Hello>(kHelloVersion, frame);
-  const Result<> agreed =
+  const Result<Lane> agreed =
       hello.and_then([&](const Hello& theirs) { return check(theirs, options_); });
   if (!agreed) return abort(agreed.error());
   if (!knows_peer_ || !hello->knows_peer) {
@@ -127,6 +134,7 @@ void MeshLink::receive_hello(ByteView frame) {
     send_frame(options_.introduction.empty() ? nullptr : share(options_.introduction));
     return flush();
   }
+  if (*peer_ > options_.self) lane_ = *agreed;
   version_ = std::min(hello->version, options_.version);
   greeted_ = true;
   owner_.on_greeted(*this);

@@ -25,12 +25,13 @@ class MeshLink final : public Channel {
 
   MeshLink(EventLoop& loop, const Tls& tls, const MeshOptions& options, Owner& owner);
 
-  void dial(PeerId peer);
+  void dial(PeerId peer, Lane lane);
   void send_frame(SharedBytes frame);
   // Silence is counted in ticks, so a process that was itself paused does not blame its peers.
   void tick();
 
   std::optional<PeerId> peer() const { return peer_; }
+  Lane lane() const { return lane_; }  // The end that accepts learns it from the hello.
   bool is_greeted() const { return greeted_; }
   uint32_t version() const { return version_; }
 
@@ -45,6 +46,7 @@ class MeshLink final : public Channel {
   const MeshOptions& options_;
   Owner& owner_;
   std::optional<PeerId> peer_;
+  Lane lane_ = Lane::urgent;
   bool knows_peer_ = false;
   bool introducing_ = false;  // The next frame is the last.
   bool greeted_ = false;

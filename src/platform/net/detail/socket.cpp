@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 
+#include "net/detail/congestion.h"
 #include "net/detail/dial.h"
 #include "net/detail/name_cache.h"
+#include "net/detail/tcp_info.h"
 #include "net/lookup.h"
 
 namespace pledger::net {
@@ -70,6 +72,10 @@ struct Socket::State {
     });
   }
 
+  void prepare_to_write() {
+    if (socket.is_open()) congestion.review(socket.native_handle(), loop.now());
+  }
+
   bool is_slowed() const { return line && line->is_limited(); }
 
   EventLoop& loop;
@@ -77,6 +83,7 @@ struct Socket::State {
   std::shared_ptr<Line> line;
   std::optional<AsioTimer> lookup_timer;
   std::weak_ptr<Dial> dial;
+  CongestionChoice congestion;
   uint32_t bytes_per_s = 0;
   bool closed = false;
 };
@@ -120,6 +127,7 @@ void Socket::read_some(std::span<uint8_t> into, Callback<Result<size_t>> done) {
 }
 
 void Socket::write_some(ByteView bytes, Callback<Result<size_t>> done) {
+  state_->prepare_to_write();
   state_->socket.async_write_some(asio::buffer(bytes.data(), bytes.size()),
                                   reporting_to(std::move(done)));
 }
@@ -131,6 +139,7 @@ size_t Socket::read_now(std::span<uint8_t> into) {
 }
 
 size_t Socket::write_now(ByteView bytes) {
+  state_->prepare_to_write();
   return std::max<ssize_t>(0, ::send(state_->socket.native_handle(), bytes.data(), bytes.size(),
                                      MSG_DONTWAIT | MSG_NOSIGNAL));
 }
@@ -143,6 +152,11 @@ void Socket::limit_rate(uint32_t bytes_per_s) {
 
 uint64_t Socket::moved_bytes() const {
   return state_->socket.is_open() ? bytes_moved_on(state_->socket.native_handle()) : 0;
+}
+
+Duration Socket::least_round_trip() const {
+  TcpSocket& socket = state_->socket;
+  return Duration(socket.is_open() ? tcp_info_of(socket.native_handle()).min_rtt_us : 0);
 }
 
 void Socket::end_sending() {

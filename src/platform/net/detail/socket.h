@@ -33,6 +33,7 @@ class Socket {
   EventLoop& loop() const;
   std::string remote_host() const;
   uint64_t moved_bytes() const;  // See bytes_moved_on.
+  Duration least_round_trip() const;
 
  private:
   struct State;

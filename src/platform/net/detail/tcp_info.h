@@ -1,0 +1,26 @@
+// What the kernel has measured of a TCP connection.
+#pragma once
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include "base/check.h"
+
+namespace pledger::net {
+
+// The C library's tcp_info ends before the counts that Linux has added.
+struct TcpInfo {
+  std::array<uint8_t, 100> start;
+  uint32_t total_retrans;
+  uint64_t pacing_rate, max_pacing_rate, bytes_acked, bytes_received;
+  uint32_t segs_out, segs_in, notsent_bytes, min_rtt_us;
+};
+
+inline TcpInfo tcp_info_of(int socket) {
+  TcpInfo info{};
+  socklen_t size = sizeof info;
+  PLEDGER_CHECK(::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) == 0);
+  return info;
+}
+
+}  // namespace pledger::net
