@@ -44,6 +44,15 @@ class Relays::Connection final : public wallet::Transport {
     send(source, {.target = protocol::updates_path(first)}, expect(timeout, std::move(done)));
   }
 
+  void measure(uint32_t source, Duration, Callback<Duration> done) override {
+    const Distances& distances = relays_.world_.distances;
+    if (!distances.has_regions()) return;
+    const Duration round_trip =
+        2 * distances.between(distances.of_process(relays_.name_of(relays_.machines_.at(source))),
+                              distances.of_process(process_.name()));
+    process_.after(round_trip, std::bind_front(std::move(done), round_trip));
+  }
+
  private:
   void send(uint32_t relay, net::HttpRequest request, const Deliver& deliver,
             const std::function<bool()>& is_waiting = nullptr) {

@@ -44,6 +44,9 @@ class MeteredTransport final : public wallet::Transport {
                    Callback<wallet::Response> done) override {
     feed_->get_updates(source, first, timeout, std::move(done));
   }
+  void measure(uint32_t source, Duration timeout, Callback<Duration> done) override {
+    if (feed_ == calls_) calls_->measure(source, timeout, std::move(done));
+  }
   void follow(const ledger::SharedSet& validators) override;
 
  private:

@@ -43,6 +43,10 @@ class Switchboard::Extension final : public wallet::Transport {
     feed_->get(source, range, timeout, control, std::move(done));
   }
 
+  void measure(uint32_t source, Duration timeout, Callback<Duration> done) override {
+    feed_->measure(source, timeout, std::move(done));
+  }
+
   void follow(const ledger::SharedSet& set) override {
     feed_->follow(set);
     board_.loop_.post([&board = board_, set] {

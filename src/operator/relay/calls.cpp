@@ -75,7 +75,9 @@ void Calls::send_held(ValidatorId id, Watch& watch) {
     auto on_response = [this, &watch, respond = std::move(call.respond)](
                            Result<net::HttpResponse> response) mutable {
       if (response) watch.heard_at = loop_.now();
-      respond(response ? reply_of(std::move(*response)) : unreachable());
+      net::HttpReply reply = response ? reply_of(std::move(*response)) : unreachable();
+      roster_.add_detours(reply);
+      respond(std::move(reply));
     };
     upstream_.request(
         validators, id,
@@ -119,6 +121,7 @@ void Calls::on_probed(ValidatorId id, const Result<net::HttpResponse>& response)
                         .round_trip = std::min(took, 2 * before.round_trip.value_or(took) + 1ms),
                         .newest_seal = seal_named_in(*response)},
                        now);
+  roster_.on_measured(id, took, now);
   if (probed_at > newest_answered_probe_at_) lose_those_overtaken(probed_at);
 }
 

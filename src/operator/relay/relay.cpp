@@ -81,9 +81,11 @@ std::optional<net::HttpReply> Relay::health(std::string_view path) const {
     if (expiry.has_passed())
       return net::error_reply(503, "unavailable", "the " + use + "'s certificate has expired");
   }
-  if (mirror_.has_started() && roster_.reaches_quorum(ports_.call_loop.now()))
-    return net::HttpReply{};
-  return net::error_reply(503, "unavailable", "this relay reaches no quorum of validators");
+  if (!mirror_.has_started() || !roster_.reaches_quorum(ports_.call_loop.now()))
+    return net::error_reply(503, "unavailable", "this relay reaches no quorum of validators");
+  net::HttpReply ready;
+  roster_.add_detours(ready);
+  return ready;
 }
 
 void Relay::pass_on(uint32_t validator, net::HttpRequest request,

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/detours.h"
 #include "protocol/envelope.h"
 #include "relay/test_validators.h"
 #include "testing/captured_log.h"
@@ -155,6 +156,27 @@ class RelayCoreTest : public ::testing::Test, public Upstream {
   size_t members = 0;
   std::optional<Relay> relay;
 };
+
+TEST_F(RelayCoreTest, SaysWhichValidatorsAreFarAndTakesNoBusyMomentForDistance) {
+  const auto word = [&] {
+    const net::HttpResponse ping = fetch({.target = "/readyz"});
+    const net::HttpResponse reply = fetch({"POST", protocol::call_path(0)});
+    const auto said = net::find_header(ping.headers, protocol::kDetoursHeader);
+    EXPECT_EQ(said, net::find_header(reply.headers, protocol::kDetoursHeader));
+    return std::string(said.value_or("nothing"));
+  };
+  start();
+  EXPECT_EQ(word(), "nothing");
+  validators[1].delay = 38ms;
+  validators[3].delay = 196ms;
+  loop.run_for(5s);
+  EXPECT_EQ(word(), "nothing");
+  loop.run_for(20s);
+  EXPECT_EQ(word(), "01070");
+  validators[3].delay = 1ms;
+  loop.run_for(1s);
+  EXPECT_EQ(word(), "01000");
+}
 
 TEST_F(RelayCoreTest, ItMakesTheNewestSummariesItselfAndEndsThemAtACertificate) {
   feed.certifies_every = 4;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "crypto/random.h"
+#include "protocol/detours.h"
 #include "protocol/second_word.h"
 
 namespace pledger::relay {
@@ -11,8 +12,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kLongestElection = 1500ms;
-// Less than the way to another site, and more than a busy moment adds.
-constexpr Duration kAsNear = 25ms;
+constexpr Duration kDistancePeriod = 10s;
 constexpr Duration kUnknownDistance = 1min;
 
 }  // namespace
@@ -29,6 +29,33 @@ void Roster::follow(ledger::SharedSet validators) {
   validators_ = std::move(validators);
   // A recovery may take ids back, while requests to them are out.
   standings_.resize(std::max(standings_.size(), validators_->ever().size()));
+  distances_.resize(standings_.size());
+  rewrite_detours();
+}
+
+void Roster::on_measured(ValidatorId id, Duration round_trip, Instant now) {
+  const std::scoped_lock lock(mutex_);
+  Distance& distance = distances_.at(id);
+  if (now >= distance.period_began + kDistancePeriod) {
+    distance = {.period_began = now, .least_before = distance.least};
+  }
+  if (round_trip >= distance.least) return;
+  distance.least = round_trip;
+  rewrite_detours();
+}
+
+void Roster::rewrite_detours() {
+  std::vector<std::optional<Duration>> round_trips(validators_->ever().size());
+  for (const ValidatorId id : validators_->members()) {
+    const Duration least = std::min(distances_[id].least, distances_[id].least_before);
+    if (least < Duration::max()) round_trips[id] = least;
+  }
+  detours_ = protocol::write_detours(round_trips);
+}
+
+void Roster::add_detours(net::HttpReply& reply) const {
+  const std::scoped_lock lock(mutex_);
+  if (!detours_.empty()) reply.headers.emplace_back(protocol::kDetoursHeader, detours_);
 }
 
 Roster::Standing Roster::standing_of(ValidatorId id) const {
@@ -86,7 +113,8 @@ std::optional<ValidatorId> Roster::choose(
     return standings_[id].round_trip.value_or(kUnknownDistance);
   };
   const Duration nearest = distance(std::ranges::min(choices, {}, distance));
-  std::erase_if(choices, [&](ValidatorId id) { return distance(id) > nearest + kAsNear; });
+  std::erase_if(choices,
+                [&](ValidatorId id) { return distance(id) > nearest + protocol::kAsNear; });
   return choices[crypto::random_below(choices.size())];
 }
 

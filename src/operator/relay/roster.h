@@ -28,6 +28,11 @@ class Roster {
   Standing standing_of(ValidatorId id) const;
   void set_standing(ValidatorId id, const Standing& standing, Instant now);
 
+  // Takes the round trip of a probe.
+  void on_measured(ValidatorId id, Duration round_trip, Instant now);
+  // Adds the header protocol::kDetoursHeader, unless all validators are equally near.
+  void add_detours(net::HttpReply& reply) const;
+
   Counts counts() const;
   // Whether some validator has been in a quorum lately. That outlasts an election.
   bool reaches_quorum(Instant now) const;
@@ -37,9 +42,20 @@ class Roster {
   std::optional<ValidatorId> choose(const std::function<bool(ValidatorId)>& is_excluded) const;
 
  private:
+  // The quickest probes of this period and of the one before, since a busy validator is no farther.
+  struct Distance {
+    Instant period_began = Instant::min();
+    Duration least = Duration::max();
+    Duration least_before = Duration::max();
+  };
+
+  void rewrite_detours();
+
   mutable std::mutex mutex_;
   ledger::SharedSet validators_;
   std::vector<Standing> standings_;  // By id.
+  std::vector<Distance> distances_;  // Likewise.
+  std::string detours_;
   std::optional<Instant> ready_at_;
 };
 

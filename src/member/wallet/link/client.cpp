@@ -62,9 +62,9 @@ Client::CallId Client::submit(ledger::Record record, Done done, OnPath on_path, 
   return id;
 }
 
-Client::CallId Client::confirm(Done done, protocol::Confirm call) {
+Client::CallId Client::confirm(Done done, protocol::Confirm call, First first) {
   const CallId id = begin(call, std::move(done));
-  calls_.at(id).first = First::any;
+  calls_.at(id).first = first;
   send_copy(id, calls_.at(id));
   routes_->survey_if_due();
   return id;
@@ -96,10 +96,11 @@ void Client::check_words_after(Duration delay) {
   loop_.after(delay, lifetime_.guard([this] {
     will_check_words_ = lone_words_.has_any();
     if (!will_check_words_) return;
-    confirm([this](const protocol::Reply&) {
+    const auto check_again = [this](const protocol::Reply&) {
       will_check_words_ = false;
       check_words_after(kPatienceForWord / 8);
-    });
+    };
+    confirm(check_again, {}, First::any);
   }));
 }
 
@@ -169,7 +170,7 @@ void Client::send_again(CallId id, OpenCall& open) {
   if (is_cut_off) {
     open.on_lost_route = open.waiting_on.size();
   } else if (is_out) {
-    picker_.on_overdue(open.waiting_on.back());
+    picker_.on_overdue(open.waiting_on.back(), loop_.now());
   }
   overdue_.emplace_back(id, open.timer);
   send_overdue();
@@ -180,7 +181,7 @@ void Client::send_again(CallId id, OpenCall& open) {
 // answered, since it is then only waiting its turn in a queue.
 bool Client::may_hedge(CallId id, const OpenCall& open) {
   const bool is_overtaken = newest_answered_ > open.last_sent;
-  if (is_overtaken) picker_.on_overdue(open.waiting_on.back());
+  if (is_overtaken) picker_.on_overdue(open.waiting_on.back(), loop_.now());
   const auto oldest = std::ranges::find_if(
       calls_, [](const auto& call) { return kind_of(*call.second.call) == CallKind::record; });
   const bool is_stalled = loop_.now() - record_answered_at_ >= (loop_.now() - open.last_sent) / 2;
@@ -252,7 +253,9 @@ void Client::send_copy(CallId id, OpenCall& open) {
   }
   const CallKind kind = kind_of(*open.call);
   const uint32_t route = next_route(open);
-  const uint32_t validator = next_validator(open);
+  const protocol::Detours& detours = routes_->detours_by(route);
+  const uint32_t validator = next_validator(open, detours);
+  retry_times_.set_least_wait(detours.to_majority());
   if (open.copies++ == 0) open.first_route = route;
   open.last_sent = now;
   open.last_route = route;
@@ -269,13 +272,14 @@ void Client::send_copy(CallId id, OpenCall& open) {
   send_after(id, open, hedge_delay(open));
 }
 
-uint32_t Client::next_validator(OpenCall& open) const {
+uint32_t Client::next_validator(OpenCall& open, const protocol::Detours& detours) const {
   if (open.copies == 0 && open.first == First::any) return picker_.explore(loop_.now());
+  if (open.copies == 0 && open.first == First::near) return picker_.explore(loop_.now(), detours);
   if (!picker_.has_untried(open.waiting_on, open.tried)) {
     open.tried.clear();
     open.has_tried_all = true;
   }
-  return picker_.choose(loop_.now(), open.waiting_on, open.tried);
+  return picker_.choose(loop_.now(), detours, open.waiting_on, open.tried);
 }
 
 // Whether the relay that took a call's last copy has done anything since to deserve the next. At

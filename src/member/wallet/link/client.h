@@ -49,14 +49,15 @@ class Client {
   using OnPath = std::function<void(ledger::Position, const std::vector<ledger::TreeHash>&)>;
   // The quickest validator may call a record committed and drop it. So one whose answer has proved
   // false begins at `any`, and so does one whose caller would only submit it afresh.
-  enum class First : uint8_t { quick, any };
+  // A Confirm begins at one that is `near`.
+  enum class First : uint8_t { quick, near, any };
   CallId submit(ledger::Record record, Done done, OnPath on_path = {}, First first = First::quick);
   // It is sent once. `done` gets nothing unless the validator replies.
   using OnFetched = Callback<const std::optional<protocol::Fetched>&>;
   void fetch(uint32_t route, uint32_t validator, const protocol::Fetch& call, OnFetched done);
   // The answer is `confirmed`. It also finds a quick validator and a near relay, so
   // a `submit` in the next seconds is quick even if half of the validators are silent.
-  CallId confirm(Done done, protocol::Confirm call = {});
+  CallId confirm(Done done, protocol::Confirm call = {}, First first = First::near);
   // For a caller that will wait for the position. If other validators refute it before the feed has
   // shown it, `on_word` is called once more, with a lower one. Neither runs after `caller` has
   // ended.
@@ -92,6 +93,11 @@ class Client {
   ledger::SealNumber newest_seal() const;
   // Those that have been submitted, and have no answer yet.
   size_t records_out() const { return open_records_; }
+  // How long a record usually takes from here, or zero before any answer. Answers to Confirms tell
+  // it too, and so do the calls of a host's other wallets.
+  Duration usual_verdict_time() const {
+    return routes_->verdict_times.usual(loop_.now(), kLongMemory);
+  }
   // How long the oldest open call has waited.
   Duration longest_wait() const;
   // How long records have been out with no reply of any kind, as on a link that loses large
@@ -150,7 +156,7 @@ class Client {
   bool is_in_outage() const;
   void send_oldest_first(CallId id, OpenCall& open);
   void send_copy(CallId id, OpenCall& open);
-  uint32_t next_validator(OpenCall& open) const;
+  uint32_t next_validator(OpenCall& open, const protocol::Detours& detours) const;
   bool shows_life(const OpenCall& open) const;
   uint32_t next_route(OpenCall& open) const;
   Duration hedge_delay(const OpenCall& open) const;

@@ -73,7 +73,7 @@ void Client::ask_another_for_path(const std::shared_ptr<PathFetch>& path) {
   loop_.after(2 * kMoment, lifetime_.guard([this, path] {
     if (path->has_come || path->hedge) return;
     if (routes_->is_down(path->route)) path->route = routes_->best();
-    ask_for_path(path, picker_.choose(loop_.now(), path->asked));
+    ask_for_path(path, picker_.choose(loop_.now(), routes_->detours_by(path->route), path->asked));
   }));
 }
 

@@ -44,6 +44,7 @@ void Client::on_response(const Copy& copy, const crypto::Key& reply_key, const R
     return on_copy_failed(copy, is_limited);
   }
   routes_->on_reply(copy.route);
+  routes_->hear_detours(copy.route, response);
   validators_pace_.add(copy.validator, loop_.now(), protocol::open_pace(reply_key, response.pace));
   routes_->newest_seal.add(copy.validator, loop_.now(), reply->seal);
   if (observer_) observer_(copy.validator, *reply);
@@ -62,13 +63,20 @@ void Client::learn_from(const Copy& copy, const protocol::Reply& reply) {
   const Duration latency = std::max(now - left_at, held);
   const Duration way = latency - held;
   const Duration usual = way + Duration(reply.usual_wait_us);
-  // A Confirm waits for a quorum and for the validator's replay, as a record does too.
-  picker_.on_answer(copy.validator, now,
-                    copy.kind == CallKind::confirm ? std::max(usual, latency) : usual, way);
+  // A Confirm waits for a quorum and for the validator's replay, as a record does too. It may first
+  // go to the leader and back, which must not make this validator seem slower than its neighbours.
+  const Duration to_leader =
+      reply.usual_wait_us > 0 ? routes_->detours_by(copy.route).to_majority() : Duration{};
+  const Duration expected =
+      copy.kind == CallKind::confirm ? std::max(usual, latency - to_leader) : usual;
+  picker_.on_answer(copy.validator, now, expected, way);
   if (reply.usual_wait_us > 0) retry_times_.on_told_wait(now);
   // A late copy of a record may have found it committed already, so its time says nothing.
-  if (copy.kind == CallKind::confirm || calls_.contains(copy.call))
+  if (copy.kind == CallKind::confirm || calls_.contains(copy.call)) {
     retry_times_.on_answer(copy.kind, now, latency);
+    routes_->verdict_times.add(
+        now, copy.kind == CallKind::record ? latency : std::min(expected, latency));
+  }
   if (copy.kind == CallKind::record) newest_answered_ = std::max(newest_answered_, copy.sent);
 }
 
@@ -82,7 +90,7 @@ void Client::on_answer(const Copy& copy, const protocol::Reply& reply) {
   if (!call) return;
   for (const uint32_t earlier : call->waiting_on) {
     if (earlier == copy.validator) break;
-    picker_.on_overdue(earlier);
+    picker_.on_overdue(earlier, loop_.now());
   }
   // After an outage nobody is to blame, or the first to come back would get all the records.
   if (copy.kind == CallKind::record && !call->has_tried_all) {

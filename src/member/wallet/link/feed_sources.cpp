@@ -68,8 +68,16 @@ bool FeedSources::is_rationed(uint32_t source) const {
   // To go back to one that may be dead is no better than to try a new one.
   const bool is_mute =
       standing.avoided_until > Instant::min() && standing.alive_at < now - kAvoidedFor;
-  return (is_mute || now > standing.joined_until) && now < may_join_at_ &&
-         delivered_at_ > now - kSearchesAfter;
+  const bool is_new = now > standing.joined_until && !is_nearer_than_a_lane(source);
+  return (is_mute || is_new) && now < may_join_at_ && delivered_at_ > now - kSearchesAfter;
+}
+
+// The first lanes are drawn before any distance is known. Leaving those says nothing of load.
+bool FeedSources::is_nearer_than_a_lane(uint32_t source) const {
+  return standings_[source].joined_until == Instant::min() &&
+         std::ranges::any_of(lanes_, [&](const Lane& lane) {
+           return lane.source && detour_of(source) < detour_of(*lane.source);
+         });
 }
 
 // A lane that has had to take a worse source soon tries a better one again. But the only lane that
@@ -78,13 +86,18 @@ bool FeedSources::has_run_out(const Lane& lane, const Lane& other) const {
   if (!lane.source) return true;
   if (other.source && has_delivered_lately(*lane.source) && !has_delivered_lately(*other.source))
     return false;
-  return loop_.now() >= lane.drawn_at + (distance_of(*lane.source) > 0 ? kLately : lane.life);
+  const bool is_best = distance_of(*lane.source) == std::pair(0, Duration{});
+  return loop_.now() >= lane.drawn_at + (is_best ? lane.life : kLately);
 }
 
-int FeedSources::distance_of(uint32_t source) const {
+Duration FeedSources::detour_of(uint32_t source) const {
+  return routes_ != nullptr ? routes_->distances().detour_of(source) : Duration{};
+}
+
+std::pair<int, Duration> FeedSources::distance_of(uint32_t source) const {
   const bool may_be_far =
       is_pinged(source) && (routes_->is_far(source) || !routes_->is_kept(source));
-  return (is_for_calls(source) ? 1 : 0) + (may_be_far ? 1 : 0);
+  return {(is_for_calls(source) ? 1 : 0) + (may_be_far ? 1 : 0), detour_of(source)};
 }
 
 std::pair<int, Instant> FeedSources::trouble_of(uint32_t source) const {

@@ -75,7 +75,9 @@ class FeedSources {
   bool is_spared(uint32_t source) const;
   bool is_rationed(uint32_t source) const;
   bool has_run_out(const Lane& lane, const Lane& other) const;
-  int distance_of(uint32_t source) const;
+  Duration detour_of(uint32_t source) const;
+  std::pair<int, Duration> distance_of(uint32_t source) const;
+  bool is_nearer_than_a_lane(uint32_t source) const;
   // Zero for a source in good standing. Of the others, the one that was asked longest ago is least,
   // so that all requests together go round them.
   std::pair<int, Instant> trouble_of(uint32_t source) const;

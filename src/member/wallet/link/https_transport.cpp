@@ -8,6 +8,7 @@
 #include "crypto/random.h"
 #include "discovery/discovery.h"
 #include "fanout/known_updates.h"
+#include "net/round_trip.h"
 
 namespace pledger::wallet {
 namespace {
@@ -72,6 +73,11 @@ class HttpsTransport final : public Transport {
         is_direct() ? client(Use::unproven, any_validator()) : client(Use::feed, source);
     asked.request({.target = protocol::updates_path(first)}, timeout,
                   responding_to(std::move(done)));
+  }
+
+  // Without relays a source stands for different validators as the set changes.
+  void measure(uint32_t source, Duration timeout, Callback<Duration> done) override {
+    if (!is_direct()) net::measure_round_trip(loop_, address_of(source), timeout, std::move(done));
   }
 
   void follow(const ledger::SharedSet& validators) override {

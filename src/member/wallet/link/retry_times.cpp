@@ -48,7 +48,7 @@ Duration backed_off(Duration first, size_t copies) {
 
 }  // namespace
 
-void RetryTimes::Latencies::add(Instant now, Duration latency) {
+void Latencies::add(Instant now, Duration latency) {
   if (samples_.size() == kSamples) samples_.erase(samples_.begin());
   samples_.push_back(latency);
   newest_ = now;
@@ -57,7 +57,7 @@ void RetryTimes::Latencies::add(Instant now, Duration latency) {
   median_ = sorted[(sorted.size() - 1) / 2];
 }
 
-Duration RetryTimes::Latencies::usual(Instant now, Duration life) const {
+Duration Latencies::usual(Instant now, Duration life) const {
   return now - newest_ < life ? median_ : Duration{};
 }
 
@@ -69,13 +69,16 @@ void RetryTimes::on_answer(CallKind kind, Instant now, Duration latency) {
 Duration RetryTimes::record_hedge(Instant now, Duration expected, size_t copies) const {
   const Duration seen = records_.usual(now, kShortMemory);
   const bool is_unknown = seen == Duration{} && told_wait_at_ < now - kShortMemory;
-  const Duration usual = std::max(expected, is_unknown ? kUnknownWait : seen);
+  const Duration usual = std::max({expected, is_unknown ? kUnknownWait : seen, least_wait_});
   return backed_off(std::clamp(2 * usual + spread_for(usual), kMoment, lost_after(now)), copies);
 }
 
 Duration RetryTimes::confirm_hedge(Instant now, size_t copies) const {
   const Duration usual = confirms_.usual(now, kLongMemory);
-  return backed_off(std::clamp(2 * usual, kMoment, kLongestConfirmHedge), copies);
+  // A Confirm may go to the leader before it goes to a majority.
+  const Duration least = kMoment + 2 * least_wait_;
+  return backed_off(
+      std::clamp(2 * usual, least, std::max(kLongestConfirmHedge, least + least_wait_)), copies);
 }
 
 Duration RetryTimes::lost_after(Instant now) const {

@@ -3,11 +3,24 @@
 
 #include <vector>
 
-#include "base/loop.h"
+#include "wallet/link/times.h"
 
 namespace pledger::wallet {
 
 enum class CallKind : uint8_t { confirm, record };
+
+// The median of the last few.
+class Latencies {
+ public:
+  void add(Instant now, Duration latency);
+  // Zero if the newest is older than `life`.
+  Duration usual(Instant now, Duration life) const;
+
+ private:
+  std::vector<Duration> samples_;  // Oldest first.
+  Duration median_{};
+  Instant newest_;
+};
 
 // A hedge is a second copy sent while the first is unanswered. It waits a multiple of the time that
 // answers take just now, so one slow validator is passed over, and a slow or distant cluster gets
@@ -18,6 +31,9 @@ class RetryTimes {
   void on_answer(CallKind kind, Instant now, Duration latency);
   // A validator has said how long its records take just now.
   void on_told_wait(Instant now) { told_wait_at_ = now; }
+
+  // No answer can come sooner than this, since a majority of the validators is so far away.
+  void set_least_wait(Duration least) { least_wait_ = std::min(least, kStall / 3); }
 
   // While this many copies are unanswered, and the newest should take `expected`.
   Duration record_hedge(Instant now, Duration expected, size_t copies) const;
@@ -32,21 +48,9 @@ class RetryTimes {
   static Duration busy_delay(uint32_t busy_answers, Duration age, Duration pace);
 
  private:
-  // The median of the last few.
-  class Latencies {
-   public:
-    void add(Instant now, Duration latency);
-    // Zero if the newest is older than `life`.
-    Duration usual(Instant now, Duration life) const;
-
-   private:
-    std::vector<Duration> samples_;  // Oldest first.
-    Duration median_{};
-    Instant newest_;
-  };
-
   Latencies records_;
   Latencies confirms_;
+  Duration least_wait_{};
   Instant told_wait_at_ = Instant::min();
 };
 

@@ -17,8 +17,6 @@ constexpr Duration kLongestSurveyGap = 2min;
 constexpr Duration kQuietAfter = 150ms;
 // A Confirm is usually quick even when the transactions between are not.
 constexpr uint32_t kCallsOnTrust = 3;
-// Less than the way to another site, and more than a busy moment adds.
-constexpr Duration kAsNear = 25ms;
 // With a quarter of all relays lost, one wallet in 64 then has to make new connections.
 constexpr size_t kKeptRoutes = 3;
 // A relay may answer pings and still lose calls.
@@ -34,6 +32,7 @@ Routes::Routes(Loop& loop, Transport& transport)
     : loop_(loop),
       transport_(transport),
       routes_(transport.routes()),
+      distances_(loop, transport, [this] { try_the_nearest(); }),
       lots_(transport.lots()),
       survey_gap_(kFirstSurveyGap) {
   choose_kept();
@@ -84,8 +83,8 @@ auto Routes::rank_of(uint32_t id, Duration nearest) const {
   const Route& route = routes_[id];
   return std::tuple(is_down(id), loop_.now() < route.shunned_until, !route.round_trip,
                     transport_.is_beside_validator(id), route.round_trip > nearest + kAsNear,
-                    route.copies_out / kCopiesBeforeSpilling, id != lots_->favourite,
-                    lots_->by_route[id]);
+                    distances_.detour_of(id), route.copies_out / kCopiesBeforeSpilling,
+                    id != lots_->favourite, lots_->by_route[id]);
 }
 
 std::vector<uint32_t> Routes::fit() const {
@@ -141,6 +140,7 @@ void Routes::survey_if_due() {
   if (loop_.now() < next_survey_) return;
   next_survey_ = loop_.now() + survey_gap_;
   survey_gap_ = std::min(3 * survey_gap_, kLongestSurveyGap);
+  distances_.measure_the_unknown();
   choose_kept();
   ping_kept();
   // A relay that is back must get its share again. The best goes first, and the rest take turns.
@@ -173,6 +173,25 @@ void Routes::replace_kept_if_all_down() {
   replaced_at_ = loop_.now();
   choose_kept();
   ping_kept();
+}
+
+// The kept ones were drawn before anything was known. Where all are equally near, they will do.
+void Routes::try_the_nearest() {
+  constexpr size_t kEnough = kKeptRoutes - 1;
+  size_t tried = 0;
+  std::vector<uint32_t> untried;
+  for (const uint32_t id : ranked()) {
+    if (distances_.detour_of(id) > Duration{} || is_down(id) || transport_.is_beside_validator(id))
+      continue;
+    if (is_kept(id) || routes_[id].last_pinged_at > Instant::min()) {
+      ++tried;
+    } else {
+      untried.push_back(id);
+    }
+  }
+  for (const uint32_t id : untried) {
+    if (tried++ < kEnough) ping(id);
+  }
 }
 
 // Ever more slowly, since a wallet that is far from all relays goes on until it has tried each.
@@ -227,6 +246,11 @@ void Routes::on_reply(uint32_t id) {
   route.first_heard_at = std::min(route.first_heard_at, loop_.now());
 }
 
+void Routes::hear_detours(uint32_t id, const Response& response) {
+  protocol::Detours& detours = routes_[id].detours;
+  if (detours.word() != response.detours) detours = protocol::Detours(response.detours);
+}
+
 // Another relay's answer shows that the fault is not at this end, and where the calls can go.
 void Routes::report_silent() {
   const Instant answered_at =
@@ -278,6 +302,7 @@ void Routes::on_ping(uint32_t id, const Response& response) {
     next_survey_ = std::min(next_survey_, loop_.now() + kShortMemory);
     return replace_kept_if_all_down();
   }
+  hear_detours(id, response);
   const bool was_first = route.pings_answered++ == 0;
   // A quick ping proves that a relay is near. A slow one may have met a busy moment.
   route.round_trip = std::min(took, route.round_trip ? 2 * *route.round_trip + 1ms : took);

@@ -7,16 +7,18 @@
 #include <span>
 #include <vector>
 
+#include "wallet/link/distances.h"
 #include "wallet/link/hearsay.h"
+#include "wallet/link/retry_times.h"
 #include "wallet/link/transport.h"
 
 namespace pledger::wallet {
 
 // A wallet keeps to one near relay while that works. It pings that and two spares now and then,
-// which measures their distance and keeps a connection to each ready. It tries others only while it
-// lacks two near ones, or when all three fail. A relay that has been quiet also gets a ping for
-// each call that it does not answer at once, since a ping shows its loss much sooner than the
-// call's silence would.
+// which measures their distance and keeps a connection to each ready. `Distances` shows which to
+// try. It tries others only while it lacks two near ones, or when all three fail. A relay that has
+// been quiet also gets a ping for each call that it does not answer at once, since a ping shows its
+// loss much sooner than the call's silence would.
 class Routes {
  public:
   using Observers = std::list<std::function<void(uint32_t route)>>;
@@ -41,6 +43,9 @@ class Routes {
   bool is_down(uint32_t route) const;
   // Whether its pings have shown it to be in another site than the nearest.
   bool is_far(uint32_t route) const;
+  const Distances& distances() const { return distances_; }
+  // What the relay last said of its validators.
+  const protocol::Detours& detours_by(uint32_t route) const { return routes_[route].detours; }
   bool is_kept(uint32_t route) const { return std::ranges::count(kept_, route) > 0; }
   // Those that are kept, answer their pings, and are run by an operator that has no validator.
   std::vector<uint32_t> fit() const;
@@ -58,11 +63,14 @@ class Routes {
   void on_returned(uint32_t route, uint32_t copies = 1) { routes_[route].copies_out -= copies; }
   // It carried a validator's reply, or said that it cannot reach that validator.
   void on_reply(uint32_t route);
+  // Takes each response with status kOk.
+  void hear_detours(uint32_t route, const Response& response);
   // A call that first went by `first`, and then by the `others`, was answered by way of `last`.
   void on_answer(uint32_t first, uint32_t last, std::span<const uint32_t> others = {});
 
   // What validators have said by these routes. A host's quiet wallet has heard none itself.
   Hearsay<ledger::SealNumber> newest_seal;
+  Latencies verdict_times;
 
  private:
   struct Route {
@@ -83,6 +91,7 @@ class Routes {
     Duration shunned_for{};  // It doubles, until the relay carries an answer.
     uint32_t losses = 0;     // Calls in a row that another route had to carry.
     uint32_t copies_out = 0;
+    protocol::Detours detours;
   };
 
   Duration nearest() const;
@@ -93,6 +102,7 @@ class Routes {
   void choose_kept();
   void ping_kept();
   void replace_kept_if_all_down();
+  void try_the_nearest();
   void explore_after(Duration gap);
   void review_ping(uint32_t id, Instant sent, Duration delay);
   void on_ping(uint32_t id, const Response& response);
@@ -101,6 +111,7 @@ class Routes {
   Transport& transport_;
   Observers observers_;
   std::vector<Route> routes_;
+  Distances distances_;
   std::shared_ptr<RouteLots> lots_;
   std::vector<uint32_t> kept_;
   Instant replaced_at_ = Instant::min();

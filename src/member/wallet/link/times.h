@@ -2,8 +2,11 @@
 #pragma once
 
 #include "base/loop.h"
+#include "protocol/detours.h"
 
 namespace pledger::wallet {
+
+using protocol::kAsNear;
 
 // More than a healthy commit takes in one site, or than a busy moment adds to a round trip.
 inline constexpr Duration kMoment = std::chrono::milliseconds(50);

@@ -24,8 +24,9 @@ struct Response {
   int status = kNone;
   Bytes body;
   std::string feed_signature;
-  std::string pace;  // As in protocol::kPaceHeader, or empty.
-  Error failure;     // With kNone: the cause, if it is known.
+  std::string pace;       // As in protocol::kPaceHeader, or empty.
+  Error failure;          // With kNone: the cause, if it is known.
+  std::string detours{};  // As in protocol::kDetoursHeader, or empty.
 
   static Response of(net::HttpResponse response);
 };
@@ -63,6 +64,8 @@ class Transport {
   // The updates of the validators' set, from number `first` on.
   virtual void get_updates(uint32_t source, uint64_t first, Duration timeout,
                            Callback<Response> done) = 0;
+  // The round trip to a source, at almost no cost to it. This `done` runs only if that is found.
+  virtual void measure(uint32_t /*source*/, Duration /*timeout*/, Callback<Duration> /*done*/) {}
 
   virtual std::shared_ptr<RouteLots> lots() const { return std::make_shared<RouteLots>(routes()); }
   virtual void follow(const ledger::SharedSet&) {}

@@ -16,13 +16,14 @@ constexpr Duration kAvoidedAfterDeclining = 300ms;
 constexpr size_t kEnoughToCompare = 4;
 // A busy wallet tries other validators before it gives one more than this at once.
 constexpr uint32_t kFairShare = 4;
-// After this many tries in vain, being quick no longer counts. A whole site may be at fault.
+// After this many tries in vain, being quick or near no longer counts. A whole site may be at
+// fault.
 constexpr uint32_t kTriesNearby = 3;
 
-enum class Rank : uint8_t { quick, other, avoided, tried, taken };
+enum class Rank : uint8_t { quick, other, far, avoided, tried, taken };
 
 // The time orders a rank: the quick that have just answered come first, since the rest may be in a
-// site that has been lost, and so do the avoided whose time is up first.
+// site that has been lost. So do the nearest of the far, and the avoided whose time is up first.
 using Place = std::pair<Rank, Instant>;
 
 template <class PlaceOf>
@@ -62,14 +63,30 @@ void ValidatorPicker::choose_among(std::span<const uint16_t> ids) {
   standings_.resize(std::max<size_t>(standings_.size(), ids.back() + 1));
 }
 
-uint32_t ValidatorPicker::explore(Instant now) const {
+// The least detour that takes in enough validators to compare, or all.
+Duration ValidatorPicker::detour_for_a_few(const protocol::Detours& detours) const {
+  if (detours.word().empty()) return {};
+  std::vector<Duration> all(choices_.size());
+  std::ranges::transform(choices_, all.begin(), [&](uint32_t id) { return detours.of(id); });
+  const auto last = all.begin() + std::min<ptrdiff_t>(kEnoughToCompare, std::ssize(all)) - 1;
+  std::ranges::nth_element(all, last);
+  return *last;
+}
+
+// A wallet believes only what several validators say. So even in a site that has one validator it
+// hears others, and that one cannot answer all its Confirms.
+uint32_t ValidatorPicker::explore(Instant now, const protocol::Detours& detours) const {
+  const Duration near = detour_for_a_few(detours);
   return draw_from_best(choices_, [&](uint32_t validator) -> Place {
     const Instant until = standings_[validator].avoided_until;
-    return now < until ? Place{Rank::avoided, until} : Place{Rank::other, {}};
+    if (now < until) return {Rank::avoided, until};
+    const Duration detour = detours.of(validator);
+    return detour > near ? Place{Rank::far, Instant{} + detour} : Place{Rank::other, {}};
   });
 }
 
-uint32_t ValidatorPicker::choose(Instant now, std::span<const uint32_t> taken,
+uint32_t ValidatorPicker::choose(Instant now, const protocol::Detours& detours,
+                                 std::span<const uint32_t> taken,
                                  std::span<const uint32_t> tried) const {
   std::vector<Duration> waits;
   for (const Standing& standing : standings_) {
@@ -77,7 +94,11 @@ uint32_t ValidatorPicker::choose(Instant now, std::span<const uint32_t> taken,
       waits.push_back(standing.expected_wait);
   }
   const Duration slow = slow_above(lower_tercile(std::move(waits)));
-  return draw_from_best(choices_, [&](uint32_t validator) -> Place {
+  const auto is_slow = [&](const Standing& standing) {
+    return now < standing.slow_until ||
+           (standing.answered_within(kShortMemory, now) && standing.expected_wait > slow);
+  };
+  const auto place_of = [&](uint32_t validator) -> Place {
     const Standing& standing = standings_[validator];
     if (std::ranges::count(taken, validator) > 0) return {Rank::taken, {}};
     if (std::ranges::count(tried, validator) > 0) return {Rank::tried, {}};
@@ -86,11 +107,29 @@ uint32_t ValidatorPicker::choose(Instant now, std::span<const uint32_t> taken,
       // It may be dead, so one copy at a time is enough to find out.
       return standing.copies_out > 0 ? Place{Rank::avoided, now} : Place{Rank::other, {}};
     }
-    if (standing.expected_wait > slow || standing.copies_out >= kFairShare ||
-        now < standing.slow_until || tried.size() >= kTriesNearby) {
+    if (is_slow(standing) || standing.copies_out >= kFairShare || tried.size() >= kTriesNearby)
       return {Rank::other, {}};
-    }
     return {Rank::quick, standing.answered_within(kFresh, now) ? Instant::min() : now};
+  };
+  if (detours.word().empty()) return draw_from_best(choices_, place_of);
+
+  const auto is_in_faulty_site = [&](uint32_t validator) {
+    const auto is_beside = [&](uint32_t id) { return detours.of(id) == detours.of(validator); };
+    return std::ranges::count_if(taken, is_beside) + std::ranges::count_if(tried, is_beside) >=
+           kTriesNearby;
+  };
+  // A call goes only as far as the nearest validator that has not let this wallet down.
+  Duration near = Duration::max();
+  for (const uint32_t validator : choices_) {
+    const Standing& standing = standings_[validator];
+    if (detours.of(validator) < near && place_of(validator).first <= Rank::other &&
+        !is_slow(standing) && now >= standing.overdue_until && !is_in_faulty_site(validator)) {
+      near = detours.of(validator);
+    }
+  }
+  return draw_from_best(choices_, [&](uint32_t validator) {
+    if (detours.of(validator) <= near && !is_in_faulty_site(validator)) return place_of(validator);
+    return std::max(place_of(validator), Place{Rank::far, {}});
   });
 }
 
@@ -142,7 +181,12 @@ void ValidatorPicker::on_answer(uint32_t validator, Instant now, Duration expect
                                : expected_wait;
   standing.way = way;
   standing.answered_at = now;
-  standing.avoided_until = Instant::min();
+  standing.avoided_until = standing.overdue_until = Instant::min();
+}
+
+void ValidatorPicker::on_overdue(uint32_t validator, Instant now) {
+  standings_[validator].answered_at.reset();
+  standings_[validator].overdue_until = now + kShortMemory;
 }
 
 void ValidatorPicker::on_declined(uint32_t validator, Instant now) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/loop.h"
+#include "protocol/detours.h"
 
 namespace pledger::wallet {
 
@@ -14,6 +15,8 @@ namespace pledger::wallet {
 // depends on what is sent. All that are about as quick share a rank, so a validator gains little by
 // claiming to be the quickest. Being quick counts only while it gets a call somewhere: a call goes
 // back to no validator until all have had their turn.
+// The first two ranks hold only those that are nearest to the call's relay, unless all of those are
+// slow. A detour gains nothing, since they reach a far validator as quickly as the relay does.
 class ValidatorPicker {
  public:
   explicit ValidatorPicker(size_t validators);  // All are chosen among, at first.
@@ -21,11 +24,11 @@ class ValidatorPicker {
   // Sorted, and not empty. Copies that are out with others are still counted when they return.
   void choose_among(std::span<const uint16_t> ids);
 
-  // Any validator that has not failed lately.
-  uint32_t explore(Instant now) const;
+  // Any of the nearest few that has not failed lately, or else any other.
+  uint32_t explore(Instant now, const protocol::Detours& detours = {}) const;
   // Prefers a quick validator that has just answered. Those that hold a copy are `taken`, and come
   // last, after those that have been `tried` in vain.
-  uint32_t choose(Instant now, std::span<const uint32_t> taken,
+  uint32_t choose(Instant now, const protocol::Detours& detours, std::span<const uint32_t> taken,
                   std::span<const uint32_t> tried = {}) const;
   bool has_untried(std::span<const uint32_t> taken, std::span<const uint32_t> tried) const;
 
@@ -40,7 +43,7 @@ class ValidatorPicker {
   // `way` is the round trip, without the time that the validator held the call.
   void on_answer(uint32_t validator, Instant now, Duration expected_wait, Duration way);
   // It has kept a copy waiting far longer than expected.
-  void on_overdue(uint32_t validator) { standings_[validator].answered_at.reset(); }
+  void on_overdue(uint32_t validator, Instant now);
   // It replied that it cannot serve just now.
   void on_declined(uint32_t validator, Instant now);
   // It did not take a record that another then took. Its answers to Confirms do not undo this.
@@ -57,6 +60,7 @@ class ValidatorPicker {
     Duration way = Duration::max();
     Instant avoided_until = Instant::min();
     Instant slow_until = Instant::min();  // However quickly it answers.
+    Instant overdue_until = Instant::min();
     uint32_t copies_out = 0;
 
     bool answered_within(Duration span, Instant now) const {
@@ -64,6 +68,7 @@ class ValidatorPicker {
     }
   };
 
+  Duration detour_for_a_few(const protocol::Detours& detours) const;
   std::vector<Duration> expected_waits(Duration answered_within, Instant now) const;
 
   std::vector<uint32_t> choices_;
