@@ -2,6 +2,7 @@
 
 #include "store/wary_disk.h"
 #include "validator/calendar.h"
+#include "validator/distances.h"
 #include "validator/epoch_link.h"
 #include "validator/messages.h"
 #include "validator/metrics.h"
@@ -44,6 +45,7 @@ struct Context {
   const Threads threads;
   const Instant started_at = now();
   Calendar calendar{threads.loop, setup.policy.longest_clock_doubt};  // For the node's loop.
+  Distances distances{threads.loop, self(), id_limit()};              // Likewise.
   mutable EpochLink transport;
   store::WaryDisk wary_disk;  // The supervisor says what it doubts.
   store::FileSystem& disk = wary_disk;

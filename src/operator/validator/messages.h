@@ -46,6 +46,12 @@ struct Pong {
   uint64_t serial = 0;
 };
 
+// Follows a Pong. See Distances.
+struct DistanceReport {
+  bool is_serving = false;
+  std::vector<uint16_t> round_trips;  // From the sender, by id.
+};
+
 // With no ids, it says that the sender wants none for a moment, not even new ones.
 struct BodiesWanted {
   std::vector<BodyId> ids;
@@ -137,7 +143,7 @@ using Message =
                  SpentCopy, SetNews, ChangeReport, FormatReport, SignedBody, order::LinkReport,
                  ClockReport, CertificateWanted, ledger::Certificate, ChainWanted, ChainCopy,
                  BadProofFound, SpentSumWanted, SpentSum, SignedClocks, ShardsLacking,
-                 ContentWanted, ContentCopy>;
+                 ContentWanted, ContentCopy, DistanceReport>;
 
 SharedBytes encode_message(const Message& message);
 Result<Message> decode_message(ByteView bytes);

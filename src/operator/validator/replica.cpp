@@ -212,6 +212,8 @@ void Replica::tick() {
     repairs_.catch_up().want(commits_.ordering.core().last().index + 1);
   repairs_.tick();
   update_state();
+  for (const auto& [peer, ping] : context_.distances.tick(context_.reachable_peers(), is_ready()))
+    context_.send(peer, ping);
   batches_.cadence.tick(head().end);
   batches_.signer_choice.tick();
   intake_.tick();

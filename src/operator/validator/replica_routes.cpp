@@ -19,8 +19,10 @@ void Replica::receive(ValidatorId from, Message message) {
           },
           [&](const Pong& pong) {
             batches_.signer_choice.receive(from, pong);
+            context_.distances.receive(from, pong);
             commits_.all_clear.heard(from);
           },
+          [&](DistanceReport& report) { context_.distances.receive(from, std::move(report)); },
           // Even while it wants none for itself, since the origin counts on it to pass this on.
           [&](SignedBody& body) { batches_.courier.receive(from, std::move(body)); },
           [&](const Proposal& proposal) { commits_.proposer.receive(from, proposal); },

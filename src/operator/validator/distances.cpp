@@ -1,0 +1,133 @@
+#include "validator/distances.h"
+
+#include <algorithm>
+
+#include "crypto/random.h"
+
+namespace pledger::validator {
+namespace {
+
+using namespace std::chrono_literals;
+
+// For each peer. Among many, the limit of one ping in a tick makes it longer.
+constexpr Duration kUsualPingGap = 1s;
+constexpr Duration kPingGapInDoubt = 250ms;
+constexpr size_t kRoundTripsKept = 4;
+constexpr size_t kUnansweredKept = Distances::kLongest / kPingGapInDoubt;
+constexpr Duration kPingJitter = 10ms;
+constexpr Duration kPatienceForPong = 1s;
+
+constexpr Duration kReportUnit = 100us;
+constexpr uint16_t kUnreported = UINT16_MAX;
+
+}  // namespace
+
+Duration Distances::overdue(const Peer& peer) const {
+  return peer.unanswered.empty() ? Duration{} : loop_.now() - peer.unanswered.front().at;
+}
+
+std::optional<Duration> Distances::to(ValidatorId peer) const {
+  if (peer == self_) return Duration{};
+  const std::deque<Duration>& round_trips = peers_[peer].round_trips;
+  if (round_trips.empty() || overdue(peers_[peer]) > round_trips.back() + kPatienceForPong)
+    return std::nullopt;
+  return std::ranges::min(round_trips);
+}
+
+Duration Distances::expected(ValidatorId peer) const {
+  const Peer& one = peers_[peer];
+  if (one.round_trips.empty() || one.is_avoided) return kPatienceForPong;
+  return std::max(one.round_trips.back(), std::min(overdue(one), kPatienceForPong));
+}
+
+std::optional<Duration> Distances::reported(ValidatorId by, ValidatorId of) const {
+  if (by == self_) return to(of);
+  const std::vector<uint16_t>& row = peers_[by].report.round_trips;
+  if (of >= row.size() || row[of] == kUnreported) return std::nullopt;
+  return row[of] * kReportUnit;
+}
+
+std::optional<Duration> Distances::between(ValidatorId one, ValidatorId other) const {
+  return one == other ? Duration{} : std::max(reported(one, other), reported(other, one));
+}
+
+Duration Distances::to_majority(std::span<const ValidatorId> voters) const {
+  std::vector<Duration> known;
+  for (const ValidatorId id : voters) {
+    if (const auto round_trip = to(id)) known.push_back(*round_trip);
+  }
+  if (known.empty()) return {};
+  std::ranges::sort(known);
+  return known[std::min(voters.size() / 2, known.size() - 1)];
+}
+
+bool Distances::is_serving(ValidatorId id) const {
+  return id == self_ ? is_serving_ : to(id) && peers_[id].report.is_serving;
+}
+
+// A round trip that has grown is confirmed soon, and so is a silence.
+Instant Distances::next_ping(const Peer& peer) const {
+  const bool is_in_doubt =
+      !peer.unanswered.empty() || peer.round_trips.size() < kRoundTripsKept ||
+      peer.round_trips.back() > std::ranges::min(peer.round_trips) + kPingJitter;
+  const bool is_given_up = overdue(peer) > kLongest / 2;
+  return *peer.pinged_at + (is_in_doubt && !is_given_up ? kPingGapInDoubt : kUsualPingGap);
+}
+
+// The serial is random, so that no answer can be sent before its question.
+Ping Distances::ping(Peer& peer) {
+  peer.pinged_at = loop_.now();
+  if (peer.unanswered.size() == kUnansweredKept) peer.unanswered.pop_front();
+  return {peer.unanswered.emplace_back(crypto::random<uint64_t>(), loop_.now()).serial};
+}
+
+// It pings all of which nothing is known, the one that is most overdue for its usual ping, and one
+// of those in doubt.
+std::vector<std::pair<ValidatorId, Ping>> Distances::tick(std::span<const ValidatorId> reachable,
+                                                          bool is_serving) {
+  is_serving_ = is_serving;
+  for (ValidatorId id = 0; id < peers_.size(); ++id) {
+    if (peers_[id].pinged_at && !std::ranges::binary_search(reachable, id)) peers_[id] = {};
+  }
+  std::vector<std::pair<ValidatorId, Ping>> pings;
+  std::optional<ValidatorId> usual;
+  std::optional<ValidatorId> doubted;
+  for (const ValidatorId id : reachable) {
+    Peer& peer = peers_[id];
+    if (!peer.pinged_at) pings.emplace_back(id, ping(peer));
+    const Instant due = next_ping(peer);
+    std::optional<ValidatorId>& first = due - *peer.pinged_at < kUsualPingGap ? doubted : usual;
+    if (due <= loop_.now() && (!first || peer.pinged_at < peers_[*first].pinged_at)) first = id;
+  }
+  for (const std::optional<ValidatorId> id : {usual, doubted}) {
+    if (id) pings.emplace_back(*id, ping(peers_[*id]));
+  }
+  return pings;
+}
+
+DistanceReport Distances::report() const {
+  DistanceReport report{.is_serving = is_serving_};
+  for (ValidatorId id = 0; id < peers_.size(); ++id) {
+    if (const auto round_trip = to(id)) {
+      report.round_trips.resize(id, kUnreported);
+      report.round_trips.push_back(*round_trip / kReportUnit);
+    }
+  }
+  return report;
+}
+
+void Distances::receive(ValidatorId from, const Pong& pong) {
+  Peer& peer = peers_[from];
+  const auto sent = std::ranges::find(peer.unanswered, pong.serial, &Sent::serial);
+  if (sent == peer.unanswered.end()) return;
+  if (peer.round_trips.size() == kRoundTripsKept) peer.round_trips.pop_front();
+  peer.round_trips.push_back(std::min(loop_.now() - sent->at, kLongest));
+  peer.unanswered.erase(peer.unanswered.begin(), sent + 1);
+  peer.is_avoided = false;
+}
+
+void Distances::receive(ValidatorId from, DistanceReport report) {
+  if (report.round_trips.size() <= peers_.size()) peers_[from].report = std::move(report);
+}
+
+}  // namespace pledger::validator

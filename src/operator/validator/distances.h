@@ -1,0 +1,66 @@
+// The round trips between validators. Every choice and timeout that depends on distance reads them
+// here, so nobody configures a map.
+#pragma once
+
+#include <deque>
+
+#include "validator/messages.h"
+
+namespace pledger::validator {
+
+// Pings the peers in turn. Each answer comes with that peer's own measurements, so every validator
+// knows every pair. They are hints: a false one costs time, and never a right answer.
+class Distances {
+ public:
+  // Nothing beyond this is waited for, and no two places are farther apart.
+  static constexpr Duration kLongest = std::chrono::seconds(3);
+
+  Distances(const Loop& loop, ValidatorId self, size_t id_limit)
+      : loop_(loop), self_(self), peers_(id_limit) {}
+
+  // The least of the last few round trips, which leaves out queues. None if the peer is silent.
+  std::optional<Duration> to(ValidatorId peer) const;
+  // The longer of what the two ends report, so that one cannot pass for nearer than it is.
+  std::optional<Duration> between(ValidatorId one, ValidatorId other) const;
+  // To the nearest majority of `voters`, or to all that answer if those are fewer.
+  Duration to_majority(std::span<const ValidatorId> voters) const;
+  // The last round trip, queues included. It is long for a peer that has not answered.
+  Duration expected(ValidatorId peer) const;
+  // Makes `expected` long, until that peer answers another ping.
+  void avoid(ValidatorId peer) { peers_[peer].is_avoided = true; }
+  // Whether it answers, and says that it takes calls. A validator of release 0.6 does not say.
+  bool is_serving(ValidatorId id) const;
+
+  // Call it at each tick, and send these.
+  std::vector<std::pair<ValidatorId, Ping>> tick(std::span<const ValidatorId> reachable,
+                                                 bool is_serving);
+  DistanceReport report() const;
+  void receive(ValidatorId from, const Pong& pong);
+  void receive(ValidatorId from, DistanceReport report);
+
+ private:
+  struct Sent {
+    uint64_t serial = 0;
+    Instant at;
+  };
+
+  struct Peer {
+    std::deque<Duration> round_trips;  // The newest last.
+    std::deque<Sent> unanswered;       // Likewise.
+    std::optional<Instant> pinged_at;
+    bool is_avoided = false;
+    DistanceReport report;
+  };
+
+  Duration overdue(const Peer& peer) const;
+  Instant next_ping(const Peer& peer) const;
+  std::optional<Duration> reported(ValidatorId by, ValidatorId of) const;
+  Ping ping(Peer& peer);
+
+  const Loop& loop_;
+  const ValidatorId self_;
+  std::vector<Peer> peers_;
+  bool is_serving_ = false;
+};
+
+}  // namespace pledger::validator
