@@ -46,12 +46,15 @@ bool CatchUp::is_behind() const {
          head.seal.number < std::min(newest_known_, hashes_.newest());
 }
 
+bool CatchUp::is_empty_after_recovery() const {
+  return context_.validators()->epoch() > 0 && sink_.head.seal.number == 1;
+}
+
 // A validator keeps a snapshot only once some history is coded. A recovery may have lost that
 // history, so an empty disk then prefers even a snapshot that is hardly less to fetch.
 bool CatchUp::prefers_snapshot(const SealCopies& copies) const {
   const ledger::SealHeader& head = sink_.head.seal;
-  const bool may_be_lost =
-      context_.validators()->epoch() > 0 && head.number == 1 && copies.snapshot_end > 0;
+  const bool may_be_lost = is_empty_after_recovery() && copies.snapshot_end > 0;
   return head.number < copies.coded_through &&
          (may_be_lost ||
           copies.snapshot_end > head.end + copies.snapshot_end / kSealBytesForEachOfSnapshot);

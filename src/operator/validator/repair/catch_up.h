@@ -40,6 +40,7 @@ class CatchUp {
   // that, so it is given only once a certificate shows that there is more to fetch.
   std::optional<ValidatorId> take_snapshot_offer();
   bool prefers_snapshot(const SealCopies& copies) const;
+  bool is_empty_after_recovery() const;
   bool note_offer(ValidatorId from, const SealCopies& copies);  // Says whether it is one.
 
   // The leader's log now starts after this entry. That lapses unless it is repeated, or a

@@ -151,7 +151,10 @@ void RepairJobs::receive(ValidatorId from, SealCopies copies) {
 bool RepairJobs::note_offer(ValidatorId from, const SealCopies& copies) {
   if (!catch_up_.prefers_snapshot(copies)) return false;
   givers_.call_roll();
-  return givers_.is_worth_fetching(from, copies.snapshot_end) && catch_up_.note_offer(from, copies);
+  if (givers_.is_worth_fetching(from, copies.snapshot_end))
+    return catch_up_.note_offer(from, copies);
+  // Once it has some seals, a snapshot needs the one after them, which may be hard to come by.
+  return catch_up_.is_empty_after_recovery() && givers_.awaits_answers();
 }
 
 void RepairJobs::take_snapshot_if_offered() {

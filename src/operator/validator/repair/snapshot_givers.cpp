@@ -7,6 +7,7 @@ namespace pledger::validator {
 namespace {
 
 constexpr Duration kRollCallGap = 250ms;
+constexpr Duration kPatienceForRollCall = 2s;
 constexpr Duration kRollCallLasts = 10s;
 constexpr Duration kShortestShun = 5s;
 constexpr Duration kLongestShun = 24h;
@@ -15,6 +16,7 @@ constexpr Duration kLongestShun = 24h;
 
 void SnapshotGivers::call_roll() {
   if (context_.now() < call_at_) return;
+  if (answered_by_ == Instant{}) answered_by_ = context_.now() + kPatienceForRollCall;
   call_at_ = context_.now() + kRollCallGap;
   context_.broadcast(kHeadWanted);
 }

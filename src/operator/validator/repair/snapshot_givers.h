@@ -15,6 +15,7 @@ class SnapshotGivers {
 
   // Asks the peers how far their snapshots reach, unless it has just done so.
   void call_roll();
+  bool awaits_answers() const { return context_.now() < answered_by_; }  // To its first call.
   void heard(ValidatorId peer, ledger::Position snapshot_end, bool is_ahead);
   bool is_worth_fetching(ValidatorId giver, ledger::Position snapshot_end) const;
   // Whether so many voters have lately said that they have none that the rest are too few. One that
@@ -41,6 +42,7 @@ class SnapshotGivers {
   Context& context_;
   std::map<ValidatorId, Peer> peers_;
   Instant call_at_;
+  Instant answered_by_;
 };
 
 }  // namespace pledger::validator
