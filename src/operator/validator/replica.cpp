@@ -70,7 +70,11 @@ CommitJobs::Events Replica::commit_events() {
           .cross_checked = std::bind_front(&Replica::release_cross_checked, this),
           .released = {.sealed = std::bind_front(&Precheck::cross_checked, &intake_.precheck),
                        .judged = std::bind_front(&Spreading::judged, &intake_.spreading)},
-          .certified = std::bind_front(&FeedServer::publish, &feed_),
+          .certified =
+              [this](const ledger::Certificate& certificate, std::vector<SharedSealed> seals) {
+                feed_.publish(certificate, std::move(seals));
+                if (!has_ended_) update_feed_state();
+              },
           .leader_changed =
               [this] {
                 old_seals_.leader_changed();
@@ -189,6 +193,10 @@ void Replica::update_state() {
   if (commit_when_trusted_ && *commit_when_trusted_ <= head().applied) {
     commits_.cross_check.want(*commit_when_trusted_);
   }
+  update_feed_state();
+}
+
+void Replica::update_feed_state() {
   feed_.set_updates(head().validators->set->version());
   FeedServer::State state = FeedServer::State::closed;
   if (commits_.certifier.certified() > 0 &&

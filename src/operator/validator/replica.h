@@ -48,6 +48,7 @@ class Replica {
   void progressed(Result<Progress> progress);
   void release_cross_checked();
   void update_state();
+  void update_feed_state();
   void tick();
 
   Context& context_;
