@@ -12,7 +12,8 @@ using namespace std::chrono_literals;
 // For each peer. Among many, the limit of one ping in a tick makes it longer.
 constexpr Duration kUsualPingGap = 1s;
 constexpr Duration kPingGapInDoubt = 250ms;
-constexpr size_t kRoundTripsKept = 4;
+constexpr size_t kRoundTripsKept = 8;
+constexpr size_t kRoundTripsToKnow = 3;
 constexpr size_t kUnansweredKept = Distances::kLongest / kPingGapInDoubt;
 constexpr Duration kPingJitter = 10ms;
 constexpr Duration kPatienceForPong = 1s;
@@ -68,7 +69,8 @@ bool Distances::is_serving(ValidatorId id) const {
 // A round trip that has grown is confirmed soon, and so is a silence.
 Instant Distances::next_ping(const Peer& peer) const {
   const bool is_in_doubt =
-      !peer.unanswered.empty() || peer.round_trips.size() < kRoundTripsKept ||
+      !peer.unanswered.empty() || peer.round_trips.size() < kRoundTripsToKnow ||
+      peer.is_avoided ||
       peer.round_trips.back() > std::ranges::min(peer.round_trips) + kPingJitter;
   const bool is_given_up = overdue(peer) > kLongest / 2;
   return *peer.pinged_at + (is_in_doubt && !is_given_up ? kPingGapInDoubt : kUsualPingGap);

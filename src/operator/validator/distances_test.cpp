@@ -48,7 +48,7 @@ TEST(Distances, ABriefQueueIsNoDistanceButALastingOneIs) {
   own.truth[1] = 200ms;
   while (own.distances.expected(1) < 200ms) own.run_for(50ms);
   EXPECT_EQ(own.distances.to(1), 20ms);
-  own.run_for(1s);
+  own.run_for(2s);
   EXPECT_EQ(own.distances.to(1), 200ms);
 }
 
