@@ -83,13 +83,15 @@ ValidatorId Context::member_after(ValidatorId id) const {
 }
 
 void Context::send(ValidatorId to, const Message& message) const {
-  transport.send(to, encode_message(message));
+  if (!is_new_kind(message) || transport.is_up_to_date(to))
+    transport.send(to, encode_message(message));
 }
 
 void Context::broadcast(const Message& message) const {
   const SharedBytes bytes = encode_message(message);
   for (const ValidatorId peer : validators_->members()) {
-    if (peer != self()) transport.send(peer, bytes);
+    if (peer != self() && (!is_new_kind(message) || transport.is_up_to_date(peer)))
+      transport.send(peer, bytes);
   }
 }
 

@@ -35,6 +35,7 @@ struct Context {
   ledger::Phase phase_of(ValidatorId id) const { return validators_->phase_of(id); }
   ValidatorId member_after(ValidatorId id) const;  // After the last comes the first.
 
+  // These leave out a peer whose release lacks that kind of message.
   void send(ValidatorId to, const Message& message) const;
   void broadcast(const Message& message) const;
   // The reachable peers that hold the ledger, which leaves out those that are still joining.

@@ -69,8 +69,7 @@ bool Distances::is_serving(ValidatorId id) const {
 // A round trip that has grown is confirmed soon, and so is a silence.
 Instant Distances::next_ping(const Peer& peer) const {
   const bool is_in_doubt =
-      !peer.unanswered.empty() || peer.round_trips.size() < kRoundTripsToKnow ||
-      peer.is_avoided ||
+      !peer.unanswered.empty() || peer.round_trips.size() < kRoundTripsToKnow || peer.is_avoided ||
       peer.round_trips.back() > std::ranges::min(peer.round_trips) + kPingJitter;
   const bool is_given_up = overdue(peer) > kLongest / 2;
   return *peer.pinged_at + (is_in_doubt && !is_given_up ? kPingGapInDoubt : kUsualPingGap);

@@ -6,6 +6,13 @@
 
 namespace pledger::validator {
 
+bool is_new_kind(const Message& message) {
+  static const size_t kLastOld = Message(ContentCopy{}).index();
+  static const size_t kLastOldOfOrder = order::Body(order::MandateWanted{}).index();
+  const auto* inner = std::get_if<order::Message>(&message);
+  return inner != nullptr ? inner->body.index() > kLastOldOfOrder : message.index() > kLastOld;
+}
+
 SharedBytes encode_message(const Message& message) {
   return net::share(encode_versioned(kWireVersion, message));
 }

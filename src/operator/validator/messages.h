@@ -145,6 +145,8 @@ using Message =
                  BadProofFound, SpentSumWanted, SpentSum, SignedClocks, ShardsLacking,
                  ContentWanted, ContentCopy, DistanceReport>;
 
+// Whether release 0.6 lacks this kind. New kinds go at the end of their lists.
+bool is_new_kind(const Message& message);
 SharedBytes encode_message(const Message& message);
 Result<Message> decode_message(ByteView bytes);
 

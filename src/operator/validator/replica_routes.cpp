@@ -16,6 +16,7 @@ void Replica::receive(ValidatorId from, Message message) {
           [&](const Ping& ping) {
             const std::optional<BadProofFound> finding = commits_.bad_proofs.finding();
             context_.send(from, finding ? Message(*finding) : Pong{ping.serial});
+            context_.send(from, context_.distances.report());
           },
           [&](const Pong& pong) {
             batches_.signer_choice.receive(from, pong);
