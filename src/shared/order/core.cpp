@@ -61,6 +61,13 @@ struct Core::Parts {
     }
   }
 
+  // Fetching seals may be what makes room on its disk.
+  void listen_while_unable_to_write(const Message& message) {
+    const auto* append = std::get_if<Append>(&message.body);
+    if (append != nullptr && append->base.index > local.log.last().index)
+      seals_wanted = append->base;
+  }
+
   void raise_term(Term term, std::optional<Mandate> mandate, Instant now) {
     leader.reset();
     follower.reset();
@@ -230,6 +237,7 @@ struct Core::Parts {
   std::optional<Following> follower;  // Kept while its leader is silent, until the term ends.
   bool leader_is_live = false;
   bool write_failed = false;
+  std::optional<Point> seals_wanted;  // While it cannot write.
   Instant halted_until = Instant::min();
   Instant halted_leader_heard_at;
   Index handed_out = 0;  // Below the log's base while the host lacks seals.
@@ -254,7 +262,8 @@ Core::~Core() = default;
 Output Core::drain(Instant now) {
   parts_->drained_at = now;
   parts_->note_awake(now);
-  Output output{.wake_at = now + parts_->local.config.election_timeout};
+  Output output{.fetch_seals = std::exchange(parts_->seals_wanted, std::nullopt),
+                .wake_at = now + parts_->local.config.election_timeout};
   if (!parts_->write_failed && now >= parts_->halted_until) parts_->advance(now, output);
   // Even after a failed write: the host holds an entry's bodies only until it is given the entry.
   output.write = parts_->local.log.take_write(now);
@@ -268,7 +277,8 @@ void Core::receive(NodeId from, Message message, Instant now) {
   parts.note_awake(now);
   const bool is_known =
       local.log.has_named(from) || std::ranges::binary_search(local.learners, from);
-  if (!is_known || from == local.config.self || parts.write_failed) return;
+  if (!is_known || from == local.config.self) return;
+  if (parts.write_failed) return parts.listen_while_unable_to_write(message);
   if (now < parts.halted_until) return parts.listen_while_halted(message, now);
   if (from == parts.left_leader && now < parts.left_until && is_to_lead(message.body)) return;
   const bool is_ping = std::holds_alternative<Ping>(message.body);
