@@ -46,7 +46,7 @@ struct Context {
   const Threads threads;
   const Instant started_at = now();
   Calendar calendar{threads.loop, setup.policy.longest_clock_doubt};  // For the node's loop.
-  Distances distances{threads.loop, self(), id_limit()};              // Likewise.
+  Distances distances{threads.loop, self(), id_limit(), setup.secrets.envelope};  // Likewise.
   mutable EpochLink transport;
   store::WaryDisk wary_disk;  // The supervisor says what it doubts.
   store::FileSystem& disk = wary_disk;

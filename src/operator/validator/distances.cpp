@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "crypto/random.h"
+#include "crypto/hash.h"
 
 namespace pledger::validator {
 namespace {
@@ -75,11 +75,15 @@ Instant Distances::next_ping(const Peer& peer) const {
   return *peer.pinged_at + (is_in_doubt && !is_given_up ? kPingGapInDoubt : kUsualPingGap);
 }
 
-// The serial is random, so that no answer can be sent before its question.
+// No peer can foresee the serial, so no answer can be sent before its question.
 Ping Distances::ping(Peer& peer) {
   peer.pinged_at = loop_.now();
   if (peer.unanswered.size() == kUnansweredKept) peer.unanswered.pop_front();
-  return {peer.unanswered.emplace_back(crypto::random<uint64_t>(), loop_.now()).serial};
+  const auto hash = crypto::hash<Digest<struct PingTag>>("pledger.ping", secret_.reveal(),
+                                                         loop_.unix_time_ms(), ++pings_);
+  const uint64_t serial = decode<uint64_t>(ByteView(hash.bytes).first(sizeof(uint64_t))).value();
+  peer.unanswered.push_back({serial, loop_.now()});
+  return {serial};
 }
 
 // It pings all of which nothing is known, the one that is most overdue for its usual ping, and one

@@ -15,8 +15,8 @@ class Distances {
   // Nothing beyond this is waited for, and no two places are farther apart.
   static constexpr Duration kLongest = std::chrono::seconds(3);
 
-  Distances(const Loop& loop, ValidatorId self, size_t id_limit)
-      : loop_(loop), self_(self), peers_(id_limit) {}
+  Distances(const Loop& loop, ValidatorId self, size_t id_limit, const crypto::Key& secret)
+      : loop_(loop), self_(self), secret_(secret), peers_(id_limit) {}
 
   // The least of the last few round trips, which leaves out queues. None if the peer is silent.
   std::optional<Duration> to(ValidatorId peer) const;
@@ -59,6 +59,8 @@ class Distances {
 
   const Loop& loop_;
   const ValidatorId self_;
+  const crypto::Key& secret_;
+  uint64_t pings_ = 0;
   std::vector<Peer> peers_;
   bool is_serving_ = false;
 };

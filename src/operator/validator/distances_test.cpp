@@ -28,7 +28,8 @@ struct Measuring {
   std::vector<std::optional<Duration>> truth;
   std::vector<ValidatorId> peers;
   pledger::testing::VirtualLoop loop;
-  Distances distances{loop, 0, 255};
+  const crypto::Key secret{};
+  Distances distances{loop, 0, 255, secret};
   size_t pings = 0;
 };
 
