@@ -28,7 +28,8 @@ void check_reading(LedgerRequest request, notes::Role role) {
 
   const std::array decisions{Decision{request}};
   const notes::Message message = pack_message(kFormat, decisions, notes::Role::exporter);
-  PLEDGER_CHECK(message.memo.size() == packed_size(kFormat, decisions[0]).addressed);
+  const Bytes& listed = message.attachment.empty() ? message.memo : message.attachment;
+  PLEDGER_CHECK(listed.size() == packed_size(kFormat, decisions[0]).addressed);
   PLEDGER_CHECK(unpack_requests(kFormat, message).has_value());
 }
 

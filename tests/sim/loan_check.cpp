@@ -166,19 +166,25 @@ void check_like_one_with_no_mistakes(Report& report, const HeldLoans& lender, Me
   report[Count::corrections_checked] += with_mistakes - dealings.size();
 }
 
+std::vector<pool::Loan> loans_in(const wallet::Store& store) {
+  auto loans = store.list_as<pool::Loan>(pool::LoanBook::kTable).value();
+  for (pool::Loan& loan : loans) loan = with_all_instalments(loan, store).value();
+  return loans;
+}
+
 // A wallet shows nobody a line while it is booking a correction. What it will show afterwards is
 // found on a copy of its tables, as a restart at this very moment would find it.
 std::vector<pool::Loan> loans_once_mended(const wallet::Store& store) {
   testing::VirtualLoop loop;
   wallet::Store copy(loop, loop, std::make_shared<wallet::MemoryStorage>());
   for (const char* table : {"postings.1", "loans.1", "open_loans.1", "charged_loans.1",
-                            "loan_backlogs.1", "written_off_loans.1"}) {
+                            "loan_backlogs.1", "written_off_loans.1", "filed_instalments.1"}) {
     auto rows = store.list(table);
     for (wallet::Row& row : rows.value()) copy.put(table, std::move(row.key), std::move(row.value));
   }
   pool::LoanBook book(copy);
   PLEDGER_CHECK(book.load() && loop.run_until([&] { return !book.is_mending(); }, 60s));
-  return copy.list_as<pool::Loan>(pool::LoanBook::kTable).value();
+  return loans_in(copy);
 }
 
 }  // namespace
@@ -191,7 +197,7 @@ bool is_mending(const wallet::Wallet& wallet, std::optional<pool::Account> accou
 HeldLoans loans_held_by(wallet::Wallet& wallet) {
   HeldLoans held{wallet.follower().self()->id, wallet.contract<pool::Engine>().book().lines(),
                  wallet.follower().head()->header.unix_time_ms + 1};
-  auto loans = wallet.store().list_as<pool::Loan>(pool::LoanBook::kTable).value();
+  auto loans = loans_in(wallet.store());
   if (is_mending(wallet)) {
     std::erase_if(loans, [&](const pool::Loan& loan) { return is_mending(wallet, loan.account); });
     for (const pool::Loan& loan : loans_once_mended(wallet.store())) {

@@ -28,6 +28,7 @@ void add_marks(Json& view, const pool::Details& details) {
   if (details.passing != pool::Passing::nothing)
     view["passes"] = kPassings.at(size_t(details.passing));
   if (details.is_asked_again) view["asked_again"] = true;
+  if (!details.shares.empty()) view["shares"] = shares_json(details.shares);
 }
 
 }  // namespace
@@ -76,11 +77,13 @@ Bytes details_of_entry(Reader& in) {
   pool::Details unpacked = pool::details_in(stated);
   if (stated.has("passes")) unpacked.passing = stated.parsed("passes", parse_passing);
   unpacked.is_asked_again = stated.flag("asked_again");
+  unpacked.shares = pool::shares_in(stated, "shares");
   const Bytes details = pack(unpacked);
   const Result<> is_sound = stated.check().and_then([&]() -> Result<> {
     // Both marks share their bits, so the ledger would vouch for only one.
     const bool has_both = unpacked.is_asked_again && unpacked.passing != pool::Passing::nothing;
-    if (!has_both && pool::unpack_details(details)) return {};
+    const std::optional<pool::Details> vouched = pool::unpack_details(details);
+    if (!has_both && vouched && vouched->shares == unpacked.shares) return {};
     return fail("bad_document", "one is out of range");
   });
   return in.value_of("details", is_sound.map([&] { return Bytes(details); }));

@@ -2,6 +2,7 @@
 // time, and show one moment of the books however long they take.
 #pragma once
 
+#include "contracts/pool/wallet/loans/filed_instalments.h"
 #include "contracts/pool/wallet/loans/open_loans.h"
 #include "service/api/context.h"
 
@@ -76,6 +77,15 @@ Result<> at_moment(Context& context, const Call::Ptr& call, const ReportEnd& end
 using ReadingStep = absl::AnyInvocable<Result<bool>(wallet::Storage&)>;
 Result<> keep_reading(Context& context, const Call::Ptr& call, ReadingStep step);
 
+template <class T>
+Result<T> decode_row(wallet::Storage& storage, ByteView row) {
+  Result<T> value = decode<T>(row);
+  if constexpr (std::is_same_v<T, pool::Loan>) {
+    if (value) return with_all_instalments(std::move(*value), storage);
+  }
+  return value;
+}
+
 // Passes the next page of a table's rows to `visit`, for as long as that returns true, and takes
 // those off `rest`. It says whether to go on. With an `index`, `rest` is a part of that table,
 // whose values are the keys of the rows.
@@ -87,9 +97,9 @@ Result<bool> read_page(wallet::Storage& storage, std::string_view table, wallet:
   PLEDGER_TRY(rows);
   for (const wallet::Row& row : *rows) {
     const Result<T> value = index.empty()
-                                ? decode<T>(row.value)
-                                : storage.get(table, row.value).and_then([](const auto& found) {
-                                    return decode<T>(found.value_or(Bytes()));
+                                ? decode_row<T>(storage, row.value)
+                                : storage.get(table, row.value).and_then([&](const auto& found) {
+                                    return decode_row<T>(storage, found.value_or(Bytes()));
                                   });
     PLEDGER_TRY(value);
     if (!visit(*value)) return false;

@@ -65,8 +65,9 @@ Result<std::optional<pool::Place>> ComingLoans::find(const pool::LoanBook& book,
     return !paid.undone_ms && paid.step.position >= line.first_reversed;
   };
   for (const pool::Loan& loan : *loans) {
-    if (std::ranges::any_of(loan.instalments, may_be_undone) && !is_being_cancelled(loan.id))
-      return loan.id;
+    const bool may_open = std::ranges::any_of(loan.instalments, may_be_undone) ||
+                          loan.last_filed >= pool::Place{*line.first_reversed};
+    if (may_open && !is_being_cancelled(loan.id)) return loan.id;
   }
   return std::nullopt;
 }

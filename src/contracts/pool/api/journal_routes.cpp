@@ -27,6 +27,10 @@ constexpr LedgerAccount kFeesEarned{"fee income", "fee expense"};
 constexpr LedgerAccount kInterestSuspended{"interest suspended", ""};
 constexpr LedgerAccount kLoanLosses{"loan losses", ""};
 constexpr LedgerAccount kWrittenOff{"loans written off", ""};
+constexpr LedgerAccount kCredits{"credits held", "credits receivable"};
+constexpr LedgerAccount kPrincipalWaived{"principal waived", "principal forgiven"};
+constexpr LedgerAccount kInterestWaived{"interest waived", "interest forgiven"};
+constexpr LedgerAccount kFeesWaived{"fees waived", "fees forgiven"};
 
 class Journal final : public PeriodReport {
  public:
@@ -50,15 +54,13 @@ class Journal final : public PeriodReport {
     // A payout repays a principal that is below zero.
     pool::Parts rest = parts_paid_by(posting);
     rest.principal = -posting.change_of_loans();
-    for (const auto& [day, parts] : entry.later_parts) {
-      rest = {rest.fees - parts.fees, rest.interest - parts.interest,
-              rest.principal - parts.principal};
-    }
-    add_wire(posting, entry.day, rest);
+    for (const auto& [day, parts] : entry.later_parts) rest = rest - parts;
+    add_wire(posting, entry.day, rest, /*with_surplus=*/true);
     const notes::Amount written_off =
         before_.first == posting.account.other ? before_.second : notes::Amount{};
     transfer(kLoanLosses, kWrittenOff, Charge::of(posting.after.written_off - written_off));
-    for (const auto& [day, parts] : entry.later_parts) add_wire(posting, day, parts);
+    for (const auto& [day, parts] : entry.later_parts)
+      add_wire(posting, day, parts, /*with_surplus=*/false);
     pass(posting);
   }
 
@@ -75,13 +77,29 @@ class Journal final : public PeriodReport {
   void finish() override { download_.finish(); }
 
  private:
-  void add_wire(const Posting& posting, pool::Date day, const pool::Parts& paid) {
+  void add_wire(const Posting& posting, pool::Date day, const pool::Parts& paid,
+                bool with_surplus) {
     begin(fmt::format("E{}-{}", posting.step.position, posting.step.index), posting.unix_time_ms,
-          to_string(day), to_string(posting.kind), posting.account.other, posting.ref);
+          to_string(day), name_of_entry(posting), posting.account.other, posting.ref);
     debit(kLoansAccount, Charge::of(-paid.principal));
     debit(kInterestOwed, Charge::of(-paid.interest));
     debit(kFeesOwed, Charge::of(-paid.fees));
-    debit(kBankAccount, Charge::of(paid.interest + paid.fees) + Charge::of(paid.principal));
+    const pool::Details details = pool::unpack_details(posting.details).value();
+    if (is_waiver(details.cause)) {
+      debit(kPrincipalWaived, Charge::of(paid.principal));
+      debit(kInterestWaived, Charge::of(paid.interest));
+      return debit(kFeesWaived, Charge::of(paid.fees));
+    }
+    const Charge sum = Charge::of(paid.interest + paid.fees) + Charge::of(paid.principal);
+    const Charge surplus = Charge::of(!with_surplus                       ? notes::Amount{}
+                                      : posting.kind == Posting::reversal ? -details.surplus
+                                                                          : details.surplus);
+    if (details.cause == pool::Cause::wire) {
+      debit(kCredits, Charge{} - surplus);
+      return debit(kBankAccount, sum + surplus);
+    }
+    debit(kCredits, sum + surplus);
+    debit(kBankAccount, Charge{} - surplus);
   }
 
   void begin(std::string entry, uint64_t time_ms, std::string value_date, std::string_view kind,

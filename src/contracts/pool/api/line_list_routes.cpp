@@ -26,10 +26,11 @@ Result<LineMeasure> measure_named(const std::string& name) {
       {"cut", [](const CreditLine& line) { return line.cut.cents; }},
       {"written_off", [](const CreditLine& line) { return line.written_off.cents; }},
       {"reversing", [](const CreditLine& line) { return line.reversing.cents; }},
+      {"credit", [](const CreditLine& line) { return line.credit.amount.cents; }},
       {"stopped", [](const CreditLine& line) { return int64_t{line.is_stopped}; }}};
   if (const auto found = kMeasures.find(name); found != kMeasures.end()) return found->second;
   return fail("bad_request",
-              "it is limit, exposure, awaiting, cut, written_off, reversing or stopped");
+              "it is limit, exposure, awaiting, cut, written_off, reversing, credit or stopped");
 }
 
 Result<LineMeasure> order_named(const std::string& name) {
@@ -165,7 +166,8 @@ void send_lines(const Call::Ptr& call, const LineQuery& query, json view) {
                 {"late margin", "/terms/late_margin"},
                 {"fee", "/terms/fee"},
                 {"tenor", "/terms/tenor"},
-                {"expiry", "/terms/expiry"}});
+                {"expiry", "/terms/expiry"},
+                {"credit", "/credit"}});
   const auto add = [&](const char* side, json& row) {
     row["side"] = side;
     csv.add(row);

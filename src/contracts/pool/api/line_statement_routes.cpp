@@ -28,7 +28,9 @@ std::vector<Column> line_statement_columns() {
           {"awaiting", "/line/awaiting"},
           {"written off", "/line/written_off"},
           {"receipt", "/receipt/position"},
-          {"side", "/side"}};
+          {"side", "/side"},
+          {"surplus", "/details/surplus"},
+          {"credit", "/line/credit"}};
 }
 
 // As they were before anything happened on them.
@@ -66,7 +68,7 @@ class LineStatement final : public PeriodReport {
     const bool is_set_off = posting.change_of_paid_out() != notes::Amount{} &&
                             posting.change_of_loans() == notes::Amount{};
     const bool is_credit = posting.kind == Posting::payback && credit_spent_by(posting);
-    const std::string_view entry = is_credit ? "credit" : to_string(posting.kind);
+    const std::string_view entry = is_credit ? "credit" : name_of_entry(posting);
     json view{{"time", time_text(posting.unix_time_ms)},
               {"entry", is_set_off ? "set-off" : entry},
               {"ref", posting.ref.empty() ? json() : json(posting.ref)},
@@ -84,7 +86,10 @@ class LineStatement final : public PeriodReport {
     open();
     const Charges sums = charges.empty() ? Charges() : charges.begin()->second;
     add_charges("charged", sums.interest, sums.fees);
-    add_charges("paid", sums.interest_paid, sums.fees_paid);
+    add_charges("paid", sums.interest_paid - sums.interest_waived,
+                sums.fees_paid - sums.fees_waived);
+    if (sums.interest_waived != pool::Charge{} || sums.fees_waived != pool::Charge{})
+      add_charges("waived", sums.interest_waived, sums.fees_waived);
     if (sums.interest_on_no_loan != pool::Charge{} || sums.fees_on_no_loan != pool::Charge{})
       add_charges("unallotted", sums.interest_on_no_loan, sums.fees_on_no_loan);
     add_line("closing", until_ms_);

@@ -18,7 +18,8 @@ LineAmounts::LineAmounts(const pool::CreditLine& line, uint64_t unix_time_ms) {
               has_expired ? notes::Amount{} : line.available(),
               line.written_off,
               line.exposure(),
-              line.reversing};
+              line.reversing,
+              line.credit.amount};
 }
 
 void LineAmounts::operator+=(const LineAmounts& other) {
@@ -30,7 +31,9 @@ nlohmann::json LineAmounts::view(bool is_lent) const {
   for (size_t index = 0; index < kNames.size(); ++index) {
     view[kNames.at(index)] = to_string(amounts_.at(index));
   }
-  if (view["reversing"] == "0.00") view.erase("reversing");
+  for (const char* rare : {"reversing", "credit"}) {
+    if (view[rare] == "0.00") view.erase(rare);
+  }
   if (!is_lent) {
     view.erase("written_off");
     view.erase("exposure");

@@ -19,7 +19,7 @@ class LineAmounts {
  private:
   static constexpr std::array kNames{"limit",    "opening_limit", "paid_out",  "set_off",
                                      "awaiting", "cut",           "available", "written_off",
-                                     "exposure", "reversing"};
+                                     "exposure", "reversing",     "credit"};
 
   std::array<notes::Amount, kNames.size()> amounts_{};
 };

@@ -21,6 +21,7 @@ auto loan_fields(const ShownLoan& shown, const std::string& member) {
   const auto& terms = loan.terms;
   const bool has_write_off = written_off > notes::Amount{};
   const bool is_written_off = has_write_off && written_off == now.outstanding;
+  const auto if_any = [](auto sum) { return sum == decltype(sum){} ? "" : to_string(sum); };
   return std::to_array<LoanField>(
       {{"id", to_string(loan.id)},
        {"ref", loan.ref, LoanField::users_text},
@@ -28,7 +29,7 @@ auto loan_fields(const ShownLoan& shown, const std::string& member) {
        {"on", to_string(now.day)},
        {"status", std::string(is_written_off ? "written_off" : to_string(now.status))},
        {"principal", to_string(now.principal)},
-       {"repaid", to_string(now.repaid)},
+       {"repaid", to_string(now.repaid - now.principal_waived)},
        {"outstanding", to_string(now.outstanding)},
        {"value_date", to_string(loan.value_date)},
        {"due", now.due ? to_string(*now.due) : ""},
@@ -37,12 +38,15 @@ auto loan_fields(const ShownLoan& shown, const std::string& member) {
        {"basis", std::string(terms ? to_string(terms->basis) : "")},
        {"late_margin", terms ? to_string(terms->late_margin) : ""},
        {"interest", to_string(now.interest)},
-       {"interest_paid", to_string(now.interest_paid)},
+       {"interest_paid", to_string(now.interest_paid - now.interest_waived)},
        {"fee", to_string(now.fee)},
-       {"fee_paid", to_string(now.fee_paid)},
+       {"fee_paid", to_string(now.fee_paid - now.fee_waived)},
        {"owed", to_string(now.owed())},
        {"beyond_terms", to_string(now.beyond_terms())},
-       {"written_off", has_write_off ? to_string(written_off) : "", LoanField::rare}});
+       {"written_off", if_any(written_off), LoanField::rare},
+       {"principal_waived", if_any(now.principal_waived), LoanField::rare},
+       {"interest_waived", if_any(now.interest_waived), LoanField::rare},
+       {"fee_waived", if_any(now.fee_waived), LoanField::rare}});
 }
 
 std::string as_object(std::span<const LoanField> fields) {

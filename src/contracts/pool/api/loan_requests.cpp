@@ -1,5 +1,7 @@
 #include "contracts/pool/api/loan_requests.h"
 
+#include <fmt/format.h>
+
 #include "contracts/pool/api/plugin.h"
 #include "contracts/pool/rules/details_json.h"
 #include "contracts/pool/wallet/state_of.h"
@@ -43,6 +45,7 @@ Result<> name_payback(const Context& context, wallet::Request& reversal, Details
     return fail("conflict", "only a payback to an exporter, in format 2 or later, can be reversed");
   }
   if (!details.payback) details.payback = (*payback)->id;
+  if (details.surplus == Amount{}) details.surplus = surplus_held_by(**payback);
   return {};
 }
 
@@ -66,16 +69,65 @@ Result<pool::Place> loan_of_invoice(const Context& context, notes::MemberId borr
   return fail("not_found", "this member owes nothing on an invoice with this reference");
 }
 
-// A view of an open wire has its sum as the amount too, and an approver restates that.
-Result<> make_wire(Amount wired, wallet::Request& request, Details& details) {
-  if (request.operation != to_wallet(Operation::pay)) {
-    return fail("bad_request", "only a payback to an exporter takes `wired`");
+Result<> name_loans(const Context& context, notes::MemberId borrower,
+                    const std::vector<std::string>& invoices, const Details& before,
+                    ComingLoans& coming, Details& details) {
+  if (details.loan) return fail("bad_request", "give `loan` or `invoice`, not both");
+  if (invoices.empty() || invoices.size() > pool::kMostNamedLoans)
+    return fail("bad_request", fmt::format("name from 1 to {} invoices", pool::kMostNamedLoans));
+  const std::vector<pool::Place> earlier = before.named_loans();
+  for (size_t at = 0; at < invoices.size(); ++at) {
+    auto id =
+        loan_of_invoice(context, borrower, invoices[at],
+                        at < earlier.size() ? std::optional(earlier[at]) : std::nullopt, coming);
+    if (id && details.names(*id)) id = fail("bad_request", "an invoice is named twice");
+    if (!id && invoices.size() > 1) id.error().message += ": " + invoices[at];
+    PLEDGER_TRY(id);
+    details.loan ? details.more_loans.push_back(*id) : void(details.loan = *id);
   }
-  if (wired <= Amount{} || wired > pool::kMaxCharge) {
+  return {};
+}
+
+std::optional<std::vector<std::string>> invoices_in(Input& stated) {
+  const std::optional<std::string> one = stated.optional_text("invoice");
+  const auto several = stated.optional_texts("invoices");
+  if (one && several)
+    stated.value_of("invoices",
+                    Result<bool>(fail("bad_request", "give it or `invoice`, not both")));
+  return one ? std::vector{*one} : several;
+}
+
+// The whole sum of a payback that the wallet is to split. Its name says where it comes from.
+struct WholeSum {
+  pool::Cause cause{};
+  Amount amount;
+};
+
+std::optional<WholeSum> whole_sum_in(Input& stated) {
+  std::optional<WholeSum> sum;
+  for (uint8_t code = 0; code <= uint8_t(last_value(pool::Cause{})); ++code) {
+    const char* name = name_of_sum(pool::Cause{code});
+    const std::optional<Amount> amount = pool::amount_in(stated, name);
+    if (amount && sum) {
+      const auto problem = fmt::format("give it or `{}`, not both", name_of_sum(sum->cause));
+      stated.value_of(name, Result<bool>(fail("bad_request", problem)));
+    }
+    if (amount) sum = {pool::Cause{code}, *amount};
+  }
+  return sum;
+}
+
+// A view of an open wire has its sum as the amount too, and an approver restates that.
+Result<> make_wire(const WholeSum& sum, wallet::Request& request, Details& details) {
+  if (request.operation != to_wallet(Operation::pay)) {
+    return fail("bad_request",
+                fmt::format("only a payback to an exporter takes `{}`", name_of_sum(sum.cause)));
+  }
+  if (sum.amount <= Amount{} || sum.amount > pool::kMaxCharge) {
     return fail("bad_amount", "a wire is from 0.01 to " + to_string(pool::kMaxCharge));
   }
-  if (request.amount == Amount{}) request.amount = wired;
-  details.wired = wired;
+  if (request.amount == Amount{}) request.amount = sum.amount;
+  details.wired = sum.amount;
   return {};
 }
 
@@ -96,14 +148,14 @@ Result<std::optional<RequestState>> repeated_by(const Context& context,
 
 // A payback that is dated before its loan, as by a wrong year, would forgive all the interest.
 Result<> check_was_paid_out(const pool::LoanBook& book, notes::MemberId borrower,
-                            const Details& details, ComingLoans& coming) {
+                            std::optional<pool::Place> named, pool::Date day, ComingLoans& coming) {
   const auto value_date_of = [](const std::optional<pool::Loan>& loan) {
     return loan ? std::optional(loan->value_date) : std::nullopt;
   };
-  const auto first = details.loan ? book.find({true, borrower}, *details.loan).map(value_date_of)
-                                  : coming.seek_booked_by(book, borrower, *details.value_date);
+  const auto first = named ? book.find({true, borrower}, *named).map(value_date_of)
+                           : coming.seek_booked_by(book, borrower, day);
   PLEDGER_TRY(first);
-  if (!*first || *first <= details.value_date) return {};
+  if (!*first || *first <= day) return {};
   return fail("bad_request",
               "the value date is before the loan was paid out, on " + to_string(**first));
 }
@@ -154,21 +206,39 @@ Result<> check_will_be_a_loan(const pool::Engine& engine, const wallet::Request&
 Result<> check_for_slips(const Context& context, const wallet::Request& request,
                          const Details& details, ComingLoans& coming) {
   const pool::Engine& engine = engine_of(context);
-  if (details.loan) PLEDGER_TRY(check_will_be_a_loan(engine, request, *details.loan, coming));
+  const std::vector<pool::Place> named = details.named_loans();
+  for (const pool::Place& id : named)
+    PLEDGER_TRY(check_will_be_a_loan(engine, request, id, coming));
   if (!is_payback(context, request)) return {};
   if (!details.value_date) {
-    const bool can_tell = details.loan && context.wallet.clock().is_sure();
-    return can_tell ? check_is_out_by_now(engine.lending(), *request.to, *details.loan)
-                    : Result<>();
+    if (!context.wallet.clock().is_sure()) return {};
+    for (const pool::Place& id : named)
+      PLEDGER_TRY(check_is_out_by_now(engine.lending(), *request.to, id));
+    return {};
   }
+  const pool::Date day = *details.value_date;
   PLEDGER_TRY(context.wallet.clock().check_is_sure());
-  PLEDGER_TRY(check_has_come(engine, *request.to, *details.value_date));
-  return engine.lending().loans_of({true, *request.to}).and_then([&](const pool::LoanBook* book) {
-    const Result<> was_out = check_was_paid_out(*book, *request.to, details, coming);
-    const bool will_be =
-        !was_out && !details.loan && coming.has_one_out_on(*request.to, *details.value_date);
-    return will_be ? Result<>() : was_out;
-  });
+  PLEDGER_TRY(check_has_come(engine, *request.to, day));
+  const auto book = engine.lending().loans_of({true, *request.to});
+  PLEDGER_TRY(book);
+  for (const pool::Place& id : named)
+    PLEDGER_TRY(check_was_paid_out(**book, *request.to, id, day, coming));
+  if (!named.empty() || details.holds_surplus || details.cause == pool::Cause::wired_back)
+    return {};
+  const Result<> was_out = check_was_paid_out(**book, *request.to, {}, day, coming);
+  return !was_out && coming.has_one_out_on(*request.to, day) ? Result<>() : was_out;
+}
+
+// The view of a committed payback has these, and a repeat may restate that view.
+Result<> check_states_no_results(const Context& context, const wallet::Request& request,
+                                 const Details& details, bool has_a_sum, const Retry& retry) {
+  const bool has_results = details.cause != pool::Cause::wire || details.surplus != Amount{};
+  if (!has_results && (has_a_sum || !details.holds_surplus)) return {};
+  const auto earlier = repeated_by(context, request, retry);
+  PLEDGER_TRY(earlier);
+  if (*earlier && !has_a_sum) return {};
+  return fail("bad_request", has_results ? "the wallet sets `cause` and `surplus` itself"
+                                         : "`hold_surplus` goes with `wired`");
 }
 
 // A payment that a recovery lost came back under a new id, and its old one goes on naming it.
@@ -185,11 +255,15 @@ Result<pool::Place> present_id_of(const Context& context, const pool::Place& id)
 Result<> complete_about_loans(const Context& context, Input& stated, const Retry& retry,
                               ComingLoans& coming, wallet::Request& request) {
   Details details = pool::details_in(stated);
-  const std::optional<std::string> invoice = stated.optional_text("invoice");
-  const std::optional<Amount> wired = pool::amount_in(stated, "wired");
+  const std::optional<std::vector<std::string>> invoice = invoices_in(stated);
+  const std::optional<WholeSum> wired = whole_sum_in(stated);
   PLEDGER_TRY(stated.check());
   if (details.loan)
     PLEDGER_TRY(present_id_of(context, *details.loan).map([&](auto id) { details.loan = id; }));
+  for (pool::Place& loan : details.more_loans)
+    PLEDGER_TRY(present_id_of(context, loan).map([&](auto id) { loan = id; }));
+  if (request.operation == to_wallet(Operation::pay))
+    PLEDGER_TRY(check_states_no_results(context, request, details, wired.has_value(), retry));
   if (invoice || wired || is_correction(pool::from_wallet(request.operation))) {
     PLEDGER_TRY(pool::check_has_loans(pool::state_of(*context.wallet.follower().head())->format()));
   }
@@ -207,25 +281,21 @@ Result<> complete_about_loans(const Context& context, Input& stated, const Retry
       details.value_date && request.operation == to_wallet(Operation::pay);
   if (invoice || wired || details.loan || is_dated_payback) {
     if (!request.to) return fail("bad_counterparty", "name the borrower as the counterparty");
-    if (invoice && details.loan) return fail("bad_request", "give `loan` or `invoice`, not both");
     const auto earlier = repeated_by(context, request, retry);
     PLEDGER_TRY(earlier);
     const Details before =
         *earlier ? pool::unpack_details((*earlier)->request.details).value() : Details();
-    if (invoice) {
-      PLEDGER_TRY(
-          loan_of_invoice(context, *request.to, *invoice, before.loan, coming).map([&](auto id) {
-            details.loan = id;
-          }));
-    }
+    if (invoice) PLEDGER_TRY(name_loans(context, *request.to, *invoice, before, coming, details));
     // A repeat or an approval may name the same loan in the other way.
     details.is_by_invoice =
         *earlier ? before.is_by_invoice && details.loan : invoice && is_payback(context, request);
     // Without this mark, principal with a value date looks like a wire that paid no charge.
     const bool is_dated_principal = is_dated_payback && is_payback(context, request) && !wired &&
-                                    details.interest + details.fees == Amount{};
+                                    details.interest + details.fees + details.surplus == Amount{} &&
+                                    details.cause == pool::Cause::wire && !details.holds_surplus;
     if (is_dated_principal && (!*earlier || before.passing == pool::Passing::newer_loans))
       details.passing = pool::Passing::newer_loans;
+    if (wired) details.cause = wired->cause;
     if (!*earlier) PLEDGER_TRY(check_for_slips(context, request, details, coming));
     if (wired && *earlier && engine_of(context).lending().stated_principal().contains(**earlier)) {
       return fail("conflict", "this reference was already used for a payback of principal");

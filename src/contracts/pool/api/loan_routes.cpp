@@ -57,7 +57,7 @@ Result<> list_open_loans(Context& context, const Call::Ptr& call, const LoanQuer
       const auto row = storage.get(LoanBook::kTable, LoanBook::key(account, turn.id()));
       PLEDGER_TRY(row);
       if (!*row) continue;  // It is from after the moment.
-      const Result<Loan> loan = decode<Loan>(**row);
+      const Result<Loan> loan = decode_row<Loan>(storage, **row);
       PLEDGER_TRY(loan);
       const auto shown = ShownLoan::of(*loan, viewpoint);
       if (shown && query.accepts(*shown)) list.add(*shown, moment.name_of(account.other));
@@ -133,14 +133,18 @@ Result<> list_loans(Context& context, const Call::Ptr& call) {
   });
 }
 
-json instalment_json(const pool::Instalment& one, const pool::Viewpoint& viewpoint) {
-  return {{"ref", one.ref.empty() ? json() : json(one.ref)},
-          {"value_date", to_string(one.value_date)},
-          {"principal", to_string(one.paid.principal)},
-          {"interest", to_string(one.paid.interest)},
-          {"fees", to_string(one.paid.fees)},
-          {"time", time_text(one.booked_ms)},
-          {"undone_at", viewpoint.knows(one.undone_ms) ? json(time_text(*one.undone_ms)) : json()}};
+json instalment_json(const Loan& loan, const pool::Instalment& one,
+                     const pool::Viewpoint& viewpoint) {
+  json view{
+      {"ref", one.ref.empty() ? json() : json(one.ref)},
+      {"value_date", to_string(one.value_date)},
+      {"principal", to_string(one.paid.principal)},
+      {"interest", to_string(one.paid.interest)},
+      {"fees", to_string(one.paid.fees)},
+      {"time", time_text(one.booked_ms)},
+      {"undone_at", viewpoint.knows(one.undone_ms) ? json(time_text(*one.undone_ms)) : json()}};
+  if (loan.is_waived(one)) view["waived"] = true;
+  return view;
 }
 
 Result<json> whole_loan_json(const Context& context, std::optional<pool::Place> id,
@@ -149,7 +153,8 @@ Result<json> whole_loan_json(const Context& context, std::optional<pool::Place> 
   const Result<pool::Account> account = account_of_loan(context, id);
   PLEDGER_TRY(book);
   PLEDGER_TRY(account);
-  const auto loan = (*book)->find(*account, *id);
+  auto loan = (*book)->find(*account, *id);
+  if (loan && *loan) loan = with_all_instalments(std::move(**loan), context.wallet.store());
   PLEDGER_TRY(loan);
   const pool::Viewpoint viewpoint = moment.viewpoint();
   const auto shown = *loan ? ShownLoan::of(**loan, viewpoint) : std::nullopt;
@@ -158,7 +163,7 @@ Result<json> whole_loan_json(const Context& context, std::optional<pool::Place> 
   view.update({{"instalments", json::array()}, {"extensions", json::array()}});
   for (const pool::Instalment& one : (*loan)->instalments) {
     if (viewpoint.knows(one.booked_ms))
-      view["instalments"].push_back(instalment_json(one, viewpoint));
+      view["instalments"].push_back(instalment_json(**loan, one, viewpoint));
   }
   for (const auto& [step, due, booked_ms] : (*loan)->extensions) {
     if (viewpoint.knows(booked_ms))

@@ -31,6 +31,9 @@ struct SideReader {
     line.fees_paid += pool::Charge::of(paid.fees);
     line.interest_on_no_loan = line.interest_paid;  // Until the loans have been read.
     line.fees_on_no_loan = line.fees_paid;
+    if (!is_waiver(pool::unpack_details(posting.details).value().cause)) return {};
+    line.interest_waived += pool::Charge::of(paid.interest);
+    line.fees_waived += pool::Charge::of(paid.fees);
     return {};
   }
 

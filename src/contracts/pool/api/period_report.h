@@ -15,6 +15,9 @@ struct Charges {
   // The parts of those two that no loan has, since none owed anything when they came.
   pool::Charge interest_on_no_loan;
   pool::Charge fees_on_no_loan;
+  // The parts of what was paid that the bank forgave.
+  pool::Charge interest_waived;
+  pool::Charge fees_waived;
 };
 
 // Used on any one thread at a time.

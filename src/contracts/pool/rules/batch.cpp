@@ -8,7 +8,6 @@
 namespace pledger::pool {
 namespace {
 
-constexpr size_t kMaxAmountBytes = 9;
 // For the sender's id, which marks a release.
 constexpr size_t kMaxReleaseMarkBytes = 3;
 
@@ -16,17 +15,19 @@ constexpr size_t own_room(ledger::Format format) {
   return notes::kOwnBoxRoom - max_memo_overhead(format) - kMaxReleaseMarkBytes;
 }
 
-// The counterparty's note takes a byte of flags, and an amount for each part that it has.
-constexpr size_t scan_row_room(ledger::Format format, size_t parts) {
-  return notes::peer_box_room(format) - 1 - parts * kMaxAmountBytes;
-}
-// The longest payback: its operation, reference, amount and details.
-static_assert(2 + (1 + notes::kMaxRefBytes) + 9 + kMaxDetailsBytes <=
-              scan_row_room(ledger::Format::v3, 1));
-static_assert(1 + (1 + notes::kMaxRefBytes) + 9 + 1 + kMaxBodyBytes <=
-              scan_row_room(ledger::Format::v4, 1));
+// The longest payback that needs no check: its operation, reference, amount and details. Its note
+// takes ten bytes.
+static_assert(2 + (1 + notes::kMaxRefBytes) + 9 + kMaxDetailsBytes + 10 <=
+              notes::peer_box_room(ledger::Format::v3));
+static_assert(1 + (1 + notes::kMaxRefBytes) + 9 + 1 + kMaxBodyBytes + 10 <=
+              notes::peer_box_room(ledger::Format::v4));
 
 }  // namespace
+
+bool fits_a_scan_row(const LedgerRequest& payback) {
+  return packed_size(ledger::Format::v4, {payback}).addressed <=
+         scan_row_room(ledger::Format::v4, {.cash = {1}});
+}
 
 bool Batch::add(const Decision& decision) {
   const auto [own, addressed] = is_wire(decision.request)
@@ -49,13 +50,13 @@ bool Batch::take(std::optional<MemberId> to, size_t own_bytes, size_t addressed_
   const size_t own = own_bytes_ + own_bytes;
   const size_t addressed = addressed_bytes_ + addressed_bytes;
   const Balances all_sent = sent_ + sent;
-  const size_t parts = (all_sent.room > Amount{} ? 1 : 0) + (all_sent.cash > Amount{} ? 1 : 0);
   const bool is_to_bank =
       counterparty && registry_->members().at(*counterparty).role == notes::Role::bank;
-  if (is_to_bank ? own + addressed > own_room(format_)
-                 : own > own_room(format_) || addressed > scan_row_room(format_, parts)) {
+  const bool needs_a_listener = !is_to_bank && addressed > scan_row_room(format_, all_sent);
+  if (needs_a_listener && (listeners_ == nullptr || !listeners_->contains(counterparty.value())))
     return false;
-  }
+  if (own + (is_to_bank || needs_a_listener ? addressed : 0) > own_room(format_)) return false;
+  needs_a_listener_ = needs_a_listener;
   counterparty_ = counterparty;
   ++size_;
   own_bytes_ = own;

@@ -11,7 +11,7 @@
 
 namespace pledger::pool {
 
-inline constexpr size_t kMaxBodyBytes = 33;  // Of a payback, which has the longest.
+inline constexpr size_t kMaxBodyBytes = 33;  // With no field that format 3 lacks.
 
 // In the order of the tags. What the ledger never has, such as Details::wired, is left out.
 Bytes pack_body(const Details& details);
@@ -19,6 +19,10 @@ Bytes pack_body(const Details& details);
 // Any bytes give details, since any member can send any. A body that is malformed, or has a value
 // out of range, gives none. Of two fields with one tag, the later counts.
 Details unpack_body(ByteView body);
+
+// For packed Details, which end with such fields.
+void pack_fields_of_format4(notes::Packer& out, const Details& details);
+void unpack_fields(notes::Unpacker& in, Details& details);
 
 // A request's details are packed Details, unless they start with this byte. A body then follows as
 // it is on the ledger.

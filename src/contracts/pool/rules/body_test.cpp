@@ -19,6 +19,12 @@ const Details kPayback{.value_date = Date{20'830},
                        .interest = {76'667},
                        .fees = {100},
                        .passing = Passing::credits_too};
+const Details kServiced{.loan = Place{1042, 3},
+                        .more_loans = {{1043, 3}},
+                        .shares = {{{1042, 3}, {{1}, {2}, {3}}}, {{1043, 3}}},
+                        .cause = Cause::credit,
+                        .holds_surplus = true,
+                        .surplus = {5}};
 const Details kTerms{
     .terms = LineTerms{{65'000}, DayCount::act_365_fixed, {20'000}, {1}, 0, Date{21'000}, {-300}}};
 
@@ -28,10 +34,12 @@ TEST(Body, KeepsItsBytes) {
       {kPayback, "04dea201068389040afbd6040c640e02"},
       {kTerms, "12e8fb03140116a09c0118011a001c88a4011e9c04"},
       {{.terms = LineTerms{}}, "1200"},
+      {kServiced, "06838904200122012405270280012906000102038001"},
       {{.due = Date{1}, .payback = Place{1, 255}, .is_asked_again = true}, "020108ff031001"}};
   for (const auto& [details, hex] : vectors) {
     EXPECT_EQ(to_hex(pack_body(details)), hex);
     EXPECT_EQ(unpack_body(pack_body(details)), details);
+    EXPECT_EQ(unpack_details(pack(details)), details);
   }
 }
 
@@ -40,11 +48,9 @@ TEST(Message, KeepsItsBytes) {
       {{draw, "A", {300}}},
       {{pay, "B", {1}, 7, 2, pack({.due = Date{5}})}},
       {{terms, "C", {}, 7, 0, pack({.terms = LineTerms{}})}, Outcome::overtaken}};
-  const OwnMemo memo{
-      .decisions = decisions, .keys = {{Series::refusal, 0, 300, 7}}, .save = Save{1, 9}};
+  const OwnMemo memo{.decisions = decisions, .keys = {{Series::refusal, 0, 300, 7}}};
   EXPECT_EQ(to_hex(pack_own_memo(memo, ledger::Format::v4)),
-            "0607"
-            "0100000009"
+            "0207"
             "010300ac0207"
             "008121ac02"
             "c420"
@@ -52,6 +58,11 @@ TEST(Message, KeepsItsBytes) {
   const notes::Message message = pack_message(ledger::Format::v4, decisions, notes::Role::bank);
   EXPECT_EQ(to_hex(message.memo), "0401");
   EXPECT_EQ(to_hex(message.attachment), "44812201020205");
+  EXPECT_EQ(to_hex(pack_message(ledger::Format::v4, decisions, notes::Role::bank, true).memo),
+            "04012000");
+  const std::vector<Decision> acceptance{{{accept, "P1042-3", {}, 7}}};
+  EXPECT_EQ(to_hex(pack_message(ledger::Format::v4, acceptance, notes::Role::exporter).memo),
+            "05920803");
 }
 
 // As a later release, or an altered wallet, would send them.
@@ -114,6 +125,16 @@ TEST_F(AnyMessages, ABodyThatMakesNoSenseStillBringsItsMoney) {
   EXPECT_EQ(balances_of(received.notes.at(0).note).cash, Amount{7});
 }
 
+TEST(Body, NoPaybackNamesOrPaysALoanTwice) {
+  const Place loan{9, 1};
+  for (const Details& odd : std::vector<Details>{{.loan = loan, .more_loans = {loan}},
+                                                 {.more_loans = {loan}},
+                                                 {.shares = {{loan, {{1}}}, {loan}}}}) {
+    EXPECT_EQ(unpack_body(pack_body(odd)), Details{});
+    EXPECT_FALSE(unpack_details(pack(odd)));
+  }
+}
+
 TEST_F(AnyMessages, AFieldThatItsKindNeedsIsZeroIfItIsMissing) {
   ASSERT_TRUE(send(kAlder, kMill,
                    {{terms, "T", {}, kMill}, {extend, "E", {}, kMill}, {reverse, "R", {}, kMill}}));
@@ -139,6 +160,7 @@ TEST_F(AnyMessages, TheRelationStillChecksEachHead) {
   EXPECT_EQ(code_of({terms, "T", {}, kAlder}), "not_allowed");
   EXPECT_EQ(code_of({pay, "A", {}, kAlder, 0, pack({.interest = {1}})}), "bad_amount");
   EXPECT_EQ(code_of({pay, "lower case", {1}, kAlder}), "bad_ref");
+  EXPECT_EQ(code_of({refund, "P9223372036854775808-0", {1}, kAlder}), "bad_ref");
   EXPECT_EQ(code_of({Operation{31}, "A", {1}, kAlder}), "bad_operation");
 }
 

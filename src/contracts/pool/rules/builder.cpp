@@ -35,7 +35,6 @@ Result<Unproved> build(const State::Ptr& state, const notes::SpendingKey& key, c
     auto disguised = with_disguised(plan.decisions, std::exchange(witness->plan.keys, {}));
     PLEDGER_TRY(disguised);
     witness->plan.decisions = std::move(*disguised);
-    witness->plan.save.reset();
   }
   for (const auto& [request, outcome] : witness->plan.decisions) {
     PLEDGER_TRY(check_request(registry, sender->member.id, request));
@@ -45,7 +44,10 @@ Result<Unproved> build(const State::Ptr& state, const notes::SpendingKey& key, c
 
   Result<notes::Framed> framed = witness->assemble();
   PLEDGER_TRY(framed);
-  Effects effects{.notes = std::move(framed->kept), .save = witness->plan.save};
+  Effects effects{.notes = std::move(framed->kept)};
+  effects.listens = plan.listens && plan.anchor.format >= ledger::Format::v4 &&
+                    std::ranges::any_of(plan.decisions, is_addressed) &&
+                    witness->counterparty->member.role == notes::Role::bank;
   effects.take(plan.anchor.format, witness->plan.decisions, witness->plan.keys);
   for (const notes::Input& input : plan.inputs) effects.spent.push_back(input.id());
   return Unproved{std::move(framed->statement), std::move(witness), std::move(effects)};

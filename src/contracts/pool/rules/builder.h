@@ -34,9 +34,9 @@ struct Plan {
   std::vector<Output> outputs;
   notes::EarlierKeys earlier_keys;              // For inputs that were made for one of them.
   std::optional<notes::HintCounters> counters;  // As in notes::Frame.
-  // Before format 4, `build` disguises the keys as requests, and leaves the save out.
+  // Before format 4, `build` disguises the keys as requests.
   std::vector<NumberedKey> keys{};
-  std::optional<Save> save{};
+  bool listens = false;  // From format 4, it tells a bank that it may send attachments.
 };
 
 // A transaction before its proof, and what it will do.

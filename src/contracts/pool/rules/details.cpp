@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "contracts/pool/rules/body.h"
 #include "ledger/format.h"
 
 namespace pledger::pool {
@@ -74,19 +75,28 @@ LineTerms unpack_line_terms(notes::Unpacker& in) {
 
 }  // namespace
 
-uint8_t Details::fields() const {
+std::vector<Place> Details::named_loans() const {
+  std::vector<Place> named = more_loans;
+  if (loan) named.insert(named.begin(), *loan);
+  return named;
+}
+
+unsigned Details::fields() const {
   const auto flag = [](bool is_set, Field field) { return is_set ? unsigned{field} : 0U; };
-  return uint8_t(flag(due.has_value(), has_due) | flag(value_date.has_value(), has_value_date) |
-                 flag(loan || passing != Passing::nothing || is_asked_again, has_loan) |
-                 flag(payback.has_value(), has_payback) | flag(interest.cents != 0, has_interest) |
-                 flag(fees.cents != 0, has_fees) | flag(terms.has_value(), has_terms) |
-                 flag(wired.cents != 0 || is_by_invoice, has_wired));
+  const bool is_serviced =
+      !more_loans.empty() || !shares.empty() || cause != Cause::wire || holds_surplus;
+  return flag(due.has_value(), has_due) | flag(value_date.has_value(), has_value_date) |
+         flag(loan || passing != Passing::nothing || is_asked_again, has_loan) |
+         flag(payback.has_value(), has_payback) | flag(interest.cents != 0, has_interest) |
+         flag(fees.cents != 0, has_fees) | flag(terms.has_value(), has_terms) |
+         flag(wired.cents != 0 || is_by_invoice, has_wired) | flag(is_serviced, has_servicing) |
+         flag(surplus.cents != 0, has_surplus);
 }
 
 Bytes pack(const Details& details) {
   if (details.fields() == 0) return {};
   notes::Packer out;
-  out.byte(details.fields());
+  out.byte(uint8_t(details.fields()));
   if (details.due) pack_date(out, *details.due);
   if (details.value_date) pack_date(out, *details.value_date);
   if ((details.fields() & Details::has_loan) != 0) pack_loan(out, details);
@@ -96,6 +106,7 @@ Bytes pack(const Details& details) {
   if (details.terms) pack_line_terms(out, *details.terms);
   if ((details.fields() & Details::has_wired) != 0)
     out.number(2 * uint64_t(details.wired.cents) + (details.is_by_invoice ? 1 : 0));
+  if (details.needs_format4()) pack_fields_of_format4(out, details);
   return out.take();
 }
 
@@ -123,7 +134,8 @@ Details read_details(notes::Unpacker& in) {
 std::optional<Details> unpack_details(ByteView bytes) {
   if (bytes.empty()) return Details{};
   notes::Unpacker in(bytes);
-  const Details details = read_details(in);
+  Details details = read_details(in);
+  if (in.has_more()) unpack_fields(in, details);
   if (!in.ok() || !std::ranges::equal(pack(details), bytes)) return std::nullopt;
   return details;
 }

@@ -2,6 +2,9 @@
 // part of the request's key.
 #pragma once
 
+#include <algorithm>
+#include <vector>
+
 #include "contracts/pool/rules/line_terms.h"
 #include "contracts/pool/rules/place.h"
 #include "notes/amount.h"
@@ -19,6 +22,49 @@ enum class Passing : uint8_t {
   newer_loans,  // Those that came after its day.
   credits_too,  // And whatever a loan's credit covers.
 };
+
+// What a wire pays, in the order in which it does.
+struct Parts {
+  notes::Amount fees;
+  notes::Amount interest;
+  notes::Amount principal;
+  bool operator==(const Parts&) const = default;
+
+  Parts operator+(const Parts& other) const {
+    return {fees + other.fees, interest + other.interest, principal + other.principal};
+  }
+  Parts operator-() const { return {-fees, -interest, -principal}; }
+  Parts operator-(const Parts& other) const { return *this + -other; }
+  notes::Amount sum() const { return fees + interest + principal; }
+  bool has_one_below_zero() const {
+    return std::min({fees, interest, principal}) < notes::Amount{};
+  }
+};
+
+// What a payback pays on one loan.
+struct Share {
+  Place loan;
+  Parts paid;
+  bool operator==(const Share&) const = default;
+};
+
+// Where the money of a payback comes from.
+enum class Cause : uint8_t {
+  wire,
+  credit,      // What the bank holds of the borrower's earlier wires.
+  wired_back,  // That credit too, but it pays no loan and goes back to the borrower.
+  // Nobody pays these. The bank forgives a loan's fee, interest and principal in turn, or one part.
+  waiver,
+  interest_waiver,
+  fee_waiver,
+};
+constexpr Cause last_value(Cause) { return Cause::fee_waiver; }
+constexpr bool is_waiver(Cause cause) { return cause >= Cause::waiver; }
+constexpr bool spends_the_lines_credit(Cause cause) {
+  return cause == Cause::credit || cause == Cause::wired_back;
+}
+
+inline constexpr size_t kMostNamedLoans = 32;  // Of one payback, which has no more shares either.
 
 struct Details {
   std::optional<Date> due;
@@ -40,9 +86,22 @@ struct Details {
   // A payback's clerk named its loan by the invoice, so the loan must still owe something in its
   // turn. It is packed as the lowest bit of `wired`, and the ledger never has it either.
   bool is_by_invoice = false;
+
+  // The rest need format 4.
+  std::vector<Place> more_loans{};  // That a payback names after `loan`. No loan is named twice.
+  // The bank's wallet sets them. The last one states no parts, and gets all that is left.
+  std::vector<Share> shares{};
+  Cause cause{};
+  bool holds_surplus = false;  // Of a wire: what its loans do not take is the line's credit.
+  notes::Amount surplus;       // The part of a payback's sum that pays no loan.
   bool operator==(const Details&) const = default;
 
-  enum Field : uint8_t {
+  bool names(const Place& id) const {
+    return id == loan || std::ranges::find(more_loans, id) != more_loans.end();
+  }
+  std::vector<Place> named_loans() const;
+
+  enum Field : uint16_t {
     has_due = 1,
     has_value_date = 2,
     has_loan = 4,
@@ -51,12 +110,16 @@ struct Details {
     has_fees = 32,
     has_terms = 64,
     has_wired = 128,
+    has_servicing = 256,  // Any field of format 4 but the next.
+    has_surplus = 512,
   };
-  uint8_t fields() const;
+  unsigned fields() const;
+  bool needs_format4() const { return fields() >= has_servicing; }
 };
 
 // Requests hold their details packed, as stores, receipts and the boxes of format 3 do. So this
-// packing must never change, and a later field goes behind it. Details with no field take no bytes.
+// packing must never change. The fields of format 4 go behind it, as they are in a body. Details
+// with no field take no bytes.
 Bytes pack(const Details& details);
 // Gives nothing unless the bytes are exactly what `pack` makes of some details that are in range.
 std::optional<Details> unpack_details(ByteView bytes);

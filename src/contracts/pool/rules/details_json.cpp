@@ -53,6 +53,41 @@ auto optional_in(document::Reader& in, const std::string& name, auto parse) {
   return text ? std::optional(in.value_of(name, parse(*text))) : std::nullopt;
 }
 
+struct CauseNames {
+  std::string_view cause;
+  const char* sum;
+};
+constexpr std::array<CauseNames, size_t(last_value(Cause{})) + 1> kCauseNames{
+    {{"wire", "wired"},
+     {"credit", "from_credit"},
+     {"wired_back", "wired_back"},
+     {"waiver", "waived"},
+     {"interest_waiver", "waived_interest"},
+     {"fee_waiver", "waived_fees"}}};
+
+Result<Cause> parse_cause(const std::string& text) {
+  const auto* found = std::ranges::find(kCauseNames, text, &CauseNames::cause);
+  if (found != kCauseNames.end()) return Cause(found - kCauseNames.begin());
+  return fail("bad_request", "no payback has this cause");
+}
+
+Result<bool> name_loans(const std::vector<std::string>& ids, Details& details) {
+  if (details.loan) return fail("bad_request", "give it or `loan`, not both");
+  if (ids.empty() || ids.size() > kMostNamedLoans)
+    return fail("bad_request", fmt::format("name from 1 to {} loans", kMostNamedLoans));
+  for (const std::string& text : ids) {
+    const Result<Place> id = parse_id(text);
+    PLEDGER_TRY(id);
+    if (details.names(*id)) return fail("bad_request", to_string(*id) + " is named twice");
+    details.loan ? details.more_loans.push_back(*id) : void(details.loan = *id);
+  }
+  return true;
+}
+
+notes::Amount charge_in(document::Reader& in, const std::string& name) {
+  return optional_in(in, name, parse_charge).value_or(notes::Amount{});
+}
+
 LineTerms line_terms_in(document::Reader& in) {
   LineTerms terms{.rate = in.parsed("rate", parse_rate),
                   .basis = optional_in(in, "basis", parse_day_count).value_or(DayCount::act_360),
@@ -93,22 +128,62 @@ document::Json details_json(const Details& details) {
   document::Json view = details.terms ? terms_json(*details.terms) : document::Json::object();
   if (details.due) view["due"] = to_string(*details.due);
   if (details.value_date) view["value_date"] = to_string(*details.value_date);
-  if (details.loan) view["loan"] = to_string(*details.loan);
+  if (!details.more_loans.empty()) {
+    for (const Place& id : details.named_loans()) view["loans"].push_back(to_string(id));
+  } else if (details.loan) {
+    view["loan"] = to_string(*details.loan);
+  }
   if (details.payback) view["payback"] = to_string(*details.payback);
   if (details.interest.cents != 0) view["interest"] = to_string(details.interest);
   if (details.fees.cents != 0) view["fees"] = to_string(details.fees);
-  if (details.wired.cents != 0) view["wired"] = to_string(details.wired);
+  if (details.surplus.cents != 0) view["surplus"] = to_string(details.surplus);
+  if (details.holds_surplus) view["hold_surplus"] = true;
+  if (details.wired.cents != 0) {
+    view[name_of_sum(details.cause)] = to_string(details.wired);
+  } else if (details.cause != Cause::wire) {
+    view["cause"] = kCauseNames.at(size_t(details.cause)).cause;
+  }
   return view;
 }
 
 Details details_in(document::Reader& in) {
-  return {.due = date_in(in, "due"),
-          .value_date = date_in(in, "value_date"),
-          .loan = optional_in(in, "loan", parse_id),
-          .payback = optional_in(in, "payback", parse_id),
-          .interest = optional_in(in, "interest", parse_charge).value_or(notes::Amount{}),
-          .fees = optional_in(in, "fees", parse_charge).value_or(notes::Amount{}),
-          .terms = in.has("rate") ? std::optional(line_terms_in(in)) : std::nullopt};
+  Details details{.due = date_in(in, "due"),
+                  .value_date = date_in(in, "value_date"),
+                  .loan = optional_in(in, "loan", parse_id),
+                  .payback = optional_in(in, "payback", parse_id),
+                  .interest = charge_in(in, "interest"),
+                  .fees = charge_in(in, "fees"),
+                  .terms = in.has("rate") ? std::optional(line_terms_in(in)) : std::nullopt,
+                  .cause = optional_in(in, "cause", parse_cause).value_or(Cause::wire),
+                  .holds_surplus = in.flag("hold_surplus"),
+                  .surplus = charge_in(in, "surplus")};
+  if (const auto ids = in.optional_texts("loans")) in.value_of("loans", name_loans(*ids, details));
+  return details;
+}
+
+const char* name_of_sum(Cause cause) { return kCauseNames.at(size_t(cause)).sum; }
+
+document::Json shares_json(std::span<const Share> shares) {
+  document::Json all = document::Json::array();
+  for (const auto& [loan, paid] : shares) {
+    all.push_back({{"loan", to_string(loan)}});
+    if (all.size() == shares.size()) break;
+    all.back().update({{"fees", to_string(paid.fees)},
+                       {"interest", to_string(paid.interest)},
+                       {"principal", to_string(paid.principal)}});
+  }
+  return all;
+}
+
+std::vector<Share> shares_in(document::Reader& in, const std::string& name) {
+  if (!in.has(name)) return {};
+  return in.items(name, [](const document::Json& item) {
+    document::Reader one(item);
+    const Share share{
+        one.parsed("loan", parse_id),
+        {charge_in(one, "fees"), charge_in(one, "interest"), charge_in(one, "principal")}};
+    return one.check().map([&] { return share; });
+  });
 }
 
 std::optional<Date> date_in(document::Reader& in, const std::string& name) {

@@ -13,22 +13,13 @@ using notes::Unpacker;
 
 // An own memo starts with these flags. Before format 4 it had only the first.
 constexpr uint8_t kIsOpening = 1;
-constexpr uint8_t kHasSave = 2;
-constexpr uint8_t kHasKeys = 4;
+constexpr uint8_t kHasKeys = 2;
+
+// Among the sums for a bank, with an amount of zero.
+constexpr Operation kListens = kFirstNotice;
 
 MemberId unpack_member(Unpacker& in) {
   return static_cast<MemberId>(in.number(notes::kMaxMembers - 1));
-}
-
-void pack_save(Packer& out, const Save& save) {
-  out.raw(encode(save.store));
-  out.number(save.number);
-}
-
-Save unpack_save(Unpacker& in) {
-  std::array<uint8_t, sizeof(Save::store)> store{};
-  in.raw(store);
-  return {decode<uint32_t>(store).value(), in.number(kMaxKeyValue)};
 }
 
 void pack_keys(Packer& out, std::span<const NumberedKey> keys) {
@@ -61,7 +52,22 @@ std::vector<Sum> sums_of(std::span<const LedgerRequest> requests) {
   return sums;
 }
 
+std::optional<std::vector<Sum>> sums_in(ledger::Format format, ByteView memo) {
+  Unpacker in(memo);
+  std::vector<Sum> sums;
+  while (in.has_more())
+    sums.push_back({message_codec(format).unpack_start(in).operation, unpack_amount(in)});
+  return in.ok() ? std::optional(std::move(sums)) : std::nullopt;
+}
+
 }  // namespace
+
+// The counterparty's note takes a byte of flags, and an amount for each part that it has.
+size_t scan_row_room(ledger::Format format, const Balances& sent) {
+  constexpr size_t kMaxAmountBytes = 9;
+  const size_t parts = (sent.room > Amount{} ? 1 : 0) + (sent.cash > Amount{} ? 1 : 0);
+  return notes::peer_box_room(format) - 1 - parts * kMaxAmountBytes;
+}
 
 PackedSize packed_size(ledger::Format format, const Decision& decision) {
   const auto [start, bare_start, content] = message_codec(format).size_of(decision);
@@ -81,10 +87,8 @@ Bytes pack_own_memo(const OwnMemo& memo, ledger::Format format) {
     counterparty = decision.request.to.value_or(counterparty);
   }
   Packer out;
-  out.byte((memo.opening ? kIsOpening : 0) | (memo.save ? kHasSave : 0) |
-           (memo.keys.empty() ? 0 : kHasKeys));
+  out.byte((memo.opening ? kIsOpening : 0) | (memo.keys.empty() ? 0 : kHasKeys));
   out.number(counterparty);
-  if (memo.save) pack_save(out, *memo.save);
   if (!memo.keys.empty()) pack_keys(out, memo.keys);
   for (const OpeningLine& line : memo.lines) {
     out.number(line.lender);
@@ -99,23 +103,31 @@ Bytes pack_own_memo(const OwnMemo& memo, ledger::Format format) {
 }
 
 notes::Message pack_message(ledger::Format format, std::span<const Decision> decisions,
-                            notes::Role receiver) {
+                            notes::Role receiver, bool listens) {
   const MessageCodec& codec = message_codec(format);
   std::vector<LedgerRequest> requests;
+  Balances sent;
   Packer list;
   for (const Decision& decision : decisions) {
     if (!is_addressed(decision)) continue;
     requests.push_back(decision.request);
+    sent += change_for_receiver(decision.request.operation, {1});
     codec.pack_start(list, decision.request, Outcome::committed, 0);
     codec.pack_content(list, decision.request);
   }
-  if (receiver != notes::Role::bank) return {.memo = list.take()};
+  Bytes listed = list.take();
+  if (receiver != notes::Role::bank &&
+      (format < ledger::Format::v4 || listed.size() <= scan_row_room(format, sent))) {
+    return {.memo = std::move(listed)};
+  }
+  std::vector<Sum> all = sums_of(requests);
+  if (listens && format >= ledger::Format::v4) all.push_back({kListens});
   Packer sums;
-  for (const auto& [operation, amount] : sums_of(requests)) {
+  for (const auto& [operation, amount] : all) {
     codec.pack_start(sums, {operation}, Outcome::committed, 0);
     sums.number(static_cast<uint64_t>(amount.cents));
   }
-  return {.memo = sums.take(), .attachment = list.take()};
+  return {.memo = sums.take(), .attachment = std::move(listed)};
 }
 
 std::optional<OwnMemo> unpack_own_memo(ledger::Format format, const notes::OwnTransaction& own) {
@@ -129,7 +141,6 @@ std::optional<OwnMemo> unpack_own_memo(ledger::Format format, const notes::OwnTr
   const uint8_t flags = in.byte();
   OwnMemo memo{.opening = (flags & kIsOpening) != 0};
   const MemberId counterparty = unpack_member(in);
-  if ((flags & kHasSave) != 0) memo.save = unpack_save(in);
   if ((flags & kHasKeys) != 0) memo.keys = unpack_keys(in);
   while (memo.opening && in.has_more()) {
     memo.lines.push_back({unpack_member(in), unpack_member(in), unpack_amount(in)});
@@ -160,11 +171,15 @@ std::optional<std::vector<Sum>> unpack_sums(ledger::Format format,
                                                        : unpack_requests(format, note.message);
     return requests ? std::optional(sums_of(*requests)) : std::nullopt;
   }
-  Unpacker in(note.message.memo);
-  std::vector<Sum> sums;
-  while (in.has_more())
-    sums.push_back({message_codec(format).unpack_start(in).operation, unpack_amount(in)});
-  return in.ok() ? std::optional(std::move(sums)) : std::nullopt;
+  std::optional<std::vector<Sum>> sums = sums_in(format, note.message.memo);
+  if (sums) std::erase_if(*sums, [](const Sum& sum) { return sum.operation == kListens; });
+  return sums;
+}
+
+bool says_it_listens(ledger::Format format, const notes::Message& message) {
+  if (format < ledger::Format::v4 || message.attachment.empty()) return false;
+  const std::vector<Sum> sums = sums_in(format, message.memo).value_or(std::vector<Sum>());
+  return std::ranges::count(sums, kListens, &Sum::operation) > 0;
 }
 
 std::optional<std::vector<LedgerRequest>> unpack_requests(ledger::Format format,

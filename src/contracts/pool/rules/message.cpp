@@ -26,8 +26,18 @@ void pack_start(Packer& out, const LedgerRequest& request, Outcome outcome, uint
   if (ending != 0) out.number(ending);
 }
 
+// An id takes half as many bytes in numbers as in text. The relation checks that it is one.
+Place id_in(const LedgerRequest& request) { return parse_place(request.ref).value_or(Place{}); }
+
 void pack_content(Packer& out, const LedgerRequest& request) {
-  pack_ref_and_amount(out, request);
+  if (names_a_place(request.operation)) {
+    const Place place = id_in(request);
+    out.number(place.position);
+    out.byte(place.index);
+    if (has_amount(request.operation)) out.number(uint64_t(request.amount.cents));
+  } else {
+    pack_ref_and_amount(out, request);
+  }
   if (!request.details.empty()) out.sized(body_in(request.details));
 }
 
@@ -42,8 +52,19 @@ Start unpack_start(Unpacker& in) {
 }
 
 void unpack_content(Unpacker& in, const Start& start, LedgerRequest& request) {
-  unpack_ref_and_amount(in, request);
+  if (names_a_place(request.operation)) {
+    request.ref = to_string(Place{in.number(INT64_MAX), in.byte()});
+    if (has_amount(request.operation)) request.amount = unpack_amount(in);
+  } else {
+    unpack_ref_and_amount(in, request);
+  }
   if (start.has_body) request.details = as_details(in.sized());
+}
+
+size_t size_of_head(const LedgerRequest& request) {
+  if (!names_a_place(request.operation)) return size_of_ref_and_amount(request);
+  return notes::packed_size(id_in(request).position) + 1 +
+         (has_amount(request.operation) ? notes::packed_size(uint64_t(request.amount.cents)) : 0);
 }
 
 MessageSize size_of(const Decision& decision) {
@@ -51,8 +72,7 @@ MessageSize size_of(const Decision& decision) {
   const Bytes& details = decision.request.details;
   const size_t body = details.empty() ? 0 : body_in(details).size();
   return {1 + (ending == 0 ? 0 : notes::packed_size(ending)), 1,
-          size_of_ref_and_amount(decision.request) +
-              (details.empty() ? 0 : notes::packed_size(body) + body)};
+          size_of_head(decision.request) + (details.empty() ? 0 : notes::packed_size(body) + body)};
 }
 
 constexpr MessageCodec kCodec{pack_start, pack_content, unpack_start, unpack_content, size_of};

@@ -32,7 +32,7 @@ struct MessageCodec {
 
 const MessageCodec& message_codec(ledger::Format format);
 
-// A request's reference and any amount, which every format packs alike.
+// A request's reference as text, and any amount.
 void pack_ref_and_amount(notes::Packer& out, const LedgerRequest& request);
 void unpack_ref_and_amount(notes::Unpacker& in, LedgerRequest& request);
 size_t size_of_ref_and_amount(const LedgerRequest& request);

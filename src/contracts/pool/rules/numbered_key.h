@@ -12,7 +12,7 @@ namespace pledger::pool {
 enum class Series : uint8_t { serial, stamp, knock, refusal };
 constexpr Series last_value(Series) { return Series{UINT8_MAX}; }
 
-inline constexpr uint64_t kMaxKeyValue = INT64_MAX;  // Of a key's number, its value, or a save.
+inline constexpr uint64_t kMaxKeyValue = INT64_MAX;  // Of a key's number or its value.
 
 // A request key that stands for no request. Of two transactions that take one key, only the first
 // commits, so two copies of a wallet can exclude each other. The ledger forgets a key with the
@@ -23,14 +23,6 @@ struct NumberedKey {
   uint64_t number = 0;
   uint64_t value = 0;  // It is recorded with the key, and is no part of it.
   bool operator==(const NumberedKey&) const = default;
-};
-
-// What the sender's store had saved when it made a transaction. A store that reads a later save of
-// its own than it holds is an old image.
-struct Save {
-  uint32_t store = 0;
-  uint64_t number = 0;
-  bool operator==(const Save&) const = default;
 };
 
 constexpr bool has_numbered_keys(ledger::Format format) { return format >= ledger::Format::v4; }

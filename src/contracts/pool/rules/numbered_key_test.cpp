@@ -42,23 +42,20 @@ TEST(NumberedKeys, OnlyOneOfAMembersTransactionsTakesAKey) {
   }
 }
 
-TEST(NumberedKeys, TheyAndTheSaveAreReadBackAndAreNoRequests) {
+TEST(NumberedKeys, TheyAreReadBackAndAreNoRequests) {
   const TestLedger ledger;
   Plan plan = ledger.plan(kMill, {{{Operation::draw, "D", {5}}, Outcome::overtaken}});
   plan.keys = {{Series::refusal, 0, 7, 9}, {Series{200}, notes::kMaxMembers - 1, kMaxKeyValue}};
-  plan.save = {UINT32_MAX, kMaxKeyValue};
   const Effects effects = read_back(ledger, kMill, plan);
   EXPECT_EQ(effects.decisions, plan.decisions);
   EXPECT_EQ(effects.keys, plan.keys);
-  EXPECT_EQ(effects.save, plan.save);
 }
 
-TEST(NumberedKeys, AFullBatchFitsBesideTheLargestSave) {
+TEST(NumberedKeys, AFullBatchFits) {
   const TestLedger ledger;
   for (const size_t ref_length : {2, 20, 21, 22, 64}) {
     Batch batch(ledger.state()->registry());
     Plan plan = ledger.plan(kMill, {});
-    plan.save = {UINT32_MAX, kMaxKeyValue};
     for (uint16_t at = 0; at < 100; ++at) {
       const Decision refused{{Operation::draw, std::string(ref_length, 'R'), {5}, {}, at},
                              Outcome::no_room};
@@ -89,14 +86,12 @@ TEST(NumberedKeys, ABanksOwnAreReadAlikeInFormats3And4) {
   }
 }
 
-TEST(NumberedKeys, Format3HasNoOtherKeyAndNoSave) {
+TEST(NumberedKeys, Format3HasNoOtherKey) {
   const TestLedger ledger(Format::v3);
   const NumberedKey refusal{Series::refusal};
   EXPECT_FALSE(Batch(ledger.state()->registry(), Format::v3).fits(refusal));
   EXPECT_EQ(ledger.prove(kMill, {.anchor = ledger.anchor(), .keys = {refusal}}).error().code,
             "old_format");
-  EXPECT_EQ(read_back(ledger, kMill, {.anchor = ledger.anchor(), .save = Save{1, 2}}).save,
-            std::nullopt);
   EXPECT_EQ(
       ledger.prove(kMill, ledger.plan(kMill, {{{Operation::draw, "D", {5}}, Outcome::overtaken}}))
           .error()

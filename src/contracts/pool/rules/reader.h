@@ -41,7 +41,7 @@ struct Effects {
   Balances opened;  // What a genesis, or a raise of the capacity, gave the member.
   std::vector<OpeningLine> opened_lines{};
   std::vector<NumberedKey> keys{};  // Those that an earlier format disguised too.
-  std::optional<Save> save{};
+  bool listens = false;             // Its sender tells the bank that it reads attachments.
   // Some of the keys again, by their types.
   std::optional<Serial> serial{};
   std::optional<Knock> knock{};
@@ -64,9 +64,12 @@ std::optional<Effects> read_own(const State& state, const notes::ViewingKey& key
 std::optional<Effects> read_received(const State& state, const notes::ViewingKey& key,
                                      MemberId self, MemberId sender, const ledger::ScanRow& row);
 
+inline constexpr const char* kUnreadAttachment = "UNREAD ATTACHMENT";
+
 // The committed requests that such a row addresses to the member, one by one with their references,
-// in the order of their Place. Their rounds are not shown. A bank needs the detail row, and an
-// exporter does not. A row of format 1 lists none.
+// in the order of their Place. Their rounds are not shown. A bank needs the detail row. An
+// exporter that gives none reads an attachment as one grant and one payback of the sums that it
+// moves, under the reference kUnreadAttachment. A row of format 1 lists none.
 std::optional<std::vector<LedgerRequest>> read_incoming(const State& state,
                                                         const notes::ViewingKey& key, MemberId self,
                                                         MemberId sender, const ledger::ScanRow& row,

@@ -55,8 +55,7 @@ notes::Frame frame_of(const RequestWitness& witness, const Totals& totals) {
       .sender = witness.sender,
       .salt = witness.salt,
       .inputs = plan.inputs,
-      .memo = pack_own_memo({.decisions = plan.decisions, .keys = plan.keys, .save = plan.save},
-                            plan.anchor.format),
+      .memo = pack_own_memo({.decisions = plan.decisions, .keys = plan.keys}, plan.anchor.format),
       .earlier_keys = plan.earlier_keys,
       .dummy_seed = witness.dummy_seed,
       .counters = plan.counters,
@@ -68,10 +67,10 @@ notes::Frame frame_of(const RequestWitness& witness, const Totals& totals) {
   for (const Output& output : plan.outputs) frame.kept.push_back(content_of(output));
   // A notice moves nothing, but its empty note is how the receiver checks it against the leaf.
   if (witness.counterparty && totals.has_addressed) {
-    frame.parcel = {
-        *witness.counterparty, content_of({totals.sent}),
-        pack_message(plan.anchor.format, plan.decisions, witness.counterparty->member.role),
-        most_cut_by(plan.decisions)};
+    frame.parcel = {*witness.counterparty, content_of({totals.sent}),
+                    pack_message(plan.anchor.format, plan.decisions,
+                                 witness.counterparty->member.role, plan.listens),
+                    most_cut_by(plan.decisions)};
     if (totals.has_release) frame.parcel->content.spare = released_by(witness.sender.member.id);
   }
   return frame;
@@ -111,19 +110,18 @@ Result<> check_decisions(const RequestWitness& witness) {
 // The boxes are packed by the plan's format, and will be read by the statement's.
 Result<> check_format(const Plan& plan, ledger::Format format) {
   for (const Decision& decision : plan.decisions) {
-    if (decision.request.is_about_loans()) PLEDGER_TRY(check_has_loans(format));
+    PLEDGER_TRY(check_format_holds(format, decision.request));
     PLEDGER_TRY(require(format >= ledger::Format::v4 || decision.outcome <= format3::kLastOutcome,
                         "the format has each outcome"));
   }
   PLEDGER_TRY(require(plan.anchor.format == format, "the boxes are in the statement's format"));
-  PLEDGER_TRY(require(has_numbered_keys(format) || (plan.keys.empty() && !plan.save),
-                      "the format has numbered keys and saves"));
+  PLEDGER_TRY(
+      require(has_numbered_keys(format) || plan.keys.empty(), "the format has numbered keys"));
   const auto can_be_read = [](const NumberedKey& key) {
     return key.line < notes::kMaxMembers && std::max(key.number, key.value) <= kMaxKeyValue;
   };
-  return require(std::ranges::all_of(plan.keys, can_be_read) &&
-                     plan.save.value_or(Save{}).number <= kMaxKeyValue,
-                 "the numbers of the keys and the save are in range");
+  return require(std::ranges::all_of(plan.keys, can_be_read),
+                 "the numbers of the keys are in range");
 }
 
 // Requests run in turn, so that a draw and a repayment cannot cover each other out of nothing.

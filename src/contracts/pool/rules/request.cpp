@@ -55,8 +55,8 @@ Fields fields_of(Operation operation, bool is_to_bank) {
         return {0, has_due | has_loan,
                 "a payment to a bank takes only a due date, or the loan that it pays back"};
       }
-      return {0, has_value_date | has_loan | has_interest | has_fees,
-              "a payback takes only its loan, a value date, interest and fees"};
+      return {0, has_value_date | has_loan | has_interest | has_fees | has_servicing | has_surplus,
+              "a payback takes only its loans, a value date, interest and fees"};
     case Operation::accept:
       return {0, has_value_date, "an acceptance takes only a value date"};
     case Operation::terms:
@@ -64,7 +64,7 @@ Fields fields_of(Operation operation, bool is_to_bank) {
     case Operation::extend:
       return {has_loan | has_due, 0, "an extension takes a loan and its new due date"};
     case Operation::reverse:
-      return {has_payback, 0, "a reversal takes only the id of its payback"};
+      return {has_payback, has_surplus, "a reversal takes only the id of its payback"};
     default:
       return {};
   }
@@ -91,8 +91,8 @@ Result<> check_details(const LedgerRequest& request, bool is_to_bank) {
   const unsigned fields = details->fields();
   const auto [needed, optional, rule] = fields_of(request.operation, is_to_bank);
   if ((fields & ~optional) != needed) return fail("bad_request", rule);
-  const bool has_charges = (fields & (Details::has_interest | Details::has_fees)) != 0;
-  if (request.operation == Operation::pay && request.amount == Amount{} && !has_charges)
+  const Amount beside = details->interest + details->fees + details->surplus;
+  if (request.operation == Operation::pay && request.amount == Amount{} && beside == Amount{})
     return bad_amount();
   return {};
 }
@@ -117,6 +117,15 @@ Result<> check_has_loans(ledger::Format format) {
   return fail("old_format",
               "dates, interest, terms and corrections need format 3, and the banks have not "
               "yet passed the act `new-format` on this ledger");
+}
+
+Result<> check_format_holds(ledger::Format format, const LedgerRequest& request) {
+  if (format >= ledger::Format::v4 || !request.is_about_loans()) return {};
+  PLEDGER_TRY(check_has_loans(format));
+  if (!unpack_details(request.details).value_or(Details{}).needs_format4()) return {};
+  return fail("old_format",
+              "credits, waivers and paybacks of several named loans need format 4, and the banks "
+              "have not yet passed the act `new-format` on this ledger");
 }
 
 std::string_view to_string(Operation operation) {
@@ -158,10 +167,9 @@ Result<> check_head(const notes::Member& sender, const notes::Member* receiver,
   const Result<std::string> ref = notes::normalise_ref(request.ref);
   PLEDGER_TRY(ref);
   if (*ref != request.ref) return fail("bad_ref", "the reference is not in its normal form");
-  const bool names_a_place = is_answer(request.operation) ||
-                             request.operation == Operation::cancel ||
-                             request.operation == Operation::refund;
-  if (names_a_place && !parse_place(request.ref)) {
+  // A box can hold no larger number.
+  if (names_a_place(request.operation) &&
+      parse_place(request.ref).value_or(Place{UINT64_MAX}).position > INT64_MAX) {
     return fail("bad_ref", "name the payment by its id, such as P1042-0");
   }
 
@@ -193,6 +201,11 @@ Bytes details_in_body(Operation operation, bool is_to_bank, ByteView body) {
   keep_or_zero(Details::has_terms, &Details::terms);
   keep(Details::has_interest, &Details::interest);
   keep(Details::has_fees, &Details::fees);
+  keep(Details::has_servicing, &Details::more_loans);
+  keep(Details::has_servicing, &Details::shares);
+  keep(Details::has_servicing, &Details::cause);
+  keep(Details::has_servicing, &Details::holds_surplus);
+  keep(Details::has_surplus, &Details::surplus);
   if (operation == Operation::pay) {
     kept.passing = all.passing;
     kept.is_asked_again = all.is_asked_again;

@@ -97,6 +97,11 @@ constexpr bool names_a_payment(Operation operation) {
   return answers_a_payment(operation) || operation == Operation::cancel;
 }
 
+// Its reference is the id of a payment, a release or a payback.
+constexpr bool names_a_place(Operation operation) {
+  return is_answer(operation) || operation == Operation::cancel || operation == Operation::refund;
+}
+
 // A request as the relation checks it and a transaction records it.
 struct LedgerRequest {
   Operation operation{};
@@ -193,6 +198,8 @@ Bytes details_in_body(Operation operation, bool is_to_bank, ByteView body);
 
 // Fails with `old_format` unless a ledger of this format can hold requests about loans.
 Result<> check_has_loans(ledger::Format format);
+// Likewise, unless it can hold this request.
+Result<> check_format_holds(ledger::Format format, const LedgerRequest& request);
 
 // What a committed request adds to its sender's balances, and to its receiver's.
 Balances change_for_sender(Operation operation, Amount amount);

@@ -91,12 +91,11 @@ TEST(Vectors, AGrantInFormat4) {
   RequestWitness witness = sample_grant(ledger::Format::v4);
   witness.plan.counters = {.own = 300, .peer = 5};
   witness.plan.keys = {{Series::refusal, 0, 300, 7}};
-  witness.plan.save = {0x01020304, 9};
   const ledger::Statement statement = witness.assemble().value().statement;
   ASSERT_TRUE(witness.satisfies(ledger::LedgerId{{1}}, statement));
   EXPECT_EQ(to_hex(key_label(witness.plan.keys[0])), "ff03000000002c01000000000000");
   EXPECT_EQ(to_hex(ledger::id_of(statement)),
-            "9d32574a4f00eb704e875a0fa8375c1b5b812d8065247e0a4511e277f45aa3e9");
+            "7e0e0bd0c2666d84e7c29d3df6789f136814185febcea1645654e503d58b8b03");
   EXPECT_EQ(encoded_size(ledger::Transaction{statement}), 3200U);
 }
 

@@ -16,7 +16,10 @@ LedgerRequest without_parts(LedgerRequest payback, bool is_to_be_split) {
   payback.amount = whole_sum_of(payback);
   payback.details = pack({.value_date = details.value_date,
                           .loan = details.loan,
-                          .wired = is_to_be_split ? payback.amount : Amount{}});
+                          .wired = is_to_be_split ? payback.amount : Amount{},
+                          .more_loans = details.more_loans,
+                          .cause = details.cause,
+                          .holds_surplus = details.holds_surplus});
   return payback;
 }
 
@@ -38,7 +41,7 @@ bool may_have_been_wired(const LedgerRequest& held) {
     details.passing = Passing::nothing;
     details.value_date.reset();
   }
-  return details != Details{.loan = details.loan};
+  return details != Details{.loan = details.loan, .more_loans = details.more_loans};
 }
 
 }  // namespace
@@ -51,7 +54,13 @@ bool needs_completing(const LedgerRequest& request) {
 
 Amount whole_sum_of(const LedgerRequest& request) {
   const Details details = payback_details(request);
-  return request.amount + details.interest + details.fees;
+  return request.amount + details.interest + details.fees + details.surplus;
+}
+
+Amount change_of_credit(Amount principal, const Details& details) {
+  if (!spends_the_lines_credit(details.cause))
+    return details.cause == Cause::wire ? details.surplus : Amount{};
+  return -(principal + details.interest + details.fees + details.surplus);
 }
 
 LedgerRequest by_loan_id(LedgerRequest request) {
@@ -65,6 +74,25 @@ LedgerRequest by_loan_id(LedgerRequest request) {
 LedgerRequest as_wire(LedgerRequest payback) { return without_parts(std::move(payback), true); }
 
 LedgerRequest as_one_sum(LedgerRequest payback) { return without_parts(std::move(payback), false); }
+
+LedgerRequest without_shares(LedgerRequest payback) {
+  Details details = payback_details(payback);
+  if (!std::exchange(details.shares, {}).empty()) payback.details = pack(details);
+  return payback;
+}
+
+LedgerRequest longest_form_of(LedgerRequest payback) {
+  Details details = payback_details(payback);
+  if (details.wired != Amount{}) {
+    details.interest = details.fees = std::exchange(details.wired, {});
+    if (details.holds_surplus || details.cause == Cause::wired_back) details.surplus = details.fees;
+  }
+  details.value_date = kLastDate;
+  details.passing = Passing::credits_too;
+  if (!details.loan) details.loan = Place{uint64_t{1} << 48U};
+  payback.details = pack(details);
+  return payback;
+}
 
 Decision as_on_the_ledger(Decision decision) {
   if (!is_wire(decision.request)) return decision;
@@ -84,7 +112,9 @@ Decision as_entered(Decision decision) {
   return decision;
 }
 
-bool may_be_completed_as(const LedgerRequest& asked, const LedgerRequest& held) {
+namespace {
+
+bool is_completed_as(const LedgerRequest& asked, const LedgerRequest& held) {
   if (is_backdated(asked, held)) return true;
   if (asked.operation != Operation::pay || held.operation != asked.operation || held.to != asked.to)
     return false;
@@ -98,6 +128,12 @@ bool may_be_completed_as(const LedgerRequest& asked, const LedgerRequest& held) 
   if (!stated.loan) stated.loan = completed.loan;
   stated.passing = completed.passing;
   return asked.amount == same_form.amount && stated == completed;
+}
+
+}  // namespace
+
+bool may_be_completed_as(const LedgerRequest& asked, const LedgerRequest& held) {
+  return is_completed_as(without_shares(asked), without_shares(held));
 }
 
 }  // namespace pledger::pool

@@ -13,8 +13,10 @@ bool is_wire(const LedgerRequest& request);
 // that spends a credit must still have it.
 bool needs_completing(const LedgerRequest& request);
 
-// The amount, with any interest and fees.
+// The amount, with any interest, fees and surplus.
 Amount whole_sum_of(const LedgerRequest& request);
+// What a payback adds to the credit of its line.
+Amount change_of_credit(Amount principal, const Details& details);
 
 // The same request, as if its clerk had given the id of its loan, and not the invoice.
 LedgerRequest by_loan_id(LedgerRequest request);
@@ -22,6 +24,9 @@ LedgerRequest by_loan_id(LedgerRequest request);
 // These take a payback, in any form.
 LedgerRequest as_wire(LedgerRequest payback);
 LedgerRequest as_one_sum(LedgerRequest payback);
+LedgerRequest without_shares(LedgerRequest payback);
+// The longest that completing can make of it, but for shares, which it states only if they fit.
+LedgerRequest longest_form_of(LedgerRequest payback);
 
 // A wire that came to nothing has no parts. The ledger has it as one sum that passes over credits,
 // as only wires do, and a wallet reads that back as the wire.

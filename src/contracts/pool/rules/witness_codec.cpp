@@ -31,7 +31,7 @@ struct PlainWitness {
 
 std::optional<Bytes> RequestWitness::encoded() const {
   // Naming every part makes a new one stop the build until it travels too.
-  const auto& [anchor, inputs, decisions, outputs, earlier_keys, counters, keys, save] = plan;
+  const auto& [anchor, inputs, decisions, outputs, earlier_keys, counters, keys, listens] = plan;
   PlainWitness plain{state->terms(),
                      anchor.format,
                      key.reveal(),
@@ -49,16 +49,17 @@ std::optional<Bytes> RequestWitness::encoded() const {
     plain.earlier_keys.push_back({number, export_viewing_key(earlier)});
   }
   // A worker of release 0.6 can still prove in the formats that it knows.
-  return has_numbered_keys(anchor.format) ? encode(plain, keys, save) : encode(plain);
+  return has_numbered_keys(anchor.format) ? encode(plain, keys, listens) : encode(plain);
 }
 
 Result<std::shared_ptr<const proof::Witness>> decode_witness(const ledger::LedgerId& ledger,
                                                              ByteView bytes) {
   PlainWitness plain;
   std::vector<NumberedKey> keys;
-  std::optional<Save> save;
+  bool listens = false;
   Decoder in(bytes);
-  if (!in.read(plain) || (has_numbered_keys(plain.format) && !(in.read(keys) && in.read(save))) ||
+  if (!in.read(plain) ||
+      (has_numbered_keys(plain.format) && !(in.read(keys) && in.read(listens))) ||
       !in.rest().empty()) {
     return fail("malformed", "the witness is not in a form that this release knows");
   }
@@ -78,7 +79,7 @@ Result<std::shared_ptr<const proof::Witness>> decode_witness(const ledger::Ledge
                    {},
                    plain.counters,
                    std::move(keys),
-                   save};
+                   listens};
   for (const auto& [number, text] : plain.earlier_keys) {
     const Result<notes::ViewingKey> earlier = notes::import_viewing_key(text);
     PLEDGER_TRY(earlier);

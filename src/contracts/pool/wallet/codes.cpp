@@ -61,6 +61,8 @@ wallet::Vocabulary make_vocabulary() {
   refusal_of(Operation::pay, Outcome::no_room,
              "The amount is more than the unused limit, or than the bank's line would take. "
              "A line takes nothing beyond its tenor or its expiry.");
+  refusal_of(Operation::reverse, Outcome::no_debt,
+             "The surplus of this wire has been applied or wired back, so reverse that first.");
   refusal_of(Operation::write_off, Outcome::no_debt,
              "The amount is more than is paid out on the line and not yet written off.");
   refusal_of(

@@ -27,8 +27,25 @@ bool Completing::amend(const Job& job, const plan::Jobs& in_flight) {
 }
 
 Review Completing::review(const Job& job, const plan::Jobs& in_flight) {
-  return !job.serial || work_out(job, ahead_of(job, in_flight)).empty() ? Review::send
-                                                                        : Review::drop;
+  if (!job.serial) return Review::send;
+  if (!work_out(job, ahead_of(job, in_flight)).empty()) return Review::drop;
+  return awaits_a_loan(job) ? Review::wait : Review::send;
+}
+
+// A share must follow the acceptance of its loan in the ledger.
+bool Completing::awaits_a_loan(const Job& job) const {
+  std::set<Place> accepted;
+  for (const Job::Item& item : job.items) {
+    const LedgerRequest& request = want_of(item).request;
+    if (item.outcome != Outcome::committed) continue;
+    if (request.operation == Operation::accept) accepted.insert(parse_place(request.ref).value());
+    if (request.operation != Operation::pay) continue;
+    const Details details = unpack_details(request.details).value();
+    for (const Share& share : details.shares) {
+      if (lending_.is_undecided(share.loan) && !accepted.contains(share.loan)) return true;
+    }
+  }
+  return false;
 }
 
 LedgerRequest Completing::request_of(const Job& job, const Job::Item& item) const {
@@ -73,6 +90,7 @@ std::vector<Completing::Amendment> Completing::work_out(const Job& job, const It
       right = {item.rank, provisional_form_of(asked.state()), PayKind::unfit};
       if (!misfit) {
         right.kind = needs_completing(right.request) ? PayKind::in_turn : PayKind::plain;
+        if (details.shares.empty() && lending_.states_shares()) right.kind = PayKind::alone;
         right.request.amount = principal;
         right.request.details = pack(details);
       }

@@ -38,6 +38,7 @@ class Completing final : public plan::Completer {
   // What the jobs that go before this one have for its line, in their order.
   Items ahead_of(const plan::Job& job, const plan::Jobs& in_flight) const;
   std::vector<Amendment> work_out(const plan::Job& job, const Items& ahead);
+  bool awaits_a_loan(const plan::Job& job) const;
 
   judging::Judge& judge_;
   const OpenRequests& open_;

@@ -21,6 +21,26 @@ struct LineId {
   auto operator<=>(const LineId&) const = default;
 };
 
+// What a bank holds of a borrower's wires, beyond what they paid on loans. Release 0.6 saved lines
+// in the middle of other rows. So this is encoded only if there is any, behind a byte with which
+// the next field never starts.
+struct HeldCredit {
+  Amount amount;
+  bool operator==(const HeldCredit&) const = default;
+};
+inline constexpr uint8_t kCreditFollows = 0xFF;
+void encode_custom(auto& sink, const HeldCredit& credit) {
+  if (credit.amount == Amount{}) return;
+  encode_to(sink, kCreditFollows);
+  encode_to(sink, credit.amount);
+}
+inline bool read_custom(Decoder& in, HeldCredit& credit) {
+  credit = {};
+  if (in.rest().empty() || in.rest()[0] != kCreditFollows) return true;
+  uint8_t mark = 0;
+  return in.read(mark) && in.read(credit.amount) && credit.amount != Amount{};
+}
+
 // Since format 2, nothing lowers `limit` below `paid_out + awaiting`, and only a correction raises
 // that sum above it.
 struct CreditLine {
@@ -35,6 +55,7 @@ struct CreditLine {
   bool is_stopped = false;
   Place cut_since;   // Names the release that is due, so that no copy of a wallet makes it twice.
   Amount reversing;  // The cash of reversed paybacks that the borrower has yet to give back.
+  HeldCredit credit;
   std::optional<LineTerms> terms;
   bool operator==(const CreditLine&) const = default;
 
@@ -42,6 +63,10 @@ struct CreditLine {
   void pay_back(Amount amount) {
     paid_out -= amount;
     written_off = std::min(written_off, std::max(Amount{}, paid_out));
+  }
+  // The bounds stop no honest bank.
+  void add_credit(Amount change) {
+    credit = {std::clamp(credit.amount + change, -notes::kMaxAmount, notes::kMaxAmount)};
   }
   void write_off(Amount amount) { written_off += std::min(amount, exposure()); }
 

@@ -173,7 +173,12 @@ Amount Engine::stake(const wallet::Request& request) const {
   // Terms hold for limits that are yet to be granted, so like a correction they are above any sum.
   if (is_correction(operation) || operation == Operation::terms)
     return notes::kMaxAmount + Amount{1};
-  if (operation == Operation::pay) return whole_sum_of(from_wallet(request));
+  if (operation == Operation::pay) {
+    // So is a payback for which no wire has come.
+    const Cause cause = unpack_details(request.details).value_or(Details{}).cause;
+    return cause == Cause::wire ? whole_sum_of(from_wallet(request))
+                                : notes::kMaxAmount + Amount{1};
+  }
   if (!is_switch(operation) || !request.to) return request.amount;
   const CreditLine line = book().lent_to(*request.to);
   return std::max(line.limit, line.paid_out);

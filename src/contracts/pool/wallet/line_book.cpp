@@ -335,7 +335,10 @@ void LineBook::pay_out(const Dealing& dealing, const Payment& payment) {
 
 void LineBook::pay_back(const Dealing& dealing, const LineId& id, Posting payback) {
   payback.kind = Posting::payback;
-  change(id, [&](CreditLine& line) { line.pay_back(payback.amount); });
+  change(id, [&](CreditLine& line) {
+    line.pay_back(payback.amount);
+    line.add_credit(payback.change_of_credit());
+  });
   post(dealing, id, std::move(payback));
 }
 

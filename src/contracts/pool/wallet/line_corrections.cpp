@@ -22,7 +22,11 @@ void LineBook::reverse(const Dealing& dealing) {
 
 void LineBook::undo_payback(const Dealing& dealing, const LineId& id, Posting reversal) {
   reversal.kind = Posting::reversal;
-  change(id, [&](CreditLine& line) { line.paid_out += dealing.amount; });
+  reversal.amount = dealing.amount;
+  change(id, [&](CreditLine& line) {
+    line.paid_out += dealing.amount;
+    line.add_credit(reversal.change_of_credit());
+  });
   object_beyond(id, line(id).cuttable() - line(id).paid_out, Objection::over_line);
   post_correction(dealing, id, std::move(reversal));
 }

@@ -72,6 +72,8 @@ Amount value_in(const LineBook& book, judging::Counter counter) {
       return line.paid_out;
     case Counter::exposure:
       return line.paid_out - line.written_off;
+    case Counter::credit:
+      return line.credit.amount;
     default:
       PLEDGER_CHECK(counter.kind >= Counter::unstopped && counter.kind <= Counter::unmended);
       return {1};

@@ -3,6 +3,8 @@
 #include <ranges>
 #include <set>
 
+#include "contracts/pool/rules/wire.h"
+
 namespace pledger::pool {
 namespace {
 
@@ -30,6 +32,12 @@ Amount Posting::change_of_paid_out() const {
   return kind == payback || kind == cancellation ? -amount : Amount{};
 }
 
+Amount Posting::change_of_credit() const {
+  if (kind != payback && kind != reversal) return {};
+  const Amount change = pool::change_of_credit(amount, unpack_details(details).value());
+  return kind == payback ? change : -change;
+}
+
 Amount Posting::change_of_loans() const {
   const Amount change = change_of_paid_out();
   if (!is_between_banks) return change;
@@ -42,6 +50,14 @@ std::string_view to_string(Posting::Kind kind) {
       "stop",     "resume",       "cut",        "write-off", "terms",  "extension",
       "reversal", "cancellation", "write-back", "refund"};
   return kNames.at(kind);
+}
+
+std::string_view name_of_entry(const Posting& posting) {
+  if (posting.kind != Posting::payback) return to_string(posting.kind);
+  const Cause cause = unpack_details(posting.details).value().cause;
+  if (is_waiver(cause)) return "waiver";
+  if (cause == Cause::wire) return to_string(posting.kind);
+  return cause == Cause::credit ? "credit applied" : "credit wired back";
 }
 
 Bytes Postings::key(const Account& account, const Place& step) {

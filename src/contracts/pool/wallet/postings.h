@@ -60,6 +60,7 @@ struct Posting {
   bool goes_by_value_dates = false;  // See `books_by_value_dates`.
 
   Amount change_of_paid_out() const;
+  Amount change_of_credit() const;
   // Between banks one wire is on both lines, and each has only the part that is not set off.
   Amount change_of_loans() const;
   bool moves_money() const { return kind == payout || kind == payback || is_correction(); }
@@ -67,6 +68,12 @@ struct Posting {
 };
 inline bool read_custom(Decoder& in, Posting& row) { return read_as_far_as_stored(in, row); }
 std::string_view to_string(Posting::Kind kind);
+// That of its kind, unless it is a payback for which no wire came.
+std::string_view name_of_entry(const Posting& posting);
+// What a payback has added to the credit of its line, which its reversal takes back.
+inline Amount surplus_held_by(const Posting& payback) {
+  return std::max(Amount{}, payback.change_of_credit());
+}
 inline Place step_after(const Place& step) { return {step.position, uint8_t(step.index + 1)}; }
 
 class Postings {

@@ -1,5 +1,7 @@
 #include "contracts/pool/wallet/judge/rules.h"
 
+#include "contracts/pool/rules/wire.h"
+
 namespace pledger::pool::judging {
 namespace {
 
@@ -198,10 +200,12 @@ void try_pair_again(Transcript& books, const LedgerRequest& request, Due due) {
 }
 
 // What is beyond the exposure recovers a write-off.
-void pay_back(Transcript& books, Cents amount, MemberId exporter, PayKind kind) {
+void pay_back(Transcript& books, Cents amount, Cents to_credit, MemberId exporter, PayKind kind) {
   books.confirm();
   books.need({steady, exporter}, 1, std::nullopt);
   if (kind == PayKind::unfit) books.refuse(Outcome::no_debt);
+  if (to_credit < 0) books.take({credit, exporter}, -to_credit, Outcome::no_debt);
+  if (to_credit > 0) books.move({credit, exporter}, to_credit);
   books.take({paid_out, exporter}, amount, Outcome::no_debt);
   spend_cash(books, amount);
   books.drain({exposure, exporter}, amount);
@@ -286,7 +290,13 @@ void mend_exposure(Transcript& books, Cents at_most, MemberId borrower) {
   books.move({unmended, borrower}, -1);
 }
 
-void reverse_payback(Transcript& books, Cents amount, MemberId borrower) {
+// It takes back any surplus, which may have been spent. Only a seal tells how much of that an
+// earlier reversal has given back.
+void reverse_payback(Transcript& books, Cents amount, Cents surplus, MemberId borrower) {
+  if (surplus > 0) {
+    books.need({steady, borrower}, 1, std::nullopt);
+    books.take({credit, borrower}, surplus, Outcome::no_debt);
+  }
   books.move({paid_out, borrower}, amount);
   books.move({steady, borrower}, -1);
   mend_exposure(books, amount, borrower);
@@ -309,7 +319,8 @@ void cancel_acceptance(Transcript& books, Cents amount, MemberId borrower) {
 
 // The books would pass over a name that is no loan, and give a payback to another one.
 void need_named_loan(Transcript& books, const Details& details) {
-  if (details.loan) books.need({is_loan, number_of(*details.loan)}, 1, Outcome::no_debt);
+  for (const Place& id : details.named_loans())
+    books.need({is_loan, number_of(id)}, 1, Outcome::no_debt);
 }
 
 void pay(Transcript& books, const LedgerRequest& request, PayKind kind) {
@@ -320,7 +331,8 @@ void pay(Transcript& books, const LedgerRequest& request, PayKind kind) {
   if (kind == PayKind::with_draw) return draw_and_pay(books, request, due);
   if (kind == PayKind::again) return try_pair_again(books, request, due);
   need_named_loan(books, details);
-  if (books.glance({is_bank, to}) == 0) return pay_back(books, amount, to, kind);
+  if (books.glance({is_bank, to}) == 0)
+    return pay_back(books, amount, change_of_credit(request.amount, details).cents, to, kind);
   spend_cash(books, amount, request.ref);
   pay_bank(books, amount, to, due);
 }
@@ -375,7 +387,8 @@ void apply_rule(Transcript& books, const LedgerRequest& request, PayKind kind) {
       books.need({unmended, other}, 1, std::nullopt);
       return books.take({exposure, other}, amount, Outcome::no_debt);
     case Operation::reverse:
-      return reverse_payback(books, amount, other);
+      return reverse_payback(books, amount, unpack_details(request.details).value().surplus.cents,
+                             other);
     case Operation::cancel:
       books.need({is_loan, number_of(parse_place(request.ref).value())}, 1, Outcome::no_debt);
       return cancel_acceptance(books, amount, other);

@@ -16,6 +16,7 @@ enum class PayKind : uint8_t {
   again,      // One whose reference has a standing draw. It draws only if that cash is gone.
   // Paybacks that are completed in their turn, from the loans as they then stand.
   in_turn,
+  alone,  // From format 4, one that states no shares. Nothing else may book loans meanwhile.
   unfit,  // Those loans do not take it.
 };
 

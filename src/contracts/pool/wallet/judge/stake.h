@@ -33,6 +33,7 @@ struct Counter {
     unused,  // No rule reads it. A cut keeps its order with whatever moves it.
     paid_out,
     exposure,
+    credit,
     // These are 1 in every seal, and each stop, cut or correction takes 1 until then.
     unstopped,
     uncut,

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "contracts/pool/rules/batch.h"
 #include "contracts/pool/rules/wire.h"
 #include "contracts/pool/wallet/state_of.h"
 #include "wallet/recovery/request_replay.h"
@@ -159,6 +160,7 @@ Posting Lending::as_next_payback(const LedgerRequest& payback, uint64_t unix_tim
   return {.account = {true, payback.to.value()},
           .step = {UINT64_MAX},
           .unix_time_ms = unix_time_ms,
+          .kind = Posting::payback,
           .ref = payback.ref,
           .amount = payback.amount,
           .details = payback.details,
@@ -174,36 +176,80 @@ const Payment* Lending::payment_of(const LedgerRequest& acceptance) const {
 
 void Lending::expect(const LedgerRequest& request, LoanBook::Draft& draft) const {
   if (request.operation == Operation::pay) {
-    loans_.allot(as_next_payback(request, now_ms()), now_ms(), draft);
+    loans_.expect(as_next_payback(request, now_ms()), draft);
   } else if (const Payment* payment = payment_of(request)) {
     Details details = unpack_details(payment->details).value();
     details.value_date = unpack_details(request.details).value().value_date;
-    LoanBook::expect({.account = {true, payment->line.borrower},
-                      .step = {UINT64_MAX - 1},
-                      .unix_time_ms = now_ms(),
-                      .amount = payment->amount,
-                      .id = payment->place,
-                      .details = pack(details),
-                      .goes_by_value_dates = goes_by_value_dates()},
-                     draft);
+    loans_.expect({.account = {true, payment->line.borrower},
+                   .step = {UINT64_MAX - 1},
+                   .unix_time_ms = now_ms(),
+                   .kind = Posting::payout,
+                   .amount = payment->amount,
+                   .id = payment->place,
+                   .details = pack(details),
+                   .goes_by_value_dates = goes_by_value_dates()},
+                  draft);
   }
 }
 
 LoanBook::Completion Lending::complete(const wallet::RequestRecord& payback,
                                        const LoanBook::Draft& draft) const {
   const uint64_t entered_ms = std::min(payback.ledger_entered_ms(), now_ms());
-  const LedgerRequest asked = from_wallet(payback.request());
+  const LedgerRequest asked = without_shares(from_wallet(payback.request()));
   const Posting posting = as_next_payback(asked, is_wire(asked) ? entered_ms : now_ms());
   const Details stated = unpack_details(payback.request().details).value();
-  if (stated.is_by_invoice && loans_.is_settled(posting.account, stated.loan.value(), draft))
+  const auto is_settled = [&](const Place& id) {
+    return loans_.is_settled(posting.account, id, draft);
+  };
+  if (stated.is_by_invoice && !stated.holds_surplus &&
+      std::ranges::any_of(stated.named_loans(), is_settled)) {
     return {LoanBook::Misfit::too_much};
-  return loans_.complete(posting, now_ms(), draft, payback.is_asked_again);
+  }
+  LoanBook::Completion completion =
+      loans_.complete(posting, now_ms(), draft, payback.is_asked_again);
+  if (completion.misfit) return completion;
+  Details& details = completion.details;
+  if (is_wire(asked) && !details.value_date && details.surplus == asked.amount) {
+    const LineTerms terms = lines_.lent_to(*asked.to).terms.value_or(LineTerms{});
+    details.value_date = date_at(entered_ms, terms.offset);  // No loan has given it a day.
+  }
+  state_shares(asked, draft, completion);
+  return completion;
+}
+
+// A payback with no shares must be booked alone, which suits one that rests on all that its line
+// owes. Longer shares would crowd others out of a scan row.
+void Lending::state_shares(const LedgerRequest& payback, const LoanBook::Draft& draft,
+                           LoanBook::Completion& completion) const {
+  constexpr size_t kMostBytes = 40;
+  Details details = completion.details;
+  if (!states_shares() || spends_a_credit(payback) || details.surplus != Amount{}) return;
+  LedgerRequest booked = payback;
+  booked.amount = completion.principal;
+  booked.details = pack(details);
+  const size_t bytes_before = booked.details.size();
+  details.shares = loans_.shares_to_state(as_next_payback(booked, now_ms()), draft);
+  if (details.shares.size() > kMostNamedLoans) return;
+  booked.details = pack(details);
+  if (booked.details.size() <= bytes_before + kMostBytes && fits_a_scan_row(booked) &&
+      unpack_details(booked.details)) {
+    completion.details = std::move(details);
+  }
 }
 
 std::string Lending::advice_on(const LedgerRequest& payback, Amount under_way) const {
   const Posting posting = as_next_payback(payback, now_ms());
   if (!loans_of(posting.account) || spends_a_credit(payback)) return "";
+  const Details stated = unpack_details(payback.details).value();
+  const Amount credit = lines_.lent_to(*payback.to).credit.amount;
+  if (spends_the_lines_credit(stated.cause) &&
+      (whole_sum_of(payback) > credit || stated.cause == Cause::wired_back)) {
+    return fmt::format(" Nor can it take more than the line's credit, which is now {}.",
+                       to_string(credit));
+  }
   const Amount most = loans_.most_for(posting);
+  if (is_waiver(stated.cause))
+    return fmt::format(" The most that can be waived in this way is now {}.", to_string(most));
   const auto misfit =
       payback.amount <= most ? loans_.complete(posting, now_ms(), {}).misfit : std::nullopt;
   if (misfit == LoanBook::Misfit::dated_ahead) {
@@ -214,10 +260,12 @@ std::string Lending::advice_on(const LedgerRequest& payback, Amount under_way) c
     return " This one pays several loans, past one that is not paid out yet, which takes format 4. "
            "Enter it loan by loan, under a reference each.";
   }
-  const std::optional<Place> named = unpack_details(payback.details).value().loan;
-  const bool is_on_hand = !named || loans_.find(posting.account, *named).value_or(std::nullopt);
-  if (!is_on_hand) return " This one's loan has not been accepted.";
-  const bool is_settled = named && loans_.is_settled(posting.account, *named, {});
+  const std::vector<Place> named = stated.named_loans();
+  const auto any_named = [&](auto is_so) { return std::ranges::any_of(named, is_so); };
+  if (any_named([&](auto id) { return !loans_.find(posting.account, id).value_or(std::nullopt); }))
+    return " This one's loan has not been accepted.";
+  const bool is_settled =
+      any_named([&](auto id) { return loans_.is_settled(posting.account, id, {}); });
   return fmt::format("{} {} now {}.",
                      is_settled ? " This one's loan is settled, so name none." : "",
                      is_wire(payback) ? "The most that a wire can pay is"

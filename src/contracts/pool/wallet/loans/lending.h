@@ -33,10 +33,15 @@ class Lending {
   Result<const LoanBook*> loans_of(const Account& account) const;
   bool are_loans_behind() const { return !upgrade_.is_done() || loans_.is_mending(); }
   uint64_t now_ms() const;  // The ledger's.
+  bool states_shares() const { return goes_by_value_dates(); }
+  bool is_undecided(const Place& payment) const {
+    return lines_.payments().open().contains(payment);
+  }
   // Adds a request to an exporter that is to commit, and is in no seal. It is no correction of
   // loans.
   void expect(const LedgerRequest& request, LoanBook::Draft& draft) const;
-  // As LoanBook::complete. The line's loans must be at hand.
+  // As LoanBook::complete, and from format 4 with its shares if they fit. The line's loans must be
+  // at hand.
   LoanBook::Completion complete(const wallet::RequestRecord& payback,
                                 const LoanBook::Draft& draft) const;
 
@@ -66,6 +71,8 @@ class Lending {
  private:
   // A request of this bank's, as if it were posted next.
   Posting as_next_payback(const LedgerRequest& payback, uint64_t unix_time_ms) const;
+  void state_shares(const LedgerRequest& payback, const LoanBook::Draft& draft,
+                    LoanBook::Completion& completion) const;
   bool goes_by_value_dates() const;
   void rely_on_the_date_if(const CreditLine& line);
   void add_credits(std::vector<wallet::Request>& requests, Amount& cash, size_t most) const;

@@ -1,5 +1,7 @@
 #include "contracts/pool/wallet/loans/loan.h"
 
+#include "base/check.h"
+
 namespace pledger::pool {
 namespace {
 
@@ -21,22 +23,44 @@ struct Repaid {
   Amount principal{};
   Charge interest{};
   Charge fees{};
+  Amount principal_waived{};
+  Charge interest_waived{};
+  Charge fees_waived{};
 };
+
+// Calls `visit` with the value date and the parts of all that stands.
+void for_all_paid(const Loan& loan, auto visit) {
+  for (const DaySum& sum : loan.filed_sums) visit(sum.value_date, sum.paid);
+  for (const Instalment& one : loan.instalments) {
+    if (!one.undone_ms) visit(one.value_date, one.paid);
+  }
+}
 
 Repaid repaid_on(const Loan& loan, const Viewpoint& viewpoint, std::optional<Date> due) {
   Repaid sum{Accrual(loan.terms.value_or(LineTerms{}), due), loan.value_date};
   const Date accrued_to = viewpoint.accrued_to(loan.offset());
+  const auto add = [&](Date value_date, const Parts& paid) {
+    sum.principal += paid.principal;
+    sum.interest += Charge::of(paid.interest);
+    sum.fees += Charge::of(paid.fees);
+    sum.accrual.add(paid.principal, loan.value_date, std::min(value_date, accrued_to));
+    sum.last_day = std::max(sum.last_day, value_date);
+  };
+  PLEDGER_CHECK(!loan.last_filed || viewpoint.known_until_ms == UINT64_MAX);
+  for (const auto& [value_date, paid] : loan.filed_sums) {
+    if (!viewpoint.leaves_out(value_date)) add(value_date, paid);
+  }
   for (const Instalment& one : loan.instalments) {
     const bool is_set_off = one.step == loan.step;
     if (!viewpoint.knows(one.booked_ms) || viewpoint.knows(one.undone_ms)) continue;
     if (is_set_off && loan.is_between_banks) {
       sum.set_off += one.paid.principal;
     } else if (is_set_off || !viewpoint.leaves_out(one.value_date)) {
-      sum.principal += one.paid.principal;
-      sum.interest += Charge::of(one.paid.interest);
-      sum.fees += Charge::of(one.paid.fees);
-      sum.accrual.add(one.paid.principal, loan.value_date, std::min(one.value_date, accrued_to));
-      sum.last_day = std::max(sum.last_day, one.value_date);
+      add(one.value_date, one.paid);
+      if (!loan.is_waived(one)) continue;
+      sum.principal_waived += one.paid.principal;
+      sum.interest_waived += Charge::of(one.paid.interest);
+      sum.fees_waived += Charge::of(one.paid.fees);
     }
   }
   return sum;
@@ -46,12 +70,11 @@ Repaid repaid_on(const Loan& loan, const Viewpoint& viewpoint, std::optional<Dat
 Charge interest_due(const Loan& loan, const LoanStanding& on_its_day, const Place& step) {
   Date last = on_its_day.day;
   Charge paid_later;
-  for (const Instalment& one : loan.instalments) {
-    if (one.undone_ms || one.value_date <= on_its_day.day || one.paid.interest == Amount{})
-      continue;
-    last = std::max(last, one.value_date);
-    paid_later += Charge::of(one.paid.interest);
-  }
+  for_all_paid(loan, [&](Date value_date, const Parts& paid) {
+    if (value_date <= on_its_day.day || paid.interest == Amount{}) return;
+    last = std::max(last, value_date);
+    paid_later += Charge::of(paid.interest);
+  });
   const Viewpoint then{.unix_time_ms = late_on(last, loan.offset()), .extended_before = step};
   const Charge accrued_later = standing_of(loan, then).value().interest - on_its_day.interest;
   const Charge paid = on_its_day.interest_paid - paid_later + paid_later.less(accrued_later);
@@ -92,9 +115,7 @@ Parts parts_paid_by(const Posting& payback) {
 
 Date Loan::last_paid_on() const {
   Date last = value_date;
-  for (const Instalment& one : instalments) {
-    if (!one.undone_ms) last = std::max(last, one.value_date);
-  }
+  for_all_paid(*this, [&](Date day, const Parts&) { last = std::max(last, day); });
   return last;
 }
 
@@ -126,6 +147,9 @@ std::optional<LoanStanding> standing_of(const Loan& loan, const Viewpoint& viewp
   now.repaid = repaid.principal;
   now.interest_paid = repaid.interest;
   now.fee_paid = repaid.fees;
+  now.principal_waived = repaid.principal_waived;
+  now.interest_waived = repaid.interest_waived;
+  now.fee_waived = repaid.fees_waived;
   if (now.principal == Amount{}) return std::nullopt;
   now.outstanding = now.principal - now.repaid;
   now.fee = fee_on(now.principal, terms);

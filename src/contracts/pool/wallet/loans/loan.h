@@ -8,14 +8,6 @@
 
 namespace pledger::pool {
 
-// What a wire pays, in the order in which it does.
-struct Parts {
-  Amount fees;
-  Amount interest;
-  Amount principal;
-  bool operator==(const Parts&) const = default;
-};
-
 // For a payback or its reversal.
 std::optional<CreditKind> credit_spent_by(const Posting& payback);
 // Nothing is wired, so the charge is as far below zero as the principal is above it.
@@ -34,6 +26,13 @@ struct Instalment {
   uint64_t booked_ms = 0;
   std::optional<uint64_t> undone_ms;  // A correction took it off this loan.
   bool operator==(const Instalment&) const = default;
+};
+
+// What some instalments with one value date have paid.
+struct DaySum {
+  Date value_date;
+  Parts paid;
+  bool operator==(const DaySum&) const = default;
 };
 
 struct Extension {
@@ -68,6 +67,10 @@ struct Loan {
   std::vector<Extension> extensions;
   bool goes_by_its_value_date = false;  // See `books_by_value_dates`.
   std::vector<WrittenOff> write_offs;   // Only the bank knows them.
+  // For instalments that are not in this row: see filed_instalments.h.
+  std::optional<Place> last_filed;  // The latest step among them.
+  std::vector<DaySum> filed_sums;   // Of those that stand.
+  std::vector<Place> waivers;       // The steps of the instalments that nobody paid.
   bool operator==(const Loan&) const = default;
 
   UtcOffset offset() const { return terms ? terms->offset : UtcOffset{}; }
@@ -76,6 +79,7 @@ struct Loan {
     return goes_by_its_value_date ? value_date : std::min(value_date, date_at(booked_ms, offset()));
   }
   Date last_paid_on() const;
+  bool is_waived(const Instalment& one) const { return std::ranges::count(waivers, one.step) > 0; }
 };
 inline bool read_custom(Decoder& in, Loan& loan) { return read_as_far_as_stored(in, loan); }
 
@@ -124,6 +128,10 @@ struct LoanStanding {
   // The part of `beyond_terms` that counts against the rest. Interest or fees that the terms do not
   // charge at all are the bank's own reckoning, and give none.
   Charge credit;
+  // The parts of `repaid`, `interest_paid` and `fee_paid` that the bank forgave.
+  Amount principal_waived;
+  Charge interest_waived;
+  Charge fee_waived;
   bool operator==(const LoanStanding&) const = default;
 
   // What paybacks can still be booked on it, since each of their parts goes by itself.
@@ -134,7 +142,7 @@ struct LoanStanding {
   Charge owed() const { return unpaid().less(credit); }
 };
 
-// Nothing if there was no such loan yet.
+// Nothing if there was no such loan yet. For a past time it needs all the instalments.
 std::optional<LoanStanding> standing_of(const Loan& loan, const Viewpoint& viewpoint);
 
 // What a bank's write-offs mean for a loan. Its borrower still owes it all.

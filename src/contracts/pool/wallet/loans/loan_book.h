@@ -6,6 +6,7 @@
 
 #include "contracts/pool/wallet/loans/closings.h"
 #include "contracts/pool/wallet/loans/due_credits.h"
+#include "contracts/pool/wallet/loans/filed_instalments.h"
 #include "contracts/pool/wallet/loans/open_loans.h"
 #include "contracts/pool/wallet/loans/write_offs.h"
 
@@ -48,6 +49,7 @@ class LoanBook {
     std::map<Place, Change> changes;
     std::set<LoanTurn> new_loans;
     std::set<Place> passed_over{};  // Paybacks go as if these loans were not there.
+    std::set<Place> settled{};      // Some of the changed loans on which nothing is unpaid.
   };
 
   // A slice of a correction does as much as reading `effort_at_once` postings.
@@ -75,6 +77,7 @@ class LoanBook {
   const OpenLoans& open() const { return open_; }
   const DueCredits& due_credits() const { return credits_; }
   const Closings& closings() const { return closings_; }
+  // These leave out any instalments that are filed.
   Result<std::optional<Loan>> find(const Account& account, const Place& id) const;
   Result<std::vector<Loan>> find_all(const Account& account, const std::string& ref) const;
   // The loan with this reference on which anything is still owed.
@@ -84,8 +87,8 @@ class LoanBook {
                                                    size_t most) const;
   // Whether paybacks have left nothing to pay on it. A cancelled loan is not settled.
   bool is_settled(const Account& account, const Place& id, const Draft& draft) const;
-  void allot(const Posting& payback, uint64_t now_ms, Draft& draft) const;
-  static void expect(const Posting& payout, Draft& draft);
+  // Adds a payout or a payback that is on its way.
+  void expect(const Posting& posting, Draft& draft) const;
 
   // Why a payback cannot be booked.
   enum class Misfit : uint8_t {
@@ -103,6 +106,9 @@ class LoanBook {
   // whichever loans the books give it.
   Completion complete(Posting payback, uint64_t now_ms, const Draft& draft,
                       bool has_committed_before = false) const;
+  // What a completed payback pays on each loan after the draft. None unless its loans take all of
+  // it without a second look.
+  std::vector<Share> shares_to_state(const Posting& payback, const Draft& draft) const;
   // The largest sum that a payback like this one could have at the time of its posting.
   Amount most_for(Posting payback) const;
 
@@ -134,9 +140,16 @@ class LoanBook {
 
   void pay_out(const Posting& payout);
   // All that a correction may have to do again.
-  void book(Posting posting, Amount paid_out_before, uint64_t now_ms);
-  void allot_once(const Posting& payback, Passing passing, bool is_left_over, Parts& left,
-                  uint64_t now_ms, Draft& draft) const;
+  void book(Posting posting, Amount paid_out_before, uint64_t now_ms, bool is_again);
+  // Books the shares that a payback states, unless it states none or they do not fit its loans.
+  bool add_shares(const Posting& payback, uint64_t now_ms, Draft& draft) const;
+  void pay(const Loan& loan, Instalment instalment, Cause cause, Draft& draft) const;
+
+  // These, and `in_turn`, are in waterfall.cpp.
+  void allot(const Posting& payback, uint64_t now_ms, Draft& draft) const;
+  using Allotment = std::vector<std::pair<Loan, Instalment>>;
+  Allotment allot_once(const Posting& payback, Passing passing, bool is_left_over, Parts& left,
+                       uint64_t now_ms, const Draft& draft) const;
   // Whether it is just what settles its loan at this step.
   bool has_its_credit(const Posting& payback, const Draft& draft) const;
   // Visits the loans that a payback may pay, for as long as `visit` returns true.
@@ -160,6 +173,10 @@ class LoanBook {
   // The loan is listed as it stood at `at`, and will be as it stands at `next`.
   void revise(const Account& account, const Place& id, const Booking& at, const Place& next,
               absl::FunctionRef<void(Loan&)> edit);
+  static bool owes_only_charges(const LoanStanding& standing) {
+    return standing.outstanding == Amount{} && standing.unpaid() != Charge{};
+  }
+  static Bytes charged_key(const Account& account, const LoanTurn& turn);
   void unlist(const Loan& loan, const Booking& at);
   void save(Loan loan, const Booking& at);
   void list_credit(const Loan& loan, const LoanStanding& last);

@@ -71,7 +71,8 @@ struct Side {
     Standings all;
     const auto stored = store.list_as<Loan>(LoanBook::kTable);
     for (const Loan& loan : stored.value()) {
-      const auto standing = standing_of(loan, Viewpoint::at_end(day * kDayMs));
+      const auto standing =
+          standing_of(with_all_instalments(loan, store).value(), Viewpoint::at_end(day * kDayMs));
       if (standing && standing->status != LoanStatus::cancelled) all.emplace(loan.id, *standing);
     }
     return all;

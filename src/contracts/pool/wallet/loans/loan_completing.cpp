@@ -1,8 +1,20 @@
-// What a new payback is to say. LoanBook::allot then books what it says, by rules that never change
-// within a format, since all of history and the other side's wallet go by them too.
+// What a new payback is to say. Only the bank works that out, so these rules are free to change.
 #include "contracts/pool/wallet/loans/loan_book.h"
 
 namespace pledger::pool {
+namespace {
+
+// A waiver never spills over to another loan, and nor does a wire whose rest can be held.
+bool pays_only_named_loans(const Details& details) {
+  return details.loan && (details.holds_surplus || is_waiver(details.cause));
+}
+
+Payable as_far_as_it_reaches(Cause cause, const Payable& due) {
+  if (cause == Cause::interest_waiver) return {.interest = due.interest};
+  return cause == Cause::fee_waiver ? Payable{.fee = due.fee} : due;
+}
+
+}  // namespace
 
 // What a payback would have paid, had it been booked on its day.
 struct LoanBook::Shares {
@@ -26,8 +38,10 @@ LoanBook::Shares LoanBook::shares_of(const Posting& payback, uint64_t now_ms, co
   std::optional<Date> first_day;
   Parts stated{details.fees, details.interest};  // They go as far as `allot_once` takes them.
   const auto pay = [&](const Loan& loan, const LoanStanding& owed) {
-    const std::optional<Payable> due = payable_on(loan, owed, payback.step, details.passing);
+    if (pays_only_named_loans(details) && !details.names(loan.id)) return false;
+    std::optional<Payable> due = payable_on(loan, owed, payback.step, details.passing);
     shares.passes_over |= due != payable_on(loan, owed, payback.step, unstated);
+    if (due) due = as_far_as_it_reaches(details.cause, *due);
     if (owed.outstanding == Amount{} && due == Payable{}) return true;
     const Date today = date_at(now_ms, loan.offset());
     if (due || loan.value_date > today) {
@@ -56,7 +70,8 @@ LoanBook::Shares LoanBook::shares_of(const Posting& payback, uint64_t now_ms, co
   };
   in_turn(payback, details.wired + details.interest + details.fees != Amount{}, draft, pay);
   // A wire that is more than is owed repays what credits cover too.
-  shares.total.principal += take_from(shares.left, covered);
+  if (!details.holds_surplus && !is_waiver(details.cause))
+    shares.total.principal += take_from(shares.left, covered);
   return shares;
 }
 
@@ -91,6 +106,10 @@ LoanBook::Completion LoanBook::complete(Posting payback, uint64_t now_ms, const 
   const Completion too_much{Misfit::too_much};
   if (credit_spent_by(payback)) return has_its_credit(payback, draft) ? as_asked : too_much;
   const bool is_wire = asked.wired != Amount{};
+  if (asked.cause == Cause::wired_back) {
+    if (!is_wire) return as_asked;
+    return {{}, {}, {.value_date = asked.value_date, .cause = asked.cause, .surplus = asked.wired}};
+  }
   has_committed_before &= !is_wire;
   Details details = asked;
   details.passing = std::max(asked.passing, is_wire ? Passing::credits_too : Passing::newer_loans);
@@ -123,6 +142,7 @@ LoanBook::Completion LoanBook::complete(Posting payback, uint64_t now_ms, const 
       shares = work_out();
     }
   }
+  if (is_wire && asked.holds_surplus) details.surplus = std::exchange(shares.left, {});
   if (shares.left > Amount{}) return too_much;
   if (shares.is_dated_ahead) return {Misfit::dated_ahead};
 
@@ -131,7 +151,8 @@ LoanBook::Completion LoanBook::complete(Posting payback, uint64_t now_ms, const 
     details.fees = shares.total.fees;
     details.interest = shares.total.interest;
     // With no date and no charge, only what it passes shows that it was a wire.
-    if (details == Details{.loan = details.loan, .passing = details.passing})
+    if (details ==
+        Details{.loan = details.loan, .passing = details.passing, .more_loans = details.more_loans})
       least = details.passing;
   }
   payback.amount = shares.total.principal;
@@ -141,10 +162,31 @@ LoanBook::Completion LoanBook::complete(Posting payback, uint64_t now_ms, const 
   return {{}, payback.amount, *form};
 }
 
+std::vector<Share> LoanBook::shares_to_state(const Posting& payback, const Draft& draft) const {
+  const Details details = unpack_details(payback.details).value();
+  Parts left{details.fees, details.interest, payback.amount};
+  std::vector<Share> shares;
+  for (const auto& [loan, instalment] :
+       allot_once(payback, passing_of(payback),
+                  /*is_left_over=*/false, left, payback.unix_time_ms, draft)) {
+    shares.push_back({loan.id, instalment.paid});
+  }
+  if (shares.empty() || left != Parts{}) return {};
+  shares.back().paid = {};
+  return shares;
+}
+
 Amount LoanBook::most_for(Posting payback) const {
   constexpr size_t kMostKnown = 4'096;
   const Details asked = unpack_details(payback.details).value();
   const bool is_wire = asked.wired != Amount{};
+  if (is_waiver(asked.cause)) {
+    Details all = asked;
+    all.wired = payback.amount = kMaxCharge;
+    all.passing = Passing::credits_too;
+    payback.details = pack(all);
+    return payback.amount - shares_of(payback, payback.unix_time_ms, {}).left;
+  }
   if (known_most_.size() >= kMostKnown) known_most_.clear();
   const auto [known, is_new] = known_most_.try_emplace(
       {payback.account, asked.value_date, payback.unix_time_ms / 60'000, is_wire});

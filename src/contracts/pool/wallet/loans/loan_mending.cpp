@@ -110,14 +110,14 @@ void LoanBook::go_forward(Backlog& backlog, Posting posting) {
     if (posting.kind == Posting::payout) pay_out(posting);
     const Amount paid_out_before = posting.after.paid_out - change;
     const uint64_t now_ms = posting.unix_time_ms;
-    book(posting, paid_out_before, now_ms);
+    book(posting, paid_out_before, now_ms, /*is_again=*/false);
     spread_write_offs(posting);
   } else if (Mending& mending = *backlog.mending; posting.step == mending.correction) {
     backlog.mending.reset();
     spread_write_offs(posting);
   } else if (!mending.passes_over(posting)) {
     book(std::move(posting), std::exchange(mending.paid_out, mending.paid_out + change),
-         mending.now_ms);
+         mending.now_ms, /*is_again=*/true);
   }
   // That of `book_again` has no posting of its own.
   if (backlog.mending && backlog.mending->mistakes.front().index == UINT8_MAX &&

@@ -1,5 +1,6 @@
 // Which requests about loans may be entered. The books pass over one that fits nothing, so without
 // these checks it would commit and do nothing.
+#include "contracts/pool/rules/batch.h"
 #include "contracts/pool/rules/wire.h"
 #include "contracts/pool/wallet/line_rules.h"
 #include "contracts/pool/wallet/loans/lending.h"
@@ -37,6 +38,19 @@ Result<> check_wire(const notes::Registry& registry, const LedgerRequest& wire) 
   return fail(
       "bad_request",
       "give `wired` with at most a loan and a value date, or else the amount, interest and fees");
+}
+
+Result<> check_servicing(const LedgerRequest& payback, const Details& details) {
+  if (details.holds_surplus && details.cause != Cause::wire)
+    return fail("bad_request", "only a wire can hold a surplus");
+  if (is_waiver(details.cause) && !details.loan)
+    return fail("bad_request", "a waiver names its `loan` or its `invoice`");
+  if (details.cause == Cause::wired_back && details.loan)
+    return fail("bad_request", "what is wired back pays no loan, so name none");
+  if (fits_a_scan_row(longest_form_of(without_shares(payback)))) return {};
+  return fail("bad_request",
+              "this payback is too long for one transaction; give it a shorter reference, or name "
+              "fewer loans");
 }
 
 Result<Payment> payment_by(const LineBook& lines, const Place& id, MemberId borrower) {
@@ -79,8 +93,11 @@ Result<> check_reversal(const LineBook& lines, const LedgerRequest& request, con
   if (!*payback || (*payback)->id != id) {
     return fail("not_found", "this member has had no payback with this reference");
   }
-  if (request.amount == (*payback)->amount) return {};
-  return fail("bad_amount", "a reversal is for the whole " + to_string((*payback)->amount));
+  if (request.amount != (*payback)->amount)
+    return fail("bad_amount", "a reversal is for the whole " + to_string((*payback)->amount));
+  const Amount held = surplus_held_by(**payback);
+  if (unpack_details(request.details).value().surplus == held) return {};
+  return fail("bad_request", "this payback left a surplus of " + to_string(held));
 }
 
 Result<> check_write_back(const wallet::Host& host, const LedgerRequest& request) {
@@ -108,9 +125,11 @@ Result<> check_refund(const LineBook& lines, const LedgerRequest& request) {
 
 Result<> Lending::check(const wallet::SealView& head, const LedgerRequest& request,
                         bool is_for_later) const {
-  PLEDGER_TRY(check_has_loans(state_of(head)->format()));
+  PLEDGER_TRY(check_format_holds(state_of(head)->format(), request));
   const Details details = unpack_details(request.details).value();
   if (is_wire(request)) PLEDGER_TRY(check_wire(head.registry(), request));
+  if (request.operation == Operation::pay && details.needs_format4())
+    PLEDGER_TRY(check_servicing(request, details));
   if (details.value_date || is_wire(request)) PLEDGER_TRY(host_.clock().check_is_sure());
   if (details.value_date) {
     PLEDGER_TRY(check_value_date(request.operation, *details.value_date, now_ms(), is_for_later));
@@ -127,7 +146,8 @@ Result<> Lending::check(const wallet::SealView& head, const LedgerRequest& reque
     case Operation::refund:
       return check_refund(lines_, request);
     default:
-      if (details.loan) PLEDGER_TRY(payment_by(lines_, *details.loan, *request.to));
+      for (const Place& id : details.named_loans())
+        PLEDGER_TRY(payment_by(lines_, id, *request.to));
       return {};
   }
 }

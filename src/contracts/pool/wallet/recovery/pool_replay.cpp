@@ -88,6 +88,9 @@ Result<wallet::Request> PoolReplay::restate(const wallet::RequestState& state,
     PLEDGER_TRY(id);
     details.loan = *id;
   }
+  for (Place& loan : details.more_loans)
+    PLEDGER_TRY(new_id_of(loan, transfers).map([&](const Place& id) { loan = id; }));
+  details.shares.clear();  // They have the old ids, and are worked out again in its turn.
   if (details.payback) {
     const auto own = parts_.host.find_record(to_wallet(Operation::pay), asked.ref);
     PLEDGER_TRY(own);
