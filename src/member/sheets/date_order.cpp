@@ -92,6 +92,19 @@ DateOrders orders_in(const Answers& saved) {
   return orders;
 }
 
+// The order that words such as "DD/MM/YYYY" or "TT.MM.JJ" spell out, and those words.
+std::optional<std::pair<size_t, std::string>> order_spelt_out_in(std::string_view cell) {
+  static const RE2 kOrders(
+      fmt::format(R"((?i)\b(?:({day}{gap}{month}{gap}{year})|({month}{gap}{day}{gap}{year})|)"
+                  R"(((?:yy|jj|aa){gap}{month}{gap}{day}))\b)",
+                  fmt::arg("day", "(?:dd?|tt|jj|gg|day)"), fmt::arg("month", "(?:mm?|month)"),
+                  fmt::arg("year", "(?:y{2,4}|j{2,4}|a{2,4}|year)"), fmt::arg("gap", " ?[-/.] ?")));
+  std::array<std::string, kDateOrders.size()> words;
+  if (!RE2::PartialMatch(cell, kOrders, words.data(), &words[1], &words[2])) return std::nullopt;
+  const auto* found = std::ranges::find_if_not(words, &std::string::empty);
+  return std::pair(size_t(found - words.begin()), *found);
+}
+
 }  // namespace
 
 void DateOrder::Locale::look_at(std::string_view cell, size_t row) {
@@ -101,14 +114,21 @@ void DateOrder::Locale::look_at(std::string_view cell, size_t row) {
   constexpr size_t kLongestCellBytes = 1'024;
   constexpr size_t kShortestDateBytes = 6;
   if (cell.size() < kShortestDateBytes) return;
-  re2::StringPiece rest = cell.substr(0, kLongestCellBytes);
-  for (std::string date; RE2::FindAndConsume(&rest, kDate, &date);) {
-    const DateOrders ruled_out = orders_ruled_out_by(date);
-    for (size_t order = 0; order < against.size(); ++order) {
-      if (!ruled_out[order] || !against[order].empty()) continue;
-      against[order] = fmt::format("{} in {}", in_quotes(date),
-                                   row > 0 ? fmt::format("row {}", row) : "the sheet's name");
+  cell = cell.substr(0, kLongestCellBytes);
+  const auto note = [row](DateOrders orders, std::string_view text, auto& places) {
+    for (size_t order = 0; order < places.size(); ++order) {
+      if (!orders[order] || !places[order].empty()) continue;
+      places[order] = fmt::format("{} in {}", in_quotes(text),
+                                  row > 0 ? fmt::format("row {}", row) : "the sheet's name");
     }
+  };
+  re2::StringPiece rest = cell;
+  for (std::string date; RE2::FindAndConsume(&rest, kDate, &date);)
+    note(orders_ruled_out_by(date), date, against);
+  if (const auto spelt_out = order_spelt_out_in(cell)) {
+    const DateOrders order = DateOrders().set(spelt_out->first);
+    note(order, spelt_out->second, announced);
+    note(~order, spelt_out->second, against);
   }
 }
 
@@ -144,6 +164,7 @@ DateOrder::DateOrder(std::span<const DetailCell* const> cells, const Layout& lay
   const size_t own = order_named(saved.contains(topic) ? saved.at(topic) : "");
   // Another cell can only contradict an order that some date of the column depends on.
   const auto is_in_question = [&](size_t order) {
+    if (ruled_out_[order] && !locale.announced[order].empty()) return true;
     if (own == kDateOrders.size()) return ruled_out_[order] && orders_in(saved)[order];
     return order == own && (ruled_out_[order] || std::ranges::any_of(as_text, is_ambiguous));
   };
@@ -164,7 +185,9 @@ DateOrder::DateOrder(std::span<const DetailCell* const> cells, const Layout& lay
   doubt_ = doubts.raise(doubts.of_this_file(topic), [&] {
     Doubt doubt =
         doubt_of_date(unclear != as_text.end() ? **unclear : *as_text[0], excluded, layout);
-    doubt.fact = fmt::format("Earlier files had {} dates, which {} contradicts. {}",
+    const std::string& words = locale.announced[old];
+    doubt.fact = fmt::format("{} {} dates, which {} contradicts. {}",
+                             words.empty() ? "Earlier files had" : words + " announces",
                              kDateOrders[old], against[old], doubt.fact);
     return doubt;
   });

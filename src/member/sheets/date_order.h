@@ -16,7 +16,10 @@ class DateOrder {
   struct Locale {
     char separator = 0;
     // For each order, the first date in any cell that cannot have it, and where that stands.
+    // Words that spell out another order, such as "DD/MM/YYYY", count as such a date.
     std::array<std::string, kDateOrders.size()> against{};
+    // For each order, the first words that spell it out, and where they stand.
+    std::array<std::string, kDateOrders.size()> announced{};
 
     void look_at(std::string_view cell, size_t row);
   };

@@ -93,6 +93,29 @@ TEST(DueDates, ADateAnywhereInTheFileMayContradictASavedOrder) {
   }
 }
 
+TEST(DueDates, WordsThatSpellOutAnotherOrderContradictASavedOne) {
+  const std::string table = asking_for({"03/04/2028"});
+  const ReadOptions known = after({"month-first"}, table);
+  for (const char* words : {"Dates are DD/MM/YYYY", "Format: d.m.yy", "Datum (TT.MM.JJJJ)",
+                            "JJ/MM/AAAA", "Due as day/month/year", "Dates: yy-mm-dd"}) {
+    EXPECT_THAT(asked(fmt::format("{}\n{}", words, table), known), HasSubstr("contradicts"))
+        << words;
+    EXPECT_THAT(asked(fmt::format("{}{}\n", table, words), known), HasSubstr("contradicts"))
+        << words;
+  }
+  for (const char* words : {"Dates are MM/DD/YYYY", "Printed as dd-mmm-yyyy", "Add/mm/yyyy"}) {
+    EXPECT_THAT(asked(fmt::format("{}\n{}", words, table), known), Not(HasSubstr("contradicts")))
+        << words;
+  }
+}
+
+TEST(DueDates, OneOddCellNeverOverturnsAnOrderThatTheFileSpellsOut) {
+  const std::string table = asking_for({"03/04/2028", "04/25/2028"});
+  EXPECT_THAT(asked("Dates are DD/MM/YYYY\n" + table),
+              HasSubstr(R"("DD/MM/YYYY" in row 1 announces day-first dates, which "04/25/2028")"));
+  EXPECT_THAT(asked("Dates are MM/DD/YYYY\n" + table), Not(HasSubstr("contradicts")));
+}
+
 TEST(DueDates, OneThatCannotBeReadMakesItsRowBad) {
   const auto problems_in = [](const std::string& file) {
     return details_in(file, answering({kEnter}, file));
