@@ -31,6 +31,7 @@ class BusyHistory : public Line {
                              bank.ledger.seals().at(kept - 1).header.end, mill.story()));
     if (below(3) == 0) without_undo_log = {&bank, &mill};
     recover(kept);
+    maybe_recover_again(parties);
     std::ranges::sort(parties, {},
                       [this, ranks = std::array{dice_(), dice_(), dice_()}](Party* one) {
                         return ranks.at(one == &bank ? 0 : one == &mill ? 1 : 2);

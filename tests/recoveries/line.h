@@ -1,6 +1,8 @@
 // A bank and its borrower, each with a real wallet, and a ledger that can lose its newest seals.
 #pragma once
 
+#include <random>
+
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
@@ -115,6 +117,8 @@ struct Line {
   testing::VirtualLoop& loop = bank.loop;
   ledger::SealNumber gone = 0;
   std::vector<Party*> without_undo_log;  // At each recovery.
+  // If set, a second recovery comes while the wallets are asking again, at a moment that it draws.
+  std::optional<std::mt19937_64> second_recovery;
 
   ledger::SealNumber now() {
     loop.run_for(1s);
@@ -141,6 +145,19 @@ struct Line {
     bank.network.recover(kept);
     for (auto& relay : bank.network.relays) relay = afterwards;
     loop.run_for(gone > 0 ? 90s : 20s);
+  }
+  void maybe_recover_again(std::span<Party* const> parties) {
+    if (!second_recovery) return;
+    std::mt19937_64& dice = *second_recovery;
+    std::vector<ledger::SealNumber> seals{now()};
+    for (Party* party : parties) {
+      if (dice() % 8 > 0) party->confirm();
+    }
+    for (uint64_t looks = 1 + dice() % 30; looks > 0; --looks) {
+      loop.run_for(500ms);
+      seals.push_back(bank.ledger.anchor().seal);
+    }
+    recover(seals[dice() % 2 == 0 ? 0 : dice() % seals.size()]);
   }
   json draw_and_pay(const std::string& ref, bool try_again = false) {
     return mill.post(
@@ -196,6 +213,7 @@ struct Line {
     const std::array before{bank.deeds(), mill.deeds()};
     SCOPED_TRACE("Before: " + mill.story());
     recover(kept);
+    maybe_recover_again(std::array{&bank, &mill});
     for (Party* party : {is_bank_first ? &bank : &mill, is_bank_first ? &mill : &bank}) {
       party->confirm();
       loop.run_for(crash_after);

@@ -9,10 +9,16 @@
 namespace {
 
 // The seed decides the kind of history too.
-void play(uint64_t seed) {
+void play(uint64_t seed, bool recovers_twice) {
   namespace recoveries = pledger::service::recoveries;
-  if (seed % 4 == 3) return recoveries::BusyHistory(seed).play();
-  recoveries::RandomHistory(seed, /*has_charges=*/seed % 4 > 0).play(seed % 3 == 0);
+  if (seed % 4 == 3) {
+    recoveries::BusyHistory history(seed);
+    if (recovers_twice) history.second_recovery.emplace(seed);
+    return history.play();
+  }
+  recoveries::RandomHistory history(seed, /*has_charges=*/seed % 4 > 0);
+  if (recovers_twice) history.second_recovery.emplace(seed);
+  history.play(seed % 3 == 0);
 }
 
 }  // namespace
@@ -22,11 +28,13 @@ int main(int argc, char** argv) {
   uint64_t count = 1;
   uint64_t stride = 1;
   bool tells = false;
+  bool recovers_twice = false;
   CLI::App app("Plays random histories, loses their ends in a recovery, and compares the books.");
   app.add_option("first", first, "The first seed")->required();
   app.add_option("count", count, "How many seeds to play (1)");
   app.add_option("--stride", stride, "Play every so many seeds. With 4, all are of one kind");
   app.add_flag("--tell", tells, "Print the borrower's history before and after each failure");
+  app.add_flag("--twice", recovers_twice, "A second recovery comes while the wallets ask again");
   CLI11_PARSE(app, argc, argv);
   spdlog::set_level(spdlog::level::off);
 
@@ -35,7 +43,7 @@ int main(int argc, char** argv) {
     testing::TestPartResultArray results;
     {
       const testing::ScopedFakeTestPartResultReporter reporter(&results);
-      play(seed);
+      play(seed, recovers_twice);
     }
     failures += results.size() > 0 ? 1 : 0;
     for (int index = 0; index < results.size(); ++index) {

@@ -321,6 +321,50 @@ TEST_F(Replaying, ASecondRecoveryLosesNothingThatStillWaited) {
   expect_same(before, bank.deeds());
 }
 
+// EPOCH-40: only the first grant had come again.
+TEST_F(Replaying, ARequestThatIsLostTwiceDoesNotWaitForThoseThatHadFollowedIt) {
+  const ledger::SealNumber kept = now();
+  for (const char* ref : {"A", "B"}) {
+    to_mill("grant", ref, "5");
+    loop.run_for(5s);
+    mill.enter("release", ref, {{"amount", "2"}, {"counterparty", "alder"}});
+    loop.run_for(5s);
+  }
+  const std::array before{bank.deeds(), mill.deeds()};
+  recover(kept);
+  const ledger::SealNumber kept_again = now();
+  bank.confirm();
+  loop.run_for(20s);
+  recover(kept_again);
+  bank.confirm();
+  mill.confirm();
+  loop.run_for(60s);
+  expect_same(before[0], bank.deeds());
+  expect_same(before[1], mill.deeds());
+}
+
+// EPOCH-42: the first replay puts the payback ahead of the repayment.
+TEST_F(Replaying, AnInvoiceWhoseCashWasSpentDrawsAfreshAfterTwoRecoveries) {
+  leave_room(200);
+  ledger::SealNumber kept = now();
+  draw_and_pay("INV-1");
+  bank.enter("return", awaiting());
+  loop.run_for(5s);
+  ASSERT_EQ(mill.enter("repay", "R", {{"amount", "4"}})["status"], "committed");
+  ASSERT_EQ(to_mill("pay", "W", "5")["status"], "committed");
+  loop.run_for(5s);
+  draw_and_pay("INV-1", /*try_again=*/true);
+  const std::multiset<std::string> before = mill.deeds();
+  for (int recoveries = 0; recoveries < 2; ++recoveries) {
+    recover(kept);
+    kept = now();
+    bank.confirm();
+    mill.confirm();
+    loop.run_for(60s);
+    expect_same(before, mill.deeds());
+  }
+}
+
 TEST_P(Replayed, ALoanKeepsItsTermsItsExtensionAndTheSplitOfItsWire) {
   const ledger::SealNumber kept = now();
   const auto with = [](const json& details) {

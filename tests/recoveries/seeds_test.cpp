@@ -25,6 +25,21 @@ TEST(RecoveredHistory, SoDoesABusyOneWithTwoBanks) {
   }
 }
 
+// EPOCH-40. In the last, the wallet took a repayment that was lost twice for a new one.
+TEST(RecoveredHistory, SoDoesOneThatASecondRecoveryInterrupts) {
+  for (const uint64_t seed : {7, 11, 5000619}) {
+    SCOPED_TRACE(seed);
+    BusyHistory history(seed);
+    history.second_recovery.emplace(seed);
+    history.play();
+  }
+}
+
+// EPOCH-41. A later payback arrived between a repayment's trial and its judging.
+TEST(RecoveredHistory, ARepaymentSpendsTheCashThatHadComeBackAsItDid) {
+  for (const uint64_t seed : {4003811, 4007723}) BusyHistory(seed).play();
+}
+
 // In these a payment could pass a refund, a cut could keep one from drawing, a draw that passed a
 // payment could make one draw less, and one could take the room of a release that it had followed.
 // In the last, one could spend the cash of another.

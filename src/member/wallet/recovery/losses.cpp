@@ -26,9 +26,17 @@ void Losses::add(Loss loss) {
 void Losses::index(const Loss& loss) {
   all_.emplace(loss.number, loss);
   const Request& request = loss.state.request;
+  if (loss.kind == Loss::Kind::answer && loss.state.outcome == Outcome::committed)
+    first_positions_.try_emplace({request.operation, request.ref, request.round},
+                                 loss.state.position);
   if (!may_have_acted_on(loss)) return;
   acted_on_.emplace(loss.counterparty, false, request.ref);
   if (!loss.about.empty()) acted_on_.emplace(loss.counterparty, true, loss.about);
+}
+
+std::optional<ledger::Position> Losses::first_position_of(const Request& request) const {
+  const auto found = first_positions_.find({request.operation, request.ref, request.round});
+  return found != first_positions_.end() ? std::optional(found->second) : std::nullopt;
 }
 
 Result<> Losses::check_confirmed() const {

@@ -55,6 +55,9 @@ class Losses {
   bool may_have_acted_on(const Request& request, const std::string& about) const;
   bool may_have_acted_on(const Loss& loss) const;
 
+  // Where the request had committed before the first recovery that lost it.
+  std::optional<ledger::Position> first_position_of(const Request& request) const;
+
  private:
   void index(const Loss& loss);
 
@@ -66,6 +69,7 @@ class Losses {
   // The losses that a clerk acts on, by counterparty, whether the text is `about`, and the text.
   // A member that is admitted again keeps its name, but not its number.
   std::set<std::tuple<std::string, bool, std::string>> acted_on_;
+  std::map<std::tuple<Operation, std::string, uint16_t>, ledger::Position> first_positions_;
 };
 
 }  // namespace pledger::wallet

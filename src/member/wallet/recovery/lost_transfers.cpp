@@ -16,6 +16,8 @@ Request as_request(const Transfer& one) {
   return {one.operation, one.ref, one.amount, one.from, 0, one.details};
 }
 
+constexpr std::pair<int64_t, TransferSpot> kFirstTurn{INT64_MIN, {}};
+
 }  // namespace
 
 Result<> LostTransfers::load() {
@@ -41,6 +43,16 @@ void LostTransfers::on_lost(ledger::Epoch epoch, ledger::Position position, Tran
   index(std::move(lost));
 }
 
+void LostTransfers::note_loss(ledger::Epoch epoch, ledger::Position position) {
+  lost_by_[position] = std::max(lost_by_[position], epoch);
+}
+
+LostTransfers::Turn LostTransfers::turn_of(ledger::Position position) const {
+  if (position == 0) return {kFirstTurn.first, 0};
+  const auto found = lost_by_.find(position);
+  return {found != lost_by_.end() ? -int64_t{found->second} : 0, position};
+}
+
 void LostTransfers::on_arrived(ledger::Position position, const Transfer& transfer,
                                const std::function<Transfer(const Transfer& lost)>& as_then) {
   const Spot spot = advance(last_arrived_, position);
@@ -53,9 +65,9 @@ void LostTransfers::on_arrived(ledger::Position position, const Transfer& transf
     store_.put(kMovesTable, encode(lost.was), encode(Move{lost.epoch, spot}));
     moved_from_[spot] = lost.was;
   };
-  if (const auto oldest = awaited_.lower_bound({likeness, {}});
+  if (const auto oldest = awaited_.lower_bound({likeness, kFirstTurn});
       oldest != awaited_.end() && oldest->first == likeness) {
-    Lost& lost = lost_.at(oldest->second);
+    Lost& lost = lost_.at(name_of(oldest->second));
     arrive(lost);
     came_from_[spot] = lost.was;
     save(lost);
@@ -81,6 +93,7 @@ void LostTransfers::clear() {
   awaited_in_order_.clear();
   awaited_by_sender_.clear();
   came_from_.clear();
+  lost_by_.clear();
 }
 
 Result<LostTransfers::Spot> LostTransfers::find(Spot was) const {
@@ -114,29 +127,31 @@ std::vector<LostTransfers::Spot> LostTransfers::spots_of(Spot now) const {
   return spots;
 }
 
-ledger::Position LostTransfers::origin_of(Spot now) const {
-  for (auto from = came_from_.find(now); from != came_from_.end(); from = came_from_.find(now)) {
-    if (std::exchange(now, from->second) <= from->second) break;  // The survivors moved it up.
+bool LostTransfers::came_after(Spot now, ledger::Position was_at) const {
+  while (came_from_.contains(now) || moved_from_.contains(now)) {
+    const Spot from = (came_from_.contains(now) ? came_from_ : moved_from_).at(now);
+    if (turn_of(from.position).first > turn_of(was_at).first) break;  // An earlier ledger.
+    if (std::exchange(now, from) <= from) break;                      // The survivors moved it up.
   }
-  return now.position;
+  return now.position > was_at;
 }
 
 bool LostTransfers::awaits_any_before(ledger::Position position) const {
-  return !awaited_in_order_.empty() && awaited_in_order_.begin()->first.position < position;
+  return !awaited_in_order_.empty() && *awaited_in_order_.begin() < first_at(position);
 }
 
 bool LostTransfers::awaits(MemberId from, ledger::Position before,
                            absl::FunctionRef<bool(const Spot&, const Transfer&)> is_meant) const {
-  return std::any_of(awaited_by_sender_.lower_bound({from, {}}),
-                     awaited_by_sender_.lower_bound({from, {{before}, 0}}), [&](const auto& one) {
-                       const Lost& lost = lost_.at(one.second);
+  return std::any_of(awaited_by_sender_.lower_bound({from, kFirstTurn}),
+                     awaited_by_sender_.lower_bound({from, first_at(before)}),
+                     [&](const auto& one) {
+                       const Lost& lost = lost_.at(name_of(one.second));
                        return is_meant(lost.was, lost.transfer);
                      });
 }
 
 bool LostTransfers::is_missing(Spot was) const {
-  const auto awaited = awaited_in_order_.lower_bound({was, 0});
-  return (awaited != awaited_in_order_.end() && awaited->first == was) ||
+  return awaited_in_order_.contains({turn_of(was.position).first, was}) ||
          std::ranges::any_of(late_, [&](const auto& one) { return one.second.was == was; });
 }
 
@@ -154,7 +169,8 @@ bool LostTransfers::lacks(MemberId from, Operation operation,
 
 void LostTransfers::for_each_awaited(
     const std::function<void(ledger::Position, const Transfer&)>& visit) const {
-  for (const Name& name : awaited_in_order_) visit(name.first.position, lost_.at(name).transfer);
+  for (const InTurn& one : awaited_in_order_)
+    visit(one.second.position, lost_.at(name_of(one)).transfer);
 }
 
 LostTransfers::Spot LostTransfers::advance(std::optional<Spot>& last, ledger::Position position) {
@@ -164,12 +180,13 @@ LostTransfers::Spot LostTransfers::advance(std::optional<Spot>& last, ledger::Po
 
 void LostTransfers::index(Lost lost) {
   const Name name{lost.was, lost.epoch};
+  note_loss(lost.epoch, lost.was.position);
   if (lost.now) {
     came_from_[*lost.now] = lost.was;
   } else {
-    awaited_.emplace(likeness_of(lost.transfer), name);
-    awaited_in_order_.insert(name);
-    awaited_by_sender_.emplace(lost.transfer.from, name);
+    awaited_.emplace(likeness_of(lost.transfer), in_turn(name));
+    awaited_in_order_.insert(in_turn(name));
+    awaited_by_sender_.emplace(lost.transfer.from, in_turn(name));
   }
   lost_.emplace(name, std::move(lost));
 }

@@ -25,6 +25,11 @@ struct TransferSpot {
 class LostTransfers {
  public:
   using Spot = TransferSpot;
+  // The order in which lost things come again. What a later recovery has lost had gone ahead of all
+  // that still waited from an earlier one, so it comes first, though its positions are higher.
+  // A request and the transfers that it awaits must go by this one order, or two members would each
+  // wait for the other. "Before a position" is always meant in it.
+  using Turn = std::pair<int64_t, ledger::Position>;
 
   // The code of an error that another member's wallet may yet mend.
   static constexpr const char* kAwaited = "awaited";
@@ -33,6 +38,10 @@ class LostTransfers {
   Result<> load();
 
   void on_lost(ledger::Epoch epoch, ledger::Position position, Transfer transfer);
+  // Gives a lost position its turn. Call it for those of the member's own requests.
+  void note_loss(ledger::Epoch epoch, ledger::Position position);
+  // A position that no recovery has lost comes after all that were lost, but for position 0.
+  Turn turn_of(ledger::Position position) const;
   // `as_then` gives the transfer with the ids by which a lost one had named the same things.
   void on_arrived(ledger::Position position, const Transfer& transfer,
                   const std::function<Transfer(const Transfer& lost)>& as_then);
@@ -46,8 +55,9 @@ class LostTransfers {
   static Result<Spot> last_known(const Store& store, Spot was);
   // The other way: this spot, and then each that the transfer had before, back to its first.
   std::vector<Spot> spots_of(Spot now) const;
-  // The position that the transfer which is now there had first. A new one has only its own.
-  ledger::Position origin_of(Spot now) const;
+  // Whether the transfer that is now there had come after that lost position, on the ledger that
+  // lost it. A new one has.
+  bool came_after(Spot now, ledger::Position was_at) const;
   bool awaits_any_before(ledger::Position position) const;
   // Whether one from that member and from before that position, of which `is_meant` holds, is.
   bool awaits(MemberId from, ledger::Position before,
@@ -61,6 +71,7 @@ class LostTransfers {
 
  private:
   using Name = std::pair<Spot, ledger::Epoch>;  // A later recovery may lose that spot again.
+  using InTurn = std::pair<int64_t, Spot>;      // The same, in the order of turns.
   using Likeness = std::tuple<MemberId, Operation, std::string, Amount>;
   struct Lost {
     Spot was;
@@ -73,6 +84,9 @@ class LostTransfers {
   static Likeness likeness_of(const Transfer& one) {
     return {one.from, one.operation, one.ref, one.amount};
   }
+  static InTurn in_turn(const Name& name) { return {-int64_t{name.second}, name.first}; }
+  static Name name_of(const InTurn& one) { return {one.second, ledger::Epoch(-one.first)}; }
+  InTurn first_at(ledger::Position position) const { return {turn_of(position).first, {position}}; }
   static Spot advance(std::optional<Spot>& last, ledger::Position position);
   void index(Lost lost);
   void save(const Lost& lost);
@@ -80,9 +94,10 @@ class LostTransfers {
   Store& store_;
   const Catalogue& catalogue_;
   std::map<Name, Lost> lost_;
-  std::set<std::pair<Likeness, Name>> awaited_;
-  std::set<Name> awaited_in_order_;
-  std::set<std::pair<MemberId, Name>> awaited_by_sender_;
+  std::set<std::pair<Likeness, InTurn>> awaited_;
+  std::set<InTurn> awaited_in_order_;
+  std::set<std::pair<MemberId, InTurn>> awaited_by_sender_;
+  std::map<ledger::Position, ledger::Epoch> lost_by_;
   std::multimap<Likeness, Lost> late_;
   std::map<Spot, Spot> came_from_;
   std::map<Spot, Spot> moved_from_;  // Unlike that, it is kept for good.

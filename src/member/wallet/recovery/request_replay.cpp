@@ -39,6 +39,7 @@ Result<> RequestReplay::load() {
   patient_until_ms_ = *patience;
   for (const Step& step : *steps)
     record_of(step.ticket) ? void(steps_.emplace(step.ticket, step)) : erase(step.ticket);
+  for (const auto& [ticket, step] : steps_) give_turn(step);
   return transfers_.load();
 }
 
@@ -53,7 +54,12 @@ void RequestReplay::add(const RequestRecord& record, ledger::Epoch epoch, const 
   Step& step = steps_.try_emplace(record.ticket(), fresh).first->second;
   if (past.position < Past::kUnknown) step = fresh;
   step.is_in_wave = false;
+  give_turn(step);
   save(step);
+}
+
+void RequestReplay::give_turn(const Step& step) {
+  if (step.past.position < Past::kUnknown) transfers_.note_loss(step.epoch, step.past.position);
 }
 
 std::optional<ledger::Position> RequestReplay::repeats(const RequestRecord& record) const {
@@ -119,14 +125,13 @@ bool RequestReplay::must_wait(const RequestRecord& newer) {
   return true;
 }
 
-// What a later recovery lost had gone ahead of all that still waited from an earlier one.
 void RequestReplay::start() {
   if (std::exchange(has_started_, true)) return;
   order_.clear();
   for (const auto& [ticket, step] : steps_) order_.push_back(ticket);
   std::ranges::stable_sort(order_, {}, [this](Ticket ticket) {
     const Step& step = steps_.at(ticket);
-    return std::tuple(step.was_sent() ? -int64_t{step.epoch} : 0, step.past.position, step.place);
+    return std::pair(transfers_.turn_of(step.past.position), step.place);
   });
   advance();
 }

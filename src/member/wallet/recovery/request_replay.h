@@ -82,6 +82,7 @@ class RequestReplay {
   };
 
   bool is_over() const { return steps_.empty() && !transfers_.awaits_any_before(UINT64_MAX); }
+  void give_turn(const Step& step);
   void advance();
   bool take_turn(Step& step, const SharedRecord& record, Pass& pass);
   void pass_over(const Step& step, const RequestRecord& record, Pass& pass);

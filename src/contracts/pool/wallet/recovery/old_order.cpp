@@ -57,7 +57,7 @@ bool PoolReplay::awaits_its_cash(const LedgerRequest& request, ledger::Position 
 }
 
 bool PoolReplay::came_after(const Place& transfer, ledger::Position was_at) const {
-  return parts_.host.replay().transfers().origin_of({transfer.position, transfer.index}) > was_at;
+  return parts_.host.replay().transfers().came_after({transfer.position, transfer.index}, was_at);
 }
 
 Amount PoolReplay::payback_cash_after(ledger::Position was_at) const {
@@ -84,7 +84,9 @@ Amount PoolReplay::payback_cash_after(std::span<const Decision> decisions) const
 
 Result<> PoolReplay::save_before_forgetting() const {
   const wallet::SharedSeal& head = parts_.host.follower().head();
-  return head ? unspent_paybacks_.save(parts_.lending.payback_cash(), head->header.end)
+  return head ? unspent_paybacks_.save(parts_.lending.payback_cash(),
+                                       ledger::epoch_start_of(head->fields).first_position,
+                                       head->header.end)
               : Result<>();
 }
 
@@ -113,7 +115,14 @@ void PoolReplay::on_settled(const wallet::RequestRecord& record) {
 ledger::Position PoolReplay::old_position_of(const wallet::Request& request) const {
   const wallet::RecordView record =
       repeated_refs_.empty() ? nullptr : parts_.host.find_unsealed(request.operation, request.ref);
-  return record ? parts_.host.replay().repeats(*record).value_or(UINT64_MAX) : UINT64_MAX;
+  const auto was_at = record ? parts_.host.replay().repeats(*record) : std::nullopt;
+  return was_at ? first_position_of(request, *was_at) : UINT64_MAX;
+}
+
+// An earlier replay may have put it behind paybacks that it had not been able to spend.
+ledger::Position PoolReplay::first_position_of(const wallet::Request& request,
+                                               ledger::Position was_at) const {
+  return parts_.host.replay().losses().first_position_of(request).value_or(was_at);
 }
 
 }  // namespace pledger::pool

@@ -63,6 +63,7 @@ class PoolReplay final : public wallet::ReplayRules {
   bool came_after(const Place& transfer, ledger::Position was_at) const;
   Amount payback_cash_after(ledger::Position was_at) const;
   ledger::Position old_position_of(const wallet::Request& request) const;  // UINT64_MAX if none.
+  ledger::Position first_position_of(const wallet::Request& request, ledger::Position was_at) const;
 
   Parts parts_;
   mutable UnspentPaybacks unspent_paybacks_{parts_.host.store()};

@@ -36,7 +36,8 @@ class PoolReplay::PoolTrial final : public wallet::Trial {
     if (want.request.operation == Operation::release) releases_[*restated.to] = past.position;
     for (const Stake& stake : verdict.stakes) changes_[stake.counter] += stake.change();
     if (past.position < wallet::Past::kUnknown)
-      may_have_dipped_ |= dips_but_for_later_cash(verdict, past.position);
+      may_have_dipped_ |= dips_but_for_later_cash(
+          verdict, rules_.first_position_of(record.request(), past.position));
     return true;
   }
 
@@ -184,14 +185,14 @@ class PoolReplay::PoolTrial final : public wallet::Trial {
   bool has_all_its_old_room(const wallet::Past& past) {
     if (past.outcome != wallet::Outcome::committed || holds_any_) return false;
     if (!first_room_awaited_) {
-      first_room_awaited_ = UINT64_MAX;
+      first_room_awaited_ = transfers_.turn_of(UINT64_MAX);
       transfers_.for_each_awaited([&](ledger::Position was_at, const wallet::Transfer& transfer) {
         const Operation operation = from_wallet(transfer.operation);
         if (operation == Operation::grant || operation == Operation::return_release)
-          first_room_awaited_ = std::min(*first_room_awaited_, was_at);
+          first_room_awaited_ = std::min(*first_room_awaited_, transfers_.turn_of(was_at));
       });
     }
-    return past.position < first_room_awaited_;
+    return transfers_.turn_of(past.position) < first_room_awaited_;
   }
 
   // If not, as much of the request comes back as did then.
@@ -203,10 +204,12 @@ class PoolReplay::PoolTrial final : public wallet::Trial {
     });
   }
 
+  // One that dips now counts too, since a later payback may come before the judge looks at it. The
+  // judge would then let a later draw share its transaction, and that would make up for the dip.
   bool dips_but_for_later_cash(const judging::Verdict& verdict, ledger::Position was_at) const {
-    const Stake* stake = verdict.stakes.find({Counter::other_cash});
+    const Stake* stake = verdict.stakes.find({Counter::cash});
     return stake != nullptr && stake->taken > 0 && rules_.sealed({Counter::all_returned}) > 0 &&
-           value_of({Counter::other_cash}) < rules_.payback_cash_after(was_at).cents;
+           value_of({Counter::other_cash}) <= rules_.payback_cash_after(was_at).cents;
   }
 
   // An acceptance counts as if its payment were back, and so does a request that names its loan.
@@ -227,7 +230,8 @@ class PoolReplay::PoolTrial final : public wallet::Trial {
   void count_on_arrivals_before(ledger::Position first) {
     has_spare_ = !rules_.parts_.engine.has_duties();
     transfers_.for_each_awaited([&](ledger::Position was_at, const wallet::Transfer& transfer) {
-      if (transfer.operation == to_wallet(Operation::grant) && was_at < first) {
+      if (transfer.operation == to_wallet(Operation::grant) &&
+          transfers_.turn_of(was_at) < transfers_.turn_of(first)) {
         to_come_[{Counter::room}] += transfer.amount.cents;
         to_come_[{Counter::available, transfer.from}] += transfer.amount.cents;
       }
@@ -260,7 +264,7 @@ class PoolReplay::PoolTrial final : public wallet::Trial {
   absl::flat_hash_map<Counter, Cents> to_come_;
   absl::flat_hash_map<Counter, Held> held_;
   std::map<MemberId, bool> only_opens_loans_;  // For each line whose loans a held request books.
-  std::optional<ledger::Position> first_room_awaited_;
+  std::optional<wallet::LostTransfers::Turn> first_room_awaited_;
   // Set if a held duty awaits its payback, which will bring all the cash that it needs.
   std::optional<Cents> cash_without_paybacks_;
   std::set<std::optional<Place>> paybacks_held_;   // The duties for each keep their order.

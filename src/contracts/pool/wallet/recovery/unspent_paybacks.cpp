@@ -15,9 +15,15 @@ Result<> UnspentPaybacks::load() {
   });
 }
 
-Result<> UnspentPaybacks::save(const PaybackCash& cash, ledger::Position end) {
+Result<> UnspentPaybacks::save(const PaybackCash& cash, ledger::Position epoch_start,
+                               ledger::Position end) {
   PLEDGER_TRY(load());
-  if (saved_ && saved_->first_open == 0) return {};
+  if (saved_ && saved_->first_open == 0) {
+    if (epoch_start >= saved_->end)
+      saved_->replayed_from = std::min(saved_->replayed_from, epoch_start);
+    store_.put(kUnspentTable, {}, encode(*saved_));
+    return {};
+  }
   saved_ = Saved{end, saved_ ? std::move(saved_->unspent) : std::vector<Left>()};
   for (const auto& [payback, left] : cash.unspent()) saved_->unspent.push_back({payback, left});
   store_.put(kUnspentTable, {}, encode(*saved_));
@@ -26,7 +32,10 @@ Result<> UnspentPaybacks::save(const PaybackCash& cash, ledger::Position end) {
 
 Result<> UnspentPaybacks::on_spending(ledger::Position was_at) {
   PLEDGER_TRY(load());
-  if (saved_ && was_at >= saved_->end && !std::exchange(saved_->has_spent_since, true))
+  if (!saved_) return {};
+  const bool is_counted =
+      was_at < saved_->end || (was_at >= saved_->replayed_from && was_at != UINT64_MAX);
+  if (!is_counted && !std::exchange(saved_->has_spent_since, true))
     store_.put(kUnspentTable, {}, encode(*saved_));
   return {};
 }

@@ -15,8 +15,9 @@ class UnspentPaybacks {
  public:
   explicit UnspentPaybacks(wallet::Store& store) : store_(store) {}
 
-  // `end` is that of the wallet's head. What an earlier recovery saved stays, until it is put back.
-  Result<> save(const PaybackCash& cash, ledger::Position end);
+  // `end` is that of the wallet's head, and `epoch_start` the first position of its epoch. What an
+  // earlier recovery saved stays, until it is put back.
+  Result<> save(const PaybackCash& cash, ledger::Position epoch_start, ledger::Position end);
   // The wallet is about to spend paybacks by name or by amount. `was_at` is where that request had
   // committed, or UINT64_MAX.
   Result<> on_spending(ledger::Position was_at);
@@ -35,6 +36,8 @@ class UnspentPaybacks {
     std::vector<Left> unspent{};
     bool has_spent_since = false;     // Then a payback has no more than both answers leave it.
     ledger::Position first_open = 0;  // The paybacks before this have been put back.
+    // Where the replay began, if a second recovery has lost it. Its spending was counted then.
+    ledger::Position replayed_from = UINT64_MAX;
   };
 
   Result<> load();

@@ -1,0 +1,34 @@
+# EPOCH-41, EPOCH-42 and EPOCH-43: a replay spent other cash, or split a return
+
+[The testers of 0.7](../testers-of-0.7.md) found these with fresh seeds of the model of recoveries. None changes a party's net debt, or a loan.
+
+## EPOCH-41: a payback arrived between a repayment's trial and its judging
+
+**Fixed.** Two of 10,000 fresh histories had it.
+
+A repayment had spent the cash of an invoice whose payment had come back. After the recovery some of that cash was still the invoice's, so a later payback had 3.00 left in place of 5.00. The wallet would have repaid that much less unasked.
+
+The replay ends a wave after a repayment that would spend such cash *but for* paybacks that came early. This one did spend it at its trial, so the replay left it to the judge to keep later draws out of its transaction. A payback then arrived, the judge saw cash enough, and two draws joined the transaction and made up for what it spent.
+A wave now ends after such a repayment in both cases. That costs one more seal for each, and only while an invoice has cash that came back.
+
+**Test.** `RecoveredHistory.ARepaymentSpendsTheCashThatHadComeBackAsItDid` has both seeds, and failed before the fix.
+
+## EPOCH-42: a second replay knew only the order of the first
+
+**Fixed.** One of 1,600 histories with two recoveries had it.
+
+A bank cannot wait for repayments, which it does not see, so a replay may put a payback ahead of a repayment that had come before it. The borrower's wallet makes up for that by the old positions. After a second recovery it went by the positions of the first replay.
+The repayment then spent the payback, and an invoice that had been drawn afresh was paid with its old cash. The borrower had 4.00 less drawn and 4.00 less cash than it had been told.
+
+The list of losses is kept for good, so it gives each request's first position, and nothing new is stored.
+
+**Test.** `Replaying.AnInvoiceWhoseCashWasSpentDrawsAfreshAfterTwoRecoveries` failed before the fix.
+
+## EPOCH-43: one returned release comes back as two
+
+**Open.** One of 10,000 fresh histories had it: `recovery_sim 4005227`, built at 61c94345.
+
+A borrower had released 5.00 twice in one transaction, beyond its line, and the bank had returned 10.00 in one request. The replay gave both releases to the planner in one wave, just after a restart, and the planner sent them in two transactions. The bank's lost return no longer fitted, so it returned 5.00 twice. Every balance was as before.
+
+A wave can keep requests apart, but cannot make the planner keep them together. That would need a new kind of job, as a draw-and-pay has, and we did not build one for a difference that moves no money.
+It has no marked test. It depends on the planner's choice of notes, so a pinned seed would stop showing it at the next change there, and we found no story that shows it every time.
