@@ -170,6 +170,9 @@ int main(int argc, char** argv) {
       "--overtakes", [&] { sweep.write = pledger::reference::random_overtakes; },
       "Play histories in which something comes between a busy clerk's transactions");
   app.add_flag_callback(
+      "--refusals", [&] { sweep.write = pledger::reference::random_refusals; },
+      "Play histories in which a clerk's transactions pass its refusals");
+  app.add_flag_callback(
       "--retries", [&] { sweep.write = pledger::reference::random_retries; },
       "Play histories in which one copy repays a returned payment that another offers again");
   app.add_flag_callback(

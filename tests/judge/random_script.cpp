@@ -129,6 +129,30 @@ class Author {
     return std::move(script_);
   }
 
+  // One clerk's transactions pass those with its refusals, which may then fail, or be lifted.
+  Script write_refusals() && {
+    using enum Operation;
+    script_ = {script_.seed, kMill, 1 + dice_.below(3), std::nullopt, 8};
+    script_.longest_delay = dice_.any_of<Duration>({1500ms, 3s});
+    others_ = {kAlder, kBirch};
+    longest_pause_ = 100ms;
+    if (dice_.one_in(3)) suffer<Verb::jam>();
+    for (size_t count = 3 + dice_.below(6); count > 0; --count) {
+      Order each = order(dice_.any_of({draw, repay}));
+      each.amount.cents *= dice_.any_of({1, 1, 2, 4});
+      add(Verb::enter, {each}).pause = dice_.up_to(300ms);
+    }
+    const Move granting = &Author::grant_much;
+    for (size_t count = 1 + dice_.below(3); count > 0; --count) {
+      const size_t first = script_.acts.size();
+      (this->*dice_.any_of<Move>({&Author::let_roots_go_stale, &Author::let_roots_go_stale,
+                                  granting, granting, &Author::freeze_or_thaw,
+                                  &Author::take_much_elsewhere, &Author::suffer<Verb::restart>}))();
+      script_.acts[first].pause = dice_.between(200ms, 1500ms);
+    }
+    return std::move(script_);
+  }
+
   // A clerk repays a returned payment and goes on working, while another copy offers it again.
   Script write_retries() && {
     using enum Operation;
@@ -511,6 +535,12 @@ class Author {
     add(Verb::receive, {{Operation::cut, new_ref(), amount, bank}});
   }
 
+  void grant_much() {
+    Order granted = order(Operation::grant);
+    granted.amount += granted.amount;
+    add(Verb::receive, {granted});
+  }
+
   void take_much_elsewhere() {
     const Order taking = order(dice_.any_of({Operation::draw, Operation::repay}));
     add(Verb::enter, {taking}).copy = 1;
@@ -547,6 +577,7 @@ Script random_script(uint64_t seed) { return Author(seed).write(); }
 Script random_races(uint64_t seed) { return Author(seed).write_races(); }
 Script random_passes(uint64_t seed) { return Author(seed).write_passes(); }
 Script random_overtakes(uint64_t seed) { return Author(seed).write_overtakes(); }
+Script random_refusals(uint64_t seed) { return Author(seed).write_refusals(); }
 Script random_retries(uint64_t seed) { return Author(seed).write_retries(); }
 Script random_invoices(uint64_t seed) { return Author(seed).write_invoices(); }
 Script random_repayments(uint64_t seed) { return Author(seed).write_repayments(); }

@@ -74,6 +74,7 @@ Script random_script(uint64_t seed);
 Script random_races(uint64_t seed);
 Script random_passes(uint64_t seed);
 Script random_overtakes(uint64_t seed);
+Script random_refusals(uint64_t seed);
 Script random_retries(uint64_t seed);
 Script random_invoices(uint64_t seed);
 Script random_repayments(uint64_t seed);

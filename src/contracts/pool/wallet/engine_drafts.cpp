@@ -127,7 +127,13 @@ wallet::Draft Engine::draft_of(const Job& job, const wallet::SealView& head) {
 
 Review Engine::review(wallet::Draft::Id draft) {
   const Review review = planner_.review({draft});
-  if (review == Review::send && open_->save_admissions()) host_->store().when_durable([] {});
+  if (review != Review::send) return review;
+  if (open_->save_admissions()) host_->store().when_durable([] {});
+  if (!judge_.has_kept_refusals({draft})) return review;
+  host_->store().when_durable(lifetime_.guard([this, draft] {
+    judge_.on_refusals_saved({draft});
+    host_->wake();
+  }));
   return review;
 }
 

@@ -37,6 +37,8 @@ std::optional<std::vector<wallet::HistoryLine>> Engine::read(
     planner_.finish({*draft});
   } else if (finding.sender == self) {
     judge_.on_surprise();
+    if (origin.authorship != wallet::Authorship::own && !effects->decisions.empty())
+      judge_.on_other_copys_requests();
     judge_.on_earlier_commits(earlier_commits);
   }
   open_->save_admissions();

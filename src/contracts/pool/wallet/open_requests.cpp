@@ -80,6 +80,7 @@ void OpenRequests::on_entered(const wallet::RecordView& record) {
   want.is_blocked = awaits_approval || awaits_draw || record->awaits_confirmation();
   want.awaits_a_person = awaits_a_person(*record);
   want.is_bound = bindings_.has(record->ticket());
+  want.kept_refusal = bindings_.refusal_of(record->ticket());
   if (saved.ruling) want.ruling = from_wallet(*saved.ruling);
   want.admission = saved.admission;
   // A recovery gives it a new ticket.
@@ -113,7 +114,7 @@ void OpenRequests::on_settled(const wallet::RequestRecord& record) {
   const auto open = open_.extract(record.ticket());
   if (!open) return;  // It is the second half of a pair that this wallet sent.
   uploads_.on_settled(record);
-  bindings_.set(record.ticket(), false);
+  bindings_.forget(record.ticket());
   count(open.mapped(), -1);
   for (const auto& [rank, lane] : seats_of(record)) judge_.erase(rank);
   if (const std::optional<wallet::Rank> rank = record.saved.rank) {
@@ -162,6 +163,10 @@ bool OpenRequests::save_admissions() {
   for (const auto& [rank, is_bound] : judge_.take_bindings()) {
     if (const auto found = ranked_.find(rank); found != ranked_.end())
       bindings_.set(found->second->ticket(), is_bound);
+  }
+  for (const auto& [rank, refusal] : judge_.take_kept_refusals()) {
+    if (const auto found = ranked_.find(rank); found != ranked_.end())
+      bindings_.keep_refusal(found->second->ticket(), refusal);
   }
   for (const auto& [rank, is_overtaken] : judge_.take_withdrawn()) {
     const auto found = ranked_.find(rank);

@@ -2,37 +2,31 @@
 
 namespace pledger::wallet {
 
-Confirmer::Confirmer(Loop& loop, Client& client, Follower& follower)
-    : loop_(loop),
-      client_(client),
-      follower_(follower),
-      calls_(loop, client, std::bind_front(&Confirmer::next, this),
-             std::bind_front(&Confirmer::on_answer, this)) {}
+Confirmer::~Confirmer() {
+  for (auto& [call, out] : out_) out.cancel();
+}
 
+// In a later task, so that all who ask in this one share the call.
 void Confirmer::ask_for(Call wanted) {
-  if (wanted <= made_) return;
-  is_wanted_ = true;
-  wake();
+  if (wanted <= made_ || std::exchange(is_wanted_, true)) return;
+  loop_.post(lifetime_.guard([this] { call_if_due(); }));
 }
 
-void Confirmer::wake() {
-  if (!is_wanted_) return;
-  loop_.now() < resumes_at_ ? pause_.ring_by(resumes_at_) : calls_.wake();
-}
-
-std::optional<protocol::Confirm> Confirmer::next() {
-  if (loop_.now() < resumes_at_ || !std::exchange(is_wanted_, false)) return std::nullopt;
-  ++made_;
-  asked_for_ = std::exchange(waiting_, {});
-  return protocol::Confirm{};
-}
-
-Duration Confirmer::on_answer(const protocol::Reply& reply) {
-  run_at(reply.receipt.position, std::exchange(asked_for_, {}));
-  // Most pauses end with no call wanted, so only a wanted one sets a timer.
-  resumes_at_ = loop_.now() + kPauseBetweenCalls;
-  wake();
-  return {};
+void Confirmer::call_if_due() {
+  constexpr size_t kMostOut = 2;
+  // A call that is out for so long meets an outage or an overload, and another would not help.
+  constexpr Duration kLongestOverlap = std::chrono::seconds(1);
+  const Instant now = loop_.now();
+  if (!is_wanted_ || out_.size() >= (now < called_at_ + kLongestOverlap ? kMostOut : 1)) return;
+  if (now < called_at_ + kLeastGap) return alarm_.ring_by(called_at_ + kLeastGap);
+  is_wanted_ = false;
+  called_at_ = now;
+  const auto on_answer = [this, call = ++made_](const protocol::Reply& reply) {
+    run_at(reply.receipt.position, std::move(out_.extract(call).mapped().tasks));
+    call_if_due();
+  };
+  out_[made_] = {std::exchange(waiting_, {}),
+                 client_.canceller(client_.confirm(lifetime_.guard(on_answer)))};
 }
 
 // A false position may never be reached, so one that the feed does not show is asked for again, in

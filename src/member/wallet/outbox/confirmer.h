@@ -1,8 +1,10 @@
 // Asks a quorum how far the ledger has committed, for attempts whose proving starts.
 #pragma once
 
+#include <map>
+
 #include "base/alarm.h"
-#include "wallet/link/confirm_loop.h"
+#include "wallet/link/client.h"
 #include "wallet/sync/follower.h"
 
 namespace pledger::wallet {
@@ -12,10 +14,12 @@ namespace pledger::wallet {
 class Confirmer {
  public:
   using Call = uint64_t;
-  // With a seal's wait, an answer still comes well within a proof's second.
-  static constexpr Duration kPauseBetweenCalls = std::chrono::milliseconds(500);
+  // From one call's start to the next. At a distance an answer takes longer, so two may be out.
+  static constexpr Duration kLeastGap = std::chrono::milliseconds(250);
 
-  Confirmer(Loop& loop, Client& client, Follower& follower);
+  Confirmer(Loop& loop, Client& client, Follower& follower)
+      : loop_(loop), client_(client), follower_(follower) {}
+  ~Confirmer();
 
   // Runs `task` once the wallet has reached the position that the next call confirms.
   void join(Task task) { waiting_.push_back(std::move(task)); }
@@ -24,21 +28,23 @@ class Confirmer {
   void ask_for(Call wanted);
 
  private:
-  void wake();
-  std::optional<protocol::Confirm> next();
-  Duration on_answer(const protocol::Reply& reply);
+  struct Out {
+    std::vector<Task> tasks;
+    Task cancel;
+  };
+
+  void call_if_due();
   void run_at(ledger::Position position, std::vector<Task> tasks);
 
   Loop& loop_;
   Client& client_;
   Follower& follower_;
-  std::vector<Task> waiting_;    // For the next call.
-  std::vector<Task> asked_for_;  // By the call that is out.
+  std::vector<Task> waiting_;  // For the next call.
+  std::map<Call, Out> out_;
   Call made_ = 0;
   bool is_wanted_ = false;
-  Instant resumes_at_ = Instant::min();
-  Alarm pause_{loop_, [this] { wake(); }};
-  ConfirmLoop calls_;
+  Instant called_at_ = Instant::min();
+  Alarm alarm_{loop_, [this] { call_if_due(); }};
   Lifetime lifetime_;
 };
 

@@ -99,6 +99,7 @@ void Outbox::on_tip() {
 }
 
 void Outbox::on_entered(const SharedRecord& record) {
+  pacer_.on_request(parts_.ports.loop.now());
   if (!awaits_mail()) return;
   record->mail_end = parts_.follower.tip()->header.end;
   if (record->second) record->second->mail_end = record->mail_end;
@@ -148,6 +149,7 @@ void Outbox::dispatch() {
   tend_parked();
   if (!parts_.clock.is_sure()) return;
   Loop& loop = parts_.ports.loop;
+  pacer_.set_verdict_time(parts_.client.usual_verdict_time());
   std::optional<Duration> wait;
   const bool is_resuming = std::exchange(is_resuming_, false);
   while ((wait = pacer_.wait(loop.now(), conditions(), is_resuming)) == Duration{}) {
@@ -279,6 +281,7 @@ void Outbox::begin(Contract& contract, Draft& draft, const SealView& head, Provi
     parked_.insert(id);
     return;
   }
+  attempt.least_hold = pacer_.least_hold(attempt.started_at);
   Counters& counters = parts_.counters;
   ++counters.proofs;
   counters.housekeeping_proofs += draft.items.empty() ? 1 : 0;
@@ -314,7 +317,8 @@ void Outbox::prove(Attempt& attempt, Built built, Proving::Core core) {
   auto parts_left = std::make_shared<int>(2);
   const auto on_part = [this, parts_left](Attempt& ready) {
     if (--*parts_left > 0) return;
-    parts_.ports.proving.on_made(parts_.ports.loop.now() - ready.started_at);
+    ready.made_at = parts_.ports.loop.now();
+    parts_.ports.proving.on_made(ready.made_at - ready.started_at);
     review(ready);
   };
   parts_.store.when_durable(with_attempt(attempt.id, on_part),
@@ -356,6 +360,10 @@ void Outbox::review(Attempt& attempt) {
           attempt.transaction.statement.anchor.seal + ledger::kWindowSeals <=
               parts_.follower.tip()->header.number) {
         return drop(attempt.id);
+      }
+      if (const Duration hold = std::exchange(attempt.least_hold, {}); hold > Duration{}) {
+        return parts_.ports.loop.after(
+            hold, with_attempt(attempt.id, std::bind_front(&Outbox::review, this)));
       }
       in_review_.insert(attempt.id);
   }
@@ -444,7 +452,7 @@ void Outbox::on_reply(Attempt& attempt, const protocol::Reply& reply) {
                                            : on_commit(attempt, receipt.position);
   }
   if (receipt.verdict == ledger::Verdict::stale_root && !attempt.items.empty() &&
-      attempt.sent_at - attempt.started_at > kTooLongForARoot) {
+      attempt.made_at - attempt.started_at > kTooLongForARoot) {
     fault_ = Error{"no_commits", "proofs outlast their roots: the wallet's machine is too busy"};
   }
   // Proving again before the wallet has read the cause would only fail again.

@@ -95,6 +95,8 @@ class Outbox {
     uint32_t waits_ended = 0;                 // See `await_position`.
     Instant started_at;
     Instant oldest;  // The entry of its oldest request.
+    Instant made_at;
+    Duration least_hold{};  // See Pacer::least_hold.
     Instant sent_at;
     std::optional<HintTurn> unused_turn;  // Until it is sent.
     ledger::TreeHash leaf;                // Once it is built.

@@ -13,7 +13,13 @@ namespace {
 // These are shares of a proof's time. A shorter gap would shorten no wait by much, and would use up
 // notes and the ledger's capacity.
 constexpr double kLeastThinGap = 0.05;
-constexpr double kSilence = 0.45;
+// Within this, a rush shows that it is one before it has spent many notes on single requests.
+constexpr double kQuietGap = 0.02;
+constexpr double kLongestSilence = 0.45;
+constexpr double kShortestSilence = 0.25;
+// A confirmed position takes a verdict's time, its seal is closed within an interval, and that
+// takes another verdict's time to be certified and to arrive. This has the interval, and a margin.
+constexpr Duration kWaitForASeal = std::chrono::milliseconds(350);
 constexpr double kMostLostByAbandoning = 0.6;
 // With hundreds of cores the gap is shorter than a timer's error, or than applying a seal.
 constexpr double kMostLatenessMadeUp = 0.1;
@@ -44,7 +50,7 @@ Duration share_of(Duration time, double share) {
 }  // namespace
 
 std::optional<Duration> Pacer::wait(Instant now, const Conditions& conditions, bool is_resuming) {
-  const bool is_idle = running_ + conditions.records_out == 0;
+  const bool is_idle = running_.size() + conditions.records_out == 0;
   if (conditions.backlog < 1 && (is_idle || !was_full_)) has_outrun_ledger_ = false;
   has_outrun_ledger_ |=
       static_cast<double>(conditions.records_out) > kLongQueue + recent_commits(now);
@@ -55,21 +61,40 @@ std::optional<Duration> Pacer::wait(Instant now, const Conditions& conditions, b
   const size_t allowed = may_hurry ? std::max(most, kInFlightBeforeAnyCommit) : most;
   if (const Duration reading = time_for_reading(now, conditions); reading > Duration{})
     return reading;
-  if (running_ >= proving_.slots() || running_ + conditions.records_out >= allowed)
+  if (running_.size() >= proving_.slots() || running_.size() + conditions.records_out >= allowed)
     return std::nullopt;
   if (now < rests_until_) return rests_until_ - now;
   const size_t places = std::min(proving_.slots(), most);
   const Duration gap = proving_.proof_time() / static_cast<int64_t>(places);
   // A gap that outlasts a commit hides from a relay whether a transaction waited for the last.
-  const bool clears_backlog =
-      gap < least_thin_gap() && backlog >= 1 && running_ + static_cast<size_t>(backlog) < places;
+  const bool clears_backlog = gap < least_thin_gap() && backlog >= 1 &&
+                              running_.size() + static_cast<size_t>(backlog) < places;
   if (!last_start_ || (is_resuming && was_full_) || clears_backlog) return Duration{};
 
   const bool is_filling = !is_full || (backlog > 0 && backlog < 1);
-  const Instant due = is_filling ? std::max(*last_start_ + std::max(gap, least_thin_gap()),
+  const Instant due = is_filling ? std::max(*last_start_ + thin_gap(now, places),
                                             last_thin_start_ + pace_of(conditions))
                                  : (places == proving_.slots() ? last_turn_ : *last_start_) + gap;
   return std::max(due - now, Duration{});
+}
+
+// Starts that were close together end together, so the gap is also wide enough for the free cores
+// to last until each running proof ends.
+Duration Pacer::thin_gap(Instant now, size_t places) const {
+  constexpr double kMarginForChance = 1.5;
+  const Duration proof = proving_.proof_time();
+  const double to_come = recent_requests_.at(now, memory()) / kProofTimesInFlight;
+  const bool is_quiet =
+      to_come > 0 && static_cast<double>(running_.size() + 1) + kMarginForChance * to_come <
+                         static_cast<double>(places);
+  if (is_quiet) return share_of(proof, kQuietGap);
+  Duration gap = std::max(proof / static_cast<int64_t>(places), least_thin_gap());
+  auto starts = static_cast<int64_t>(proving_.slots() - running_.size());
+  for (const Instant began : running_) {
+    if (gap * ++starts >= proof) break;
+    gap = std::max(gap, (began + proof - *last_start_) / starts);
+  }
+  return gap;
 }
 
 // It is validators' word that the wallet is behind, and that must not stop it for good.
@@ -110,7 +135,21 @@ size_t Pacer::most_in_flight(Instant now, Duration pace, bool is_full) const {
 
 Duration Pacer::least_thin_gap() const { return share_of(proving_.proof_time(), kLeastThinGap); }
 
-Duration Pacer::silence() const { return share_of(proving_.proof_time(), kSilence); }
+Duration Pacer::silence() const {
+  const Duration proof = proving_.proof_time();
+  return std::clamp(proof - 2 * verdict_time_ - kWaitForASeal, share_of(proof, kShortestSilence),
+                    share_of(proof, kLongestSilence));
+}
+
+Duration Pacer::even_gap() const {
+  return proving_.proof_time() / static_cast<int64_t>(std::max<size_t>(proving_.slots(), 1));
+}
+
+Duration Pacer::least_hold(Instant now) const {
+  const Duration gap = std::max(even_gap(), least_thin_gap());
+  const bool is_early = last_start_ && !was_full_ && now < *last_start_ + gap;
+  return is_early ? gap : Duration{};
+}
 
 bool Pacer::is_young(Instant now, Instant start, Instant oldest) const {
   return now - start < silence() &&
@@ -122,12 +161,11 @@ size_t Pacer::on_start(Instant now, bool is_full) {
   reads_since_.reset();
   if (!is_full) last_thin_start_ = now;
   last_start_ = now;
-  const Duration gap =
-      proving_.proof_time() / static_cast<int64_t>(std::max<size_t>(proving_.slots(), 1));
-  const Instant due = last_turn_ + gap;
+  const Instant due = last_turn_ + even_gap();
   last_turn_ =
       due < now && now - due < share_of(proving_.proof_time(), kMostLatenessMadeUp) ? due : now;
-  return ++running_;
+  running_.push_back(now);
+  return running_.size();
 }
 
 void Pacer::on_no_draft(Instant asked, Instant now) {
@@ -135,15 +173,12 @@ void Pacer::on_no_draft(Instant asked, Instant now) {
   rests_until_ = now + std::min(kRestForWork * (now - asked), least_thin_gap() / 2);
 }
 
-void Pacer::on_commit(Instant now) {
-  recent_commits_ = recent_commits(now) + 1;
-  committed_at_ = now;
+Duration Pacer::memory() const {
+  return std::max(share_of(proving_.proof_time(), kProofTimesInFlight), Duration(1));
 }
 
-double Pacer::recent_commits(Instant now) const {
-  return recent_commits_ *
-         fading(now - committed_at_,
-                std::max(share_of(proving_.proof_time(), kProofTimesInFlight), Duration(1)));
+double Pacer::Recent::at(Instant now, Duration memory) const {
+  return count * fading(now - as_of, memory);
 }
 
 }  // namespace pledger::wallet

@@ -1,6 +1,7 @@
 // When the next proof may start.
 #pragma once
 
+#include <deque>
 #include <optional>
 
 #include "wallet/outbox/proving.h"
@@ -16,6 +17,7 @@ namespace pledger::wallet {
 //   that have gathered since the last. After a transaction that was not full, the gap is at least
 //   the pace, so transactions get fewer and fuller. With many cores, full ones start together if
 //   the free cores are enough for all that wait.
+//   A *quiet* wallet, whose requests come too slowly to use up its cores, needs no such spacing.
 class Pacer {
  public:
   // What the link says just now.
@@ -39,24 +41,42 @@ class Pacer {
   }
 
   // For this long after its start, nothing of a proof leaves the wallet. It then asks a quorum for
-  // the ledger's position, which still comes before the proof ends.
+  // the ledger's position. At a distance it must ask sooner, to have read that far when the proof
+  // ends.
   Duration silence() const;
+  void set_verdict_time(Duration usual) { verdict_time_ = usual; }
   // Whether a proof may be abandoned for one that carries more. A relay cannot tell that it ever
   // began, and its `oldest` request loses much less than another round would cost the others.
   bool is_young(Instant now, Instant start, Instant oldest) const;
 
+  void on_request(Instant now) { recent_requests_.add(now, memory()); }
   // Returns how many are now running.
   size_t on_start(Instant now, bool is_full);
+  // If a proof that starts now has to be held back, it should stay so for this long. A relay could
+  // otherwise see that it was sent just as an earlier transaction got its verdict.
+  Duration least_hold(Instant now) const;
   // Nothing could go. With a long queue that is slow to find out, and every entry would ask again.
   void on_no_draft(Instant asked, Instant now);
-  void on_end() { --running_; }
-  void on_commit(Instant now);
+  void on_end() { running_.pop_front(); }
+  void on_commit(Instant now) { recent_commits_.add(now, memory()); }
 
  private:
+  // How many events there were in about the last `memory`.
+  struct Recent {
+    double at(Instant now, Duration memory) const;
+    void add(Instant now, Duration memory) { *this = {at(now, memory) + 1, now}; }
+
+    double count = 0;
+    Instant as_of;
+  };
+
+  Duration memory() const;
+  Duration even_gap() const;
+  Duration thin_gap(Instant now, size_t places) const;
   Duration time_for_reading(Instant now, const Conditions& conditions);
   static Duration pace_of(const Conditions& conditions);
   Duration least_thin_gap() const;
-  double recent_commits(Instant now) const;
+  double recent_commits(Instant now) const { return recent_commits_.at(now, memory()); }
   size_t most_in_flight(Instant now, Duration pace, bool is_full) const;
 
   const Proving& proving_;
@@ -65,11 +85,12 @@ class Pacer {
   Instant last_thin_start_;
   Instant rests_until_;
   std::optional<Instant> reads_since_;  // While it is too far behind.
-  size_t running_ = 0;
+  std::deque<Instant> running_;         // When each began.
+  Duration verdict_time_{};
   bool was_full_ = false;
   bool has_outrun_ledger_ = false;  // With its present backlog.
-  double recent_commits_ = 0;       // In about the last two proofs' time, as of `committed_at_`.
-  Instant committed_at_;
+  Recent recent_commits_;
+  Recent recent_requests_;
 };
 
 }  // namespace pledger::wallet

@@ -72,6 +72,33 @@ TEST_F(PacerTest, ThinTransactionsStartSlowlyUntilSomeHaveCommitted) {
   EXPECT_LE(starts_in_a_proofs_time(), 8U);
 }
 
+TEST_F(PacerTest, AQuietWalletsSecondRequestWaitsForNoGap) {
+  const PooledProving proving(loop, loop, ledger.prover(), 8, 1s);
+  Pacer pacer(proving);
+  const auto wait_of_a_request = [&] {
+    loop.run_for(30ms);
+    pacer.on_request(loop.now());
+    const Duration wait = pacer.wait(loop.now(), {}, false).value();
+    loop.run_for(wait);
+    pacer.on_start(loop.now(), false);
+    return wait;
+  };
+  for (int count = 0; count < 3; ++count) EXPECT_EQ(wait_of_a_request(), 0ms);
+  // If it then turns out to be a stream, the other cores last until the first proof ends.
+  for (int count = 0; count < 20; ++count) pacer.on_request(loop.now());
+  for (int count = 0; count < 5; ++count) EXPECT_LT(wait_of_a_request(), 130ms);
+  EXPECT_GT(loop.now(), Instant(850ms));
+}
+
+TEST_F(PacerTest, AFarWalletAsksForItsConfirmedPositionSooner) {
+  const PooledProving proving(loop, loop, ledger.prover(), 8, 1s);
+  Pacer pacer(proving);
+  pacer.set_verdict_time(20ms);
+  EXPECT_EQ(pacer.silence(), 450ms);
+  pacer.set_verdict_time(200ms);
+  EXPECT_EQ(pacer.silence(), 250ms);
+}
+
 TEST_F(PacerTest, ASlowFirstCommitLeavesNoCoreIdle) {
   const PooledProving proving(loop, loop, ledger.prover(), 8, 1s);
   Pacer pacer(proving);

@@ -13,6 +13,11 @@ Sums Want::change(bool redraws) const {
   return Sums::of(change_for_sender(request.operation, request.amount) + drawn);
 }
 
+bool Want::is_plain() const {
+  using enum Operation;
+  return request.operation == draw || request.operation == repay || request.operation == grant;
+}
+
 bool Entry::is_overtaken() const { return came_bound || lane->last_committed > want.rank; }
 
 bool Entry::may_be_overtaken() const {
@@ -35,6 +40,7 @@ void Docket::add(Want want) {
   if (entry.want.awaits_a_person) lane.awaiting_persons.insert(rank);
   entry.came_bound = entry.want.is_bound;
   if (entry.came_bound) bound_.emplace(rank, &entry);
+  if (entry.want.kept_refusal) kept_.emplace(rank, &entry);
   lane.newest = std::max(lane.newest, rank);
   put_on(entry);
 }
@@ -44,6 +50,7 @@ void Docket::erase(Entry& entry) {
   entry.lane->undecided.erase(entry.want.rank);
   entry.lane->awaiting_persons.erase(entry.want.rank);
   if (entry.want.is_bound) bound_.erase(entry.want.rank);
+  if (entry.want.kept_refusal) kept_.erase(entry.want.rank);
   if (--entry.lane->entries == 0) lanes_.erase(entry.want.lane);
   entries_.erase(Rank(entry.want.rank));
 }
@@ -65,6 +72,12 @@ void Docket::set_bound(Entry& entry, bool is_bound) {
   if (std::exchange(entry.want.is_bound, is_bound) == is_bound) return;
   is_bound ? void(bound_.emplace(entry.want.rank, &entry)) : void(bound_.erase(entry.want.rank));
   bindings_.emplace_back(entry.want.rank, is_bound);
+}
+
+void Docket::keep_refusal(Entry& entry, std::optional<Outcome> refusal) {
+  if (std::exchange(entry.want.kept_refusal, refusal) == refusal) return;
+  refusal ? void(kept_.emplace(entry.want.rank, &entry)) : void(kept_.erase(entry.want.rank));
+  kept_refusals_.emplace_back(entry.want.rank, refusal);
 }
 
 void Docket::admit(Entry& entry) {

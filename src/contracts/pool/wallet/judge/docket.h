@@ -43,7 +43,8 @@ struct Want {
   std::optional<Rank> stands_for{};  // The request of another lane.
   // It was to commit when a later request of its lane was taken up. See judge_binding.cpp.
   bool is_bound = false;
-  std::optional<Outcome> ruling{};  // An outcome that is already fixed. Never `committed`.
+  std::optional<Outcome> kept_refusal{};  // It has left with this, and gets it again. Likewise.
+  std::optional<Outcome> ruling{};        // An outcome that is already fixed. Never `committed`.
   // Set on entry if a transaction from before a restart may have it.
   std::optional<Admission> admission{};
   // Its place in the order of entry, which an approval does not change, as it may its rank.
@@ -52,6 +53,8 @@ struct Want {
   bool is_pair() const { return kind == PayKind::with_draw || kind == PayKind::again; }
   // Its amount and details are then provisional until it is in a job.
   bool is_completed_in_turn() const { return kind >= PayKind::in_turn; }
+  // Whether it only moves the member's own balances, so that it does the same wherever it commits.
+  bool is_plain() const;
   // Whether no later request of its lane may pass it and add to what it takes, once it is admitted.
   bool bars_later_gifts(Values values) const {
     return !ruling && (lane == kLostRequests || can_be_forestalled(request, kind, values));
@@ -149,6 +152,10 @@ class Docket {
   const absl::btree_map<Rank, Entry*>& bound() const { return bound_; }
   // The requests for which that has changed since the last call.
   std::vector<std::pair<Rank, bool>> take_bindings() { return std::exchange(bindings_, {}); }
+  // The same three for Want::kept_refusal.
+  void keep_refusal(Entry& entry, std::optional<Outcome> refusal);
+  const absl::btree_map<Rank, Entry*>& kept() const { return kept_; }
+  auto take_kept_refusals() { return std::exchange(kept_refusals_, {}); }
 
   // Whether it, or an earlier one of a lane that it is in, awaits a person.
   bool is_behind_a_person(const Entry& entry) const;
@@ -194,6 +201,7 @@ class Docket {
   absl::btree_map<Turn, Entry*> admitted_;
   absl::btree_map<Rank, Entry*> singles_;
   absl::btree_map<Rank, Entry*> bound_;
+  absl::btree_map<Rank, Entry*> kept_;
   absl::btree_map<LaneId, Lane*> with_rows_;
   // Those that switch a line, and have neither a turn nor a ruling.
   absl::btree_map<std::tuple<MemberId, wallet::Ticket, Rank>, Entry*> switches_;
@@ -205,6 +213,7 @@ class Docket {
   uint64_t known_through_ = 0;
   std::vector<std::pair<Rank, std::optional<Admission>>> changes_;
   std::vector<std::pair<Rank, bool>> bindings_;
+  std::vector<std::pair<Rank, std::optional<Outcome>>> kept_refusals_;
   std::vector<Rank> recalled_;
   size_t waiting_ = 0;
   size_t waiting_rows_ = 0;

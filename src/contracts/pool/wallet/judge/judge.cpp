@@ -5,6 +5,11 @@
 #include "base/check.h"
 
 namespace pledger::pool::judging {
+namespace {
+
+constexpr JobId kNextJob{UINT64_MAX};
+
+}  // namespace
 
 void Judge::enter(Want want) {
   PLEDGER_CHECK(want.ruling != Outcome::committed && !(want.is_blocked && want.admission));
@@ -96,9 +101,7 @@ Run Judge::begin(std::span<const JobId> without) {
 }
 
 bool Judge::must_wait(const Run& run) const {
-  const auto waits = [this](const Stake& stake) {
-    return review({UINT64_MAX}, stake) != Review::send;
-  };
+  const auto waits = [this](const Stake& stake) { return review(kNextJob, stake) != Review::send; };
   return std::ranges::any_of(run.stakes(), waits);
 }
 
@@ -141,6 +144,8 @@ void Judge::start(JobId id, Run run, const Sums& inputs) {
   for (const Entry* entry : job.entries)
     job.last_arrival = std::max(job.last_arrival, entry->arrival);
   job.is_second_try = run.is_second_try_;
+  job.firm_refusals = std::move(run.firm_refusals_);
+  job.escrows_once_kept = std::move(run.escrows_once_kept_);
   unconfirmed_[id] = docket_.arrivals();
   bind(run, id);
   fix_lacks();
@@ -181,6 +186,11 @@ void Judge::confirm_if_known(JobId id) {
     found->second.is_confirmed |= found->second.last_arrival <= docket_.known_through();
 }
 
+const Escrow& Judge::Job::escrow_once_kept(const Stake& stake) const {
+  const auto found = escrows_once_kept.find(stake.counter);
+  return found != escrows_once_kept.end() ? found->second : stake.escrow;
+}
+
 // A later job that has been sent cannot be called back, so it counts as an earlier one.
 Review Judge::review(JobId id, Stake stake) const {
   stake.bounds.ceiling += gains_after(id, stake);
@@ -200,7 +210,9 @@ Review Judge::review(JobId id, Stake stake) const {
       if (theirs->may_take_more) open.takes += theirs->escrow.takes - theirs->taken;
     } else {
       to_come += theirs->change();
-      open += theirs->escrow;
+      // A job that has yet to start will be proved after the others have left.
+      const bool are_kept = other.are_refusals_saved || id == kNextJob;
+      open += are_kept ? other.escrow_once_kept(*theirs) : theirs->escrow;
     }
   }
   if (!stake.bounds.hold(sure + to_come)) return Review::drop;
@@ -219,7 +231,8 @@ Review Judge::review(JobId id) const {
   };
   if (std::ranges::any_of(job.entries, is_overruled)) return Review::drop;
   const bool passes = passes_in_a_lane(job);
-  const bool knows_enough = job.is_confirmed || (!job.needs_confirming && !passes);
+  const bool knows_enough =
+      job.is_confirmed || (!job.needs_confirming && (!passes || passes_safely(job)));
   Review worst = knows_enough ? Review::send : Review::wait;
   for (const Stake& stake : job.stakes) worst = std::max(worst, review(id, stake));
   return worst == Review::send && passes ? review_in_lanes(id) : worst;
@@ -231,6 +244,7 @@ void Judge::on_sent(JobId id) {
   for (Entry* entry : job.entries) {
     if (entry->is_early) docket_.mark_as_early(*entry, /*was_sent=*/true);
   }
+  keep_refusals(id);
 }
 
 void Judge::on_failed(JobId id) {

@@ -4,8 +4,7 @@
 // ledger takes transactions in any order, so one goes ahead of another only if that changes no
 // outcome, whichever of the two fails. The same test, Stake::ahead_of, serves for a request that
 // passes another on the docket, and for a transaction that is sent before an earlier one commits.
-// Within a lane the test must hold of books that have all that had committed when the request came.
-// The request that was passed is then bound to its outcome: see judge_binding.cpp.
+// Within a lane, the request that was passed is then bound to its outcome: see judge_binding.cpp.
 //
 // So what is admitted waits only for what was admitted before it, and in the end for the ledger.
 #pragma once
@@ -53,6 +52,7 @@ class Judge {
   // Save these before the job is sent, and after a restart give each as its Want::admission.
   auto take_admissions() { return docket_.take_admissions(); }
   auto take_bindings() { return docket_.take_bindings(); }  // Likewise, for Want::is_bound.
+  auto take_kept_refusals() { return docket_.take_kept_refusals(); }
   // Another copy's switch has the last word over it. If it has been sent, it may yet commit.
   void withdraw(Rank rank);
   struct Withdrawal {
@@ -70,12 +70,17 @@ class Judge {
   // Whether a job that has been proved may be sent.
   Review review(JobId id) const;
   void on_sent(JobId id);
+  // Whether the sending has kept refusals that later jobs wait for. If so, save those, and
+  // say when they are on disk.
+  bool has_kept_refusals(JobId id) const;
+  void on_refusals_saved(JobId id);
   void on_failed(JobId id);  // It keeps its place, and is unsent again.
   // It has a receipt that only a seal can confirm. The next numbered key need not wait for that.
   void on_claimed(JobId id) { jobs_.at(id).is_claimed = true; }
   void on_committed(JobId id);
   // The wallet has read a transaction of its member's that is no job's.
   void on_surprise() { unfix_lacks({}); }
+  void on_other_copys_requests();  // That transaction has some, and another store made it.
   // This store made it before a restart, and it commits these requests. Call it, as `on_sealed`,
   // just before the transaction is applied to the books.
   void on_earlier_commits(std::span<const Rank> ranks);
@@ -115,7 +120,11 @@ class Judge {
     uint64_t last_arrival = 0;  // Among its requests.
     bool is_second_try = false;
     std::optional<std::vector<Lack>> lacks{};
+    std::vector<Entry*> firm_refusals{};  // These two are as in Run.
+    Escrows escrows_once_kept{};
+    bool are_refusals_saved = false;
 
+    const Escrow& escrow_once_kept(const Stake& stake) const;
     bool has_left() const { return stage == sent || stage == committed; }
   };
 
@@ -131,6 +140,8 @@ class Judge {
   std::vector<JobId> followers_of(std::span<const JobId> jobs) const;
   // Whether an earlier request of one of its lanes has no outcome yet, and is not in it.
   static bool passes_in_a_lane(const Job& job);
+  // For such a job: whether no news in the feed could make the passing wrong.
+  bool passes_safely(const Job& job) const;
   // Whether one of its requests may be covered by a later one of its lane, and not by notes.
   static bool nets_in_a_lane(const Job& job, Sums inputs);
   bool must_follow(const Job& job, const Entry* first) const;
@@ -139,6 +150,7 @@ class Judge {
   std::vector<Entry*> all_admitted() const;
   void rule(Entry& entry, Outcome outcome);
   void bind(const Run& run, JobId id);
+  void keep_refusals(JobId id);
   void overtake_those_fed_by(std::span<Entry* const> commits);
   void overtake(Entry& entry);
   void set_stage(Job& job, Job::Stage stage);

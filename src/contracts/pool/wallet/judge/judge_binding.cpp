@@ -12,7 +12,13 @@
 //   one has committed                    it is withdrawn as *overtaken*, and can be tried again
 //
 // After a restart nobody knows what is on its way, so the last line holds. Run::Pass::judge applies
-// the table. journal/log-of-outcomes.md has the reasons.
+// the table.
+//
+// A refusal for a lack is *kept* as it leaves, if it is true without what its own transaction
+// takes. It was then true of the ledger, so it can be given again whatever happens, and later
+// transactions need not wait for it. Only another copy's requests can contradict it. It is then
+// judged again, so it is bound like any request that was passed. journal/log-of-outcomes.md has the
+// reasons.
 #include <ranges>
 
 #include "contracts/pool/wallet/judge/judge.h"
@@ -47,7 +53,8 @@ void Judge::bind(const Run& run, JobId id) {
         ranks.outside = std::max(ranks.outside, entry->want.rank);
       }
       const bool was_barred = outcome == Outcome::frozen || outcome == Outcome::suspended;
-      if (succeeds(entry->result) || (was_barred && !is_barred)) in_other_jobs.push_back(entry);
+      if (succeeds(entry->result) || entry->want.kept_refusal || (was_barred && !is_barred))
+        in_other_jobs.push_back(entry);
     }
   }
   const auto bind_if_followed = [&](Entry& entry) {
@@ -59,7 +66,7 @@ void Judge::bind(const Run& run, JobId id) {
       docket_.set_bound(entry, true);
   };
   const auto follow_verdict = [&](Entry& entry, bool would_succeed) {
-    if (would_succeed) return bind_if_followed(entry);
+    if (would_succeed || entry.want.kept_refusal) return bind_if_followed(entry);
     if (!entry.want.is_bound || entry.is_overtaken()) return;
     // A later proof counts on its being bound, and it may be about to succeed again by the sending.
     if (last[entry.lane].in_another < entry.want.rank) docket_.set_bound(entry, false);
@@ -72,6 +79,46 @@ void Judge::bind(const Run& run, JobId id) {
   }
   for (const auto& [entry, would_succeed] : run.parked_) follow_verdict(*entry, would_succeed);
   for (Entry* entry : in_other_jobs) bind_if_followed(*entry);
+}
+
+// That takes a sync, which is spared unless a later job is there to gain from it.
+void Judge::keep_refusals(JobId id) {
+  Job& job = jobs_.at(id);
+  job.are_refusals_saved = false;
+  if (id == jobs_.rbegin()->first) return;
+  const auto is_in_a_later_job = [id](const Entry* entry) { return entry->job > id; };
+  for (Entry* entry : job.firm_refusals) {
+    if (entry->want.ruling) continue;
+    docket_.keep_refusal(*entry, outcome_in(entry->result));
+    const auto& lane = entry->lane->undecided;
+    const std::ranges::subrange later(lane.upper_bound(entry->want.rank), lane.end());
+    if (std::ranges::any_of(std::views::values(later), is_in_a_later_job))
+      docket_.set_bound(*entry, true);
+  }
+}
+
+bool Judge::has_kept_refusals(JobId id) const {
+  const auto job = jobs_.find(id);
+  const auto is_fixed = [](const Entry* entry) {
+    return entry->want.ruling || entry->want.kept_refusal;
+  };
+  return job != jobs_.end() && !job->second.firm_refusals.empty() &&
+         std::ranges::all_of(job->second.firm_refusals, is_fixed);
+}
+
+void Judge::on_refusals_saved(JobId id) {
+  if (has_kept_refusals(id)) jobs_.at(id).are_refusals_saved = true;
+}
+
+// That copy may have refused a request for lack of what this one's lanes gave before their
+// refusals.
+void Judge::on_other_copys_requests() {
+  for (auto& [id, job] : jobs_) job.are_refusals_saved = false;
+  for (const auto kept = docket_.kept(); const auto& [rank, entry] : kept) {
+    if (!entry->lane->undecided.contains(rank)) continue;
+    docket_.keep_refusal(*entry, std::nullopt);
+    if (entry->want.is_bound && entry->is_overtaken() && !entry->want.ruling) overtake(*entry);
+  }
 }
 
 void Judge::overtake(Entry& entry) {
@@ -130,6 +177,7 @@ void Judge::overtake_those_fed_by(std::span<Entry* const> commits) {
     Entry& entry = *bound;
     const auto end = last.find(entry.lane);
     if (end == last.end() || rank >= end->second || entry.want.ruling) continue;
+    if (entry.want.kept_refusal) continue;
     const Verdict verdict = verdict_on(entry.want.request, entry.want.kind, [&](Counter counter) {
       return sealed_(counter) + changes[{entry.lane, counter}];
     });

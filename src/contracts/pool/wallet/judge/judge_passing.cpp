@@ -21,11 +21,37 @@ bool Judge::passes_in_a_lane(const Job& job) {
   });
 }
 
+// A request that is on its way either commits or is judged again, and it is bound. If it or all
+// that pass it are plain, it also does the same on either side of them. So only its failure could
+// bring news to bear on it, and then it keeps its outcome or is overtaken.
+bool Judge::passes_safely(const Job& job) const {
+  if (docket_.has_other_copies()) return false;
+  const bool is_plain = std::ranges::all_of(job.entries, &Want::is_plain, &Entry::want);
+  absl::flat_hash_map<const Lane*, Rank> last;
+  for (const Entry* entry : job.entries)
+    last[entry->lane] = std::max(last[entry->lane], entry->want.rank);
+  const auto is_safe = [&](const Entry* passed) {
+    return passed->job == job.entries.front()->job ||
+           (passed->job && jobs_.at(*passed->job).stage == Job::sent &&
+            (is_plain || passed->want.is_plain()));
+  };
+  return std::ranges::all_of(last, [&](const auto& lane_and_end) {
+    const auto& [lane, end] = lane_and_end;
+    const std::ranges::subrange earlier(lane->undecided.begin(), lane->undecided.find(end));
+    return std::ranges::all_of(std::views::values(earlier), is_safe);
+  });
+}
+
 bool Judge::nets_in_a_lane(const Job& job, Sums inputs) {
   if (job.entries.size() < 2) return false;
-  for (const Entry* entry : job.entries) inputs -= entry->change().losses();
   std::vector<Entry*> entries = job.entries;
   std::ranges::sort(entries, {}, [](const Entry* entry) { return entry->want.rank; });
+  const auto is_covered_in_turn = [left = inputs](const Entry* entry) mutable {
+    if (outcome_in(entry->result) == Outcome::committed) left += entry->change();
+    return !left.is_short();
+  };
+  if (std::ranges::all_of(entries, is_covered_in_turn)) return false;
+  for (const Entry* entry : entries) inputs -= entry->change().losses();
   absl::flat_hash_set<std::pair<const Lane*, size_t>> taken;
   for (const Entry* entry : entries) {
     const Sums change = entry->change();

@@ -39,7 +39,7 @@ class Run::Pass {
 
   void over_admitted() {
     for (size_t at = 0; at < run_.admitted_.size() && !has_stopped_; ++at) {
-      const Entry& entry = *run_.admitted_[at].entry;
+      Entry& entry = *run_.admitted_[at].entry;
       if (run_.has_taken(entry)) continue;
       Verdict verdict = judge(entry);
       const bool is_recalled = has_passed(entry) && !may_stay_ahead(entry, verdict);
@@ -125,6 +125,7 @@ class Run::Pass {
     const Want& want = entry.want;
     if (want.ruling && !(want.is_bound && want.ruling == Outcome::withdrawn))
       return {.outcome = want.ruling};
+    if (!want.ruling && want.kept_refusal) return {.outcome = want.kept_refusal};
     Verdict verdict =
         verdict_on(want.request, want.kind, [this](Counter each) { return in_turn(each); });
     if (want.ruling) return as_withdrawn(verdict);
@@ -307,7 +308,7 @@ class Run::Pass {
     return uint64_t(number);
   }
 
-  Reply offer(const Entry& entry, Verdict& verdict) {
+  Reply offer(Entry& entry, Verdict& verdict) {
     for (Stake& stake : verdict.stakes) {
       stake.bounds = bounds_for_going(entry, stake);
       const bool may_join = stake.may_join(run_.stakes_.find(stake.counter));
@@ -336,11 +337,14 @@ class Run::Pass {
                   is_serial, verdict.redraws, stamp, refusal_keys});
     has_stopped_ = reply == Reply::stop;
     if (reply != Reply::take) return reply;
+    const bool is_firm = entry.want.is_plain() && is_a_lack(*verdict.outcome) &&
+                         entry.want.lane != kLostRequests && !rests_on_the_run(verdict);
+    if (is_firm) run_.firm_refusals_.push_back(&entry);
     for (Stake& stake : verdict.stakes) {
       // If a colleague overtook it and spoiled its passing, a restart would recall it on its way.
       if (has_passed(entry) || with_parked_.contains(entry.lane))
         stake.escrow.keep = std::max(stake.escrow.keep, stake.bounds.floor - stake.escrow.takes);
-      run_.stakes_[stake.counter].append(stake);
+      run_.add(stake, is_firm);
     }
     if (verdict.outcome == Outcome::committed) run_.amounts_ += entry.want.request.amount.cents;
     if (is_serial && !run_.serial_) run_.serial_ = {to, take_number({Counter::serial, to})};
@@ -466,6 +470,17 @@ void Run::offer(bool with_rows, Planner planner) {
   pass.over_admitted();
   pass.over_singles();
   if (with_rows) pass.over_rows();
+}
+
+void Run::add(const Stake& stake, bool is_firm_refusal) {
+  Stake& all = stakes_[stake.counter];
+  if (is_firm_refusal && stake.counter.kind <= Counter::cash) {
+    escrows_once_kept_.try_emplace(stake.counter, all.escrow);
+  } else if (const auto rest = escrows_once_kept_.find(stake.counter);
+             rest != escrows_once_kept_.end()) {
+    rest->second += stake.escrow;
+  }
+  all.append(stake);
 }
 
 bool Run::has_taken(const Entry& entry) const {

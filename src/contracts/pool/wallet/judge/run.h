@@ -90,6 +90,7 @@ class Run {
     std::optional<uint8_t> result{};  // None if no pass has got as far.
   };
   bool has_taken(const Entry& entry) const;
+  void add(const Stake& stake, bool is_firm_refusal);
 
   Docket* docket_;
   std::function<Outlook(Counter)> before_;
@@ -99,6 +100,10 @@ class Run {
   // The parked requests whose binding is out of date, with whether they would now succeed.
   absl::flat_hash_map<Entry*, bool> parked_;
   Stakes stakes_;
+  // The refusals that later transactions may pass once they are kept, and what the balances
+  // that those concern have in escrow without them.
+  std::vector<Entry*> firm_refusals_;
+  Escrows escrows_once_kept_;
   std::optional<Serial> serial_;
   std::vector<NumberedKey> refusal_keys_;
   std::optional<MemberId> counterparty_;

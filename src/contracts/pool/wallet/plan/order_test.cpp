@@ -36,9 +36,10 @@ class TwoOnTheirWay : public ::testing::TestWithParam<int> {
     earlier = wallet.next().value();
     later = wallet.next().value();
     EXPECT_LT(earlier.items.back().rank, later.items.front().rank);
-    wallet.judge.on_confirmed(later.id);
+    EXPECT_EQ(wallet.planner.review(later.id), Review::wait) << "the earlier has yet to leave";
     EXPECT_EQ(wallet.planner.review(earlier.id), Review::send);
-    EXPECT_EQ(wallet.planner.review(later.id), Review::send) << "it waits for no commit";
+    EXPECT_EQ(wallet.planner.review(later.id), Review::send) << "it needs no commit or Confirm";
+    wallet.judge.on_confirmed(later.id);
   }
 
   Outcome next_outcome_of_the_first() {
@@ -78,6 +79,80 @@ TEST_P(TwoOnTheirWay, TheEarlierKeepsItsOutcomeThroughAStaleRoot) {
 }
 
 INSTANTIATE_TEST_SUITE_P(RequestsOpen, TwoOnTheirWay, ::testing::Values(65, 4'096, 4'097));
+
+// On old books the two might not both fit the line, and the ledger's order would decide which does.
+TEST(ClerksOrder, APaymentPassesAnotherOnlyOnConfirmedBooks) {
+  ByHand wallet;
+  for (int note = 0; note < 40; ++note) wallet.open({{}, {50}, {50}});
+  wallet.enter(pay, 1, {{1}});
+  const Job earlier = wallet.next().value();
+  wallet.enter(pay, 1, {{1}});
+  const Job later = wallet.next().value();
+  EXPECT_EQ(wallet.planner.review(earlier.id), Review::send);
+  EXPECT_EQ(wallet.planner.review(later.id), Review::wait);
+  wallet.judge.on_confirmed(later.id);
+  EXPECT_EQ(wallet.planner.review(later.id), Review::send);
+}
+
+// One program's refusal has left, and its repayment would cover that draw.
+class ARefusalOnItsWay : public ::testing::Test {
+ protected:
+  void send(std::initializer_list<int64_t> draws) {
+    wallet.judge.set_has_refusal_keys(true);
+    wallet.open({.room = {100}});
+    wallet.open({{}, {1'000}, {1'000}});
+    for (const int64_t cents : draws) refused = wallet.enter(draw, cents, {{1}});
+    refusal = wallet.next().value();
+    wallet.enter(repay, 1'000, {{1}});
+    repayment = wallet.next().value();
+    wallet.judge.on_confirmed(refusal.id);
+    wallet.judge.on_confirmed(repayment.id);
+    EXPECT_EQ(wallet.planner.review(refusal.id), Review::send);
+    EXPECT_EQ(wallet.planner.review(repayment.id), Review::wait);
+    wallet.judge.on_refusals_saved(refusal.id);
+  }
+
+  Items items_once_it_has_failed() {
+    wallet.planner.fail(refusal.id);
+    return wallet.next().value().items;
+  }
+
+  ByHand wallet;
+  Rank refused;
+  Job refusal;
+  Job repayment;
+};
+
+TEST_F(ARefusalOnItsWay, IsPassedOnceItIsSavedAndThenKeptThroughAStaleRoot) {
+  send({500});
+  wallet.seal(repayment);
+  EXPECT_EQ(items_once_it_has_failed(), (Items{{refused, Outcome::no_room}}));
+}
+
+TEST_F(ARefusalOnItsWay, IsOvertakenIfItLosesToAnotherCopy) {
+  send({500});
+  wallet.seal(repayment);
+  wallet.judge.on_other_copys_requests();
+  EXPECT_EQ(items_once_it_has_failed(), (Items{{refused, Outcome::withdrawn}}));
+}
+
+TEST_F(ARefusalOnItsWay, IsNotPassedIfItRestsOnItsOwnTransaction) {
+  send({60, 60});
+  EXPECT_EQ(wallet.planner.review(repayment.id), Review::wait);
+}
+
+// Across regions. Every transaction has a few refusals, and passes the one before it.
+TEST(ClerksOrder, AStreamWithRefusalsKeepsUpWithSlowCommits) {
+  Party party({.cores = 32, .commit = 250ms, .feed = 350ms});
+  party.open_room(1'000'000'000, 32);
+  std::vector<Rank> ranks;
+  for (int count = 0; count < 4000; ++count) {
+    ranks.push_back(party.enter(draw, count % 16 == 0 ? 2'000'000'000 : 100));
+    party.loop.run_for(2ms);
+  }
+  ASSERT_TRUE(party.settle());
+  EXPECT_LT(party.wait_of(ranks.back()), 1700ms);
+}
 
 // The held row holds up none of the others, which are then parked until they go.
 TEST(ClerksOrder, HoldsForARowThatWasPassedBehindAHeldOne) {

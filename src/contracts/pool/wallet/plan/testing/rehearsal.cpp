@@ -76,6 +76,7 @@ Rank Rehearsal::enter(Want want, Done done) {
   want.rank = next_rank_.take();
   want.awaits_a_person = want.is_blocked;
   pending_.emplace(want.rank, Pending{want, std::move(done), history_.size() - 1, loop_.now()});
+  pacer_->on_request(loop_.now());
   tell_judge(want);
   return want.rank;
 }
@@ -125,6 +126,7 @@ void Rehearsal::wake() {
 }
 
 void Rehearsal::dispatch() {
+  pacer_->set_verdict_time(settings_.commit);
   for (const Job& job : std::exchange(in_review_, {})) review(job);
   std::optional<Duration> wait;
   while ((wait = pacer_->wait(loop_.now(),
@@ -134,11 +136,7 @@ void Rehearsal::dispatch() {
                               false)) == Duration{}) {
     if (!start_next()) return;
   }
-  if (!wait || std::exchange(has_alarm_, true)) return;
-  loop_.after(*wait, [this] {
-    has_alarm_ = false;
-    dispatch();
-  });
+  if (wait) alarm_.ring_by(loop_.now() + *wait);
 }
 
 bool Rehearsal::start_next() {
@@ -151,18 +149,25 @@ bool Rehearsal::start_next() {
   planner_->set_anchor({{ledger::SealNumber(newest)}, settings_.format});
   std::optional<Job> job = planner_->next(*settings_.registry, settings_.cores, young);
   if (!job && std::exchange(may_tidy_, false)) job = planner_->tidy(random_());
+  save();
+  if (planner_->is_unfinished()) wake();
+  if (!job) return false;
+  start(std::move(*job));
+  return true;
+}
+
+void Rehearsal::save() {
   for (const auto& [rank, admission] : judge_->take_admissions()) {
     if (pending_.contains(rank)) pending_.at(rank).want.admission = admission;
   }
   for (const auto& [rank, is_bound] : judge_->take_bindings()) {
     if (pending_.contains(rank)) pending_.at(rank).want.is_bound = is_bound;
   }
+  for (const auto& [rank, refusal] : judge_->take_kept_refusals()) {
+    if (pending_.contains(rank)) pending_.at(rank).want.kept_refusal = refusal;
+  }
   for (const auto& [rank, is_overtaken] : judge_->take_withdrawn())
     pending_.at(rank).want.ruling = Outcome::withdrawn;
-  if (planner_->is_unfinished()) wake();
-  if (!job) return false;
-  start(std::move(*job));
-  return true;
 }
 
 void Rehearsal::tidy_later() {
@@ -195,7 +200,7 @@ void Rehearsal::start(Job job) {
 void Rehearsal::confirm(JobId id) {
   unconfirmed_.push_back(id);
   const Instant due =
-      std::max(loop_.now() + pacer_->silence(), last_call_ + wallet::Confirmer::kPauseBetweenCalls);
+      std::max(loop_.now() + pacer_->silence(), last_call_ + wallet::Confirmer::kLeastGap);
   loop_.after(due - loop_.now(), in_this_life([this, id, started = loop_.now()] {
                 if (!proofs_.contains(id) || last_call_ > started) return;
                 last_call_ = loop_.now();
@@ -213,6 +218,10 @@ void Rehearsal::review(const Job& job) {
   const Review review = planner_->review(job.id);
   if (review == Review::wait) in_review_.push_back(job);
   if (review != Review::send) return;
+  if (judge_->has_kept_refusals(job.id)) {
+    save();
+    judge_->on_refusals_saved(job.id);
+  }
   ++records_out_;
   loop_.after(about(settings_.commit, settings_.commit_spread), [this, job, life = life_] {
     --records_out_;

@@ -99,6 +99,7 @@ class Rehearsal {
   void wake();
   void dispatch();
   bool start_next();
+  void save();
   void start(Job job);
   void begin_life();
   judging::Cents sealed(judging::Counter counter) const;
@@ -149,7 +150,7 @@ class Rehearsal {
   std::vector<JobId> unconfirmed_;
   Instant last_call_;  // To confirm a position.
   bool will_dispatch_ = false;
-  bool has_alarm_ = false;
+  Alarm alarm_{loop_, [this] { dispatch(); }};
   bool may_tidy_ = false;
 };
 
