@@ -6,8 +6,11 @@ if(PLEDGER_TESTS)
 
   # Round 0 of the property tests' seeds runs with all other tests.
   foreach(round 1 2)
-    add_test(NAME properties_in_round_${round} COMMAND ${PROJECT_SOURCE_DIR}/scripts/properties ${round})
-    set_tests_properties(properties_in_round_${round} PROPERTIES TIMEOUT 1500
-                         ENVIRONMENT BUILD=${CMAKE_BINARY_DIR})
+    foreach(shard 0 1 2)
+      set(name properties_in_round_${round}_part_${shard})
+      add_test(NAME ${name} COMMAND ${PROJECT_SOURCE_DIR}/scripts/properties ${round})
+      set_tests_properties(${name} PROPERTIES TIMEOUT 1500 ENVIRONMENT
+                           "BUILD=${CMAKE_BINARY_DIR};GTEST_TOTAL_SHARDS=3;GTEST_SHARD_INDEX=${shard}")
+    endforeach()
   endforeach()
 endif()
