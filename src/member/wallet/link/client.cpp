@@ -62,7 +62,33 @@ Client::CallId Client::submit(ledger::Record record, Done done, OnPath on_path, 
   return id;
 }
 
-Client::CallId Client::confirm(Done done, protocol::Confirm call, First first) {
+Client::CallId Client::confirm(Done done, protocol::Confirm call) {
+  if (!routes_->confirms || call.wanted_seal != 0) return confirm_alone(std::move(done), call);
+  const CallId id = begin(call, std::move(done));
+  calls_.at(id).first = First::near;
+  share_confirm(id, calls_.at(id));
+  routes_->survey_if_due();
+  return id;
+}
+
+void Client::share_confirm(CallId id, OpenCall& open) {
+  SharedConfirm::Queue& queue = *routes_->confirms;
+  const Instant now = loop_.now();
+  if (const auto shared = queue.unsent.lock()) {
+    // The answer comes in the carrier's task, and a mistake of this wallet's must not end that one.
+    shared->joiners.emplace_back(lifetime_.guard([this, id](const SharedConfirm::Answer& answer) {
+      loop_.post(lifetime_.guard([this, id, answer] { on_shared_answer(id, answer); }));
+    }));
+    retry_times_.set_least_wait(routes_->detours_by(routes_->best()).to_majority());
+    return send_after(id, open, 2 * kMoment + retry_times_.confirm_hedge(now, 1));
+  }
+  queue.last_due = std::clamp(queue.last_due + kMoment, now, now + kMoment);
+  if (queue.last_due == now) return send_copy(id, open);
+  queue.unsent = open.carries = std::make_shared<SharedConfirm>();
+  send_after(id, open, queue.last_due - now);
+}
+
+Client::CallId Client::confirm_alone(Done done, protocol::Confirm call, First first) {
   const CallId id = begin(call, std::move(done));
   calls_.at(id).first = first;
   send_copy(id, calls_.at(id));
@@ -81,8 +107,8 @@ void Client::confirm_to_await(const Lifetime& caller, LoneWords::HasSeen has_see
     return answer;
   };
   on_word = caller.guard(std::move(on_word));
-  confirm([this, has_seen = std::move(has_seen),
-           on_word = std::move(on_word)](const protocol::Reply& reply) {
+  confirm_alone([this, has_seen = std::move(has_seen),
+                 on_word = std::move(on_word)](const protocol::Reply& reply) {
     if (set_->voters().size() > 2 && !has_seen(reply.receipt.position)) {
       lone_words_.add(answered_by_, loop_.now(), reply.receipt.position, has_seen, on_word);
       check_words_after(kPatienceForWord);
@@ -100,7 +126,7 @@ void Client::check_words_after(Duration delay) {
       will_check_words_ = false;
       check_words_after(kPatienceForWord / 8);
     };
-    confirm(check_again, {}, First::any);
+    confirm_alone(check_again, {}, First::any);
   }));
 }
 
@@ -151,6 +177,7 @@ std::optional<Client::OpenCall> Client::end(CallId id) {
 }
 
 void Client::send_again(CallId id, OpenCall& open) {
+  if (open.copies == 0 && kind_of(*open.call) == CallKind::confirm) return send_copy(id, open);
   const Instant now = loop_.now();
   const bool is_out = !open.waiting_on.empty();
   const Duration waited = now - open.last_sent;
@@ -245,6 +272,7 @@ void Client::send_oldest_first(CallId id, OpenCall& open) {
 void Client::send_copy(CallId id, OpenCall& open) {
   const Instant now = loop_.now();
   refused_.erase(id);
+  if (open.carries && open.copies == 0) routes_->confirms->unsent.reset();
   follow_validators();
   // Every validator that it knows may have left.
   if (now - std::max(open.began, answered_at_) > kStall) {

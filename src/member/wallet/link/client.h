@@ -57,7 +57,8 @@ class Client {
   void fetch(uint32_t route, uint32_t validator, const protocol::Fetch& call, OnFetched done);
   // The answer is `confirmed`. It also finds a quick validator and a near relay, so
   // a `submit` in the next seconds is quick even if half of the validators are silent.
-  CallId confirm(Done done, protocol::Confirm call = {}, First first = First::near);
+  // At a busy host it may wait for a moment, to share one call with other wallets.
+  CallId confirm(Done done, protocol::Confirm call = {});
   // For a caller that will wait for the position. If other validators refute it before the feed has
   // shown it, `on_word` is called once more, with a lower one. Neither runs after `caller` has
   // ended.
@@ -134,6 +135,7 @@ class Client {
     uint32_t searches = 0;  // Confirms before this one that found only slow validators.
     uint64_t timer = 0;     // Only the newest timer counts.
     Timer waking;
+    std::shared_ptr<SharedConfirm> carries;
   };
   struct Copy {
     CallId call;
@@ -147,6 +149,10 @@ class Client {
   struct PathFetch;
 
   CallId begin(protocol::Call call, Done done);
+  CallId confirm_alone(Done done, protocol::Confirm call = {}, First first = First::near);
+  void share_confirm(CallId id, OpenCall& open);
+  void on_shared_answer(CallId id, const SharedConfirm::Answer& answer);
+  void hear(const Copy& copy, const protocol::Reply& reply, Duration pace);
   std::optional<OpenCall> end(CallId id);
   void send_again(CallId id, OpenCall& open);
   bool may_hedge(CallId id, const OpenCall& open);

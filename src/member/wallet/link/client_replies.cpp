@@ -45,14 +45,36 @@ void Client::on_response(const Copy& copy, const crypto::Key& reply_key, const R
   }
   routes_->on_reply(copy.route);
   routes_->hear_detours(copy.route, response);
-  validators_pace_.add(copy.validator, loop_.now(), protocol::open_pace(reply_key, response.pace));
-  routes_->newest_seal.add(copy.validator, loop_.now(), reply->seal);
-  if (observer_) observer_(copy.validator, *reply);
+  const Duration pace = protocol::open_pace(reply_key, response.pace);
+  if (const auto call = calls_.find(copy.call);
+      call != calls_.end() && call->second.carries && is_final(copy.kind, reply->answer)) {
+    for (auto& joiner : call->second.carries->joiners)
+      joiner({*reply, pace, copy.validator, copy.route, copy.sent, copy.epoch});
+  }
+  hear(copy, *reply, pace);
   if (copy.on_path && reply->answer == Answer::judged) fetch_path(copy, reply->receipt);
   if (is_final(copy.kind, reply->answer)) return on_answer(copy, *reply);
   obstacles_.on_declined(reply->answer, loop_.now());
   picker_.on_declined(copy.validator, loop_.now());
   on_copy_failed(copy, reply->answer == Answer::busy);
+}
+
+void Client::hear(const Copy& copy, const protocol::Reply& reply, Duration pace) {
+  validators_pace_.add(copy.validator, loop_.now(), pace);
+  routes_->newest_seal.add(copy.validator, loop_.now(), reply.seal);
+  if (observer_) observer_(copy.validator, reply);
+}
+
+void Client::on_shared_answer(CallId id, const SharedConfirm::Answer& answer) {
+  follow_validators();
+  const auto call = calls_.find(id);
+  // The carrier may know another epoch, or a validator that this wallet does not.
+  if (call == calls_.end() || answer.epoch != set_->epoch() || !set_->is_member(answer.validator))
+    return;
+  if (call->second.copies == 0) call->second.first_route = answer.route;
+  const Copy copy{id, CallKind::confirm, answer.validator, answer.route, answer.sent, answer.epoch};
+  hear(copy, answer.reply, answer.pace);
+  on_answer(copy, answer.reply);
 }
 
 void Client::learn_from(const Copy& copy, const protocol::Reply& reply) {

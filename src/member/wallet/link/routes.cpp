@@ -44,6 +44,7 @@ std::shared_ptr<Routes> Routes::of(Loop& loop, Transport& transport) {
   std::shared_ptr<Routes> routes = shared ? shared->lock() : nullptr;
   if (!routes) routes = std::make_shared<Routes>(loop, transport);
   if (shared) shared = routes;
+  if (shared && !routes->confirms) routes->confirms.emplace();
   return routes;
 }
 

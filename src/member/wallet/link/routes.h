@@ -10,6 +10,7 @@
 #include "wallet/link/distances.h"
 #include "wallet/link/hearsay.h"
 #include "wallet/link/retry_times.h"
+#include "wallet/link/shared_confirm.h"
 #include "wallet/link/transport.h"
 
 namespace pledger::wallet {
@@ -71,6 +72,7 @@ class Routes {
   // What validators have said by these routes. A host's quiet wallet has heard none itself.
   Hearsay<ledger::SealNumber> newest_seal;
   Latencies verdict_times;
+  std::optional<SharedConfirm::Queue> confirms;  // If the transport shares these routes.
 
  private:
   struct Route {
