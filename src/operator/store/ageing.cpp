@@ -7,6 +7,7 @@
 
 #include "store/checked_file.h"
 #include "store/names.h"
+#include "store/spent_audit.h"
 #include "store/stored_ledger.h"
 
 namespace pledger::store {
@@ -19,8 +20,8 @@ constexpr double kSpentBytesPerRow = 200;  // Of six nullifiers.
 constexpr size_t kAgedSegments = 32;
 constexpr uint64_t kBytesAwaitingCoding = uint64_t{4} << 30;
 constexpr Sizes kBulkSizes{.checkpoint_nullifiers = NullifierStore::kBulkEntries};
-constexpr std::array kHistoryPrefixes{kSealsPrefix, kRepairPrefix,   kIndexPrefix,
-                                      kRunPrefix,   kCheckpointName, kSnapshotName};
+constexpr std::array kHistoryPrefixes{kSealsPrefix,    kRepairPrefix, kIndexPrefix,   kRunPrefix,
+                                      kCheckpointName, kSnapshotName, kSpentAuditName};
 
 double seal_bytes_of(uint64_t rows, ledger::Format format) {
   constexpr double kOverheadBytes = 5;
@@ -187,6 +188,9 @@ Result<> age(FileSystem& disk, const ledger::Genesis& genesis, uint64_t notes,
   const auto stored = StoredLedger::open(disk, id, sizes, ledger::FillerRule::allowed);
   PLEDGER_TRY(stored);
   PLEDGER_TRY(found_if_empty(**stored, genesis));
+  // As at a validator's first start. Once history is coded, a disk without this record cannot show
+  // that it made its own nullifiers, and reads every seal from its peers to check them.
+  SpentAudit::load(disk, **stored);
 
   const size_t validators = genesis.charter.validators.size();
   const uint64_t founding_rows = founding_rows_of(genesis);

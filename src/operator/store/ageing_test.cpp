@@ -10,7 +10,9 @@
 #include "store/coded/catalogue.h"
 #include "store/filler.h"
 #include "store/memory_file_system.h"
+#include "store/names.h"
 #include "store/snapshot.h"
+#include "store/spent_audit.h"
 #include "store/stored_ledger.h"
 
 namespace pledger::store {
@@ -53,6 +55,19 @@ TEST_F(AgeingTest, EveryMachineMakesTheSameLedgerEvenIfInterrupted) {
     ASSERT_TRUE(age(interrupted, genesis_, kNotes));
     EXPECT_EQ(open(interrupted)->ledger().head(), head);
   }
+}
+
+TEST_F(AgeingTest, ADiskThatMadeItsOwnNullifiersNeedNotCheckThemAgainstCodedSeals) {
+  genesis_.charter.validators.resize(9);
+  MemoryFileSystem disk;
+  ASSERT_TRUE(age(disk, genesis_, 2 * kRows * ledger::kNotesPerTx, {}, {},
+                  AgedShards{HistorySizes::keeping_whole(1), {{4, &disk}}}));
+  const auto stored =
+      StoredLedger::open(disk, id_of(genesis_.charter), {}, ledger::FillerRule::allowed).value();
+  EXPECT_EQ(SpentAudit::load(disk, *stored).due_through, 0);
+
+  ASSERT_TRUE(remove_all(disk, kSpentAuditName));
+  EXPECT_GT(SpentAudit::load(disk, *stored).due_through, 0);
 }
 
 TEST_F(AgeingTest, OldFillerIsCodedAsItIsMadeEvenIfInterrupted) {
