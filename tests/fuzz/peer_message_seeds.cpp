@@ -26,6 +26,8 @@ class Seeds {
     // So small a cluster uses no couriers, and an empty body cannot be encoded.
     if (const auto* copy = std::get_if<validator::BodyCopy>(&message)) {
       offer(*validator::encode_message(validator::SignedBody{copy->id, copy->body}));
+      const validator::Receivers one{{1}, copy->tags};
+      offer(*validator::encode_message(validator::Parcel{*copy, one, {{{2}, copy->tags}}}));
     }
   }
 
@@ -54,6 +56,7 @@ class Seeds {
     if constexpr (std::is_constructible_v<order::Body, Kind>) {
       offer(*validator::encode_message(order::Message{.body = kind}));
     } else if constexpr (!std::is_same_v<Kind, validator::BodyCopy> &&
+                         !std::is_same_v<Kind, validator::Parcel> &&
                          !std::is_same_v<Kind, validator::SignedBody>) {
       offer(*validator::encode_message(kind));
     }

@@ -10,7 +10,7 @@ constexpr bool kIsOneOf = (std::is_same_v<Kind, Kinds> || ...);
 
 template <class Kind>
 constexpr net::Lane lane_of_kind() {
-  if (kIsOneOf<Kind, CheckRequest, BodyCopy, SignedBody>) return net::Lane::bulk;
+  if (kIsOneOf<Kind, CheckRequest, BodyCopy, SignedBody, Parcel>) return net::Lane::bulk;
   if (kIsOneOf<Kind, SealCopies, Fragment, SegmentCopies, BlocksCopy, SnapshotCopy, SpentCopy,
                ChainCopy, ContentCopy>) {
     return net::Lane::background;

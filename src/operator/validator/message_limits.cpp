@@ -15,7 +15,7 @@ template <class Kind>
 constexpr size_t most_bytes_of() {
   if (kIsAmong<Kind, SealCopies, SnapshotCopy, SetNews>) return SIZE_MAX;
   if (kIsAmong<Kind, order::Message>) return 4 * kMaxCommandBytes;
-  if (kIsAmong<Kind, CheckRequest, BodyCopy, SignedBody, SpentCopy>) return 2 << 20;
+  if (kIsAmong<Kind, CheckRequest, BodyCopy, SignedBody, Parcel, SpentCopy>) return 2 << 20;
   if (kIsAmong<Kind, Fragment, BlocksCopy, SegmentCopies, ChainCopy, ContentCopy>) return 256 << 10;
   return 64 << 10;
 }

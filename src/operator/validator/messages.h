@@ -5,7 +5,7 @@
 #include "ledger/wanted_format.h"
 #include "order/link_watch.h"
 #include "order/message.h"
-#include "validator/batches/batch.h"
+#include "validator/batches/parcel.h"
 #include "validator/commit/certificate_messages.h"
 #include "validator/history/history_messages.h"
 #include "validator/membership/membership_messages.h"
@@ -65,6 +65,11 @@ struct Proposal {
 struct SealsWanted {
   ledger::SealNumber first = 0;
   uint32_t count = 0;
+};
+
+// To the sender's own region. See SealSources.
+struct CatchingUp {
+  std::optional<ledger::SealNumber> head;  // None once it has caught up.
 };
 
 // Some of the seals that were asked for, or none.
@@ -143,7 +148,7 @@ using Message =
                  SpentCopy, SetNews, ChangeReport, FormatReport, SignedBody, order::LinkReport,
                  ClockReport, CertificateWanted, ledger::Certificate, ChainWanted, ChainCopy,
                  BadProofFound, SpentSumWanted, SpentSum, SignedClocks, ShardsLacking,
-                 ContentWanted, ContentCopy, DistanceReport>;
+                 ContentWanted, ContentCopy, DistanceReport, Parcel, BodyWasLate, CatchingUp>;
 
 // Whether release 0.6 lacks this kind. New kinds go at the end of their lists.
 bool is_new_kind(const Message& message);

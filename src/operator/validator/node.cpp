@@ -8,6 +8,7 @@
 #include "ledger/system_fields.h"
 #include "net/process_metrics.h"
 #include "store/coded/catalogue.h"
+#include "validator/batches/regions.h"
 #include "validator/intake/calls.h"
 #include "validator/membership/set_gossip.h"
 #include "validator/message_limits.h"
@@ -42,6 +43,10 @@ struct Node::Parts {
     Status status = supervisor.status();
     status.needs_recovery = epoch_watch.needs_recovery();
     status.validators = context.validators();
+    status.region = measure_regions(context).front();
+    std::erase_if(status.region, [&](ValidatorId id) {
+      return !std::ranges::count(status.validators->voters(), id);
+    });
     return status;
   }
 

@@ -223,7 +223,6 @@ void Replica::tick() {
   for (const auto& [peer, ping] : context_.distances.tick(context_.reachable_peers(), is_ready()))
     context_.send(peer, ping);
   batches_.cadence.tick(head().end);
-  batches_.signer_choice.tick();
   intake_.tick();
   commits_.certifier.set_has_readers(feed_.has_readers());
   commits_.tick(now);

@@ -19,16 +19,18 @@ void Replica::receive(ValidatorId from, Message message) {
             context_.send(from, context_.distances.report());
           },
           [&](const Pong& pong) {
-            batches_.signer_choice.receive(from, pong);
             context_.distances.receive(from, pong);
             commits_.all_clear.heard(from);
           },
           [&](DistanceReport& report) { context_.distances.receive(from, std::move(report)); },
           // Even while it wants none for itself, since the origin counts on it to pass this on.
           [&](SignedBody& body) { batches_.courier.receive(from, std::move(body)); },
+          [&](Parcel& parcel) { batches_.spreader.receive(from, std::move(parcel)); },
+          [&](const BodyWasLate& late) { batches_.spreader.receive(from, late); },
           [&](const Proposal& proposal) { commits_.proposer.receive(from, proposal); },
           [&](const SealsWanted& wanted) { repairs_.receive(from, wanted); },
           [&](SealCopies& copies) { repairs_.receive(from, std::move(copies)); },
+          [&](const CatchingUp& news) { repairs_.catch_up().receive(from, news); },
           [&](const SealSigned& signature) { commits_.certifier.receive(from, signature); },
           [&](const CertificateWanted& wanted) { commits_.certifier.receive(from, wanted); },
           [&](ledger::Certificate& one) { commits_.certifier.receive(from, std::move(one)); },

@@ -70,6 +70,7 @@ std::string to_json(const Status& status, const Setup& setup, const ledger::Ledg
       {"may_fail", status.may_fail()},
       {"waiting_for", order.waiting_for},
       {"no_link_to", status.no_link_to},
+      {"region", status.region},
       {"old_disks", order.old_disks},
       {"growth_limit", status.growth_limit},
       {"old_disks_wanted", status.old_disks.wanted(validators.voters().size())},

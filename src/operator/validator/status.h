@@ -21,6 +21,7 @@ struct Status {
   order::NodeId id = 0;
   order::Status order;
   order::NodeIds no_link_to;  // Voters, whether they are down or only out of its reach.
+  order::NodeIds region;      // The voters near it, itself too.
   HistoryStatus history;
   bool serving = false;  // It takes transactions, unless it is busy.
   bool ready = false;    // It is serving, holds all its shards, and its disk has room and keeps up.

@@ -21,20 +21,20 @@ struct BatchJobs {
   BatchJobs(Context& context, BodyJobs& lasting, const KnownLeader& leader)
       : cadence(context),
         checks(lasting.checks),
-        signer_choice(context),
-        signing(context, checks, signer_choice, leader),
+        signing(context, checks, leader),
         cosigning(context, checks),
         bodies(lasting.store),
         exchange(lasting.exchange),
-        courier(context, cadence, signer_choice, bodies, exchange, leader) {}
+        spreader(context, bodies, exchange, leader),
+        courier(context, cadence, spreader, bodies, exchange, leader) {}
 
   Cadence cadence;
   ProofChecks& checks;
-  SignerChoice signer_choice;
   Signing signing;
   Cosigning cosigning;
   BodyStore& bodies;
   BodyExchange& exchange;
+  Spreader spreader;
   Courier courier;
 };
 

@@ -1,5 +1,7 @@
 #include "validator/batches/body_exchange.h"
 
+#include "validator/batches/regions.h"
+
 namespace pledger::validator {
 namespace {
 
@@ -8,6 +10,9 @@ constexpr size_t kMaxLooseBytes = 128 << 20;
 constexpr size_t kMaxQueuedBytes = 16 << 20;
 
 constexpr Duration kRefusalGap = 200ms;
+
+constexpr Duration kLateReportGap = 100ms;
+constexpr size_t kMaxWaitingForCheck = 4;
 
 constexpr size_t kAsksRemembered = 16;
 constexpr Duration kAskRememberedFor = 10s;
@@ -41,23 +46,10 @@ Result<PreparedBatch> unpacked(const Context& context, Bringer from, const BodyC
 
 }  // namespace
 
-// After the leader, in the order of its broadcasts, so that the followers who get an entry first
-// are those who got its bodies first.
-void BodyExchange::spread(const SignedBody& own, std::optional<ValidatorId> leader) {
-  const auto send_to = [&](ValidatorId peer) {
-    if (peer != context_.self()) context_.send(peer, own.copy_for(peer));
-  };
-  if (leader) send_to(*leader);
-  for (const ValidatorId peer : context_.validators()->members()) {
-    if (peer != leader && takes_bodies(peer)) send_to(peer);
-  }
-  receive({context_.self()}, {own.id, own.body});
-}
-
 void BodyExchange::receive(Bringer from, BodyCopy copy) {
   if (store_.holds(copy.id)) return note_surplus(copy.id);
   if (store_.loose_bytes() + checking_bytes_ > kMaxLooseBytes) return;
-  if (!checking_.insert(copy.id).second) return;
+  if (!checking_.try_emplace(copy.id).second) return;
   checking_bytes_ += copy.body->batch.size();
   if (context_.rules.everyone_verifies() && from.id != context_.self()) {
     verify_and_unpack(from, copy, context_.now());
@@ -67,6 +59,23 @@ void BodyExchange::receive(Bringer from, BodyCopy copy) {
   } else {
     unpack(from, copy, context_.now());
   }
+}
+
+void BodyExchange::when_checked(const BodyId& id, Task task) {
+  const auto check = checking_.find(id);
+  if (check == checking_.end()) return task();
+  if (check->second.size() < kMaxWaitingForCheck) check->second.push_back(std::move(task));
+}
+
+// An origin in this region sent it straight, and has no other way.
+void BodyExchange::report_late(const BodyId& id) {
+  const SharedBody body = store_.find(id);
+  if (!body || !context_.transport.is_up_to_date(body->origin())) return;
+  Instant& due = next_report_at_[body->origin()];
+  if (context_.now() < due || context_.distances.to(body->origin()) <= width_of_region(context_))
+    return;
+  due = context_.now() + kLateReportGap;
+  context_.send(body->origin(), BodyWasLate{id, context_.self()});
 }
 
 // On a link with room an answer comes at once, and so holds up the next ask for no time.
@@ -157,11 +166,12 @@ void BodyExchange::take(Bringer from, const BodyCopy& copy, Instant arrived,
 void BodyExchange::finish(Bringer from, const BodyCopy& copy, Instant arrived,
                           Result<PreparedBatch> records) {
   PLEDGER_CHECK(checking_.contains(copy.id) && checking_bytes_ >= copy.body->batch.size());
-  checking_.erase(copy.id);
+  std::vector<Task> waiting = std::move(checking_.extract(copy.id).mapped());
   checking_bytes_ -= copy.body->batch.size();
   if (!records) return context_.refuse(from.id, records.error());
   store_.add(copy, std::move(*records), context_.now());
   context_.metrics.observe(Stage::unpack, context_.now() - arrived);
+  for (Task& task : waiting) task();
   on_held_(copy.id);
 }
 

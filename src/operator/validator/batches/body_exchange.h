@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <deque>
 #include <map>
@@ -17,15 +17,17 @@ class BodyExchange {
   BodyExchange(Context& context, BodyStore& store, ProofChecks& checks, Callback<BodyId> on_held)
       : context_(context), store_(store), checks_(checks), on_held_(std::move(on_held)) {}
 
-  // Sends this validator's own body to everyone, the leader first, and holds it.
-  void spread(const SignedBody& own, std::optional<ValidatorId> leader);
   void receive(Bringer from, BodyCopy copy);
   void serve(ValidatorId from, const BodiesWanted& wanted);
   bool takes_bodies(ValidatorId peer) const;  // See BodyRefusal.
+  // Runs `task` at once, unless that body is being checked. Then it runs if the check passes.
+  void when_checked(const BodyId& id, Task task);
   bool is_checking(const BodyId& id) const { return checking_.contains(id); }
 
   // Asks for those of `ids` that are neither held nor being checked.
   void fetch(ValidatorId holder, std::vector<BodyId> ids);
+  // Tells the origin of a body that had to be asked for, so that it can choose another way.
+  void report_late(const BodyId& id);
   // Bodies that it asked for are arriving a second time, so others may be queued behind them.
   bool is_receiving_surplus() const { return context_.now() < surplus_until_; }
 
@@ -40,9 +42,10 @@ class BodyExchange {
   BodyStore& store_;
   ProofChecks& checks_;
   Callback<BodyId> on_held_;
-  absl::flat_hash_set<BodyId> checking_;
+  absl::flat_hash_map<BodyId, std::vector<Task>> checking_;  // With what waits for each.
   size_t checking_bytes_ = 0;
   std::map<ValidatorId, Instant> refused_at_;
+  std::map<ValidatorId, Instant> next_report_at_;             // By origin.
   std::deque<std::pair<Instant, std::vector<BodyId>>> asks_;  // The latest, oldest first.
   Instant surplus_until_ = Instant::min();
   Lifetime lifetime_;

@@ -10,23 +10,26 @@ constexpr size_t kMaxWaiting = 256;
 
 }  // namespace
 
-Courier::Courier(Context& context, const Cadence& cadence, const SignerChoice& choice,
+Courier::Courier(Context& context, const Cadence& cadence, Spreader& spreader,
                  const BodyStore& bodies, BodyExchange& exchange, KnownLeader leader)
     : context_(context),
       cadence_(cadence),
-      choice_(choice),
+      spreader_(spreader),
       bodies_(bodies),
       exchange_(exchange),
       leader_(std::move(leader)),
       alarm_(context.threads.loop, [this] { deliver(); }) {}
 
-bool Courier::hand_over(const SignedBody& own, order::Index last) {
-  if (cadence_.couriers() == 0) return false;
-  const std::optional<ValidatorId> courier = whose_turn(last);
-  if (!courier) return false;
+void Courier::spread(const SignedBody& own, order::Index last) {
+  const auto courier = cadence_.couriers() > 0 ? whose_turn(last) : std::nullopt;
+  if (!courier) {
+    spreader_.spread({&own, 1}, Spreader::Leader::first);
+    return exchange_.receive({context_.self()}, {own.id, own.body});
+  }
   context_.metrics.bodies_handed_over.Increment();
-  courier == context_.self() ? receive(*courier, own) : context_.send(*courier, own);
-  return true;
+  if (courier == context_.self()) return receive(*courier, own);
+  spreader_.note_handed_over(own.id, *courier);
+  context_.send(*courier, own);
 }
 
 // It passes over the leader, which is busy enough, and those that are far or silent. So each site
@@ -42,7 +45,7 @@ std::optional<ValidatorId> Courier::whose_turn(order::Index last) const {
     if (id == leader_() || context_.phase_of(id) != ledger::Phase::voting) continue;
     if (id == context_.self()) return id;
     if (context_.transport.reaches(id) &&
-        choice_.expected_round_trip(id) < cadence_.longest_detour()) {
+        context_.distances.expected(id) < cadence_.longest_detour()) {
       return id;
     }
   }
@@ -67,15 +70,7 @@ void Courier::deliver() {
       waiting_.push_back(std::move(one));
     }
   }
-  const auto send_to = [&](ValidatorId peer) {
-    if (peer == context_.self()) return;
-    for (const SignedBody& one : checked) context_.send(peer, one.copy_for(peer));
-  };
-  const std::optional<ValidatorId> leader = leader_();
-  for (const ValidatorId peer : context_.validators()->members()) {
-    if (peer != leader && exchange_.takes_bodies(peer)) send_to(peer);
-  }
-  if (leader) send_to(*leader);
+  spreader_.spread(checked, Spreader::Leader::last);
   if (!waiting_.empty()) alarm_.ring_by(context_.now() + cadence_.courier_wait());
 }
 

@@ -1,8 +1,7 @@
 #pragma once
 
-#include "validator/batches/body_exchange.h"
 #include "validator/batches/cadence.h"
-#include "validator/batches/signer_choice.h"
+#include "validator/batches/spreader.h"
 
 namespace pledger::validator {
 
@@ -13,13 +12,13 @@ namespace pledger::validator {
 // it loses one, the origin's reminder has the leader fetch it.
 class Courier {
  public:
-  Courier(Context& context, const Cadence& cadence, const SignerChoice& choice,
-          const BodyStore& bodies, BodyExchange& exchange, KnownLeader leader);
+  Courier(Context& context, const Cadence& cadence, Spreader& spreader, const BodyStore& bodies,
+          BodyExchange& exchange, KnownLeader leader);
 
-  // Hands over one of this validator's own bodies, which comes back with the others. The turn
-  // follows the log's `last` index, which all validators learn at about the same time. It returns
-  // false if the origin should spread the body itself.
-  bool hand_over(const SignedBody& own, order::Index last);
+  // Gets one of this validator's own bodies to everyone, by a courier if that saves packets. It
+  // then comes back with the others. The turn follows the log's `last` index, which all validators
+  // learn at about the same time.
+  void spread(const SignedBody& own, order::Index last);
   void receive(ValidatorId from, SignedBody body);
 
  private:
@@ -28,7 +27,7 @@ class Courier {
 
   Context& context_;
   const Cadence& cadence_;
-  const SignerChoice& choice_;
+  Spreader& spreader_;
   const BodyStore& bodies_;
   BodyExchange& exchange_;
   KnownLeader leader_;

@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "validator/batches/regions.h"
+
 namespace pledger::validator {
 namespace {
 
@@ -36,29 +38,46 @@ void MissingBodies::postpone_those_behind_arrivals(const std::vector<BodyId>& mi
 
 void MissingBodies::poll(const std::vector<BodyId>& missing, std::optional<ValidatorId> leader) {
   const Instant now = context_.now();
+  // A body that is only a little late comes sooner than any answer from a far leader.
+  const Duration first_wait =
+      std::max(kFirstWait, (leader ? context_.distances.to(*leader) : Duration{}).value_or(0s) / 4);
   const bool leader_first = missing.size() <= kFewEnoughForLeader;
   std::map<BodyId, Wait> waits;
-  std::vector<BodyId> from_leader;
-  std::vector<BodyId> from_any;
+  std::map<ValidatorId, std::vector<BodyId>> asks;
+  // These two are drawn once one is needed.
+  std::optional<ValidatorId> near;
+  std::optional<ValidatorId> any;
   postpone_those_behind_arrivals(missing);
   for (const BodyId& id : missing) {
     const auto known = waits_.find(id);
     Wait wait = known != waits_.end() ? known->second
-                                      : Wait{std::max(now + kFirstWait, coming_until_), now};
+                                      : Wait{std::max(now + first_wait, coming_until_), now};
     wait.place = waits.size();
     if (wait.until <= now && !exchange_.is_receiving_surplus()) {
       wait.asked_leader = leader && (wait.tries == 0 ? leader_first : !wait.asked_leader);
-      (wait.asked_leader ? from_leader : from_any).push_back(id);
+      // A whole region may lack it, so after the first tries any peer will do.
+      const bool stays_near = wait.tries < 2;
+      std::optional<ValidatorId>& other = stays_near ? near : any;
+      if (!wait.asked_leader && !other) other = draw_holder(stays_near);
+      const std::optional<ValidatorId> holder = wait.asked_leader ? leader : other;
       wait.until = now + kRetryWait * (1 << std::min(wait.tries++, kMaxDoublings));
+      if (holder) {
+        asks[*holder].push_back(id);
+        wait.until += context_.distances.to(*holder).value_or(0s);
+      }
     }
     waits[id] = wait;
   }
-  waits_ = std::move(waits);
-  if (!from_leader.empty()) exchange_.fetch(*leader, std::move(from_leader));
-  if (from_any.empty()) return;
-  if (const auto peers = context_.reachable_peers(); !peers.empty()) {
-    exchange_.fetch(any_of(peers), std::move(from_any));
+  for (const auto& [id, wait] : std::exchange(waits_, std::move(waits))) {
+    if (wait.tries > 0 && !waits_.contains(id)) exchange_.report_late(id);
   }
+  for (auto& [holder, ids] : asks) exchange_.fetch(holder, std::move(ids));
+}
+
+std::optional<ValidatorId> MissingBodies::draw_holder(bool is_near) const {
+  const std::vector<ValidatorId> peers = context_.reachable_peers();
+  if (peers.empty()) return std::nullopt;
+  return any_of(is_near ? in_nearest_region(context_, peers) : peers);
 }
 
 }  // namespace pledger::validator

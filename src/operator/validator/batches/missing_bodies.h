@@ -7,7 +7,8 @@
 namespace pledger::validator {
 
 // Decides when, and from whom, a follower fetches the bodies that the leader's entries name. Most
-// are already on their way from their origins, so it waits a little first.
+// are already on their way from their origins, so it waits a little first. It asks again
+// only once an answer is overdue, by the measured round trip.
 class MissingBodies {
  public:
   static constexpr Duration kPollGap = 10ms;
@@ -28,6 +29,7 @@ class MissingBodies {
   };
 
   void postpone_those_behind_arrivals(const std::vector<BodyId>& missing);
+  std::optional<ValidatorId> draw_holder(bool is_near) const;
 
   Context& context_;
   BodyExchange& exchange_;

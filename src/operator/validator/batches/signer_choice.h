@@ -4,33 +4,10 @@
 
 namespace pledger::validator {
 
-// Pings the peers in turn, to learn which are near and awake. So no client's record waits while a
-// far or silent peer is tried again.
-class SignerChoice {
- public:
-  explicit SignerChoice(const Context& context) : context_(context), peers_(context.id_limit()) {}
-
-  // At least one of `candidates`, which must not be empty.
-  std::vector<ValidatorId> nearest(std::vector<ValidatorId> candidates) const;
-  Duration expected_round_trip(ValidatorId id) const;  // Long, for a peer that has not answered.
-  // Until it answers another ping.
-  void avoid(ValidatorId peer) { peers_[peer].round_trip.reset(); }
-
-  void receive(ValidatorId from, const Pong& pong);
-  void tick();
-
- private:
-  struct Peer {
-    std::optional<Duration> round_trip;
-    std::optional<Instant> pinged_at;
-    std::optional<uint64_t> awaited_serial;
-  };
-
-  void ping(ValidatorId id);
-
-  const Context& context_;
-  std::vector<Peer> peers_;
-  uint64_t next_serial_ = 0;
-};
+// Those of `candidates` that should sign soonest: they are in the nearest region that has any, and
+// answer about as quickly as the best there. So no client's record waits while a far or silent peer
+// is tried again. It gives at least one, and `candidates` must not be empty.
+std::vector<ValidatorId> quickest_signers(const Context& context,
+                                          std::vector<ValidatorId> candidates);
 
 }  // namespace pledger::validator

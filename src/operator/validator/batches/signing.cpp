@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "crypto/random.h"
+#include "validator/batches/signer_choice.h"
 
 namespace pledger::validator {
 namespace {
@@ -102,7 +103,7 @@ void Signing::hedge_after(Duration delay, uint64_t salt) {
     if (found == rounds_.end()) return;
     Round& round = found->second;
     context_.metrics.hedges.Increment();
-    for (const ValidatorId peer : round.awaited) choice_.avoid(peer);
+    for (const ValidatorId peer : round.awaited) context_.distances.avoid(peer);
     ask(round, cosigners_missing(round));
     hedge_after(delay < kLongHedge ? 2 * delay : delay, salt);
   }));
@@ -115,13 +116,15 @@ void Signing::ask(Round& round, size_t count) {
   std::erase_if(eligible, [&](ValidatorId peer) {
     return context_.phase_of(peer) != ledger::Phase::voting || !could_sign(round, peer);
   });
-  if (eligible.size() > kEnoughToSpareLeader) std::erase(eligible, leader_());
+  const bool spares_leader = eligible.size() > kEnoughToSpareLeader;
   for (; count > 0 && !eligible.empty(); --count) {
     std::vector<ValidatorId> unasked = eligible;
     std::erase_if(unasked, [&](ValidatorId peer) {
       return round.awaited.contains(peer) || round.declined.contains(peer);
     });
-    const std::vector<ValidatorId> near = choice_.nearest(unasked.empty() ? eligible : unasked);
+    std::vector<ValidatorId> near =
+        quickest_signers(context_, unasked.empty() ? eligible : unasked);
+    if (spares_leader && near.size() > 1) std::erase(near, leader_());
     const ValidatorId peer = any_of(near);
     CheckRequest request{round.salt(), 0, round.check.batch().records, &round != open_};
     if (!unasked.empty() && near.size() > 1 && round.declined.size() < kMaxDeclines)

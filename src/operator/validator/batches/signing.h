@@ -4,7 +4,6 @@
 #include <set>
 
 #include "validator/batches/batch_check.h"
-#include "validator/batches/signer_choice.h"
 #include "validator/timing.h"
 
 namespace pledger::validator {
@@ -16,8 +15,8 @@ class Signing {
   // The first attestation is this validator's own.
   using Done = Callback<SignedBody>;
 
-  Signing(Context& context, ProofChecks& checks, SignerChoice& choice, KnownLeader leader)
-      : context_(context), checks_(checks), choice_(choice), leader_(std::move(leader)) {}
+  Signing(Context& context, ProofChecks& checks, KnownLeader leader)
+      : context_(context), checks_(checks), leader_(std::move(leader)) {}
 
   // Adds to the open batch, or opens one.
   void add(Records records);
@@ -57,7 +56,6 @@ class Signing {
 
   Context& context_;
   ProofChecks& checks_;
-  SignerChoice& choice_;
   KnownLeader leader_;
   TypicalTime typical_lateness_;      // Of a co-signer's check, after this validator's own.
   std::map<uint64_t, Round> rounds_;  // By salt.

@@ -138,6 +138,27 @@ TEST(Signing, NearPeersSignAndShareTheWork) {
   }
 }
 
+TEST(Signing, TheOneOtherValidatorOfASmallRegionSignsUnlessItIsSilent) {
+  Story story(20);
+  // It leads, and the leader of so many is otherwise spared.
+  const ValidatorId neighbour = story.leader();
+  const ValidatorId origin = story.follower();
+  story.cluster.set_network([&](ValidatorId from, ValidatorId to, ByteView) {
+    const auto is_here = [&](ValidatorId id) { return id == origin || id == neighbour; };
+    return is_here(from) == is_here(to) ? 1ms : 15ms;
+  });
+  story.loop.run_for(8s);
+  for (int sent = 0; sent < 10; ++sent)
+    ASSERT_TRUE(is_committed(story.call(origin, story.transaction())));
+  EXPECT_EQ(story.metric(neighbour, "proofs_verified_total"), 10);
+
+  story.cluster.pause(neighbour);
+  story.loop.run_for(3s);
+  for (int sent = 0; sent < 5; ++sent)
+    ASSERT_TRUE(is_committed(story.call(origin, story.transaction())));
+  EXPECT_LE(story.metric(origin, "hedges_total"), 5);
+}
+
 // Batches of validator 0 then stay open for most of 100 ms.
 Story story_with_slow_batches() {
   Policy policy = tiny_policy();

@@ -4,11 +4,13 @@
 
 #include "crypto/random.h"
 #include "store/coded/coded_folders.h"
+#include "validator/batches/regions.h"
 
 namespace pledger::validator {
 namespace {
 
 constexpr size_t kMaxRequestedBytes = 2 << 20;
+// Both are on top of the round trip to the farthest holder that is awaited.
 constexpr Duration kHedgeAfter = 200ms;
 constexpr Duration kGiveUpAfter = 1500ms;  // A relay waits little longer for its reader.
 constexpr Duration kAvoidFor = 2s;
@@ -63,13 +65,21 @@ std::vector<ValidatorId> ShardFetch::reachable_holders() const {
   return holders;
 }
 
-// At random, which spreads the load. Every commit crosses the leader's link, so it comes late.
+// The nearest regions first, and at random in each, which spreads the load. Every commit crosses
+// the leader's link, so it comes late. While it looks for a holder of wrong blocks, nearness must
+// not bring the same ones back.
 std::vector<ValidatorId> ShardFetch::rank_holders(const store::SegmentPlan& plan) const {
   std::vector<ValidatorId> holders = reachable_holders();
   std::erase_if(holders, [&](ValidatorId holder) { return !plan.shard_of(holder); });
   if (holders.empty()) return holders;
   std::ranges::rotate(holders,
                       std::ranges::lower_bound(holders, first_holder_.value_or(any_of(holders))));
+  if (!first_holder_) {
+    const Duration width = width_of_region(context_);
+    std::ranges::stable_sort(holders, std::greater(), [&](ValidatorId holder) {
+      return context_.distances.to(holder).value_or(Distances::kLongest) / width;
+    });
+  }
   const Instant now = context_.now();
   const std::optional<ValidatorId> leader = leader_();
   std::ranges::stable_sort(holders, {}, [&](ValidatorId holder) {
@@ -122,9 +132,12 @@ void ShardFetch::tick() {
   const Instant now = context_.now();
   for (auto next = requests_.begin(); next != requests_.end();) {
     const auto request = next++;
-    if (now - request->second.heard_at > kGiveUpAfter) {
+    Duration round_trip{};
+    for (const ValidatorId holder : request->second.awaited)
+      round_trip = std::max(round_trip, context_.distances.to(holder).value_or(0s));
+    if (now - request->second.heard_at > kGiveUpAfter + round_trip) {
       end(request);
-    } else if (now - request->second.hedged_at > kHedgeAfter) {
+    } else if (now - request->second.hedged_at > kHedgeAfter + round_trip) {
       hedge(request);
     }
   }

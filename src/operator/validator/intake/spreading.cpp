@@ -5,7 +5,7 @@ namespace {
 
 using protocol::Answer;
 
-constexpr Duration kReminderGap = 200ms;
+constexpr Duration kReminderGap = 200ms;  // And a round trip to the leader.
 // Long after its callers were told `unknown`. Those who still care have sent it again.
 constexpr Duration kPatience = 10s;
 
@@ -39,8 +39,7 @@ void Spreading::spread(const SignedBody& own, const std::vector<SubmissionKey>& 
   std::vector<SubmissionKey> admitted = settle_bad(*own.body, keys);
   if (admitted.empty()) return;
   spread_[own.id] = {own.body, std::move(admitted), cut_at, now, now};
-  const order::Core& core = ordering_.core();
-  if (!courier_.hand_over(own, core.last().index)) exchange_.spread(own, core.leader());
+  courier_.spread(own, ordering_.core().last().index);
 }
 
 // A proof that only a co-signer calls bad may fare better with the next one.
@@ -79,7 +78,9 @@ void Spreading::give_up(Instant fetched_at) { give_up_those_before(fetched_at); 
 
 void Spreading::tick() {
   give_up_those_before(context_.now() - kPatience);
-  remind_leader_of_those_before(context_.now() - kReminderGap);
+  const ValidatorId leader = ordering_.core().leader().value_or(context_.self());
+  remind_leader_of_those_before(context_.now() - kReminderGap -
+                                context_.distances.to(leader).value_or(0s));
 }
 
 void Spreading::remind_leader_of_those_before(Instant time) {

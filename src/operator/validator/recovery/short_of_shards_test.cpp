@@ -39,7 +39,10 @@ struct Outage : CodedStory {
       ASSERT_TRUE(install_at(cluster, id, act));
       cluster.start(id);
     }
-    const auto serves = [this](ValidatorId id) { return status(id).serving; };
+    // Until the recovery's seal is certified, the newest certified root is rightly stale.
+    const auto serves = [&](ValidatorId id) {
+      return status(id).serving && status(id).certified > act.terms().kept.number;
+    };
     ASSERT_TRUE(loop.run_until([&] { return std::ranges::all_of(cluster.all(), serves); }, 60s));
   }
 

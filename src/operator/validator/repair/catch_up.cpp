@@ -15,6 +15,7 @@ constexpr Duration kShunAfterNothing = 200ms;
 constexpr Duration kLeadersWordLasts = 1s;
 constexpr Duration kWaitForSnapshotsCertificate = 2s;
 constexpr uint64_t kSealBytesForEachOfSnapshot = 20;  // Roughly, for one transaction.
+constexpr uint64_t kShareOfCacheWorthFetching = 16;
 
 }  // namespace
 
@@ -55,9 +56,16 @@ bool CatchUp::is_empty_after_recovery() const {
 bool CatchUp::prefers_snapshot(const SealCopies& copies) const {
   const ledger::SealHeader& head = sink_.head.seal;
   const bool may_be_lost = is_empty_after_recovery() && copies.snapshot_end > 0;
+  // A snapshot is soon served from, but its nullifiers must then be checked against all the seals.
+  // So a disk that has been away for minutes takes those that peers still have whole in their
+  // caches.
+  const uint64_t rows_worth_fetching =
+      std::max(copies.snapshot_end / kSealBytesForEachOfSnapshot,
+               head.closed_at.index > 0
+                   ? context_.setup.policy.history.cached_rows / kShareOfCacheWorthFetching
+                   : 0);
   return head.number < copies.coded_through &&
-         (may_be_lost ||
-          copies.snapshot_end > head.end + copies.snapshot_end / kSealBytesForEachOfSnapshot);
+         (may_be_lost || copies.snapshot_end > head.end + rows_worth_fetching);
 }
 
 std::optional<ValidatorId> CatchUp::take_snapshot_offer() {
@@ -140,6 +148,8 @@ void CatchUp::accept(ValidatorId from, ledger::SealNumber first,
     return advance();
   }
   supplier_ = from;
+  // A long connection that has been idle needs many round trips to open its window again.
+  if (sources_.is_far(from)) next_peer_ = from;
   if (arrived_.empty()) arrived_at_ = context_.now();
   size_t bytes = 0;
   for (FetchedSeal& fetched : *seals) {
@@ -156,10 +166,16 @@ void CatchUp::accept(ValidatorId from, ledger::SealNumber first,
   advance();
 }
 
+void CatchUp::receive(ValidatorId from, const CatchingUp& news) {
+  sources_.receive(from, news);
+  advance();
+}
+
 void CatchUp::progressed() { advance(); }
 
 void CatchUp::tick() {
   const Instant now = context_.now();
+  sources_.tick(is_behind());
   if (now > wanted_until_ && hashes_.newest() <= sink_.head.seal.number) wanted_index_ = 0;
   const size_t expired = std::erase_if(requests_, [&](const auto& entry) {
     const Request& request = entry.second;
@@ -252,10 +268,12 @@ bool CatchUp::ask(const SealsWanted& wanted) {
   std::erase_if(peers, [&](ValidatorId peer) { return shunned_until_[peer] > now; });
   if (peers.size() > 1) std::erase(peers, leader_());
   if (peers.size() > 1) std::erase(peers, without_snapshot_);
-  if (peers.empty()) return false;
-  const auto preferred = std::ranges::find(peers, std::exchange(next_peer_, std::nullopt));
-  const ValidatorId peer = preferred != peers.end() ? *preferred : any_of(peers);
-  requests_[wanted.first] = {wanted.count, peer, now + patience_};
+  const std::vector<ValidatorId> best = sources_.best_for(wanted.first, peers);
+  if (best.empty()) return false;
+  const auto preferred = std::ranges::find(best, std::exchange(next_peer_, std::nullopt));
+  const ValidatorId peer = preferred != best.end() ? *preferred : any_of(best);
+  requests_[wanted.first] = {wanted.count, peer,
+                             now + patience_ + context_.distances.to(peer).value_or(0s)};
   asked_.insert(peer);
   context_.send(peer, wanted);
   return true;

@@ -4,10 +4,11 @@
 
 #include "validator/commit/replay.h"
 #include "validator/repair/certified_hashes.h"
+#include "validator/repair/seal_sources.h"
 
 namespace pledger::validator {
 
-// Fetches the seals that this validator lacks, several runs at a time from any peers, and has
+// Fetches the seals that this validator lacks, several runs at a time from near peers, and has
 // replay absorb those that are certified. All of its progress is in the archive, so it resumes
 // after a restart.
 class CatchUp {
@@ -48,6 +49,7 @@ class CatchUp {
   void want(order::Index index);
   void receive(ValidatorId from, SealCopies copies);
   void receive(ValidatorId from, const ChainCopy& copy) { hashes_.receive(from, copy.chain); }
+  void receive(ValidatorId from, const CatchingUp& news);
   // Part of a reply has come, so the others may be queued behind it on this validator's link.
   void hearing();
   void progressed();
@@ -74,6 +76,7 @@ class CatchUp {
   History history_;
   KnownLeader leader_;
   CertifiedHashes hashes_;
+  SealSources sources_{context_, sink_.head.seal};
   order::Index wanted_index_ = 0;
   Instant wanted_until_;
   std::optional<ledger::SealNumber> vouched_;  // A peer with the whole history had this many.

@@ -14,9 +14,8 @@ constexpr Duration kStalledPause = 10ms;
 constexpr size_t kBytesPerSecond = 96 << 20;
 constexpr size_t kMostSenders = 6;
 
-Duration time_for(size_t bytes, size_t validators) {
-  const size_t senders = std::min(validators - 1, kMostSenders);
-  return time_to_move(bytes * senders, kBytesPerSecond);
+Duration time_for(size_t bytes, size_t senders) {
+  return time_to_move(bytes * std::min(senders, kMostSenders), kBytesPerSecond);
 }
 
 }  // namespace
@@ -39,7 +38,7 @@ void FragmentSender::send_next() {
   });
   Duration pause = kStalledPause;
   if (stream != streams_.end()) {
-    pause = time_for(send_fragment(*stream), context_.size());
+    pause = time_for(send_fragment(*stream), link_is_free_ ? 1 : context_.size() - 1);
     if (stream->sent == stream->message->size()) streams_.erase(stream);
   }
   // A late timer is made up for, but only by one fragment.

@@ -15,6 +15,8 @@ class FragmentSender {
       : context_(context), alarm_(context.threads.loop, [this] { send_next(); }) {}
 
   void send(ValidatorId to, SharedBytes message);
+  // While this validator is behind, no vote or client waits for its link.
+  void set_link_is_free(bool is_free) { link_is_free_ = is_free; }
   size_t waiting() const { return streams_.size(); }
   size_t waiting_for(ValidatorId peer) const;
 
@@ -31,6 +33,7 @@ class FragmentSender {
 
   Context& context_;
   std::list<Stream> streams_;
+  bool link_is_free_ = false;
   Instant next_;
   Alarm alarm_;
 };

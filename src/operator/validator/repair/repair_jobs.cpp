@@ -99,6 +99,7 @@ void RepairJobs::look_at_own_disk() {
 void RepairJobs::tick() {
   look_at_own_disk();
   catch_up_.tick();
+  fragment_sender_.set_link_is_free(catch_up_.is_behind());
   take_snapshot_if_offered();
   report_lost_oldest_seals();
   seal_repair_.tick();

@@ -1,0 +1,77 @@
+#include "validator/repair/seal_sources.h"
+
+#include "validator/batches/regions.h"
+
+namespace pledger::validator {
+namespace {
+
+constexpr Duration kNewsGap = 250ms;
+constexpr Duration kNewsLasts = 4 * kNewsGap;
+// One that is further behind than this is not waited for.
+constexpr ledger::SealNumber kSealsOfHeadStart = 64;
+// That is twice as many as a busy ledger closes meanwhile.
+constexpr Duration kReviewGap = 3s;
+constexpr ledger::SealNumber kLeastSealsInReview = 24;
+constexpr Duration kAloneFor = 4 * kReviewGap;
+
+}  // namespace
+
+bool SealSources::is_far(ValidatorId peer) const {
+  return context_.distances.to(peer) > width_of_region(context_);
+}
+
+void SealSources::tick(bool is_behind) {
+  const Instant now = context_.now();
+  if (!is_behind && !review_at_) return;
+  if (!is_behind || told_ != head_.number || now >= tell_at_) {
+    told_ = head_.number;
+    tell_at_ = now + kNewsGap;
+    const Duration width = width_of_region(context_);
+    for (const ValidatorId peer : context_.reachable_peers()) {
+      if (context_.distances.to(peer) <= width)
+        context_.send(peer, CatchingUp{is_behind ? std::optional(told_) : std::nullopt});
+    }
+  }
+  if (!is_behind) return review_at_.reset();
+  if (review_at_ && now < *review_at_) return;
+  if (review_at_ && now >= alone_until_ && head_.number < head_at_review_ + kLeastSealsInReview)
+    alone_until_ = now + kAloneFor;
+  head_at_review_ = head_.number;
+  review_at_ = now + kReviewGap;
+}
+
+void SealSources::receive(ValidatorId from, const CatchingUp& news) {
+  neighbours_[from] = news.head ? Neighbour{*news.head, context_.now() + kNewsLasts} : Neighbour{};
+}
+
+std::optional<ledger::SealNumber> SealSources::head_if_behind(ValidatorId peer) const {
+  const Neighbour& one = neighbours_[peer];
+  return context_.now() < one.behind_until ? std::optional(one.head) : std::nullopt;
+}
+
+// The lowest id goes first among those that are about level, or two would take turns in front.
+bool SealSources::goes_first(ValidatorId peer) const {
+  const std::optional<ledger::SealNumber> head = head_if_behind(peer);
+  if (!head || is_far(peer)) return false;
+  return peer < context_.self() ? *head + kSealsOfHeadStart > head_.number
+                                : *head >= head_.number + kSealsOfHeadStart;
+}
+
+std::vector<ValidatorId> SealSources::best_for(ledger::SealNumber seal,
+                                               std::vector<ValidatorId> peers) const {
+  if (context_.now() < alone_until_) return peers;
+  std::vector<ValidatorId> holders = peers;
+  std::erase_if(holders, [&](ValidatorId peer) {
+    const std::optional<ledger::SealNumber> head = head_if_behind(peer);
+    return head && *head < seal;
+  });
+  // Only a peer's answer shows that nobody has more, and so ends the catching up.
+  if (holders.empty()) return peers;
+  holders = in_nearest_region(context_, std::move(holders));
+  const bool waits = is_far(holders.front()) &&
+                     std::ranges::any_of(context_.reachable_peers(),
+                                         std::bind_front(&SealSources::goes_first, this));
+  return waits ? std::vector<ValidatorId>{} : holders;
+}
+
+}  // namespace pledger::validator
