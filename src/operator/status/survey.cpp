@@ -7,6 +7,7 @@
 #include "discovery/discovery.h"
 #include "ledger/old_disks.h"
 #include "net/http_client.h"
+#include "status/region_loss.h"
 
 namespace pledger::status {
 
@@ -15,7 +16,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standing, id, role, term, trusted, ready, ser
                                    coding, may_fail, waiting_for, disk_low, clock_error_ms,
                                    certificate_expiry, problem, phase, change, format_awaits,
                                    commits_are_stuck, release, no_link_to, needs_recovery,
-                                   old_disks, old_disks_wanted, epoch, segments_gone, growth_limit)
+                                   old_disks, old_disks_wanted, epoch, segments_gone, growth_limit,
+                                   region)
 
 namespace {
 
@@ -150,6 +152,7 @@ Result<Standing> read_standing(const Result<net::HttpResponse>& response, size_t
       if (json[words].is_null()) json[words] = "";
     }
     json.emplace("growth_limit", 0);
+    json.emplace("region", nlohmann::json::array());
     auto standing = json.get<Standing>();
     if (!json["leader"].is_null()) standing.leader = json["leader"].get<uint32_t>();
     // Relays and wallets have left it, whatever it still commits among its old peers.
@@ -187,10 +190,8 @@ bool Survey::can_commit() const {
 uint32_t Survey::may_fail() const {
   const Standing* leading = leader();
   const size_t majority = set->voters().size() / 2 + 1;
-  const size_t trusted = std::ranges::count_if(validators, [](auto& one) {
-    return one && one->phase == "voting" && one->trusted && one->holds_all_shards &&
-           one->problem.empty();
-  });
+  const size_t trusted =
+      std::ranges::count_if(validators, [](auto& one) { return one && one->counts_in_margin(); });
   if (!can_commit() || trusted < majority) return 0;
   const size_t spare =
       std::min<size_t>(trusted - majority, std::ranges::count_if(validators, takes_calls) - 1);
@@ -249,7 +250,8 @@ std::string to_text(const Survey& survey) {
     text += fmt::format("The ledger's new format waits for {} to run a release that has it.\n",
                         fmt::join(leader->format_awaits, ", "));
   }
-  text += releases_of(survey) + bound_of(survey) + growth_of(survey) + verdict(survey) + "\n";
+  text += releases_of(survey) + bound_of(survey) + growth_of(survey) +
+          warning_of_fatal_region(survey) + verdict(survey) + "\n";
   if (const auto cause = survey.needs_recovery()) {
     text += fmt::format(
         "The cause is that {}. If that cannot be put right, the cure is `pledger recovery "
@@ -284,6 +286,7 @@ nlohmann::json to_json(const Survey& survey) {
   return {{"can_commit", survey.can_commit()},
           {"leader", leader != nullptr ? nlohmann::json(leader->id) : nlohmann::json()},
           {"may_fail", survey.may_fail()},
+          {"fatal_region", fatal_region(survey)},
           {"needs_recovery", survey.needs_recovery().has_value()},
           {"epoch", survey.set->epoch()},
           {"validators", validators}};

@@ -43,6 +43,11 @@ struct Standing {
   uint32_t growth_limit = 0;      // A validator of release 0.6 does not say.
   uint64_t epoch = 0;
   std::optional<uint32_t> leader;  // As far as it knows.
+  std::vector<uint32_t> region;    // The voters near it, itself too. Release 0.6 does not say.
+
+  bool counts_in_margin() const {
+    return phase == "voting" && trusted && holds_all_shards && problem.empty();
+  }
 };
 
 // From the answer of the validator with this id, in a ledger that has reached this epoch.

@@ -36,6 +36,25 @@ TEST(Survey, SilentAndRecoveringValidatorsUseUpTheMargin) {
   EXPECT_EQ(to_json(survey)["can_commit"], true);
 }
 
+Survey five_in(const std::vector<std::vector<uint32_t>>& regions) {
+  Survey survey = five_healthy();
+  for (const std::vector<uint32_t>& region : regions) {
+    for (const uint32_t id : region) survey.validators[id]->region = region;
+  }
+  return survey;
+}
+
+TEST(Survey, WarnsOfARegionWhoseLossWouldStopTheLedger) {
+  EXPECT_THAT(to_text(five_in({{0, 1, 2, 3, 4}})), HasSubstr("All validators are in one region"));
+  EXPECT_THAT(to_text(five_in({{0, 2}, {1, 3, 4}})),
+              HasSubstr("would not survive the loss of the region that has validators 1, 3, 4."));
+
+  Survey spread = five_in({{0, 1}, {2, 3}, {4}});
+  EXPECT_THAT(to_text(spread), ::testing::Not(HasSubstr("survive")));
+  spread.validators[1]->trusted = false;
+  EXPECT_EQ(to_json(spread)["fatal_region"], nlohmann::json({2, 3}));
+}
+
 Result<Standing> read_back(const nlohmann::json& status, uint64_t epoch) {
   net::HttpResponse response;
   response.body = to_bytes(as_bytes(status.dump()));
@@ -46,6 +65,7 @@ TEST(Survey, ReadsTheStatusOfAnEarlierRelease) {
   Survey survey = five_healthy();
   nlohmann::json status = to_json(survey)["validators"][0];
   status.erase("growth_limit");
+  status.erase("region");
   status["release"] = "0.6.0";
   survey.validators[0] = read_back(status, 0);
   EXPECT_TRUE(survey.can_commit());
