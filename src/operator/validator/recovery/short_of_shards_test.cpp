@@ -40,8 +40,8 @@ struct Outage : CodedStory {
       cluster.start(id);
     }
     // Until the recovery's seal is certified, the newest certified root is rightly stale.
-    const auto serves = [&](ValidatorId id) {
-      return status(id).serving && status(id).certified > act.terms().kept.number;
+    const auto serves = [this](ValidatorId id) {
+      return status(id).serving && status(id).certified == status(id).seal;
     };
     ASSERT_TRUE(loop.run_until([&] { return std::ranges::all_of(cluster.all(), serves); }, 60s));
   }
