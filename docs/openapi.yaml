@@ -1823,7 +1823,10 @@ paths:
       operationId: makeFullStatement
       tags: [consortium]
       x-role: view
-      summary: A party's whole history. With a viewing key, it is read again from the ledger.
+      summary: A party's whole history. With a viewing key, it is read from the ledger, from where the last such call ended.
+      parameters:
+        - &reading-wait {name: wait, in: query, description: "If the wallet must read the ledger, it answers 202 after about this many seconds. Without it, the call waits for the end.", schema: {type: integer, minimum: 0, maximum: 60}}
+        - {name: later_entries, in: query, description: "With 0, the reading may end soon after `seal`, and `later_entries` is then null.", schema: {type: integer, minimum: 0, maximum: 1}}
       requestBody:
         required: true
         content:
@@ -1841,7 +1844,16 @@ paths:
                 required: [statement, later_entries]
                 properties:
                   statement: {$ref: "#/components/schemas/Document"}
-                  later_entries: {type: integer}
+                  later_entries: {type: [integer, "null"]}
+        "202": &still-reading
+          description: The wallet is reading the ledger, and has kept its place. Send the call again.
+          content:
+            application/json:
+              schema:
+                required: [records_read, records]
+                properties:
+                  records_read: {type: integer}
+                  records: {type: integer, description: All that the ledger has.}
         default: *error
   /v1/disclosure/receipts:
     post:
@@ -1849,6 +1861,7 @@ paths:
       tags: [consortium]
       x-role: view
       summary: A proof of one request and its outcome, which shows nothing else.
+      parameters: [*reading-wait]
       requestBody:
         required: true
         content:
@@ -1868,6 +1881,7 @@ paths:
                 properties:
                   does_not_prove: {type: string, description: A sentence for the reader.}
                   receipt: {$ref: "#/components/schemas/Document"}
+        "202": *still-reading
         default: *error
   /v1/disclosure/receipt-checks:
     post:
@@ -1875,6 +1889,7 @@ paths:
       tags: [consortium]
       x-role: view
       summary: Check any member's receipt against the ledger.
+      parameters: [*reading-wait]
       requestBody:
         required: true
         content:
@@ -1891,6 +1906,7 @@ paths:
                 properties:
                   does_not_prove: {type: string, description: A sentence for the reader.}
                   receipt: {$ref: "#/components/schemas/Document"}
+        "202": *still-reading
         default: *error
   /v1/disclosure/extracts:
     post:
@@ -1898,6 +1914,7 @@ paths:
       tags: [consortium]
       x-role: view
       summary: A proof of the entries of one period, or with one member, which shows nothing else.
+      parameters: [*reading-wait]
       requestBody:
         required: true
         content:
@@ -1916,6 +1933,7 @@ paths:
                 required: [extract]
                 properties:
                   extract: {$ref: "#/components/schemas/Document"}
+        "202": *still-reading
         default: *error
   /v1/disclosure/extract-checks:
     post:
@@ -1923,6 +1941,7 @@ paths:
       tags: [consortium]
       x-role: view
       summary: Check any member's extract against the ledger.
+      parameters: [*reading-wait]
       requestBody:
         required: true
         content:
@@ -1933,6 +1952,7 @@ paths:
         "200":
           description: Each entry is true. Others may have been left out.
           content: *extract
+        "202": *still-reading
         default: *error
   /v1/auctions:
     get:
@@ -3019,7 +3039,7 @@ components:
       description: A file that members pass on unchanged. docs/developers/formats.md lists the kinds.
       required: [format]
       properties:
-        format: {type: string, pattern: '^pledger-[a-z-]+/1$'}
+        format: {type: string, pattern: '^pledger-[a-z-]+/[12]$'}
     Act:
       required: [act, description, expires]
       properties:

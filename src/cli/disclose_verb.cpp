@@ -38,6 +38,32 @@ Result<> give_key(const Caller& caller, const DiscloseOptions& options) {
   });
 }
 
+// A call may have to read the ledger for days. The wallet keeps its place, and says after each
+// stretch how far it is. So the command may be stopped and run again.
+Result<Bytes> call_until_read(const Caller& caller, const std::string& what, const json& body,
+                              const char* query = "") {
+  constexpr int kLongestStretchSeconds = 30;
+  const std::string path = "/v1/disclosure/" + what;
+  if (const Result<> is_new = caller.api.check_release(); !is_new) {
+    if (is_new.error().code != "old_wallet") return fail(is_new.error());
+    return caller.api.call_for_text("POST", path, body);
+  }
+  for (int seconds = 3;; seconds = std::min(2 * seconds, kLongestStretchSeconds)) {
+    const std::string target = fmt::format("{}?wait={}{}", path, seconds, query);
+    Result<Bytes> text = caller.api.call_for_text("POST", target, body);
+    if (!text || !as_text(*text).starts_with(R"({"records":)")) return text;
+    const json progress = document::parse_untrusted(as_text(*text));
+    fmt::print(stderr, "Read {} of the ledger's {} records.\n", text_of(progress, "records_read"),
+               text_of(progress, "records"));
+  }
+}
+
+Result<json> ask(const Caller& caller, const std::string& what, const json& body) {
+  return call_until_read(caller, what, body).and_then([](const Bytes& text) {
+    return service::read_response({.status = 200, .body = text});
+  });
+}
+
 Result<FullStatement> fetch_statement(const Caller& caller, const fs::path& key_file,
                                       std::optional<uint64_t> seal) {
   json body = json::object();
@@ -47,12 +73,13 @@ Result<FullStatement> fetch_statement(const Caller& caller, const fs::path& key_
     PLEDGER_TRY(key);
     body["viewing_key"] = as_text(*key);
   }
-  return caller.api.call_for_text("POST", "/v1/disclosure/statements", body)
+  return call_until_read(caller, "statements", body, "&later_entries=0")
       .and_then([](const Bytes& text) { return disclosure::read_statement_answer(as_text(text)); });
 }
 
 json summary_of(const FullStatement& statement) {
-  json summary{{"entries", statement.entry_count}, {"later_entries", statement.later_entries}};
+  json summary{{"entries", statement.entry_count}, {"later_entries", nullptr}};
+  if (statement.later_entries) summary["later_entries"] = *statement.later_entries;
   for (const char* name : {"member", "seal", "time", "closing"}) {
     summary[name] = statement.head.value(name, json());
   }
@@ -61,12 +88,14 @@ json summary_of(const FullStatement& statement) {
 
 Result<> print_summary(const Caller& caller, const json& summary, const char* lead) {
   return caller.print(summary, [&](const json&) {
-    fmt::print(
-        "{} all {} entries of {} up to seal {}, {}. Limit {}, drawn {}. The ledger has {} later "
-        "entries.\n",
-        lead, text_of(summary, "entries"), text_of(summary, "member"), text_of(summary, "seal"),
-        text_of(summary, "time"), text_of(summary["closing"], "limit"),
-        text_of(summary["closing"], "drawn"), text_of(summary, "later_entries"));
+    const std::string later =
+        summary["later_entries"].is_null()
+            ? "The ledger goes on, and may have later entries"
+            : "The ledger has " + text_of(summary, "later_entries") + " later entries";
+    fmt::print("{} all {} entries of {} up to seal {}, {}. Limit {}, drawn {}. {}.\n", lead,
+               text_of(summary, "entries"), text_of(summary, "member"), text_of(summary, "seal"),
+               text_of(summary, "time"), text_of(summary["closing"], "limit"),
+               text_of(summary["closing"], "drawn"), later);
   });
 }
 
@@ -121,8 +150,8 @@ Result<> print_receipt(const Caller& caller, const Result<json>& answer, const c
 }
 
 Result<> make_receipt(const Caller& caller, const DiscloseOptions& options) {
-  const auto answer = caller.api.call("POST", "/v1/disclosure/receipts",
-                                      {{"operation", options.operation}, {"ref", options.ref}});
+  const auto answer =
+      ask(caller, "receipts", {{"operation", options.operation}, {"ref", options.ref}});
   PLEDGER_TRY(answer);
   PLEDGER_TRY(write_json(options.file, answer->at("receipt"), Access::owner_only));
   return print_receipt(caller, answer, "Wrote the receipt");
@@ -130,7 +159,7 @@ Result<> make_receipt(const Caller& caller, const DiscloseOptions& options) {
 
 Result<> check_receipt(const Caller& caller, const DiscloseOptions& options) {
   const auto answer = read_json(options.file).and_then([&](const json& receipt) {
-    return caller.api.call("POST", "/v1/disclosure/receipt-checks", receipt);
+    return ask(caller, "receipt-checks", receipt);
   });
   return print_receipt(caller, answer, "The receipt is true");
 }
@@ -159,7 +188,7 @@ Result<> make_extract(const Caller& caller, const DiscloseOptions& options) {
   for (const auto& [name, value] : options.selection) {
     if (value) body[name] = *value;
   }
-  const auto answer = caller.api.call("POST", "/v1/disclosure/extracts", body);
+  const auto answer = ask(caller, "extracts", body);
   PLEDGER_TRY(answer);
   PLEDGER_TRY(write_json(options.file, answer->at("extract"), Access::owner_only));
   return print_extract(caller, answer, "Wrote the extract");
@@ -167,7 +196,7 @@ Result<> make_extract(const Caller& caller, const DiscloseOptions& options) {
 
 Result<> check_extract(const Caller& caller, const DiscloseOptions& options) {
   const auto answer = read_json(options.file).and_then([&](const json& extract) {
-    return caller.api.call("POST", "/v1/disclosure/extract-checks", extract);
+    return ask(caller, "extract-checks", extract);
   });
   return print_extract(caller, answer, "The extract is true");
 }

@@ -15,17 +15,19 @@ struct Books {
     ledger.commit(consortium::kMill, paid);
     const ledger::Position position = ledger.seals().back().header.end - 1;
     ledger.commit(consortium::kMill, {pool::Operation::draw, "P-1", {250}});
-    receipt = make_receipt(locate(position).value(), ledger.prover(),
+    receipt = make_receipt(locate({&position, 1}).value().front(), ledger.prover(),
                            viewing_key(ledger.key(consortium::kMill)), {paid})
                   .value();
   }
 
-  Result<disclosure::Located> locate(ledger::Position position) const {
+  Result<std::vector<disclosure::Located>> locate(std::span<const ledger::Position> one) const {
+    const ledger::Position position = one.front();
     for (const ledger::Seal& seal : ledger.seals()) {
       if (position >= seal.header.end) continue;
       const size_t row = seal.scan.rows.size() - (seal.header.end - position);
       const pool::Rows rows{seal.scan.rows[row], seal.detail.rows[row]};
-      return disclosure::Located{position, rows, seal.header.unix_time_ms, ledger.state()};
+      return std::vector{
+          disclosure::Located{position, rows, seal.header.unix_time_ms, ledger.state()}};
     }
     return fail("false_receipt", "past the end");
   }

@@ -10,7 +10,7 @@
 #include "ledger/governors.h"
 #include "ledger/validator_set.h"
 #include "wallet/history/history.h"
-#include "wallet/history/own_rows.h"
+#include "wallet/history/kept_row.h"
 #include "wallet/recovery/losses.h"
 #include "wallet/requests/record.h"
 
@@ -53,7 +53,8 @@ constexpr std::array kReaders{read_as_fields,
                               read_as<wallet::HistoryEntry>,
                               read_as<wallet::Loss>,
                               read_as<wallet::OpenRequest>,
-                              read_as<wallet::OwnRows>};
+                              read_as<wallet::OwnRows>,
+                              read_as<wallet::KeptRow>};
 
 }  // namespace
 

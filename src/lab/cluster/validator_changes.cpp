@@ -8,7 +8,7 @@
 #include "cluster/validator_folder.h"
 #include "consortium/governance.h"
 #include "contracts/pool/wallet/state_of.h"
-#include "disclosure/locate.h"
+#include "disclosure/ledger_reader.h"
 #include "discovery/discovery.h"
 #include "discovery/joiner_addresses.h"
 #include "ledger/old_disks.h"
@@ -60,10 +60,7 @@ Result<> enact(const Layout& layout, const ledger::ValidatorChange& change) {
   const ledger::LedgerId id = ledger::id_of(layout.charter());
   const disclosure::Source source{
       std::make_shared<wallet::KnownValidators>(id, layout.validators()), direct_endpoints(layout)};
-  const auto read_head = [&] {
-    return disclosure::LedgerReader(source, {})
-        .read(disclosure::nobodys_key(), [](const auto&, auto) {}, false);
-  };
+  const auto read_head = [&] { return disclosure::LedgerReader(source, {}).read_state(); };
   const auto act = read_head().and_then([&](const wallet::SharedSeal& head) {
     return sign_as_the_banks(layout, head->fields, change);
   });

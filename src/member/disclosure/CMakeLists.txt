@@ -1,1 +1,1 @@
-pledger_part(disclosure DEPS pledger_consortium pledger_pool_wallet)
+pledger_part(disclosure DEPS pledger_consortium pledger_pool_wallet TEST_DEPS pledger_consortium_testing)

@@ -1,7 +1,6 @@
 #include "disclosure/entries.h"
 
 #include "contracts/pool/rules/details_json.h"
-#include "contracts/pool/wallet/state_of.h"
 
 namespace pledger::disclosure {
 namespace {
@@ -32,16 +31,6 @@ void add_marks(Json& view, const pool::Details& details) {
 }
 
 }  // namespace
-
-std::optional<pool::Effects> read_effects(const wallet::SealView& seal,
-                                          const wallet::Finding& finding) {
-  const notes::ViewingKey& key = *finding.key;
-  const notes::MemberId self = seal.registry().find(address_of(key))->id;
-  return finding.sender == self
-             ? read_own(*pool::state_of(seal), key, self, *finding.scan, *finding.detail)
-             : read_itemised(*pool::state_of(seal), key, self, finding.sender, *finding.scan,
-                             finding.detail);
-}
 
 Json decision_json(const pool::Decision& decision, const notes::Registry& registry) {
   const pool::LedgerRequest& request = decision.request;

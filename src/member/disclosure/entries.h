@@ -3,13 +3,8 @@
 
 #include "contracts/pool/rules/reader.h"
 #include "document/files.h"
-#include "wallet/sync/follower.h"
 
 namespace pledger::disclosure {
-
-// For a finding of a LedgerReader. It lists what was received as a wallet's history does.
-std::optional<pool::Effects> read_effects(const wallet::SealView& seal,
-                                          const wallet::Finding& finding);
 
 document::Json decision_json(const pool::Decision& decision, const notes::Registry& registry);
 

@@ -2,9 +2,9 @@
 
 #include <fmt/format.h>
 
-#include "contracts/pool/wallet/state_of.h"
+#include "base/attempt.h"
+#include "base/parallel.h"
 #include "disclosure/entries.h"
-#include "disclosure/locate.h"
 #include "document/times.h"
 
 namespace pledger::disclosure {
@@ -67,26 +67,36 @@ Json document_of(std::span<const Part> parts) {
                        {"transactions", std::move(transactions)}});
 }
 
-std::optional<Part> select(const wallet::SealView& seal, const wallet::Finding& finding,
+bool is_selected(const wallet::HistoryEntry& entry, const Selection& selection) {
+  std::optional<notes::MemberId> counterparty;
+  if (const auto* transfer = std::get_if<wallet::Transfer>(&entry.what)) {
+    counterparty = transfer->from;
+  } else if (const auto* own = std::get_if<wallet::Decision>(&entry.what)) {
+    counterparty = own->request.to;
+  } else {
+    return false;
+  }
+  return !selection.counterparty || counterparty == selection.counterparty;
+}
+
+std::optional<Part> select(const Viewer& viewer, const wallet::KeptRow& row,
                            const Selection& selection) {
-  const notes::ViewingKey& key = *finding.key;
-  const notes::MemberId self = seal.registry().find(address_of(key))->id;
-  const pool::State::Ptr& state = pool::state_of(seal);
-  std::optional<pool::Effects> effects = read_effects(seal, finding);
-  if (!effects) return std::nullopt;
+  const std::optional<Viewer::Opened> opened = viewer.open(row);
+  if (!opened) return std::nullopt;
+  const pool::Effects& effects = opened->effects;
   const auto is_other = [&](std::optional<notes::MemberId> member) {
     return selection.counterparty && member != selection.counterparty;
   };
-  const pool::Indices all = payment_indices(seal.registry(), self, *effects);
-  pool::Excerpt excerpt{self};
+  const pool::Indices all = payment_indices(viewer.pool()->registry(), viewer.id(), effects);
+  pool::Excerpt excerpt{viewer.id()};
   size_t at = 0;
-  for (const pool::Decision& decision : effects->decisions) {
+  for (const pool::Decision& decision : effects.decisions) {
     const std::optional<uint8_t> index = all[at++];
     if (decision.outcome != pool::Outcome::committed || is_other(decision.request.to)) continue;
     excerpt.decisions.push_back(decision);
     excerpt.indices.push_back(index);
   }
-  for (const pool::Transfer& received : effects->received) {
+  for (const pool::Transfer& received : effects.received) {
     const std::optional<uint8_t> index = all[at++];
     if (is_other(received.from)) continue;
     excerpt.received.push_back(received);
@@ -94,10 +104,21 @@ std::optional<Part> select(const wallet::SealView& seal, const wallet::Finding& 
   }
   if (excerpt.indices.empty()) return std::nullopt;
   excerpt.indices = unless_none(std::move(excerpt.indices));
-  return Part{{finding.position, {*finding.scan, *finding.detail}, seal.header.unix_time_ms, state},
-              std::move(excerpt),
-              {},
-              key};
+  return Part{Located::of(row, viewer.pool()), std::move(excerpt), {}, opened->key};
+}
+
+Result<> prove_all(std::span<Part> parts, const OwnBooks& books, const std::stop_token& stop) {
+  std::vector<Result<>> outcomes(parts.size(), fail("busy", "the wallet is stopping"));
+  for_each_index(parts.size(), books.proving_threads, [&](size_t index) {
+    if (stop.stop_requested()) return;
+    Part& part = parts[index];
+    outcomes[index] = attempt_to_answer([&] {
+      return prove_receipt(books.prover, *part.found.pool, part.key, part.found.rows, part.excerpt)
+          .map([&](const ledger::Proof& proof) { part.proof = proof; });
+    });
+  });
+  for (const Result<>& outcome : outcomes) PLEDGER_TRY(outcome);
+  return {};
 }
 
 Result<Part> read_part(const Json& stated, Located found, notes::MemberId member) {
@@ -171,40 +192,53 @@ Error Excess::error() const {
   return {"too_large", cuts_ms.size() > kMostNamed ? message + " and so on" : message};
 }
 
-Result<std::variant<Json, Excess>> make_extract(LedgerReader& reader, const proof::Prover& prover,
-                                                const notes::ViewingKey& key,
+Result<std::variant<Json, Excess>> make_extract(const Inquiry& inquiry, const OwnBooks& books,
                                                 const Selection& selection) {
-  std::vector<Part> parts;
+  const auto none = fail("not_found", "the party has no such entries");
+  const auto viewer = Viewer::of(*inquiry.head, inquiry.own_key);
+  if (!viewer) return none;
+  std::vector<ledger::Position> positions;
   std::vector<uint64_t> times_ms;
-  const auto take = [&](const wallet::SharedSeal& seal, std::span<const wallet::Finding> findings) {
-    const uint64_t time_ms = seal->header.unix_time_ms;
-    if (time_ms < selection.from_ms || time_ms >= selection.until_ms) return;
-    for (const wallet::Finding& finding : findings) {
-      auto part = select(*seal, finding, selection);
-      if (!part) continue;
-      times_ms.push_back(time_ms);
-      if (parts.size() < kMaxExtractTransactions) parts.push_back(std::move(*part));
-    }
-  };
-  PLEDGER_TRY(reader.read(key, take));
-  if (parts.empty()) return fail("not_found", "the party has no such entries");
-  if (times_ms.size() > kMaxExtractTransactions) return Excess::of(times_ms);
-  for (Part& part : parts) {
-    if (reader.stop_token().stop_requested()) return fail("busy", "the wallet is stopping");
-    const auto proof =
-        prove_receipt(prover, *part.found.pool, part.key, part.found.rows, part.excerpt);
-    PLEDGER_TRY(proof);
-    part.proof = *proof;
+  const wallet::HistoryQuery period{
+      .from_time_ms = selection.from_ms,
+      .until_time_ms = std::min(selection.until_ms, wallet::HistoryQuery::kNoEnd),
+      .with_labels = wallet::kCommittedLabel};
+  PLEDGER_TRY(each_entry(books.history, period, inquiry.head->header.end, [&](const auto& entry) {
+    if (!is_selected(entry, selection)) return;
+    if (!positions.empty() && positions.back() == entry.position) return;
+    positions.push_back(entry.position);
+    times_ms.push_back(entry.unix_time_ms);
+  }));
+  if (positions.size() > kMaxExtractTransactions) return Excess::of(times_ms);
+
+  std::vector<std::optional<wallet::KeptRow>> stored;
+  for (const ledger::Position position : positions) {
+    PLEDGER_TRY(wallet::KeptRow::load(*books.storage, position, viewer->id()).map([&](auto row) {
+      stored.push_back(std::move(row));
+    }));
   }
-  return std::variant<Json, Excess>(std::in_place_type<Json>, document_of(parts));
+  const auto rows = complete_own_rows(inquiry, positions, std::move(stored));
+  PLEDGER_TRY(rows);
+  std::vector<Part> parts;
+  std::vector<wallet::KeptRow> shown;
+  for (const wallet::KeptRow& row : *rows) {
+    std::optional<Part> part = select(*viewer, row, selection);
+    if (!part) continue;
+    parts.push_back(std::move(*part));
+    shown.push_back(row);
+  }
+  if (parts.empty()) return none;
+  PLEDGER_TRY(prove_all(parts, books, inquiry.reader.stop_token()));
+  return std::variant<Json, Excess>(
+      std::in_place_type<Json>,
+      WithRows{document_of(parts), proofs_of(*inquiry.head, shown)}.joined());
 }
 
-Result<> check_extract(LedgerReader& reader, const proof::Verifier& verifier,
+Result<> check_extract(const Locate& locate, const proof::Verifier& verifier,
                        const Json& document) {
   const Error untrue{"false_receipt", "the ledger does not hold what this extract says"};
   if (!document.is_object()) return fail("bad_document", document::kPlainObjectExpected);
-  const auto found = read_positions(document).and_then(
-      [&](const auto& positions) { return locate_all(reader, nobodys_key(), positions); });
+  const auto found = read_positions(document).and_then(locate);
   PLEDGER_TRY(found);
   const auto member = read_object(document, [&](Reader& in) {
     return member_in(in, "member", found->back().pool->registry());

@@ -5,9 +5,8 @@
 
 #include <variant>
 
-#include "disclosure/ledger_reader.h"
-#include "document/files.h"
-#include "proof/proof.h"
+#include "disclosure/locate.h"
+#include "disclosure/viewer.h"
 
 namespace pledger::disclosure {
 
@@ -32,15 +31,22 @@ struct Excess {
   Error error() const;
 };
 
+// What the maker of an extract uses of its wallet.
+struct OwnBooks {
+  ReadHistory history;
+  std::shared_ptr<wallet::Storage> storage;  // For the rows.
+  const proof::Prover& prover;
+  size_t proving_threads = 1;
+};
+
 // Makes an extract of the member's committed requests, and of what others sent to it. Fails with
 // `not_found` if there are none.
-Result<std::variant<document::Json, Excess>> make_extract(LedgerReader& reader,
-                                                          const proof::Prover& prover,
-                                                          const notes::ViewingKey& key,
+Result<std::variant<document::Json, Excess>> make_extract(const Inquiry& inquiry,
+                                                          const OwnBooks& books,
                                                           const Selection& selection);
 
 // Needs no key. Fails with `false_receipt` or `bad_document`.
-Result<> check_extract(LedgerReader& reader, const proof::Verifier& verifier,
+Result<> check_extract(const Locate& locate, const proof::Verifier& verifier,
                        const document::Json& document);
 
 }  // namespace pledger::disclosure

@@ -1,12 +1,10 @@
 #include "disclosure/full_statement.h"
 
 #include "base/overloaded.h"
-#include "contracts/pool/rules/earlier/disguises.h"
 #include "contracts/pool/wallet/balances_json.h"
 #include "contracts/pool/wallet/codes.h"
 #include "disclosure/entries.h"
 #include "document/times.h"
-#include "notes/earlier_keys.h"
 
 namespace pledger::disclosure {
 namespace {
@@ -48,7 +46,7 @@ class StatementBuilder {
 
   void add(const wallet::HistoryEntry& entry, bool is_covered, const notes::Registry& registry) {
     if (!is_covered) {
-      ++made_.later_entries;
+      ++*made_.later_entries;
       return;
     }
     made_.add_entry(entry_json(entry, registry));
@@ -75,50 +73,42 @@ class StatementBuilder {
   pool::Balances closing_;
 };
 
-// Those of one transaction in the seal of `header`. `members` is that seal or a later one.
-std::vector<wallet::HistoryEntry> entries_of(const wallet::SealView& members,
-                                             const ledger::SealHeader& header,
-                                             const wallet::Finding& finding,
+std::vector<wallet::HistoryEntry> entries_of(const Viewer& viewer, const wallet::KeptRow& row,
                                              wallet::HistoryBuilder& entries) {
-  if (const auto effects = read_effects(members, finding)) {
-    for (wallet::HistoryLine& line : pool::lines_of(*effects))
-      entries.add(header, finding.position, std::move(line));
+  const ledger::SealHeader seal{
+      .number = row.seal, .unix_time_ms = row.unix_time_ms, .format = row.scan.format};
+  if (const auto opened = viewer.open(row)) {
+    for (wallet::HistoryLine& line : pool::lines_of(opened->effects))
+      entries.add(seal, row.position, std::move(line));
   }
   return entries.take();
 }
 
 // History has one entry for all that the genesis gave a member, and a statement one for each
 // transaction. So those are read from the genesis. Returns the position at which it ends.
-Result<ledger::Position> add_genesis(LedgerReader& reader, const wallet::SealView& head,
-                                     const notes::ViewingKey& key, StatementBuilder& statement) {
-  const notes::Member* member = head.registry().find(address_of(key));
-  if (member == nullptr) return 0;
+Result<ledger::Position> add_genesis(LedgerReader& reader, const Viewer& viewer,
+                                     StatementBuilder& statement) {
   const auto genesis = reader.fetch(1);
   PLEDGER_TRY(genesis);
-  const auto earlier = earlier_keys_of(head.fields, head.registry(), key);
-  PLEDGER_TRY(earlier);
-  const notes::ViewingKey& first_key = earlier->empty() ? key : earlier->at(0);
   wallet::HistoryBuilder entries;
-  for (const auto& [row, sender] :
-       notes::Scanner(first_key, member->id).find(notes::tags_of(1, genesis->scan.rows))) {
+  const notes::Scanner scanner(viewer.first_key(), viewer.id());
+  for (const auto& [row, sender] : scanner.find(notes::tags_of(1, genesis->scan.rows))) {
     const ledger::ScanRow scan = genesis->scan.rows.at(row);
-    const wallet::Finding finding{row, sender, &scan, &genesis->detail.rows[row], &first_key};
-    for (const auto& entry : entries_of(head, genesis->header, finding, entries))
-      statement.add(entry, true, head.registry());
+    const auto kept =
+        wallet::KeptRow::of(genesis->header, {row, sender, &scan, &genesis->detail.rows[row]});
+    for (const auto& entry : entries_of(viewer, kept, entries))
+      statement.add(entry, true, viewer.pool()->registry());
   }
   return genesis->header.end;
 }
 
 auto no_such_seal() { return fail("not_found", "the ledger has no such seal"); }
 
-}  // namespace
+// A relay sees where a reading ends, so that is only ever at a multiple of this: about an hour of a
+// busy ledger.
+constexpr ledger::SealNumber kSealsBetweenEnds = 1 << 14;
 
-bool is_in_statements(const wallet::HistoryEntry& entry) {
-  const auto* own = std::get_if<wallet::Decision>(&entry.what);
-  if (!pool::is_pools(entry)) return false;
-  if (own == nullptr) return true;
-  return !key_disguised_as(pool::from_wallet(*own));
-}
+}  // namespace
 
 Result<const notes::Member*> member_shown_by(const notes::ViewingKey& key,
                                              const wallet::SealView& newest) {
@@ -135,58 +125,63 @@ Result<const notes::Member*> member_shown_by(const notes::ViewingKey& key,
   return member;
 }
 
-Result<FullStatement> make_statement(LedgerReader& reader, const notes::ViewingKey& key,
-                                     std::optional<ledger::SealNumber> through,
-                                     FullStatement::TakePart take_part) {
+Result<FullStatement> make_statement(const Inquiry& inquiry, const notes::ViewingKey& key,
+                                     const Period& period, FullStatement::TakePart take_part) {
+  const wallet::SealView& head = *inquiry.head;
+  if (period.through > head.header.number) return no_such_seal();
+  Search search{.key = key, .hides_member = true, .seal = period.through.value_or(0)};
+  const bool knows_member = !head.registry().is_abridged();
+  if (knows_member) {
+    PLEDGER_TRY(member_shown_by(key, head));
+    search.knows_keys = inquiry.head;
+  }
+  if (knows_member && period.through && !period.counts_later_entries) {
+    const ledger::SealNumber end = (*period.through / kSealsBetweenEnds + 1) * kSealsBetweenEnds;
+    search.is_enough = [end](const ledger::SealHeader& seal, auto&) { return seal.number >= end; };
+  }
+  const auto reading = Reading::finish(inquiry, std::move(search));
+  PLEDGER_TRY(reading);
+  const wallet::SealView& newest = reading->is_at_newest() ? *reading->last() : head;
+  PLEDGER_TRY(member_shown_by(key, newest));
+  const auto viewer = Viewer::of(newest, key);
+  PLEDGER_TRY(viewer);
+  const auto last = period.through ? reading->header(*period.through) : newest.header;
+  PLEDGER_TRY(last);
+
   StatementBuilder statement(std::move(take_part));
   wallet::HistoryBuilder entries;
-  ledger::SealHeader last;
-  const auto take = [&](const wallet::SharedSeal& seal, auto findings) {
-    const bool is_covered = !through || seal->header.number <= *through;
-    if (is_covered) last = seal->header;
-    for (const wallet::Finding& finding : findings) {
-      for (const auto& entry : entries_of(*seal, seal->header, finding, entries)) {
-        statement.add(entry, is_covered, seal->registry());
-      }
-    }
-  };
-  const auto newest = reader.read(key, take, /*hides_member=*/true, through.value_or(0));
-  PLEDGER_TRY(newest);
-  if (through && last.number != *through) return no_such_seal();
-  return statement.finish(key, **newest, last);
+  PLEDGER_TRY(reading->each_row([&](const wallet::KeptRow& row) {
+    for (const auto& entry : entries_of(*viewer, row, entries))
+      statement.add(entry, row.position < last->end, newest.registry());
+  }));
+  return statement.finish(key, newest, *last).map([&](FullStatement made) {
+    if (!reading->is_at_newest()) made.later_entries.reset();
+    return made;
+  });
 }
 
-Result<FullStatement> make_own_statement(LedgerReader& reader, const OwnHistory& history,
-                                         const notes::ViewingKey& key,
+Result<FullStatement> make_own_statement(const Inquiry& inquiry, const ReadHistory& history,
                                          std::optional<ledger::SealNumber> through,
                                          FullStatement::TakePart take_part) {
-  constexpr size_t kEntriesInAPage = 1000;
-  const wallet::SealView& head = *history.head;
+  const wallet::SealView& head = *inquiry.head;
   ledger::SealHeader last = head.header;
   if (through > last.number) return no_such_seal();
   if (through && through != last.number) {
-    const auto seal = reader.fetch(*through);
+    const auto seal = inquiry.reader.fetch(*through);
     PLEDGER_TRY(seal);
     last = seal->header;
   }
-  PLEDGER_TRY(member_shown_by(key, head));
+  PLEDGER_TRY(member_shown_by(inquiry.own_key, head));
   StatementBuilder statement(std::move(take_part));
-  const auto genesis_end = add_genesis(reader, head, key, statement);
+  const auto genesis_end = Viewer::of(head, inquiry.own_key).and_then([&](const Viewer& viewer) {
+    return add_genesis(inquiry.reader, viewer, statement);
+  });
   PLEDGER_TRY(genesis_end);
-  wallet::HistoryQuery query{.newest_first = false, .limit = kEntriesInAPage};
-  for (bool has_more = true; has_more;) {
-    const auto page = history.read(query);
-    PLEDGER_TRY(page);
-    has_more = page->size() == query.limit;
-    for (const wallet::HistoryEntry& entry : *page) {
-      query.from_sequence = entry.sequence + 1;
-      has_more &= entry.position < head.header.end;
-      if (entry.position >= *genesis_end && entry.position < head.header.end &&
-          is_in_statements(entry))
-        statement.add(entry, entry.position < last.end, head.registry());
-    }
-  }
-  return statement.finish(key, head, last);
+  PLEDGER_TRY(each_entry(history, {}, head.header.end, [&](const wallet::HistoryEntry& entry) {
+    if (entry.position >= *genesis_end)
+      statement.add(entry, entry.position < last.end, head.registry());
+  }));
+  return statement.finish(inquiry.own_key, head, last);
 }
 
 }  // namespace pledger::disclosure

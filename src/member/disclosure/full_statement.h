@@ -2,34 +2,29 @@
 // ledger, so whoever has both makes it again and sees any entry that was left out or changed.
 #pragma once
 
-#include "disclosure/ledger_reader.h"
+#include "disclosure/reading.h"
 #include "disclosure/statement_file.h"
-#include "wallet/history/history.h"
+#include "disclosure/viewer.h"
 
 namespace pledger::disclosure {
-
-// Serials are not, though a copy that was upgraded after another has that one's in its history.
-bool is_in_statements(const wallet::HistoryEntry& entry);
 
 // Fails with `not_a_member` unless the key shows all of a member's history, as of `newest`.
 Result<const notes::Member*> member_shown_by(const notes::ViewingKey& key,
                                              const wallet::SealView& newest);
 
-// Up to the newest seal, unless `through` names one. Fails with `not_a_member` or `not_found`.
-Result<FullStatement> make_statement(LedgerReader& reader, const notes::ViewingKey& key,
-                                     std::optional<ledger::SealNumber> through,
-                                     FullStatement::TakePart take_part = {});
-
-// What a wallet has stored of its own member. `read` blocks.
-struct OwnHistory {
-  wallet::SharedSeal head;
-  std::function<Result<std::vector<wallet::HistoryEntry>>(const wallet::HistoryQuery&)> read;
+struct Period {
+  std::optional<ledger::SealNumber> through;  // Or else up to the newest seal.
+  bool counts_later_entries = true;           // That takes a reading to the newest.
 };
 
-// The same statement, from the store. It asks `reader` only for the genesis, and an earlier seal
-// that `through` names.
-Result<FullStatement> make_own_statement(LedgerReader& reader, const OwnHistory& history,
-                                         const notes::ViewingKey& key,
+// It reads the ledger from where its last reading with this key ended. Fails with `not_a_member`,
+// `not_found` or kStillReading.
+Result<FullStatement> make_statement(const Inquiry& inquiry, const notes::ViewingKey& key,
+                                     const Period& period, FullStatement::TakePart take_part = {});
+
+// The same statement of the wallet's own member, from its history. It asks the ledger only for the
+// genesis, and an earlier seal that `through` names.
+Result<FullStatement> make_own_statement(const Inquiry& inquiry, const ReadHistory& history,
                                          std::optional<ledger::SealNumber> through,
                                          FullStatement::TakePart take_part = {});
 

@@ -108,7 +108,9 @@ Result<> check_receipt(const Locate& locate, const proof::Verifier& verifier,
   if (check_kind(document, kPaymentWithIdKind)) indices.push_back(index_in(document));
   const Result<Located> found = read_document(document, kind_of_receipt(document), [](Reader& in) {
                                   return in.integer("position");
-                                }).and_then(locate);
+                                }).and_then([&](ledger::Position position) {
+    return locate({&position, 1}).map([](const auto& all) { return all.front(); });
+  });
   PLEDGER_TRY(found);
   const pool::State& pool = *found->pool;
   Json respelt = document;

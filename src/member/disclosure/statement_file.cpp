@@ -92,10 +92,12 @@ Result<FullStatement> read_statement(std::string_view text) {
 Result<FullStatement> read_statement_answer(std::string_view text) {
   FullStatement statement;
   Json answer = parse_moving_entries(text, 3, statement);
-  if (!answer.is_object() || !answer["later_entries"].is_number_unsigned()) {
+  if (!answer.is_object() || !answer.contains("later_entries")) {
     return fail("bad_document", "the answer holds no statement");
   }
-  statement.later_entries = answer["later_entries"];
+  const Json& later = answer["later_entries"];
+  statement.later_entries =
+      later.is_number_unsigned() ? std::optional(later.get<size_t>()) : std::nullopt;
   return with_head(std::move(statement), std::move(answer["statement"]));
 }
 

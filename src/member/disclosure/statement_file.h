@@ -15,7 +15,8 @@ struct FullStatement {
   Json head;                         // The document without its entries.
   std::vector<std::string> entries;  // Parts of a list's text, without its brackets.
   size_t entry_count = 0;
-  size_t later_entries = 0;  // Those that the ledger holds beyond the statement's seal.
+  // Those that the ledger holds beyond the statement's seal. None if it was not read to its end.
+  std::optional<size_t> later_entries = 0;
 
   // If set, it takes each part of `entries` once that is complete, so only the last one stays.
   using TakePart = std::function<void(std::string)>;

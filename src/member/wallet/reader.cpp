@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "wallet/history/own_rows.h"
+#include "wallet/history/kept_row.h"
 
 namespace pledger::wallet {
 namespace {
@@ -77,7 +77,8 @@ std::vector<HistoryLine> Reader::read(const SealView& seal, Finding finding) {
     }
     auto lines = contract->read(seal, finding, made ? std::optional(made->draft) : std::nullopt);
     if (!lines) continue;
-    if (!lines->empty() && !is_rereading_) save_if_own(seal, finding);
+    // After a recovery too, since the root above a light wallet's row may be one that was lost.
+    if (!lines->empty()) KeptRow::of(seal.header, finding).save(parts_.store);
     return std::move(*lines);
   }
   // Any contract can copy a tag, so most such rows mean nothing. But the relations of this
@@ -107,15 +108,10 @@ void Reader::read_again(const SealView& seal, std::span<const Finding> findings)
     return;
   }
   for (size_t row = 0; row < rows.size(); ++row) {
-    if (!rows[row].empty()) save_if_own(seal, findings[row]);
+    // The history that differed has gone with its rows, and one may have had this position.
+    if (!rows[row].empty()) KeptRow::of(seal.header, findings[row]).save(parts_.store);
     record(seal, findings[row], std::move(rows[row]));
   }
-}
-
-void Reader::save_if_own(const SealView& seal, const Finding& finding) {
-  if (finding.sender != follower_->self()->id) return;
-  OwnRows{seal.header.unix_time_ms, *finding.scan, *finding.detail}.save(parts_.store,
-                                                                         finding.position);
 }
 
 // The row may answer a pending request. Under a later root the ledger would take that one again.

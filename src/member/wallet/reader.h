@@ -33,7 +33,6 @@ class Reader final : public Listener {
  private:
   std::vector<HistoryLine> read(const SealView& seal, Finding finding);
   void read_again(const SealView& seal, std::span<const Finding> findings);
-  void save_if_own(const SealView& seal, const Finding& finding);
   void stop_at(ledger::Position position);
   Book::Source source_of(const SealView& seal, const Finding& finding,
                          std::span<const HistoryLine> lines) const;

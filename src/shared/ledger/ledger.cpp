@@ -13,6 +13,7 @@
 #include "ledger/outline.h"
 #include "ledger/period_end.h"
 #include "ledger/recent_keys.h"
+#include "ledger/seal_index.h"
 #include "ledger/spends.h"
 #include "ledger/starts.h"
 #include "ledger/state_copies.h"
@@ -400,6 +401,10 @@ std::optional<Sealed> Ledger::seal(LogPoint closed_at, uint64_t unix_time_ms, bo
   if (next_seal.has_acts() && next_seal.format() != Format::v1 && head().number > 0) {
     state_->date_unsealed_acts(header.unix_time_ms);
     if (next_seal.format() >= Format::v3) state_->note_former_governors();
+  }
+  if (next_seal.format() >= Format::v4) {
+    for (const FieldChange& change : index_changes(sealed_fields(), header.number, header.previous))
+      record(change);
   }
   const auto [changes, running_sums] = state_->close_fields(header.unix_time_ms);
   SealFiles files = next_seal.close(header, head().outlines, changes, running_sums, state_before);

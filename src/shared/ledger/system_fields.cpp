@@ -5,6 +5,7 @@
 #include "ledger/act_times.h"
 #include "ledger/coded_history.h"
 #include "ledger/seal.h"
+#include "ledger/seal_index.h"
 #include "ledger/validator_set.h"
 #include "ledger/wanted_format.h"
 
@@ -23,6 +24,7 @@ bool is_understood(std::string_view field, ByteView value) {
   if (field == kValidatorChangesField) return is_a<ValidatorChange>(value) || is_a<CallOff>(value);
   if (field == kSetUpdatesField) return is_a<SignedUpdate>(value);
   if (field == kEpochField) return is_a<EpochStart>(value);
+  if (field == kSealIndexField) return is_a<IndexList>(value);
   if (field == kVotersField) return is_a<Voters>(value);
   return true;
 }

@@ -97,4 +97,12 @@ Result<Fetched> open_fetched(const crypto::Key& reply_key, ByteView envelope) {
   return plain_reply(reply_key, envelope).and_then(decode_fetched);
 }
 
+Bytes encrypt_block(const crypto::Key& reply_key, const BlockHeaders& block) {
+  return reply_envelope(reply_key, encode_block_headers(block));
+}
+
+Result<BlockHeaders> open_block(const crypto::Key& reply_key, ByteView envelope) {
+  return plain_reply(reply_key, envelope).and_then(decode_before_zeros<BlockHeaders>);
+}
+
 }  // namespace pledger::protocol

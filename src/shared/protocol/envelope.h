@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/result.h"
+#include "protocol/block_headers.h"
 #include "protocol/call.h"
 
 namespace pledger::protocol {
@@ -34,5 +35,7 @@ Bytes encrypt_reply(const crypto::Key& reply_key, const Reply& reply);
 Result<Reply> open_reply(const crypto::Key& reply_key, ByteView envelope);
 Bytes encrypt_fetched(const crypto::Key& reply_key, Fetch::Kind kind, const Fetched& fetched);
 Result<Fetched> open_fetched(const crypto::Key& reply_key, ByteView envelope);
+Bytes encrypt_block(const crypto::Key& reply_key, const BlockHeaders& block);
+Result<BlockHeaders> open_block(const crypto::Key& reply_key, ByteView envelope);
 
 }  // namespace pledger::protocol

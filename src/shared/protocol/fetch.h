@@ -16,12 +16,14 @@ struct Fetch {
     // Every wallet sends one after each verdict, so that a validator cannot tell light ones from
     // the rest. It is held until the position is sealed, for kLongestPathHold at most.
     path,
+    // From format 4. `position` is the number of a block of seals, and the reply is a BlockHeaders.
+    block,
   };
 
   Kind kind = Kind::row;
   ledger::Position position = 0;
 };
-constexpr Fetch::Kind last_value(Fetch::Kind) { return Fetch::Kind::path; }
+constexpr Fetch::Kind last_value(Fetch::Kind) { return Fetch::Kind::block; }
 
 inline constexpr Duration kRowReplyDelay = std::chrono::milliseconds(20);
 inline constexpr Duration kLongestPathHold = std::chrono::seconds(1);
@@ -31,7 +33,7 @@ constexpr size_t levels_of(Fetch::Kind kind) {
   return kind == Fetch::Kind::row ? ledger::kTreeDepth : 16;
 }
 
-// The only reply to a Fetch. A validator that can serve nothing gives one that is all zero.
+// The reply to a row or a path. A validator that can serve nothing gives one that is all zero.
 struct Fetched {
   ledger::Position first = 0;  // The oldest whose row, and whose seal's summary, it serves.
   ledger::Position end = 0;    // Of its newest seal.

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "ledger/seal_index.h"
 #include "ledger/starts.h"
 #include "validator/recovery/testimony.h"
 #include "validator/testing/false_nullifiers.h"
@@ -208,7 +209,8 @@ bool Oracle::is_allowed(const ledger::FieldChange& change, const ledger::Seal& s
   }
   if (field == ledger::kGovernorsField || field == ledger::kFormatField) return false;
   return field == ledger::kStartsField || field == ledger::kEpochField ||
-         field == ledger::kStateSealField || !seal.scan.acts.empty();
+         field == ledger::kStateSealField || field == ledger::kSealIndexField ||
+         !seal.scan.acts.empty();
 }
 
 std::optional<std::string> Oracle::flaw_in(const ledger::Seal& seal) const {

@@ -45,9 +45,18 @@ bool is_recorded(const State& state, const notes::ViewingKey& key, const Rows& r
 // The tags say who sent the transaction, as they do for a wallet.
 bool is_recorded(const State& state, const notes::ViewingKey& key, const Rows& rows,
                  const Excerpt& claim) {
-  notes::Scanner scanner(key, claim.member);
-  scanner.meet(state.registry());
-  const auto found = scanner.search().channels_of(rows.scan);
+  notes::RowSearch search;
+  search.add({claim.member, claim.member}, notes::Channel::own(key).tag_key());
+  const notes::Member* sender =
+      claim.received.empty() ? nullptr : state.registry().find(claim.received.front().from);
+  if (sender != nullptr && may_deal(*sender, state.registry().members().at(claim.member))) {
+    for (notes::KeyNumber number = 0; number <= sender->key_number(); ++number) {
+      if (const auto from =
+              notes::Channel::from(sender->id, sender->keys_at(number), key, claim.member))
+        search.add({sender->id, claim.member}, from->tag_key());
+    }
+  }
+  const auto found = search.channels_of(rows.scan);
   return std::ranges::any_of(found, [&](const notes::ChannelEnds& ends) {
     const auto effects =
         ends.sender == claim.member

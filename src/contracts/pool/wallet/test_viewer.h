@@ -46,7 +46,7 @@ class Viewer final : public Listener {
   void on_seal(const SealView& seal, std::span<const Finding> findings) override {
     ++seals_seen;
     if (!findings.empty()) store.when_durable([] {});
-    for (const auto& [position, sender, scan, detail, row_key] : findings) {
+    for (const auto& [position, sender, scan, detail, row_key, leaf, root] : findings) {
       const notes::MemberId self = follower->self()->id;
       const auto effects =
           made(*scan)      ? attempts.at(scan->leaf)

@@ -2,22 +2,21 @@
 #include <future>
 #include <thread>
 
+#include "base/cores.h"
 #include "contracts/pool/wallet/codes.h"
-#include "contracts/pool/wallet/state_of.h"
 #include "disclosure/api/plugin.h"
 #include "disclosure/extract.h"
 #include "disclosure/full_statement.h"
 #include "disclosure/receipt.h"
-#include "notes/earlier_keys.h"
 #include "proof/mock.h"
 #include "service/api/download.h"
 #include "service/api/member_names.h"
 #include "service/api/orders.h"
-#include "wallet/history/own_rows.h"
 
 namespace pledger::service {
 namespace {
 
+using disclosure::Inquiry;
 using disclosure::Json;
 using disclosure::LedgerReader;
 using Entries = std::vector<wallet::HistoryEntry>;
@@ -30,21 +29,47 @@ notes::ViewingKey own_key(const Context& context) {
   return notes::viewing_key(notes::spending_key(context.setup.seed));
 }
 
-// Answers with `work(reader)`.
+// How long the caller lets a reading of the ledger go on before it wants to hear of its progress.
+std::optional<Duration> read_patience(Input& query) {
+  return query.has("wait") ? std::optional(read_wait(query)) : std::nullopt;
+}
+
+Result<std::optional<Duration>> patience_of(const Call& call) {
+  Input query = query_of(call);
+  const std::optional<Duration> patience = read_patience(query);
+  return query.check().map([&] { return patience; });
+}
+
+// Answers with `work(inquiry)`, as of the wallet's present head.
 template <class Work>
-Result<> read_ledger(Context& context, const Call::Ptr& call, Work work) {
+Result<> inquire_now(Context& context, const Call::Ptr& call, std::optional<Duration> patience,
+                     Work work) {
   if (!context.setup.endpoints)
     return fail("ledger_unreachable", "this wallet has no way to read the ledger again");
   const disclosure::Source source{context.setup.validators, context.setup.endpoints,
                                   context.setup.hosting.value_or(Hosting()).book_reading};
-  auto read = [source, work = std::move(work)](std::stop_token stop) mutable {
-    LedgerReader reader(source, std::move(stop));
-    return work(reader);
-  };
+  return context.slow_calls.run(
+      call,
+      [source, patience, work = std::move(work), head = context.wallet.follower().head(),
+       folder = context.setup.data / "readings",
+       key = own_key(context)](std::stop_token stop) mutable -> Result<net::HttpReply> {
+        LedgerReader reader(source, std::move(stop), patience);
+        Result<net::HttpReply> reply = work(Inquiry{reader, head, folder, key});
+        if (reply || reply.error().code != disclosure::kStillReading) return reply;
+        const ledger::Position read = reader.records_read();
+        return json_reply({{"records_read", read}, {"records", std::max(read, head->header.end)}},
+                          202);
+      });
+}
+
+// The same, once the wallet has all that had committed before the call.
+template <class Work>
+Result<> inquire(Context& context, const Call::Ptr& call, std::optional<Duration> patience,
+                 Work work) {
   // In an outage a reader would hold its thread for a minute.
   return with_fresh_seal(context, call,
-                         [&context, call, read = std::move(read)](const wallet::SealView&) mutable {
-                           return context.slow_calls.run(call, std::move(read));
+                         [&context, call, patience, work = std::move(work)](const auto&) mutable {
+                           return inquire_now(context, call, patience, std::move(work));
                          });
 }
 
@@ -84,7 +109,8 @@ net::HttpReply rest_of_statement(const Call::Ptr& call, const disclosure::FullSt
   std::string text(call->is_answered() ? "" : kStatementStart);
   for (const std::string& part : made.entries) text += part;
   text += "\n]," + made.head.dump().substr(1);
-  text += R"(,"later_entries":)" + std::to_string(made.later_entries) + "}\n";
+  text += R"(,"later_entries":)";
+  text += (made.later_entries ? std::to_string(*made.later_entries) : "null") + "}\n";
   return net::make_reply(200, "application/json", text);
 }
 
@@ -109,54 +135,30 @@ auto history_reader(Context& context) {
   };
 }
 
-Result<> make_own_statement(Context& context, const Call::Ptr& call, std::optional<uint64_t> seal) {
-  return read_ledger(context, call,
-                     [call, read = history_reader(context), seal, key = own_key(context),
-                      head = context.wallet.follower().head()](LedgerReader& reader) {
-                       const disclosure::OwnHistory history{
-                           head, std::bind_front(read, reader.stop_token())};
-                       return disclosure::make_own_statement(reader, history, key, seal,
-                                                             sender_to(call, reader.stop_token()))
-                           .map(std::bind_front(rest_of_statement, call));
-                     });
-}
-
-// Whatever the wallet's own seal can refute is refused now, before a long reply begins.
-Result<> make_anothers_statement(Context& context, const Call::Ptr& call,
-                                 const notes::ViewingKey& key, std::optional<uint64_t> seal) {
-  const wallet::SealView& head = *context.wallet.follower().head();
-  if (seal > head.header.number) return fail("not_found", "the ledger has no such seal");
-  if (!head.registry().is_abridged()) PLEDGER_TRY(disclosure::member_shown_by(key, head));
-  return read_ledger(context, call, [call, key, seal](LedgerReader& reader) {
-    return disclosure::make_statement(reader, key, seal, sender_to(call, reader.stop_token()))
-        .map(std::bind_front(rest_of_statement, call));
-  });
-}
-
 Result<> make_statement(Context& context, const Call::Ptr& call) {
+  Input query = query_of(*call);
+  const std::optional<Duration> patience = read_patience(query);
+  const bool counts_later = query.number("later_entries", 0, 1).value_or(1) == 1;
+  PLEDGER_TRY(query.check());
   Input input = body_of(*call);
   const std::optional<std::string> text = input.optional_text("viewing_key");
-  const std::optional<uint64_t> seal = input.number("seal", 1, INT64_MAX);
+  const disclosure::Period period{input.number("seal", 1, INT64_MAX), counts_later};
   PLEDGER_TRY(input.check());
   std::optional<notes::ViewingKey> key;
   if (text)
     PLEDGER_TRY(notes::import_viewing_key(*text).map([&](const auto& read) { key = read; }));
+  const auto make = [call, key, period, read = history_reader(context)](const Inquiry& inquiry) {
+    const std::stop_token& stop = inquiry.reader.stop_token();
+    return (key ? disclosure::make_statement(inquiry, *key, period, sender_to(call, stop))
+                : make_own_statement(inquiry, std::bind_front(read, stop), period.through,
+                                     sender_to(call, stop)))
+        .map(std::bind_front(rest_of_statement, call));
+  };
   context.fresh_seal.await(kPatienceForSeal,
-                           then_or_error(context, call, [&context, call, key, seal] {
-                             return key ? make_anothers_statement(context, call, *key, seal)
-                                        : make_own_statement(context, call, seal);
+                           then_or_error(context, call, [&context, call, patience, make] {
+                             return inquire(context, call, patience, make);
                            }));
   return {};
-}
-
-// The key that the member had when it made this row.
-notes::ViewingKey key_of_row(const ledger::ScanRow& row, const notes::ViewingKey& key,
-                             const notes::EarlierKeys& earlier_keys) {
-  for (const auto& [number, earlier] : earlier_keys) {
-    const notes::TagKey tag_key = notes::Channel::own(earlier).tag_key();
-    if (notes::tag_of(tag_key, row.delivery.salt) == row.delivery.own_tag) return earlier;
-  }
-  return key;
 }
 
 net::HttpReply receipt_reply(const Json& receipt) {
@@ -164,35 +166,43 @@ net::HttpReply receipt_reply(const Json& receipt) {
       {{"receipt", receipt}, {"does_not_prove", disclosure::what_is_not_proved(receipt)}});
 }
 
-Result<> prove_receipt(Context& context, const Call::Ptr& call, const wallet::RequestState& state) {
-  const wallet::SealView& head = *context.wallet.follower().head();
-  const auto earlier = earlier_keys_of(head.fields, head.registry(), own_key(context));
-  PLEDGER_TRY(earlier);
-  const auto reply = [key = own_key(context), earlier, state](const disclosure::Located& located) {
+Result<> prove_receipt(Context& context, const Call::Ptr& call, std::optional<Duration> patience,
+                       const wallet::RequestState& state) {
+  const wallet::SharedSeal& head = context.wallet.follower().head();
+  const auto viewer = disclosure::Viewer::of(*head, own_key(context));
+  PLEDGER_TRY(viewer);
+  const auto reply = [viewer = *viewer, head,
+                      state](const wallet::KeptRow& row) -> Result<net::HttpReply> {
+    const auto opened = viewer.open(row);
+    if (!opened) return fail("not_found", "this request is not in a transaction of the pool's");
     return disclosure::make_receipt(
-               located, proof::MockProver(), key_of_row(located.rows.scan, key, *earlier),
+               disclosure::Located::of(row, viewer.pool()), proof::MockProver(), opened->key,
                pool::from_wallet(wallet::Decision{state.request, *state.outcome}))
-        .map(receipt_reply);
-  };
-  const auto rows = wallet::OwnRows::load(context.wallet.store(), state.position);
-  PLEDGER_TRY(rows);
-  if (!*rows) {
-    return read_ledger(
-        context, call,
-        [reply, key = own_key(context), position = state.position](LedgerReader& reader) {
-          return disclosure::locate(reader, key, position).and_then(reply);
+        .map([&](Json receipt) {
+          return receipt_reply(
+              disclosure::WithRows{std::move(receipt), disclosure::proofs_of(*head, {&row, 1})}
+                  .joined());
         });
+  };
+  const auto stored = wallet::KeptRow::load(context.wallet.store(), state.position, viewer->id());
+  PLEDGER_TRY(stored);
+  if (disclosure::is_complete(*head, *stored)) {
+    return context.slow_calls.run(
+        call, [reply, row = **stored](const std::stop_token&) { return reply(row); },
+        context.setup.hosting.value_or(Hosting()).receipts);
   }
-  const disclosure::Located located{state.position,
-                                    {(*rows)->scan, (*rows)->detail},
-                                    (*rows)->unix_time_ms,
-                                    pool::state_of(*context.wallet.follower().head())};
-  return context.slow_calls.run(
-      call, [reply, located](const std::stop_token&) { return reply(located); },
-      context.setup.hosting.value_or(Hosting()).receipts);
+  return inquire(
+      context, call, patience,
+      [reply, stored = *stored, position = state.position](const Inquiry& inquiry) {
+        return complete_own_rows(inquiry, {&position, 1}, {stored}).and_then([&](const auto& rows) {
+          return reply(rows.front());
+        });
+      });
 }
 
 Result<> make_receipt(Context& context, const Call::Ptr& call) {
+  const auto patience = patience_of(*call);
+  PLEDGER_TRY(patience);
   Input input = body_of(*call);
   const auto name = read_name(context, input);
   PLEDGER_TRY(name);
@@ -206,17 +216,31 @@ Result<> make_receipt(Context& context, const Call::Ptr& call) {
   }
   if (!*found || !(*found)->outcome)
     return fail("not_found", "no such request has been committed or refused");
-  context.wallet.when_current(then_or_error(context, call, [&context, call, state = **found] {
-    return prove_receipt(context, call, state);
-  }));
+  context.wallet.when_current(
+      then_or_error(context, call, [&context, call, patience, state = **found] {
+        return prove_receipt(context, call, *patience, state);
+      }));
   return {};
 }
 
-Result<> check_receipt(Context& context, const Call::Ptr& call) {
-  return read_ledger(context, call, [receipt = json_in(*call)](LedgerReader& reader) {
-    return disclosure::check_receipt(locate_as_stranger(reader), proof::MockVerifier(), receipt)
-        .map([&] { return receipt_reply(receipt); });
+// `check` is check_receipt or check_extract.
+template <class Check, class Reply>
+Result<> check_document(Context& context, const Call::Ptr& call, Check check, Reply reply) {
+  return patience_of(*call).and_then([&](std::optional<Duration> patience) {
+    return inquire(context, call, patience, [call, check, reply](const Inquiry& inquiry) {
+      const Json document = json_in(*call);
+      return disclosure::WithRows::split(document)
+          .and_then([&](const disclosure::WithRows& parts) {
+            return check(std::bind_front(disclosure::locate_all, inquiry, parts.rows),
+                         proof::MockVerifier(), parts.document);
+          })
+          .map([&] { return reply(document); });
+    });
   });
+}
+
+Result<> check_receipt(Context& context, const Call::Ptr& call) {
+  return check_document(context, call, disclosure::check_receipt, receipt_reply);
 }
 
 net::HttpReply extract_reply(const std::variant<Json, disclosure::Excess>& made) {
@@ -228,6 +252,8 @@ net::HttpReply extract_reply(const std::variant<Json, disclosure::Excess>& made)
 }
 
 Result<> make_extract(Context& context, const Call::Ptr& call) {
+  const auto patience = patience_of(*call);
+  PLEDGER_TRY(patience);
   Input input = body_of(*call);
   disclosure::Selection selection{input.time_ms("from").value_or(0),
                                   input.time_ms("until").value_or(UINT64_MAX), std::nullopt};
@@ -241,31 +267,37 @@ Result<> make_extract(Context& context, const Call::Ptr& call) {
                     })
                     .map([&](notes::MemberId id) { selection.counterparty = id; }));
   }
-  return read_ledger(context, call, [selection, key = own_key(context)](LedgerReader& reader) {
-    return disclosure::make_extract(reader, proof::MockProver(), key, selection).map(extract_reply);
-  });
+  // The threads give way to the clerks' proofs, but not to those of a host's other members.
+  const size_t threads = context.setup.hosting ? 1 : std::max<size_t>(usable_cores() / 2, 1);
+  return inquire(context, call, *patience,
+                 [selection, threads, read = history_reader(context),
+                  storage = context.wallet.store().storage()](const Inquiry& inquiry) {
+                   const proof::MockProver prover;
+                   const disclosure::OwnBooks books{
+                       std::bind_front(read, inquiry.reader.stop_token()), storage, prover,
+                       threads};
+                   return disclosure::make_extract(inquiry, books, selection).map(extract_reply);
+                 });
 }
 
 Result<> check_extract(Context& context, const Call::Ptr& call) {
-  return read_ledger(context, call, [call](LedgerReader& reader) {
-    const Json extract = json_in(*call);
-    return disclosure::check_extract(reader, proof::MockVerifier(), extract).map([&] {
-      return json_reply({{"extract", extract}});
-    });
-  });
+  return check_document(context, call, disclosure::check_extract,
+                        [](const Json& extract) { return json_reply({{"extract", extract}}); });
 }
+
+Route may_read(Route route) { return repeatable(with_query(std::move(route))); }
 
 class Disclosure final : public Plugin {
  public:
   Routes routes() const override {
     return {
         without_body({"POST", "/v1/disclosure/viewing-key", Role::administer, give_viewing_key}),
-        repeatable({"POST", "/v1/disclosure/statements", Role::view, make_statement}),
-        repeatable({"POST", "/v1/disclosure/receipts", Role::view, make_receipt}),
-        repeatable({"POST", "/v1/disclosure/receipt-checks", Role::view, check_receipt}),
-        repeatable({"POST", "/v1/disclosure/extracts", Role::view, make_extract}),
-        repeatable({"POST", "/v1/disclosure/extract-checks", Role::view, check_extract,
-                    kMaxExtractBytes})};
+        may_read({"POST", "/v1/disclosure/statements", Role::view, make_statement}),
+        may_read({"POST", "/v1/disclosure/receipts", Role::view, make_receipt}),
+        may_read({"POST", "/v1/disclosure/receipt-checks", Role::view, check_receipt}),
+        may_read({"POST", "/v1/disclosure/extracts", Role::view, make_extract}),
+        may_read({"POST", "/v1/disclosure/extract-checks", Role::view, check_extract,
+                  kMaxExtractBytes})};
   }
 };
 

@@ -121,7 +121,8 @@ Result<Bytes> ApiClient::call_for_text(const std::string& method, const std::str
                                        const json& body) const {
   auto response = send_json(method, target, body);
   PLEDGER_TRY(response);
-  if (response->status != 200) return read_response(*response).map([](auto&&) { return Bytes(); });
+  if (response->status / 100 != 2)
+    return read_response(*response).map([](auto&&) { return Bytes(); });
   return std::move(response->body);
 }
 

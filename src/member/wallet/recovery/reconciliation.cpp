@@ -5,7 +5,7 @@
 #include <ranges>
 
 #include "base/check.h"
-#include "wallet/history/own_rows.h"
+#include "wallet/history/kept_row.h"
 
 namespace pledger::wallet {
 namespace {
@@ -206,7 +206,7 @@ Result<> Reconciliation::drop_unchecked_history() {
   PLEDGER_TRY(entries);
   std::vector<RequestState> answers;
   for (const HistoryEntry& entry : *entries) {
-    store.erase(OwnRows::kTable, ordered_key(entry.position));
+    KeptRow::erase(store, entry.position);
     if (std::holds_alternative<Opening>(entry.what)) continue;
     const bool is_own = std::holds_alternative<Decision>(entry.what);
     unverified_.add(

@@ -160,12 +160,17 @@ void Applier::apply(const SharedSeal& seal, std::span<const FoundRow> found) {
 
 void Applier::tell(const SharedSeal& seal, std::span<const FoundRow> found) {
   std::vector<Finding> findings;
+  std::vector<KeptLeaf> leaves;
+  leaves.reserve(found.size());
   for (const FoundRow& row : found) {
+    leaves.push_back(KeptLeaf::in(taken_->tree, row.position, row.siblings));
     findings.push_back({.position = row.position,
                         .sender = row.sender,
                         .scan = &row.scan,
                         .detail = row.detail ? &*row.detail : nullptr,
-                        .key = &keyring_.keys().at(row.key_number)});
+                        .key = &keyring_.keys().at(row.key_number),
+                        .leaf = &leaves.back(),
+                        .later_root = taken_->header.number});
   }
   head_ = seal;
   at_hand_ = found;

@@ -12,6 +12,8 @@
 
 namespace pledger::wallet {
 
+struct KeptLeaf;
+
 // A row whose tag names the member. It may be of any contract, so pass over one that does not open.
 struct Finding {
   ledger::Position position = 0;
@@ -21,6 +23,9 @@ struct Finding {
   // every finding.
   const ledger::DetailRow* detail = nullptr;
   const notes::ViewingKey* key = nullptr;  // The one that the member had when the row was made.
+  // Its place in the tree, under the root of the seal at hand or of `later_root`.
+  const KeptLeaf* leaf = nullptr;
+  std::optional<ledger::SealNumber> later_root{};
 };
 
 // A wallet's reader, or a viewer.

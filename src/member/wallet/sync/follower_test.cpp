@@ -1,5 +1,6 @@
 #include "contracts/pool/rules/key_control.h"
 #include "contracts/pool/wallet/test_viewer.h"
+#include "ledger/seal_index.h"
 #include "wallet/sync/feed.h"
 
 namespace pledger::wallet {
@@ -168,7 +169,10 @@ TEST_F(FollowerTest, SizeAndStartDoNotFollowTheLedger) {
   const size_t young_size = storage->size_bytes();
   add_strangers(3000, 2);
   expect_complete(*viewer, kMill);
-  EXPECT_LT(storage->size_bytes(), young_size + 1000);
+  // The ledger's own state has an index of its seals, whose size SealIndex's tests bound.
+  const ledger::Fields& fields = viewer->follower->head()->fields;
+  const size_t index_size = encoded_size(fields.entries(ledger::kSystem, ledger::kSealIndexField));
+  EXPECT_LT(storage->size_bytes() - index_size, young_size + 1000);
 
   viewer.reset();
   viewer = open(kMill, storage);

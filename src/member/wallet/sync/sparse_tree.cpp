@@ -35,12 +35,36 @@ std::vector<LateNode> late_nodes_in_gap(const TreeStep& last, ledger::Position f
 KeptLeaf KeptLeaf::in(const TreeStep& step, ledger::Position position,
                       std::span<const ledger::TreeHash> lowest) {
   KeptLeaf leaf{position, step.frontier().size};
+  std::optional<NodeId> partly_filled;
   for (size_t level = 0; level < ledger::kTreeDepth; ++level) {
     const NodeId sibling = NodeId::above(position, level).sibling();
-    if (!step.is_complete(sibling)) continue;
-    leaf.siblings.push_back(level < lowest.size() ? lowest[level] : step.complete_node(sibling));
+    if (step.is_complete(sibling)) {
+      leaf.siblings.push_back(level < lowest.size() ? lowest[level] : step.complete_node(sibling));
+    } else if (sibling.begin() < leaf.tree_size) {
+      partly_filled = sibling;
+    }
   }
+  if (partly_filled) leaf.siblings.push_back(step.open_node(*partly_filled));
   return leaf;
+}
+
+std::optional<ledger::TreePath> KeptLeaf::first_path() const {
+  ledger::TreePath path;
+  std::vector<size_t> levels;  // Of `siblings`.
+  std::optional<size_t> partly_filled;
+  for (size_t level = 0; level < ledger::kTreeDepth; ++level) {
+    const NodeId sibling = NodeId::above(position, level).sibling();
+    path[level] = ledger::empty_subtree(level);
+    if (sibling.end() <= tree_size) {
+      levels.push_back(level);
+    } else if (sibling.begin() < tree_size) {
+      partly_filled = level;
+    }
+  }
+  if (partly_filled) levels.push_back(*partly_filled);
+  if (position >= tree_size || levels.size() != siblings.size()) return std::nullopt;
+  for (size_t at = 0; at < levels.size(); ++at) path[levels[at]] = siblings[at];
+  return path;
 }
 
 Result<> SparseTree::load() {

@@ -22,7 +22,12 @@ std::vector<LateNode> late_nodes_in_gap(const TreeStep& last, ledger::Position f
 struct KeptLeaf {
   ledger::Position position = 0;
   uint64_t tree_size = 0;
-  std::vector<ledger::TreeHash> siblings;  // Those complete at `tree_size`, from level 0 up.
+  // Those complete at `tree_size`, from level 0 up. Then the one that was partly filled, if any,
+  // which releases before 0.7 left out.
+  std::vector<ledger::TreeHash> siblings;
+
+  // Its path under the root at `tree_size`. None if it lacks a sibling, or has one too many.
+  std::optional<ledger::TreePath> first_path() const;
 
   // See FoundRow::siblings for `lowest`.
   static KeptLeaf in(const TreeStep& step, ledger::Position position,

@@ -117,6 +117,13 @@ void FeedServer::fetch(const protocol::Fetch& call, Instant arrived, Fetches::Do
   });
 }
 
+void FeedServer::fetch(ledger::SealBlock block, Instant arrived, BlockServer::Done done) {
+  loop_.post([=, this, done = std::move(done)]() mutable {
+    const ledger::SealNumber newest = recent_.state() == Serving::closed ? 0 : recent_.last();
+    blocks_.serve(block, {archive_, certificates_, newest}, arrived, std::move(done));
+  });
+}
+
 bool FeedServer::has_readers() const { return context_.now() < read_until_.load(); }
 
 void FeedServer::get(const protocol::FeedRange& range, HttpRespond respond) {

@@ -5,6 +5,7 @@
 #include "fanout/recent_seals.h"
 #include "store/certificate_store.h"
 #include "validator/commit/replay.h"
+#include "validator/feed/block_server.h"
 #include "validator/feed/fetches.h"
 #include "validator/history/seal_reader.h"
 
@@ -44,6 +45,7 @@ class FeedServer {
 
   void get(const protocol::FeedRange& range, HttpRespond respond);
   void fetch(const protocol::Fetch& call, Instant arrived, Fetches::Done done);
+  void fetch(ledger::SealBlock block, Instant arrived, BlockServer::Done done);
   // The reply at protocol::kNewestSealPath.
   void get_newest(HttpRespond respond);
 
@@ -72,6 +74,7 @@ class FeedServer {
   std::atomic<uint64_t> updates_ = 0;
   CacheKeeper cache_;
   Fetches fetches_{context_, cache_};
+  BlockServer blocks_{context_, read_elsewhere_};
   fanout::ReplyPacer pacer_;
   fanout::RecentSeals recent_;
   // The bytes of replies from the archive that are being read or sent.

@@ -33,6 +33,23 @@ net::HttpReply marked_as_fault(net::HttpReply reply) {
   return reply;
 }
 
+void serve_fetch(FeedServer& feed, const protocol::Fetch& fetch, Instant now,
+                 const crypto::Key& key, HttpRespond respond) {
+  auto send = [respond = std::move(respond)](Bytes envelope) mutable {
+    respond({200, {}, {net::share(std::move(envelope))}});
+  };
+  if (fetch.kind == protocol::Fetch::Kind::block) {
+    return feed.fetch(ledger::SealBlock{fetch.position}, now,
+                      [key, send = std::move(send)](const protocol::BlockHeaders& block) mutable {
+                        send(encrypt_block(key, block));
+                      });
+  }
+  feed.fetch(fetch, now,
+             [key, kind = fetch.kind, send = std::move(send)](const auto& fetched) mutable {
+               send(encrypt_fetched(key, kind, fetched));
+             });
+}
+
 }  // namespace
 
 Duration Calls::usual_wait() const {
@@ -94,11 +111,7 @@ void Calls::serve(const net::HttpRequest& request, HttpRespond respond) {
         marked_as_fault(net::error_reply(400, opened.error().code, opened.error().message)));
   }
   if (const auto* fetch = opened->call ? std::get_if<protocol::Fetch>(&*opened->call) : nullptr) {
-    return feed_.fetch(*fetch, context_.now(),
-                       [key = opened->reply_key, kind = fetch->kind,
-                        respond = std::move(respond)](const protocol::Fetched& fetched) mutable {
-                         respond({200, {}, {net::share(encrypt_fetched(key, kind, fetched))}});
-                       });
+    return serve_fetch(feed_, *fetch, context_.now(), opened->reply_key, std::move(respond));
   }
   context_.threads.loop.post(
       [this, call = check_shape(ledger, std::move(opened->call)), key = opened->reply_key,
