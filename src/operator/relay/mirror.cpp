@@ -164,12 +164,14 @@ void Mirror::download(Incoming& seal, Part part, Download& into) {
     return part == Part::scan || into.canvass->received_at() < now ||
            now > seal.certified_at + kMostPatience;
   };
+  // A far validator may have the certificate first, but the near ones have had the files as long.
+  const ValidatorId signer = seal.certified->signer;
   into.canvass.emplace(
       ports_,
       Canvass::Plan{.range = range,
                     .patience = std::clamp(3 * download_time_, kLeastPatience, kMostPatience),
                     .is_due = is_due,
-                    .first = seal.certified->signer},
+                    .first = ports_.roster.is_near(signer) ? std::optional(signer) : std::nullopt},
       on_reply);
 }
 

@@ -32,6 +32,8 @@ class RelayCoreTest : public ::testing::Test, public Upstream {
     Duration delay = 1ms;
     Duration feed_delay{};
     Duration detail_delay{};
+    Duration certificate_delay{};
+    size_t details_asked = 0;
     bool sends_meanwhile = false;  // The delay is a slow link's.
     std::function<void(ledger::SealFiles&)> alter;
     bool is_cut_off = false;  // From the others, so it has no new seal.
@@ -52,7 +54,8 @@ class RelayCoreTest : public ::testing::Test, public Upstream {
     if (request.method == "POST") calls_out[to].emplace_back(fail_now);
     if (request.method == "POST") headers_of_last_call = request.headers;
     ++asked[request.target];
-    const Validator& validator = validators[to];
+    Validator& validator = validators[to];
+    validator.details_asked += request.path().ends_with("detail") ? 1 : 0;
     auto reply = feed.answer(to, request.path(), validator.alter).value_or(net::HttpReply{});
     const bool is_feed = protocol::parse_feed_path(request.path()).has_value();
     if (request.method == "POST") reply.headers.emplace_back(protocol::kPaceHeader, "encrypted");
@@ -70,7 +73,8 @@ class RelayCoreTest : public ::testing::Test, public Upstream {
       reply.body = {net::share(std::move(body))};
     }
     process.after(validator.delay + (is_feed ? validator.feed_delay : 0s) +
-                      (request.path().ends_with("detail") ? validator.detail_delay : 0s),
+                      (request.path().ends_with("detail") ? validator.detail_delay : 0s) +
+                      (request.path().ends_with("certified") ? validator.certificate_delay : 0s),
                   [finish, reply] { finish(response_of(reply)); });
     for (Duration time = 100ms; control && validator.sends_meanwhile && time < validator.feed_delay;
          time += 100ms) {
@@ -249,6 +253,15 @@ TEST_F(RelayCoreTest, ANewFileThatIsComingSlowlyIsAskedForOnce) {
   loop.run_for(3s);
   expect_true_files(range);
   EXPECT_EQ(asked[protocol::feed_path(range)], 1);
+}
+
+TEST_F(RelayCoreTest, FilesComeFromNearbyThoughAFarValidatorHasTheCertificateFirst) {
+  validators.fill({.delay = 96ms});
+  validators[0] = validators[1] = {.certificate_delay = 900ms};
+  start();
+  for (int seal = 0; seal < 10; ++seal)
+    expect_true_files({.first = feed.close_seal(2), .part = Part::detail});
+  for (const size_t far : {2, 3, 4}) EXPECT_EQ(validators[far].details_asked, 0);
 }
 
 TEST_F(RelayCoreTest, AFetchLeavesWithTheNextCallToItsValidatorOrAfterAMoment) {

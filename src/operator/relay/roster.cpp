@@ -99,6 +99,16 @@ std::optional<ledger::SealNumber> Roster::newest_seal() const {
   return std::nullopt;
 }
 
+bool Roster::is_near(ValidatorId id) const {
+  const std::scoped_lock lock(mutex_);
+  const Duration distance = standings_.at(id).round_trip.value_or(kUnknownDistance);
+  return std::ranges::none_of(validators_->members(), [&](ValidatorId other) {
+    const Standing& standing = standings_[other];
+    return standing.is_ready &&
+           standing.round_trip.value_or(kUnknownDistance) + protocol::kAsNear < distance;
+  });
+}
+
 std::optional<ValidatorId> Roster::choose(
     const std::function<bool(ValidatorId)>& is_excluded) const {
   const std::scoped_lock lock(mutex_);

@@ -38,6 +38,8 @@ class Roster {
   bool reaches_quorum(Instant now) const;
   // The newest seal that enough validators name, so that one operator cannot inflate it.
   std::optional<ledger::SealNumber> newest_seal() const;
+  // Whether no validator that is ready is in a nearer site.
+  bool is_near(ValidatorId id) const;
   // A random one of the nearest that are ready, or else of any that are not lost.
   std::optional<ValidatorId> choose(const std::function<bool(ValidatorId)>& is_excluded) const;
 
