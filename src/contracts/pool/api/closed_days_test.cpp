@@ -269,6 +269,16 @@ class ClosedDays : public ::testing::TestWithParam<uint32_t>, public LoanDesk {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, ClosedDays, ::testing::Range<uint32_t>(1, 7));
 
+// BOOK-39: a loan's row keeps only a few of its instalments.
+TEST(PaymentsExport, HasTheDueDateOfALoanWithManyInstalments) {
+  LoanDesk desk;
+  const std::string loan = desk.lend(0, 30);
+  for (int wires = 0; wires < 12; ++wires) desk.commit(desk.wire("1"));
+  desk.commit(desk.order("extend", "", {{"loan", loan}, {"due", desk.day(60)}}));
+  EXPECT_THAT(desk.bank.call("viewer", "GET /v1/payments?format=csv").text,
+              ::testing::HasSubstr(desk.day(60)));
+}
+
 TEST_P(ClosedDays, ReportsAgreeAndNeverChange) {
   commit({{"operation", "grant"}, {"ref", "G"}, {"counterparty", "mill"}, {"amount", "1500"}});
   // The clerk's midnight is at any half hour of UTC, and no sooner than half a day from now.

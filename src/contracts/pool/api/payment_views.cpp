@@ -1,6 +1,7 @@
 #include "contracts/pool/api/payment_views.h"
 
 #include "contracts/pool/api/wiring.h"
+#include "contracts/pool/wallet/loans/filed_instalments.h"
 
 namespace pledger::service {
 namespace {
@@ -15,12 +16,15 @@ bool has_no_clerk_to_wire(const Context& context, const RequestState& answer) {
           may_have_changed_hands(context, answer.clerk, answer.entered_ms));
 }
 
-std::optional<pool::Date> due_before(const pool::Engine& engine, const Payment& payment,
+std::optional<pool::Date> due_before(const Context& context, const Payment& payment,
                                      uint64_t until_ms) {
+  const pool::Engine& engine = engine_of(context);
   std::optional<pool::Date> due = pool::unpack_details(payment.details).value().due;
   const auto book = engine.lending().loans();
   if (!due || payment.status != pool::PaymentStatus::accepted || !book) return due;
-  const auto loan = (*book)->find(engine.book().account_of(payment.line), payment.place);
+  auto loan = (*book)->find(engine.book().account_of(payment.line), payment.place);
+  if (loan && *loan && until_ms != UINT64_MAX)
+    loan = with_all_instalments(std::move(**loan), context.wallet.store());
   const auto standing = loan && *loan ? standing_of(**loan, {until_ms}) : std::nullopt;
   return standing ? standing->due : due;
 }
@@ -52,8 +56,7 @@ json payment_json(const Context& context, const Payment& payment, uint64_t until
             {"clerk_in_doubt", false},
             {"answer", nullptr}};
   if (payment.cancelled_ms) view["decided_at"] = time_text(*payment.cancelled_ms);
-  if (const auto due = due_before(engine_of(context), payment, until_ms))
-    view["due"] = to_string(*due);
+  if (const auto due = due_before(context, payment, until_ms)) view["due"] = to_string(*due);
   if (!payment.is_received) return view;
   const auto answer = context.wallet.find(decider_of(payment), id);
   if (!answer || !*answer) return view;
