@@ -9,7 +9,7 @@ namespace pledger::pool {
 
 // The relation takes any value, so a new series needs no new format. A reader passes over those
 // that it does not know.
-enum class Series : uint8_t { serial, stamp, knock, refusal };
+enum class Series : uint8_t { serial, stamp, knock, refusal, window };
 constexpr Series last_value(Series) { return Series{UINT8_MAX}; }
 
 inline constexpr uint64_t kMaxKeyValue = INT64_MAX;  // Of a key's number or its value.

@@ -8,8 +8,9 @@
 
 namespace pledger::pool {
 
-// Two copies must not both change one line's loans from the same books. So each transaction that
-// does so takes the line's next serial. The other copy then reads it, and judges again.
+// Two copies must not both change one line's loans from the same books. So before format 4, each
+// transaction that does so takes the line's next serial. The other copy then reads it, and judges
+// again.
 struct Serial {
   static constexpr uint64_t kLastNumber = UINT64_MAX / notes::kMaxMembers;
 
@@ -23,6 +24,21 @@ inline NumberedKey key_of(const Serial& serial) {
 }
 inline Serial serial_of(const NumberedKey& key) {
   return {key.line, key.number, uint32_t(key.value)};
+}
+
+// From format 4 a line has a *window* of so many chains of keys, and a transaction that books its
+// loans takes the next key of one chain, or of all. See journal/a-window-of-keys.md.
+inline constexpr size_t kWindowChains = 8;
+struct WindowKey {
+  MemberId borrower = 0;
+  uint64_t chain = 0;
+  uint64_t turn = 0;  // In that chain.
+};
+inline NumberedKey key_of(const WindowKey& key) {
+  return {Series::window, key.borrower, key.turn * kWindowChains + key.chain};
+}
+inline WindowKey window_key_of(const NumberedKey& key) {
+  return {key.line, key.number % kWindowChains, key.number / kWindowChains};
 }
 
 // A stop, a resumption or terms that commits takes a stamp, and a transaction lists its stamps in

@@ -5,7 +5,8 @@
 // The judge first has a payback in a provisional form. When the planner has chosen a job, its
 // paybacks are worked out from the sealed loans and the jobs in flight. If one comes out otherwise,
 // the judge gets that form, and the planner chooses again. They are worked out once more before the
-// job is sent. From then on its Serial keeps all else that books loans from coming first.
+// job is sent. From then on its keys keep other copies from booking first. In format 4 the wallet's
+// own later paybacks may come first, which changes nothing, since each states its shares.
 #pragma once
 
 #include "contracts/pool/wallet/loans/lending.h"

@@ -77,7 +77,12 @@ judging::Cents Engine::sealed(judging::Counter counter) const {
     }
     case Counter::steady:
       return lending_->loans_of({true, MemberId(counter.of)}) ? 1 : 0;
+    case Counter::window:
+      return windows_->next_turn(MemberId(counter.of / kWindowChains), counter.of % kWindowChains);
+    case Counter::pen:
+      return windows_->holds_the_pen(MemberId(counter.of)) ? 1 : 0;
     case Counter::serial:
+      if (lending_->states_shares()) return -1;  // So that no job outlasts the switch with one.
       return old_numbers_->first_free(
           Serial{MemberId(counter.of), lending_->next_serial(MemberId(counter.of))});
     case Counter::stamp:
@@ -125,6 +130,7 @@ Result<> Engine::open(wallet::Host& host) {
   PLEDGER_TRY(other_copies_.emplace(host).load());
   PLEDGER_TRY(stamps_.emplace(host.store()).load());
   PLEDGER_TRY(refusal_keys_.emplace(host.store()).load());
+  PLEDGER_TRY(windows_.emplace(host.store()).load());
   PLEDGER_TRY(returned_cash_.emplace(host).load());
   const auto busy_cores = host.store().get_as<uint32_t>(kBusyCoresTable, {0});
   PLEDGER_TRY(busy_cores);
@@ -144,7 +150,8 @@ Result<> Engine::check(const wallet::SealView& head, const notes::Member& self,
 
 void Engine::on_entered(const wallet::RecordView& record) {
   replay_->on_entered(*record);
-  lending_->stated_principal().on_entered(*record);
+  if (!record->is_from_earlier_run && !lending_->states_shares())
+    lending_->stated_principal().on_entered(*record);
   // A job whose receipt was false would otherwise be proved again without the new ruling.
   if (const auto rank = record->saved.rank; rank && record->saved.ruling && !record->has_attempt)
     planner_.forget_job_of(*rank);
@@ -164,6 +171,7 @@ Result<> Engine::forget_feed() {
   PLEDGER_TRY(lending_->erase_saved());
   PLEDGER_TRY(stamps_->erase_saved());
   PLEDGER_TRY(refusal_keys_->erase_saved());
+  PLEDGER_TRY(windows_->erase_saved());
   PLEDGER_TRY(open_->uploads().forget_positions());
   return holdings_->erase_saved();
 }

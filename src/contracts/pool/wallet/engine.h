@@ -6,6 +6,7 @@
 
 #include <map>
 
+#include "contracts/pool/wallet/booking_windows.h"
 #include "contracts/pool/wallet/completing.h"
 #include "contracts/pool/wallet/giving_way.h"
 #include "contracts/pool/wallet/holdings.h"
@@ -149,6 +150,7 @@ class Engine final : public wallet::Contract {
   std::optional<OtherCopies> other_copies_;
   std::optional<Stamps> stamps_;
   std::optional<RefusalKeys> refusal_keys_;
+  std::optional<BookingWindows> windows_;
 
   // A look at the judge may move its cursors.
   mutable judging::Judge judge_{std::bind_front(&Engine::sealed, this)};

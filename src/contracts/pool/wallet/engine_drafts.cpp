@@ -96,7 +96,8 @@ wallet::Draft Engine::draft_of(const Job& job, const wallet::SealView& head) {
   }
   std::vector<wallet::RecordView> entries(draft.items.size());
   std::ranges::transform(draft.items, entries.begin(), &wallet::Draft::Item::record);
-  if (std::optional<Serial> serial = job.serial) {
+  std::ranges::copy(job.window_keys, std::back_inserter(plan.keys));
+  if (std::optional<Serial> serial = job.serial; serial && job.window_keys.empty()) {
     lending_->stated_principal().mark(*serial, plan.decisions, entries);
     plan.keys.push_back(key_of(*serial));
   }

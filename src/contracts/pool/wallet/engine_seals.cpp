@@ -45,7 +45,10 @@ std::optional<std::vector<wallet::HistoryLine>> Engine::read(
   heed_other_store(origin, *effects, seal.header.unix_time_ms);
   remember_pairs(effects->decisions);
   for (const auto& [index, stamp] : effects->stamps) stamps_->on_taken(stamp);
-  for (const NumberedKey& key : effects->keys) refusal_keys_->on_taken(key);
+  for (const NumberedKey& key : effects->keys) {
+    refusal_keys_->on_taken(key);
+    windows_->on_taken(key, /*is_by_this_run=*/draft.has_value());
+  }
   if (effects->serial) lending_->on_taken(*effects->serial, effects->decisions);
 
   std::vector<wallet::HistoryLine> lines = lines_of(*effects);

@@ -10,7 +10,8 @@ bool defeats(const Effects& effects, const plan::Job& job) {
     if (key.series == Series::refusal)
       return std::ranges::count(job.refusal_keys, key.line, &NumberedKey::line) > 0;
     if (key.series == Series::stamp) return !job.stamps.empty() && job.receiver == key.line;
-    return key.series == Series::serial && job.serial && job.serial->borrower == key.line;
+    return (key.series == Series::serial || key.series == Series::window) && job.serial &&
+           job.serial->borrower == key.line;
   };
   if (std::ranges::any_of(effects.keys, is_needed)) return true;
   return std::ranges::any_of(job.inputs, [&](const plan::Piece& input) {

@@ -79,6 +79,7 @@ struct Entry {
   bool is_row = false;      // It gives way to single requests. See Docket::bring_forward.
   bool is_resumed = false;  // It came with an admission.
   bool came_bound = false;  // So a transaction from before a restart may pass it at any time.
+  bool has_fitted = false;  // A job has had it to commit, so later paybacks may count on that.
   bool is_early = false;    // It was admitted ahead of an earlier request of its lane.
   bool is_doomed = false;   // Its job will never be sent, but has yet to give it up.
   uint64_t arrival = 0;     // These rise as requests are entered or approved.

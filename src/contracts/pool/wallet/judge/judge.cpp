@@ -123,6 +123,7 @@ void Judge::start(JobId id, Run run, const Sums& inputs) {
     if (!run.has_taken(*entry)) continue;
     PLEDGER_CHECK(!std::exchange(entry->job, id));
     docket_.take_off(*entry);
+    entry->has_fitted |= succeeds(entry->result);
     entry->lane->last_served = id;
     job.entries.push_back(entry);
   }
@@ -201,9 +202,7 @@ Review Judge::review(JobId id, Stake stake) const {
   for (const auto& [other_id, other] : jobs_) {
     const Stake* theirs = other.stakes.find(stake.counter);
     if (theirs == nullptr || (other_id >= id && other.stage == Job::unsent)) continue;
-    if (other.stage == Job::committed ||
-        (other.is_claimed &&
-         (stake.counter.kind == Counter::serial || stake.counter.kind == Counter::refusal))) {
+    if (other.stage == Job::committed || (other.is_claimed && stake.counter.only_orders_keys())) {
       sure += theirs->change();
       unsealed_takes += std::max<Cents>(0, -theirs->change());
       // A receipt gives the outcomes, and only a seal shows what a line took.
@@ -297,7 +296,7 @@ std::vector<JobId> Judge::followers_of(std::span<const JobId> jobs) const {
     };
     if (std::ranges::count(jobs, id) == 0) {
       if (job.stage != Job::unsent) continue;
-      const auto follows = std::bind_front(&Judge::must_follow, this, std::cref(job));
+      const auto follows = [&, &job = job](const Entry* first) { return must_follow(job, first); };
       if (std::ranges::none_of(job.stakes, waits) && std::ranges::none_of(lost, follows)) continue;
       followers.push_back(id);
     }

@@ -79,11 +79,11 @@ void Judge::set_has_other_copies(bool has) {
 
 // Whether the job has a later request of that lane which must not commit before `first`: one that
 // adds to a balance that `first` could lose to another copy, or one that books the same line's
-// loans.
-bool Judge::must_follow(const Job& job, const Entry* first) const {
+// loans. If `first` is in an earlier job, the line's window of keys sees to the latter.
+bool Judge::must_follow(const Job& job, const Entry* first, bool is_in_the_window) const {
   const Want& want = first->want;
   const bool bars_gifts = want.bars_later_gifts(sealed_);
-  const bool books = !want.ruling && books_loans(want.request, sealed_);
+  const bool books = !is_in_the_window && !want.ruling && books_loans(want.request, sealed_);
   if ((!bars_gifts && !books) || !first->lane->undecided.contains(want.rank)) return false;
   const bool opens = only_opens_a_loan(want.request, sealed_);
   return std::ranges::any_of(job.entries, [&](const Entry* entry) {
@@ -98,13 +98,18 @@ bool Judge::must_follow(const Job& job, const Entry* first) const {
 // The job may wait only for an earlier one, since a later one may need its notes.
 Review Judge::review_in_lanes(JobId id) const {
   const Job& job = jobs_.at(id);
-  const auto is_followed = std::bind_front(&Judge::must_follow, this, std::cref(job));
+  const auto is_followed = [&](const Entry* first) {
+    const std::optional<MemberId>& to = first->want.request.to;
+    return must_follow(job, first,
+                       to && first->job && first->job < id && !first->is_doomed &&
+                           job.stakes.find({Counter::pen, *to}) != nullptr);
+  };
   for (const auto& [other_id, other] : std::ranges::subrange(jobs_.begin(), jobs_.find(id))) {
     if (other.stage < Job::committed && std::ranges::any_of(other.entries, is_followed))
       return Review::wait;
   }
   const auto is_wrongly_passed = [&](const Entry* first) {
-    return first->job != id && must_follow(job, first);
+    return first->job != id && is_followed(first);
   };
   return std::ranges::any_of(all_admitted(), is_wrongly_passed) ? Review::drop : Review::send;
 }

@@ -4,7 +4,7 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "contracts/pool/rules/place.h"
+#include "contracts/pool/rules/serial.h"
 #include "contracts/pool/wallet/judge/stake.h"
 
 namespace pledger::pool::judging {
@@ -67,6 +67,16 @@ bool only_opens_a_loan(const LedgerRequest& request, Values values);
 inline bool needs_serial(const LedgerRequest& request, Outcome outcome, Values values) {
   if (request.operation == Operation::accept && outcome != Outcome::committed) return false;
   return books_loans(request, values) && values({Counter::is_bank, request.to.value()}) == 0;
+}
+
+// Of the requests that need a serial, whether this one books the same in any order with its like.
+inline bool commutes(const LedgerRequest& request, PayKind kind, Outcome outcome) {
+  return outcome == Outcome::committed &&
+         (request.operation == Operation::accept ||
+          (request.operation == Operation::pay && kind < PayKind::alone));
+}
+inline Counter chain_of(MemberId borrower, uint64_t chain) {
+  return {Counter::window, borrower * kWindowChains + chain};
 }
 
 // The borrower, if the last such request on a line decides how it stands.

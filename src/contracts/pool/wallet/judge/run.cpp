@@ -131,7 +131,7 @@ class Run::Pass {
     if (want.ruling) return as_withdrawn(verdict);
     // Only completing a payback shows that its loans do not take it, so it was never to commit.
     if (!want.is_bound || !verdict.outcome || succeeds(verdict.result()) ||
-        want.kind == PayKind::unfit) {
+        (want.kind == PayKind::unfit && !entry.has_fitted && !entry.came_bound)) {
       return verdict;
     }
     if (entry.is_overtaken()) return as_withdrawn(verdict);
@@ -271,6 +271,33 @@ class Run::Pass {
       keys.push_back({Series::refusal, chain, take_number({Counter::refusal, chain})});
   }
 
+  size_t window_keys_for(const Entry& entry, const Verdict& verdict) {
+    if (!run_.docket_->has_refusal_keys()) return 0;
+    const bool has_the_pen = now({Counter::pen, *entry.want.request.to}).expected > 0;
+    return has_the_pen && commutes(entry.want.request, entry.want.kind, *verdict.outcome)
+               ? 1
+               : kWindowChains;
+  }
+
+  void take_serial(MemberId borrower, size_t window_keys) {
+    if (!run_.serial_)
+      run_.serial_ = {borrower, window_keys == 0 ? take_number({Counter::serial, borrower}) : 0};
+    std::vector<NumberedKey>& keys = run_.window_keys_;
+    if (keys.size() >= window_keys) return;
+    std::vector<uint64_t> chains;
+    for (uint64_t chain = 0; chain < kWindowChains; ++chain) {
+      if (keys.empty() || window_key_of(keys.front()).chain != chain) chains.push_back(chain);
+    }
+    std::ranges::stable_sort(
+        chains, {}, [&](uint64_t chain) { return now(chain_of(borrower, chain)).expected; });
+    for (const uint64_t chain : std::span(chains).first(window_keys - keys.size()))
+      keys.push_back(key_of(WindowKey{borrower, chain, take_number(chain_of(borrower, chain))}));
+    const Counter pen{Counter::pen, borrower};
+    run_.stakes_[pen].append(window_keys == 1
+                                 ? Stake{.counter = pen, .bounds = {.floor = 1}}
+                                 : Stake{.counter = pen, .given = 1, .escrow = {.gives = 1}});
+  }
+
   // Without those keys, a refusal waits for the seal of the requests that cause it. A long queue or
   // a second try cannot wait for a seal at each refusal.
   bool must_follow_the_run(const Entry& entry, const Verdict& verdict) {
@@ -332,9 +359,10 @@ class Run::Pass {
     if (verdict.outcome == Outcome::committed && is_stamped(entry.want.request.operation))
       stamp = uint64_t(now({Counter::stamp, to}).expected);
     const size_t refusal_keys = refusal_keys_for(entry, verdict);
+    const size_t window_keys = is_serial ? window_keys_for(entry, verdict) : 0;
     const Reply reply =
         planner_({&entry.want, *verdict.outcome, entry.is_row, had_better_wait(entry, verdict),
-                  is_serial, verdict.redraws, stamp, refusal_keys});
+                  is_serial, verdict.redraws, stamp, refusal_keys, window_keys});
     has_stopped_ = reply == Reply::stop;
     if (reply != Reply::take) return reply;
     const bool is_firm = entry.want.is_plain() && is_a_lack(*verdict.outcome) &&
@@ -347,7 +375,7 @@ class Run::Pass {
       run_.add(stake, is_firm);
     }
     if (verdict.outcome == Outcome::committed) run_.amounts_ += entry.want.request.amount.cents;
-    if (is_serial && !run_.serial_) run_.serial_ = {to, take_number({Counter::serial, to})};
+    if (is_serial) take_serial(to, window_keys);
     if (entry.want.request.to) run_.counterparty_ = to;
     take_refusal_keys(refusal_keys);
     if (stamp) take_number({Counter::stamp, to});

@@ -51,6 +51,7 @@ class Run {
     bool redraws = false;
     std::optional<uint64_t> stamp{};  // Its number, if the request needs a Stamp.
     size_t refusal_keys = 0;          // That its transaction must have.
+    size_t window_keys = 0;           // Likewise. They then stand in for its serial.
 
     Sums change() const { return want->change(redraws); }
     // Whether it is a pair that goes without its draw. Only a draw can carry the other outcomes.
@@ -79,6 +80,7 @@ class Run {
   const Stakes& stakes() const { return stakes_; }
   std::optional<Serial> serial() const { return serial_; }
   const std::vector<NumberedKey>& refusal_keys() const { return refusal_keys_; }
+  const std::vector<NumberedKey>& window_keys() const { return window_keys_; }
 
  private:
   friend class Judge;
@@ -106,6 +108,7 @@ class Run {
   Escrows escrows_once_kept_;
   std::optional<Serial> serial_;
   std::vector<NumberedKey> refusal_keys_;
+  std::vector<NumberedKey> window_keys_;
   std::optional<MemberId> counterparty_;
   Cents amounts_ = 0;  // Of the requests that commit.
   bool needs_confirming_ = false;

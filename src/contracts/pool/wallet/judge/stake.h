@@ -42,6 +42,8 @@ struct Counter {
     steady,  // Likewise for each correction of loans, and 0 while the loans are being booked again.
     serial,  // The number of the line's next Serial. No rule reads it.
     stamp,   // Likewise for its next Stamp.
+    window,  // And for the next turn in a chain of its window: see `chain_of`.
+    pen,     // Above 0 while this run has made the line's last booking.
     refusal,  // And for the next key of Series::refusal in the chain `of`.
 
     acceptable,  // The amount of the payment `of`, or 0 unless it awaits an answer.
@@ -64,6 +66,8 @@ struct Counter {
   uint64_t of = 0;
 
   bool operator==(const Counter&) const = default;
+  // Whether a receipt that only a seal can confirm will do for it.
+  bool only_orders_keys() const { return kind == serial || (kind >= window && kind <= refusal); }
   template <class Hash>
   friend Hash AbslHashValue(Hash hash, Counter counter) {  // NOLINT(readability-identifier-naming)
     return Hash::combine(std::move(hash), counter.kind, counter.of);

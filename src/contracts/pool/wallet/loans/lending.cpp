@@ -213,6 +213,11 @@ LoanBook::Completion Lending::complete(const wallet::RequestRecord& payback,
     const LineTerms terms = lines_.lent_to(*asked.to).terms.value_or(LineTerms{});
     details.value_date = date_at(entered_ms, terms.offset);  // No loan has given it a day.
   }
+  // Format 4 has no serial to say how a payback of release 0.6 was entered.
+  if (states_shares() && stated.value_date && stated.passing == Passing::nothing &&
+      stated_principal_.contains(payback.state())) {
+    details.passing = std::max(details.passing, Passing::newer_loans);
+  }
   state_shares(asked, draft, completion);
   return completion;
 }

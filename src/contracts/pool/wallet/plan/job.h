@@ -58,7 +58,9 @@ struct Job {
   std::vector<JobId> replaces;         // Their proofs are abandoned, and must never be sent.
   std::optional<MemberId> receiver{};  // Of its note for another member.
   ledger::SealNumber anchor = 0;
-  std::optional<Serial> serial{};
+  std::optional<Serial> serial{};  // With window keys, it only says whose loans the job books.
+  std::vector<NumberedKey> window_keys{};
+  bool needs_a_listener = false;      // As in Batch.
   std::map<Rank, uint64_t> stamps{};  // The numbers of those that its requests need.
   std::vector<NumberedKey> refusal_keys{};
   std::optional<Knock> knock{};  // Such a job has nothing else.

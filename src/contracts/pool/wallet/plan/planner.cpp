@@ -124,7 +124,7 @@ std::optional<Job> Planner::next(const notes::Registry& registry, size_t cores,
   if (judge_.docket().waiting() == 0) return std::nullopt;
   judge_.prepare();
   till_.reserve(reserved_cash_);
-  const Capacity capacity{registry, most_requests_, anchor_.format};
+  const Capacity capacity{registry, most_requests_, anchor_.format, listeners_};
 
   // Other members decide how much has to go back, so that gets at most every other start.
   const bool is_turn_of_returns = !std::exchange(has_just_given_back_, false);
@@ -272,15 +272,17 @@ Choice Planner::compose(const Capacity& capacity, size_t cores, std::span<const 
   for (const JobId id : without) std::ranges::copy(jobs_.at(id).inputs, std::back_inserter(inputs));
   for (const Piece& input : inputs) till_.put_back(input);
   const std::vector<MemberId> out_of_reach = out_of_hints(without);
-  absl::flat_hash_map<MemberId, size_t> serials;
+  absl::flat_hash_map<MemberId, size_t> window_keys;  // A serial counts as a whole window.
   size_t refusal_keys = 0;
   for (const auto& [id, job] : jobs_) {
     if (std::ranges::count(without, id) > 0) continue;
-    if (job.serial) ++serials[job.serial->borrower];
+    if (job.serial)
+      window_keys[job.serial->borrower] += job.window_keys.size() == 1 ? 1 : kWindowChains;
     refusal_keys += job.refusal_keys.size();
   }
   const auto is_ordinary = [&](const Run::Offer& offer) {
-    if (offer.needs_serial && serials[*offer.want->request.to] >= kLongestChain) return false;
+    if (offer.needs_serial && window_keys[*offer.want->request.to] >= kLongestChain * kWindowChains)
+      return false;
     if (offer.refusal_keys > 0 && refusal_keys >= kLongestChain * judging::kRefusalChains)
       return false;
     if (std::ranges::count(out_of_reach, offer.want->request.to) > 0) return false;
@@ -393,6 +395,8 @@ Job Planner::start(Choice choice) {
   job.id = next_job_.take();
   job.anchor = anchor_.seal;
   job.refusal_keys = choice.run.refusal_keys();
+  job.serial = choice.run.serial();
+  job.window_keys = choice.run.window_keys();
   if (!has_just_given_back_ || job.is_merge) has_just_merged_ = job.is_merge;
   if (!job.items.empty()) calls_until_dormant_ = kCallsUntilDormant;
   for (const Piece& input : job.inputs) {

@@ -59,6 +59,7 @@ class Planner {
   // These must outlive the planner's use.
   void set_mail(const Mail& mail) { mail_ = &mail; }
   void set_completer(Completer& completer) { completer_ = &completer; }
+  void set_listeners(const Batch::Listeners& listeners) { listeners_ = &listeners; }
 
   // What a seal holds. A job whose transaction it is must be finished first. Any other job that
   // spends the note, or carries the request, is forgotten.
@@ -135,6 +136,7 @@ class Planner {
   judging::Judge& judge_;
   Completer* completer_ = nullptr;
   const Mail* mail_ = nullptr;
+  const Batch::Listeners* listeners_ = nullptr;
   size_t most_requests_;
   ledger::Footing anchor_;
   Till till_;

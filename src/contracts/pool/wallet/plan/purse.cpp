@@ -18,7 +18,7 @@ bool is_draw(const Run::Offer& offer) { return offer.want->request.operation == 
 }  // namespace
 
 Purse::Purse(const Capacity& capacity, const Stock& free, bool is_thrifty)
-    : space_(capacity.registry, capacity.format),
+    : space_(capacity.registry, capacity.format, capacity.listeners),
       most_requests_(capacity.most_requests),
       free_(&free),
       is_thrifty_(is_thrifty) {
@@ -28,7 +28,7 @@ Purse::Purse(const Capacity& capacity, const Stock& free, bool is_thrifty)
 }
 
 Purse::Purse(const Capacity& capacity, Pieces inputs)
-    : space_(capacity.registry, capacity.format),
+    : space_(capacity.registry, capacity.format, capacity.listeners),
       most_requests_(capacity.most_requests),
       inputs_(std::move(inputs)) {}
 
@@ -36,7 +36,11 @@ bool Purse::add_to(Batch& space, const Run::Offer& offer) const {
   for (size_t keys = refusal_keys_; keys < offer.refusal_keys; ++keys) {
     if (!space.add(NumberedKey{Series::refusal, MemberId(keys), kMaxKeyValue})) return false;
   }
-  if (offer.needs_serial && !has_serial_ &&
+  for (size_t keys = window_keys_; keys < offer.window_keys; ++keys) {
+    if (!space.add(NumberedKey{Series::window, *offer.want->request.to, kMaxKeyValue}))
+      return false;
+  }
+  if (offer.needs_serial && offer.window_keys == 0 && !has_serial_ &&
       !space.add(key_of(Serial{offer.want->request.to.value(), Serial::kLastNumber, UINT32_MAX}))) {
     return false;
   }
@@ -86,6 +90,7 @@ void Purse::add(const Run::Offer& offer) {
   PLEDGER_CHECK(add_to(space_, offer));
   has_serial_ |= offer.needs_serial;
   refusal_keys_ = std::max(refusal_keys_, offer.refusal_keys);
+  window_keys_ = std::max(window_keys_, offer.window_keys);
   needs_ = needs_with(offer);
   is_weavable_ = stays_weavable_with(offer);
   offers_.push_back(offer);
@@ -146,7 +151,9 @@ Job Purse::job() const {
       return offer->want->request.operation == first_operation_;
     });
   }
-  Job job{.inputs = inputs_, .receiver = space_.sends() ? counterparty() : std::nullopt};
+  Job job{.inputs = inputs_,
+          .receiver = space_.sends() ? counterparty() : std::nullopt,
+          .needs_a_listener = space_.needs_a_listener()};
   for (const Run::Offer* offer : in_order) {
     job.items.push_back({offer->want->rank, offer->outcome, offer->only_pays()});
     if (offer->stamp) job.stamps[offer->want->rank] = *offer->stamp;

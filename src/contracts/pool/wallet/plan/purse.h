@@ -13,6 +13,7 @@ struct Capacity {
   const notes::Registry& registry;
   size_t most_requests = kMaxRequestsPerTx;
   ledger::Format format = ledger::kCurrentFormat;
+  const Batch::Listeners* listeners = nullptr;
 };
 
 // A transaction commits whole, so it may run its requests in another order than they were judged
@@ -75,6 +76,7 @@ class Purse {
   bool is_thrifty_ = false;
   bool has_serial_ = false;
   size_t refusal_keys_ = 0;
+  size_t window_keys_ = 0;
   bool is_weavable_ = true;
   bool is_woven_ = false;  // In the order that the inputs cover.
   std::vector<Run::Offer> offers_;
