@@ -1,4 +1,4 @@
-# EPOCH-41, EPOCH-42 and EPOCH-43: a replay spent other cash, or split a return
+# EPOCH-41 to EPOCH-44: a replay spent other cash, or split a return
 
 [The testers of 0.7](../testers-of-0.7.md) found these with fresh seeds of the model of recoveries. None changes a party's net debt, or a loan.
 
@@ -32,3 +32,12 @@ A borrower had released 5.00 twice in one transaction, beyond its line, and the 
 
 A wave can keep requests apart, but cannot make the planner keep them together. That would need a new kind of job, as a draw-and-pay has, and we did not build one for a difference that moves no money.
 It has no marked test. It depends on the planner's choice of notes, so a pinned seed would stop showing it at the next change there, and we found no story that shows it every time.
+
+## EPOCH-44: a later try of an invoice passed a repayment
+
+**Fixed.** One of the next 6,000 or so fresh histories had it.
+
+A repayment had spent the cash of a cancelled invoice, and the invoice's next try had then drawn afresh. In the replay the repayment waited for a payback, and the try went ahead of it. It paid with the invoice's old cash and drew nothing, so the borrower had 4.00 less drawn and 4.00 less cash than before.
+A plain draw already waited for such a repayment, and a draw-and-pay did not, since its first try takes no cash that was there. Its later tries now wait too.
+
+**Test.** `RecoveredHistory.ALaterTryOfAnInvoiceWaitsForTheRepaymentBeforeIt` has the seed, which failed before the fix.

@@ -40,6 +40,11 @@ TEST(RecoveredHistory, ARepaymentSpendsTheCashThatHadComeBackAsItDid) {
   for (const uint64_t seed : {4003811, 4007723}) BusyHistory(seed).play();
 }
 
+// EPOCH-44. It would pay with the cash that the repayment had spent, and draw nothing.
+TEST(RecoveredHistory, ALaterTryOfAnInvoiceWaitsForTheRepaymentBeforeIt) {
+  RandomHistory(6004590, /*has_charges=*/true).play(/*loses_history=*/true);
+}
+
 // In these a payment could pass a refund, a cut could keep one from drawing, a draw that passed a
 // payment could make one draw less, and one could take the room of a release that it had followed.
 // In the last, one could spend the cash of another.

@@ -104,7 +104,9 @@ class PoolReplay::PoolTrial final : public wallet::Trial {
     if (const auto payback = payback_behind(record.request()); paybacks_held_.contains(payback))
       return false;
     // What waits would spend a lost draw's cash in place of the payback's that it had spent.
-    if (holds_a_spender_ && operation == Operation::draw && !record.second &&
+    // A later try of an invoice would take the cash that came back, which that had spent too.
+    const bool is_first_try_of_a_pair = record.second && record.second->request().round == 0;
+    if (holds_a_spender_ && operation == Operation::draw && !is_first_try_of_a_pair &&
         rules_.parts_.host.replay().is_step(record)) {
       return false;
     }
