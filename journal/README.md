@@ -253,6 +253,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [release-checks-for-0.5](release-checks-for-0.5.md) | What the sanitizers, sweeps, fuzzers and clean roots found, and on which commits | Yes |
 | [review-of-the-speed-changes](review-of-the-speed-changes.md) | Pieces, hosted stores and cheaper hashing lose nothing, but a merge showed that a transaction had been full | Yes |
 | [testers-of-0.6](testers-of-0.6.md) | What three testers found at the start of 0.6 | Yes |
+| [testers-of-0.7](testers-of-0.7.md) | What a tester tried on the first fixes of 0.7, what held, and what broke | Yes |
 | [checks-and-open-rows-of-0.6](checks-and-open-rows-of-0.6.md) | The checks of 0.6, and the rows that nobody has tried yet | Yes |
 | [second-reading-for-0.6](second-reading-for-0.6.md) | Which of the changed fault tests had become weaker, and what a search for dead code found | Yes |
 | [staged-tests-that-failed-by-chance](staged-tests-that-failed-by-chance.md) | Why the tests of fixed bugs failed now and then, and what they now wait for | Yes |
@@ -362,6 +363,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [BOOK-36: a payback could be dated tomorrow, and the journal had days of its own](bugs/BOOK-36-entries-had-several-days.md) | Fixed |
 | [BOOK-37: an extension between two pages hid loans](bugs/BOOK-37-a-cursor-moved-with-its-loan.md) | Fixed |
 | [BOOK-38: repaid and written-off loans misled a bank](bugs/BOOK-38-closed-loans-misled-a-bank.md) | Fixed |
+| [BOOK-39: the export of payments aborted a wallet](bugs/BOOK-39-the-export-of-payments-aborted-a-wallet.md) | Fixed |
 | [BUILD-1: a program that had linked could not load](bugs/BUILD-1-a-linked-program-could-not-load.md) | Fixed |
 | [CELL-1: a saved answer outranked the file](bugs/CELL-1-saved-answers-outranked-the-file.md) | Fixed |
 | [CELL-2: loan columns had a second, laxer reader](bugs/CELL-2-loan-columns-had-a-laxer-reader.md) | Fixed |
@@ -378,6 +380,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [CELL-17: a saved unit outranked the file](bugs/CELL-17-a-saved-unit-outranked-the-file.md) | Fixed |
 | [CELL-18: one odd cell overturned a saved order of dates](bugs/CELL-18-one-odd-cell-overturned-a-saved-order.md) | Fixed |
 | [CELL-19: a total made sound rows of terms bad](bugs/CELL-19-a-total-made-sound-rows-bad.md) | Fixed |
+| [CELL-20: a saved order of dates outranked a title that spelt out another](bugs/CELL-20-words-that-spell-out-an-order-of-dates.md) | Fixed |
 | [CHECK-3: the simulator never struck a growth of the validators](bugs/CHECK-3-a-growth-that-was-never-struck.md) | Fixed |
 | [CLIENT-1: a restored wallet said that another copy's clerk wires](bugs/CLIENT-1-no-clerk-after-a-restore.md) | Fixed |
 | [CLIENT-2: the page followed an entry that a restore had lost for good](bugs/CLIENT-2-lost-entries-on-the-page.md) | Fixed |
@@ -441,6 +444,8 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [EPOCH-26: a draft counts a validator that is rebuilding as a holder of shards](bugs/EPOCH-26-a-rebuilding-witness-counts-as-a-holder.md) | Fixed |
 | [EPOCH-37: the draws for a refund come back otherwise](bugs/EPOCH-37-a-refunds-draws-come-back-otherwise.md) | Fixed |
 | [EPOCH-38: an act lost what it did not declare](bugs/EPOCH-38-an-act-lost-what-it-did-not-declare.md) | Fixed |
+| [EPOCH-40: a second recovery left a bank and its borrower waiting for each other](bugs/EPOCH-40-a-second-recovery-left-both-sides-waiting.md) | Fixed |
+| [EPOCH-41, EPOCH-42, EPOCH-43 and EPOCH-44: a replay spent other cash, or split a return](bugs/EPOCH-41-a-replay-spent-other-cash.md) | Fixed, but for EPOCH-43 |
 | [EPOCH-28: an act understates the history that it loses](bugs/EPOCH-28-an-act-understates-the-lost-history.md) | Fixed |
 | [EPOCH-21: a lost repayment spends other cash than it had](bugs/EPOCH-21-a-lost-repayment-spends-other-cash.md) | Fixed |
 | [EPOCH-22: a lost wire comes back on another loan's fee](bugs/EPOCH-22-a-lost-wire-pays-another-loans-fee.md) | Fixed |

@@ -21,7 +21,7 @@ Fresh seeds of tests that already existed found four of the seven. Run `scripts/
 | A program's order | 13 runs of 240 or 480 draws and repayments at a tight limit, in batches or a file. They mixed second copies, light wallets, a group, a host, kills, cuts, freezes, and two upgrades from 0.6 with the switch under load | Some interleaving of the programs' own orders explained every outcome, and all copies agreed |
 | Recoveries | 15 runs of random lending with late wires, coming payouts, corrections, write-offs and changes of offset. They had kills during the replay, copies, a group, a host, images from before and within the lost seals, a lost switch, and seals that 0.6 had lost | In 14 nothing was lost or doubled, and both sides' loans agreed. In the other the bank's image lacked the lost seals, and its borrower's requests waited, as the manual says |
 | The archive | Three of those runs lost every disk. The archive had a missing object, or a wrong one with its index lost too, or had stopped early. The first two also had repeated objects | Each draft declared its loss, and the wallets brought everything back |
-| Closed periods | In each of those runs, ten or eleven reports and exports of each side were read again after the recovery, and at a wallet from the seed | No byte changed |
+| Closed periods | In all but one of those runs, ten or eleven reports and exports of each side were read again after the recovery, and at a wallet from the seed | No byte changed |
 | Units and dates | 38 uploads to a wallet with saved answers, and 67 rewritten forms of one file | Only CELL-20 was misread. Of the 67, 41 read alike and 26 were refused or asked about |
 | Old images | Six images, of running and stopped wallets, of 0.6, and from before a removal that a recovery lost | The removed clerk got nothing |
 | A cut-off site | Three splits, with light wallets, a host, and wallets that started during the split | Each draw was answered within 2.5 s, and each idle wallet saw a grant within 7.5 s |
