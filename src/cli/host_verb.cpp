@@ -3,15 +3,18 @@
 
 #include <thread>
 
+#include "cli/group_verbs.h"
 #include "cli/member_files.h"
 #include "cli/options.h"
 #include "cli/output_files.h"
 #include "cli/stop_signal.h"
 #include "host/folder.h"
+#include "host/in_group.h"
 #include "host/server.h"
 #include "service/cli/document_files.h"
 #include "service/cli/wallet_calls.h"
 #include "service/folder/folder.h"
+#include "service/folder/store_file.h"
 #include "sheets/csv.h"
 #include "sheets/damage.h"
 
@@ -73,6 +76,14 @@ Result<> run(const fs::path&, const host::Config& config) {
   return {};
 }
 
+Result<> reset_operator(const fs::path& file) {
+  const auto config = config::load<host::Config>(file);
+  PLEDGER_TRY(config);
+  if (!service::is_in_group(config->common.data))
+    return host::reset_operator(file.parent_path(), *config);
+  return host::reset_operator_of_group(file).map(report_repair);
+}
+
 struct Errand {
   CallerOptions caller;
   std::string label;
@@ -100,6 +111,7 @@ Result<> fetch_login(const Caller& caller, const Errand& errand, const char* act
   if (!given) fs::remove(errand.out);
   PLEDGER_TRY(given);
   login->wallet.host = errand.label + "." + login->wallet.host;
+  for (net::Address& other : login->others) other.host = errand.label + "." + other.host;
   login->name = text_of(*given, "name");
   login->password = text_of(*given, "password");
   login->token = text_of(*given, "token");
@@ -265,13 +277,14 @@ void add_host_verb(CLI::App& app) {
   hosting::add_making(host, "init", "Make a host's folder", false);
   hosting::add_making(host, "rebuild", "Make a lost host's folder from its backups", true);
   hosting::add_local(host, "run", "Serve the members' clerks", hosting::run);
-  hosting::add_local(host, "reset-operator", "Write a new token to operator.toml",
-                     host::reset_operator);
+  add_configured(host, "reset-operator", "Write a new token to operator.toml",
+                 hosting::reset_operator);
   hosting::add_local(host, "renew", "Renew the certificate that `init` issued",
                      [](const auto& folder, const host::Config& config) {
                        return service::renew_certificate(folder, config.common);
                      });
   hosting::add_errands(host);
+  add_host_group_verbs(host);
 }
 
 }  // namespace pledger::cli

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include "cli/group_verbs.h"
 #include "cli/member_files.h"
 #include "cli/options.h"
 #include "cli/restore_options.h"
@@ -140,17 +141,6 @@ Result<> run(const fs::path& file, const BeforeWallet& before_wallet) {
   PLEDGER_TRY(server);
   stop.wait();
   return {};
-}
-
-void report_repair(group::Repaired repaired) {
-  if (repaired == group::Repaired::made) return fmt::print("The group has made the change.\n");
-  fmt::print("{}\n",
-             repaired == group::Repaired::waiting
-                 ? "The change is not made yet. Start all three members: the group makes it "
-                   "before it serves."
-                 : "The group stopped answering just as it took the change, which may still "
-                   "be made. Run this again once it serves.");
-  throw CLI::RuntimeError(kExitNotFinal);
 }
 
 Result<> reset_admin(const fs::path& file, const RestoreOptions& options) {

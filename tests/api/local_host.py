@@ -4,7 +4,7 @@ import json
 import socket
 import subprocess
 import tomllib
-from contextlib import closing
+from contextlib import ExitStack, closing, suppress
 from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any
@@ -25,6 +25,16 @@ def look_up(host: str, *more: Any, usual: Any = socket.getaddrinfo) -> Any:
 mock.patch("socket.getaddrinfo", look_up).start()
 
 
+def reserve_for_host(cleanup: ExitStack) -> tuple[str, str]:
+    """For clerks and for metrics. A group's members meet on the port after those."""
+    while True:
+        with suppress(OSError, OverflowError):
+            first = reserve_address(cleanup)
+            port = int(first.partition(":")[2])
+            reserve_address(cleanup, port + 2)
+            return first, reserve_address(cleanup, port + 1)
+
+
 class LocalHost:
     """Make it before the cluster starts, since the relays must know of it."""
 
@@ -34,7 +44,7 @@ class LocalHost:
         self.folder = self.home / "host"
         self.backups = self.home / "backups"
         self.backups.mkdir(parents=True)
-        self.listen, self.metrics_listen = (reserve_address(cluster.ports) for _ in range(2))
+        self.listen, self.metrics_listen = reserve_for_host(cluster.ports)
         self.process: subprocess.Popen[bytes] | None = None
         pledger("certificate", "issue", self.home / "member.pem", "--name", name,
                 "--authority", cluster.folder / "office.pem")

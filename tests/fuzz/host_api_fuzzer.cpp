@@ -106,7 +106,7 @@ class TestHost {
                       .charter = charter(),
                       .endpoints = {.relays = {{"127.0.0.1", relay_->port()}},
                                     .tls = net::Tls::make({}).value()}}};
-  Invitations invitations_{premises_.config, premises_.materials.seed};
+  Invitations invitations_{premises_.data, premises_.materials.seed};
   Roster roster_{premises_, [](const Account::Ptr&) { return make_plugins(); }};
   const service::Router operators_{BackOffice::operators_routes()};
   BackupRound backups_{premises_, roster_, invitations_};

@@ -19,13 +19,12 @@ namespace {
 const notes::Seed kSeed = notes::random_seed();
 
 void read_invitations(const std::filesystem::path& folder, ByteView bytes) {
-  host::Config config;
-  config.common.data = folder;
   const auto file = folder / host::kInvitationsFile;
-  PLEDGER_CHECK(write_file(file, bytes) && !host::Invitations(config, kSeed).load());
+  PLEDGER_CHECK(write_file(file, bytes) &&
+                !host::Invitations(host::DataFolder(folder), kSeed).load());
   PLEDGER_CHECK(write_file(file, host::seal(kSeed, bytes)) &&
                 host::SealedFile(file, kSeed).load().value() == to_bytes(bytes));
-  std::ignore = host::Invitations(config, kSeed).load();
+  std::ignore = host::Invitations(host::DataFolder(folder), kSeed).load();
 }
 
 void read_repair(const std::filesystem::path& folder, ByteView bytes) {

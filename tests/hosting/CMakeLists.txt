@@ -6,6 +6,7 @@ if(PLEDGER_TESTS)
 
   pledger_python_test(host_backups_test)
   pledger_python_test(host_faults_test)
+  pledger_python_test(host_group_test)
   pledger_python_test(host_isolation_test)
   pledger_python_test(host_joining_test)
   pledger_python_test(host_leaving_test)

@@ -10,22 +10,37 @@ namespace {
 constexpr Duration kAfterFailure = std::chrono::milliseconds(500);
 constexpr Duration kAwaitReaders = std::chrono::milliseconds(20);
 constexpr Duration kBeforeReadingAgain = std::chrono::seconds(5);
+// Nobody waits for the main store's record of side stores, and many of its rows share a page.
+constexpr Duration kBetweenRecords = std::chrono::milliseconds(100);
 constexpr size_t kBytesAtOnce = 4 << 20;  // Passed by one step at most.
 
 }  // namespace
 
-Applier::Applier(Parts parts, std::shared_ptr<wallet::Storage> storage, const Applied& applied)
+Applier::Applier(Parts parts, std::shared_ptr<wallet::Storage> storage, const Applied& applied,
+                 std::vector<SideRecord> sides)
     : parts_(std::move(parts)),
       storage_(std::move(storage)),
       applied_(applied),
       received_(applied.point.index),
       synced_(applied.point.index),
+      sides_({parts_.loop, parts_.disk, applied.group, parts_.key, [this] { next(); },
+              [this] { parts_.on_change(); }},
+             std::move(parts_.sides), std::move(sides)),
       is_closed_(!storage_) {}
+
+Result<Applier::Opened> Applier::Opened::read(const std::shared_ptr<wallet::Storage>& storage,
+                                              const GroupId& group) {
+  const auto applied = Applied::load(*storage, group);
+  PLEDGER_TRY(applied);
+  return load_side_records(*storage).map(
+      [&](std::vector<SideRecord> sides) { return Opened{storage, *applied, std::move(sides)}; });
+}
 
 void Applier::add(const std::vector<order::Committed>& committed) {
   for (const auto& [point, payload] : committed) {
     PLEDGER_CHECK(point.index == ++received_);
-    if (auto step = assembler_.add(point, payload)) waiting_.push_back(std::move(*step));
+    if (auto step = assembler_.add(point, payload))
+      sides_.add(waiting_.emplace_back(std::move(*step)));
   }
   next();
 }
@@ -45,7 +60,11 @@ void Applier::next() {
   if (is_adopting_) return replace_store();
   if (is_damaged()) return read_store_again();
   if (std::exchange(wants_sync_, false) && synced_ < applied_.point.index) return sync_store();
-  if (applying_ || !waiting_.empty()) apply_waiting();
+  if (applying_ || may_apply_next()) apply_waiting();
+}
+
+bool Applier::may_apply_next() const {
+  return !waiting_.empty() && waiting_.front().point.index < sides_.first_unsynced();
 }
 
 void Applier::next_after(Duration pause) {
@@ -83,7 +102,7 @@ void Applier::run(Work work, Done done) {
 void Applier::apply_waiting() {
   if (!applying_) {
     std::vector<Step> steps;
-    for (size_t bytes = 0; bytes < kBytesAtOnce && !waiting_.empty(); waiting_.pop_front()) {
+    for (size_t bytes = 0; bytes < kBytesAtOnce && may_apply_next(); waiting_.pop_front()) {
       bytes += steps.emplace_back(std::move(waiting_.front())).encrypted.size();
     }
     applying_ = std::make_shared<const std::vector<Step>>(std::move(steps));
@@ -92,7 +111,7 @@ void Applier::apply_waiting() {
        steps = applying_] { return applied.advance(*storage, key, *steps); },
       [this](const Applied& applied) {
         applied_ = applied;
-        applying_.reset();
+        if (std::exchange(applying_, nullptr)->back().side) next_after(kBetweenRecords);
       });
 }
 
@@ -122,11 +141,11 @@ void Applier::read_store_again() {
         old.reset();
         auto storage = disk.open_store_if_whole();
         PLEDGER_TRY(storage);
-        const auto found = Applied::load(**storage, applied.group);
-        if (!found || found->point.index < applied.point.index) {
+        auto found = Opened::read(*storage, applied.group);
+        if (!found || found->applied.point.index < applied.point.index) {
           return fail(wallet::damaged_store());
         }
-        return Opened{*storage, *found};
+        return found;
       },
       [this](Opened opened) {
         spdlog::info("this member's store reads whole again");
@@ -138,15 +157,17 @@ void Applier::replace_store() {
   // Closing a database removes its side files by name, so it must be closed before the next opens.
   if (storage_.use_count() > 1) return next_after(kAwaitReaders);
   run(
-      [old = std::move(storage_), &disk = parts_.disk,
-       group = applied_.group]() mutable -> Result<Opened> {
+      [old = std::move(storage_), &disk = parts_.disk, group = applied_.group,
+       received = received_]() mutable -> Result<Opened> {
         old.reset();
         PLEDGER_TRY(disk.adopt_copy());
         const auto storage = disk.open_store();
         PLEDGER_TRY(storage);
-        return Applied::load(**storage, group).map([&](const Applied& applied) {
-          return Opened{*storage, applied};
-        });
+        auto opened = Opened::read(*storage, group);
+        // Files that stay only take room.
+        if (opened && opened->applied.point.index > received)
+          (void)disk.set_aside_all_but(opened->sides);
+        return opened;
       },
       [this](Opened opened) {
         spdlog::info("took a copy of the store from another member");
@@ -167,8 +188,8 @@ void Applier::on_opened(Opened opened) {
   applying_.reset();
   std::erase_if(waiting_, [&](const Step& step) { return step.point.index <= index; });
   if (received_ > index) return;
-  received_ = index;
   assembler_ = {};
+  if (std::exchange(received_, index) < index) sides_.leap_to(std::move(opened.sides));
 }
 
 }  // namespace pledger::group

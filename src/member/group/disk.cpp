@@ -1,11 +1,17 @@
 #include "group/disk.h"
 
+#include <fmt/format.h>
+
+#include "base/parallel.h"
 #include "store/identity.h"
 
 namespace pledger::group {
 namespace {
 
 constexpr const char* kTable = "group.1";
+// Both by StoreId. The second changes with every batch, so its rows are kept small.
+constexpr const char* kAddresses = "group.side_stores.1";
+constexpr const char* kLastEntries = "group.last_entries.1";
 constexpr uint64_t kAnySegmentSize = 1 << 20;
 
 const Bytes kPlaceRow = {0};
@@ -27,7 +33,103 @@ Result<Row> load_row(wallet::Storage& storage, const Bytes& key) {
 // The log refuses a folder that was made for another owner.
 ledger::LedgerId owner_of_log(const GroupId& group) { return {group.bytes}; }
 
+std::string name_with(const char* prefix, StoreId store) {
+  return store == kMainStore ? prefix : fmt::format("side-{}-{:016x}", prefix, store);
+}
+
+void record(wallet::WriteBatch& batch, const SideRecord& side) {
+  batch.tables[kAddresses][encode(side.store)] = side.address;
+  batch.tables[kLastEntries][encode(side.store)] = encode(side.last);
+}
+
+Result<> record(wallet::WriteBatch& batch, const crypto::Key& key, const Step& step) {
+  using enum SideEntry::Kind;
+  const SideEntry& entry = *step.side;
+  const Bytes row = encode(entry.store);
+  if (entry.kind == last_part) batch.tables[kLastEntries][row] = encode(step.point.index);
+  if (entry.kind == end)
+    batch.tables[kAddresses][row] = batch.tables[kLastEntries][row] = std::nullopt;
+  if (entry.kind != beginning) return {};
+  return decrypt(key, entry.bytes).map([&](const Bytes& address) {
+    record(batch, {entry.store, address, step.point.index});
+  });
+}
+
+// What the end of the log has for one side store.
+struct SideTail {
+  SideRecord record;  // Before those steps.
+  BatchAssembler assembler{};
+  std::vector<Step> steps{};
+};
+
+// It takes the bytes of the side stores' batches out of `steps`.
+Result<> apply_to_side_stores(Disk& disk, wallet::Storage& main, const GroupId& group,
+                              const crypto::Key& key, std::vector<Step>& steps) {
+  const auto records = load_side_records(main);
+  PLEDGER_TRY(records);
+  std::map<StoreId, SideTail> tails;
+  for (const SideRecord& record : *records) tails.emplace(record.store, record);
+  for (Step& step : steps) {
+    if (!step.side) continue;
+    SideEntry& entry = *step.side;
+    const auto tail = tails.find(entry.store);
+    if (entry.kind == SideEntry::Kind::beginning) {
+      const auto address = decrypt(key, entry.bytes);
+      PLEDGER_TRY(address);
+      tails.emplace(entry.store, SideTail{{entry.store, *address, 0}, {}, {{step.point}}});
+    } else if (tail == tails.end() || entry.kind == SideEntry::Kind::end) {
+      tails.erase(entry.store);
+    } else if (auto batch = tail->second.assembler.add(step.point, entry)) {
+      tail->second.steps.push_back(std::move(*batch));
+    } else if (entry.kind == SideEntry::Kind::last_part) {
+      tail->second.record.last = step.point.index;
+      tail->second.steps.clear();
+    }
+  }
+  std::vector<SideTail> changed;
+  for (auto& [store, tail] : tails) {
+    if (!tail.steps.empty()) changed.push_back(std::move(tail));
+  }
+  std::vector<Result<>> results(changed.size());
+  for_each_index(changed.size(), 0, [&](size_t index) {
+    SideTail& tail = changed[index];
+    const auto storage = disk.side_store(tail.record.store, tail.record.address)->open_store();
+    const auto applied =
+        storage.and_then([&](const auto& opened) { return Applied::load(*opened, group); });
+    if (!applied || applied->point.index < tail.record.last) return;
+    std::erase_if(tail.steps,
+                  [&](const Step& step) { return step.point.index <= applied->point.index; });
+    const Result<> written = applied->advance(**storage, key, tail.steps).and_then([&](auto&&) {
+      return (*storage)->sync();
+    });
+    if (!(*storage)->damage()) results[index] = written;
+  });
+  for (const Result<>& result : results) PLEDGER_TRY(result);
+  return {};
+}
+
 }  // namespace
+
+std::string copy_to_give(StoreId store) { return name_with(kCopyToGive, store); }
+std::string copy_taken(StoreId store) { return name_with(kCopyTaken, store); }
+
+Result<std::vector<SideRecord>> load_side_records(wallet::Storage& main) {
+  auto addresses = main.list(kAddresses, {});
+  const auto last_entries = main.list(kLastEntries, {});
+  PLEDGER_TRY(addresses);
+  PLEDGER_TRY(last_entries);
+  std::vector<SideRecord> records;
+  for (auto& [id, address] : *addresses) {
+    const auto row = std::ranges::lower_bound(*last_entries, id, {}, &wallet::Row::key);
+    if (row == last_entries->end() || row->key != id) return fail(wallet::damaged_store());
+    const auto store = decode<StoreId>(id);
+    const auto last = decode<order::Index>(row->value);
+    PLEDGER_TRY(store);
+    PLEDGER_TRY(last);
+    records.push_back({*store, std::move(address), *last});
+  }
+  return records;
+}
 
 Result<Applied> Applied::load_any(wallet::Storage& storage) {
   const auto place = load_row<Place>(storage, kPlaceRow);
@@ -54,6 +156,7 @@ Result<Applied> Applied::advance(wallet::Storage& storage, const crypto::Key& ke
   for (const Step& step : steps) {
     const auto made_ms = merge_into(batch, key, step);
     PLEDGER_TRY(made_ms);
+    if (step.side) PLEDGER_TRY(record(batch, key, step));
     next.point = step.point;
     next.unix_time_ms = std::max(next.unix_time_ms, *made_ms);
     next.roll.add(step.own_entry);
@@ -85,11 +188,13 @@ bool is_unreadable(Disk& disk, const GroupId& group) {
   return !opened && opened.error().code == store::kUnreadable;
 }
 
-Result<> found_store(wallet::Storage& storage, const GroupId& group) {
-  PLEDGER_TRY(storage.apply(
-      {.tables = {
-           {kTable, {{kPlaceRow, encode(Place{group, kFounding})}, {kRollRow, std::nullopt}}}}}));
-  return storage.sync();
+Result<> found_store(wallet::Storage& storage, const GroupId& group,
+                     std::span<const SideRecord> sides) {
+  wallet::WriteBatch batch{
+      .tables = {
+          {kTable, {{kPlaceRow, encode(Place{group, kFounding})}, {kRollRow, std::nullopt}}}}};
+  for (const SideRecord& side : sides) record(batch, side);
+  return storage.apply_and_sync(batch);
 }
 
 Result<> found_log(store::FileSystem& folder, const GroupId& group) {
@@ -103,10 +208,10 @@ Result<> found_log(store::FileSystem& folder, const GroupId& group) {
   return log->write({&change, 1});
 }
 
-Result<Applied> apply_whole_log(store::FileSystem& folder, wallet::Storage& storage,
-                                const GroupId& group, const crypto::Key& key) {
+Result<Applied> apply_whole_log(Disk& disk, wallet::Storage& storage, const GroupId& group,
+                                const crypto::Key& key) {
   order::Saved saved;
-  PLEDGER_TRY(open_log(folder, group, kAnySegmentSize, saved));
+  PLEDGER_TRY(open_log(disk.folder(), group, kAnySegmentSize, saved));
   const auto applied = Applied::load(storage, group);
   PLEDGER_TRY(applied);
   if (applied->point.index < std::max(saved.base.index, kFounding.index)) {
@@ -125,6 +230,7 @@ Result<Applied> apply_whole_log(store::FileSystem& folder, wallet::Storage& stor
       steps.push_back(std::move(*step));
     }
   }
+  PLEDGER_TRY(apply_to_side_stores(disk, storage, group, key, steps));
   auto reached = applied->advance(storage, key, steps);
   PLEDGER_TRY(reached);
   PLEDGER_TRY(storage.sync());

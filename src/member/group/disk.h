@@ -1,4 +1,4 @@
-// What a member keeps on its disk: the group's log, and the wallet's store as of a place in it.
+// What a member keeps on its disk: the group's log, and each store as of a place in it.
 // Everything here blocks.
 #pragma once
 
@@ -12,35 +12,60 @@ namespace pledger::group {
 
 inline constexpr const char* kCopyToGive = "copy-to-give";
 inline constexpr const char* kCopyTaken = "copy-taken";
+inline constexpr const char* kSideCopies = "side-copy-";  // The start of all their names.
 // The code of a store that cannot be read, and stays in its place while the member goes on without.
 inline constexpr const char* kStoreStaysClosed = "store_stays_closed";
 
-// A real folder, or memory in tests and the simulator.
-class Disk {
- public:
-  virtual ~Disk() = default;
+// What the main store records of a side store.
+struct SideRecord {
+  StoreId store = 0;
+  Bytes address;
+  order::Index last = kFounding.index;  // The last entry that changed it.
+};
 
-  // Holds the log and the two copies.
-  virtual store::FileSystem& folder() = 0;
-  // At first a log or a store that cannot be read gives kUnreadable. With no doubt, such a log is
-  // set aside, and such a store gives kStoreStaysClosed.
-  virtual void set_doubt(store::Doubt /*doubt*/) {}
+// The names of a store's two copies, in the folder of the log.
+std::string copy_to_give(StoreId store);
+std::string copy_taken(StoreId store);
+
+// One store's files.
+class StoreFiles {
+ public:
+  virtual ~StoreFiles() = default;
+
   // Makes an empty store if there is none.
   virtual Result<std::shared_ptr<wallet::Storage>> open_store() = 0;
   // For a store that is closed for damage. Fails, and sets nothing aside, unless it reads whole.
   virtual Result<std::shared_ptr<wallet::Storage>> open_store_if_whole() = 0;
   // How large a copy of the store would be.
   virtual Result<uint64_t> store_bytes() = 0;
-  // Writes kCopyToGive, encrypted, while `storage` is in use.
+  // Writes the copy to give, encrypted, while `storage` is in use.
   virtual Result<> write_copy(wallet::Storage& storage) = 0;
-  // Reads every page of kCopyTaken.
+  // Reads every page of the copy taken.
   virtual Result<> check_copy_taken() = 0;
-  // Puts kCopyTaken in the place of the store, which is closed. If that file has gone, an earlier
+  // Puts that copy in the place of the store, which is closed. If its file has gone, an earlier
   // call did so.
   virtual Result<> adopt_copy() = 0;
 };
 
-// The store's own record of how much of the log it holds. It is written with every step.
+// A real folder, or memory in tests and the simulator. Its own files are the main store's.
+class Disk : public StoreFiles {
+ public:
+  // Holds the log and the copies.
+  virtual store::FileSystem& folder() = 0;
+  // At first a log or a store that cannot be read gives kUnreadable. With no doubt, such a log is
+  // set aside, and such a store gives kStoreStaysClosed.
+  virtual void set_doubt(store::Doubt /*doubt*/) {}
+  // This one does not block.
+  virtual std::shared_ptr<StoreFiles> side_store(StoreId store, ByteView address) = 0;
+  // For a side store that has ended, and is closed. It may have been set aside already.
+  virtual Result<> set_aside(StoreId store, ByteView address) = 0;
+  // The same for those that ended while this member was away, of which it may have no record.
+  virtual Result<> set_aside_all_but(std::span<const SideRecord> records) = 0;
+};
+
+Result<std::vector<SideRecord>> load_side_records(wallet::Storage& main);
+
+// A store's own record of how much of the log it holds. It is written with every step.
 struct Applied {
   GroupId group;
   order::Point point;
@@ -65,13 +90,16 @@ Result<store::OrderLog> open_log(store::FileSystem& folder, const GroupId& group
 bool is_unreadable(Disk& disk, const GroupId& group);
 
 // A new group needs the first done to one store, a copy of that store for each other member, and
-// the second done to each member's folder.
-Result<> found_store(wallet::Storage& storage, const GroupId& group);
+// the second done to each member's folder. Each side store needs the first too, and the other
+// members fetch their own copies of those.
+Result<> found_store(wallet::Storage& storage, const GroupId& group,
+                     std::span<const SideRecord> sides = {});
 Result<> found_log(store::FileSystem& folder, const GroupId& group);
 
 // For a member that goes on alone. It applies every whole batch in the log, since one that this
-// member never saw commit may have committed all the same.
-Result<Applied> apply_whole_log(store::FileSystem& folder, wallet::Storage& storage,
-                                const GroupId& group, const crypto::Key& key);
+// member never saw commit may have committed all the same. A side store that is damaged, or is
+// behind the log, stays as it is.
+Result<Applied> apply_whole_log(Disk& disk, wallet::Storage& storage, const GroupId& group,
+                                const crypto::Key& key);
 
 }  // namespace pledger::group

@@ -9,7 +9,8 @@ namespace {
 
 constexpr uint8_t kVersion = 1;
 constexpr size_t kFragmentBytes = 128 << 10;
-constexpr uint64_t kNonce = 0;  // The salt gives each message a key of its own.
+constexpr uint8_t kOfSideStore = 2;  // A command's first byte. A Fragment's is 0 or 1.
+constexpr uint64_t kNonce = 0;       // The salt gives each message a key of its own.
 
 using Salt = Digest<struct SaltTag>;
 
@@ -43,6 +44,28 @@ crypto::Key salted(const crypto::Key& key, const Salt& salt) {
   return crypto::Key(crypto::hash<crypto::KeyBytes>("pledger.group.salted", key.reveal(), salt));
 }
 
+// `to_command` gets each fragment, and its number.
+template <class ToCommand>
+Commands cut(const crypto::Key& key, const wallet::WriteBatch& batch, uint64_t unix_time_ms,
+             ToCommand to_command) {
+  Writes writes{unix_time_ms, {}, batch.history};
+  for (const auto& [name, changes] : batch.tables) {
+    Table& table = writes.tables.emplace_back(Table{name});
+    for (const auto& [row, value] : changes) table.changes.push_back({row, value});
+  }
+  const Bytes encrypted = encrypt(key, encode(writes));
+  Commands commands;
+  for (ByteView rest = encrypted; !rest.empty();) {
+    const size_t size = std::min(rest.size(), kFragmentBytes);
+    commands.push_back(
+        to_command(Fragment{size == rest.size(), to_bytes(rest.first(size))}, commands.size()));
+    rest = rest.subspan(size);
+  }
+  return commands;
+}
+
+Bytes command_of(const SideEntry& entry) { return encode_versioned(kOfSideStore, entry); }
+
 }  // namespace
 
 Bytes encrypt(const crypto::Key& key, ByteView plain) {
@@ -61,20 +84,23 @@ Result<Bytes> decrypt(const crypto::Key& key, ByteView encrypted) {
 
 Commands to_commands(const crypto::Key& key, const wallet::WriteBatch& batch,
                      uint64_t unix_time_ms) {
-  Writes writes{unix_time_ms, {}, batch.history};
-  for (const auto& [name, changes] : batch.tables) {
-    Table& table = writes.tables.emplace_back(Table{name});
-    for (const auto& [row, value] : changes) table.changes.push_back({row, value});
-  }
-  const Bytes encrypted = encrypt(key, encode(writes));
-  Commands commands;
-  for (ByteView rest = encrypted; !rest.empty();) {
-    const size_t size = std::min(rest.size(), kFragmentBytes);
-    commands.push_back(encode(Fragment{size == rest.size(), to_bytes(rest.first(size))}));
-    rest = rest.subspan(size);
-  }
-  return commands;
+  return cut(key, batch, unix_time_ms,
+             [](const Fragment& fragment, uint32_t) { return encode(fragment); });
 }
+
+Commands to_commands(const crypto::Key& key, StoreId store, const wallet::WriteBatch& batch,
+                     uint64_t unix_time_ms) {
+  return cut(key, batch, unix_time_ms, [store](Fragment fragment, uint32_t number) {
+    const auto kind = fragment.is_last ? SideEntry::Kind::last_part : SideEntry::Kind::part;
+    return command_of({store, kind, number, std::move(fragment.bytes)});
+  });
+}
+
+Commands to_begin(const crypto::Key& key, StoreId store, ByteView address) {
+  return {command_of({store, SideEntry::Kind::beginning, 0, encrypt(key, address)})};
+}
+
+Commands to_end(StoreId store) { return {command_of({store, SideEntry::Kind::end})}; }
 
 std::optional<Step> StepAssembler::add(order::Point point, const order::Payload& payload) {
   const auto* command = std::get_if<order::Command>(&payload);
@@ -85,10 +111,27 @@ std::optional<Step> StepAssembler::add(order::Point point, const order::Payload&
     unfinished_.clear();
     return Step{point, {}, payload};
   }
+  if (!command->bytes.empty() && command->bytes.front() == kOfSideStore) {
+    PLEDGER_CHECK(unfinished_.empty());
+    return Step{point, {}, {}, decode_versioned<SideEntry>(kOfSideStore, command->bytes).value()};
+  }
   const auto fragment = decode<Fragment>(command->bytes);
   PLEDGER_CHECK(fragment.has_value());
   unfinished_.insert(unfinished_.end(), fragment->bytes.begin(), fragment->bytes.end());
   if (!fragment->is_last) return std::nullopt;
+  return Step{point, std::exchange(unfinished_, {})};
+}
+
+std::optional<Step> BatchAssembler::add(order::Point point, SideEntry& entry) {
+  Bytes bytes = std::exchange(entry.bytes, {});
+  if (entry.number == 0) {
+    began_at_ = point.index;
+    unfinished_ = std::move(bytes);
+  } else if (began_at_) {
+    unfinished_.insert(unfinished_.end(), bytes.begin(), bytes.end());
+  }
+  if (entry.kind == SideEntry::Kind::part || !std::exchange(began_at_, std::nullopt))
+    return std::nullopt;
   return Step{point, std::exchange(unfinished_, {})};
 }
 

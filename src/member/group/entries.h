@@ -15,11 +15,29 @@ using Commands = std::vector<Bytes>;
 Commands to_commands(const crypto::Key& key, const wallet::WriteBatch& batch,
                      uint64_t unix_time_ms);
 
-// A place in the log at which the store is whole.
+// The same for a side store. Other entries may come between its parts.
+Commands to_commands(const crypto::Key& key, StoreId store, const wallet::WriteBatch& batch,
+                     uint64_t unix_time_ms);
+// A side store begins empty. `address` tells each member's Disk where it is, and what unlocks it.
+Commands to_begin(const crypto::Key& key, StoreId store, ByteView address);
+Commands to_end(StoreId store);
+
+struct SideEntry {
+  enum class Kind : uint8_t { beginning, part, last_part, end };
+  friend constexpr Kind last_value(Kind) { return Kind::end; }
+
+  StoreId store = 0;
+  Kind kind = Kind::beginning;
+  uint32_t number = 0;  // Of a part, within its batch.
+  Bytes bytes{};        // Encrypted: the address, or a part of the batch.
+};
+
+// A place in the log at which the main store is whole.
 struct Step {
   order::Point point;
-  Bytes encrypted;  // Empty for one of the consensus core's own entries.
+  Bytes encrypted;  // Empty for one of the consensus core's own entries, or a side store's.
   order::Payload own_entry;
+  std::optional<SideEntry> side{};
 };
 
 // Assembles entries into steps, in the log's order.
@@ -28,6 +46,19 @@ class StepAssembler {
   std::optional<Step> add(order::Point point, const order::Payload& payload);
 
  private:
+  Bytes unfinished_;
+};
+
+// Assembles one side store's parts into batches.
+class BatchAssembler {
+ public:
+  // Takes the entry's bytes. After a last part it gives the batch, unless it lacks the first parts.
+  std::optional<Step> add(order::Point point, SideEntry& entry);
+  // Where the batch that is under way began.
+  std::optional<order::Index> began_at() const { return began_at_; }
+
+ private:
+  std::optional<order::Index> began_at_;
   Bytes unfinished_;
 };
 

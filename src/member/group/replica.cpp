@@ -21,15 +21,25 @@ constexpr Duration kTurnWithoutStore = std::chrono::seconds(1);
 // The wallet's loop reads the disk too, but it also has long tasks of its own.
 constexpr Duration kLongestWalletTask = std::chrono::seconds(7);
 
-order::Config config_of(NodeId self) {
+// The log is also kept in memory, so this allows twice as much there.
+constexpr size_t kMostKeptLogBytes = 512 << 20;
+// A leader fetches a side store that it lacks, and serves the rest. With more, its disk is failing.
+constexpr size_t kMostLackedByLeader = 16;
+
+size_t kept_log_bytes(const Replica::Setup& setup, size_t side_stores) {
+  const size_t for_sides = side_stores * setup.kept_for_each_side_store;
+  return std::max(setup.kept_log_bytes, std::min(for_sides, kMostKeptLogBytes));
+}
+
+order::Config config_of(NodeId self, bool has_side_stores) {
   // A member that is cut off keeps its clerks waiting for `quorum_timeout`, so that only just
-  // covers an election. The wallet proposes one batch at a time, so its entries need no other
+  // covers an election. Each store proposes one batch at a time, so their entries need no other
   // bound. A new leader makes the proofs under way again, so a late one is given time.
   return {.self = self,
           .voters = kMembers,
           .punctual_after = std::nullopt,
           .quorum_timeout = std::chrono::milliseconds(700),
-          .max_in_flight = 64,
+          .max_in_flight = has_side_stores ? 4096U : 64U,
           .max_uncommitted = SIZE_MAX};
 }
 
@@ -40,6 +50,7 @@ struct Replica::Found {
   order::Saved saved;
   std::shared_ptr<wallet::Storage> storage;
   Applied applied;
+  std::vector<SideRecord> sides;
 };
 
 Result<std::unique_ptr<Replica>> Replica::open(Setup setup, Ports ports, Events events) {
@@ -54,6 +65,11 @@ Result<std::unique_ptr<Replica>> Replica::open(Setup setup, Ports ports, Events 
     const auto applied = Applied::load(*found.storage, setup.group);
     PLEDGER_TRY(applied);
     found.applied = *applied;
+    auto sides = load_side_records(*found.storage);
+    if (sides) found.sides = std::move(*sides);
+    // A store that it cannot read is replaced by a copy, which brings those records too.
+    if (!sides) found.storage.reset();
+    if (!sides) found.applied = {setup.group};
   } else if (storage.error().code != kStoreStaysClosed) {
     return fail(storage.error());
   }
@@ -69,13 +85,24 @@ Replica::Replica(Setup setup, Ports ports, Events events, Found found)
       ports_(std::move(ports)),
       events_(std::move(events)),
       core_(
-          config_of(setup_.self), std::move(found.saved), crypto::random<order::Nonce>(), notary_,
-          [](ByteView) { return true; }, ports_.loop.now()),
+          config_of(setup_.self, ports_.side_threads != nullptr), std::move(found.saved),
+          crypto::random<order::Nonce>(), notary_, [](ByteView) { return true; },
+          ports_.loop.now()),
       writer_(ports_.loop, ports_.log_thread, std::move(found.log),
               std::bind_front(&Replica::on_logged, this)),
-      applier_({ports_.loop, ports_.store_thread, ports_.disk, setup_.key,
-                std::bind_front(&Replica::on_applied, this)},
-               std::move(found.storage), found.applied),
+      applier_({ports_.loop,
+                ports_.store_thread,
+                ports_.disk,
+                setup_.key,
+                std::bind_front(&Replica::on_applied, this),
+                {.threads = ports_.side_threads,
+                 .most_open = setup_.most_open_side_stores,
+                 .on_trouble =
+                     [this](StoreId store) {
+                       taker_.fetch_side_stores();
+                       if (runs_wallet_) events_.on_side_store(store);
+                     }}},
+               std::move(found.storage), found.applied, std::move(found.sides)),
       giver_(copy_ports()),
       taker_(copy_ports(), setup_.self),
       drain_alarm_(ports_.loop, [this] { drain(); }),
@@ -85,7 +112,8 @@ Replica::Replica(Setup setup, Ports ports, Events events, Found found)
 }
 
 CopyPorts Replica::copy_ports() {
-  return {ports_.loop, ports_.copy_thread, ports_.disk, applier_, ports_.send};
+  return {ports_.loop, ports_.copy_thread, ports_.disk,
+          applier_,    ports_.send,        ports_.side_copy_threads};
 }
 
 void Replica::receive(NodeId from, Message message) {
@@ -93,7 +121,12 @@ void Replica::receive(NodeId from, Message message) {
                           tell().receive(from, std::move(sent), ports_.loop.now());
                         },
                         [&](const CopyWanted& wanted) { giver_.on_wanted(from, wanted); },
-                        [&](CopyPart& part) { taker_.on_part(from, std::move(part)); }},
+                        [&](CopyPart& part) { taker_.on_part(from, std::move(part)); },
+                        [&](const CopyNotice& notice) {
+                          notice.kind == CopyNotice::Kind::taken
+                              ? giver_.on_taken(from, notice.store)
+                              : taker_.on_notice(from, notice);
+                        }},
              message);
 }
 
@@ -104,13 +137,21 @@ void Replica::receiving_from(NodeId peer) {
 
 void Replica::connection_closed(NodeId peer) { tell().connection_closed(peer, ports_.loop.now()); }
 
+// The core may have heard of a new leader since the last drain, which will depose this one.
+std::optional<order::Index> Replica::propose(Bytes command) {
+  if (has_news_of_leader()) return std::nullopt;
+  return tell().propose(std::move(command)).value().index;
+}
+
 void Replica::commit(Commands commands, Task done) {
-  PLEDGER_CHECK(runs_wallet_ && !commit_);
-  // The core may have heard of a new leader since the last drain, which will depose this one.
-  if (has_news_of_leader()) return;
-  order::Index last = 0;
-  for (Bytes& command : commands) last = tell().propose(std::move(command)).value().index;
-  commit_ = {last, std::move(done)};
+  PLEDGER_CHECK(runs_wallet_);
+  std::optional<order::Index> last;
+  for (Bytes& command : commands) last = propose(std::move(command));
+  if (last) commits_.push_back({*last, std::move(done)});
+}
+
+void Replica::commit(StoreId store, Commands commands, SideStores::Borrower done) {
+  side_writes_.value().add(store, std::move(commands), std::move(done));
 }
 
 void Replica::confirm(Task done) {
@@ -140,6 +181,7 @@ void Replica::drain() {
   notice_damage();
   core_.set_host_busy_since(busy_since());
   core_.set_may_lead(may_lead(now));
+  core_.set_shuns_lead(shuns_lead_ || applier_.sides().lacked_alone() > kMostLackedByLeader);
   order::Output output = core_.drain(now);
   wake_at_ = output.wake_at;
   wake_alarm_.ring_by(wake_at_);
@@ -157,6 +199,7 @@ void Replica::drain() {
     kept_bytes_ += kept_.emplace_back(point.index, encoded_size(point, payload)).second;
   }
   applier_.add(output.committed);
+  if (side_writes_) side_writes_->on_committed(committed());
   if (output.fetch_seals) taker_.need(output.fetch_seals->index, core_.leader());
   if (output.read) release_confirmed(output.read->through);
 }
@@ -165,7 +208,8 @@ void Replica::drain() {
 // wallet, so it leaves the lead to others. But its log may be the only one that could be elected,
 // and the others' stores may be too far behind to copy. So if nobody else leads, it takes a turn.
 bool Replica::may_lead(Instant now) const {
-  if (applier_.applied().index >= status().base) return true;
+  if (applier_.applied().index >= status().base && (runs_wallet_ || applier_.sides().is_whole()))
+    return true;
   const std::optional<NodeId> leader = known_leader_.second;
   if (!leader) return now - leader_changed_at_ >= kLongestElection;
   return leader == setup_.self && now - leader_changed_at_ < kTurnWithoutStore;
@@ -217,11 +261,16 @@ void Replica::on_applied() {
   report_disk();
   notice_leader();
   compact();
-  if (commit_ && commit_->last <= applied.index) std::exchange(commit_, std::nullopt)->done();
+  while (!commits_.empty() && commits_.front().last <= applied.index) {
+    Task done = std::move(commits_.front().done);
+    commits_.pop_front();
+    done();
+  }
   // An entry of its own term follows all that earlier leaders committed.
   if (!runs_wallet_ && core_.leader() == setup_.self && applied.term == core_.term() &&
-      !applier_.is_adopting() && !applier_.is_damaged()) {
+      !applier_.is_adopting() && !applier_.is_damaged() && applier_.sides().is_whole()) {
     runs_wallet_ = true;
+    side_writes_.emplace(applier_.sides(), std::bind_front(&Replica::propose, this));
     events_.on_lead(applier_.storage());
   }
 }
@@ -242,7 +291,8 @@ void Replica::notice_leader() {
   }
   if (std::exchange(runs_wallet_, false)) {
     wallet_due_at_.reset();
-    commit_.reset();
+    commits_.clear();
+    side_writes_.reset();
     confirmations_.clear();
     events_.on_deposed();
   }
@@ -258,7 +308,7 @@ void Replica::release_confirmed(order::ReadId through) {
 }
 
 void Replica::compact() {
-  const size_t kept = setup_.kept_log_bytes;
+  const size_t kept = kept_log_bytes(setup_, applier_.sides().size());
   if (kept_bytes_ <= (giver_.is_giving() ? kGrowthForCopy : 2) * kept) return;
   order::Index last = 0;
   for (; kept_bytes_ > kept && kept_.front().first <= applier_.synced(); kept_.pop_front()) {

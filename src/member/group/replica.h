@@ -1,8 +1,9 @@
-// One member's part in keeping the group's store: it drives the consensus core, and says when this
+// One member's part in keeping the group's stores: it drives the consensus core, and says when this
 // member may run the wallet.
 #pragma once
 
 #include "group/copies.h"
+#include "group/side_writes.h"
 #include "store/log_writer.h"
 
 namespace pledger::group {
@@ -16,6 +17,9 @@ class Replica {
     crypto::Key key;
     // Between this and twice as much of the log is kept, for a member that has been away.
     size_t kept_log_bytes = 16 << 20;
+    // That grows by this for each side store, up to a limit.
+    size_t kept_for_each_side_store = 50 << 10;
+    size_t most_open_side_stores = SIZE_MAX;
   };
   struct Ports {
     Loop& loop;
@@ -24,6 +28,9 @@ class Replica {
     Workers& copy_thread;
     Disk& disk;
     std::function<void(NodeId, Message)> send;
+    // Only for a group with side stores. Each may have many threads.
+    Workers* side_threads = nullptr;
+    Workers* side_copy_threads = nullptr;
   };
   struct Events {
     // This member leads, and its store shows all that was ever committed. Open a wallet on it.
@@ -31,6 +38,8 @@ class Replica {
     // Stop that wallet before returning, since the store is about to take another leader's writes.
     Task on_deposed;
     Task on_new_leader = [] {};  // Or a new term, or no leader.
+    // While it leads: this side store can no longer be used, and must be let go of, or can again.
+    Callback<StoreId> on_side_store = [](StoreId) {};
   };
 
   // It blocks while it reads the disk.
@@ -40,19 +49,27 @@ class Replica {
   void receiving_from(NodeId peer);  // Part of a long message has come.
   void connection_closed(NodeId peer);
 
-  // These three are for between `on_lead` and `on_deposed`, which drops their callbacks.
-  // `done` runs once the batch has committed and the store shows it. One batch at a time.
+  // The next five are for between `on_lead` and `on_deposed`, which drops their callbacks.
+  // `done` runs once the batch has committed and the main store shows it.
   void commit(Commands commands, Task done);
+  // The same for a side store, which `done` gets. It may have committed even if that is an error.
+  // With no commands, it gives the store once that shows all that earlier calls wrote.
+  void commit(StoreId store, Commands commands, SideStores::Borrower done);
   // `done` runs once this member is known to have led after this call. They run in order.
   void confirm(Task done);
   // The wallet's loop is running. Once it has said so, a long silence makes this member resign.
   void note_wallet_alive();
   // So does a longer one after this call, with which the wallet begins to open.
   void note_wallet_opening();
+  // All entries up to here have committed.
+  order::Index committed() const { return applier_.received(); }
   // Lets another member lead.
   void resign();
   // While this is true, a member that is elected soon hands the lead on, if another can take it.
-  void set_shuns_lead(bool shuns_lead) { tell().set_shuns_lead(shuns_lead); }
+  void set_shuns_lead(bool shuns_lead) {
+    shuns_lead_ = shuns_lead;
+    tell();
+  }
 
   std::optional<NodeId> leader() const { return core_.leader(); }
   // Whether an election may explain its having no leader, so that its clerks should wait. Otherwise
@@ -61,7 +78,7 @@ class Replica {
   const order::Core& core() const { return core_; }
   order::Term term() const { return core_.term(); }
   order::Status status() const { return core_.status(ports_.loop.now()); }
-  bool needs_copy() const { return taker_.is_needed(); }
+  bool needs_copy() const { return taker_.is_needed() || !applier_.sides().is_whole(); }
   // A member with a log and no store votes, but could not run the wallet.
   // `seen` is its status, once the caller has allowed for missing links.
   NodeId may_fail(const order::Status& seen) const {
@@ -88,6 +105,7 @@ class Replica {
   std::optional<Instant> busy_since() const;
   bool has_news_of_leader() const;
   void notice_leader();
+  std::optional<order::Index> propose(Bytes command);
   void release_confirmed(order::ReadId through);
   void compact();
 
@@ -113,7 +131,9 @@ class Replica {
   bool runs_wallet_ = false;
   std::optional<Instant> wallet_due_at_;  // Its next sign of life.
   int unfinished_openings_ = 0;
-  std::optional<Commit> commit_;
+  bool shuns_lead_ = false;
+  std::deque<Commit> commits_;
+  std::optional<SideWrites> side_writes_;  // While it runs the wallet.
   std::deque<std::pair<order::ReadId, Task>> confirmations_;
   std::deque<std::pair<order::Index, size_t>> kept_;  // Each committed entry, and its size.
   size_t kept_bytes_ = 0;

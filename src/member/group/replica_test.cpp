@@ -649,7 +649,7 @@ TEST_F(GroupTest, OneDeadMemberAndOneRestartStopItUntilASurvivorGoesOnAlone) {
 
   stop(survivor);
   MemoryDisk& disk = *machines[survivor].disk;
-  EXPECT_TRUE(apply_whole_log(disk.folder(), disk.storage(), kGroup, key));
+  EXPECT_TRUE(apply_whole_log(disk, disk.storage(), kGroup, key));
   EXPECT_TRUE(has(survivor, "last"));
 }
 

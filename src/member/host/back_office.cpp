@@ -87,17 +87,13 @@ std::optional<net::HttpReply> BackOffice::screen(const std::string& label,
   constexpr std::string_view kBearer = "Bearer ";
   const std::string_view given = net::find_header(head.headers, "Authorization").value_or("");
   if (label.empty() && !(given.starts_with(kBearer) &&
-                         is_operators_token(premises_.config, given.substr(kBearer.size())))) {
+                         is_operators_token(premises_.data, given.substr(kBearer.size())))) {
     return service::guarded(service::error_reply(
         {"not_signed_in",
          "this address is for the host's operator, whose token is in operator.toml"}));
   }
   if (router_at(label).route_of(head) != nullptr) return std::nullopt;
   return service::guarded(router_at(label).reply_to_unknown(head));
-}
-
-size_t BackOffice::body_limit_of(const std::string& label, const net::HttpRequest& head) const {
-  return router_at(label).body_limit_of(head);
 }
 
 void BackOffice::handle(std::string label, net::HttpRequest request, Channel channel) {

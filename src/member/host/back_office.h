@@ -25,7 +25,6 @@ class BackOffice {
   // The refusal, if there is one, of a call that it takes. Only the header need have come.
   std::optional<net::HttpReply> screen(const std::string& label,
                                        const net::HttpRequest& head) const;
-  size_t body_limit_of(const std::string& label, const net::HttpRequest& head) const;
   // For a call that has passed `screen`.
   void handle(std::string label, net::HttpRequest request,
               std::unique_ptr<service::Channel> channel);

@@ -56,7 +56,7 @@ Result<BackupPlace::Found> BackupPlace::update_own_files() const {
               fs::exists(top() / kMailFile, costs_only_work)};
   // Before the seed, so that a rebuild from a half-filled place names each member that it lacks.
   if (found.was_empty) {
-    const auto labels = labels_in(config_.common.data);
+    const auto labels = data_.labels();
     PLEDGER_TRY(labels);
     for (const std::string& label : *labels)
       PLEDGER_TRY(make_folders(top() / kMembersFolder / label));
@@ -74,7 +74,7 @@ Result<BackupPlace::Found> BackupPlace::update_own_files() const {
     const auto absent = labels_only_there();
     PLEDGER_TRY(absent);
     for (const std::string& label : *absent)
-      PLEDGER_TRY(MemberFolder(config_, host_seed_, label).set_backups_in_doubt(true));
+      PLEDGER_TRY(MemberFolder(config_, host_seed_, label, data_).set_backups_in_doubt(true));
   }
   if (!news.invitations) PLEDGER_TRY(make_equal(top() / kInvitationsFile, *files_.invitations));
   PLEDGER_TRY(make_equal(top() / kEndingsFile, *files_.endings));
@@ -144,8 +144,8 @@ Result<std::optional<InvitationList>> BackupPlace::unknown_invitations() const {
 }
 
 Result<bool> BackupPlace::has_rival_of(const std::string& label) const {
-  const MemberFolder folder(config_, host_seed_, label);
-  const auto own = MemberSeed::read(folder.data(), host_seed_);
+  const MemberFolder folder(config_, host_seed_, label, data_);
+  const auto own = folder.seed_if_whole();
   PLEDGER_TRY(own);
   if (!*own) return false;
   PLEDGER_TRY(make_equal(top() / service::kSeedFile, files_.seed));  // Or no backup is listed.
@@ -155,7 +155,7 @@ Result<bool> BackupPlace::has_rival_of(const std::string& label) const {
 
 Result<std::vector<std::string>> BackupPlace::labels_only_there() const {
   auto there = labels_in(top());
-  const auto own = labels_in(config_.common.data);
+  const auto own = data_.labels();
   PLEDGER_TRY(there);
   PLEDGER_TRY(own);
   std::erase_if(*there, [&](const auto& label) { return std::ranges::binary_search(*own, label); });
@@ -166,7 +166,7 @@ Result<> BackupPlace::sort_out_absent_members(Found& found) const {
   const auto absent = labels_only_there();
   PLEDGER_TRY(absent);
   for (const std::string& label : *absent) {
-    const MemberFolder folder(config_, host_seed_, label);
+    const MemberFolder folder(config_, host_seed_, label, data_);
     // One that cannot be read must not stop the others' backups.
     const auto wallet = folder.wallet_in_backups(*endings_);
     if (wallet && *wallet && folder.are_backups_in_doubt()) {

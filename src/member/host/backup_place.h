@@ -39,9 +39,10 @@ class BackupPlace {
     bool may_be_image = false;      // It then fills no empty place, which would vouch for it later.
   };
 
-  BackupPlace(Config config, const notes::Seed& host_seed, OwnFiles files,
+  BackupPlace(Config config, DataFolder data, const notes::Seed& host_seed, OwnFiles files,
               std::shared_ptr<const Endings> endings, Doubts doubts)
       : config_(std::move(config)),
+        data_(std::move(data)),
         host_seed_(host_seed),
         files_(std::move(files)),
         endings_(std::move(endings)),
@@ -69,6 +70,7 @@ class BackupPlace {
   Result<> sort_out_absent_members(Found& found) const;
 
   Config config_;
+  DataFolder data_;
   notes::Seed host_seed_;
   OwnFiles files_;
   std::shared_ptr<const Endings> endings_;

@@ -74,15 +74,14 @@ void make_backup(Premises& premises, Tenant& tenant, const Account::Ptr& account
 
 void BackupRound::start() {
   if (schedule_.folder.empty()) return;
-  std::error_code unknown;
-  has_backups_file_ =
-      fs::exists(premises_.config.common.data / kHasBackupsFile, unknown) || unknown;
+  has_backups_file_ = premises_.data.is_set(premises_.data.root() / kHasBackupsFile);
   may_be_image_ = has_backups_file_ && !(invitations_.file().is_known_to_be_latest() &&
                                          roster_.endings().file().is_known_to_be_latest());
   if (!may_be_image_) trust_own_disk();
   const std::future<void> looked = first_look_.value().get_future();
   loop_.post([this] { go_round(); });
-  looked.wait_for(kPatienceAtStart);
+  // A takeover must not wait for a folder that may have gone with the last leader's region.
+  if (may_be_image_ || premises_.data.of_group() == nullptr) looked.wait_for(kPatienceAtStart);
   if (!may_be_image_) return;
   spdlog::error(
       "the host serves nobody until it has read {}, since its own disk may be an old "
@@ -142,6 +141,7 @@ BackupRound::Status BackupRound::status() {
 
 BackupPlace BackupRound::place() const {
   return {premises_.config,
+          premises_.data,
           premises_.materials.seed,
           {premises_.materials.sealed_seed, invitations_.file().sealed(),
            roster_.endings().file().sealed()},
@@ -274,7 +274,7 @@ void BackupRound::on_own_files(const Result<BackupPlace::Found>& found) {
 void BackupRound::note_has_backups() {
   offload(
       premises_.in_order, loop_,
-      [file = premises_.config.common.data / kHasBackupsFile] { return write_file(file, {}); },
+      [data = premises_.data] { return data.note(data.root() / kHasBackupsFile, {}); },
       [this](const Result<>& written) { has_backups_file_ = written.has_value(); });
 }
 

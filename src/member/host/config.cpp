@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/cores.h"
+
 namespace pledger::host {
 
 config::Settings settings_of(Config& config) {
@@ -48,6 +50,11 @@ Result<> check_settings(const Config& config) {
     return fail("bad_config", "`open_wallets` and the limits on a member must be above 0");
   }
   return {};
+}
+
+unsigned threads_of(const Config& config) {
+  constexpr unsigned kMostUnasked = 16;
+  return std::min(config.threads > 0 ? config.threads : kMostUnasked, usable_cores());
 }
 
 Result<> check_label(std::string_view label) {

@@ -23,6 +23,7 @@ struct Config {
 
 config::Settings settings_of(Config& config);
 Result<> check_settings(const Config& config);
+unsigned threads_of(const Config& config);  // Apart from proving.
 
 // A member's label is the first part of its address, and names its folder. Fails with `bad_name`.
 Result<> check_label(std::string_view label);

@@ -29,9 +29,8 @@ struct Endings {
 // Thread-safe.
 class SavedEndings {
  public:
-  // `top` is the data or the backup folder.
-  SavedEndings(const std::filesystem::path& top, const notes::Seed& host_seed)
-      : file_(top / kEndingsFile, host_seed) {}
+  SavedEndings(const DataFolder& data, const notes::Seed& host_seed)
+      : file_(data.root() / kEndingsFile, host_seed, data) {}
 
   Result<> load();
   std::shared_ptr<const Endings> get() const { return endings_.get(); }

@@ -7,6 +7,7 @@
 #include "base/clocks.h"
 #include "base/parallel.h"
 #include "crypto/hash.h"
+#include "host/core/mailroom.h"
 #include "service/folder/backup_folder.h"
 #include "service/folder/folder.h"
 #include "service/folder/seed_file.h"
@@ -18,8 +19,6 @@ namespace pledger::host {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr const char* kOperatorFile = "operator.hash";
 
 bool is_there(const fs::path& path) {
   std::error_code unknown;
@@ -148,6 +147,23 @@ Bytes digest_of_host(const Bytes& sealed_invitations, const Bytes& sealed_ending
                                                      sealed_endings, members));
 }
 
+Result<std::shared_ptr<wallet::Storage>> open_mail(const fs::path& data,
+                                                   const notes::Seed& host_seed) {
+  auto mail = wallet::open_database(data / kMailFile, key_for("mail", host_seed));
+  if (!mail && mail.error().code == "in_use")
+    return fail("in_use", "another host is running on " + data.string());
+  if (!mail) return fail(fault_of_mail());
+  return mail;
+}
+
+Result<> remove_store(const fs::path& store) {
+  for (const fs::path& file : {wallet::mark_of(store), wallet::log_of(store), store}) {
+    if (std::error_code error; !fs::remove(file, error) && error)
+      return fail("io", fmt::format("cannot remove {}: {}", file.string(), error.message()));
+  }
+  return {};
+}
+
 Result<> replace_damaged_mail(const Config& config, const notes::Seed& host_seed) {
   const fs::path mail = config.common.data / kMailFile;
   const crypto::Key key = key_for("mail", host_seed);
@@ -156,10 +172,7 @@ Result<> replace_damaged_mail(const Config& config, const notes::Seed& host_seed
     return checked || is_damage(checked.error()) ? checked : Result<>();
   };
   if (service::passes_in_two_tries(check)) return {};
-  for (const fs::path& file : {wallet::mark_of(mail), wallet::log_of(mail), mail}) {
-    if (std::error_code error; !fs::remove(file, error) && error)
-      return fail("io", fmt::format("cannot remove {}: {}", file.string(), error.message()));
-  }
+  PLEDGER_TRY(remove_store(mail));
   const fs::path& backups = config.common.backups.folder;
   const bool is_from_backup = !backups.empty() && answers_soon(backups / service::kSeedFile) &&
                               wallet::check_backup_file(backups / kMailFile, key) &&
@@ -193,19 +206,25 @@ Result<std::vector<std::string>> create_folder(const fs::path& folder, const Con
   return warnings;
 }
 
-Result<> reset_operator(const fs::path& folder, const Config& config) {
+service::Login new_operators_login(const fs::path& folder, const Config& config) {
   service::Login login = config::load<service::Login>(folder / kOperatorLoginFile)
                              .value_or(service::Login{{config.domain, config.common.listen.port},
                                                       service::kAuthorityFile});
   login.token = service::random_token();
+  return login;
+}
+
+Result<> reset_operator(const fs::path& folder, const Config& config) {
+  const service::Login login = new_operators_login(folder, config);
   PLEDGER_TRY(
       write_file(config.common.data / kOperatorFile, encode(service::hash_token(login.token))));
   return write_file(folder / kOperatorLoginFile, as_bytes(config::to_toml(login)),
                     Access::owner_only);
 }
 
-bool is_operators_token(const Config& config, std::string_view token) {
-  return read_file(config.common.data / kOperatorFile) == encode(service::hash_token(token));
+bool is_operators_token(const DataFolder& data, std::string_view token) {
+  const auto hash = data.read(data.root() / kOperatorFile);
+  return hash && *hash == encode(service::hash_token(token));
 }
 
 Result<std::vector<std::string>> labels_in(const fs::path& top) {

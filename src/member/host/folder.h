@@ -4,11 +4,13 @@
 #include "host/config.h"
 #include "host/endings.h"
 #include "service/clerks/repair.h"
+#include "service/client/login.h"
 
 namespace pledger::host {
 
 inline constexpr const char* kConfigFile = "host.toml";
 inline constexpr const char* kOperatorLoginFile = "operator.toml";
+inline constexpr const char* kOperatorFile = "operator.hash";  // Of the token.
 inline constexpr const char* kMailFile = "mail.db";
 inline constexpr const char* kInvitationsFile = "invitations.sealed";
 inline constexpr const char* kMembersFolder = "members";
@@ -22,6 +24,13 @@ inline constexpr const char* kAsRebuiltFile = "as-rebuilt";
 Bytes digest_of_host(const Bytes& sealed_invitations, const Bytes& sealed_endings,
                      uint64_t members);
 
+// On one machine. Its lock keeps a second host out of the data folder.
+Result<std::shared_ptr<wallet::Storage>> open_mail(const std::filesystem::path& data,
+                                                   const notes::Seed& host_seed);
+Result<> remove_store(const std::filesystem::path& file);  // With its log and its mark.
+// Gives a member's folder a name with `.until-`, if it is there.
+Result<> set_folder_aside(const std::filesystem::path& folder);
+
 // If mail.db is damaged, its backup takes its place, or else nothing does. It must not be open.
 Result<> replace_damaged_mail(const Config& config, const notes::Seed& host_seed);
 
@@ -32,7 +41,8 @@ Result<std::vector<std::string>> create_folder(const std::filesystem::path& fold
 
 // Writes kOperatorLoginFile with a new token, which a running host takes at once.
 Result<> reset_operator(const std::filesystem::path& folder, const Config& config);
-bool is_operators_token(const Config& config, std::string_view token);
+service::Login new_operators_login(const std::filesystem::path& folder, const Config& config);
+bool is_operators_token(const DataFolder& data, std::string_view token);
 
 // The labels that have a folder under `top`, which is the data or the backup folder.
 Result<std::vector<std::string>> labels_in(const std::filesystem::path& top);
@@ -44,9 +54,12 @@ struct MemberSeed {
   // None if the file in this folder is missing or damaged.
   static Result<std::optional<MemberSeed>> read(const std::filesystem::path& folder,
                                                 const notes::Seed& host_seed);
+  static Result<std::optional<MemberSeed>> open(const std::optional<Bytes>& sealed,
+                                                const notes::Seed& host_seed);
 };
 
 // One member's files. Every call blocks, and those that change the store need the wallet closed.
+// In a group it is only the leader's, and its changes go through the group's log.
 class MemberFolder {
  public:
   struct Restored {
@@ -54,9 +67,11 @@ class MemberFolder {
     std::vector<std::string> passed_over;  // The names of later backups, which are not whole.
   };
 
-  MemberFolder(const Config& config, const notes::Seed& host_seed, const std::string& label);
+  MemberFolder(const Config& config, const notes::Seed& host_seed, const std::string& label,
+               DataFolder top = DataFolder());
 
-  std::filesystem::path data() const { return own_ / "data"; }       // As a lone wallet's.
+  std::filesystem::path data() const;  // As a lone wallet's. In a group, a restore changes it.
+  std::vector<std::filesystem::path> small_files() const;  // Whether or not each is there.
   const std::filesystem::path& backups() const { return backups_; }  // Empty for none.
   bool exists() const;
 
@@ -83,11 +98,12 @@ class MemberFolder {
   // `own` is the sealed seed of the wallet that has the label now.
   Result<> set_aside_backups_of(const Endings& endings, const Bytes& own) const;
 
+  Result<std::optional<MemberSeed>> seed_if_whole() const;
   Result<MemberSeed> read_seed() const;
   Result<std::shared_ptr<wallet::Storage>> open_store(const notes::Seed& seed) const;
   uint64_t store_bytes() const;
-  // When its wallet last wrote, if that was open at the host's end.
-  std::optional<std::filesystem::file_time_type> last_write() const;
+  // Higher for a wallet that wrote later, before the host started. It may be none for a closed one.
+  std::optional<int64_t> last_write() const;
 
   // The time of the backup that the store last made or came from. It says what to look for, and not
   // that it is there.
@@ -110,10 +126,13 @@ class MemberFolder {
   Result<bool> install(const MemberSeed& seed, const std::filesystem::path& store,
                        const std::function<Result<bool>(const MemberFolder&)>& finish) const;
   Result<> take_place_of(const MemberFolder& old) const;
+  Result<> take_place_in_group(const MemberFolder& old, const MemberSeed& seed) const;
   Result<> reset_administrator(const notes::Seed& seed, const service::Repair& repair) const;
   Result<bool> restore_from(const std::filesystem::path& backup, const MemberSeed& seed) const;
 
   notes::Seed host_seed_;
+  std::string label_;
+  DataFolder top_;
   std::filesystem::path own_;
   std::filesystem::path backups_;
 };

@@ -35,8 +35,8 @@ class Invitations {
  public:
   using ByLabel = std::map<std::string, Invitation>;
 
-  Invitations(const Config& config, const notes::Seed& host_seed)
-      : file_(config.common.data / kInvitationsFile, host_seed) {}
+  Invitations(const DataFolder& data, const notes::Seed& host_seed)
+      : file_(data.root() / kInvitationsFile, host_seed, data) {}
 
   Result<> load();
   std::shared_ptr<const InvitationList> list() const { return list_.get(); }

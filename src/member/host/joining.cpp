@@ -67,7 +67,7 @@ Result<json> Joining::invite(ByteView list, std::chrono::seconds validity) {
   const auto head = premises_.head();
   PLEDGER_TRY(head);
   const auto has_wallet = [this](const std::string& label) {
-    return MemberFolder(premises_.config, premises_.materials.seed, label).exists();
+    return roster_.folder_of(label).exists();
   };
   Invitations::ByLabel made;  // Another call may revoke one of them at any moment.
   PLEDGER_TRY(invitations_.change([&](Invitations::ByLabel& all) -> Result<> {

@@ -1,11 +1,9 @@
 #include <absl/time/clock.h>
 #include <fcntl.h>
-#include <sys/stat.h>
-
-#include <fstream>
 
 #include "base/file_errors.h"
 #include "host/folder.h"
+#include "host/register.h"
 #include "service/clerks/restore.h"
 #include "service/folder/backup_folder.h"
 #include "service/folder/seed_file.h"
@@ -22,9 +20,13 @@ constexpr const char* kLastBackupFile = "backed-up";
 constexpr const char* kInDoubtFile = "in-doubt";
 constexpr const char* kSuccessorEnding = ".next";  // Of a whole folder that is to take a place.
 
+constexpr std::array kFlagFiles{"awake", "changed", "restored"};
+constexpr size_t kImportedAtOnce = 1 << 20;
+
 // It has a dot, and so is no label.
 fs::path name_aside(const fs::path& folder) {
-  return fs::path(folder).concat(".until-" + service::backup_name(absl::ToUnixMillis(absl::Now())));
+  return fs::path(folder).replace_extension(".until-" +
+                                            service::backup_name(absl::ToUnixMillis(absl::Now())));
 }
 
 bool is_missing(const fs::path& path) {
@@ -32,32 +34,55 @@ bool is_missing(const fs::path& path) {
   return !fs::exists(path, unknown) && !unknown;
 }
 
-Result<> move_aside(const fs::path& folder) {
+}  // namespace
+
+Result<> set_folder_aside(const fs::path& folder) {
   return is_missing(folder) ? Result<>() : rename_durably(folder, name_aside(folder));
 }
 
-}  // namespace
-
 Result<std::optional<MemberSeed>> MemberSeed::read(const fs::path& folder,
                                                    const notes::Seed& host_seed) {
-  const auto sealed = read_if_there(folder / kSeedFile);
-  PLEDGER_TRY(sealed);
-  const std::optional<Bytes> text = *sealed ? unseal(host_seed, **sealed) : std::nullopt;
+  return read_if_there(folder / kSeedFile).and_then([&](const auto& sealed) {
+    return open(sealed, host_seed);
+  });
+}
+
+Result<std::optional<MemberSeed>> MemberSeed::open(const std::optional<Bytes>& sealed,
+                                                   const notes::Seed& host_seed) {
+  const std::optional<Bytes> text = sealed ? unseal(host_seed, *sealed) : std::nullopt;
   if (!text) return std::nullopt;
   return notes::import_seed(as_text(*text)).map([&](const notes::Seed& seed) {
-    return std::optional(MemberSeed{seed, **sealed});
+    return std::optional(MemberSeed{seed, *sealed});
   });
 }
 
 MemberFolder::MemberFolder(const Config& config, const notes::Seed& host_seed,
-                           const std::string& label)
-    : host_seed_(host_seed), own_(config.common.data / kMembersFolder / label) {
+                           const std::string& label, DataFolder top)
+    : host_seed_(host_seed),
+      label_(label),
+      top_(std::move(top)),
+      own_(config.common.data / kMembersFolder / label) {
   PLEDGER_CHECK(check_label(label).has_value());
   const fs::path& place = config.common.backups.folder;
   if (!place.empty()) backups_ = place / kMembersFolder / label;
 }
 
-bool MemberFolder::exists() const { return !is_missing(own_); }
+fs::path MemberFolder::data() const {
+  const auto placement =
+      top_.of_group() != nullptr ? top_.of_group()->placement_of(label_) : std::nullopt;
+  return placement ? (top_.root() / placement->file).parent_path() : own_ / "data";
+}
+
+std::vector<fs::path> MemberFolder::small_files() const {
+  std::vector<fs::path> files{own_ / "data" / kSeedFile, own_ / "data" / kLastBackupFile};
+  for (const char* flag : kFlagFiles) files.push_back(own_ / "data" / flag);
+  return files;
+}
+
+bool MemberFolder::exists() const {
+  const Register* group = top_.of_group();
+  return group != nullptr ? group->placement_of(label_).has_value() : !is_missing(own_);
+}
 
 Result<MemberSeed> MemberFolder::create(const notes::Seed& seed,
                                         const service::Repair& administrator, const fs::path& store,
@@ -90,6 +115,7 @@ Result<bool> MemberFolder::install(
     const std::function<Result<bool>(const MemberFolder&)>& finish) const {
   MemberFolder staged = *this;
   staged.own_.concat(".new");
+  staged.top_ = DataFolder();
   const auto stage = [&]() -> Result<bool> {
     PLEDGER_TRY(write_file(staged.data() / kSeedFile, seed.sealed, Access::owner_only));
     if (!store.empty()) {
@@ -99,8 +125,10 @@ Result<bool> MemberFolder::install(
       PLEDGER_TRY(write_file(staged.file_of(Flag::awake), {}));
     }
     Result<bool> is_fit = finish(staged);
-    if (is_fit.value_or(false)) PLEDGER_TRY(staged.take_place_of(*this));
-    return is_fit;
+    if (!is_fit.value_or(false)) return is_fit;
+    PLEDGER_TRY(top_.of_group() != nullptr ? staged.take_place_in_group(*this, seed)
+                                           : staged.take_place_of(*this));
+    return true;
   };
   std::error_code reported_by_stage;
   fs::remove_all(staged.own_, reported_by_stage);
@@ -132,6 +160,23 @@ Result<> MemberFolder::take_place_of(const MemberFolder& old) const {
     for (const fs::path& staged : {aside, next}) fs::remove_all(staged, reported_by_rename);
   }
   return has_room;
+}
+
+Result<> MemberFolder::take_place_in_group(const MemberFolder& old, const MemberSeed& seed) const {
+  const std::vector<fs::path> from = small_files();
+  const std::vector<fs::path> to = old.small_files();
+  Register::Files files;
+  for (size_t index = 0; index < from.size(); ++index) {
+    auto content = read_if_there(from[index]);
+    PLEDGER_TRY(content);
+    files[old.top_.name_of(to[index])] = std::move(*content);
+  }
+  return old.top_.of_group()->import(
+      label_, seed.sealed,
+      [&](const auto& take) {
+        return service::read_whole_store(data(), seed.seed, kImportedAtOnce, take);
+      },
+      files);
 }
 
 Result<> MemberFolder::finish_replacements(const fs::path& data) {
@@ -200,7 +245,12 @@ Result<bool> MemberFolder::restore_from(const fs::path& backup, const MemberSeed
   });
 }
 
-Result<> MemberFolder::set_aside() const { return move_aside(own_); }
+Result<> MemberFolder::set_aside() const {
+  if (top_.of_group() == nullptr) return set_folder_aside(own_);
+  Register::Files none;
+  for (const fs::path& file : small_files()) none[top_.name_of(file)] = std::nullopt;
+  return top_.of_group()->remove(label_, none);
+}
 
 Result<std::vector<fs::path>> MemberFolder::list_backups() const {
   std::vector<fs::path> folders;
@@ -232,7 +282,7 @@ Result<std::optional<Bytes>> MemberFolder::wallet_in_backups(const Endings& endi
   return std::nullopt;
 }
 
-Result<> MemberFolder::set_backups_aside() const { return move_aside(backups_); }
+Result<> MemberFolder::set_backups_aside() const { return set_folder_aside(backups_); }
 
 bool MemberFolder::are_backups_in_doubt() const { return !is_missing(backups_ / kInDoubtFile); }
 
@@ -265,23 +315,33 @@ bool MemberFolder::is_of_removed(const fs::path& backup, const Bytes& its, const
   return (own.empty() || its != own) && endings.has_unnamed_wallet(backups_.filename(), time_ms);
 }
 
+Result<std::optional<MemberSeed>> MemberFolder::seed_if_whole() const {
+  return top_.read(own_ / "data" / kSeedFile).and_then([this](const auto& sealed) {
+    return MemberSeed::open(sealed, host_seed_);
+  });
+}
+
 Result<MemberSeed> MemberFolder::read_seed() const {
-  const auto seed = MemberSeed::read(data(), host_seed_);
+  const auto seed = seed_if_whole();
   PLEDGER_TRY(seed);
   if (*seed) return **seed;
   return fail("storage", (data() / kSeedFile).string() + " is missing or damaged");
 }
 
 std::optional<uint64_t> MemberFolder::last_backup_ms() const {
-  return service::time_of_backup(read_text_file(data() / kLastBackupFile).value_or(""));
+  const auto name = top_.read(own_ / "data" / kLastBackupFile).value_or(std::nullopt);
+  return name ? service::time_of_backup(std::string(as_text(*name))) : std::nullopt;
 }
 
 Result<> MemberFolder::note_last_backup(uint64_t time_ms) const {
-  return write_file(data() / kLastBackupFile, as_bytes(service::backup_name(time_ms)),
-                    Access::owner_only);
+  return top_.note(own_ / "data" / kLastBackupFile, as_bytes(service::backup_name(time_ms)));
 }
 
 Result<std::shared_ptr<wallet::Storage>> MemberFolder::open_store(const notes::Seed& seed) const {
+  if (Register* group = top_.of_group()) {
+    set(Flag::awake);
+    return group->borrow(label_);
+  }
   PLEDGER_TRY(service::check_store_is_there(data()));
   const wallet::Keeping keeping{.is_one_of_many = true,
                                 .was_closed_cleanly = is_missing(file_of(Flag::awake))};
@@ -301,28 +361,19 @@ uint64_t MemberFolder::store_bytes() const {
   return bytes;
 }
 
-std::optional<fs::file_time_type> MemberFolder::last_write() const {
+std::optional<int64_t> MemberFolder::last_write() const {
+  if (const Register* group = top_.of_group()) return group->last_entry_of(label_);
   std::error_code missing;
   const fs::file_time_type time = fs::last_write_time(wallet::log_of(data() / kStoreFile), missing);
-  return missing ? std::nullopt : std::optional(time);
+  return missing ? std::nullopt : std::optional(time.time_since_epoch().count());
 }
 
 fs::path MemberFolder::file_of(Flag flag) const {
-  constexpr std::array kNames{"awake", "changed", "restored"};
-  return data() / kNames.at(static_cast<size_t>(flag));
+  return own_ / "data" / kFlagFiles.at(static_cast<size_t>(flag));
 }
 
-// A new flag takes no descriptor, so a lack of those loses none.
-void MemberFolder::set(Flag flag) const {
-  const fs::path file = file_of(flag);
-  if (::mknod(file.c_str(), S_IFREG | S_IRUSR | S_IWUSR, 0) != 0) const std::ofstream made(file);
-}
-
-void MemberFolder::clear(Flag flag) const {
-  std::error_code costs_only_work;
-  fs::remove(file_of(flag), costs_only_work);
-}
-
-bool MemberFolder::is_set(Flag flag) const { return !is_missing(file_of(flag)); }
+void MemberFolder::set(Flag flag) const { top_.set(file_of(flag)); }
+void MemberFolder::clear(Flag flag) const { top_.clear(file_of(flag)); }
+bool MemberFolder::is_set(Flag flag) const { return top_.is_set(file_of(flag)); }
 
 }  // namespace pledger::host

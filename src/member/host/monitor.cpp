@@ -63,6 +63,7 @@ std::string metrics_of(Premises& premises, const Roster& roster, BackupRound& ba
   if (!unknown) add("disk_free_bytes", space.available, "Room left for the data folder.");
   const auto mail_bytes = file_size(premises.config.common.data / kMailFile, unknown);
   if (!unknown) add("mail_bytes", mail_bytes, "The size of mail.db.");
+  if (premises.data.of_group() != nullptr) return metrics.text();  // Each member adds its own.
   return metrics.text() + net::process_metrics("host", premises.materials.certificates);
 }
 

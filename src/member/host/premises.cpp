@@ -2,24 +2,18 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/cores.h"
 #include "consortium/act_check.h"
 #include "host/folder.h"
+#include "host/register.h"
 #include "service/runtime.h"
-#include "wallet/store/database.h"
 
 namespace pledger::host {
-namespace {
 
-constexpr unsigned kMostThreadsUnasked = 16;
-
-}  // namespace
-
-Premises::Premises(Config config, service::Materials materials)
+Premises::Premises(Config config, service::Materials materials, std::shared_ptr<Register> of_group)
     : config(std::move(config)),
       materials(std::move(materials)),
-      threads(std::min(this->config.threads > 0 ? this->config.threads : kMostThreadsUnasked,
-                       usable_cores())),
+      data(this->config.common.data, std::move(of_group)),
+      threads(threads_of(this->config)),
       prover_count(service::provers_for(this->config.common)),
       validators(wallet::KnownValidators::of(this->materials.charter)),
       endpoints(std::make_shared<const wallet::Endpoints>(this->materials.endpoints)),
@@ -27,12 +21,23 @@ Premises::Premises(Config config, service::Materials materials)
   while (lanes.size() < threads) lanes.emplace_back("wallets");
 }
 
+// The ledger has all that the mail had.
+Result<std::shared_ptr<wallet::Storage>> Premises::borrow_mail() {
+  Register& group = *data.of_group();
+  auto mail = group.borrow(kOwnerOfMail);
+  if (!mail && mail.error().code == "storage") {
+    spdlog::warn("no machine has mail.db whole, so the host reads the ledger again");
+    PLEDGER_TRY(group.import(kOwnerOfMail, {}, [](const auto&) { return Result<>(); }, {}));
+    mail = group.borrow(kOwnerOfMail);
+  }
+  mail_replication_ = group.replication_for(kOwnerOfMail, reading);
+  return mail;
+}
+
 Result<> Premises::open() {
-  const auto file = config.common.data / kMailFile;
-  const auto mail = wallet::open_database(file, key_for("mail", materials.seed));
-  if (!mail && mail.error().code == "in_use")
-    return fail("in_use", "another host is running on " + config.common.data.string());
-  if (!mail) return fail(fault_of_mail());
+  const auto mail =
+      data.of_group() != nullptr ? borrow_mail() : open_mail(data.root(), materials.seed);
+  PLEDGER_TRY(mail);
   if (!config.common.remote_provers.empty()) {
     remote_provers_.emplace(config.common.remote_provers, materials.provers_tls, threads,
                             [this](size_t cores) { host->set_remote_cores(cores); });
@@ -45,7 +50,8 @@ Result<> Premises::open() {
               opening,
               building,
               {provers, prover_, prover_count, config.member_provers, config.common.proving_time,
-               remote_provers_ ? &*remote_provers_ : nullptr}};
+               remote_provers_ ? &*remote_provers_ : nullptr},
+              mail_replication_.get()};
   for (net::EventLoop& lane : lanes)
     ports.lanes.push_back({lane, *transports_.emplace_back(switchboard_.extension_on(lane))});
   spdlog::info("keeping up to {} wallets open", config.open_wallets);

@@ -5,6 +5,7 @@
 #include "consortium/api/chronicle.h"
 #include "host/config.h"
 #include "host/core/host.h"
+#include "host/data_folder.h"
 #include "host/remote_provers.h"
 #include "host/switchboard.h"
 #include "host/turns.h"
@@ -16,7 +17,8 @@
 namespace pledger::host {
 
 struct Premises {
-  Premises(Config config, service::Materials materials);
+  Premises(Config config, service::Materials materials,
+           std::shared_ptr<Register> of_group = nullptr);
   ~Premises() { stop(); }
 
   // The members are added between these two.
@@ -33,6 +35,7 @@ struct Premises {
 
   const Config config;
   const service::Materials materials;
+  const DataFolder data;
   const unsigned threads;
   const unsigned prover_count;
   const std::shared_ptr<const wallet::KnownValidators> validators;
@@ -55,6 +58,9 @@ struct Premises {
   std::stop_source stopping;
 
  private:
+  Result<std::shared_ptr<wallet::Storage>> borrow_mail();
+
+  std::unique_ptr<wallet::Replication> mail_replication_;
   const proof::MockProver prover_;
   std::vector<std::unique_ptr<wallet::Transport>> transports_;
   Switchboard switchboard_{endpoints};

@@ -58,7 +58,8 @@ Result<std::vector<Endings::Wallet>> unrecorded_removals(const fs::path& members
 
 Result<> Roster::load() {
   PLEDGER_TRY(endings_.load());
-  PLEDGER_TRY(MemberFolder::finish_replacements(premises_.config.common.data));
+  if (premises_.data.of_group() == nullptr)
+    PLEDGER_TRY(MemberFolder::finish_replacements(premises_.data.root()));
   // Its copy also shows whose the backup folder is.
   if (endings_.file().sealed()->empty()) {
     const auto earlier = unrecorded_removals(premises_.config.common.data / kMembersFolder,
@@ -66,12 +67,12 @@ Result<> Roster::load() {
     PLEDGER_TRY(earlier);
     PLEDGER_TRY(endings_.change([&](Endings& endings) { endings.removed = *earlier; }));
   }
-  const auto labels = labels_in(premises_.config.common.data);
+  const auto labels = premises_.data.labels();
   PLEDGER_TRY(labels);
   struct Found {
     std::string label;
     Result<Account::Ptr> account;
-    std::optional<fs::file_time_type> last_write;
+    std::optional<int64_t> last_write;
   };
   std::vector<Found> all(labels->size());
   for_each_index(all.size(), premises_.threads, [&](size_t index) {
@@ -85,7 +86,7 @@ Result<> Roster::load() {
 }
 
 MemberFolder Roster::folder_of(const std::string& label) const {
-  return {premises_.config, premises_.materials.seed, label};
+  return {premises_.config, premises_.materials.seed, label, premises_.data};
 }
 
 std::unique_lock<std::mutex> Roster::turn_of(const std::string& label) {

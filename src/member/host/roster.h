@@ -43,9 +43,9 @@ class Roster {
   // Dates the repair, and answers as service::Service::repair does.
   void repair(const std::string& label, service::Repair repair,
               std::unique_ptr<service::Channel> channel);
+  MemberFolder folder_of(const std::string& label) const;
 
  private:
-  MemberFolder folder_of(const std::string& label) const;
   std::unique_lock<std::mutex> turn_of(const std::string& label);
   Result<bool> restore_in_turn(const std::string& label);
   Result<> unseat(const std::string& label);
@@ -59,7 +59,7 @@ class Roster {
 
   Premises& premises_;
   const MakePlugins make_plugins_;
-  SavedEndings endings_{premises_.config.common.data, premises_.materials.seed};
+  SavedEndings endings_{premises_.data, premises_.materials.seed};
   std::map<std::string, std::mutex> turns_;
   mutable std::shared_mutex mutex_;
   std::map<std::string, Account::Ptr, std::less<>> accounts_;

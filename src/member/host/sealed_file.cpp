@@ -2,6 +2,7 @@
 
 #include "crypto/hash.h"
 #include "crypto/random.h"
+#include "host/register.h"
 
 namespace pledger::host {
 namespace {
@@ -34,16 +35,13 @@ std::optional<Bytes> unseal(const notes::Seed& host_seed, ByteView sealed) {
   return crypto::decrypt(parts->key(host_seed), 0, parts->ciphertext);
 }
 
-Result<std::optional<Bytes>> read_if_there(const std::filesystem::path& file) {
-  if (std::error_code unknown; !exists(file, unknown) && !unknown) return std::nullopt;
-  return read_file(file).map([](Bytes bytes) { return std::optional(std::move(bytes)); });
-}
-
 Result<std::optional<Bytes>> SealedFile::load() {
-  auto sealed = read_if_there(file_);
+  auto sealed = data_.read(file_);
   PLEDGER_TRY(sealed);
   std::error_code none;
-  is_latest_ = read_symlink(witness(), none) == digest_with(sealed->value_or(Bytes()));
+  is_latest_ = data_.of_group() != nullptr
+                   ? data_.of_group()->is_vouched_for()
+                   : read_symlink(witness(), none) == digest_with(sealed->value_or(Bytes()));
   if (!*sealed) return sealed;
   std::optional<Bytes> content = unseal(host_seed_, **sealed);
   if (!content) {
@@ -58,7 +56,7 @@ Result<std::optional<Bytes>> SealedFile::load() {
 Result<> SealedFile::write(ByteView content) {
   const std::scoped_lock lock(writing_);
   Bytes sealed = seal(host_seed_, content);
-  const Result<> written = write_file(file_, sealed, Access::owner_only);
+  const Result<> written = data_.write(file_, sealed);
   if (!written) return fail("storage", written.error().message);
   sealed_.set(std::move(sealed));
   if (is_latest_) tell_witness();
@@ -81,6 +79,7 @@ std::filesystem::path SealedFile::witness() const {
 
 // A link takes no room. If it cannot be made, the next start waits for the backup folder.
 void SealedFile::tell_witness() {
+  if (data_.of_group() != nullptr) return data_.of_group()->vouch();
   std::error_code costs_only_time;
   remove(witness(), costs_only_time);
   create_symlink(digest_with(*sealed()), witness(), costs_only_time);

@@ -5,8 +5,8 @@
 #include <mutex>
 
 #include "base/codec.h"
-#include "base/files.h"
 #include "base/latest.h"
+#include "host/data_folder.h"
 #include "notes/keys.h"
 
 namespace pledger::host {
@@ -16,18 +16,17 @@ Bytes seal(const notes::Seed& host_seed, ByteView content);
 // None if the bytes are damaged, or are another host's.
 std::optional<Bytes> unseal(const notes::Seed& host_seed, ByteView sealed);
 
-// None only if there is no such file. A failed read is an error.
-Result<std::optional<Bytes>> read_if_there(const std::filesystem::path& file);
-
 // A small file that the running host never reads again. Its backups come from memory, since the
 // file may go bad meanwhile. Thread-safe.
 //
 // A *witness* in the machine's memory says what the file last held. It outlasts the process, and no
 // image of the disk has it. So a host that is only restarted knows that the file is not an old one.
+// In a group, the members' word to each other takes its place.
 class SealedFile {
  public:
-  SealedFile(std::filesystem::path file, const notes::Seed& host_seed)
-      : file_(std::move(file)), host_seed_(host_seed) {}
+  SealedFile(std::filesystem::path file, const notes::Seed& host_seed,
+             DataFolder data = DataFolder())
+      : file_(std::move(file)), host_seed_(host_seed), data_(std::move(data)) {}
 
   Result<std::optional<Bytes>> load();
   Result<> write(ByteView content);
@@ -44,6 +43,7 @@ class SealedFile {
 
   const std::filesystem::path file_;
   const notes::Seed host_seed_;
+  const DataFolder data_;
   std::mutex writing_;
   Latest<Bytes> sealed_{Bytes()};
   std::atomic<bool> is_latest_ = false;

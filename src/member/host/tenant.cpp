@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "host/register.h"
+
 namespace pledger::host {
 namespace {
 
@@ -24,6 +26,9 @@ bool must_wake_at_next_start(Account& account) {
 Member Tenant::member_for(Premises& premises, const Account::Ptr& account,
                           const MakePlugins& make_plugins) {
   const auto hide = [account](const Error& cause) {
+    // A group's leader is fetching the store, or has just been replaced.
+    if (cause.code == "catching_up" || cause.code == "no_answer")
+      return Error{"catching_up", cause.message};
     note_problem(*account, Error{"storage", cause.message}, true);
     return kStoreDoesNotOpen;
   };
@@ -69,6 +74,10 @@ Result<> Tenant::open(service::Plugins plugins, wallet::Ports ports) {
     const std::scoped_lock lock(account->mutex);
     return account->backup;
   };
+  if (Register* group = premises_.data.of_group()) {
+    replication_ = group->replication_for(account_->label, loop_);
+    ports.replication = replication_.get();
+  }
   const auto check_quota = [this]() -> Result<> {
     if (account_->folder.store_bytes() >> 20 < premises_.config.member_store_mib) return {};
     return fail("not_allowed", "this wallet has used up its room at the host; ask for more");

@@ -46,6 +46,7 @@ class Tenant final : public Guest {
   ContainedWorkers contained_hashing_{loop_, hashing_};
   ContainedWorkers contained_sheets_{loop_, sheets_};
   const std::shared_ptr<void> holders_ = std::make_shared<bool>();
+  std::unique_ptr<wallet::Replication> replication_;  // In a group.
   std::unique_ptr<service::Service> service_;
   Account::Meter reported_;
   Timer report_;

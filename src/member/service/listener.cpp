@@ -36,6 +36,10 @@ class SocketChannel final : public Channel {
 
 }  // namespace
 
+std::unique_ptr<Channel> channel_to(net::Responder responder) {
+  return std::make_unique<SocketChannel>(std::move(responder));
+}
+
 Result<std::unique_ptr<net::HttpServer>> listen(const net::Address& address, const net::Tls& tls,
                                                 const Router& router, Screen screen,
                                                 Handler handler) {
@@ -65,7 +69,7 @@ Result<std::unique_ptr<net::HttpServer>> listen(net::HttpServerOptions options, 
         std::erase_if(request.headers, [](const auto& header) {
           return absl::EqualsIgnoreCase(header.first, kCallHeader);
         });
-        handler(std::move(request), std::make_unique<SocketChannel>(std::move(responder)));
+        handler(std::move(request), channel_to(std::move(responder)));
       });
   PLEDGER_TRY(http);
   spdlog::info("serving clerks at https://{}/",

@@ -10,6 +10,8 @@ namespace pledger::service {
 using Screen = std::function<std::optional<net::HttpReply>(const net::HttpRequest&)>;
 using Handler = std::function<void(net::HttpRequest, std::unique_ptr<Channel>)>;
 
+std::unique_ptr<Channel> channel_to(net::Responder responder);
+
 // `router` gives the limits on bodies, and must outlive the server.
 Result<std::unique_ptr<net::HttpServer>> listen(const net::Address& address, const net::Tls& tls,
                                                 const Router& router, Screen screen,

@@ -6,6 +6,10 @@
 
 namespace pledger::group {
 
+// What the commands must know about what a group runs. source.h has it.
+class Kind;
+const Kind& wallets();
+
 struct NewMember {
   net::Address address;
   std::filesystem::path folder;  // To be moved to its machine.
@@ -21,7 +25,8 @@ struct NewGroup {
 
 // Makes a stopped wallet member 0, and writes the other two folders with all that it holds.
 // If it is interrupted, a second call begins afresh.
-Result<> form(const std::filesystem::path& config_file, const NewGroup& group);
+Result<> form(const std::filesystem::path& config_file, const NewGroup& group,
+              const Kind& kind = wallets());
 // Whether it was interrupted once the wallet was a member. That may lack the certificate that the
 // others have.
 bool is_forming(const std::filesystem::path& data);
@@ -34,7 +39,7 @@ struct Replaced {
 // Writes a folder for a new machine in seat `id`, unless the old one answers. The member of
 // `config_file`, which may be running, then shuts the old machine out and tells the third member.
 Result<Replaced> replace(const std::filesystem::path& config_file, NodeId id,
-                         const NewMember& member);
+                         const NewMember& member, const Kind& kind = wallets());
 
 enum class Repaired : uint8_t {
   made,
@@ -54,7 +59,8 @@ Result<Repaired> end_approvals(const std::filesystem::path& config_file);
 // It refuses while another member runs. If it is interrupted, a second call finishes the job.
 // For a wallet that is on one machine already, it does nothing and returns nothing.
 Result<std::optional<uint64_t>> go_alone(const std::filesystem::path& config_file,
-                                         const service::Repair& restore);
+                                         const service::Repair& restore,
+                                         const Kind& kind = wallets());
 // Whether that is yet to be done. The store may hold what the group never committed.
 bool is_leaving(const std::filesystem::path& data);
 

@@ -5,9 +5,7 @@
 #include "group/entries.h"
 #include "group/folder/member_disk.h"
 #include "group/folder/source.h"
-#include "service/clerks/provenance.h"
 #include "service/folder/store_file.h"
-#include "wallet/marks.h"
 
 namespace pledger::group {
 namespace {
@@ -48,12 +46,14 @@ Result<NewCertificates> prepare_certificate(const Source& source, const Roster& 
   const auto certificate = read_text_file(source.config.certificate);
   PLEDGER_TRY(certificate);
   for (const Seat& seat : roster.seats) {
-    if (net::names_host(*certificate, seat.address.host)) continue;
+    const auto called = source.kind.address_for_clients(source, seat);
+    PLEDGER_TRY(called);
+    if (net::names_host(*certificate, called->host)) continue;
     return fail("bad_host",
                 fmt::format("the wallet's certificate does not name {}. Put one in its place that "
                             "names every member, or have one made: give --host for each other "
                             "name by which clerks reach the wallet",
-                            seat.address.host));
+                            called->host));
   }
   return std::nullopt;
 }
@@ -61,7 +61,7 @@ Result<NewCertificates> prepare_certificate(const Source& source, const Roster& 
 // These are written only once the wallet is a member, which is too late to refuse. So each is first
 // replaced by itself.
 Result<> check_can_replace_files(const Source& source, const NewCertificates& certificates) {
-  std::vector<fs::path> files{source.folder / service::kAdminLoginFile};
+  std::vector<fs::path> files{source.folder / source.kind.login_file()};
   if (certificates) {
     files.insert(files.end(), {source.config.certificate, source.folder / service::kAuthorityFile,
                                source.folder / service::kAuthorityKeyFile});
@@ -78,17 +78,9 @@ Result<> check_can_replace_files(const Source& source, const NewCertificates& ce
   return {};
 }
 
-Result<std::shared_ptr<wallet::Storage>> open_for_forming(const Source& source) {
-  if (service::is_in_group(source.config.data)) {
-    return fail("exists", "this wallet is a member of a group already");
-  }
-  PLEDGER_TRY(service::check_store_is_there(source.config.data));
-  auto storage = service::open_storage(source.config.data, source.seed);
-  const auto provenance =
-      storage.and_then([](const auto& opened) { return service::Provenance::load(*opened); });
-  PLEDGER_TRY(provenance);
-  if (provenance->stage == service::Provenance::Stage::current) return storage;
-  return fail("restored", "this wallet was restored: run it and confirm its clerks first");
+Result<Kind::Founding> open_for_forming(const Source& source) {
+  if (!service::is_in_group(source.config.data)) return source.kind.open_for_forming(source);
+  return fail("exists", "this " + source.kind.noun() + " is a member of a group already");
 }
 
 fs::path partial_of(const NewMember& member) {
@@ -101,7 +93,7 @@ Result<> write_founder(const Source& source, wallet::Storage& storage, const New
   const NewMember partial{target.address, partial_of(target)};
   PLEDGER_TRY(remove_tree(partial.folder));
   PLEDGER_TRY(write_folder(source, partial, member, certificates));
-  PLEDGER_TRY(storage.back_up(data_of(partial) / service::kStoreFile));
+  PLEDGER_TRY(storage.back_up(data_of(partial) / source.kind.stores(source).main.path.filename()));
   return make_log(data_of(partial), member.roster.group);
 }
 
@@ -140,8 +132,8 @@ Result<> finish_forming(const Source& source, const Member& member,
 
 }  // namespace
 
-Result<> form(const fs::path& config_file, const NewGroup& group) {
-  const auto source = Source::open(config_file);
+Result<> form(const fs::path& config_file, const NewGroup& group, const Kind& kind) {
+  const auto source = Source::open(config_file, kind);
   PLEDGER_TRY(source);
   const fs::path& data = source->config.data;
   // This member has never started, so that group never served, and it can be begun afresh.
@@ -151,18 +143,17 @@ Result<> form(const fs::path& config_file, const NewGroup& group) {
   }
   const net::Address& listen = source->config.listen;
   if (group.first.port != listen.port) {
-    return fail(
-        "bad_address",
-        fmt::format("the first address is this wallet's, which listens at {}", to_string(listen)));
+    return fail("bad_address", fmt::format("the first address is this {}'s, which listens at {}",
+                                           kind.noun(), to_string(listen)));
   }
   Roster roster{crypto::random<GroupId>(), std::vector<Seat>(kMembers)};
   std::array<net::Identity, kMembers> authorities{fill_seat(roster, 0, group.first)};
   for (NodeId id = 1; id < kMembers; ++id) {
     authorities[id] = fill_seat(roster, id, group.others[id - 1].address);
   }
-  PLEDGER_TRY(check_addresses(roster));
-  const auto storage = open_for_forming(*source);
-  PLEDGER_TRY(storage);
+  PLEDGER_TRY(check_addresses(roster, kind.ports()));
+  const auto founding = open_for_forming(*source);
+  PLEDGER_TRY(founding);
   for (const NewMember& other : group.others) PLEDGER_TRY(discard_earlier_try(*source, other));
   for (const NewMember& other : group.others) PLEDGER_TRY(check_is_free(other.folder));
   const auto certificates = prepare_certificate(*source, roster, group.hosts);
@@ -170,13 +161,11 @@ Result<> form(const fs::path& config_file, const NewGroup& group) {
   PLEDGER_TRY(check_can_replace_files(*source, *certificates));
   PLEDGER_TRY(write_file(data / kFormingFile, encode(Forming{roster.group, plan_of(group)}),
                          Access::owner_only));
-  // An image of this machine from before today then finds that it is a restored one.
-  PLEDGER_TRY(wallet::Marks::want(**storage));
-  PLEDGER_TRY(found_store(**storage, roster.group));
+  PLEDGER_TRY(founding->found(roster.group));
   Result<> written = make_log(data, roster.group);
   for (NodeId id = 1; id < kMembers && written; ++id) {
-    written = write_founder(*source, **storage, group.others[id - 1], {id, authorities[id], roster},
-                            *certificates);
+    written = write_founder(*source, *founding->main, group.others[id - 1],
+                            {id, authorities[id], roster}, *certificates);
   }
   for (const NewMember& other : group.others) {
     if (written) written = rename_durably(partial_of(other), other.folder);

@@ -36,11 +36,12 @@ Result<nlohmann::json> ask_status(const Roster& roster, NodeId id) {
   });
 }
 
-auto refusal_for_blank(NodeId blank, NodeId replaced) {
+auto refusal_for_blank(const Source& source, NodeId blank, NodeId replaced) {
   return fail("alone", fmt::format("member {} is blank, and a new member needs both others, so "
                                    "nothing was changed. Bring member {} back. If it is lost, stop "
-                                   "member {} and run `pledger wallet group go-alone` on member {}",
-                                   blank, replaced, blank, 0 + 1 + 2 - blank - replaced));
+                                   "member {} and run `pledger {} group go-alone` on member {}",
+                                   blank, replaced, blank, source.kind.noun(),
+                                   0 + 1 + 2 - blank - replaced));
 }
 
 Result<LogExtent> ask_extent(const Source& source, const Seat& seat) {
@@ -81,9 +82,9 @@ Result<> check_can_give_copy(const Source& source, const Roster& roster, NodeId 
   return fail("alone",
               fmt::format("member {0} needs a copy of the store, and member {1} is too far behind "
                           "to give one, so nothing was changed. Bring member {2} back. If it is "
-                          "lost, restore a backup, or stop both and run `pledger wallet group "
+                          "lost, restore a backup, or stop both and run `pledger {3} group "
                           "go-alone` on member {1}",
-                          taker, giver, 0 + 1 + 2 - taker - giver));
+                          taker, giver, 0 + 1 + 2 - taker - giver, source.kind.noun()));
 }
 
 }  // namespace
@@ -124,12 +125,12 @@ Result<> check_two_are_left(const Source& source, const Member& survivor, NodeId
                                        "Wait until it has started, and run this again",
                                        to_string(roster.seats[survivor.self].address)));
   }
-  if ((*own)["blank"] == true) return refusal_for_blank(survivor.self, replaced);
+  if ((*own)["blank"] == true) return refusal_for_blank(source, survivor.self, replaced);
   const NodeId third = 0 + 1 + 2 - survivor.self - replaced;
   auto status = ask_status(roster, third);
   PLEDGER_TRY(status);
   const bool third_answers = !status->is_null();
-  if ((*status)["blank"] == true) return refusal_for_blank(third, replaced);
+  if ((*status)["blank"] == true) return refusal_for_blank(source, third, replaced);
   if ((*own)["state"] == "copying" && (*status)["state"] == "copying") {
     return fail("alone",
                 fmt::format("both other members need a copy of the store, which only "
@@ -146,8 +147,8 @@ Result<> check_two_are_left(const Source& source, const Member& survivor, NodeId
   if (third_answers || !(*own)["leader"].is_null()) return {};  // A firewall may hide it.
   return fail("alone", fmt::format("member {} does not answer either, and a new member needs both "
                                    "others, so nothing was changed. Start that member. If it is "
-                                   "lost too, run `pledger wallet group go-alone`",
-                                   third));
+                                   "lost too, run `pledger {} group go-alone`",
+                                   third, source.kind.noun()));
 }
 
 }  // namespace pledger::group

@@ -12,6 +12,7 @@
 namespace pledger::group {
 
 inline constexpr unsigned kPortsOfMember = 2;  // One for clerks, and the next for other members.
+inline constexpr unsigned kPortsOfHost = 3;    // A host has its metrics between those.
 
 // A new machine takes over a dead one's seat, and its id, as a member with an empty disk.
 struct Seat {
@@ -19,7 +20,7 @@ struct Seat {
   net::Address address;       // Where clerks reach it.
   std::string authority_pem;  // New with each machine, so that a replaced one stays out.
 
-  net::Address peer() const { return address.plus(kPortsOfMember - 1); }
+  net::Address peer(unsigned ports = kPortsOfMember) const { return address.plus(ports - 1); }
 };
 
 struct Roster {

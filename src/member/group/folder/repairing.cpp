@@ -6,7 +6,6 @@
 #include "group/folder/source.h"
 
 namespace pledger::group {
-namespace {
 
 namespace fs = std::filesystem;
 
@@ -37,8 +36,6 @@ Result<Repaired> repair(const Source& source, const service::Repair& repair) {
               "the group can save nothing now, so nothing was changed. Run this again once it "
               "serves");
 }
-
-}  // namespace
 
 Result<Repaired> reset_administrator(const fs::path& config_file, service::Repair occasion) {
   const auto source = Source::open(config_file);

@@ -5,8 +5,9 @@
 
 namespace pledger::group {
 
-Result<Replaced> replace(const fs::path& config_file, NodeId id, const NewMember& member) {
-  const auto source = Source::open(config_file);
+Result<Replaced> replace(const fs::path& config_file, NodeId id, const NewMember& member,
+                         const Kind& kind) {
+  const auto source = Source::open(config_file, kind);
   PLEDGER_TRY(source);
   const MemberFile file(source->config.data, source->seed);
   auto survivor = file.load();
@@ -22,12 +23,13 @@ Result<Replaced> replace(const fs::path& config_file, NodeId id, const NewMember
   PLEDGER_TRY(check_two_are_left(*source, *survivor, id));
   const net::Identity authority = fill_seat(roster, id, member.address);
   ++roster.seats[id].replacements;
-  PLEDGER_TRY(check_addresses(roster));
+  PLEDGER_TRY(check_addresses(roster, kind.ports()));
   PLEDGER_TRY(write_folder(*source, member, {id, authority, roster}));
   PLEDGER_TRY(write_login(*source, source->folder, *survivor));
   PLEDGER_TRY(file.save(*survivor));
   const auto certificate = read_text_file(source->config.certificate);
-  return Replaced{certificate && net::names_host(*certificate, member.address.host)};
+  const auto called = kind.address_for_clients(*source, roster.seats[id]);
+  return Replaced{certificate && called && net::names_host(*certificate, called->host)};
 }
 
 }  // namespace pledger::group

@@ -17,16 +17,21 @@ constexpr const char* kCompanyAuthorityFile = "admin-authority.pem";
 
 }  // namespace
 
-Result<Source> Source::open(const fs::path& config_file) {
-  const auto config = config::load<service::Config>(fs::absolute(config_file));
+Result<Source> Source::open(const fs::path& config_file, const Kind& kind) {
+  const fs::path file = fs::absolute(config_file);
+  const auto config = kind.load_config(file);
   PLEDGER_TRY(config);
   return service::load_seed(*config).map([&](const notes::Seed& seed) {
-    return Source{fs::absolute(config_file).parent_path(), *config, seed};
+    return Source{file, file.parent_path(), *config, seed, kind};
   });
 }
 
+Result<std::unique_ptr<Disk>> Source::open_disk() const {
+  return open_member_disk(config.data, kind.stores(*this));
+}
+
 Result<bool> member_is_running(const Source& source) {
-  const auto disk = open_member_disk(source.config.data, source.seed);
+  const auto disk = source.open_disk();
   if (!disk && disk.error().code != "in_use") return fail(disk.error());
   return !disk;
 }
@@ -53,16 +58,17 @@ Result<> check_is_free(const fs::path& folder) {
   return fail("exists", folder.string() + " is not empty: choose another folder");
 }
 
-Result<> check_addresses(const Roster& roster) {
+Result<> check_addresses(const Roster& roster, unsigned ports) {
   for (const Seat& seat : roster.seats) {
     const auto overlaps = [&](const Seat& other) {
-      return &other != &seat && (other.address == seat.address || other.address == seat.peer());
+      return &other != &seat && other.address.host == seat.address.host &&
+             unsigned(other.address.port - seat.address.port) < ports;
     };
-    if (seat.address.port == 0 || seat.peer().port == 0 ||
+    if (seat.address.port == 0 || seat.peer(ports).port < seat.address.port ||
         std::ranges::any_of(roster.seats, overlaps)) {
       return fail("bad_address",
-                  fmt::format("the member at {} needs that port and the next to itself",
-                              to_string(seat.address)));
+                  fmt::format("the member at {} needs that port and the next {}to itself",
+                              to_string(seat.address), ports > kPortsOfMember ? "two " : ""));
     }
   }
   return {};
@@ -78,11 +84,12 @@ net::Identity fill_seat(Roster& roster, NodeId id, const net::Address& address) 
 Result<> write_login(const Source& source, const fs::path& to, const Member& member,
                      const NewCertificates& certificates) {
   std::error_code missing;
-  if (!fs::exists(source.folder / service::kAdminLoginFile, missing)) return {};
-  auto login = config::load<service::Login>(source.folder / service::kAdminLoginFile);
+  const char* name = source.kind.login_file();
+  if (!fs::exists(source.folder / name, missing)) return {};
+  auto login = config::load<service::Login>(source.folder / name);
   PLEDGER_TRY(login);
   login->authority = service::kAuthorityFile;
-  if (const auto company = service::company_authority(source.folder, source.config);
+  if (const auto company = service::company_authority(source.folder, source.config, name);
       company && *company != service::kAuthorityFile && !certificates) {
     login->authority = *company;
     if (to != source.folder) {  // It is for another machine.
@@ -90,13 +97,17 @@ Result<> write_login(const Source& source, const fs::path& to, const Member& mem
       PLEDGER_TRY(copy_if_there(source.folder / *company, to / kCompanyAuthorityFile));
     }
   }
-  login->wallet = member.roster.seats[member.self].address;
+  const auto own = source.kind.address_for_clients(source, member.roster.seats[member.self]);
+  PLEDGER_TRY(own);
+  login->wallet = *own;
   login->others.clear();
   for (const Seat& seat : member.roster.seats) {
-    if (seat.address != login->wallet) login->others.push_back(seat.address);
+    const auto address = source.kind.address_for_clients(source, seat);
+    PLEDGER_TRY(address);
+    if (*address != *own && std::ranges::count(login->others, *address) == 0)
+      login->others.push_back(*address);
   }
-  return write_file(to / service::kAdminLoginFile, as_bytes(config::to_toml(*login)),
-                    Access::owner_only);
+  return write_file(to / name, as_bytes(config::to_toml(*login)), Access::owner_only);
 }
 
 Result<> write_folder(const Source& source, const NewMember& target, const Member& member,
@@ -130,7 +141,7 @@ Result<> write_folder(const Source& source, const NewMember& target, const Membe
       copy_if_there(source.config.data / service::kSeedFile, data_of(target) / service::kSeedFile));
   PLEDGER_TRY(MemberFile(data_of(target), source.seed).save(member));
   PLEDGER_TRY(write_login(source, target.folder, member, certificates));
-  return write_file(target.folder / service::kConfigFile, as_bytes(config::to_toml(config)));
+  return source.kind.write_config(source, config, target.folder);
 }
 
 }  // namespace pledger::group

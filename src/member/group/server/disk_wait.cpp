@@ -17,7 +17,8 @@ class Listener {
  public:
   ~Listener() { loop_.stop(); }
 
-  Result<> open(const MemberFile& file, const Member& member, const std::string& host) {
+  Result<> open(const MemberFile& file, const Member& member, const std::string& host,
+                LinkOptions options) {
     const auto hear = [this](NodeId from, const Message& message) {
       const auto* sent = std::get_if<order::Message>(&message);
       if (sent != nullptr) watch_.hear(from, *sent, loop_.now());
@@ -25,9 +26,10 @@ class Listener {
     const auto ignore = [](const auto&...) {};
     Result<> opened;
     loop_.call([&] {
-      opened =
-          links_.emplace(loop_, file, member, host, Links::Handlers{hear, ignore, ignore, ignore})
-              .open();
+      opened = links_
+                   .emplace(loop_, file, member, host,
+                            Links::Handlers{hear, ignore, ignore, ignore}, options)
+                   .open();
     });
     return opened;
   }
@@ -49,9 +51,9 @@ class Listener {
 }  // namespace
 
 Result<store::Doubt> wait_for_disk(Disk& disk, const MemberFile& file, const Member& member,
-                                   const std::string& listen_host) {
+                                   const std::string& listen_host, LinkOptions options) {
   Listener listener;
-  PLEDGER_TRY(listener.open(file, member, listen_host));
+  PLEDGER_TRY(listener.open(file, member, listen_host, options));
   for (int tries = 0; tries < kDiskTries; ++tries) {
     std::this_thread::sleep_for(kBetweenDiskTries);
     if (!is_unreadable(disk, member.roster.group)) break;

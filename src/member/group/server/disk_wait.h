@@ -3,13 +3,13 @@
 #pragma once
 
 #include "group/disk.h"
-#include "group/folder/member_file.h"
+#include "group/server/office.h"
 
 namespace pledger::group {
 
 // Listens to the others and tries the disk again, for some seconds. Returns what is still in doubt:
 // nothing if the others can replace what cannot be read, and otherwise all.
 Result<store::Doubt> wait_for_disk(Disk& disk, const MemberFile& file, const Member& member,
-                                   const std::string& listen_host);
+                                   const std::string& listen_host, LinkOptions options);
 
 }  // namespace pledger::group

@@ -18,7 +18,11 @@ constexpr Duration kLongestAfterDecline = 5s;
 constexpr Duration kLongestPutOff = 20s;
 constexpr Duration kAfterPutOff = 250ms;
 constexpr unsigned kMostTries = 5;
+constexpr size_t kFewWaiting = 64;
 constexpr size_t kMostHeldBytes = 256 << 20;
+constexpr size_t kNoUpload = 16 << 10;  // The limit on connections bounds bodies as small as this.
+constexpr size_t kMostBytesOfShare = 64 << 20;  // Passed by one call at most.
+constexpr size_t kMostCallsOfShare = 1'000;
 
 void send_error(service::Channel& channel, const Error& error) {
   channel.send(service::guarded(service::error_reply(error)));
@@ -41,11 +45,28 @@ Forwarder::Forwarder(Loop& loop, FindLeader find_leader, ExpectsLeader expects_l
       sweep_(loop, [this] { drop_abandoned(); }),
       pacing_(loop, [this] { report_taken(); }) {}
 
+Result<std::shared_ptr<void>> Forwarder::take_room(const std::string& share, size_t bytes) {
+  const auto found = share.empty() ? shares_.end() : shares_.find(share);
+  const Share used = found == shares_.end() ? Share() : found->second;
+  if (bytes > kNoUpload && (held_bytes_ + bytes > kMostHeldBytes || used.bytes > kMostBytesOfShare))
+    return fail("busy", "too many uploads are under way: try again in a moment");
+  if (used.calls >= kMostCallsOfShare)
+    return fail("busy", "too many calls to this wallet: try again in a moment");
+  const auto own = shares_.try_emplace(share).first;
+  ++own->second.calls;
+  own->second.bytes += bytes;
+  held_bytes_ += bytes;
+  return std::shared_ptr<void>(nullptr, [this, own, bytes](void*) {
+    held_bytes_ -= bytes;
+    own->second.bytes -= bytes;
+    if (--own->second.calls == 0) shares_.erase(own);
+  });
+}
+
 void Forwarder::take(net::HttpRequest request, bool may_repeat,
-                     std::unique_ptr<service::Channel> channel) {
-  if (!request.body.empty() && held_bytes_ + request.body.size() > kMostHeldBytes) {
-    return send_error(*channel, {"busy", "too many uploads are under way: try again in a moment"});
-  }
+                     std::unique_ptr<service::Channel> channel, const std::string& share) {
+  auto room = take_room(share, request.body.size());
+  if (!room) return send_error(*channel, room.error());
   // It goes first, so that it counts in place of any that the client sent.
   request.headers.emplace(request.headers.begin(), service::kCallHeader,
                           std::to_string(crypto::random<uint64_t>()));
@@ -53,8 +74,9 @@ void Forwarder::take(net::HttpRequest request, bool may_repeat,
          std::move(request.client_host)},
         net::share(std::move(request.body)),
         std::move(channel),
-        may_repeat});
-  send_waiting();
+        may_repeat,
+        std::move(*room)});
+  if (waiting_.size() < kFewWaiting) send_waiting();  // Otherwise the alarm soon does, for all.
 }
 
 // The page is the leader's, like the API. But this member's can tell a clerk where else to go.
@@ -67,7 +89,6 @@ void Forwarder::give_up(const Call& call) {
 
 void Forwarder::wait(Call call) {
   if (call.tries == kMostTries) return give_up(call);
-  held_bytes_ += call.body->size();
   waiting_.push_back(std::move(call));
   alarm_.ring_by(loop_.now() + kLookAgain);
 }
@@ -85,7 +106,6 @@ void Forwarder::send_waiting() {
     }
     // A client that has gone may have sent its next call elsewhere, which this one must not follow.
     if (!leader || has_declined || (call.tries > 0 && !call.channel->is_open())) {
-      held_bytes_ -= call.body->size();
       give_up(call);
       continue;
     }
@@ -138,11 +158,7 @@ void Forwarder::lose_if(const std::function<bool(const Leader&)>& is_lost) {
   }
 }
 
-Forwarder::Call Forwarder::remove(CallId id) {
-  Call call = std::move(sent_.extract(id).mapped());
-  held_bytes_ -= call.body->size();
-  return call;
-}
+Forwarder::Call Forwarder::remove(CallId id) { return std::move(sent_.extract(id).mapped()); }
 
 void Forwarder::lose(CallId id) {
   Call call = remove(id);

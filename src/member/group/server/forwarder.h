@@ -26,7 +26,9 @@ class Forwarder {
 
   Forwarder(Loop& loop, FindLeader find_leader, ExpectsLeader expects_leader, Send send);
 
-  void take(net::HttpRequest request, bool may_repeat, std::unique_ptr<service::Channel> channel);
+  // Calls with the same `share`, unless it is empty, may take only a part of what it can hold.
+  void take(net::HttpRequest request, bool may_repeat, std::unique_ptr<service::Channel> channel,
+            const std::string& share = "");
   void receive(NodeId from, Parcel parcel);
   void on_new_leader();
   void connection_closed(NodeId peer);
@@ -37,6 +39,7 @@ class Forwarder {
     net::SharedBytes body;
     std::unique_ptr<service::Channel> channel;
     bool may_repeat = false;
+    std::shared_ptr<void> room;  // In its share.
     bool may_have_acted = false;
     std::optional<Leader> sent_to;
     std::optional<Instant> declined_at;  // By that one, which no longer leads.
@@ -46,8 +49,13 @@ class Forwarder {
     bool is_streaming = false;
     std::deque<std::weak_ptr<const Bytes>> untaken{};  // The last chunk of each StreamData.
   };
+  struct Share {
+    size_t calls = 0;
+    size_t bytes = 0;
+  };
   using Calls = std::map<CallId, Call>;
 
+  Result<std::shared_ptr<void>> take_room(const std::string& share, size_t bytes);
   static void give_up(const Call& call);
   void wait(Call call);
   void put_off(Call call);
@@ -64,9 +72,10 @@ class Forwarder {
   ExpectsLeader expects_leader_;
   Send send_;
   CallId next_id_;
-  std::deque<Call> waiting_;
-  Calls sent_;
   size_t held_bytes_ = 0;
+  std::map<std::string, Share> shares_;
+  std::deque<Call> waiting_;  // After those, which each call changes as it goes.
+  Calls sent_;
   Alarm alarm_;
   Alarm sweep_;
   Alarm pacing_;

@@ -17,12 +17,13 @@ constexpr Duration kBetweenLooks = std::chrono::seconds(1);
 }  // namespace
 
 Links::Links(net::EventLoop& loop, MemberFile file, Member member, std::string listen_host,
-             Handlers handlers)
+             Handlers handlers, LinkOptions options)
     : loop_(loop),
       file_(std::move(file)),
       member_(std::move(member)),
       listen_host_(std::move(listen_host)),
-      handlers_(std::move(handlers)) {
+      handlers_(std::move(handlers)),
+      options_(options) {
   for (NodeId to = 0; to < kMembers; ++to) {
     parcels_.emplace_back(loop_, [this, to](const Slice& slice) {
       return can_reach(to) && mesh_->queued_bytes(to) < kQueuedBeforeParcels &&
@@ -37,14 +38,15 @@ Result<> Links::open() {
   const auto identity =
       net::issue(member_.authority, {.name = "wallet group", .has_authoritys_dates = true});
   PLEDGER_TRY(identity);
-  net::MeshOptions options{.name = "wallet group",
-                           .self = member_.self,
-                           .listen = {listen_host_, member_.roster.seats[member_.self].peer().port},
-                           .identity = *identity,
-                           .version = kVersion,
-                           .digest = encode(member_.roster.group)};
+  net::MeshOptions options{
+      .name = "wallet group",
+      .self = member_.self,
+      .listen = {listen_host_, member_.roster.seats[member_.self].peer(options_.ports).port},
+      .identity = *identity,
+      .version = kVersion,
+      .digest = encode(member_.roster.group)};
   for (const Seat& seat : member_.roster.seats) {
-    options.peers.push_back({seat.peer(), seat.authority_pem});
+    options.peers.push_back({seat.peer(options_.ports), seat.authority_pem});
   }
   return net::Mesh::open(loop_, std::move(options),
                          {.on_frame = std::bind_front(&Links::on_frame, this),
@@ -58,6 +60,14 @@ Result<> Links::open() {
 void Links::on_connected(NodeId peer) {
   send_frame(peer, member_.roster);
   for (const service::Repair& restore : restores_) send_frame(peer, restore);
+  if (is_vouched_for_) send_frame(peer, Vouch{});
+}
+
+void Links::vouch() {
+  if (std::exchange(is_vouched_for_, true)) return;
+  for (NodeId peer = 0; peer < kMembers; ++peer) {
+    if (peer != member_.self) send_frame(peer, Vouch{});
+  }
 }
 
 void Links::spread(const service::Repair& restore) {
@@ -98,7 +108,7 @@ void Links::on_frame(NodeId from, ByteView bytes) {
                           if (parcel) handlers_.on_parcel(from, std::move(*parcel));
                         },
                         [&](Roster& roster) { adopt(roster); },
-                        [&](service::Repair& restore) { spread(restore); },
+                        [&](service::Repair& restore) { spread(restore); }, [&](Vouch) { vouch(); },
                         [&](order::LinkReport& report) { handlers_.on_report(from, report); },
                         [&](ReachMessage& message) { handlers_.on_reach(from, message); }},
              *frame);

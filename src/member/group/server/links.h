@@ -2,6 +2,7 @@
 #pragma once
 
 #include "group/folder/member_file.h"
+#include "group/server/office.h"
 #include "group/server/parcels.h"
 #include "group/server/reach.h"
 #include "net/mesh.h"
@@ -25,7 +26,7 @@ class Links {
   };
 
   Links(net::EventLoop& loop, MemberFile file, Member member, std::string listen_host,
-        Handlers handlers);
+        Handlers handlers, LinkOptions options = {});
   Result<> open();
 
   void send(NodeId to, Message message);
@@ -42,9 +43,15 @@ class Links {
   void spread(const service::Repair& restore);
   const std::vector<service::Repair>& restores() const { return restores_; }
 
+  // A leader has made sure that the three disks are no old images. Members tell each other, and
+  // keep it only in memory, so it holds for as long as any of them runs.
+  void vouch();
+  bool is_vouched_for() const { return is_vouched_for_; }
+
  private:
+  struct Vouch {};
   using Frame =
-      std::variant<Message, Slice, Roster, ReachMessage, service::Repair, order::LinkReport>;
+      std::variant<Message, Slice, Roster, ReachMessage, service::Repair, order::LinkReport, Vouch>;
 
   bool send_frame(NodeId to, const Frame& frame);
   void on_frame(NodeId from, ByteView bytes);
@@ -58,9 +65,11 @@ class Links {
   Member member_;
   const std::string listen_host_;
   Handlers handlers_;
+  const LinkOptions options_;
   std::deque<ParcelLink> parcels_;  // By member.
   std::vector<service::Repair> restores_;
   std::unique_ptr<net::Mesh> mesh_;
+  bool is_vouched_for_ = false;
   bool is_outdated_ = false;  // The mesh still trusts a member that has been replaced.
 };
 

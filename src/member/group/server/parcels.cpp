@@ -4,6 +4,7 @@ namespace pledger::group {
 namespace {
 
 constexpr size_t kSliceBytes = 128 << 10;
+constexpr size_t kSmallParcelBytes = 16 << 10;
 constexpr Duration kLookForRoom = std::chrono::milliseconds(1);
 
 }  // namespace
@@ -25,7 +26,13 @@ ParcelLink::ParcelLink(Loop& loop, std::function<bool(const Slice&)> send)
 
 void ParcelLink::send(Parcel parcel) {
   const auto [lane, is_new] = lanes_.try_emplace(parcel.call);
-  if (is_new) turns_.push_back(parcel.call);
+  size_t bytes = 0;
+  for (const net::SharedBytes& part : parcel.body) bytes += part->size();
+  if (is_new && bytes <= kSmallParcelBytes) {
+    turns_.insert(turns_.begin() + small_ones_++, parcel.call);
+  } else if (is_new) {
+    turns_.push_back(parcel.call);
+  }
   lane->second.parcels.push_back(std::move(parcel));
   pump();
 }
@@ -34,6 +41,7 @@ void ParcelLink::pump() {
   for (; !turns_.empty(); turns_.pop_front()) {
     const auto lane = lanes_.find(turns_.front());
     if (!send_slice(lane->second)) return alarm_.ring_by(loop_.now() + kLookForRoom);
+    if (small_ones_ > 0) --small_ones_;
     if (lane->second.parcels.empty()) {
       lanes_.erase(lane);
     } else {
@@ -72,6 +80,7 @@ std::optional<Parcel> ParcelLink::receive(Slice slice) {
 void ParcelLink::reset() {
   lanes_.clear();
   turns_.clear();
+  small_ones_ = 0;
   arriving_.clear();
 }
 

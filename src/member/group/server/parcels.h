@@ -85,6 +85,7 @@ class ParcelLink {
   std::function<bool(const Slice&)> send_;
   std::map<CallId, Lane> lanes_;
   std::deque<CallId> turns_;
+  long small_ones_ = 0;  // So many at its front have passed the others, as they take no time.
   std::map<CallId, std::vector<net::SharedBytes>> arriving_;
   Alarm alarm_;
 };

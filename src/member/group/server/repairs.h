@@ -4,15 +4,14 @@
 #include "group/folder/repair_file.h"
 #include "group/server/forwarder.h"
 #include "group/server/links.h"
+#include "group/server/office.h"
 
 namespace pledger::group {
 
-// A repair travels as a forwarded call. HTTP has no method with a space, so no clerk can send one.
-inline constexpr const char* kRepairMethod = "operator's repair";
-
-// It first has the group save an empty repair, since a real one that a leader could not commit
-// would stay in its log, to be made after its command had failed. It tries again until the leader
-// has saved the repair, or it has lapsed. Used from one loop.
+// A repair travels as a forwarded call. It first has the group save an empty repair, since a real
+// one that a leader could not commit would stay in its log, to be made after its command had
+// failed. It tries again until the leader has saved the repair, or it has lapsed. Used from one
+// loop.
 class Repairs {
  public:
   Repairs(Loop& loop, RepairFile file, Forwarder& forwarder, Links& links);

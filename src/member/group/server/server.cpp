@@ -13,9 +13,10 @@
 #include "group/server/status.h"
 #include "group/server/tenure.h"
 #include "service/api/metrics.h"
+#include "service/api/watched_channel.h"
+#include "service/clerks/provenance.h"
 #include "service/folder/store_file.h"
 #include "service/listener.h"
-#include "service/runtime.h"
 #include "wallet/link/https_transport.h"
 
 namespace pledger::group {
@@ -23,36 +24,39 @@ namespace {
 
 class Process final : public service::Server {
  public:
-  Process(service::Config config, service::Materials materials, MakePlugins make_plugins)
+  Process(service::Config config, service::Materials materials, Charge charge)
       : config_(std::move(config)),
         materials_(std::move(materials)),
-        make_plugins_(std::move(make_plugins)),
-        plugins_(make_plugins_()),
-        router_(plugins_),
+        charge_(std::move(charge)),
         forwarder_(
             loop_, std::bind_front(&Process::find_leader, this),
             [this] { return replica_->expects_leader(); },
             std::bind_front(&Process::send_parcel, this)) {}
 
   ~Process() override {
+    monitor_.reset();
     http_.reset();
     loop_.stop();
     links_.reset();  // The others elect a leader while this one waits for its proofs.
+    if (tenure_) tenure_->office().stop();
+    closing_.stop();
     tenure_.reset();
-    for (net::WorkerPool* pool : {&closing_, &log_, &store_, &copying_}) pool->stop();
+    for (net::WorkerPool* pool : {&log_, &store_, &copying_, &sides_, &side_copying_}) pool->stop();
   }
 
   Result<> open() {
     const MemberFile file(config_.data, materials_.seed);
     auto member = file.load();
     PLEDGER_TRY(member);
-    auto disk = open_member_disk(config_.data, materials_.seed);
+    auto disk = open_member_disk(config_.data, charge_.stores);
     PLEDGER_TRY(disk);
     if (is_leaving(config_.data)) {
-      return fail("leaving", "`pledger wallet group go-alone` was interrupted: run it again");
+      return fail("leaving",
+                  "`pledger " + charge_.noun + " group go-alone` was interrupted: run it again");
     }
     if (is_forming(config_.data)) {
-      return fail("forming", "`pledger wallet group form` was interrupted: run it again");
+      return fail("forming",
+                  "`pledger " + charge_.noun + " group form` was interrupted: run it again");
     }
     if (const auto sign = service::sign_of_group(config_.data); !read_file(sign)) {
       if (const Result<> written = write_file(sign, {}); !written) {
@@ -64,20 +68,18 @@ class Process final : public service::Server {
     Result<> opened = join(file, *member, store::Doubt::all);
     if (!opened && opened.error().code == store::kUnreadable) {
       spdlog::error("{}", opened.error().message);
-      opened = wait_for_disk(*disk_, file, *member, config_.listen.host)
+      opened = wait_for_disk(*disk_, file, *member, config_.listen.host, charge_.links)
                    .and_then([&](store::Doubt doubt) { return join(file, *member, doubt); });
     }
     PLEDGER_TRY(opened);
-    // Only the leader knows the clerks, so a call is not screened before its body has come.
-    return service::listen(
-               config_.listen, materials_.server_tls, router_, {},
-               [this](net::HttpRequest request, std::unique_ptr<service::Channel> channel) {
-                 loop_.post(
-                     [this, request = std::move(request), channel = std::move(channel)]() mutable {
-                       on_call(std::move(request), std::move(channel));
-                     });
-               })
-        .map([this](std::unique_ptr<net::HttpServer> http) { http_ = std::move(http); });
+    auto http = service::listen(charge_.clerks, [this](net::HttpRequest request, auto channel) {
+      loop_.post([this, request = std::move(request), channel = std::move(channel)]() mutable {
+        on_call(std::move(request), std::move(channel));
+      });
+    });
+    PLEDGER_TRY(http);
+    http_ = std::move(*http);
+    return charge_.monitor ? open_monitor() : Result<>();
   }
 
  private:
@@ -93,13 +95,19 @@ class Process final : public service::Server {
   }
 
   Result<> open_replica(const GroupId& group) {
+    const bool has_sides = charge_.side_threads > 0;
     return Replica::open(
-               {self_, group, key_of_group(materials_.seed)},
+               {.self = self_,
+                .group = group,
+                .key = key_of_group(materials_.seed),
+                .most_open_side_stores = charge_.most_open_side_stores},
                {loop_, log_, store_, copying_, *disk_,
-                [this](NodeId to, Message message) { links_->send(to, std::move(message)); }},
+                [this](NodeId to, Message message) { links_->send(to, std::move(message)); },
+                has_sides ? &sides_ : nullptr, has_sides ? &side_copying_ : nullptr},
                {.on_lead = std::bind_front(&Process::on_lead, this),
                 .on_deposed = std::bind_front(&Process::on_deposed, this),
-                .on_new_leader = std::bind_front(&Process::on_new_leader, this)})
+                .on_new_leader = std::bind_front(&Process::on_new_leader, this),
+                .on_side_store = [this](StoreId store) { tenure_->office().on_side_store(store); }})
         .map([this](std::unique_ptr<Replica> replica) { replica_ = std::move(replica); });
   }
 
@@ -124,7 +132,8 @@ class Process final : public service::Server {
                                    std::bind_front(&Replica::receiving_from, replica_.get()),
                                    [this](NodeId from, const order::LinkReport& report) {
                                      link_watch_->receive(from, report, loop_.now());
-                                   }});
+                                   }},
+                   charge_.links);
     const RepairFile repair_file(config_.data, materials_.seed);
     const auto waiting = repair_file.load();
     PLEDGER_TRY(waiting);
@@ -168,37 +177,78 @@ class Process final : public service::Server {
       return again();
     offload(
         copying_, loop_,
-        [storage = replica_->applier().storage(), ledger = id_of(materials_.charter)] {
-          return service::has_read_another_ledger(*storage, ledger);
+        [this, storage = replica_->applier().storage()] {
+          return charge_.is_of_another_ledger(*storage);
         },
         [this, again](bool is_wrong) {
           if (is_wrong && !std::exchange(has_told_of_charter_, true))
-            spdlog::error("this member's charter is of another ledger than the group's wallet");
-          reach_->set_can_open(!is_wrong && !has_failed_to_open_);
+            spdlog::error("this member's charter is of another ledger than the group's {}",
+                          charge_.noun);
+          const SideStores& sides = replica_->applier().sides();
+          reach_->set_can_open(!is_wrong && !has_failed_to_open_ && sides.is_whole() &&
+                               sides.has_checked_all());
           again();
         });
   }
 
-  void on_call(net::HttpRequest request, std::unique_ptr<service::Channel> channel) {
-    if (request.method == "GET") {
-      if (request.path() == "/livez")
-        return channel->send(net::make_reply(200, "text/plain", "live\n"));
-      if (request.path() == "/groupz")
-        return channel->send(status_reply(self_, *replica_, *reach_,
-                                          link_watch_->status(loop_.now()), link_watch_->unlinked(),
-                                          links_->roster()));
-      if (request.path() == kRosterPath)
-        return channel->send(roster_reply(links_->roster(), key_of_group(materials_.seed)));
-      if (request.path() == kExtentPath)
-        return channel->send(extent_reply(replica_->status(), key_of_group(materials_.seed)));
-      if (request.path() == "/metrics") {
-        channel = service::with_process_metrics(
-            std::move(channel), materials_.certificates,
-            metrics_text(self_, *replica_, *reach_, link_watch_->status(loop_.now())));
-      }
+  std::optional<net::HttpReply> own_answer_to(const net::HttpRequest& request) {
+    if (request.method != "GET") return std::nullopt;
+    if (request.path() == "/livez") return net::make_reply(200, "text/plain", "live\n");
+    if (request.path() == "/groupz") {
+      return status_reply(self_, *replica_, *reach_, link_watch_->status(loop_.now()),
+                          link_watch_->unlinked(), links_->roster());
     }
-    const bool may_repeat = router_.may_repeat(request);
-    forwarder_.take(std::move(request), may_repeat, std::move(channel));
+    if (request.path() == kRosterPath)
+      return roster_reply(links_->roster(), key_of_group(materials_.seed));
+    if (request.path() == kExtentPath)
+      return extent_reply(replica_->status(), key_of_group(materials_.seed));
+    return std::nullopt;
+  }
+
+  std::string own_metrics() const {
+    return metrics_text(charge_.noun, self_, *replica_, *reach_, link_watch_->status(loop_.now()));
+  }
+
+  void on_call(net::HttpRequest request, std::unique_ptr<service::Channel> channel) {
+    if (auto reply = own_answer_to(request)) return channel->send(std::move(*reply));
+    if (request.method == "GET" && request.path() == "/metrics" && !charge_.monitor) {
+      channel =
+          service::with_process_metrics(std::move(channel), materials_.certificates, own_metrics());
+    }
+    const bool may_repeat = charge_.may_repeat(request);
+    const std::string share = charge_.share_of(request);
+    forwarder_.take(std::move(request), may_repeat, std::move(channel), share);
+  }
+
+  Result<> open_monitor() {
+    const auto take = [this](net::HttpRequest request, net::Responder responder) {
+      loop_.post([this, request = std::move(request),
+                  channel = service::channel_to(std::move(responder))]() mutable {
+        on_monitors_call(request, std::move(channel));
+      });
+    };
+    return net::HttpServer::open({.thread_name = "metrics",
+                                  .listen = *charge_.monitor,
+                                  .tls = net::Tls::none(),
+                                  .max_connections = 256},
+                                 take)
+        .map([this](std::unique_ptr<net::HttpServer> server) { monitor_ = std::move(server); });
+  }
+
+  // With no leader, /metrics still has this member's own.
+  void on_monitors_call(const net::HttpRequest& request,
+                        std::unique_ptr<service::Channel> channel) {
+    if (auto reply = own_answer_to(request)) return channel->send(std::move(*reply));
+    if (request.path() == "/metrics") {
+      channel = std::make_unique<service::WatchedChannel>(
+          std::move(channel), [own = net::process_metrics(charge_.noun, materials_.certificates) +
+                                     own_metrics()](net::HttpReply& reply) {
+            if (reply.status != 200) reply = net::make_reply(200, "text/plain; version=0.0.4", "");
+            reply.body.push_back(net::share(own));
+          });
+    }
+    forwarder_.take({.method = kMonitorMethod, .target = request.target}, /*may_repeat=*/false,
+                    std::move(channel));
   }
 
   std::optional<Leader> find_leader() const {
@@ -232,15 +282,15 @@ class Process final : public service::Server {
 
   void on_lead(std::shared_ptr<wallet::Storage> storage) {
     tenure_ = std::make_unique<Tenure>(
-        Tenure::Parts{loop_, *replica_, key_of_group(materials_.seed), config_, materials_,
-                      std::bind_front(&Process::send_parcel, this),
+        Tenure::Parts{loop_, closing_, *replica_, key_of_group(materials_.seed), config_,
+                      materials_, charge_, std::bind_front(&Process::send_parcel, this),
                       std::bind_front(&Reach::on_waits, &*reach_),
                       [this](bool has_opened) {
                         has_failed_to_open_ = !has_opened;
                         reach_->set_can_open(has_opened);
                       },
-                      links_->restores()},
-        make_plugins_(), std::move(storage));
+                      links_->restores(), links_->is_vouched_for(), [this] { links_->vouch(); }},
+        std::move(storage));
     judge_early_calls();
   }
 
@@ -262,9 +312,7 @@ class Process final : public service::Server {
 
   const service::Config config_;
   const service::Materials materials_;
-  const MakePlugins make_plugins_;
-  const service::Plugins plugins_;  // Never opened. The router takes their routes.
-  const service::Router router_;
+  const Charge charge_;
   NodeId self_ = 0;
   bool has_failed_to_open_ = false;  // The last time that it led.
   bool has_told_of_charter_ = false;
@@ -273,6 +321,8 @@ class Process final : public service::Server {
   net::WorkerPool log_{"log", 1};
   net::WorkerPool store_{"store", 1};
   net::WorkerPool copying_{"copy", 1};
+  net::WorkerPool sides_{"stores", charge_.side_threads};
+  net::WorkerPool side_copying_{"copy", std::min(charge_.side_threads, 16U)};
   net::WorkerPool closing_{"closing", 1};
   std::unique_ptr<Replica> replica_;
   std::optional<Reach> reach_;
@@ -285,16 +335,14 @@ class Process final : public service::Server {
   std::vector<std::pair<NodeId, Parcel>> before_tenure_;
   std::unique_ptr<Tenure> tenure_;
   std::unique_ptr<net::HttpServer> http_;
+  std::unique_ptr<net::HttpServer> monitor_;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<service::Server>> start_member(const service::Config& config,
-                                                      MakePlugins make_plugins) {
-  auto materials = service::read_materials(config);
-  PLEDGER_TRY(materials);
-  service::begin_process(config, *materials);
-  auto process = std::make_unique<Process>(config, std::move(*materials), std::move(make_plugins));
+                                                      service::Materials materials, Charge charge) {
+  auto process = std::make_unique<Process>(config, std::move(materials), std::move(charge));
   PLEDGER_TRY(process->open());
   return process;
 }

@@ -54,18 +54,20 @@ net::HttpReply extent_reply(const order::Status& status, const crypto::Key& key)
   return net::make_reply(kOk, "application/octet-stream", std::string(as_text(encrypted)));
 }
 
-std::string metrics_text(NodeId self, const Replica& replica, const Reach& reach,
-                         const order::Status& status) {
-  service::MetricList metrics{"pledger_wallet_group_"};
+std::string metrics_text(const std::string& noun, NodeId self, const Replica& replica,
+                         const Reach& reach, const order::Status& status) {
+  service::MetricList metrics{"pledger_" + noun + "_group_"};
   const auto add = std::bind_front(&service::MetricList::add, &metrics);
   add("leads", status.leader == self,
       "Whether this member leads. The other metrics are the leader's.");
   add("may_fail", margin_of(replica, reach, status),
-      "How many more members may fail with the wallet going on.");
+      "How many more members may fail with the " + noun + " going on.");
   add("term", status.term, "It rises with each election.");
   add("unapplied_entries",
       status.commit - std::min(status.commit, replica.applier().applied().index),
       "Committed entries that this member's store does not show yet.");
+  if (const SideStores& sides = replica.applier().sides(); sides.size() > 0)
+    add("stores_lacked", sides.lacked().size(), "Stores of which this member needs a copy.");
   return metrics.text();
 }
 

@@ -18,7 +18,7 @@ net::HttpReply status_reply(NodeId self, const Replica& replica, const Reach& re
 net::HttpReply extent_reply(const order::Status& status, const crypto::Key& key);
 
 // This member's gauges, which it adds to the leader's answer to /metrics.
-std::string metrics_text(NodeId self, const Replica& replica, const Reach& reach,
-                         const order::Status& status);
+std::string metrics_text(const std::string& noun, NodeId self, const Replica& replica,
+                         const Reach& reach, const order::Status& status);
 
 }  // namespace pledger::group

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "group/server/repairs.h"
-
 namespace pledger::group {
 namespace {
 
@@ -67,14 +65,9 @@ class Tenure::Channel final : public service::Channel {
   std::atomic<bool> is_to_own_entry_ = false;
 };
 
-Tenure::Tenure(Parts parts, service::Plugins plugins, std::shared_ptr<wallet::Storage> storage)
-    : parts_(std::move(parts)),
-      runtime_(parts_.config, [this] { post([this] { parts_.replica.resign(); }); }) {
+Tenure::Tenure(Parts parts, std::shared_ptr<wallet::Storage> storage) : parts_(std::move(parts)) {
   parts_.replica.note_wallet_opening();
-  runtime_.loop().post(
-      [this, plugins = std::move(plugins), storage = std::move(storage)]() mutable {
-        open(std::move(plugins), std::move(storage));
-      });
+  office_ = parts_.charge.open(*this, std::move(storage));
 }
 
 void Tenure::post(Task task) {
@@ -83,44 +76,41 @@ void Tenure::post(Task task) {
   });
 }
 
-void Tenure::open(service::Plugins plugins, std::shared_ptr<wallet::Storage> storage) {
-  net::EventLoop& loop = runtime_.loop();
-  const Instant began = loop.now();
-  const auto opened =
-      runtime_.open(parts_.materials, std::move(plugins), storage, this, parts_.restores);
-  // A copy will replace a store that is damaged, and the margin allows for that by itself.
-  if (!storage->damage()) post(std::bind_front(parts_.on_opening, opened.has_value()));
-  if (!opened) {
-    spdlog::error("this member cannot open the wallet, so it resigns: {}", opened.error().message);
-    return loop.after(kBeforeResigning, [this] { post([this] { parts_.replica.resign(); }); });
-  }
-  watch_ledger();
-  const auto start = [this] { post([this] { start_serving(); }); };
-  loop.after(kLongestTakeover, start);
-  runtime_.service().wallet().when_ready([&loop, began, start] {
-    spdlog::info("took over the wallet in {} ms", (loop.now() - began) / 1ms);
-    start();
+void Tenure::post_after(Duration delay, Task task) {
+  parts_.loop.after(delay, [has_ended = has_ended_, task = std::move(task)]() mutable {
+    if (!*has_ended) task();
   });
 }
 
-void Tenure::watch_ledger() {
-  runtime_.loop().after(kBetweenReportsOfWaits, [this] { watch_ledger(); });
-  wallet::Client& client = runtime_.service().wallet().client();
+void Tenure::resign() {
+  post([this] { parts_.replica.resign(); });
+}
+
+void Tenure::on_opened(const Result<>& opened, bool is_store_damaged) {
+  post([=, this] {
+    // A copy will replace a store that is damaged, and the margin allows for that by itself.
+    if (!is_store_damaged) parts_.on_opening(opened.has_value());
+    if (opened) return post_after(kLongestTakeover, [this] { start_serving(); });
+    spdlog::error("this member cannot open the {}, so it resigns: {}", parts_.charge.noun,
+                  opened.error().message);
+    post_after(kBeforeResigning, [this] { parts_.replica.resign(); });
+  });
+}
+
+void Tenure::on_ready() {
+  post([this] {
+    spdlog::info("took over the {} in {} ms", parts_.charge.noun,
+                 (parts_.loop.now() - began_) / 1ms);
+    start_serving();
+  });
+}
+
+void Tenure::watch(Loop& loop, wallet::Client& client) {
+  loop.after(kBetweenReportsOfWaits, [this, &loop, &client] { watch(loop, client); });
   post([this, waits = LedgerWaits{client.longest_wait(), client.silence_on_records(),
                                   client.feed_sources().oldest_backlog()}] {
     parts_.replica.note_wallet_alive();
     parts_.on_waits(waits);
-  });
-}
-
-void Tenure::commit(std::shared_ptr<const wallet::WriteBatch> batch, Task done) {
-  post([this, commands = to_commands(parts_.key, *batch, runtime_.loop().unix_time_ms()),
-        done = std::move(done)]() mutable {
-    ++commits_begun_;
-    parts_.replica.commit(std::move(commands), [this, done = std::move(done)]() mutable {
-      ++commits_ended_;
-      runtime_.loop().post(std::move(done));
-    });
   });
 }
 
@@ -133,10 +123,12 @@ void Tenure::take(NodeId from, Parcel parcel) {
   }
   auto* head = std::get_if<Request>(&parcel.head);
   if (head == nullptr) return forget(id);
-  calls_[id] = {from, std::make_shared<std::atomic<bool>>(true), commits_begun_};
+  calls_[id] = {from, std::make_shared<std::atomic<bool>>(true),
+                parts_.replica.core().last().index};
   net::HttpRequest request = to_http(std::move(*head), parcel.body);
   // Nothing comes of a request until the group has saved it, which a deposed leader cannot do.
-  const bool is_harmless = request.method == "GET" || request.path() == "/v1/requests" ||
+  const bool is_harmless = request.method == "GET" || request.method == kMonitorMethod ||
+                           request.path() == "/v1/requests" ||
                            request.path() == "/v1/requests/many";
   if (is_harmless) return serve(id, std::move(request));
   parts_.replica.confirm(
@@ -152,22 +144,13 @@ void Tenure::serve(CallId id, net::HttpRequest request) {
   const auto call = calls_.find(id);
   if (call == calls_.end()) return;
   if (!is_serving_) return (void)early_.emplace_back(id, std::move(request));
-  auto channel = std::make_unique<Channel>(*this, id, call->second);
-  runtime_.loop().post(
-      [this, request = std::move(request), channel = std::move(channel)]() mutable {
-        service::Service& service = runtime_.service();
-        if (request.method != kRepairMethod) {
-          return service.handle(std::move(request), std::move(channel));
-        }
-        const auto repair = decode<service::Repair>(request.body);
-        if (repair) service.repair(*repair, std::move(channel));
-      });
+  office_->handle(std::move(request), std::make_unique<Channel>(*this, id, call->second));
 }
 
 // A majority then still followed this member at some moment of the call.
 bool Tenure::has_committed_since_arrival_of(CallId id) const {
   const auto call = calls_.find(id);
-  return call != calls_.end() && commits_ended_ > call->second.commits_before;
+  return call != calls_.end() && parts_.replica.committed() > call->second.log_before;
 }
 
 void Tenure::answer(Parcel parcel) {
@@ -198,7 +181,7 @@ void Tenure::connection_closed(NodeId peer) {
 
 void Tenure::end() {
   *has_ended_ = true;
-  runtime_.loop().stop();
+  office_->stop();
   for (const auto& [id, call] : std::exchange(calls_, {})) parts_.send(call.from, {id, Ended{}});
 }
 

@@ -17,6 +17,7 @@ class MemoryDisk final : public Disk {
   struct Image {
     store::MemoryFileSystem folder;
     Storage storage = std::make_shared<wallet::MemoryStorage>();
+    std::map<StoreId, Storage> sides{};
   };
 
   // As `form` leaves each member's, if the wallet's store was `founding`.
@@ -29,8 +30,12 @@ class MemoryDisk final : public Disk {
   Result<> write_copy(wallet::Storage& storage) override;
   Result<> check_copy_taken() override { return {}; }  // A copy here has no pages.
   Result<> adopt_copy() override;
+  std::shared_ptr<StoreFiles> side_store(StoreId store, ByteView address) override;
+  Result<> set_aside(StoreId store, ByteView address) override;
+  Result<> set_aside_all_but(std::span<const SideRecord> records) override;
 
   wallet::MemoryStorage& storage() { return *now_.storage; }
+  std::map<StoreId, Storage>& sides() { return now_.sides; }
   void let_damage_pass() { has_damage_passed_ = true; }  // It was only a read that failed.
   // Until the damage passes, or a copy comes.
   void keep_store_closed() {
@@ -42,6 +47,11 @@ class MemoryDisk final : public Disk {
   size_t copies_adopted() const { return copies_adopted_; }
 
  private:
+  class Side;
+
+  Result<> write_copy(StoreId store, wallet::MemoryStorage& storage);
+  Result<> adopt_copy(StoreId store, Storage& storage);
+
   Copies& copies_;
   Image now_;
   size_t copies_adopted_ = 0;

@@ -7,7 +7,8 @@ namespace pledger::host {
 Host::Host(const Ports& ports, const Options& options)
     : reading_loop_(ports.reading.loop),
       loops_(ports.lanes),
-      mailroom_(ports.reading, ports.disk, ports.mail, std::bind_front(&Host::on_post, this)),
+      mailroom_(ports.reading, ports.disk, ports.mail, std::bind_front(&Host::on_post, this),
+                ports.mail_replication),
       cores_(std::in_place, ports.provers) {
   const auto collect = [this](Seat seat, const ledger::SealHeader& cursor,
                               Callback<Result<Bundle>> done) {

@@ -21,6 +21,7 @@ struct Ports {
   Workers& opening;   // Not `disk`, so that a clerk waits behind no one's sync.
   Workers& building;  // For statements. Not `reading`'s, or they would wait behind its searches.
   FairCores::Options provers;
+  wallet::Replication* mail_replication = nullptr;  // Only for the leader of a group.
 };
 
 struct Options {

@@ -34,10 +34,10 @@ Error fault_of_mail() {
 }
 
 Mailroom::Mailroom(ReadingPorts ports, Workers& disk, std::shared_ptr<wallet::Storage> storage,
-                   std::function<void(Post)> on_post)
+                   std::function<void(Post)> on_post, wallet::Replication* replication)
     : ports_(std::move(ports)),
       on_post_(std::move(on_post)),
-      store_(ports_.loop, disk, std::move(storage)),
+      store_(ports_.loop, disk, std::move(storage), replication),
       client_(ports_.loop, ports_.transport, ports_.validators),
       undo_log_(
           store_, goes_back,

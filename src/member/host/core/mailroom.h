@@ -37,7 +37,7 @@ class Mailroom {
   };
 
   Mailroom(ReadingPorts ports, Workers& disk, std::shared_ptr<wallet::Storage> storage,
-           std::function<void(Post)> on_post);
+           std::function<void(Post)> on_post, wallet::Replication* replication = nullptr);
 
   // For a benchmark whose wallets start from stores that have read up to `seal`. It has an empty
   // store begin there too.

@@ -19,6 +19,7 @@ class WatchedChannel final : public Channel {
   void write(net::SharedBytes chunk) override { channel_->write(std::move(chunk)); }
   void end_stream(bool is_whole) override { channel_->end_stream(is_whole); }
   bool is_open() const override { return channel_->is_open(); }
+  void expect_reply_to_own_entry() override { channel_->expect_reply_to_own_entry(); }
 
  private:
   std::unique_ptr<Channel> channel_;

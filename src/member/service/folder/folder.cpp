@@ -69,9 +69,10 @@ Result<> NewAdministrator::write_login(const fs::path& folder, const Config& con
                     Access::owner_only);
 }
 
-std::optional<fs::path> company_authority(const fs::path& folder, const Config& config) {
+std::optional<fs::path> company_authority(const fs::path& folder, const Config& config,
+                                          const char* login_file) {
   if (!company_certificate(folder, config)) return std::nullopt;
-  const auto login = config::load<Login>(folder / kAdminLoginFile);
+  const auto login = config::load<Login>(folder / login_file);
   if (!login || !is_there(login->authority)) return std::nullopt;
   const fs::path within = login->authority.lexically_relative(fs::absolute(folder));
   return within.empty() || *within.begin() == ".." ? login->authority : within;

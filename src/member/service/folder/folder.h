@@ -37,9 +37,10 @@ struct NewAdministrator {
 };
 
 // If the wallet's certificate is the company's own, the file by which the folder's kAdminLoginFile
-// trusts it. One that lies in the folder is relative to it.
+// or other login trusts it. One that lies in the folder is relative to it.
 std::optional<std::filesystem::path> company_authority(const std::filesystem::path& folder,
-                                                       const Config& config);
+                                                       const Config& config,
+                                                       const char* login_file = kAdminLoginFile);
 
 // A new authority, and from it the certificate that clerks see.
 struct Certificates {

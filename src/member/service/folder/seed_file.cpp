@@ -91,10 +91,12 @@ Result<OpenedSeed> open_seed(const Config& config) {
 }
 
 Result<> check_user_owns_wallet(const std::filesystem::path& config_file) {
-  const auto config = config::load<Config>(config_file);
-  PLEDGER_TRY(config);
+  return config::load<Config>(config_file).and_then(check_user_owns);
+}
+
+Result<> check_user_owns(const Config& config) {
   struct stat seed{};
-  if (::geteuid() != 0 || ::stat((config->data / kSeedFile).c_str(), &seed) != 0 ||
+  if (::geteuid() != 0 || ::stat((config.data / kSeedFile).c_str(), &seed) != 0 ||
       seed.st_uid == 0) {
     return {};
   }

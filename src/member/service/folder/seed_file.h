@@ -24,5 +24,6 @@ Result<OpenedSeed> open_seed(const Config& config);
 Result<> seal_afresh(const Config& config, const OpenedSeed& opened);
 // For a command that writes the wallet's files. It refuses root if the wallet is another user's.
 Result<> check_user_owns_wallet(const std::filesystem::path& config_file);
+Result<> check_user_owns(const Config& config);
 
 }  // namespace pledger::service

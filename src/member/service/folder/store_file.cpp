@@ -94,6 +94,11 @@ Result<> check_store_copy(const fs::path& file, const notes::Seed& seed) {
   return wallet::check_database(file, store_key(seed));
 }
 
+Result<> read_whole_store(const fs::path& data, const notes::Seed& seed, size_t bytes,
+                          const wallet::TakeBatch& take) {
+  return wallet::read_whole_database(data / kStoreFile, store_key(seed), bytes, take);
+}
+
 Result<> check_backups_store(const fs::path& folder, const notes::Seed& seed) {
   const fs::path file = folder / kStoreFile;
   PLEDGER_TRY(settle_on_disk(file));

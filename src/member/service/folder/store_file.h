@@ -38,6 +38,10 @@ Result<> check_backups_store(const std::filesystem::path& folder, const notes::S
 // Only the checksum, which is enough for a backup that was checked when it was made.
 Result<> check_backups_checksum(const std::filesystem::path& folder, const notes::Seed& seed);
 
+// As wallet::read_whole_database.
+Result<> read_whole_store(const std::filesystem::path& data, const notes::Seed& seed, size_t bytes,
+                          const wallet::TakeBatch& take);
+
 // Fails with `no_store` if the store's file is missing or empty. It opens nothing.
 Result<> check_store_is_there(const std::filesystem::path& data);
 // As `open_storage`, for a wallet that is to run. A store with no clerks also gets `no_store`.

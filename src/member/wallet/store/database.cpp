@@ -208,6 +208,35 @@ class Database final : public Storage {
     return guard_.check_can_write();
   }
 
+  Result<> read_whole(size_t most_bytes, const TakeBatch& take) {
+    WriteBatch batch;
+    size_t bytes = 0;
+    Result<> taken;
+    const auto count = [&](size_t more) {
+      if ((bytes += more) < most_bytes) return true;
+      bytes = 0;
+      taken = take(std::exchange(batch, {}));
+      return taken.has_value();
+    };
+    PLEDGER_TRY(connection_.query("SELECT name, key, value FROM rows", [&](sql::Columns row) {
+      batch.tables[std::string(as_text(row.bytes(0)))][to_bytes(row.bytes(1))] =
+          to_bytes(row.bytes(2));
+      return count(row.bytes(1).size() + row.bytes(2).size());
+    }));
+    PLEDGER_TRY(taken);
+    PLEDGER_TRY(connection_.query(
+        "SELECT sequence, time, labels, text, body FROM history ORDER BY sequence",
+        [&](sql::Columns row) {
+          batch.history.push_back({row.number(0), row.number(1),
+                                   static_cast<uint32_t>(row.number(2)),
+                                   std::string(as_text(row.bytes(3))), to_bytes(row.bytes(4))});
+          return count(row.bytes(3).size() + row.bytes(4).size());
+        }));
+    PLEDGER_TRY(taken);
+    if (const auto damaged = damage()) return fail(*damaged);
+    return take(batch);
+  }
+
   Result<> apply(const WriteBatch& batch) override {
     return in_transaction([&] { return write(batch); });
   }
@@ -530,6 +559,13 @@ Result<> check_database(const std::filesystem::path& file, const crypto::Key& ke
   PLEDGER_TRY(check_has_content(file));
   Database database(key, {.is_copy = true});
   return database.open(file, {}).and_then([&] { return database.check_pages(); });
+}
+
+Result<> read_whole_database(const std::filesystem::path& file, const crypto::Key& key,
+                             size_t bytes, const TakeBatch& take) {
+  PLEDGER_TRY(check_has_content(file));
+  Database database(key, {.is_copy = true});
+  return database.open(file, {}).and_then([&] { return database.read_whole(bytes, take); });
 }
 
 Result<> check_backup_file(const std::filesystem::path& file, const crypto::Key& key) {

@@ -33,6 +33,11 @@ Result<std::shared_ptr<Storage>> open_database(const std::filesystem::path& file
 Result<> check_database(const std::filesystem::path& file, const crypto::Key& key);
 // The same for a store that is one file, as a backup is. It writes nothing, and ignores any log.
 Result<> check_backup_file(const std::filesystem::path& file, const crypto::Key& key);
+// Gives all the rows and history of a store that is not open, in batches of about `bytes`. Applied
+// in order to an empty store, they make an equal one. It stops at the first error.
+using TakeBatch = std::function<Result<>(const WriteBatch&)>;
+Result<> read_whole_database(const std::filesystem::path& file, const crypto::Key& key,
+                             size_t bytes, const TakeBatch& take);
 // Reads the row of that table which has no key, in the same way.
 Result<std::optional<Bytes>> row_of_backup_file(const std::filesystem::path& file,
                                                 const crypto::Key& key, std::string_view table);

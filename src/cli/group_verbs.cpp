@@ -1,10 +1,13 @@
-// `pledger wallet group`: a wallet on three machines.
+#include "cli/group_verbs.h"
+
 #include <absl/time/time.h>
 #include <fmt/format.h>
 
 #include "cli/options.h"
 #include "cli/restore_options.h"
-#include "group/folder/folders.h"
+#include "group/folder/source.h"
+#include "host/in_group.h"
+#include "service/cli/wallet_calls.h"
 #include "service/folder/folder.h"
 #include "service/folder/seed_file.h"
 
@@ -22,6 +25,7 @@ constexpr const char* kWhatMayBeLost =
     "lost or changed, since the ledger holds those.\n";
 
 struct GroupOptions {
+  const group::Kind& kind;
   std::vector<net::Address> addresses;
   std::vector<std::string> hosts;
   fs::path into;
@@ -31,18 +35,25 @@ struct GroupOptions {
 
 Result<> form(const fs::path& file, const GroupOptions& options) {
   if (options.addresses.size() != group::kMembers) {
-    return fail("bad_option", "give three addresses with --members, this wallet's first");
+    return fail("bad_option",
+                "give three addresses with --members, this " + options.kind.noun() + "'s first");
   }
   const group::NewGroup group{options.addresses[0],
                               {{{options.addresses[1], options.into / "member-1"},
                                 {options.addresses[2], options.into / "member-2"}}},
                               options.hosts};
-  PLEDGER_TRY(group::form(file, group));
-  fmt::print("This wallet is now member 0. It serves again once all three members have started.\n");
+  PLEDGER_TRY(group::form(file, group, options.kind));
+  fmt::print("This {} is now member 0. It serves again once all three members have started.\n",
+             options.kind.noun());
   for (const auto& [address, folder] : group.others) {
     fmt::print("Move {} to {}.\n", folder.string(), address.host);
   }
   fmt::print("If the passphrase is kept outside the folder, put it at the same path there.\n");
+  if (&options.kind == &host::hosts()) {
+    fmt::print(
+        "Those two then fetch the members' stores. Keep this one running until /groupz says that\n"
+        "one member may fail.\n");
+  }
   if (!options.hosts.empty()) {
     fmt::print("Give every clerk the new {}.\n", service::kAuthorityFile);
   }
@@ -51,7 +62,8 @@ Result<> form(const fs::path& file, const GroupOptions& options) {
 
 Result<> replace(const fs::path& file, const GroupOptions& options) {
   if (options.addresses.size() != 1) return fail("bad_option", "give one --address");
-  const auto replaced = group::replace(file, options.member, {options.addresses[0], options.into});
+  const auto replaced =
+      group::replace(file, options.member, {options.addresses[0], options.into}, options.kind);
   PLEDGER_TRY(replaced);
   fmt::print(
       "The old member {} is shut out. Move {} to {}, and start it there.\n"
@@ -74,47 +86,64 @@ Result<> go_alone(const fs::path& file, const GroupOptions& options) {
                 "nothing was changed. Starting all three members loses nothing. If two of them "
                 "will not come back, give --accept-loss");
   }
-  const auto left = config::load<service::Config>(file).and_then([&](const auto& config) {
-    return group::go_alone(file, RestoreOptions{.is_restore = true}.occasion(config));
+  const auto left = options.kind.load_config(file).and_then([&](const auto& config) {
+    return group::go_alone(file, RestoreOptions{.is_restore = true}.occasion(config), options.kind);
   });
   PLEDGER_TRY(left);
   const std::optional<uint64_t> newest_ms = *left;
   if (!newest_ms) {
-    fmt::print("This wallet is on one machine already, so nothing was changed.\n");
+    fmt::print("This {} is on one machine already, so nothing was changed.\n", options.kind.noun());
     return {};
   }
   fmt::print(
-      "This is now a wallet on one machine, with the group's changes up to {}.\n"
-      "Never start the other two again. This one counts as restored: start it, sign in with the "
-      "new\n"
-      "{}, check the clerks and policy, and run `pledger wallet confirm-restore`.\n",
+      "This is now a {} on one machine, with the group's changes up to {}.\n"
+      "Never start the other two again. ",
+      options.kind.noun(),
       *newest_ms == 0 ? "its forming"
                       : absl::FormatTime("%Y-%m-%d %H:%M:%S UTC", absl::FromUnixMillis(*newest_ms),
-                                         absl::UTCTimeZone()),
-      service::kAdminLoginFile);
+                                         absl::UTCTimeZone()));
+  if (&options.kind == &host::hosts()) {
+    fmt::print(
+        "Every wallet counts as restored: start the host, and tell each\n"
+        "firm to set a new password with its recovery sheet, and to confirm its clerks.\n"
+        "The operator's new token is in {}.\n",
+        options.kind.login_file());
+  } else {
+    fmt::print(
+        "This one counts as restored: start it, sign in with the new\n"
+        "{}, check the clerks and policy, and run `pledger wallet confirm-restore`.\n",
+        options.kind.login_file());
+  }
   return {};
 }
 
-}  // namespace
-
-void add_group_verbs(CLI::App& wallet) {
-  CLI::App& group = *wallet.add_subcommand("group", "Run the wallet on three machines");
+void add_verbs_of(const group::Kind& kind, CLI::App& parent) {
+  const bool is_host = &kind == &host::hosts();
+  CLI::App& group =
+      *parent.add_subcommand("group", "Run the " + kind.noun() + " on three machines");
   group.require_subcommand(1);
-  auto options = std::make_shared<GroupOptions>();
-  const auto add = [&](const char* name, const char* help, auto action) {
-    return &add_configured(group, name, help, [options, action](const fs::path& file) {
-      return service::check_user_owns_wallet(file).and_then([&] { return action(file, *options); });
+  auto options = std::make_shared<GroupOptions>(kind);
+  const auto add = [&](const char* name, const std::string& help, auto action) {
+    return &add_configured(group, name, help, [options, action](const fs::path& file) -> Result<> {
+      const auto config = options->kind.load_config(file);
+      PLEDGER_TRY(config);
+      PLEDGER_TRY(service::check_user_owns(*config));
+      return action(file, *options);
     });
   };
 
   CLI::App* verb = add("form", "While it is stopped, make it the first of three members", form);
-  add_addresses(*verb, "--members", options->addresses,
-                "Where clerks reach each, this one first. Members meet on the next port")
+  add_addresses(
+      *verb, "--members", options->addresses,
+      is_host ? "Each machine and its clerks' port, this one first. Members meet two ports higher"
+              : "Where clerks reach each, this one first. Members meet on the next port")
       ->required();
   verb->add_option("--into", options->into, "Where to put the other two members' folders")
       ->required();
-  verb->add_option("--host", options->hosts,
-                   "Make a new certificate, for the members and for each of these names");
+  if (!is_host) {
+    verb->add_option("--host", options->hosts,
+                     "Make a new certificate, for the members and for each of these names");
+  }
 
   verb =
       add("replace", "On a member that lives, make a folder for a dead one's successor", replace);
@@ -123,8 +152,25 @@ void add_group_verbs(CLI::App& wallet) {
       ->required();
   verb->add_option("--into", options->into, "The new folder")->required();
 
-  add("go-alone", "While it is stopped, make this member a wallet on one machine", go_alone)
+  add("go-alone", "While it is stopped, make this member a " + kind.noun() + " on one machine",
+      go_alone)
       ->add_flag("--accept-loss", options->accepts_loss, "Without it, only say what may be lost");
+}
+
+}  // namespace
+
+void add_group_verbs(CLI::App& wallet) { add_verbs_of(group::wallets(), wallet); }
+void add_host_group_verbs(CLI::App& host) { add_verbs_of(host::hosts(), host); }
+
+void report_repair(group::Repaired repaired) {
+  if (repaired == group::Repaired::made) return fmt::print("The group has made the change.\n");
+  fmt::print("{}\n",
+             repaired == group::Repaired::waiting
+                 ? "The change is not made yet. Start all three members: the group makes it "
+                   "before it serves."
+                 : "The group stopped answering just as it took the change, which may still "
+                   "be made. Run this again once it serves.");
+  throw CLI::RuntimeError(kExitNotFinal);
 }
 
 }  // namespace pledger::cli

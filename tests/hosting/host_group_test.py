@@ -1,0 +1,215 @@
+"""A host on three machines: nothing is lost, and nobody is locked out, when one of them fails."""
+
+import csv
+import json
+import shutil
+import unittest
+from contextlib import closing
+from typing import Any
+
+from described import Client
+from host_case import PASSWORD, HostCase, statement_of
+from local_cluster import eventually, pledger
+from local_host import LocalHost, call, order, stranger_at
+from local_host_group import HostGroup, store_of, through
+
+
+class GroupCase(HostCase):
+    settings = {"backup_interval_ms": 1000}
+    group: HostGroup
+    founder: Client
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        super().setUpClass()
+        cls.founder = cls.host.add("founder", cls.host.seed_of_founder(next(cls.unused)))
+        assert cls.founder("enterRequest", order("ALONE"), wait=60)["status"] == "committed"
+        cls.host.close()
+        cls.group = cls.enterClassContext(closing(HostGroup(cls.host)))
+
+    def setUp(self) -> None:
+        self.group.start()
+
+    def new_member(self, label: str) -> Client:
+        self.seed = self.host.seed_of_founder(next(self.unused))
+        return self.group.leader().add(label, self.seed)
+
+    def settled(self, client: Client, operation_id: str, body: object = None,
+                **more: object) -> Any:
+        """The answer of a leader that has caught up."""
+        eventually(lambda: client.refusal("showBalances")["code"] is None, "the wallet")
+        return client(operation_id, body, **more)
+
+    def kill_leader(self) -> LocalHost:
+        self.group.leader().kill()
+        return self.group.leader()
+
+    def term(self) -> int:
+        return int(self.group.status(self.group.leader())["term"])
+
+
+class Failures(GroupCase):
+    def test_a_new_leader_has_every_202_approval_clerk_and_session(self) -> None:
+        admin = self.new_member("mill")
+        admin("addClerk", {"name": "ann", "roles": ["enter"], "password": PASSWORD})
+        approver = admin.hire("bo", "approve")
+        admin("setPolicy", {"approval_above": "100.00"})
+        ann = stranger_at(self.group.follower(), "mill")
+        self.assertEqual(call(ann, "POST", "/v1/session",
+                              {"name": "ann", "password": PASSWORD})[0], 200)
+        self.assertEqual(ann("enterRequest", order("LARGE", "500"))["status"], "awaiting_approval")
+        self.cluster.run("stop", "--only", "relays/00", "relays/01")
+        self.assertEqual(ann("enterRequest", order("SAVED"), wait=0)["status"], "pending")
+
+        self.group.leader().kill()
+        self.cluster.run("start")
+        successor = self.group.leader()
+        ann, approver = through(successor, ann), through(successor, approver)
+        self.assertEqual(self.settled(ann, "showRequest", operation="draw", ref="SAVED",
+                                      wait=60)["status"], "committed")
+        approver("approve", {"requests": [order("LARGE", "500")]})
+        self.assertEqual(ann("showRequest", operation="draw", ref="LARGE", wait=60)["status"],
+                         "committed")
+        self.assertEqual(ann("showBalances")["drawn"], "501.00")
+        self.assertIsNone(successor.members()["mill"]["problem"])
+
+    def test_an_empty_or_old_disk_catches_up_and_then_leads(self) -> None:
+        client = self.new_member("press")
+        member = self.group.follower()
+        data, image = member.folder / "data", member.home / "image"
+        member.kill()
+        shutil.copytree(data, image)
+        self.group.start()
+        for round_, keeps_image in enumerate((True, False)):
+            self.commit(through(self.group.leader(), client), f"BEFORE-{round_}")
+            late = self.new_member(f"late-{round_}")
+            member.kill()
+            shutil.rmtree(data)
+            shutil.copytree(image, data, ignore=None if keeps_image else shutil.ignore_patterns(
+                "members", "group", "*.db*"))
+            self.group.start()
+            self.group.give_lead_to(member)
+            self.assertEqual(self.settled(through(member, client), "showBalances")["drawn"],
+                             f"{round_ + 1}.00")
+            self.assertEqual(self.settled(through(member, late), "showBalances")["drawn"], "0.00")
+            self.assertEqual(self.settled(through(member, self.founder), "showBalances")["drawn"],
+                             "1.00")
+
+    def test_a_store_that_is_damaged_at_the_leader_is_copied_and_no_leader_changes(self) -> None:
+        client, neighbour = self.new_member("loom"), self.new_member("forge")
+        self.commit(client, "FIRST")
+        before = statement_of(client)
+        leader, term = self.group.leader(), self.term()
+        store = store_of(leader, "loom")
+        for file in store.parent.glob("wallet.db*"):
+            file.unlink()
+        client.refusal("enterRequest", order("MEETS-IT"), wait=0)
+        self.commit(neighbour, "MEANWHILE")
+        eventually(store.exists, "a copy")
+        self.assertEqual(self.settled(client, "enterRequest", order("MEETS-IT"),
+                                      wait=60)["status"], "committed")
+        self.assertEqual(statement_of(client)[:len(before)], before)
+        self.assertEqual(client("showBalances")["drawn"], "2.00")
+        self.assertEqual(self.term(), term)
+
+    def test_a_store_that_every_machine_has_lost_stops_only_its_member(self) -> None:
+        client = self.new_member("kiln")
+        self.commit(client, "BACKED-UP")
+        self.host = self.group.leader()
+        self.await_no_lag()
+        self.group.close()
+        for member in self.group.members:
+            for file in store_of(member, "kiln").parent.glob("wallet.db*"):
+                file.unlink()
+        self.group.start()
+        leader = self.kill_leader()
+        self.assertEqual(self.settled(through(leader, self.founder), "showBalances")["drawn"],
+                         "1.00")
+        eventually(lambda: through(leader, client).refusal("showBalances")["code"] == "storage",
+                   "the loss to be known")
+        leader.operate("restore", "kiln")
+        login = leader.home / "kiln-again.toml"
+        leader.operate("reset-admin", "kiln", "--out", login)
+        self.confirm_restore(Client(login))
+        self.group.start()
+        self.assertEqual(self.settled(through(self.kill_leader(), Client(login)),
+                                      "showBalances")["drawn"], "1.00")
+
+
+class Operator(GroupCase):
+    def test_invitations_removals_and_the_operators_token_outlast_the_leader(self) -> None:
+        leader = self.group.leader()
+        gone = self.new_member("gone")
+        (leader.home / "firms.csv").write_text("Name\nTide Works\n")
+        leader.operate("invite", leader.home / "firms.csv", "--out", leader.home / "links.csv")
+        (row,) = csv.DictReader((leader.home / "links.csv").read_text().splitlines())
+        link = row["Link"].partition("#join=")[2]
+        leader.operate("remove", "gone")
+        follower = self.group.follower()
+        pledger("host", "reset-operator", "--config", follower.folder / "host.toml")
+        self.assertIn("whose token is in operator.toml", leader.operate("members", exits=1))
+
+        leader.kill()
+        self.group.leader()
+        self.assertNotIn("gone", follower.members())
+        self.assertEqual(through(follower, gone).refusal("showBalances")["code"], "not_found")
+        firm = stranger_at(follower, row["Label"])
+        self.assertEqual(call(firm, "POST", "/v1/invitation/acceptance",
+                              {"link": link, "password": PASSWORD})[0], 200)
+        self.group.start()
+        self.assertEqual(call(through(self.kill_leader(), firm), "POST", "/v1/session",
+                              {"name": "admin", "password": PASSWORD})[0], 200)
+        for member in self.group.members:
+            if member is not follower:
+                token = (follower.folder / "operator.toml").read_text().split("token = ")[1]
+                file = member.folder / "operator.toml"
+                file.write_text(file.read_text().split("token = ")[0] + "token = " + token)
+
+    def test_a_takeover_needs_no_backup_folder(self) -> None:
+        away = self.host.backups.with_name("away")
+        self.host.backups.rename(away)
+        self.addCleanup(away.rename, self.host.backups)
+        self.assertEqual(self.settled(through(self.kill_leader(), self.founder),
+                                      "showBalances")["drawn"], "1.00")
+
+    def test_a_lost_machine_is_replaced(self) -> None:
+        lost = self.group.members[2]
+        lost.kill()
+        new = self.group.replace(lost)
+        self.group.start()
+        self.group.give_lead_to(new)
+        self.assertEqual(self.settled(through(new, self.founder), "showBalances")["drawn"], "1.00")
+
+
+class LastMember(GroupCase):
+    def test_it_goes_on_alone_as_a_restore_and_can_form_a_group_again(self) -> None:
+        client = self.new_member("mill")
+        self.commit(client, "IN-THE-GROUP")
+        last = self.group.follower()
+        config = last.folder / "host.toml"
+        self.assertIn("running", pledger("host", "group", "go-alone", "--accept-loss",
+                                         "--config", config, exits=1).stderr)
+        for member in self.group.members:
+            member.kill()
+        pledger("host", "group", "go-alone", "--accept-loss", "--config", config)
+        last.start()
+        self.assertEqual({member["problem"] for member in last.members().values()}, {"restored"})
+        eventually(lambda: through(last, client).refusal("showBalances")["code"] == "not_signed_in",
+                   "the old token to be refused")
+        login = last.home / "mill-alone.toml"
+        last.operate("reset-admin", "mill", "--out", login)
+        self.confirm_restore(Client(login))
+        self.commit(Client(login), "ALONE-AGAIN")
+
+        last.close()
+        with closing(HostGroup(last, "again")) as again:
+            again.start()
+            again.leader().kill()
+            self.assertEqual(self.settled(through(again.leader(), Client(login)),
+                                          "showBalances")["drawn"], "2.00")
+            self.assertEqual(json.loads(again.leader().operate("members", "--json"))
+                             ["members"][0]["problem"], "restored")
+
+
+if __name__ == "__main__":
+    unittest.main()
