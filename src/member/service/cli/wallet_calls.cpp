@@ -54,7 +54,7 @@ std::string describe(const json& request) {
     line += request.value("received", false) ? " from " : " to ";
     line += text_of(request, "counterparty");
   }
-  if (has("details")) line += " " + text_of(request, "details");
+  if (has("details") && !request.at("details").empty()) line += " " + text_of(request, "details");
   if (has("status")) line += ": " + text_of(request, "status");
   if (has("receipt")) line += ", receipt " + text_of(request["receipt"], "position");
   if (request.value("repeat", false)) line += " (entered before)";
