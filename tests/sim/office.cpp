@@ -221,7 +221,7 @@ void Office::ask_after(uint64_t id) {
   const auto state = wallet_->find(order.operation, order.ref).value();
   world_.report.require(state.has_value(), Promise::saved_is_kept, "a saved request is gone");
   if (!state || !state->outcome) return;
-  const bool is_same = same_content(state->request, order.request());
+  const bool is_same = wallet_->catalogue().same_content(order.request(), state->request);
   answer(id, {is_same ? wallet::Novelty::repeat : wallet::Novelty::conflict, *state});
 }
 
