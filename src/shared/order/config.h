@@ -15,6 +15,7 @@ struct Config {
   // is capped at the largest minority.
   NodeId old_disks = std::numeric_limits<NodeId>::max();
 
+  // The timeouts are for nodes that are close together. See Core::set_round_trip.
   Duration heartbeat = std::chrono::milliseconds(50);
   // A leader that is silent for this long is replaced. Candidates then start one `turn` apart.
   Duration election_timeout = std::chrono::milliseconds(350);
@@ -23,6 +24,8 @@ struct Config {
   // since an election takes less time than waiting to see. So that costs at most one election in
   // each such span. Leave it unset where a change of leader is expensive.
   std::optional<Duration> punctual_after = std::chrono::seconds(10);
+  // Whether a slow leader compares itself with rivals, and hands over to one that is far quicker.
+  bool holds_trials = true;
   // A leader that hears from no quorum for this long steps down.
   Duration step_down_timeout = std::chrono::milliseconds(600);
   // How long `Status::in_quorum` outlasts the last contact: enough to ride out an election.

@@ -282,7 +282,9 @@ void Core::receive(NodeId from, Message message, Instant now) {
   if (now < parts.halted_until) return parts.listen_while_halted(message, now);
   if (from == parts.left_leader && now < parts.left_until && is_to_lead(message.body)) return;
   const bool is_ping = std::holds_alternative<Ping>(message.body);
-  if (!is_to_lead(message.body) && !is_ping && message.to_nonce != local.recovery.nonce()) return;
+  const bool is_for_any_start =
+      is_to_lead(message.body) || is_ping || std::holds_alternative<Held>(message.body);
+  if (!is_for_any_start && message.to_nonce != local.recovery.nonce()) return;
 
   // A node that runs no core may ping too, and is still waited for.
   if (!is_ping) parts.heard[from] = {now, message.standing};
@@ -299,6 +301,12 @@ void Core::receive(NodeId from, Message message, Instant now) {
                    if (parts.leader) parts.leader->on_ack(sender, ack, now);
                  },
                  [](Outdated) {},
+                 [&](const Held& held) {
+                   if (parts.follower) parts.follower->on_held(sender, held);
+                 },
+                 [&](const Holders& holders) {
+                   if (parts.follower) parts.follower->on_holders(sender, holders);
+                 },
                  [&](const Trial& trial) {
                    if (parts.follower && parts.follower->leader().id == from)
                      parts.follower->on_trial(trial, now);
@@ -377,6 +385,18 @@ void Core::set_dismissed(NodeIds dismissed) {
 void Core::hurry(NodeId voter, Index index) {
   if (parts_->leader) parts_->leader->hurry(voter, index);
 }
+
+void Core::share_acks(NodeId with, Index index, NodeId holders) {
+  if (with == parts_->local.config.self) return;
+  if (parts_->leader) return parts_->leader->share_acks(with, index, holders);
+  if (parts_->follower) parts_->follower->share_ack(with, index);
+}
+
+void Core::hand_over_to(NodeId heir) {
+  if (parts_->leader) parts_->leader->hand_over_to(heir);
+}
+
+void Core::set_round_trip(Duration round_trip) { parts_->local.set_round_trip(round_trip); }
 
 Instant Core::next_broadcast() const {
   return parts_->leader ? parts_->leader->next_broadcast() : Instant{};

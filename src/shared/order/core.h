@@ -103,6 +103,14 @@ class Core {
   // On a leader: `voter` has clients waiting on this entry, so it hears of the commit at once
   // rather than with the next broadcast.
   void hurry(NodeId voter, Index index);
+  // The follower `with` counts acknowledgements of this entry for itself. A follower sends it its
+  // own, and a leader all that it has once they are so many as `holders`. See EarlyCommit.
+  void share_acks(NodeId with, Index index, NodeId holders);
+  // On a leader: hands over at the next heartbeat if `heir` votes, is trusted and keeps up.
+  // Otherwise it forgets the request.
+  void hand_over_to(NodeId heir);
+  // What the host has measured to a majority. The timeouts of Config grow by multiples of it.
+  void set_round_trip(Duration round_trip);
   // On a leader: nothing that is proposed leaves before this.
   Instant next_broadcast() const;
   // Replaces `Config::pace_per_voter`, from the next broadcast on.

@@ -19,8 +19,11 @@ bool outranks(NodeId id, const RequestVote& request, NodeId other_id, const Requ
 // Shorter than the timeout, since voters did not all hear the leader's last message.
 Duration loyalty(Duration timeout) { return timeout * 2 / 3; }
 
-// The shortest timeout whose loyalty still lasts from one heartbeat to the next.
-Duration overdue_after(const Config& config) { return config.heartbeat * 8 / 5; }
+// The shortest timeout whose loyalty still lasts from one heartbeat to the next. At a distance it
+// is worth waiting for as long as an election would take, which also covers a lost packet.
+Duration overdue_after(const Local& local) {
+  return local.config.heartbeat * 8 / 5 + 2 * local.round_trip;
+}
 
 // What a voter signs in answer to that candidate's request. A probe binds nobody.
 std::optional<Claim> claim_of(Stage stage, Term asked_in, Start candidate) {
@@ -53,6 +56,9 @@ NodeId Election::turn() const {
   return (own - first + std::ssize(voters)) % std::ssize(voters);
 }
 
+// Far followers miss a leader that has handed over before they hear of its successor.
+NodeId Election::rank() const { return appointment_ ? 0 : turn() + 1; }
+
 // Grows while elections fail, in case disks are too slow to save a vote in time.
 Duration Election::patience() const {
   const unsigned doublings = std::clamp(leaderless_terms_, 1U, kMaxDoublings + 1) - 1;
@@ -74,9 +80,9 @@ void Election::leader_heard(NodeId leader, Instant now) {
 void Election::accept(NodeId leader, Instant now) {
   const Config& config = local_.config;
   if (leader != last_leader_ || now >= overdue_at_) punctual_since_ = now;
-  overdue_at_ = now + overdue_after(config);
+  overdue_at_ = now + overdue_after(local_);
   const bool is_punctual = config.punctual_after && now - punctual_since_ >= *config.punctual_after;
-  const Duration timeout = is_punctual ? overdue_after(config) : config.election_timeout;
+  const Duration timeout = is_punctual ? overdue_after(local_) : config.election_timeout;
   last_leader_ = leader;
   leaderless_terms_ = 0;
   appointment_.reset();
@@ -153,7 +159,7 @@ bool Election::would_support(const Sender& from, const RequestVote& request, Ins
   if (is_loyal || is_behind(request.last, last) || stage_ == Stage::vote) return false;
   // Its vote would never leave, and the candidate's futile terms would hold back a better one.
   if (local_.is_log_stuck(now)) return false;
-  const RequestVote own{.last = last, .turn = turn()};
+  const RequestVote own{.last = last, .turn = rank()};
   return stage_ != Stage::pre_vote || outranks(from.id, request, local_.config.self, own);
 }
 
@@ -192,7 +198,7 @@ void Election::on_vote_reply(const Sender& from, const VoteReply& reply) {
 
 std::optional<RequestVote> Election::request() const {
   if (!stage_) return std::nullopt;
-  RequestVote request{*stage_, local_.log.last(), turn(), appointment_};
+  RequestVote request{*stage_, local_.log.last(), rank(), appointment_};
   if (stage_ == Stage::probe) request.electors = local_.log.membership();
   return request;
 }

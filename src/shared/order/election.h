@@ -52,6 +52,7 @@ class Election {
 
   bool may_campaign() const;
   NodeId turn() const;
+  NodeId rank() const;  // The turn that it claims among candidates.
   Duration patience() const;
   void wait(Duration span, Instant now);
   void accept(NodeId leader, Instant now);

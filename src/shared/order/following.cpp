@@ -143,13 +143,29 @@ void Following::admit_pending() {
   if (std::exchange(may_admit_, false)) {
     for (; !pending_.empty() && admit(pending_.front()); pending_.pop_front()) ++*verified_;
   }
-  local_.commit = std::max(local_.commit, std::min(leader_commit_, *verified_));
+  const Index known = std::max(leader_commit_, early_commit_.committed(matched()));
+  local_.commit = std::max(local_.commit, std::min(known, *verified_));
+}
+
+// Were the term lost in a crash, an earlier leader could overwrite what is acknowledged here.
+Index Following::matched() const {
+  if (!local_.log.hard_state_synced()) return 0;
+  return std::min(verified_.value_or(0), local_.log.synced_index());
+}
+
+void Following::tell_listeners() {
+  const auto due = std::ranges::subrange(listeners_.begin(), listeners_.upper_bound(matched()));
+  std::set<NodeId> told;
+  for (const auto& [index, id] : due) {
+    if (told.insert(id).second) local_.send(id, 0, Held{leader_.nonce, matched()});
+  }
+  listeners_.erase(due.begin(), due.end());
 }
 
 void Following::acknowledge(Instant now) {
-  // Were the term lost in a crash, an earlier leader could overwrite what is acknowledged here.
   if (!local_.log.hard_state_synced()) return;
-  const Index matched = std::min(verified_.value_or(0), local_.log.synced_index());
+  tell_listeners();
+  const Index matched = this->matched();
   const ReadId confirmed = local_.confirmed_read.through;
   const ReadId read = local_.last_read > confirmed ? local_.last_read : 0;
   // While one read is out, or a sync is under way, reads ride on acknowledgements that are sent

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "order/early_commit.h"
 #include "order/latency_probe.h"
 
 namespace pledger::order {
@@ -10,7 +11,7 @@ namespace pledger::order {
 class Following {
  public:
   Following(Local& local, const HoldsBodies& holds_bodies, const Sender& leader)
-      : local_(local), holds_bodies_(holds_bodies), leader_(leader) {}
+      : local_(local), holds_bodies_(holds_bodies), leader_(leader), early_commit_(local) {}
 
   const Sender& leader() const { return leader_; }
   bool is_waiting_for_bodies() const { return !pending_.empty(); }
@@ -18,6 +19,13 @@ class Following {
   std::vector<Bytes> missing(size_t limit) const;
 
   void on_append(Append append, bool is_for_this_start, Instant now);
+  void on_held(const Sender& from, const Held& held) {
+    if (held.leader == leader_.nonce) early_commit_.on_held(from, held);
+  }
+  void on_holders(const Sender& from, const Holders& holders) {
+    if (from.id == leader_.id && from.nonce == leader_.nonce) early_commit_.on_holders(holders);
+  }
+  void share_ack(NodeId with, Index index) { listeners_.emplace(index, with); }
   void on_trial(const Trial& trial, Instant now) { probe_.emplace(local_, trial.trial, now); }
   void on_pong(const Sender& from, const Pong& pong, Instant now);
   // A log that grew during an election could turn its voter against a candidate it had backed.
@@ -48,6 +56,8 @@ class Following {
 
   void note_contact(const Append& append, Instant now);
   void admit_pending();
+  Index matched() const;
+  void tell_listeners();
   Point received() const;
   bool has(Point point) const;
   bool holds_bodies_of(const Entry& entry) const;
@@ -63,6 +73,8 @@ class Following {
   std::deque<Entry> pending_;  // From the leader, next after `verified_`, waiting for bodies.
   bool may_admit_ = false;
   Index leader_commit_ = 0;
+  EarlyCommit early_commit_;
+  std::multimap<Index, NodeId> listeners_;  // Followers that await this node's word on an entry.
   std::deque<Contact> contacts_;  // Recent ones whose commit point this node has not reached.
   std::optional<Point> seals_wanted_;
   std::optional<LatencyProbe> probe_;

@@ -62,6 +62,14 @@ bool Leader::is_dependable(NodeId id, Instant now) const {
          found->second.is_responsive(local_.config, now) && found->second.matched >= overdue_;
 }
 
+// A voter that is farther than the nearest majority is always behind the commit.
+bool Leader::keeps_up(NodeId id, Instant now) const {
+  const auto lately = std::ranges::find_if(recent_ends_, [&](const auto& end) {
+    return now - end.first <= local_.config.step_down_timeout;
+  });
+  return is_dependable(id, now) && peers_.at(id).matched >= lately->second;
+}
+
 // Until its own first entry commits, a rival's change that this leader lacks could still commit.
 bool Leader::has_committed_membership() const {
   return local_.commit >= std::max(first_index_, local_.log.membership_index());
@@ -155,7 +163,7 @@ void Leader::on_ack(const Sender& from, const Ack& ack, Instant now) {
 }
 
 void Leader::ask_read(Progress& voter, ReadId read) {
-  if (voter.reads.ask(read, next_serial_)) read_serial_ = next_serial_;
+  if (voter.reads.ask(read, next_serial_, sharing_.shared_through())) read_serial_ = next_serial_;
 }
 
 bool Leader::advance(Instant now) {
@@ -182,7 +190,11 @@ bool Leader::advance(Instant now) {
   note_overdue(now);
   check_contact(now);
   local_.majority_time_ms = majority_time_ms(now);
-  succession_.advance(is_slow(now), peers_, now);
+  if (local_.config.holds_trials) succession_.advance(is_slow(now), peers_, now);
+  if (heir_ && (heir_ == local_.config.self || !local_.log.membership().has(*heir_) ||
+                !keeps_up(*heir_, now))) {
+    heir_.reset();
+  }
   return !hand_over(now) && !resign_if_stuck(now);
 }
 
@@ -192,6 +204,7 @@ std::string_view Leader::why_it_ends(Instant now) const {
   if (has_left()) return "it is no longer a voter";
   if (!successor(now)) return "its work on commits is stuck";
   if (local_.is_suspended) return "its store is closed";
+  if (heir_) return "another is better placed";
   return succession_.successor() ? "another is far quicker; check its network, disk and CPU"
                                  : "its certificate has expired";
 }
@@ -294,6 +307,7 @@ std::optional<NodeId> Leader::heir_of_shunned_lead(Instant now) const {
 
 std::optional<NodeId> Leader::successor(Instant now) const {
   if (has_left() || local_.is_suspended) return fit_rival(now);
+  if (heir_) return heir_;
   const std::optional<NodeId> quicker = succession_.successor();
   return quicker ? quicker : heir_of_shunned_lead(now);
 }
@@ -349,6 +363,9 @@ Instant Leader::broadcast(Instant now) {
     }
     has_more = has_more || has_news(voter, now);
   }
+  // While the bound or the voters change, only the leader knows which quorum counts.
+  if (local_.commit >= bound_index_ && has_committed_membership())
+    sharing_.send_due(peers_, may_send && sent > 0);
   if (may_send || sent > 0) ++next_serial_;
   if (may_send) {
     // A heartbeat goes to everyone regardless, so a broadcast just before it would be paid twice.

@@ -4,6 +4,7 @@
 // depends on time and not on the number of entries or reads.
 #pragma once
 
+#include "order/ack_sharing.h"
 #include "order/election.h"
 #include "order/succession.h"
 
@@ -18,6 +19,8 @@ class Leader {
   NodeIds awaited_witnesses(const NodeIds& next, NodeId old_disks, Instant now) const;
   void set_old_disks(NodeId count);
   void hurry(NodeId voter, Index index);
+  void share_acks(NodeId with, Index index, NodeId holders) { sharing_.add(with, index, holders); }
+  void hand_over_to(NodeId heir) { heir_ = heir; }
   void on_mandate_wanted(NodeId id);
   Instant next_broadcast() const { return std::min(heartbeat_at_, paced_until_); }
   void receiving_from(NodeId id, Instant now) {
@@ -49,6 +52,7 @@ class Leader {
   void track_peers(Instant now);
   void note_overdue(Instant now);
   bool is_dependable(NodeId id, Instant now) const;
+  bool keeps_up(NodeId id, Instant now) const;
   bool has_committed_membership() const;
   bool has_left() const { return !local_.is_voter() && has_committed_membership(); }
 
@@ -78,6 +82,8 @@ class Leader {
   uint64_t heartbeat_serial_ = 0;
   uint64_t answer_due_for_ = 0;  // The serial of the heartbeat before.
   Succession succession_;
+  AckSharing sharing_{local_};
+  std::optional<NodeId> heir_;  // That the host has named.
   Index overdue_ = 0;  // The log had reached this `stuck_after` ago, so every disk should have it.
   std::deque<std::pair<Instant, Index>> recent_ends_;  // The log's end at each heartbeat since.
   Instant elected_at_;

@@ -19,7 +19,8 @@ struct Sender {
 
 struct Local {
   Local(const Config& given, Saved saved, Nonce nonce, const Notary& keys)
-      : config(given),
+      : without_distance(given),
+        config(given),
         notary(keys),
         log(std::move(saved), config.voters),
         recovery(notary, {config.self, nonce}, log.hard_state().blank),
@@ -38,6 +39,14 @@ struct Local {
     const bool is_mistaken =
         voter.standing == Standing::trusted && log.newest_start(voter.id) != voter.nonce;
     return is_mistaken ? Standing::recovering : voter.standing;
+  }
+
+  // An election takes two round trips, and a new leader's first contact and commit take two more.
+  void set_round_trip(Duration measured) {
+    round_trip = measured;
+    config.election_timeout = without_distance.election_timeout + 2 * round_trip;
+    config.step_down_timeout = without_distance.step_down_timeout + 2 * round_trip;
+    config.quorum_timeout = without_distance.quorum_timeout + 4 * round_trip;
   }
 
   bool is_log_stuck(Instant now) const { return log.unsynced_for(now) >= config.stuck_after; }
@@ -72,7 +81,9 @@ struct Local {
     if (read.through > confirmed_read.through && read.through <= last_read) confirmed_read = read;
   }
 
-  const Config config;
+  const Config without_distance;
+  Config config;
+  Duration round_trip{};  // To a majority.
   const Notary& notary;
   Log log;
   Recovery recovery;

@@ -83,8 +83,21 @@ struct Score {
   uint32_t microseconds = 0;
 };
 
+// From one follower to another: it has synced this much of that leader's log. See EarlyCommit.
+struct Held {
+  Nonce leader = 0;
+  Index matched = 0;
+};
+
+// From the leader: these trusted voters have synced that entry, and the receiver may take it and
+// those before it for committed once it knows of a majority.
+struct Holders {
+  Index index = 0;
+  std::vector<NodeId> voters;
+};
+
 using Body = std::variant<RequestVote, VoteReply, Append, Ack, Outdated, Trial, Ping, Pong, Score,
-                          MandateWanted>;
+                          MandateWanted, Held, Holders>;
 
 struct Message {
   Term term = 0;

@@ -45,6 +45,18 @@ TEST(Storm, ChangesOfTheBoundOnOldDisksKeepEveryPromise) {
   }
 }
 
+TEST(Storm, EarlyCommitsKeepEveryPromise) {
+  size_t early_commits = 0;
+  for (const uint64_t seed : test_seeds(1, 160)) {
+    const StormReport report = run_storm(
+        3 + seed % 5, seed, seed % 4 == 0 ? 4 : 0, seed % 4 == 1 ? Copies::two : Copies::one,
+        seed % 4 == 2 ? OldDisks::changing : OldDisks::largest_minority, Acks::shared);
+    EXPECT_THAT(report.broken, ::testing::IsEmpty()) << "seed " << seed;
+    early_commits += report.early_commits;
+  }
+  EXPECT_GT(early_commits, 1600);
+}
+
 TEST(Storm, SixtyVotersKeepEveryPromise) { expect_promises_kept(60, 2); }
 
 TEST(Storm, ASeedReplays) {

@@ -63,6 +63,8 @@ class Cluster {
   // Added to what a node sends, and to its syncs.
   std::function<Duration(NodeId from, NodeId to)> extra_delay;
   std::function<Duration(NodeId)> extra_sync;
+  // Called for each entry that a node logs, so that it can share its acknowledgements.
+  std::function<void(NodeId, Index)> on_logged;
   // Sees each message as it is sent, and returns whether it gets through.
   std::function<bool(NodeId from, const Outgoing&)> filter;
 
@@ -105,6 +107,7 @@ class Cluster {
   bool has_committed(const Bytes& command) const;
   Promises& promises() { return promises_; }
   size_t messages_sent() const { return messages_sent_; }
+  size_t early_commits() const { return early_commits_; }  // Known first to a follower.
   size_t signature_uses(NodeId id) const { return keys_[id].uses(); }
   uint64_t random(uint64_t below) { return random_() % below; }
 
@@ -132,6 +135,7 @@ class Cluster {
   std::set<std::pair<NodeId, NodeId>> cuts_;
   uint64_t commands_ = 0;
   size_t messages_sent_ = 0;
+  size_t early_commits_ = 0;
 };
 
 }  // namespace pledger::order::testing

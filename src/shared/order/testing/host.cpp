@@ -42,11 +42,15 @@ void Cluster::drain(NodeId id) {
     if (!next.empty() && next != voter_sets_.back()) voter_sets_.push_back(next);
   }
   if (output.write) {
+    for (size_t at = 0; on_logged && at < output.write->entries.size(); ++at)
+      on_logged(id, output.write->first + at);
     node.unsynced.push_back(std::move(*output.write));
     later(id, conditions.sync + (extra_sync ? extra_sync(id) : 0ms), [this, id] { sync(id); });
   }
   for (Outgoing& outgoing : output.messages) send(id, std::move(outgoing));
   for (const Committed& committed : output.committed) {
+    early_commits_ +=
+        committed.point.index > promises_.committed().size() && node.core->leader() != id;
     promises_.on_committed(committed, std::exchange(node.applied, committed.point.index));
   }
   if (output.read) answer_reads(id, *output.read);

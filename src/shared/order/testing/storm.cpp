@@ -19,7 +19,7 @@ Config config_for(NodeId voters, uint64_t seed) {
 
 class Storm {
  public:
-  Storm(NodeId voters, uint64_t seed, NodeId spares, Copies copies, OldDisks old_disks)
+  Storm(NodeId voters, uint64_t seed, NodeId spares, Copies copies, OldDisks old_disks, Acks acks)
       : voters_(voters + spares),
         next_spare_(voters),
         changes_voters_(spares > 0),
@@ -31,6 +31,7 @@ class Storm {
     for (size_t count = 2 + random(8); count > 0; --count) favourites_.push_back(random(kKinds));
     if (copies == Copies::two) favourites_.insert(favourites_.end(), {kSecondCopy, kSecondCopy, 3});
     change_conditions();
+    if (acks == Acks::shared) share_acks();
   }
 
   StormReport run() {
@@ -41,6 +42,7 @@ class Storm {
     calm();
     StormReport report{cluster_.promises().broken(), cluster_.promises().committed().size()};
     for (const NodeId id : cluster_.all()) report.reads += cluster_.node(id).reads_answered;
+    report.early_commits = cluster_.early_commits();
     report.changes = cluster_.promises().changes();
     report.terms = cluster_.status(cluster_.promises().membership().voters.front()).term;
     return report;
@@ -53,6 +55,19 @@ class Storm {
   };
   // For each spoiled disk, the index from which it may name any set.
   using Spoiled = std::map<NodeId, Index>;
+
+  // The nodes are in two places, so that some followers hear of one another well before the leader.
+  void share_acks() {
+    cluster_.extra_delay = [far = random(uint64_t{1} << 62), way = Duration(random(60'000))](
+                               NodeId from, NodeId to) {
+      return ((far >> from % 62 ^ far >> to % 62) & 1) != 0 ? way : Duration{};
+    };
+    cluster_.on_logged = [this](NodeId id, Index index) {
+      for (const NodeId with : cluster_.all()) {
+        if (random(4) > 0) cluster_.touch(id).share_acks(with, index, random(3));
+      }
+    };
+  }
 
   Nodes kept() const { return cluster_.all_but(destroyed_); }
   void restart(NodeId id) {
@@ -325,8 +340,8 @@ class Storm {
 }  // namespace
 
 StormReport run_storm(NodeId voters, uint64_t seed, NodeId spares, Copies copies,
-                      OldDisks old_disks) {
-  return Storm(voters, seed, spares, copies, old_disks).run();
+                      OldDisks old_disks, Acks acks) {
+  return Storm(voters, seed, spares, copies, old_disks, acks).run();
 }
 
 }  // namespace pledger::order::testing
