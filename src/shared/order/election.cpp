@@ -159,6 +159,12 @@ bool Election::would_support(const Sender& from, const RequestVote& request, Ins
   if (is_loyal || is_behind(request.last, last) || stage_ == Stage::vote) return false;
   // Its vote would never leave, and the candidate's futile terms would hold back a better one.
   if (local_.is_log_stuck(now)) return false;
+  // A voter that is leaving hears of no rival, so it would not give way, and could split each vote.
+  if (favourite_ && !local_.log.membership().has(from.id) &&
+      outranks(favourite_->from.id, favourite_->request, from.id, request) &&
+      favourite_->from.id != from.id) {
+    return false;
+  }
   const RequestVote own{.last = last, .turn = rank()};
   return stage_ != Stage::pre_vote || outranks(from.id, request, local_.config.self, own);
 }

@@ -57,6 +57,12 @@ TEST(Storm, EarlyCommitsKeepEveryPromise) {
   EXPECT_GT(early_commits, 1600);
 }
 
+// Its two candidates are far apart, and one of them is leaving.
+TEST(Storm, ALeaverDoesNotSplitEveryVote) {
+  EXPECT_THAT(run_storm(3, 1078, 4, Copies::one, OldDisks::largest_minority, Acks::shared).broken,
+              ::testing::IsEmpty());
+}
+
 TEST(Storm, SixtyVotersKeepEveryPromise) { expect_promises_kept(60, 2); }
 
 TEST(Storm, ASeedReplays) {
