@@ -105,6 +105,11 @@ std::vector<ValidatorId> Context::reachable_peers() const {
   return peers;
 }
 
+// The limit keeps a validator that is cut off from taking calls for more than five seconds.
+Duration Context::round_trip() const {
+  return std::min<Duration>(distances.to_majority(validators_->voters()), 900ms);
+}
+
 void Context::refuse(ValidatorId from, const Error& error) {
   metrics.bad_messages.Increment();
   if (now() < next_complaint_) return;

@@ -40,6 +40,8 @@ struct Context {
   void broadcast(const Message& message) const;
   // The reachable peers that hold the ledger, which leaves out those that are still joining.
   std::vector<ValidatorId> reachable_peers() const;
+  // To a majority. A wait for other validators is longer by a multiple of it.
+  Duration round_trip() const;
   void refuse(ValidatorId from, const Error& error);
 
   const Setup setup;

@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 // For each peer. Among many, the limit of one ping in a tick makes it longer.
 constexpr Duration kUsualPingGap = 1s;
 constexpr Duration kPingGapInDoubt = 250ms;
+constexpr size_t kDoubtedInTick = 6;
 constexpr size_t kRoundTripsKept = 8;
 constexpr size_t kRoundTripsToKnow = 3;
 constexpr size_t kUnansweredKept = Distances::kLongest / kPingGapInDoubt;
@@ -52,6 +53,14 @@ std::optional<Duration> Distances::between(ValidatorId one, ValidatorId other) c
   return one == other ? Duration{} : std::max(reported(one, other), reported(other, one));
 }
 
+std::vector<ValidatorId> Distances::nearest(std::vector<ValidatorId> peers) const {
+  Duration least = kLongest;
+  for (const ValidatorId id : peers) least = std::min(least, to(id).value_or(kLongest));
+  std::erase_if(peers,
+                [&](ValidatorId id) { return to(id).value_or(kLongest) > least + kPingJitter; });
+  return peers;
+}
+
 Duration Distances::to_majority(std::span<const ValidatorId> voters) const {
   std::vector<Duration> known;
   for (const ValidatorId id : voters) {
@@ -67,12 +76,12 @@ bool Distances::is_serving(ValidatorId id) const {
 }
 
 // A round trip that has grown is confirmed soon, and so is a silence.
-Instant Distances::next_ping(const Peer& peer) const {
+Duration Distances::gap_for(const Peer& peer) const {
   const bool is_in_doubt =
       !peer.unanswered.empty() || peer.round_trips.size() < kRoundTripsToKnow || peer.is_avoided ||
       peer.round_trips.back() > std::ranges::min(peer.round_trips) + kPingJitter;
   const bool is_given_up = overdue(peer) > kLongest / 2;
-  return *peer.pinged_at + (is_in_doubt && !is_given_up ? kPingGapInDoubt : kUsualPingGap);
+  return is_in_doubt && !is_given_up ? kPingGapInDoubt : kUsualPingGap;
 }
 
 // No peer can foresee the serial, so no answer can be sent before its question.
@@ -86,8 +95,8 @@ Ping Distances::ping(Peer& peer) {
   return {serial};
 }
 
-// It pings all of which nothing is known, the one that is most overdue for its usual ping, and one
-// of those in doubt.
+// It pings all of which nothing is known, the one that is most overdue for its usual ping, and a
+// few of those in doubt.
 std::vector<std::pair<ValidatorId, Ping>> Distances::tick(std::span<const ValidatorId> reachable,
                                                           bool is_serving) {
   is_serving_ = is_serving;
@@ -95,17 +104,17 @@ std::vector<std::pair<ValidatorId, Ping>> Distances::tick(std::span<const Valida
     if (peers_[id].pinged_at && !std::ranges::binary_search(reachable, id)) peers_[id] = {};
   }
   std::vector<std::pair<ValidatorId, Ping>> pings;
-  std::optional<ValidatorId> usual;
-  std::optional<ValidatorId> doubted;
+  std::vector<ValidatorId> due;
   for (const ValidatorId id : reachable) {
-    Peer& peer = peers_[id];
-    if (!peer.pinged_at) pings.emplace_back(id, ping(peer));
-    const Instant due = next_ping(peer);
-    std::optional<ValidatorId>& first = due - *peer.pinged_at < kUsualPingGap ? doubted : usual;
-    if (due <= loop_.now() && (!first || peer.pinged_at < peers_[*first].pinged_at)) first = id;
+    if (!peers_[id].pinged_at) pings.emplace_back(id, ping(peers_[id]));
+    if (*peers_[id].pinged_at + gap_for(peers_[id]) <= loop_.now()) due.push_back(id);
   }
-  for (const std::optional<ValidatorId> id : {usual, doubted}) {
-    if (id) pings.emplace_back(*id, ping(peers_[*id]));
+  std::ranges::stable_sort(due, {}, [&](ValidatorId id) { return peers_[id].pinged_at; });
+  size_t usual = 0;
+  size_t doubted = 0;
+  for (const ValidatorId id : due) {
+    if (gap_for(peers_[id]) == kUsualPingGap ? ++usual <= 1 : ++doubted <= kDoubtedInTick)
+      pings.emplace_back(id, ping(peers_[id]));
   }
   return pings;
 }

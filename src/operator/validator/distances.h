@@ -22,6 +22,8 @@ class Distances {
   std::optional<Duration> to(ValidatorId peer) const;
   // The longer of what the two ends report, so that one cannot pass for nearer than it is.
   std::optional<Duration> between(ValidatorId one, ValidatorId other) const;
+  // Those of `peers` that are about as near as the nearest, in their order.
+  std::vector<ValidatorId> nearest(std::vector<ValidatorId> peers) const;
   // To the nearest majority of `voters`, or to all that answer if those are fewer.
   Duration to_majority(std::span<const ValidatorId> voters) const;
   // The last round trip, queues included. It is long for a peer that has not answered.
@@ -53,7 +55,7 @@ class Distances {
   };
 
   Duration overdue(const Peer& peer) const;
-  Instant next_ping(const Peer& peer) const;
+  Duration gap_for(const Peer& peer) const;
   std::optional<Duration> reported(ValidatorId by, ValidatorId of) const;
   Ping ping(Peer& peer);
 

@@ -103,6 +103,14 @@ struct MarkWanted {
   order::Index last = 0;
 };
 
+// For the next few seconds, the sender and its checker want to hear who holds the entries with its
+// bodies. See AckRoutes.
+struct AcksWanted {
+  ValidatorId checker = 0;
+  uint16_t holders = 0;    // The leader waits until it knows of so many.
+  bool for_seals = false;  // The sender also wants to hear of the entries that close seals.
+};
+
 // Asks the leader for the next seal although nothing has committed, so that it dates the present.
 struct EmptySealWanted {
   ledger::SealNumber number = 0;
@@ -140,15 +148,14 @@ struct Fragment {
   Bytes bytes;
 };
 
-using Message =
-    std::variant<order::Message, CheckRequest, CheckReply, BodyCopy, BodiesWanted, Proposal,
-                 SealsWanted, SealCopies, SealSigned, Fragment, Mark, MarkWanted, CheckDeclined,
-                 Ping, Pong, EmptySealWanted, HoldingWanted, HoldingReport, SegmentsWanted,
-                 SegmentCopies, BlocksWanted, BlocksCopy, SnapshotWanted, SnapshotCopy, SpentWanted,
-                 SpentCopy, SetNews, ChangeReport, FormatReport, SignedBody, order::LinkReport,
-                 ClockReport, CertificateWanted, ledger::Certificate, ChainWanted, ChainCopy,
-                 BadProofFound, SpentSumWanted, SpentSum, SignedClocks, ShardsLacking,
-                 ContentWanted, ContentCopy, DistanceReport, Parcel, BodyWasLate, CatchingUp>;
+using Message = std::variant<
+    order::Message, CheckRequest, CheckReply, BodyCopy, BodiesWanted, Proposal, SealsWanted,
+    SealCopies, SealSigned, Fragment, Mark, MarkWanted, CheckDeclined, Ping, Pong, EmptySealWanted,
+    HoldingWanted, HoldingReport, SegmentsWanted, SegmentCopies, BlocksWanted, BlocksCopy,
+    SnapshotWanted, SnapshotCopy, SpentWanted, SpentCopy, SetNews, ChangeReport, FormatReport,
+    SignedBody, order::LinkReport, ClockReport, CertificateWanted, ledger::Certificate, ChainWanted,
+    ChainCopy, BadProofFound, SpentSumWanted, SpentSum, SignedClocks, ShardsLacking, ContentWanted,
+    ContentCopy, DistanceReport, Parcel, BodyWasLate, CatchingUp, AcksWanted>;
 
 // Whether release 0.6 lacks this kind. New kinds go at the end of their lists.
 bool is_new_kind(const Message& message);

@@ -53,6 +53,7 @@ void Replica::receive(ValidatorId from, Message message) {
           [](const order::Message&) {},
           [](const BodyCopy&) {},
           [](const BodiesWanted&) {},
+          [](const AcksWanted&) {},
           [](const ClockReport&) {},
           [](const SignedClocks&) {},
           [](const order::LinkReport&) {},

@@ -60,7 +60,8 @@ TEST(EarlyCommit, AFollowerSharesOnlyWhatItHasSynced) {
   EXPECT_EQ(follower.last<Held>(2)->matched, 3);
 }
 
-// The first follower hears of the entry from the second, while the leader hears that neither has it.
+// The first follower hears of the entry from the second, while the leader hears that neither has
+// it.
 TEST(EarlyCommit, AReadThatBeginsAfterItSeesIt) {
   Running cluster(5);
   const Nodes nodes = cluster.leader_and_next(2);

@@ -53,7 +53,8 @@ size_t Certifier::stride() const { return (context_.size() - 1) / (2 * kChecksFo
 
 void Certifier::wait_afresh() {
   waiting_since_ = context_.now();
-  ask_at_ = waiting_since_ + Sealing::kSealGap * (wants_each() ? 1 : stride());
+  ask_at_ = waiting_since_ + Sealing::kSealGap * (wants_each() ? 1 : stride()) +
+            2 * context_.round_trip();
   asks_ = 0;
 }
 
@@ -140,8 +141,8 @@ void Certifier::tick() {
   sign_due();
   if (!is_waiting() || context_.now() < ask_at_) return;
   ask(asks_++ == 0 ? leader_() : std::nullopt);
-  ask_at_ =
-      context_.now() + std::min<Duration>(asks_ * Sealing::kSealGap, kLongestCertificateAskGap);
+  ask_at_ = context_.now() + context_.round_trip() +
+            std::min<Duration>(asks_ * Sealing::kSealGap, kLongestCertificateAskGap);
 }
 
 void Certifier::receive(ValidatorId from, const SealSigned& signature) {

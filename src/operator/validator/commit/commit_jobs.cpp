@@ -7,7 +7,7 @@ CommitJobs::CommitJobs(Context& context, Storage& storage, Ordering& lasting, Ba
     : fault(std::move(events.fault)),
       replay(context, storage.ledger, std::move(events.progressed)),
       cross_check(
-          context, replay.head(), [this] { return ordering.core().leader(); },
+          context, replay.head(), lasting.ack_routes(), [this] { return ordering.core().leader(); },
           std::move(events.cross_checked)),
       ordering(lasting),
       attachment(ordering, replay, batches.cadence,
@@ -34,6 +34,7 @@ CommitJobs::CommitJobs(Context& context, Storage& storage, Ordering& lasting, Ba
                     std::bind_front(&Sealing::record_is_due, &sealing)),
       clock_check(context),
       leader_watch(context, batches.bodies, ordering, replay.head()),
+      placement(context, ordering),
       held_results(replay.head(), cross_check, std::move(events.released)),
       upkeep(context, storage.ledger, storage.certificates, ordering,
              {.synced = std::bind_front(&Certifier::synced, &certifier), .fault = std::ref(fault)}),
@@ -83,6 +84,7 @@ std::optional<std::string> CommitJobs::problem(Instant now) const {
 void CommitJobs::tick(Instant now) {
   clock_check.tick(ordering.core().majority_time_ms(now), replay.head().seal.unix_time_ms);
   leader_watch.tick();
+  placement.tick();
   sealing.tick();
   all_clear.tick(certifier.certified());
   certifier.tick();

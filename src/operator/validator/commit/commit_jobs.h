@@ -7,6 +7,7 @@
 #include "validator/commit/format_switch.h"
 #include "validator/commit/held_results.h"
 #include "validator/commit/leader_watch.h"
+#include "validator/commit/placement.h"
 #include "validator/commit/proposer.h"
 #include "validator/commit/sampling.h"
 #include "validator/commit/sealing.h"
@@ -49,6 +50,7 @@ struct CommitJobs {
   FormatSwitch format_switch;
   ClockCheck clock_check;
   LeaderWatch leader_watch;
+  Placement placement;
   HeldResults held_results;
   Upkeep upkeep;
   AllClear all_clear;

@@ -9,15 +9,18 @@ constexpr Duration kStuck = 1s;
 
 }  // namespace
 
-CrossCheck::CrossCheck(Context& context, const Head& head, KnownLeader leader, Task on_advance)
+CrossCheck::CrossCheck(Context& context, const Head& head, const AckRoutes& routes,
+                       KnownLeader leader, Task on_advance)
     : context_(context),
+      routes_(routes),
       leader_(std::move(leader)),
       on_advance_(std::move(on_advance)),
       own_{{head.applied, {head.applied, {head.seal_hash.bytes}, ReplayHash{}}}},
       alarm_(context.threads.loop, [this] { ask_if_late(); }) {}
 
 bool CrossCheck::is_stuck() const {
-  return !wanted_.empty() && context_.now() - wanted_.begin()->second > kStuck;
+  const Duration waited = wanted_.empty() ? 0s : context_.now() - wanted_.begin()->second;
+  return waited > kStuck && waited > kStuck + 2 * context_.round_trip();
 }
 
 void CrossCheck::want(order::Index index) {
@@ -31,7 +34,7 @@ void CrossCheck::progressed(const Progress& progress) {
     own_[mark.index] = mark;
     if (own_.size() > kMaxMarks) own_.erase(own_.begin());
   }
-  if (leads()) volunteer(progress);
+  volunteer(progress);
   std::erase_if(asked_, [&](const auto& asked) { return reply(asked.first, asked.second); });
   if (context_.size() == 1) return advance_to(progress.head.applied);
   // A fetched seal is certified, and follows from every seal before it.
@@ -52,15 +55,22 @@ void CrossCheck::compare(const Mark& mark) {
 
 void CrossCheck::volunteer(const Progress& progress) const {
   std::map<ValidatorId, Mark> newest;
+  const auto send_newest = [&] {
+    newest.erase(context_.self());
+    for (const auto& [origin, mark] : std::exchange(newest, {})) context_.send(origin, mark);
+  };
   for (const auto& [mark, origins] : progress.marks) {
-    if (mark.before_seal) {
+    if (mark.before_seal && leads()) {
       context_.broadcast(mark);
       newest.clear();
     }
-    for (const ValidatorId origin : origins) newest[origin] = mark;
+    if (mark.before_seal) send_newest();  // A later mark would not vouch for their receipts.
+    for (const ValidatorId origin : origins) {
+      const std::optional<ValidatorId> checker = routes_.checker_of(origin);
+      if ((checker ? checker : leader_()) == context_.self()) newest[origin] = mark;
+    }
   }
-  newest.erase(context_.self());
-  for (const auto& [origin, mark] : newest) context_.send(origin, mark);
+  send_newest();
 }
 
 void CrossCheck::receive(ValidatorId from, const Mark& mark) {
@@ -125,9 +135,12 @@ void CrossCheck::ask() {
   const order::Index last = std::max(wanted_.rbegin()->first, own_.begin()->first);
   const order::Index first = std::max(wanted_.begin()->first, own_.begin()->first);
   const MarkWanted wanted{first, end_of_seal(first, last)};
-  const ValidatorId drawn = any_of(peers);
+  const bool stays_near = context_.now() - wanted_.begin()->second < 10 * kLate;
+  const ValidatorId drawn = any_of(stays_near ? context_.distances.nearest(peers) : peers);
   context_.send(drawn, wanted);
-  if (quickest_ && quickest_ != drawn) context_.send(*quickest_, wanted);
+  const std::optional<ValidatorId> checker = routes_.checker_of(context_.self());
+  const std::optional<ValidatorId> likeliest = checker ? checker : quickest_;
+  if (likeliest && likeliest != drawn) context_.send(*likeliest, wanted);
 }
 
 // The longer the wait, the less often it asks.

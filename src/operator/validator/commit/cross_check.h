@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "validator/commit/ack_routes.h"
 #include "validator/commit/replay.h"
 #include "validator/timing.h"
 
@@ -10,11 +11,13 @@ namespace pledger::validator {
 // Finds how far a second validator's replay has given the same results as this one's. Nothing
 // beyond that is told to a client, so one validator that goes wrong gives no wrong answer.
 //
-// The leader sends its mark unasked to whoever will need it, with the commit notice. Others
-// are asked only when that is late or differs, and by the leader itself.
+// The leader sends its mark unasked to whoever will need it, with the commit notice. An origin
+// that finds its commits sooner has its checker's instead. Others are asked only when that is late
+// or differs, and by the leader itself.
 class CrossCheck {
  public:
-  CrossCheck(Context& context, const Head& head, KnownLeader leader, Task on_advance);
+  CrossCheck(Context& context, const Head& head, const AckRoutes& routes, KnownLeader leader,
+             Task on_advance);
 
   order::Index through() const { return through_; }
   // Whether a peer gave the same receipts for this entry, which is no later than `through`. One
@@ -42,6 +45,7 @@ class CrossCheck {
   void ask_if_late();
 
   Context& context_;
+  const AckRoutes& routes_;
   KnownLeader leader_;
   Task on_advance_;
   order::Index through_ = 0;

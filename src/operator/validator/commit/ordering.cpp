@@ -150,7 +150,10 @@ void Ordering::drain() {
   describe_host();
   order::Output output = core_.drain(now);
   wake_alarm_.ring_by(output.wake_at);
-  if (output.write) log_.write(std::move(*output.write));
+  if (output.write) {
+    ack_routes_.logged(*output.write);
+    log_.write(std::move(*output.write));
+  }
   for (auto& [to, message] : output.messages) context_.send(to, std::move(message));
   gate_.set_waiting(output.waiting_for_bodies);
   // Only now is every body that the core counted on named, and so safe from being forgotten.

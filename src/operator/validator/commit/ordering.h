@@ -1,6 +1,7 @@
 #pragma once
 
 #include "validator/batches/cadence.h"
+#include "validator/commit/ack_routes.h"
 #include "validator/commit/entry_gate.h"
 #include "validator/commit/log_keeper.h"
 #include "validator/commit/notary.h"
@@ -57,6 +58,7 @@ class Ordering {
   // Without a ledger that replays, the core leads only to hand on its log, which does not count.
   bool leads() const { return replays() && core_.leader() == context_.self(); }
   bool has_room() const;  // For more entries.
+  AckRoutes& ack_routes() { return ack_routes_; }
   EntryGate& gate() { return gate_; }
   const EntryGate& gate() const { return gate_; }
   const std::optional<std::string>& halt() const { return gate_.halt(); }
@@ -78,6 +80,7 @@ class Ordering {
   Notary notary_;
   EntryGate gate_;
   order::Core core_;
+  AckRoutes ack_routes_{context_, bodies_, core_};
   Alarm drain_alarm_;
   Alarm wake_alarm_;  // Apart from the last, or each message would set a new timer.
   Attachment* ledger_ = nullptr;

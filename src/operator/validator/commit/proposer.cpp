@@ -88,7 +88,8 @@ bool Proposer::propose(const std::vector<BodyId>& ids, Instant now) {
   for (const BodyId& id : ids) {
     still_awaited_.erase(id);
     // Its origin then replays the entry while this leader does, and not after its mark has come.
-    core.hurry(bodies_.find(id)->origin(), point->index);
+    const ValidatorId origin = bodies_.find(id)->origin();
+    if (!ordering_.ack_routes().checker_of(origin)) core.hurry(origin, point->index);
   }
   uncommitted_.emplace_back(point->index, now);
   return true;

@@ -17,13 +17,19 @@ Sealing::Sealing(Context& context, Ordering& ordering, const Replay& replay, Due
       alarm_(context.threads.loop, [this] { propose(); }) {}
 
 void Sealing::progressed(const Progress& progress) {
-  if (progress.closed_seal) next_ = context_.now() + kSealGap;
+  if (progress.closed_seal) {
+    const Instant now = context_.now();
+    const Duration took = now - std::exchange(proposed_at_, std::nullopt).value_or(now);
+    next_ = now + kSealGap - std::min(took, context_.round_trip() + time_at_home_.get());
+    time_at_home_.add(std::max(took - context_.round_trip(), Duration{}));
+  }
   if (has_work()) alarm_.ring_by(next_);
 }
 
 void Sealing::leader_changed() {
   inherited_ = last_seal_bound_ = ordering_.core().status(context_.now()).last;
   closed_period_ms_.reset();
+  proposed_at_.reset();
 }
 
 void Sealing::tick() {
@@ -102,6 +108,7 @@ void Sealing::propose() {
                                           : CloseSeal{end_ms, true};
   if (const auto point = ordering_.tell().propose(encode_command(command))) {
     last_seal_bound_ = point->index;
+    proposed_at_ = context_.now();
     // Wallets wait for a majority's signatures, so this commit is not left for the next broadcast.
     for (const ValidatorId voter : context_.validators()->voters()) {
       ordering_.tell().hurry(voter, point->index);

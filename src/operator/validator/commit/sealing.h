@@ -4,8 +4,9 @@
 
 namespace pledger::validator {
 
-// On the leader, closes a seal once something has committed. Seals are never closer than
-// kSealGap, even after a stall or a change of leader, so the window of 64 lasts at least 16 s.
+// On the leader, closes a seal once something has committed. A seal is proposed kSealGap after the
+// one before, and later by as much as that one was held up. So at any distance the window of 64
+// lasts about 16 s, and a stall or a change of leader does not shorten it.
 //
 // A seal is dated by a majority of the validators' clocks, and always later than the one before.
 //
@@ -52,6 +53,8 @@ class Sealing {
   order::Index inherited_ = 0;                // The last entry of the log when the leader changed.
   std::optional<uint64_t> closed_period_ms_;  // This leader has sealed all from before that end.
   ledger::SealNumber wanted_ = 0;
+  std::optional<Instant> proposed_at_;  // Of its own seal that has yet to be replayed.
+  TypicalTime time_at_home_;            // What such a seal takes beyond the round trip.
   Instant next_;
   Alarm alarm_;
 };

@@ -45,6 +45,8 @@ bool Voter::take(ValidatorId from, Message& message) {
     ordering_.gate().date_limit().evidence().receive(from, *clocks);
   } else if (auto* report = std::get_if<order::LinkReport>(&message)) {
     links_.receive(from, std::move(*report), context_.now());
+  } else if (const auto* acks = std::get_if<AcksWanted>(&message)) {
+    ordering_.ack_routes().receive(from, *acks);
   } else {
     return false;
   }
@@ -68,7 +70,11 @@ void Voter::tick() {
   context_.metrics.observe(Stage::loop_lag, lag);
   context_.metrics.body_bytes.Set(bodies_.store.bytes());
   ordering_.tell().timer_was_late(lag);
-  if (!ordering_.is_silent()) links_.tick(now);
+  ordering_.tell().set_round_trip(context_.round_trip());
+  if (!ordering_.is_silent()) {
+    links_.tick(now);
+    ordering_.ack_routes().tick();
+  }
   if (wants_bodies()) wanted_bodies_at_ = now;
   if (now - wanted_bodies_at_ > kLongBehind) body_refusal_.renew();
 }

@@ -12,8 +12,8 @@ constexpr size_t kMaxWaiting = 8192;
 
 void Confirmations::confirm(Respond respond) {
   if (waiting_.size() >= kMaxWaiting) return respond({Answer::busy});
-  waiting_.push_back(
-      {ordering_.tell().read(), std::move(respond), context_.now() + kPatienceForConfirmation});
+  const Duration patience = kPatienceForConfirmation + 3 * context_.round_trip();
+  waiting_.push_back({ordering_.tell().read(), std::move(respond), context_.now() + patience});
 }
 
 void Confirmations::read_confirmed(const order::ConfirmedRead& read) {

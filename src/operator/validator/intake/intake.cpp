@@ -56,7 +56,8 @@ void Intake::consider(Submission submission, Respond respond, Instant give_up_at
 
 void Intake::hold(Pending& pending, Respond respond) const {
   if (pending.callers.size() >= kMaxCallersOfOneRecord) return respond({Answer::unknown});
-  if (pending.callers.empty()) pending.answer_by = context_.now() + kHold;
+  if (pending.callers.empty())
+    pending.answer_by = context_.now() + kHold + 2 * context_.round_trip();
   pending.callers.push_back(std::move(respond));
 }
 
