@@ -215,8 +215,10 @@ void Replica::fault(const Error& error) {
 void Replica::tick() {
   const Instant now = context_.now();
   ticker_.ring_by(now + kTickGap);
-  // A certified seal proves its date, even when too few voters are left to confirm it.
-  if (commits_.ordering.gate().refuses_a_date())
+  // A certified seal proves its date, even when too few voters are left to confirm it. It also
+  // brings the records of a body that will not come.
+  const EntryGate& gate = commits_.ordering.gate();
+  if (gate.refuses_a_date() || gate.has_long_lacked_a_body())
     repairs_.catch_up().want(commits_.ordering.core().last().index + 1);
   repairs_.tick();
   update_state();

@@ -121,6 +121,10 @@ bool Overclaim::hear(ValidatorId from, const validator::Message& message) {
                        .matched = append->previous.index + append->entries.size(),
                        .unix_time_ms = clock_ms_};
   liar().say(from, reply_to(liar(), from, message, ack));
+  if (liar().world().distances.has_regions()) {
+    const order::Held held{std::get<order::Message>(message).nonce, ack.matched};
+    liar().say_to_all(reply_to(liar(), from, message, held));
+  }
   return !drops_entries_;
 }
 

@@ -46,6 +46,7 @@ void EntryGate::set_waiting(bool is_waiting) {
   } else if (const auto since = std::exchange(waiting_since_, std::nullopt)) {
     context_.metrics.observe(Stage::body_wait, now - *since);
     halt_.reset();
+    first_lacked_.reset();
   }
 }
 
@@ -56,6 +57,11 @@ void EntryGate::unblock() {
 bool EntryGate::refuses_a_date() const {
   const std::vector<Bytes> next = ports_.core.missing(1);
   return !next.empty() && !date_limit_.allows(decode_command(next[0]).map(date_of).value_or(0));
+}
+
+bool EntryGate::has_long_lacked_a_body() const {
+  constexpr Duration kPatienceForBody = 5s;
+  return first_lacked_ && context_.now() - first_lacked_->second > kPatienceForBody;
 }
 
 void EntryGate::fetch_what_is_missing() {
@@ -72,6 +78,11 @@ void EntryGate::fetch_what_is_missing() {
       if (is_next) bodies_.keep(id, context_.now());
       if (!bodies_.holds(id) && ids.size() < kMaxIdsInMessage) ids.push_back(id);
     }
+  }
+  if (ids.empty()) {
+    first_lacked_.reset();
+  } else if (!first_lacked_ || first_lacked_->first != ids.front()) {
+    first_lacked_ = {ids.front(), context_.now()};
   }
   missing_.poll(ids, ports_.core.leader());
   if (refuses_a_date()) date_limit_.ask_peers();

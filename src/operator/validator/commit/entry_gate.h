@@ -25,6 +25,7 @@ class EntryGate {
   void unblock();
 
   bool refuses_a_date() const;
+  bool has_long_lacked_a_body() const;  // Of one and the same entry.
   // Why it will not take the leader's next entry, if that has a command that it does not know. It
   // neither saves nor acknowledges that entry, so the command commits only if a majority knows it.
   const std::optional<std::string>& halt() const { return halt_; }
@@ -41,6 +42,7 @@ class EntryGate {
   MissingBodies missing_;
   Alarm fetch_alarm_;
   std::optional<Instant> waiting_since_;
+  std::optional<std::pair<BodyId, Instant>> first_lacked_;  // And since when.
   std::optional<std::string> halt_;
 };
 

@@ -1,5 +1,7 @@
 #include "validator/commit/upkeep.h"
 
+#include "validator/commit/sealing.h"
+
 #include <spdlog/spdlog.h>
 
 namespace pledger::validator {
@@ -112,7 +114,9 @@ void Upkeep::save_certificates() {
 // They go several at a time, since each dropping holds up the log. Validators take turns, so that
 // a majority is always free to commit.
 size_t Upkeep::seals_to_drop() const {
-  const size_t kept = context_.setup.policy.seals_in_log;
+  // Fetching seals takes several round trips, so at a distance the log is worth keeping for longer.
+  const size_t kept = context_.setup.policy.seals_in_log *
+                      (Sealing::kSealGap + context_.round_trip()) / Sealing::kSealGap;
   if (durable_ <= kept) return 0;
   const size_t turns = kept / 2 + 1;
   const size_t since_own_turn = (seals_in_log_[durable_ - 1].number + context_.self()) % turns;
