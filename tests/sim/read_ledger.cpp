@@ -16,8 +16,8 @@ Bytes fetch(World& world, validator::Node& node, const protocol::FeedRange& rang
 }
 
 void read_part(World& world, Validators& validators, ValidatorId id, ledger::Part part,
-               std::vector<ledger::SealFiles>& agreed) {
-  for (size_t read = 0; read < agreed.size();) {
+               size_t already_read, std::vector<ledger::SealFiles>& agreed) {
+  for (size_t read = already_read; read < agreed.size();) {
     const Bytes body =
         fetch(world, validators.node(id), {read + 1, uint32_t(agreed.size() - read), part});
     if (body.empty()) {
@@ -38,18 +38,19 @@ void read_part(World& world, Validators& validators, ValidatorId id, ledger::Par
 
 }  // namespace
 
-std::vector<ledger::Seal> read_ledger(World& world, Validators& validators) {
+std::vector<ledger::Seal> read_ledger(World& world, Validators& validators,
+                                      std::vector<ledger::Seal> seals) {
   ledger::SealNumber last = UINT64_MAX;
   for (const ValidatorId id : validators.present()) {
     if (!validators[id].has_damaged_seals) last = std::min(last, validators.status(id).seal);
   }
   std::vector<ledger::SealFiles> agreed(last);
   for (const ValidatorId id : validators.present()) {
-    for (const ledger::Part part : ledger::kParts) read_part(world, validators, id, part, agreed);
+    for (const ledger::Part part : ledger::kParts)
+      read_part(world, validators, id, part, seals.size(), agreed);
   }
-  std::vector<ledger::Seal> seals;
-  for (const ledger::SealFiles& files : agreed) {
-    auto seal = ledger::read_seal(files);
+  while (seals.size() < last) {
+    auto seal = ledger::read_seal(agreed[seals.size()]);
     if (!seal) break;
     seals.push_back(std::move(*seal));
   }

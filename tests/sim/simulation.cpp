@@ -250,7 +250,7 @@ class Simulation {
     const auto is_final = [&] { return calls_.is_covered_by(seals) && has_wanted_format(seals); };
     for (int tries = 0; tries < 5 && !seals.empty() && !is_final(); ++tries) {
       pass(500ms);
-      seals = read_ledger(world_, validators_);
+      seals = read_ledger(world_, validators_, std::move(seals));
     }
     if (seals.empty()) return;
     const FinalLedger final(world_, seals);
