@@ -22,6 +22,8 @@ struct Options {
   double loss_percent = 0;
   std::string congestion_control = "cubic";
   bool one_lane = false;
+  unsigned bulk_connections = 8;
+  bool sudden = false;
   double votes_per_s = 170;
   double bodies_per_s = 130;
   unsigned seconds = 40;
@@ -80,6 +82,7 @@ void run(const Options& options) {
   auto pair = make_mesh_pair({{{networks->host_of(0), regions::kFirstValidatorPort},
                                {networks->host_of(1), regions::kFirstValidatorPort}}});
   if (!options.one_lane) pair[0].lanes_since_version = pair[1].lanes_since_version = 1;
+  pair[1].bulk_connections = options.bulk_connections;
   Stream votes{"votes", net::Lane::urgent, kVoteBytes, options.votes_per_s};
   Stream bodies{"bodies", net::Lane::bulk, kBodyBytes, options.bodies_per_s};
   net::EventLoop sending("sender");
@@ -101,8 +104,10 @@ void run(const Options& options) {
   connected.acquire();
   const Duration length = kWarmUp + options.seconds * 1s;
   sending.call([&] {
-    for (Stream* stream : {&votes, &bodies})
-      stream->run(sending, *sender, sending.now() + kWarmUp, sending.now() + length);
+    const Instant start = sending.now();
+    votes.run(sending, *sender, start + kWarmUp, start + length);
+    sending.after(options.sudden ? kWarmUp : 0s,
+                  [&, start] { bodies.run(sending, *sender, start + kWarmUp, start + length); });
   });
   std::this_thread::sleep_for(length + 2s);
   sending.stop();
@@ -122,6 +127,8 @@ int main(int argc, char** argv) {
   app.add_option("--loss-percent", options.loss_percent)->check(CLI::Range(0.0, 50.0));
   app.add_option("--congestion-control", options.congestion_control, "The machines' default");
   app.add_flag("--one-lane", options.one_lane);
+  app.add_option("--bulk-connections", options.bulk_connections)->check(CLI::Range(1, 32));
+  app.add_flag("--sudden", options.sudden, "The bodies begin with no warm-up");
   app.add_option("--votes-per-s", options.votes_per_s)->check(CLI::NonNegativeNumber);
   app.add_option("--bodies-per-s", options.bodies_per_s)->check(CLI::NonNegativeNumber);
   app.add_option("--seconds", options.seconds);

@@ -23,6 +23,8 @@ struct Options {
   double rate = 1460;
   int seconds_of_peak = 2;
   int warm_up_seconds = 30;
+  std::string leader;
+  bool old_links = false;
   std::string degraded;
   std::vector<ValidatorId> faithless;
   uint32_t seed = 1;
@@ -57,13 +59,16 @@ class Model {
         waits_(world_.size()) {
     for (const ValidatorId id : story_.cluster.all())
       story_.cluster.set_proof_time(id, [] { return 2ms; });
-    if (!options.degraded.empty()) degraded_ = world_.find(options.degraded).value();
+    if (!options.leader.empty()) elect_in(world_.find(options.leader).value());
+    for (const ValidatorId id : story_.cluster.all())
+      story_.cluster.set_old_links(id, options.old_links);
     story_.cluster.set_network(std::bind_front(&Model::delay, this));
   }
 
   void run() {
     story_.loop.run_for(std::chrono::seconds(options_.warm_up_seconds));
     counts_.clear();
+    if (!options_.degraded.empty()) degraded_ = world_.find(options_.degraded).value();
     for (RegionId peak = 0; peak < world_.size(); ++peak) play_peak(peak);
     const auto counts = counts_;
     story_.loop.run_for(3s);
@@ -83,6 +88,16 @@ class Model {
   };
 
   Instant now() const { return story_.loop.now(); }
+
+  void elect_in(RegionId region) {
+    while (homes_[story_.leader()] != region) {
+      const ValidatorId leader = story_.leader();
+      story_.cluster.kill(leader);
+      story_.loop.run_for(1s);
+      story_.cluster.start(leader);
+      PLEDGER_CHECK(story_.cluster.run_until_ready());
+    }
+  }
 
   void play_peak(RegionId peak) {
     const ledger::Anchor anchor = story_.newest_anchor(0);
@@ -208,6 +223,8 @@ int main(int count, char** arguments) {
   app.add_option("--rate", options.rate, "Transactions a second");
   app.add_option("--seconds-of-peak", options.seconds_of_peak, "In each region");
   app.add_option("--warm-up-seconds", options.warm_up_seconds);
+  app.add_option("--first-leader", options.leader, "Its region");
+  app.add_flag("--old-links", options.old_links, "Only release 0.6's kinds of message are sent");
   app.add_option("--degraded", options.degraded,
                  "This region's round trips of over 100 ms double, and lose 0.5%");
   app.add_option("--faithless", options.faithless, "These validators pass on no body");

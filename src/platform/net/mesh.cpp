@@ -19,7 +19,9 @@ constexpr Duration kRedialAfterRefusal = 1s;  // Each such attempt costs both en
 constexpr Duration kLastWords = 500ms;
 constexpr size_t kSpareStrangers = 64;
 // The urgent lane shows that a peer is alive, so the others need far fewer packets to stay open.
-constexpr uint64_t kTicksForSideLanes = 4;
+constexpr uint64_t kTicksForSideLanes = 20;
+// A handshake takes a millisecond of the loop, and a start may need hundreds.
+constexpr Duration kSideDialGap = 20ms;
 
 using Link = std::shared_ptr<MeshLink>;
 using Roots = std::map<Fingerprint, PeerId>;
@@ -74,7 +76,7 @@ class TlsMesh final : public Mesh, MeshLink::Owner {
   bool send(PeerId to, SharedBytes frame, Lane lane) override {
     PLEDGER_CHECK(!frame->empty());
     if (!is_connected(to) || frame->size() > options_.max_frame_bytes) return false;
-    MeshLink& link = has_own_connection(to, lane) ? *peers_[to].on(lane) : *peers_[to].link;
+    MeshLink& link = peers_[to].link_for(lane, frame->size());
     // Other lanes take no room from urgent frames.
     const size_t queued = lane == Lane::urgent ? link.queued_bytes() : queued_bytes(to);
     if (queued > 0 && queued + frame->size() > options_.max_queue_bytes) return false;
@@ -86,8 +88,8 @@ class TlsMesh final : public Mesh, MeshLink::Owner {
     return peer < peers_.size() && is_open(peers_[peer].link);
   }
 
-  bool has_own_connection(PeerId peer, Lane lane) const override {
-    return is_connected(peer) && is_open(peers_[peer].on(lane));
+  size_t connections_of(PeerId peer, Lane lane) const override {
+    return is_connected(peer) ? std::ranges::count_if(peers_[peer].links_of(lane), is_open) : 0;
   }
 
   size_t queued_bytes(PeerId peer) const override {
@@ -126,15 +128,38 @@ class TlsMesh final : public Mesh, MeshLink::Owner {
  private:
   struct Peer {
     Link link;
-    std::array<Link, 2> sides;  // The other lanes. They end with `link`.
+    std::vector<Link> sides;  // By slot, for the other lanes. They end with `link`.
     Duration redial = kFirstRedial;
     std::string complaint;  // The last one logged, so that retries do not fill the log.
 
-    Link& on(Lane lane) { return lane == Lane::urgent ? link : sides[lane == Lane::background]; }
-    const Link& on(Lane lane) const { return const_cast<Peer&>(*this).on(lane); }
+    Link& side(MeshLink::Slot slot) {
+      if (sides.size() <= slot) sides.resize(slot + 1);
+      return sides[slot];
+    }
+
+    std::span<const Link> links_of(Lane lane) const {
+      if (lane == Lane::urgent) return {&link, 1};
+      const size_t first = lane == Lane::bulk ? MeshLink::kFirstBulk : MeshLink::kBackground;
+      if (sides.size() <= first) return {};
+      return std::span(sides).subspan(first, lane == Lane::bulk ? sides.size() - first : 1);
+    }
+
+    // The first that has room, so that a steady load keeps few windows open, and those wide.
+    MeshLink& link_for(Lane lane, size_t frame_bytes) const {
+      const std::span<const Link> choices = links_of(lane);
+      if (choices.size() == 1 && is_open(choices.front())) return *choices.front();
+      MeshLink* best = link.get();
+      int64_t most_room = INT64_MIN;
+      for (const Link& one : choices) {
+        if (most_room >= 0) break;
+        const int64_t room = is_open(one) ? one->room_after(frame_bytes) : INT64_MIN;
+        if (room > most_room) std::tie(best, most_room) = std::pair(one.get(), room);
+      }
+      return *best;
+    }
   };
 
-  static bool is_open(const Link& link) { return link && link->is_greeted() && !link->is_closed(); }
+  static bool is_open(const Link& link) { return link && link->is_open(); }
 
   Link make_link() {
     return std::make_shared<MeshLink>(loop_, tls_, options_, static_cast<Owner&>(*this));
@@ -162,19 +187,39 @@ class TlsMesh final : public Mesh, MeshLink::Owner {
   void dial(PeerId peer) {
     if (peers_[peer].link || is_gone(peer)) return;
     peers_[peer].link = make_link();
-    peers_[peer].link->dial(peer, Lane::urgent);
+    peers_[peer].link->dial(peer, MeshLink::kUrgent);
   }
 
-  void dial_side_lanes(PeerId id) {
-    Peer& peer = peers_[id];
-    if (id >= options_.self || !is_connected(id) || is_gone(id) ||
-        peer.link->version() < options_.lanes_since_version.value_or(UINT32_MAX) ||
-        peer.link->socket().least_round_trip() < options_.lanes_from_round_trip) {
-      return;
+  bool wants_side_lanes(PeerId id) const {
+    return id < options_.self && is_connected(id) && !is_gone(id) &&
+           peers_[id].link->version() >= options_.lanes_since_version.value_or(UINT32_MAX) &&
+           peers_[id].link->socket().least_round_trip() >= options_.lanes_from_round_trip;
+  }
+
+  // Each peer gets its first ones before any gets its last.
+  void dial_side_lanes() {
+    const size_t slots =
+        std::min<size_t>(MeshLink::kFirstBulk + options_.bulk_connections, MeshLink::kMostSlots);
+    std::vector<PeerId> far;
+    for (PeerId id = 0; id < options_.self; ++id) {
+      if (wants_side_lanes(id)) far.push_back(id);
     }
-    for (const Lane lane : {Lane::bulk, Lane::background}) {
-      if (!peer.on(lane)) (peer.on(lane) = make_link())->dial(id, lane);
+    side_dials_.clear();
+    for (MeshLink::Slot slot = MeshLink::kBackground; slot < slots; ++slot) {
+      for (const PeerId id : far) {
+        if (!peers_[id].side(slot)) side_dials_.emplace_back(id, slot);
+      }
     }
+    if (!is_dialling_sides_) dial_next_side_lane();
+  }
+
+  void dial_next_side_lane() {
+    is_dialling_sides_ = !side_dials_.empty();
+    if (!is_dialling_sides_) return;
+    const auto [id, slot] = side_dials_.front();
+    side_dials_.pop_front();
+    if (wants_side_lanes(id)) (peers_[id].side(slot) = make_link())->dial(id, slot);
+    loop_.after(kSideDialGap, lifetime_->guard([this] { dial_next_side_lane(); }));
   }
 
   static void end_side_lane(Link& side) {
@@ -204,9 +249,9 @@ class TlsMesh final : public Mesh, MeshLink::Owner {
                 lifetime_->guard([this] { tick(); }));
     const bool is_for_all = ++ticks_ % kTicksForSideLanes == 0;
     for (const Link& link : all_links()) {
-      if (!link->is_closed() && (is_for_all || link->lane() == Lane::urgent)) link->tick();
+      if (!link->is_closed() && (is_for_all || link->slot() == MeshLink::kUrgent)) link->tick();
     }
-    for (PeerId peer = 0; is_for_all && peer < options_.self; ++peer) dial_side_lanes(peer);
+    if (is_for_all) dial_side_lanes();
   }
 
   std::optional<PeerId> peer_with_root(const Fingerprint& root) const override {
@@ -217,7 +262,7 @@ class TlsMesh final : public Mesh, MeshLink::Owner {
   void on_greeted(MeshLink& link) override {
     const PeerId id = *link.peer();
     Peer& peer = peers_[id];
-    if (link.lane() != Lane::urgent) return take_side_lane(link);
+    if (link.slot() != MeshLink::kUrgent) return take_side_lane(link);
     if (Link stranger = take_stranger(link)) {
       if (peer.link) peer.link->abort({"closed", "it has connected anew"});
       peer.link = std::move(stranger);
@@ -225,14 +270,14 @@ class TlsMesh final : public Mesh, MeshLink::Owner {
     peer.redial = kFirstRedial;
     peer.complaint.clear();
     spdlog::debug("{}: connected to peer {}", options_.name, id);
-    dial_side_lanes(id);
+    if (wants_side_lanes(id)) dial_side_lanes();
     if (handlers_.on_connected) handlers_.on_connected(id);
   }
 
   // Its frames are read in the version that the urgent lane agreed.
   void take_side_lane(MeshLink& link) {
     const PeerId id = *link.peer();
-    Link& side = peers_[id].on(link.lane());
+    Link& side = peers_[id].side(link.slot());
     if (Link stranger = take_stranger(link)) {
       end_side_lane(side);
       side = std::move(stranger);
@@ -262,7 +307,7 @@ class TlsMesh final : public Mesh, MeshLink::Owner {
     }
     const PeerId id = *link.peer();
     Peer& peer = peers_[id];
-    if (link.lane() != Lane::urgent) return end_side_lane(peer.on(link.lane()));
+    if (link.slot() != MeshLink::kUrgent) return end_side_lane(peer.side(link.slot()));
     peer.link.reset();
     std::ranges::for_each(peer.sides, end_side_lane);
     if (std::exchange(peer.complaint, reason.message) != reason.message) {
@@ -296,6 +341,8 @@ class TlsMesh final : public Mesh, MeshLink::Owner {
   std::vector<Peer> peers_;
   std::deque<Link> strangers_;  // Accepted, and not yet greeted.
   std::string strangers_complaint_;
+  std::deque<std::pair<PeerId, MeshLink::Slot>> side_dials_;
+  bool is_dialling_sides_ = false;
   uint64_t ticks_ = 0;
   std::optional<Listener> listener_;
   std::optional<Lifetime> lifetime_{std::in_place};

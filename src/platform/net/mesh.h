@@ -47,6 +47,10 @@ struct MeshOptions {
   // apart. Nearer ones mend a loss at once, and save packets by sharing one connection.
   std::optional<uint32_t> lanes_since_version;
   Duration lanes_from_round_trip = std::chrono::milliseconds(10);
+  // TCP lets a quiet connection send ten packets in a round trip, and doubles that in each. So a
+  // sudden load waits for several round trips, unless it can spill into more connections. With
+  // more than one, bulk frames may overtake each other. The peer that dials decides.
+  uint8_t bulk_connections = 1;
 };
 
 // Each runs on the mesh's loop, never from inside a call to the mesh, and any may be left empty.
@@ -77,7 +81,7 @@ class Mesh {
   virtual bool send(PeerId to, SharedBytes frame, Lane lane = Lane::urgent) = 0;
 
   virtual bool is_connected(PeerId peer) const = 0;
-  virtual bool has_own_connection(PeerId peer, Lane lane) const = 0;
+  virtual size_t connections_of(PeerId peer, Lane lane) const = 0;
   virtual size_t queued_bytes(PeerId peer) const = 0;   // In all lanes.
   virtual uint32_t version_for(PeerId peer) const = 0;  // The agreed one, or 0 if not connected.
 

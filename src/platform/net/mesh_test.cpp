@@ -35,9 +35,10 @@ class Member {
   bool reaches(PeerId peer) {
     return ask([&] { return mesh_->is_connected(peer); });
   }
-  bool has_lane(PeerId peer, Lane lane) {
-    return ask([&] { return mesh_->has_own_connection(peer, lane); });
+  size_t connections_of(PeerId peer, Lane lane) {
+    return ask([&] { return mesh_->connections_of(peer, lane); });
   }
+  bool has_lane(PeerId peer, Lane lane) { return connections_of(peer, lane) > 0; }
   bool send(PeerId to, const Bytes& frame, Lane lane = Lane::urgent) {
     return ask([&] { return mesh_->send(to, share(frame), lane); });
   }
@@ -183,6 +184,20 @@ TEST_F(MeshTest, AnUrgentFrameToAFarPeerOvertakesAFullLane) {
     ASSERT_TRUE(eventually([&] { return one.frames_from(0).size() == before + taken + 1; }));
     EXPECT_EQ(one.frames_from(0).back().size(), 1 << 20);
   }
+}
+
+TEST_F(MeshTest, BulkSpillsIntoTheNextConnectionWhenOneIsFull) {
+  make_all_far();
+  options[1].bulk_connections = 4;
+  Member zero(options[0]), one(options[1]);
+  ASSERT_TRUE(eventually([&] { return zero.connections_of(1, Lane::bulk) == 4; }));
+  {
+    const auto paused = one.pause();
+    ASSERT_TRUE(zero.send(1, Bytes(15 << 20), Lane::bulk));
+    ASSERT_TRUE(zero.send(1, {7}, Lane::bulk));
+  }
+  ASSERT_TRUE(eventually([&] { return one.frames_from(0).size() == 2; }));
+  EXPECT_EQ(one.frames_from(0).front().size(), 1);
 }
 
 TEST_F(MeshTest, LanesEndWithTheirPeerAndComeBackWithIt) {

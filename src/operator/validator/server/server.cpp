@@ -83,6 +83,10 @@ net::MeshOptions mesh_options(const Config& config, const Member& member) {
                            .oldest_version = wire_versions().oldest,
                            .digest = to_bytes(ledger::id_of(charter)),
                            .lanes_since_version = kLinkVersion};
+  // The fewer the validators, the more bodies each may have to send at once.
+  constexpr size_t kBulkConnectionsInAll = 480;
+  options.bulk_connections =
+      std::clamp<size_t>(kBulkConnectionsInAll / member.setup.validators->members().size(), 2, 32);
   // The joiners come later, by way of `set_peers`, since a fault in one's root must stop nobody.
   options.peers = peers_of(*member.setup.validators, config.peers, member.setup.self);
   for (size_t id = charter.validators.size(); id < options.peers.size(); ++id)

@@ -24,7 +24,7 @@ void CongestionChoice::choose(int socket, Instant now) {
   const bool is_short = Duration(info.min_rtt_us) < kLongRoundTrip;
   review_at_ = is_short ? Instant::max() : now + kReviewGap;
   if (is_short) return;
-  if (std::exchange(retransmitted_, info.total_retrans) != info.total_retrans)
+  if (std::exchange(retransmitted_, info.first.tcpi_total_retrans) != info.first.tcpi_total_retrans)
     lossy_until_ = now + kLossRemembered;
   const bool is_lossy = now < lossy_until_;
   if (std::exchange(is_for_losses_, is_lossy) == is_lossy) return;

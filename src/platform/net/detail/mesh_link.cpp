@@ -11,7 +11,7 @@ constexpr uint8_t kHelloVersion = 2;
 constexpr size_t kMaxHelloBytes = 1024;
 constexpr size_t kMaxIntroductionBytes = 2 << 20;
 constexpr size_t kLongFrameBytes = 4 << 10;
-constexpr size_t kReadBytes = 64 << 10;
+constexpr size_t kReadBytes = 16 << 10;  // A validator may have 500 links.
 
 // Every later release must still send and read this, or it could not agree on anything else.
 struct Hello {
@@ -28,13 +28,12 @@ Error unknown_peer() {
       "one end does not know the other's certificate; it may have missed a change of the peers"};
 }
 
-// The hello cannot grow, so the end that dials says in this name which lane it opens.
-std::string name_of(const MeshOptions& options, Lane lane) {
-  constexpr std::array kEndings{"", "/bulk", "/background"};
-  return options.name + kEndings[static_cast<size_t>(lane)];
+// The hello cannot grow, so the end that dials says in this name which connection it opens.
+std::string name_of(const MeshOptions& options, MeshLink::Slot slot) {
+  return slot == MeshLink::kUrgent ? options.name : fmt::format("{}/{}", options.name, slot);
 }
 
-Result<Lane> check(const Hello& hello, const MeshOptions& ours) {
+Result<MeshLink::Slot> check(const Hello& hello, const MeshOptions& ours) {
   if (hello.digest != ours.digest) {
     return fail("mismatch", "it belongs to another ledger; compare the two genesis files");
   }
@@ -43,8 +42,8 @@ Result<Lane> check(const Hello& hello, const MeshOptions& ours) {
     return fail("mismatch", fmt::format("it speaks version {}, and this release speaks {}",
                                         hello.version, ours.version));
   }
-  for (const Lane lane : {Lane::urgent, Lane::bulk, Lane::background}) {
-    if (hello.mesh == name_of(ours, lane)) return lane;
+  for (MeshLink::Slot slot = 0; slot < MeshLink::kMostSlots; ++slot) {
+    if (hello.mesh == name_of(ours, slot)) return slot;
   }
   return fail("mismatch", "that port serves another purpose; check the peers' addresses");
 }
@@ -60,9 +59,9 @@ MeshLink::MeshLink(EventLoop& loop, const Tls& tls, const MeshOptions& options, 
       options_(options),
       owner_(owner) {}
 
-void MeshLink::dial(PeerId peer, Lane lane) {
+void MeshLink::dial(PeerId peer, Slot slot) {
   peer_ = peer;
-  lane_ = lane;
+  slot_ = slot;
   connect(options_.peers[peer].address, "");  // The root names the peer, wherever it runs.
 }
 
@@ -70,6 +69,18 @@ void MeshLink::send_frame(SharedBytes frame) {
   const auto size = static_cast<uint32_t>(frame ? frame->size() : 0);
   send(std::string(reinterpret_cast<const char*>(&size), sizeof size), std::move(frame));
   sent_since_tick_ = true;
+  room_.packets -= room_.packets_for(size);
+}
+
+int64_t MeshLink::room_after(size_t frame_bytes) {
+  using namespace std::chrono_literals;
+  const auto left = [&] { return room_.packets - room_.packets_for(frame_bytes); };
+  if (const Instant now = loop().now(); now - room_read_at_ > (left() < 0 ? 2ms : 50ms)) {
+    room_read_at_ = now;
+    room_ = socket().send_room();
+    room_.packets -= room_.packets_for(queued_bytes());
+  }
+  return left();
 }
 
 void MeshLink::tick() {
@@ -91,7 +102,7 @@ void MeshLink::on_established() {
   if (shown) peer_ = shown;
   send_frame(share(encode_versioned(
       kHelloVersion,
-      Hello{name_of(options_, lane_), options_.version,
+      Hello{name_of(options_, slot_), options_.version,
             options_.oldest_version.value_or(options_.version), options_.digest, knows_peer_})));
   flush();  // Before we can refuse its hello, so that both ends can log the reason.
 }
@@ -126,7 +137,7 @@ size_t MeshLink::frame_limit() const {
 
 void MeshLink::receive_hello(ByteView frame) {
   const auto hello = decode_versioned<Hello>(kHelloVersion, frame);
-  const Result<Lane> agreed =
+  const Result<Slot> agreed =
       hello.and_then([&](const Hello& theirs) { return check(theirs, options_); });
   if (!agreed) return abort(agreed.error());
   if (!knows_peer_ || !hello->knows_peer) {
@@ -134,7 +145,7 @@ void MeshLink::receive_hello(ByteView frame) {
     send_frame(options_.introduction.empty() ? nullptr : share(options_.introduction));
     return flush();
   }
-  if (*peer_ > options_.self) lane_ = *agreed;
+  if (*peer_ > options_.self) slot_ = *agreed;
   version_ = std::min(hello->version, options_.version);
   greeted_ = true;
   owner_.on_greeted(*this);

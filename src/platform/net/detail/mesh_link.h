@@ -12,6 +12,13 @@ class MeshLink final : public Channel {
  public:
   static constexpr int kTicksOfSilence = 6;
 
+  // Which of a peer's connections it is. Those of the bulk lane come last.
+  using Slot = uint8_t;
+  static constexpr Slot kUrgent = 0;
+  static constexpr Slot kBackground = 1;
+  static constexpr Slot kFirstBulk = 2;
+  static constexpr Slot kMostSlots = kFirstBulk + 32;
+
   class Owner {
    public:
     virtual ~Owner() = default;
@@ -25,14 +32,17 @@ class MeshLink final : public Channel {
 
   MeshLink(EventLoop& loop, const Tls& tls, const MeshOptions& options, Owner& owner);
 
-  void dial(PeerId peer, Lane lane);
+  void dial(PeerId peer, Slot slot);
   void send_frame(SharedBytes frame);
+  // The packets that TCP would still send at once after such a frame. Below zero, it would wait.
+  int64_t room_after(size_t frame_bytes);
   // Silence is counted in ticks, so a process that was itself paused does not blame its peers.
   void tick();
 
   std::optional<PeerId> peer() const { return peer_; }
-  Lane lane() const { return lane_; }  // The end that accepts learns it from the hello.
+  Slot slot() const { return slot_; }  // The end that accepts learns it from the hello.
   bool is_greeted() const { return greeted_; }
+  bool is_open() const { return greeted_ && !is_closed(); }
   uint32_t version() const { return version_; }
 
  private:
@@ -46,7 +56,7 @@ class MeshLink final : public Channel {
   const MeshOptions& options_;
   Owner& owner_;
   std::optional<PeerId> peer_;
-  Lane lane_ = Lane::urgent;
+  Slot slot_ = kUrgent;
   bool knows_peer_ = false;
   bool introducing_ = false;  // The next frame is the last.
   bool greeted_ = false;
@@ -54,6 +64,8 @@ class MeshLink final : public Channel {
   bool sent_since_tick_ = false;
   uint64_t received_at_tick_ = 0;
   int silent_ticks_ = 0;
+  SendRoom room_;  // Less what has been sent since.
+  Instant room_read_at_;
 };
 
 }  // namespace pledger::net

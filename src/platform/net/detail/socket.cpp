@@ -159,6 +159,21 @@ Duration Socket::least_round_trip() const {
   return Duration(socket.is_open() ? tcp_info_of(socket.native_handle()).min_rtt_us : 0);
 }
 
+SendRoom Socket::send_room() const {
+  if (!state_->socket.is_open()) return {};
+  const TcpInfo info = tcp_info_of(state_->socket.native_handle());
+  const tcp_info& tcp = info.first;
+  // Linux takes an idle connection back to its first window, but only as it next sends.
+  constexpr uint32_t kFirstWindow = 10;
+  const bool was_idle = tcp.tcpi_unacked == 0 && tcp.tcpi_last_data_sent > tcp.tcpi_rto / 1000;
+  SendRoom room{was_idle ? std::min(tcp.tcpi_snd_cwnd, kFirstWindow) : tcp.tcpi_snd_cwnd,
+                std::max(tcp.tcpi_snd_mss, 1U)};
+  if (info.peers_window_bytes > 0)
+    room.packets = std::min<int64_t>(room.packets, info.peers_window_bytes / room.packet_bytes);
+  room.packets -= tcp.tcpi_unacked + room.packets_for(info.notsent_bytes);
+  return room;
+}
+
 void Socket::end_sending() {
   ErrorCode ignored;
   state_->socket.shutdown(asio::socket_base::shutdown_send, ignored);

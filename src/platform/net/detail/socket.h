@@ -9,6 +9,14 @@
 
 namespace pledger::net {
 
+// What a connection could send now, without waiting for an acknowledgement.
+struct SendRoom {
+  int64_t packets = 0;  // Below zero if some are waiting already.
+  uint32_t packet_bytes = 1;
+
+  int64_t packets_for(size_t bytes) const { return (bytes + packet_bytes - 1) / packet_bytes; }
+};
+
 // Use it only on its loop, and keep it alive until its callbacks have run.
 class Socket {
  public:
@@ -34,6 +42,7 @@ class Socket {
   std::string remote_host() const;
   uint64_t moved_bytes() const;  // See bytes_moved_on.
   Duration least_round_trip() const;
+  SendRoom send_room() const;
 
  private:
   struct State;
