@@ -97,6 +97,8 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [cheap-bodies](cheap-bodies.md) | Receivers check a body by tags, and decode its points by hints | The tags do. Batch sums replaced the hints |
 | [batch-sums](batch-sums.md) | A batch's signers add up its ciphertexts | Yes |
 | [couriers](couriers.md) | Size batches and broadcasts to the machine, and let validators take turns to spread small bodies | Yes |
+| [each-body-crosses-once](each-body-crosses-once.md) | Find regions by measuring, send a body to one courier in each, and let a returning region copy seals among itself | Yes |
+| [lossy-links](lossy-links.md) | Keep votes, bodies and history on separate connections, and use BBR only while one loses packets | Yes |
 | [validator-cpu](validator-cpu.md) | Index request keys by short prints, and write the log around the page cache | Yes. The target of 30 µs is missed |
 | [second-opinion](second-opinion.md) | No answer leaves until a second validator's replay agrees | For answers. A seal now needs a certificate |
 | [replay-without-stalls](replay-without-stalls.md) | Encode and hash each record as it commits, so that closing a seal is quick | Yes |
@@ -558,6 +560,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [MONEY-8: a rebuilt wallet split a failed pair whose draw had failed alone before](bugs/MONEY-8-a-forgotten-pair-of-unequal-rounds.md) | Ended by the upgrade and its steps |
 | [MONEY-9: an acceptance can commit after a stop that release 0.3 sent](bugs/MONEY-9-a-stop-that-0.3-sent.md) | Ended by the upgrade and its steps |
 | [NET-6: six small faults on real machines](bugs/NET-6-small-faults-on-real-machines.md) | Fixed |
+| [NET-7: memory that was still growing](bugs/NET-7-memory-that-was-still-growing.md) | No leak was found: caches were still filling |
 | [NODE-1: a read error that passed made a sound disk blank for good](bugs/NODE-1-a-passing-read-error.md) | Fixed: a damaged disk is one crash |
 | [NODE-2: a sync of seals that failed cost a validator its standing](bugs/NODE-2-a-failed-sync-cost-the-standing.md) | Fixed |
 | [NODE-3: damaged nullifiers were neither scrubbed nor mended](bugs/NODE-3-damaged-nullifiers-were-not-mended.md) | Fixed |

@@ -23,4 +23,4 @@ Leaving changes nothing unless a majority leaves together, and a follower waits 
 
 A leader that shows each follower another history can still split their signatures, which takes a recovery.
 
-NET-7 also reports that validators, hosts and groups' followers were still growing after a soak of 26 minutes. That has not been traced. It needs the run of an hour at full size, which has not been made.
+NET-7 also reports that validators, hosts and groups' followers were still growing after a soak of 26 minutes. That has [its own entry](bugs/NET-7-memory-that-was-still-growing.md).

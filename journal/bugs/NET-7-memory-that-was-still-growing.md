@@ -1,0 +1,26 @@
+# Memory that was still growing (NET-7)
+
+In a soak of 26 minutes at 20 transactions a second, validators grew from 25 to 61 MB, a group's followers from 9 to 41, and a host from 52 to 72. In six minutes at full size a relay grew from 0.92 to 1.41 GB.
+
+## What we did
+
+We played 200 requests a second for 30 minutes on seven validators that coded their history, with a relay, a host of 100 members and a group. Every process ran under jemalloc's heap profiler, and we compared each one's last profile with one from the first third.
+
+| Part | Anonymous memory after 5; 15; 30 minutes, in MB | What had filled, or still grew | Its bound |
+| --- | --- | --- | --- |
+| A validator | 80; 71; 75, with peaks of 106 during merges | The feed's seals | 256 seals, or 48 MB |
+| | | Nullifiers that await a checkpoint | A run's worth, or 4,096 seals, which is 17 minutes at least |
+| | | The marks of entries | 4,096 |
+| | | **The nullifiers' filters, by about 4 MB in 20 minutes** | `filter_memory_mib` |
+| A relay | 119; 124; 121 | The feed's seals | 1,024 seals, or 384 MB |
+| A group's follower | 29; 38; 45, as a saw between 35 and 51 | Its log, which is cut every seven minutes at this rate | Twice 16 MB |
+| A host | 224; 224; 229 | The prints of its stores' pages, by 1 MB in 20 minutes | Eight bytes for each page of a store |
+
+**We found no leak.** The first soak was so slow that no cache filled before it ended. The largest growth in the host's process was the benchmark's own record of commits.
+
+Two things do grow with what is stored, by design. The filters take about 20 bytes for each transaction, so an hour at the target's peak adds about 100 MB to a validator, until they reach their budget. A store's prints are a five-hundredth of its size.
+A relay's caches together may hold 900 MB, so the manual's 1 GiB was too little, and it now says two.
+
+## The test
+
+`Memory.LevelsOffOnceTheCachesAreFull` measures what ending a leader and a far origin frees, after 300 seals and after 700. It would notice 60 bytes more for each seal. A relay, a host and a group have no such test, and the hour at full size has not been run.
