@@ -16,6 +16,7 @@ constexpr const char* kLastReadTable = "last_mark.1";
 constexpr const char* kDeclarationTable = "marks_declaration.1";
 constexpr const char* kRestoredTable = "restored_at.1";
 constexpr const char* kForHeldTable = "mark_for_held.1";
+constexpr const char* kDraftedTable = "marks_drafted.1";
 const Bytes kOnlyRow = {0};
 
 struct Mark {
@@ -112,6 +113,9 @@ Result<> Marks::open(Host& host) {
   const auto declaration = host.store().get_as<Declaration>(kDeclarationTable, kOnlyRow);
   PLEDGER_TRY(declaration);
   declaration_ = declaration->value_or(Declaration());
+  const auto drafted = host.store().get_as<std::vector<Drafted>>(kDraftedTable, kOnlyRow);
+  PLEDGER_TRY(drafted);
+  drafted_ = drafted->value_or(std::vector<Drafted>());
   return host.store().get_as<Saved>(kTable, kOnlyRow).map([&](const std::optional<Saved>& saved) {
     saved_ = saved.value_or(Saved());
     if (saved_.store != 0) return;
@@ -120,10 +124,11 @@ Result<> Marks::open(Host& host) {
   });
 }
 
-void Marks::want() {
+uint32_t Marks::want() {
   saved_.wanted = saved_.drafted + 1;
   save();
   host_->wake();
+  return saved_.wanted;
 }
 
 Result<> Marks::change_saved(Storage& storage, void (*change)(Saved&)) {
@@ -178,6 +183,8 @@ std::optional<Draft> Marks::next(const SealView& head) {
   const ledger::Salt salt =
       salt_of(host_->key(),
               {{saved_.store, saved_.drafted}, declares_again ? declaration_.replaces : replaces_});
+  drafted_.push_back({saved_.drafted, salt});
+  host_->store().put(kDraftedTable, kOnlyRow, encode(drafted_));
   // Like a request's, the tries for one mark share their nullifiers and keys.
   const ledger::Salt seed =
       notes::dummy_seed_from(encode(as_bytes("mark"), saved_.store, last_read_));
@@ -203,7 +210,10 @@ void Marks::heed(const Finding& finding, std::optional<Draft::Id> draft) {
   if (!said) return;
   on_read(finding.position);
   const bool is_own = said->mark.store == saved_.store;
-  const bool is_forgotten = is_own && said->mark.number > saved_.drafted;
+  const auto drafted = std::ranges::find(drafted_, said->mark.number, &Drafted::number);
+  const bool is_a_clones =
+      drafted != drafted_.end() && drafted->salt != finding.scan->delivery.salt;
+  const bool is_forgotten = is_own && (said->mark.number > saved_.drafted || is_a_clones);
   if (draft || (is_own && !is_forgotten)) on_recorded(said->mark.number);
   if (is_own && said->replaces) save({saved_.store, *said->replaces});
   // A draft may be from before the store took another id, and then says nothing about it.
@@ -251,6 +261,8 @@ void Marks::on_recorded(uint32_t number) {
   }
   saved_.recorded = std::max(saved_.recorded, number);
   save();
+  if (std::erase_if(drafted_, [&](const Drafted& one) { return one.number <= number; }) > 0)
+    host_->store().put(kDraftedTable, kOnlyRow, encode(drafted_));
   for (const auto& [id, waiter] : waiters_) {
     if (waiter.wanted > number) break;
     host_->loop().post(lifetime_.guard([this, id = id] { answer(id); }));

@@ -46,7 +46,8 @@ class Marks final : public Contract {
   void observe(Observer observer) { observer_ = std::move(observer); }
 
   // Has a mark made for this task's writes, as soon as the ledger allows, and across restarts.
-  void want();
+  // It gives a number for `has`.
+  uint32_t want();
   // The same, in the storage of a wallet that is not running.
   static Result<> want(Storage& storage);
   // Gives a new store its id before it runs, so that an image of it knows its own marks.
@@ -55,7 +56,8 @@ class Marks final : public Contract {
   // way. Nobody waits for that mark.
   void want_for_held();
   // Whether the ledger holds every mark that `want` asked for.
-  bool are_recorded() const { return saved_.recorded >= saved_.wanted; }
+  bool are_recorded() const { return has(saved_.wanted); }
+  bool has(uint32_t wanted) const { return saved_.recorded >= wanted; }
   // Tells `done` whether the marks wanted so far were recorded within `patience`.
   void when_recorded(Duration patience, Callback<bool> done);
   // For a store that was put back. Its original may still be running, or be put back in turn, and
@@ -95,6 +97,11 @@ class Marks final : public Contract {
     uint32_t wanted = 0;  // This mark, or any later one, covers all that was asked for.
     uint32_t recorded = 0;
   };
+  // A disk that was cloned goes on with the same id and numbers. Only the salts then differ.
+  struct Drafted {
+    uint32_t number = 0;
+    ledger::Salt salt;
+  };
   struct Declaration {
     StoreId store = 0;
     CopyId replaces{};
@@ -118,6 +125,7 @@ class Marks final : public Contract {
   Observer observer_ = [](const Seen&) {};
   Host* host_ = nullptr;
   Saved saved_;
+  std::vector<Drafted> drafted_;  // Those beyond the last that is recorded.
   uint64_t restored_ms_ = 0;
   std::optional<CopyId> replaces_;
   Declaration declaration_;         // The last that this store has made.
