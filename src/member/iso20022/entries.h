@@ -1,0 +1,16 @@
+// The parts of bank_file.h's reader.
+#pragma once
+
+#include "iso20022/bank_file.h"
+
+namespace pledger::iso20022 {
+
+// Adds the movements of an Ntry. `statement` has all that came before its entries.
+Result<> read_entry(const Element& entry, const Element& statement, std::vector<Movement>& out);
+
+Error too_many_items();
+
+// The text of an id, or nothing for the words that banks write in place of one.
+std::string id_at(const Element& element, std::initializer_list<std::string_view> paths);
+
+}  // namespace pledger::iso20022
