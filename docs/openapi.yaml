@@ -5,7 +5,7 @@ info:
   description: |
     One party's wallet, as its clerks and programs see it. docs/integrators/api.md is the guide.
     `x-role` is the role that an operation needs: `anyone` needs no credentials, and `any-clerk`
-    needs no role. `enter` and `approve` include `view`.
+    needs no role. `enter`, `approve` and `settle` include `view`.
     Operations with the tag `hosted` exist only at a hosted member's address. Those with `host` are at
     the host's own domain, and `operator` means the token in its operator.toml.
 servers:
@@ -903,6 +903,319 @@ paths:
         - $ref: "#/components/parameters/wait"
       requestBody: *payment-ids
       responses: *answered
+
+  /v1/hub:
+    get:
+      operationId: showHub
+      tags: [hub]
+      x-role: any-clerk
+      summary: Whether a bank's payment hub wires what the bank accepts.
+      description: >
+        docs/integrators/payment-hub.md is the guide to these operations.
+      responses:
+        "200":
+          description: The settings.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Hub"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: setHub
+      tags: [hub]
+      x-role: administer
+      summary: Have the hub wire every acceptance that commits from now on.
+      description: >
+        It needs the ledger's format 4. A later change of the accounts needs an approver's consent.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/HubSettings"}
+      responses:
+        "200":
+          description: The settings.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Hub"}
+        "202": {$ref: "#/components/responses/NotRecorded"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: endHub
+      tags: [hub]
+      x-role: administer
+      summary: Have clerks wire again, with an approver's consent. The orders that exist stay the hub's.
+      responses:
+        "200":
+          description: The settings.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Hub"}
+        "202": {$ref: "#/components/responses/NotRecorded"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/accounts:
+    get:
+      operationId: listAccounts
+      tags: [hub]
+      x-role: view
+      summary: The borrowers' accounts, and the changes that are proposed.
+      parameters:
+        - {name: member, in: query, schema: {type: string}}
+        - {name: status, in: query, schema: {enum: [proposed]}}
+      responses:
+        "200":
+          description: By name.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Borrowers"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/propose:
+    post:
+      operationId: proposeAccounts
+      tags: [hub]
+      x-role: enter
+      summary: Propose all the accounts that each of these borrowers is to have.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/AccountChanges"}
+      responses:
+        "200":
+          description: Those borrowers.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Borrowers"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/approve:
+    post:
+      operationId: approveAccounts
+      tags: [hub]
+      x-role: approve
+      summary: Approve other clerks' proposals, all or none, by restating them.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/AccountChanges"}
+      responses:
+        "200":
+          description: Those borrowers.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Borrowers"}
+        "202": {$ref: "#/components/responses/NotRecorded"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/reject:
+    post:
+      operationId: rejectAccounts
+      tags: [hub]
+      x-role: approve
+      summary: Turn proposals down, all or none, by restating them.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/AccountChanges"}
+      responses:
+        "200":
+          description: Those borrowers.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Borrowers"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/wires:
+    get:
+      operationId: listWireOrders
+      tags: [hub]
+      x-role: view
+      summary: The wire orders.
+      parameters:
+        - {name: status, in: query, schema: {$ref: "#/components/schemas/WireOrderStatus"}}
+        - {name: before, in: query, description: The last page's `next_before`., schema: {type: integer}}
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: The newest first.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/WireOrderPage"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/wires/{id}:
+    parameters:
+      - {name: id, in: path, required: true, description: "The order's, or its payment's.", schema: {type: string}}
+    get:
+      operationId: showWireOrder
+      tags: [hub]
+      x-role: view
+      summary: One wire order.
+      responses:
+        "200":
+          description: The order.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/WireOrder"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/wires/resolve:
+    post:
+      operationId: resolveWireOrders
+      tags: [hub]
+      x-role: administer
+      summary: Say what became of orders, all or none.
+      description: >
+        `send` needs an approver's consent. An order that has changed since its `revision` is left alone, so
+        the call may be sent twice.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Resolution"}
+      responses:
+        "200":
+          description: The orders.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/WireOrders"}
+        "202": {$ref: "#/components/responses/NotRecorded"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/wire-files:
+    post:
+      operationId: takeWireFile
+      tags: [hub]
+      x-role: settle
+      summary: Take up to 1,000 orders that are ready, as a pain.001.001.09 file.
+      description: >
+        Send the call again until it gets 200. Another clerk's `ref` gets `conflict`. `undone` says that a
+        restore or a recovery came while the file was being made: its orders are `unknown`, so go on with a
+        new `ref`.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/WireFileName"}
+      responses:
+        "200":
+          description: The file, which is the same each time that this clerk gives this `ref`.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/TakenWireFile"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listWireFiles
+      tags: [hub]
+      x-role: view
+      summary: The files that have orders.
+      parameters:
+        - {name: status, in: query, schema: {$ref: "#/components/schemas/WireFileStatus"}}
+        - {name: before, in: query, description: The last page's `next_before`., schema: {type: integer}}
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: The newest first.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/WireFilePage"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/bank-files:
+    post:
+      operationId: readBankFile
+      tags: [hub]
+      x-role: settle
+      summary: Confirm orders and book paybacks by a statement, a notification or a status report.
+      description: >
+        What the wallet has read before changes nothing, so a file may be sent any number of times. After
+        any error but `bad_document` and `too_large`, some of it may have been applied.
+      requestBody: {$ref: "#/components/requestBodies/BankFile"}
+      responses:
+        "200":
+          description: What became of its items. The paybacks are saved, and may still be pending.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/BankFileResult"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/bank-file-previews:
+    post:
+      operationId: previewBankFile
+      tags: [hub]
+      x-role: settle
+      summary: Show what such a file says, and change nothing.
+      requestBody: {$ref: "#/components/requestBodies/BankFile"}
+      responses:
+        "200":
+          description: Its items.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/BankFilePreview"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/bank-entries:
+    get:
+      operationId: listBankEntries
+      tags: [hub]
+      x-role: view
+      summary: The entries of the bank's files.
+      parameters:
+        - {name: status, in: query, schema: {$ref: "#/components/schemas/BankEntryStatus"}}
+        - {name: before, in: query, description: The last page's `next_before`., schema: {type: integer}}
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: The newest first.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/BankEntryPage"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/bank-entries/{id}:
+    parameters:
+      - {name: id, in: path, required: true, description: "The entry's.", schema: {type: string}}
+    get:
+      operationId: showBankEntry
+      tags: [hub]
+      x-role: view
+      summary: One entry.
+      responses:
+        "200":
+          description: The entry.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/BankEntry"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/bank-entries/{id}/book:
+    parameters:
+      - {name: id, in: path, required: true, description: "The entry's.", schema: {type: string}}
+    post:
+      operationId: bookBankEntry
+      tags: [hub]
+      x-role: enter
+      summary: Book a credit, or a part of it, as paybacks.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Booking"}
+      responses:
+        "200":
+          description: The entry. Its paybacks are saved, and may still be pending.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/BankEntry"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/bank-entries/dismiss:
+    post:
+      operationId: dismissBankEntries
+      tags: [hub]
+      x-role: enter
+      summary: Say that the wallet need do nothing about entries that wait.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/BankEntryIds"}
+      responses:
+        "200":
+          description: The entries.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/BankEntries"}
+        default: {$ref: "#/components/responses/Error"}
 
   /v1/import-policy:
     get:
@@ -2568,6 +2881,12 @@ components:
                 items:
                   allOf: [{$ref: "#/components/schemas/Content"}]
                   properties: {different: *different}
+    BankFile:
+      required: true
+      description: camt.053, camt.054 or pain.002, in any version. At most 64 MiB and 100,000 items.
+      content:
+        application/xml:
+          schema: {type: string}
     Spreadsheet:
       required: true
       description: >-
@@ -2696,7 +3015,7 @@ components:
                        list, bid, close, pledge]}
     Date: {description: From 1970 to 2148., type: string, pattern: '^\d{4}-\d\d-\d\d$'}
     Percent: {description: Up to 100., type: string, pattern: '^\d+(\.\d{1,4})?$'}
-    Roles: {type: array, items: {enum: [view, enter, approve, administer]}}
+    Roles: {type: array, items: {enum: [view, enter, approve, administer, settle]}}
     Content:
       description: >
         A request is known by its operation and `ref`, in any case and width. All need an amount but
@@ -2810,8 +3129,307 @@ components:
         would say `you`, and is not level with the ledger, answers `catching_up` instead.
       required: [by, message]
       properties:
-        by: {enum: [you, another, unknown, nobody]}
+        by: {enum: [you, another, unknown, nobody, hub]}
         message: {type: string}
+    Account:
+      description: "It has an `iban`, or else a `number` with a `bic` or `routing`."
+      type: object
+      required: [holder]
+      properties:
+        holder: {type: string}
+        iban: {type: string}
+        number: {type: string}
+        bic: {type: string}
+        routing: {type: string, description: "An ABA routing number."}
+        town: {type: string}
+        country: {type: string, description: "Two letters, with `town`."}
+      additionalProperties: false
+    Hub:
+      type: object
+      required: ["on", accounts]
+      properties:
+        "on": {type: boolean}
+        accounts: {type: array, items: {$ref: "#/components/schemas/Account"}}
+      additionalProperties: false
+    HubSettings:
+      type: object
+      required: [accounts]
+      properties:
+        accounts: {type: array, minItems: 1, maxItems: 10, items: {$ref: "#/components/schemas/Account"}, description: "The bank's own. Wires go from the first, and statements of any are matched."}
+        doubts_since: {type: string, description: "A date or a time. Earlier acceptances from then on get `unknown` orders, if a restore has left them in doubt."}
+      additionalProperties: false
+    AccountChange:
+      type: object
+      required: [member, accounts]
+      properties:
+        member: {type: string}
+        accounts: {type: array, maxItems: 10, items: {$ref: "#/components/schemas/Account"}, description: "Wires go to the first, and credits may come from any."}
+      additionalProperties: false
+    AccountChanges:
+      type: object
+      required: [changes]
+      properties:
+        changes: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/AccountChange"}}
+      additionalProperties: false
+    AccountProposal:
+      type: object
+      required: [accounts, by]
+      properties:
+        accounts: {type: array, items: {$ref: "#/components/schemas/Account"}}
+        by: {type: string, description: "A clerk, or `(restore)` for those that a restored store had."}
+      additionalProperties: false
+    Borrower:
+      type: object
+      required: [member, accounts, proposed_by, approved_by, proposal]
+      properties:
+        member: {type: string}
+        accounts: {type: array, items: {$ref: "#/components/schemas/Account"}}
+        proposed_by: {type: [string, "null"]}
+        approved_by: {type: [string, "null"]}
+        proposal: {anyOf: [{$ref: "#/components/schemas/AccountProposal"}, {type: "null"}]}
+      additionalProperties: false
+    Borrowers:
+      type: object
+      required: [borrowers]
+      properties:
+        borrowers: {type: array, items: {$ref: "#/components/schemas/Borrower"}}
+      additionalProperties: false
+    WireOrderStatus: {enum: [ready, sent, confirmed, rejected, unknown, cancelled]}
+    WireOrderAttention:
+      description: "What keeps an order that is ready out of a file, or is wrong with one that has gone."
+      type: object
+      required: [code, message]
+      properties:
+        code: {enum: [no_account, called_off, closed, lost]}
+        message: {type: string}
+      additionalProperties: false
+    WireOrder:
+      type: object
+      required: [id, status, revision, payment, member, ref, amount, accepted_at, message, attention, file, account, bank_status, debit]
+      properties:
+        id: {type: string, description: "Its EndToEndId. It is the same in every store, and after a recovery."}
+        status: {$ref: "#/components/schemas/WireOrderStatus"}
+        revision: {type: integer, description: "Rises with each change of status."}
+        payment: {type: string}
+        member: {type: string}
+        ref: {type: string, description: "The payment's."}
+        amount: {$ref: "#/components/schemas/Amount"}
+        accepted_at: {type: string, format: date-time}
+        message: {type: [string, "null"], description: "Why it has this status."}
+        attention: {anyOf: [{$ref: "#/components/schemas/WireOrderAttention"}, {type: "null"}]}
+        file: {type: [string, "null"], description: "The `ref` of the file that has it."}
+        account: {anyOf: [{$ref: "#/components/schemas/Account"}, {type: "null"}]}
+        bank_status: {type: [string, "null"], description: "The last in a status report, such as ACCP."}
+        debit: {type: [string, "null"], description: "The id of the entry that confirmed it."}
+      additionalProperties: false
+    WireOrders:
+      type: object
+      required: [orders]
+      properties:
+        orders: {type: array, items: {$ref: "#/components/schemas/WireOrder"}}
+      additionalProperties: false
+    WireOrderPage:
+      type: object
+      required: [orders, counts, next_before]
+      properties:
+        orders: {type: array, items: {$ref: "#/components/schemas/WireOrder"}}
+        counts: {type: object, additionalProperties: {type: integer}, description: "Of all, by status."}
+        next_before: {type: [integer, "null"]}
+      additionalProperties: false
+    WireOrderRevision:
+      type: object
+      required: [id, revision]
+      properties:
+        id: {type: string}
+        revision: {type: integer}
+      additionalProperties: false
+    Resolution:
+      type: object
+      required: [as, orders]
+      properties:
+        as: {enum: [wired, not_wired, send], description: "They become `confirmed`, `rejected` or `ready`."}
+        orders: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/WireOrderRevision"}}
+      additionalProperties: false
+    WireFileStatus: {enum: [unmarked, given, withheld], description: "A file stays `unmarked` until the hub has asked for it after its mark committed."}
+    WireFileName:
+      type: object
+      required: [ref]
+      properties:
+        ref: {type: string, description: "The hub's own name for the file."}
+      additionalProperties: false
+    WireFile:
+      type: object
+      required: [ref, status, message_id, taken_by, taken_at, count, total]
+      properties:
+        ref: {type: string}
+        status: {$ref: "#/components/schemas/WireFileStatus"}
+        message_id: {type: [string, "null"], description: "Its MsgId. Null if it has no orders."}
+        taken_by: {type: string}
+        taken_at: {type: string, format: date-time}
+        count: {type: integer}
+        total: {$ref: "#/components/schemas/Amount"}
+      additionalProperties: false
+    WireFilePage:
+      type: object
+      required: [files, counts, next_before]
+      properties:
+        files: {type: array, items: {$ref: "#/components/schemas/WireFile"}}
+        counts: {type: object, additionalProperties: {type: integer}, description: "Of all, by status."}
+        next_before: {type: [integer, "null"]}
+      additionalProperties: false
+    TakenWireFile:
+      type: object
+      required: [ref, status, message_id, taken_by, taken_at, count, total, orders, xml]
+      properties:
+        ref: {type: string}
+        status: {$ref: "#/components/schemas/WireFileStatus"}
+        message_id: {type: [string, "null"], description: "Its MsgId. Null if it has no orders."}
+        taken_by: {type: string}
+        taken_at: {type: string, format: date-time}
+        count: {type: integer}
+        total: {$ref: "#/components/schemas/Amount"}
+        orders: {type: array, items: {type: string}}
+        xml: {type: [string, "null"], description: "Null if no order was ready."}
+      additionalProperties: false
+    SendersIds:
+      type: object
+      required: [message, batch, instruction, end_to_end, uetr]
+      properties:
+        message: {type: [string, "null"]}
+        batch: {type: [string, "null"]}
+        instruction: {type: [string, "null"]}
+        end_to_end: {type: [string, "null"]}
+        uetr: {type: [string, "null"]}
+      additionalProperties: false
+    NamedInvoice:
+      type: object
+      required: [names, amount]
+      properties:
+        names: {type: array, items: {type: string}}
+        amount: {type: [string, "null"]}
+      additionalProperties: false
+    Movement:
+      description: "An entry of a statement, or one transaction of an entry that has several."
+      type: object
+      required: [account, statement, direction, amount, currency, booked, reversal, value_date, bank_refs, ids, party, party_account, invoices, remittance, remark]
+      properties:
+        account: {type: string}
+        statement: {type: [string, "null"]}
+        direction: {enum: [credit, debit]}
+        amount: {type: string, description: "It may have up to five decimals."}
+        currency: {type: string}
+        booked: {type: boolean}
+        reversal: {type: boolean, description: "Or a return."}
+        value_date: {type: [string, "null"]}
+        bank_refs: {type: array, items: {type: string}}
+        ids: {$ref: "#/components/schemas/SendersIds"}
+        party: {type: [string, "null"]}
+        party_account: {type: [string, "null"]}
+        invoices: {type: array, items: {$ref: "#/components/schemas/NamedInvoice"}}
+        remittance: {type: array, items: {type: string}}
+        remark: {type: [string, "null"]}
+      additionalProperties: false
+    BankStatus:
+      type: object
+      required: [scope, ids, code, reasons, remark]
+      properties:
+        scope: {enum: [message, batch, transfer]}
+        ids: {$ref: "#/components/schemas/SendersIds"}
+        code: {type: string}
+        reasons: {type: array, items: {type: string}}
+        remark: {type: [string, "null"]}
+      additionalProperties: false
+    BankFileKind: {enum: [camt.053, camt.054, pain.002]}
+    BankFileItem:
+      type: object
+      properties:
+        movement: {$ref: "#/components/schemas/Movement"}
+        status: {$ref: "#/components/schemas/BankStatus"}
+      additionalProperties: false
+    BankFilePreview:
+      type: object
+      required: [kind, message_id, items]
+      properties:
+        kind: {$ref: "#/components/schemas/BankFileKind"}
+        message_id: {type: [string, "null"]}
+        items: {type: array, items: {$ref: "#/components/schemas/BankFileItem"}}
+      additionalProperties: false
+    BankFileResult:
+      type: object
+      required: [kind, message_id, items, repeated, confirmed, booked, rejected, noted, waiting]
+      properties:
+        kind: {$ref: "#/components/schemas/BankFileKind"}
+        message_id: {type: [string, "null"]}
+        items: {type: integer, description: "The sum of the other counts."}
+        repeated: {type: integer}
+        confirmed: {type: integer}
+        booked: {type: integer}
+        rejected: {type: integer}
+        noted: {type: integer, description: "Statuses that changed the status of no order."}
+        waiting: {type: integer}
+      additionalProperties: false
+    BankEntryStatus: {enum: [waiting, booking, booked, matched, dismissed], description: "A credit is `booking` until its paybacks are final. A debit that confirmed orders is `matched`."}
+    BankEntryReason:
+      type: object
+      required: [code, message]
+      properties:
+        code:
+          enum: [other_account, pending, currency, reversal, returned, lump, no_reference, maybe_a_repeat, unknown_payer,
+                 unknown_invoice, ambiguous, no_date, too_early, settled, not_bookable, payback_failed, rest,
+                 unknown_order, other_amount, second_debit, earlier_attempt, called_off, gainsaid]
+        message: {type: string}
+      additionalProperties: false
+    BankEntry:
+      type: object
+      required: [id, status, read_at, reason, movement, rejection, order, member, decided_by, paybacks]
+      properties:
+        id: {type: string}
+        status: {$ref: "#/components/schemas/BankEntryStatus"}
+        read_at: {type: string, format: date-time}
+        reason: {anyOf: [{$ref: "#/components/schemas/BankEntryReason"}, {type: "null"}]}
+        movement: {anyOf: [{$ref: "#/components/schemas/Movement"}, {type: "null"}]}
+        rejection: {anyOf: [{$ref: "#/components/schemas/BankStatus"}, {type: "null"}]}
+        order: {type: [string, "null"]}
+        member: {type: [string, "null"], description: "Whose account a credit came from."}
+        decided_by: {type: [string, "null"]}
+        paybacks: {type: array, items: {$ref: "#/components/schemas/Request"}}
+        unbooked: {$ref: "#/components/schemas/Amount", description: "Of a credit in dollars."}
+      additionalProperties: false
+    BankEntries:
+      type: object
+      required: [entries]
+      properties:
+        entries: {type: array, items: {$ref: "#/components/schemas/BankEntry"}}
+      additionalProperties: false
+    BankEntryPage:
+      type: object
+      required: [entries, counts, next_before]
+      properties:
+        entries: {type: array, items: {$ref: "#/components/schemas/BankEntry"}}
+        counts: {type: object, additionalProperties: {type: integer}, description: "Of all, by status."}
+        next_before: {type: [integer, "null"]}
+      additionalProperties: false
+    BankEntryIds:
+      type: object
+      required: [ids]
+      properties:
+        ids: {type: array, minItems: 1, maxItems: 1000, items: {type: string}}
+      additionalProperties: false
+    BookingPart:
+      type: object
+      required: [member, amount]
+      properties:
+        member: {type: string}
+        amount: {$ref: "#/components/schemas/Amount"}
+        details: {$ref: "#/components/schemas/LoanDetails", description: "Without `wired`. By default it has the statement's value date, and `hold_surplus`."}
+      additionalProperties: false
+    Booking:
+      type: object
+      required: [parts]
+      properties:
+        parts: {type: array, minItems: 1, maxItems: 200, items: {$ref: "#/components/schemas/BookingPart"}}
+        after_paybacks: {type: integer, default: 0, description: "How many paybacks the entry has. So a call that is sent again adds none."}
+      additionalProperties: false
     PaymentNow:
       description: >
         Where a committed payment to a bank stands. The entries of its acceptance or return have it
@@ -2847,7 +3465,7 @@ components:
           description: "`overtaken` comes with the status `rejected`, but nobody said no: send the request again with `try_again`."
           enum: [no_room, no_debt, no_cash, frozen, suspended, rejected, withdrawn, overtaken, conflict,
                  auction_closed, auction_full, not_allowed, no_change, accepted_by_another, cancelled,
-                 closed, not_entered]
+                 wired_by_hub, closed, not_entered]
         message: {type: string}
         overtaken:
           const: true
@@ -3015,6 +3633,7 @@ components:
         releases_not_kept: *count
         undone: {<<: *count, description: "Paybacks that were reversed, and write-offs that were undone."}
         lines_switched_back: {<<: *count, description: "Lines that are not as its last `stop` or `resume` of them left them."}
+        accepted_for_hub: {type: integer, description: "Those of `accepted_by_others` that the payment hub wires, if any."}
         accepted_by_others:
           <<: *count
           description: Acceptances that are not the caller's to wire, since `wire.by` is not `you`.

@@ -10,6 +10,7 @@ import { count, sentence } from "./format.js";
 import { governanceScreen, signaturesDue } from "./governance.js";
 import { otherMembers } from "./group.js";
 import { historyScreen } from "./history.js";
+import { wiresDue, wiresScreen } from "./hub.js";
 import { invitationScreen, joiningScreen } from "./joining.js";
 import { linesScreen } from "./lines.js";
 import { loansScreen } from "./loans.js";
@@ -35,6 +36,7 @@ const screens = [
   { id: "lines", title: "Lines", role: "view", draw: linesScreen },
   { id: "payments", title: "Payments", role: "view", draw: paymentsScreen, due: paymentsDue },
   { id: "loans", title: "Loans", role: "view", draw: loansScreen },
+  { id: "wires", title: "Wires", role: "view", ofBanks: true, draw: wiresScreen, due: wiresDue, dueEveryMs: 15000 },
   { id: "approvals", title: "Approvals", role: "view", draw: approvalsScreen, due: approvalsDue },
   { id: "upload", title: "Upload", role: "enter", draw: uploadScreen },
   { id: "history", title: "History", role: "view", draw: historyScreen },

@@ -35,7 +35,7 @@ const reasons = {
   cancelled: "Its acceptance was cancelled",
 };
 const effects = {
-  accept: "The bank then owes the money. Wire it only once it shows under Accepted by you.",
+  accept: "The bank then owes the money. Wire it only if it then shows under Accepted by you.",
   return: "The borrower gets its cash back, and no money is wired.",
 };
 

@@ -6,6 +6,6 @@ list(TRANSFORM names APPEND _api OUTPUT_VARIABLE apis)
 list(TRANSFORM names APPEND _cli OUTPUT_VARIABLE clis)
 
 add_library(pledger_contracts INTERFACE)
-target_link_libraries(pledger_contracts INTERFACE ${apis})
+target_link_libraries(pledger_contracts INTERFACE ${apis} pledger_pool_hub)
 add_library(pledger_contract_verbs INTERFACE)
 target_link_libraries(pledger_contract_verbs INTERFACE ${clis})

@@ -16,10 +16,11 @@ class App;
 #include "contracts/list.inc"
 #undef PLEDGER_CONTRACT
 
-// Marks build on the pool, so the service cannot include them either.
+// Marks and the payment hub build on the pool, so the service cannot include them either.
 namespace pledger::pool {
 std::unique_ptr<service::Plugin> make_marks_plugin();
-}
+std::unique_ptr<service::Plugin> make_hub_plugin();
+}  // namespace pledger::pool
 
 namespace pledger::contracts {
 
@@ -29,6 +30,7 @@ inline service::Plugins make_plugins() {
 #define PLEDGER_CONTRACT(name) plugins.add(name::make_plugin());
 #include "contracts/list.inc"
 #undef PLEDGER_CONTRACT
+  plugins.add(pool::make_hub_plugin());
   return plugins;
 }
 

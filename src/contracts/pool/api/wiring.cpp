@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "contracts/pool/api/hub_share.h"
 #include "contracts/pool/api/plugin.h"
 #include "contracts/pool/wallet/codes.h"
 
@@ -94,6 +95,19 @@ std::optional<Wiring> wiring_if_called_off(const Context& context, const std::st
              "that is decided.");
 }
 
+// What another copy has accepted is no order of this one's.
+std::optional<Wiring> wiring_if_not_a_clerks(const Context& context, const RequestState& state) {
+  if (state.outcome != wallet::Outcome::committed || state.clerk.empty()) return std::nullopt;
+  const auto share = HubShare::load(context.wallet.store());
+  const auto taker = share ? share->taker_of(context, state.position) : HubShare::Taker::in_doubt;
+  if (taker == HubShare::Taker::clerk) return std::nullopt;
+  if (taker == HubShare::Taker::hub)
+    return Wiring{Wirer::hub, "Do not wire it. The payment hub does."};
+  return Wiring{Wirer::unknown,
+                "Do not wire it. The wallet cannot tell whether the payment hub does, so ask again "
+                "in a minute, and then ask an administrator."};
+}
+
 // A loan that was set off as it was accepted is no sign that its money has gone out.
 std::optional<std::string_view> how_closed(const pool::Engine& engine, const pool::Place& id) {
   const auto book = engine.lending().loans();
@@ -107,7 +121,8 @@ std::optional<std::string_view> how_closed(const pool::Engine& engine, const poo
   const auto is_paybacks = [&](const pool::Instalment& one) {
     return !one.undone_ms && one.step != (*loan)->step;
   };
-  if (std::ranges::none_of((*loan)->instalments, is_paybacks)) return std::nullopt;
+  if ((*loan)->filed_sums.empty() && std::ranges::none_of((*loan)->instalments, is_paybacks))
+    return std::nullopt;
   return "repaid";
 }
 
@@ -119,6 +134,10 @@ bool is_closed(const Context& context, const pool::Place& payment) {
 
 bool is_called_off(const Context& context, const std::string& payment_id) {
   return wiring_if_called_off(context, payment_id).has_value();
+}
+
+bool is_never_wired(const Context& context, const std::string& payment_id) {
+  return wiring_if_called_off(context, payment_id).value_or(Wiring()).by == Wirer::nobody;
 }
 
 Wirer who_wires(const Context& context, const Call& call, std::string_view clerk,
@@ -141,6 +160,7 @@ bool may_have_changed_hands(const Context& context, std::string_view clerk, uint
 Wiring wiring_of(const Context& context, const Call& call, const RequestState& acceptance) {
   if (auto instead = wiring_if_called_off(context, acceptance.request.ref))
     return std::move(*instead);
+  if (auto instead = wiring_if_not_a_clerks(context, acceptance)) return std::move(*instead);
   RequestState unreadable = acceptance;
   unreadable.clerk = wallet::kUnknownClerk;
   const RequestState state = with_time_of_entry(context, acceptance).value_or(unreadable);
@@ -164,7 +184,7 @@ Wiring wiring_of(const Context& context, const Call& call, const RequestState& a
 void add_wiring(const Context& context, const Call& call, const RequestState& shown,
                 nlohmann::json& view) {
   if (shown.request.operation != to_wallet(pool::Operation::accept)) return;
-  constexpr std::array kNames{"you", "another", "unknown", "nobody", "unknown"};
+  constexpr std::array kNames{"you", "another", "unknown", "nobody", "unknown", "hub"};
   const Wiring wiring = wiring_of(context, call, shown);
   view["wire"] = {{"by", kNames.at(static_cast<size_t>(wiring.by))}, {"message", wiring.message}};
 }

@@ -8,7 +8,7 @@
 namespace pledger::service {
 
 // A caller is shown `you_if_fresh` as `unknown`, since an unread seal may hold a cancellation.
-enum class Wirer : uint8_t { you, another, unknown, nobody, you_if_fresh };
+enum class Wirer : uint8_t { you, another, unknown, nobody, you_if_fresh, hub };
 
 struct Wiring {
   Wirer by{};
@@ -20,12 +20,14 @@ struct Wiring {
 Wiring wiring_of(const Context& context, const Call& call, const RequestState& acceptance);
 
 // The part of that which many acceptances share. It is for a committed one that `clerk` entered at
-// that time, and that is not called off.
+// that time, and that is neither called off nor in the hub's share.
 Wirer who_wires(const Context& context, const Call& call, std::string_view clerk,
                 uint64_t entered_ms);
 // The other part. It can change only while the wallet has a `cancel` of this id that is in no seal,
 // or when one gets its outcome.
 bool is_called_off(const Context& context, const std::string& payment_id);
+// Whether that is for good.
+bool is_never_wired(const Context& context, const std::string& payment_id);
 // Whether its loan has been repaid or written off, so that nobody is told to wire it any more.
 // That changes only for the loans in LoanBook::closings.
 bool is_closed(const Context& context, const pool::Place& payment);

@@ -1,1 +1,1 @@
-pledger_part(pool_cli DEPS pledger_pool_api pledger_service_cli)
+pledger_part(pool_cli DEPS pledger_pool_api pledger_service_cli pledger_iso20022)

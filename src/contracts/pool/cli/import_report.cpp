@@ -145,7 +145,8 @@ std::string progress_line(const json& import) {
         {"releases_not_kept", "Releases that the bank did not keep"},
         {"undone", "Paybacks and write-offs that have been undone since"},
         {"lines_switched_back", "Lines that have been switched back since"},
-        {"accepted_by_others", "Accepted, but not yours to wire"}}) {
+        {"accepted_by_others", "Accepted, but not yours to wire"},
+        {"accepted_for_hub", "Of those, for the payment hub"}}) {
     if (import.value(name, 0) != 0) line += fmt::format(". {}: {}", words, text_of(import, name));
   }
   return absl::StrReplaceAll(line, {{"_", " "}});

@@ -232,8 +232,10 @@ Result<> save_result(const Caller& caller, const json& import, const std::string
 }
 
 Result<> report(const Caller& caller, const json& import) {
-  if (!is_success(import))
-    PLEDGER_TRY(print_setbacks(caller, import, [](const json&) { return true; }));
+  const auto is_setback = [](const json& row) {
+    return !row["reason"].is_object() || row["reason"]["code"] != "wired_by_hub";
+  };
+  if (!is_success(import)) PLEDGER_TRY(print_setbacks(caller, import, is_setback));
   PLEDGER_TRY(caller.print(import, [](const json& shown) {
     if (shown["repeat"] == true) {
       fmt::print("These rows were imported before: none is entered twice.\n");
@@ -241,6 +243,10 @@ Result<> report(const Caller& caller, const json& import) {
     fmt::print("{}\n", progress_line(shown));
   }));
   if (is_success(import)) return {};
+  json but_for_hub = import;
+  but_for_hub["accepted_by_others"] =
+      import.value("accepted_by_others", 0) - import.value("accepted_for_hub", 0);
+  if (is_success(but_for_hub)) throw CLI::RuntimeError(kExitForHub);
   const bool is_final = import["awaiting_approval"] == 0 && import["pending"] == 0;
   throw CLI::RuntimeError(is_final ? kExitRefused : kExitNotFinal);
 }

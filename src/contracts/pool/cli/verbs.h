@@ -5,6 +5,7 @@
 
 namespace pledger::cli {
 
+void add_hub_verbs(CLI::App& wallet);
 void add_import_verb(CLI::App& app);
 void add_line_verbs(CLI::App& wallet);
 void add_loan_verbs(CLI::App& wallet);

@@ -11,7 +11,8 @@
 namespace pledger::service {
 namespace {
 
-constexpr std::array<std::string_view, 4> kRoleNames = {"view", "enter", "approve", "administer"};
+constexpr std::array<std::string_view, kAllRoles.size()> kRoleNames = {"view", "enter", "approve",
+                                                                       "administer", "settle"};
 constexpr size_t kMaxNameBytes = 64;
 
 }  // namespace
@@ -22,7 +23,7 @@ Result<Role> parse_role(std::string_view text) {
   for (const Role role : kAllRoles) {
     if (text == to_string(role)) return role;
   }
-  return fail("bad_request", "a role is one of view, enter, approve and administer");
+  return fail("bad_request", "a role is one of view, enter, approve, administer and settle");
 }
 
 Result<std::vector<Role>> parse_roles(const std::vector<std::string>& texts) {

@@ -9,9 +9,13 @@
 
 namespace pledger::service {
 
-enum class Role : uint8_t { view, enter, approve, administer };
-constexpr Role last_value(Role) { return Role::administer; }
-inline constexpr std::array kAllRoles = {Role::view, Role::enter, Role::approve, Role::administer};
+enum class Role : uint8_t { view, enter, approve, administer, settle };
+constexpr Role last_value(Role) { return Role::settle; }
+inline constexpr std::array kAllRoles = {Role::view, Role::enter, Role::approve, Role::administer,
+                                         Role::settle};
+// Those of a wallet's first administrator. Only a bank's payment hub needs to settle.
+inline constexpr std::array kFirstRoles = {Role::view, Role::enter, Role::approve,
+                                           Role::administer};
 
 std::string_view to_string(Role role);
 Result<Role> parse_role(std::string_view text);
@@ -37,7 +41,7 @@ struct Clerk {
   std::string password_hash;  // Empty for a program, which has only a token.
   std::optional<TokenHash> token;
 
-  // Whoever may enter or approve may also view. Administering gives no other right.
+  // Whoever may enter, approve or settle may also view. Administering gives no other right.
   bool may(Role role) const;
   // Whether the clerk has the role, and also a way to sign in.
   bool can_act_as(Role role) const { return may(role) && (token || !password_hash.empty()); }

@@ -9,7 +9,7 @@ namespace pledger::service {
 namespace {
 
 // Administering counts, since an approver with a second such account could consent to itself.
-constexpr std::array kPowers = {Role::enter, Role::approve, Role::administer};
+constexpr std::array kPowers = {Role::enter, Role::approve, Role::administer, Role::settle};
 
 bool has_power(const Clerk& clerk) {
   return std::ranges::any_of(kPowers, [&](Role role) { return clerk.may(role); });

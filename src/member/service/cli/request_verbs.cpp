@@ -16,10 +16,14 @@ void add_ref(CLI::App& verb, Order& order) {
   verb.add_option("ref", order.ref, "Your own name for it, such as an invoice number")->required();
 }
 
+bool is_for_hub(const json& request) {
+  return request.value(json::json_pointer("/wire/by"), "") == "hub";
+}
+
 // Whoever sees an acceptance succeed wires the money.
 bool is_not_callers_to_wire(const json& request) {
   return request["operation"] == "accept" && request["status"] == "committed" &&
-         request.value(json::json_pointer("/wire/by"), "") != "you";
+         request.value(json::json_pointer("/wire/by"), "") != "you" && !is_for_hub(request);
 }
 
 // Every verb for requests ends here, with the code of the first that is no success.
@@ -43,6 +47,7 @@ Result<> conclude(const std::vector<json>& requests) {
     }
     if (status != "committed") throw CLI::RuntimeError(kExitNotFinal);
   }
+  if (std::ranges::any_of(requests, is_for_hub)) throw CLI::RuntimeError(kExitForHub);
   return {};
 }
 

@@ -8,6 +8,8 @@ namespace pledger::cli {
 
 inline constexpr int kExitRefused = 2;
 inline constexpr int kExitNotFinal = 3;
+// Scripts wire an acceptance whose command exits 0, so one that the payment hub wires must not.
+inline constexpr int kExitForHub = 4;
 
 struct Caller {
   service::ApiClient api;

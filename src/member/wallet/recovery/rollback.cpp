@@ -12,11 +12,20 @@ namespace {
 
 // The log leaves out the busiest of the tables that never go back, and those with clerks' secrets.
 bool is_logged(std::string_view table) {
-  constexpr std::array<std::string_view, 13> kPrefixes{
-      "answers",       "audit_trail",  "clerks",       "drafted_refusals",
-      "group",         "import",       "outage",       "own_rows",
-      "pending",       "recent_calls", "ref_patterns", "suspended_passwords",
-      "sync.unsettled"};
+  constexpr std::array<std::string_view, 14> kPrefixes{"answers",
+                                                       "audit_trail",
+                                                       "clerks",
+                                                       "drafted_refusals",
+                                                       "group",
+                                                       "hub_",
+                                                       "import",
+                                                       "outage",
+                                                       "own_rows",
+                                                       "pending",
+                                                       "recent_calls",
+                                                       "ref_patterns",
+                                                       "suspended_passwords",
+                                                       "sync.unsettled"};
   return std::ranges::none_of(kPrefixes, [&](auto prefix) { return table.starts_with(prefix); });
 }
 

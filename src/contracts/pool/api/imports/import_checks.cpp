@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "contracts/pool/api/hub_share.h"
 #include "contracts/pool/api/imports/import_lookalikes.h"
 #include "contracts/pool/api/loan_requests.h"
 #include "contracts/pool/rules/details_json.h"
@@ -150,6 +151,7 @@ class Checks {
     if (request.details != row.request.details)
       (completed_[row.number] = whole).details = request.details;
     if (state && pool::vocabulary().same_content(request, state->request)) return {};
+    PLEDGER_TRY(check_hub_allows(context_.wallet.store(), request));
     return engine_.lending().check(*context_.wallet.follower().head(), whole,
                                    /*is_for_later=*/true);
   }

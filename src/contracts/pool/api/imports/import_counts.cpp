@@ -39,10 +39,12 @@ void ImportCounts::count(const Call::Ptr& call, const Import& import,
     mark_stale(refs[corrections_seen_++]);
   const auto progress = imports_.progress(import.id);
   const size_t entered = progress ? progress->requests_entered : import.requests();
-  const Result<> begun =
-      refresh(call, file, 0, entered, [this, &file, progress, done = std::move(done)]() mutable {
+  const Result<> begun = refresh(
+      call, file, 0, entered, [this, call, &file, progress, done = std::move(done)]() mutable {
+        const Result<HubShare> share = HubShare::load(context_.wallet.store());
+        if (!share) return call->send_error(share.error());
         Counts counts = file.counts;
-        add_acceptances(file, counts);
+        add_acceptances(file, *share, counts);
         for (const auto& [borrower, row] : file.last_switches) {
           const bool is_undone =
               row.ending() == Ending::committed && engine().undoing_of(*row.state);
@@ -75,7 +77,7 @@ void ImportCounts::follow_closings(File& file) const {
 }
 
 // Only those that may be called off are looked up in the store.
-void ImportCounts::add_acceptances(File& file, Counts& counts) const {
+void ImportCounts::add_acceptances(File& file, const HubShare& share, Counts& counts) const {
   follow_closings(file);
   for (auto& [id, acceptance] : file.accepted) {
     if (acceptance.is_called_off ||
@@ -83,7 +85,11 @@ void ImportCounts::add_acceptances(File& file, Counts& counts) const {
       acceptance.is_called_off = is_called_off(context_, id);
     }
     const bool is_nobodys = acceptance.is_called_off || acceptance.is_closed;
-    ++(is_nobodys ? counts.called_off : counts.acceptances[acceptance.entry]);
+    const HubShare::Taker taker = share.taker_of(context_, acceptance.position);
+    ++(is_nobodys                           ? counts.called_off
+       : taker == HubShare::Taker::hub      ? counts.for_hub
+       : taker == HubShare::Taker::in_doubt ? counts.in_doubt
+                                            : counts.acceptances[acceptance.entry]);
   }
 }
 
@@ -222,7 +228,8 @@ bool ImportCounts::recount(File& file, uint32_t index, const WholeRow& row) {
     file.closings_seen = (*book)->closings().count();
   file.accepted[id] = {{row.state->clerk, row.state->entered_ms},
                        is_called_off(context_, id),
-                       is_closed(context_, pool::parse_place(id).value())};
+                       is_closed(context_, pool::parse_place(id).value()),
+                       row.state->position};
   return false;
 }
 

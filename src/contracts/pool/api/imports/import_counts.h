@@ -4,6 +4,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include "contracts/pool/api/hub_share.h"
 #include "contracts/pool/api/imports/imports.h"
 #include "contracts/pool/wallet/engine.h"
 
@@ -33,6 +34,8 @@ class ImportCounts {
   struct Counts {
     std::array<size_t, undone + 1> rows{};
     size_t called_off = 0;  // Committed acceptances that nobody is to wire.
+    size_t for_hub = 0;
+    size_t in_doubt = 0;  // Whether they are the hub's.
     // The other committed ones by their clerk and time of entry, which the rows of a slice share.
     std::map<std::pair<std::string, uint64_t>, size_t> acceptances;
     // The numbers of the rows that last stop or resume a line, where it has been switched back
@@ -62,6 +65,7 @@ class ImportCounts {
     std::pair<std::string, uint64_t> entry;  // As in `Counts::acceptances`.
     bool is_called_off = false;
     bool is_closed = false;
+    ledger::Position position = 0;
   };
 
   // Rows are known by the index of their first request.
@@ -88,7 +92,7 @@ class ImportCounts {
   // Returns whether the row has committed, and there is no more to it.
   bool recount(File& file, uint32_t index, const WholeRow& row);
   void follow_closings(File& file) const;
-  void add_acceptances(File& file, Counts& counts) const;
+  void add_acceptances(File& file, const HubShare& share, Counts& counts) const;
   Followed standing_of(const File& file, const WholeRow& row) const;
 
   Context& context_;

@@ -15,7 +15,7 @@ json import_json(const Context& context, const Call& call, const Import& import,
                  const ImportCounts::Counts& counts) {
   using enum ImportCounts::Kind;
   const auto& rows = counts.rows;
-  size_t by_others = counts.called_off;
+  size_t by_others = counts.called_off + counts.for_hub + counts.in_doubt;
   for (const auto& [entry, count] : counts.acceptances) {
     if (who_wires(context, call, entry.first, entry.second) != Wirer::you) by_others += count;
   }
@@ -41,6 +41,7 @@ json import_json(const Context& context, const Call& call, const Import& import,
                {"undone", rows[undone]},
                {"lines_switched_back", counts.switched_back.size()},
                {"accepted_by_others", by_others}});
+  if (counts.for_hub > 0) view["accepted_for_hub"] = counts.for_hub;
   if (!counts.by_retry.empty()) view["tried_again_in"] = to_hex(counts.by_retry.begin()->first);
   return view;
 }

@@ -94,7 +94,8 @@ std::optional<Wiring> why_not_to_wire(const Context& context, const Call& call,
 json result_of(const Context& context, const Call& call, const WholeRow& row) {
   json view = row_json(context, row, "pending");
   if (const auto wiring = why_not_to_wire(context, call, row)) {
-    view["reason"] = {{"code", wiring->is_called_off ? "cancelled" : "accepted_by_another"},
+    const char* code = wiring->by == Wirer::hub ? "wired_by_hub" : "accepted_by_another";
+    view["reason"] = {{"code", wiring->is_called_off ? "cancelled" : code},
                       {"message", wiring->message}};
   }
   return view;

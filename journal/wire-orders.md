@@ -1,0 +1,60 @@
+# Wire orders: giving each payment out once
+
+A bank's team that tried to go live could not connect its payment hub. The wallet told only the clerk who had accepted a payment to wire it, nothing recorded that a wire went, and each wire that came back had to be typed in.
+[The manual](../docs/integrators/payment-hub.md) shows what was built. This entry is about its one hard rule.
+
+**One payment is never given out to be wired twice.** It is *given out* when a clerk is told `wire.by: you`, or when the hub is given a file that has it. The same file again, or the same answer to the same clerk, is no second giving.
+Only an administrator and an approver together can give a payment out again, on their own word that it did not go.
+
+## Why it holds
+
+The ledger commits one acceptance for a payment, or one in each epoch if a recovery loses it. So it is enough that each acceptance has at most one taker, and that nobody takes one that may have had an earlier life.
+
+1. **Clerk or hub.** A store keeps the ranges of positions in which its hub was on. An acceptance in a range is the hub's for good, and any other is its clerk's. A range begins beyond every acceptance whose answer the wallet has given.
+   After a range ends, no clerk is told to wire until the ledger has a mark of that end. Otherwise an image from before the end would give the same acceptance to the hub.
+2. **Which copy.** Only the store that made an acceptance gives it an order that is `ready`. A transaction's salt already said which that is. If the store cannot tell, the order is `unknown`.
+3. **Which file.** An order leaves `ready` in the same write that saves its file, under the hub's own reference. So a retry, a restart or a group's next leader finds that file.
+4. **Which image.** After that write the wallet sends a mark, and the hub sees the file only once the mark is in a certified seal. The marks of one store spend one nullifier in turn, so each has a place in one chain. A store that lacks the file meets that mark before its own can commit, and then counts as restored.
+5. **Tenure.** What a store knows of its orders is whole only while its store id and the ledger's epoch stay the same. When either changes, each order that is `ready`, or in a file that nobody has seen, becomes `unknown`. So does the order of any payment from before the epoch, whenever it is accepted.
+
+The last rule covers a recovery that loses the mark of a file but keeps its acceptance. An image would then find no sign of the file, but it does see the recovery.
+
+## Options
+
+| Question | Tried or weighed | Chosen |
+| --- | --- | --- |
+| Who decides between clerk and hub | A row that is written when the acceptance gets its outcome. But an outcome is not saved until its seal is read, so a crash after `hub on` would make an order of what a clerk had been told to wire | The acceptance's position |
+| When orders are made | A hook on each outcome, which every acceptance would pay for | From the history, when a call needs them. The main job does one more read of the store for each answer about an acceptance |
+| How the hub asks | A cursor, as for events. Two programs, or one that lost its cursor, would each get every file | A reference, as for requests. It is final even if the file is empty, or a delayed call could fill a file that the hub had been told was empty |
+| An order's id | The payment's id, as the study proposed. A recovery changes it, and may give it to another payment. It would also show each bank on the wire's way which transaction of the ledger is this borrower's | A hash of the ledger, both names, the reference, the amount and the number of earlier loans with the same. Every store finds the same one with no table |
+| A number of saves in each transaction, for which format 4 had room | It would make no mark needless, since a file comes after its acceptance | Marks. The field was deleted |
+| Keep orders `ready` at a wallet that ran all through a recovery | It is sound unless a clone ran too, but needs a fact about the process that no store holds | They become `unknown`. A hub that polls leaves few, and one call settles 1,000 |
+| What `wallet accept` exits with | 0 would be kinder. But the manual has always said that 0 means "wire it", so an old script would pay a second time | 4 |
+
+## What the design found in marks
+
+A mark was known by its store's id and a number. Two clones of one disk both draft the same next number, and the loser took the winner's mark for its own, so both would have released a file.
+A store now keeps the salts of the marks that it has drafted, and a mark with its number and another salt shows a restore. That also makes a clone notice a change of clerks at its twin.
+
+## What is left
+
+- **A clerk's `you` after an unannounced image and a recovery together.** If the recovery loses every trace of what the lost store did, and nobody runs `reset-admin --restored`, a clerk can accept the payment again and be told to wire. That is as it was before the hub, and [no store can know it](what-one-disk-cannot-know.md). With the hub on in the image, rule 5 covers it.
+- **A cancellation at another copy** cannot be refused, since that copy has no orders. The order then shows that the money must be recalled.
+
+## Statements
+
+A credit is booked as ordinary paybacks, whose references are a hash of the account, the bank's reference, the direction and the amount. So the ledger takes each once, and a store that has forgotten the entry finds its paybacks by the same hash.
+
+Banks make that harder in three ways, and each ends with a clerk and not with a guess.
+
+| The bank | The wallet |
+| --- | --- |
+| Gives a reference for the entry in one file, and for its transaction in another | Knows an entry by all of its references |
+| Gives two files no reference in common, or a clerk has typed the wire in | Holds a credit whose loan has the same sum for that day from elsewhere |
+| Gives no reference, or one that is unique only within a day | Holds the credit |
+
+We first matched an invoice's number whoever had paid. But numbers are unique only to a borrower, and "1001" in a stranger's text would have paid somebody's loan. So a credit must come from an account that two clerks have agreed on.
+
+Only a debit confirms an order, and a rejection never sends one again by itself. One sample that we tried rejects a transfer with "Instruction ID already exist", which means that the first was paid. For the same reason an order keeps its `InstrId` and UETR until the bank has rejected or returned it, so that the bank's own check for duplicates stays a last defence.
+
+## Tests

@@ -1,0 +1,1 @@
+pledger_part(pool_hub DEPS pledger_pool_api pledger_iso20022 TEST_DEPS pledger_service_testing)

@@ -1,0 +1,178 @@
+#include "contracts/pool/api/hub/invoice_names.h"
+#include "contracts/pool/api/hub/test_hub.h"
+
+namespace pledger::service {
+namespace {
+
+using iso20022::invoice;
+using iso20022::notification;
+using iso20022::statement;
+using iso20022::xml;
+using ::testing::Contains;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using ::testing::Not;
+
+class Credits : public HubStory {
+ protected:
+  std::string owed() {
+    return std::string(bank.get("loans/" + first)["outstanding"]) + " " +
+           std::string(bank.get("loans/" + second)["outstanding"]);
+  }
+  json newest() { return bank.get("bank-entries")["entries"][0]; }
+  Response book(const json& entry, const char* amount, const char* ref, int after = 0) {
+    const json part{{"member", "mill"}, {"amount", amount}, {"details", {{"invoice", ref}}}};
+    Response reply =
+        bank.call("enterer", "POST /v1/bank-entries/" + std::string(entry["id"]) + "/book",
+                  {{"parts", {part}}, {"after_paybacks", after}});
+    alder.loop.run_for(5s);
+    return reply;
+  }
+
+  const std::string first = lend("INV-7");
+  const std::string second = lend("2027/8");
+};
+
+TEST_F(Credits, ACreditPaysTheInvoiceThatItNamesOnce) {
+  TestEntry credit{.amount = "40", .ref = "B1", .text = "Part 1 of invoice 2027/8, thanks"};
+  credit.status = "PDNG";
+  read(notification(credit));
+  EXPECT_THAT(waiting(), ElementsAre("pending"));
+  credit.status = "BOOK";
+  EXPECT_EQ(read(notification(credit))["booked"], 1);
+  credit.refs = xml("AcctSvcrRef", "ONLY-IN-THE-STATEMENT");
+  EXPECT_EQ(read(statement(credit))["repeated"], 1);
+  EXPECT_EQ(owed(), "100.00 60.00");
+  EXPECT_EQ(newest()["status"], "booked");
+  EXPECT_THAT(waiting(), IsEmpty());
+}
+
+TEST_F(Credits, ARestoredWalletBooksNothingAgain) {
+  const BankWallet::Image backup = bank.image();
+  TestEntry credit{.amount = "40", .ref = "B1", .text = "INV-7"};
+  read(notification(credit));
+  bank.restore(backup);
+  bank.approve_accounts();
+  credit.refs = xml("AcctSvcrRef", "ONLY-IN-THE-STATEMENT");
+  EXPECT_EQ(read(statement(credit))["repeated"], 1);
+  EXPECT_EQ(owed(), "60.00 100.00");
+  EXPECT_EQ(newest()["status"], "booked");
+}
+
+TEST_F(Credits, SeveralInvoicesNeedTheirAmountsOrMustBePaidInFull) {
+  read(statement(TestEntry{.amount = "30", .ref = "B1", .text = "INV-7 2027/8"}));
+  read(statement(TestEntry{.amount = "31",
+                           .ref = "B2",
+                           .structured = invoice("INV-7", "10") + invoice("2027/8", "20")}));
+  EXPECT_THAT(waiting(), ElementsAre("ambiguous", "ambiguous"));
+  read(statement(TestEntry{.amount = "30",
+                           .ref = "B3",
+                           .structured = invoice("inv-7", "10") + invoice("2027/8", "20")}));
+  EXPECT_EQ(owed(), "90.00 80.00");
+  read(statement(TestEntry{.amount = "170", .ref = "B4", .text = "INV-7;2027/8"}));
+  EXPECT_EQ(owed(), "0.00 0.00");
+}
+
+TEST_F(Credits, WhateverIsInDoubtWaitsForAClerk) {
+  const std::vector<std::pair<TestEntry, std::string>> cases{
+      {{.amount = "1", .ref = "B1", .text = "INV-9"}, "unknown_invoice"},
+      {{.amount = "1", .ref = "B2", .structured = invoice("INV-7") + invoice("INV-9")},
+       "unknown_invoice"},
+      {{.amount = "1", .ref = "B3", .text = "INV-7", .payer = iso20022::kBanksIban},
+       "unknown_payer"},
+      {{.amount = "1", .ref = "B4", .text = "INV-7", .currency = "EUR"}, "currency"},
+      {{.amount = "1",
+        .ref = "B5",
+        .text = "INV-7",
+        .beside = xml("AmtDtls/InstdAmt", iso20022::money("Amt", "1", "EUR"))},
+       "currency"},
+      {{.amount = "1", .ref = "B6", .text = "INV-7", .beside = xml("RvslInd", "true")}, "reversal"},
+      {{.amount = "1", .ref = "NONREF", .text = "INV-7"}, "no_reference"},
+      {{.amount = "1.005", .ref = "B7", .text = "INV-7"}, "not_bookable"},
+      {{.amount = "1", .ref = "B8", .text = "INV-7", .date = "2027-01-14"}, "too_early"},
+      {{.amount = "1", .ref = "B9", .text = "INV-7", .date = "2027-01-16"}, "not_bookable"},
+      {{.amount = "1", .ref = "B11", .text = "INV-7", .way = "DBIT"}, "unknown_order"}};
+  std::string entries;
+  std::vector<std::string> reasons;
+  for (const auto& [entry, reason] : cases) {
+    entries += entry;
+    reasons.push_back(reason);
+  }
+  EXPECT_EQ(read(statement(entries))["waiting"], cases.size());
+  EXPECT_EQ(read(statement(entries))["repeated"], cases.size());
+  read(statement(TestEntry{.amount = "1", .ref = "B12", .text = "INV-7"}, "S2",
+                 iso20022::kMillsIban));
+  reasons.emplace_back("other_account");
+  EXPECT_EQ(waiting(), reasons);
+  EXPECT_EQ(owed(), "100.00 100.00");
+}
+
+TEST_F(Credits, ASurplusNeverSpillsOntoAnotherInvoice) {
+  read(statement(std::string(TestEntry{.amount = "60", .ref = "B1", .text = "INV-7"}) +
+                 std::string(TestEntry{.amount = "50", .ref = "B2", .text = "INV-7"})));
+  EXPECT_EQ(owed(), "0.00 100.00");
+  EXPECT_EQ(newest()["paybacks"][0]["details"]["surplus"], "10.00");
+  EXPECT_EQ(newest()["status"], "booked");
+  read(statement(TestEntry{.amount = "1", .ref = "B3", .text = "INV-7"}));
+  EXPECT_THAT(waiting(), ElementsAre("settled"));
+}
+
+TEST_F(Credits, WhatMayBeTheSameWireWaitsAndWhatOneFileListsTwiceDoesNot) {
+  const auto credit = [](const char* ref, const char* amount = "10") -> std::string {
+    return TestEntry{.amount = amount, .ref = ref, .text = "INV-7"};
+  };
+  read(notification(credit("B1") + credit("B2")));
+  EXPECT_EQ(owed(), "80.00 100.00");
+  const json typed{{"operation", "pay"},
+                   {"ref", "WIRE-88"},
+                   {"counterparty", "mill"},
+                   {"details", {{"wired", "5"}, {"invoice", "INV-7"}}}};
+  ASSERT_EQ(bank.call("enterer", "POST /v1/requests", typed).status, 202);
+  read(statement(credit("ANOTHER-NAME") + credit("B3", "5")));
+  read(statement(TestEntry{.amount = "10", .ref = "B1", .text = "INV-7", .date = "2027-01-14"},
+                 "S2"));
+  EXPECT_THAT(waiting(), ElementsAre("maybe_a_repeat", "maybe_a_repeat", "maybe_a_repeat"));
+  EXPECT_EQ(owed(), "75.00 100.00");
+}
+
+TEST_F(Credits, AClerkBooksEachPartOnceAndNoMoreThanCame) {
+  read(statement(TestEntry{.amount = "50", .ref = "B1", .text = "no idea"}));
+  const json entry = newest();
+  EXPECT_EQ(book(entry, "30", "INV-7").status, 200);
+  EXPECT_EQ(book(entry, "30", "INV-7").status, 200);
+  EXPECT_EQ(book(entry, "20", "2027/8").code(), "conflict");
+  EXPECT_EQ(book(entry, "21", "2027/8", 1).code(), "bad_amount");
+  EXPECT_THAT(waiting(), ElementsAre("rest"));
+  EXPECT_EQ(book(entry, "20", "2027/8", 1).status, 200);
+  EXPECT_EQ(owed(), "70.00 80.00");
+  EXPECT_THAT(waiting(), IsEmpty());
+
+  const json reversal{{"operation", "reverse"}, {"ref", std::string(entry["id"]) + "-2"}};
+  ASSERT_EQ(bank.call("enterer", "POST /v1/requests?wait=30", reversal).json()["status"],
+            "committed");
+  EXPECT_THAT(waiting(), ElementsAre("payback_failed"));
+  EXPECT_EQ(bank.call("enterer", "POST /v1/bank-entries/dismiss", {{"ids", {entry["id"]}}}).status,
+            200);
+  EXPECT_THAT(waiting(), IsEmpty());
+}
+
+TEST_F(Credits, APaybackNeedsTheSameApprovalAsAnyOther) {
+  ASSERT_EQ(bank.with_consent("PUT /v1/policy", {{"approval_above", "10"}}).status, 200);
+  read(statement(TestEntry{.amount = "50", .ref = "B1", .text = "INV-7"}));
+  EXPECT_EQ(newest()["paybacks"][0]["status"], "awaiting_approval");
+  EXPECT_EQ(newest()["status"], "booking");
+}
+
+TEST(InvoiceNames, AreWholeWordsAndNeverAStrayDigit) {
+  using hub::possible_refs;
+  EXPECT_THAT(possible_refs({"Paying (inv-7)."}), Contains("INV-7"));
+  EXPECT_THAT(possible_refs({"/INV/A1234/ROC/55"}), Contains("A1234"));
+  EXPECT_THAT(possible_refs({"for EXP 2027 15 only"}), Contains("EXP 2027 15"));
+  EXPECT_THAT(possible_refs({"Invoice 15"}), Contains("15"));
+  EXPECT_THAT(possible_refs({"paying INV-1", "23"}), Contains("INV-123"));
+  EXPECT_THAT(possible_refs({"part 1 of INV-9"}), Not(Contains("1")));
+  EXPECT_THAT(possible_refs({"INV-70"}), Not(Contains("INV-7")));
+}
+
+}  // namespace
+}  // namespace pledger::service

@@ -1,0 +1,190 @@
+// Giving orders to the hub. A file is saved first, then a mark commits, and only then does the hub
+// see the file. So any store that lacks the file finds out from the ledger that it is out of date.
+#include "contracts/pool/api/hub/views.h"
+#include "contracts/pool/api/plugin.h"
+#include "crypto/hash.h"
+#include "crypto/random.h"
+#include "iso20022/credit_transfer.h"
+#include "notes/ref.h"
+#include "wallet/sync/ledger_clock.h"
+
+namespace pledger::hub {
+namespace {
+
+constexpr std::string_view kXmlTable = "hub_file_texts.1";  // By the hub's reference.
+// The references under which there was nothing to take. A call that was delayed must not take
+// orders under one, once the hub has been told that it has none.
+constexpr std::string_view kEmptyTable = "hub_empty_files.1";
+
+constexpr std::array kFileStages{"unmarked", "given", "withheld"};
+
+json file_json(const Hub& /*hub*/, const WireFile& file) {
+  return {{"ref", file.id},
+          {"status", kFileStages.at(static_cast<size_t>(file.stage))},
+          {"message_id", text_or_null(file.message_id)},
+          {"taken_by", file.clerk},
+          {"taken_at", service::time_text(file.taken_ms)},
+          {"count", file.orders.size()},
+          {"total", to_string(file.total)}};
+}
+
+Result<std::vector<Order>> orders_to_take(const Hub& hub) {
+  std::vector<Order> taken;
+  notes::Amount total;
+  for (uint64_t after = 0;;) {
+    auto some = hub.orders.table().oldest(OrderStage::ready, after, kMostAtOnce);
+    PLEDGER_TRY(some);
+    if (some->empty()) return taken;
+    after = some->back().number;
+    for (Order& order : *some) {
+      if (hub.accounts.payee_of(order.borrower) == nullptr) continue;  // It is the cheapest test.
+      const auto obstacle = hub.obstacle_to(order);
+      PLEDGER_TRY(obstacle);
+      if (*obstacle) continue;
+      if (taken.size() == kMostAtOnce || !in_range(total += order.amount)) return taken;
+      taken.push_back(std::move(order));
+    }
+  }
+}
+
+// An acceptance may name a day ahead. Otherwise the money goes today, by its line's calendar.
+pool::Date day_to_wire(const Hub& hub, const Order& order) {
+  const pool::Payment payment =
+      hub.payment_of(order).value_or(std::nullopt).value_or(pool::Payment());
+  const auto terms = pool::unpack_details(payment.details).value().terms;
+  const pool::Date today =
+      date_at(hub.context.wallet.clock().now_ms(), terms.value_or(pool::LineTerms()).offset);
+  return std::max(today, order.value_date.value_or(today));
+}
+
+void put_in_file(Hub& hub, std::vector<Order> orders, WireFile& file) {
+  file.message_id = short_id("PF", crypto::random<Digest<struct FileTag>>().bytes);
+  std::map<pool::Date, iso20022::Batch> batches;
+  for (Order& order : orders) {
+    const pool::Date day = day_to_wire(hub, order);
+    iso20022::Batch& batch = batches[day];
+    if (batch.id.empty())
+      batch = {fmt::format("{}-{}", file.message_id, batches.size()), to_string(day), {}};
+    order.file = file.id;
+    order.batch = batch.id;
+    order.account = *hub.accounts.payee_of(order.borrower);
+    batch.transfers.push_back(
+        {order.instruction_id(), order.id, order.uetr(), order.amount, *order.account, order.ref});
+    hub.orders.move(order, OrderStage::sent, "");
+    file.orders.push_back(order.id);
+    file.total += order.amount;
+  }
+  iso20022::Initiation initiation{
+      file.message_id, file.taken_ms, hub.state().own_accounts.at(0), {}};
+  for (auto& [day, batch] : batches) initiation.batches.push_back(std::move(batch));
+  wallet::Store& store = hub.context.wallet.store();
+  store.put(kXmlTable, encode(file.id), encode(write_initiation(initiation)));
+  hub.note_message(file);
+  hub.files.put(file, file.stage);
+  hub.context.marks.want();
+}
+
+Result<std::optional<WireFile>> find_file(const Hub& hub, const std::string& ref) {
+  auto file = hub.files.find(ref);
+  return !file || *file ? file
+                        : hub.context.wallet.store().get_as<WireFile>(kEmptyTable, encode(ref));
+}
+
+Result<> give(Hub& hub, const Call::Ptr& call, const WireFile& file) {
+  if (file.clerk != call->clerk.name) {
+    return fail("conflict", file.clerk + " took the file with this reference, and wires it");
+  }
+  if (file.stage == WireFile::Stage::withheld) {
+    return fail("undone",
+                "the wallet was restored, or the ledger recovered, while this file was being made. "
+                "Its orders wait for an administrator. Go on with a new reference");
+  }
+  PLEDGER_TRY(check_not_removed(hub.context, *call));
+  const auto xml = hub.context.wallet.store().get_as<std::string>(kXmlTable, encode(file.id));
+  PLEDGER_TRY(xml);
+  json reply = file_json(hub, file);
+  reply["orders"] = file.orders;
+  reply["xml"] = text_or_null(xml->value_or(""));
+  hub.context.reply_when_durable(call, std::move(reply));
+  return {};
+}
+
+Result<> give_if_marked(Hub& hub, const Call::Ptr& call, const std::string& ref, bool is_marked) {
+  PLEDGER_TRY(hub.heed_tenure());
+  auto file = hub.files.find(ref);
+  PLEDGER_TRY(file);
+  WireFile& found = file->value();
+  if (found.stage == WireFile::Stage::unmarked && !is_marked) {
+    return fail(
+        "catching_up",
+        "the file is saved, and leaves once the ledger has a mark of it: send the call again");
+  }
+  if (found.stage == WireFile::Stage::unmarked)
+    hub.files.put(found, std::exchange(found.stage, WireFile::Stage::given));
+  return give(hub, call, found);
+}
+
+Result<> answer_with(Hub& hub, const Call::Ptr& call, const WireFile& file) {
+  constexpr std::chrono::seconds kPatience{20};
+  if (file.stage != WireFile::Stage::unmarked || file.clerk != call->clerk.name)
+    return give(hub, call, file);
+  hub.context.marks.when_recorded(
+      kPatience, hub.context.lifetime.guard([&hub, call, ref = file.id](bool is_marked) {
+        if (const Result<> given = give_if_marked(hub, call, ref, is_marked); !given)
+          call->send_error(given.error());
+      }));
+  return {};
+}
+
+// Another copy of the wallet may have cancelled an acceptance, so it takes only on fresh books.
+Result<> take_on_fresh_books(Hub& hub, const Call::Ptr& call, const std::string& ref) {
+  Context& context = hub.context;
+  const auto known = find_file(hub, ref);
+  PLEDGER_TRY(known);
+  if (*known) return answer_with(hub, call, **known);
+  PLEDGER_TRY(context.restore.check_confirmed());
+  PLEDGER_TRY(context.wallet.losses().check_confirmed());
+  PLEDGER_TRY(check_fresh(context, *call));
+  PLEDGER_TRY(context.wallet.follower().check_key());
+  PLEDGER_TRY(context.wallet.clock().check_is_sure());
+  PLEDGER_TRY(check_not_removed(context, *call));
+  auto orders = orders_to_take(hub);
+  PLEDGER_TRY(orders);
+  WireFile file{.id = ref, .clerk = call->clerk.name, .taken_ms = context.wallet.clock().now_ms()};
+  if (orders->empty()) {
+    file.stage = WireFile::Stage::given;
+    context.wallet.store().put(kEmptyTable, encode(ref), encode(file));
+  } else {
+    put_in_file(hub, std::move(*orders), file);
+  }
+  return answer_with(hub, call, file);
+}
+
+Result<> take_file(Context& context, const Call::Ptr& call) {
+  Input body = body_of(*call);
+  const Result<std::string> ref = notes::normalise_ref(body.text("ref")).map(notes::plain_ref);
+  PLEDGER_TRY(body.check());
+  PLEDGER_TRY(ref);
+  const Result<Hub*> hub = hub_of(context);
+  PLEDGER_TRY(hub);
+  PLEDGER_TRY((*hub)->check_was_set_up());
+  context.fresh_books.await(call, [hub = *hub, call, ref = *ref] {
+    hub->when_up_to_date(call, [=] { return take_on_fresh_books(*hub, call, ref); });
+  });
+  return {};
+}
+
+Result<> list_files(Hub& hub, const Call::Ptr& call) {
+  Input query = query_of(*call);
+  return reply_with_page(hub, call, query, "files", hub.files, kFileStages, file_json);
+}
+
+}  // namespace
+
+service::Routes file_routes() {
+  using service::Role;
+  return {service::with_query({"GET", "/v1/wire-files", Role::view, with_hub<list_files>}),
+          service::repeatable({"POST", "/v1/wire-files", Role::settle, take_file})};
+}
+
+}  // namespace pledger::hub

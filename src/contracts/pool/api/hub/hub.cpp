@@ -1,0 +1,203 @@
+#include "contracts/pool/api/hub/hub.h"
+
+#include "contracts/list.h"
+#include "contracts/pool/api/hub/paybacks.h"
+#include "contracts/pool/api/plugin.h"
+#include "contracts/pool/api/wiring.h"
+
+namespace pledger::hub {
+namespace {
+
+constexpr std::string_view kStateTable = "hub_state.1";  // One row, with no key.
+constexpr std::string_view kMessagesTable = "hub_files_by_message.1";
+
+class HubPlugin final : public service::Plugin {
+ public:
+  Result<> open(Context& context) override {
+    context_ = &context;
+    return {};
+  }
+
+  service::Routes routes() const override {
+    service::Routes all;
+    for (const auto group :
+         {account_routes, entry_routes, file_routes, order_routes, setting_routes})
+      std::ranges::move(group(), std::back_inserter(all));
+    return all;
+  }
+
+  // Or else an administrator could make both of the clerks who change an account.
+  Result<bool> has_safeguard(const Context& context) const override {
+    return service::HubShare::load(context.wallet.store()).map(&service::HubShare::is_on);
+  }
+
+  void on_outcome(const wallet::RequestState& state) override {
+    if (state.request.operation != to_wallet(pool::Operation::reverse)) return;
+    // If the store fails, the entry's view still shows the reversal.
+    if (const auto id = entry_of_payback(state.request.ref))
+      (void)hub().and_then([&](Hub* loaded) { return look_again_at(*loaded, *id); });
+  }
+
+  Result<Hub*> hub() {
+    if (hub_) return hub_.get();
+    auto fresh = std::make_unique<Hub>(*context_);
+    PLEDGER_TRY(fresh->load());
+    return (hub_ = std::move(fresh)).get();
+  }
+
+ private:
+  Context* context_ = nullptr;
+  std::unique_ptr<Hub> hub_;
+};
+
+}  // namespace
+
+Hub::Hub(Context& context)
+    : context(context),
+      accounts(context.wallet.store()),
+      orders(context.wallet.store()),
+      files(context.wallet.store(), "hub_files"),
+      entries(context.wallet.store(), "hub_entries") {}
+
+Result<> Hub::load() {
+  const wallet::Store& store = context.wallet.store();
+  PLEDGER_TRY(store.get_as<State>(kStateTable, {}).map([this](const std::optional<State>& saved) {
+    state_ = saved.value_or(State());
+  }));
+  PLEDGER_TRY(service::HubShare::load(store).map([this](const auto& saved) { share_ = saved; }));
+  PLEDGER_TRY(accounts.load());
+  PLEDGER_TRY(orders.load());
+  PLEDGER_TRY(files.load());
+  return entries.load();
+}
+
+// No clerk can have heard of an acceptance at this position or beyond.
+ledger::Position Hub::next_acceptance() const {
+  ledger::Position next = context.wallet.follower().head()->header.end;
+  for (const wallet::SharedRecord& record : context.wallet.unsealed()) {
+    if (record->state().outcome) next = std::max(next, record->state().position + 1);
+  }
+  return share_.periods.empty()
+             ? next
+             : std::max(next, share_.periods.back().end.value_or(share_.periods.back().first));
+}
+
+void Hub::switch_on(std::vector<Account> own_accounts, std::optional<uint64_t> doubts_since_ms) {
+  if (!share_.is_on()) share_.periods.push_back({next_acceptance()});
+  share_.save(context.wallet.store());
+  state_.own_accounts = std::move(own_accounts);
+  if (doubts_since_ms && *doubts_since_ms < state_.doubts_since_ms) {
+    state_.doubts_since_ms = *doubts_since_ms;
+    state_.next_sequences = {};
+  }
+  save_state();
+}
+
+void Hub::switch_off() {
+  if (!share_.is_on()) return;
+  share_.periods.back().end = next_acceptance();
+  share_.mark_of_end = context.marks.want();
+  share_.save(context.wallet.store());
+}
+
+Result<> Hub::check_is_a_banks() const {
+  if (context.wallet.follower().self()->role == notes::Role::bank) return {};
+  return fail("not_allowed", "only a bank has a payment hub");
+}
+
+Result<> Hub::check_was_set_up() const {
+  PLEDGER_TRY(check_is_a_banks());
+  if (!share_.periods.empty()) return {};
+  return fail("not_allowed", "this bank has no payment hub yet: ask an administrator to set it up");
+}
+
+void Hub::note_message(const WireFile& file) {
+  context.wallet.store().put(kMessagesTable, encode(file.message_id), encode(file.id));
+}
+
+Result<std::optional<WireFile>> Hub::file_of_message(const std::string& message_id) const {
+  const auto ref = context.wallet.store().get_as<std::string>(kMessagesTable, encode(message_id));
+  PLEDGER_TRY(ref);
+  return *ref ? files.find(**ref) : std::nullopt;
+}
+
+Tenure Hub::present_tenure() const {
+  return {context.marks.store_id(),
+          ledger::epoch_start_of(context.wallet.follower().head()->fields).epoch};
+}
+
+Result<> Hub::heed_tenure() {
+  PLEDGER_TRY(check_caught_up(context));
+  if (!context.wallet.knows_its_losses())
+    return fail("catching_up", "the wallet is finding out what a recovery has lost: try again");
+  const Tenure now = present_tenure();
+  if (state_.tenure == now) return {};
+  const bool is_restored = state_.tenure.store != now.store;
+  PLEDGER_TRY(doubt_orders(is_restored ? "The wallet was restored" : "The ledger was recovered"));
+  if (is_restored) accounts.doubt_all();
+  if (state_.tenure.epoch != now.epoch) state_.next_sequences = {};  // Entries may have moved.
+  state_.tenure = now;
+  save_state();
+  return {};
+}
+
+Result<> Hub::doubt_orders(const std::string& cause) {
+  const std::string why = cause + ", so it cannot tell whether the hub was given this order.";
+  auto doubtful = orders.table().oldest(OrderStage::ready, 0, UINT32_MAX);
+  auto unmarked = files.oldest(WireFile::Stage::unmarked, 0, UINT32_MAX);
+  PLEDGER_TRY(doubtful);
+  PLEDGER_TRY(unmarked);
+  for (const WireFile& file : *unmarked) {
+    for (const std::string& id : file.orders) {
+      const auto order = orders.find(id);
+      PLEDGER_TRY(order);
+      if ((*order)->stage == OrderStage::sent && (*order)->file == file.id)
+        doubtful->push_back(**order);
+    }
+  }
+  for (Order& order : *doubtful) orders.move(order, OrderStage::unknown, why);
+  for (WireFile& file : *unmarked)
+    files.put(file, std::exchange(file.stage, WireFile::Stage::withheld));
+  return {};
+}
+
+Result<std::optional<pool::Payment>> Hub::payment_of(const Order& order) const {
+  const auto members = context.wallet.follower().head()->registry().members();
+  const auto& payments = service::engine_of(context).book().payments();
+  return payments.find(order.payment).map([&](const std::optional<pool::Payment>& found) {
+    const bool stands = found && found->is_received && found->ref == order.ref &&
+                        found->amount == order.amount &&
+                        members.at(found->line.borrower).name == order.borrower &&
+                        (found->status == pool::PaymentStatus::accepted || found->cancelled_ms);
+    return stands ? found : std::nullopt;
+  });
+}
+
+Result<std::optional<Error>> Hub::obstacle_to(const Order& order) const {
+  const auto payment = payment_of(order);
+  PLEDGER_TRY(payment);
+  if (!*payment) return Error{"lost", "A recovery lost its acceptance, which has not come back."};
+  if (service::is_called_off(context, to_string(order.payment)))
+    return Error{"called_off", "Its acceptance is cancelled, or a clerk has asked for that."};
+  PLEDGER_TRY(service::engine_of(context).lending().loans_of({true, (*payment)->line.borrower}));
+  if (service::is_closed(context, order.payment))
+    return Error{"closed", "Its loan has been repaid or written off."};
+  if (accounts.payee_of(order.borrower) == nullptr)
+    return Error{"no_account", "Its borrower has no account that two clerks have agreed on."};
+  return std::nullopt;
+}
+
+void Hub::save_state() { context.wallet.store().put(kStateTable, {}, encode(state_)); }
+
+Result<Hub*> hub_of(Context& context) {
+  PLEDGER_TRY(check_caught_up(context));
+  if (context.wallet.follower().self() == nullptr)
+    return fail("not_a_member", "no member of this ledger has this wallet's seed");
+  return context.plugins.get<HubPlugin>().hub();
+}
+
+}  // namespace pledger::hub
+
+std::unique_ptr<pledger::service::Plugin> pledger::pool::make_hub_plugin() {
+  return std::make_unique<hub::HubPlugin>();
+}

@@ -1,0 +1,251 @@
+#include "contracts/pool/api/hub/matching.h"
+
+#include <fmt/format.h>
+
+#include "contracts/pool/api/plugin.h"
+#include "crypto/hash.h"
+#include "iso20022/credit_transfer.h"
+
+namespace pledger::hub {
+namespace {
+
+using iso20022::Movement;
+
+constexpr std::string_view kAliasesTable = "hub_entry_aliases.1";
+
+std::string entry_id(const auto&... values) {
+  return short_id(kEntryPrefix,
+                  crypto::hash<std::array<uint8_t, 32>>("pledger.hub.entry", values...));
+}
+
+// What keeps any movement from being matched.
+std::optional<Error> fault_of(const Movement& movement, std::span<const Account> own) {
+  const auto is_it = [&](const Account& one) { return is_account(one, movement.account, ""); };
+  if (std::ranges::none_of(own, is_it))
+    return Error{"other_account", "It is on an account that is not among the hub's."};
+  if (!movement.is_booked) return Error{"pending", "The bank has not booked it yet."};
+  return std::nullopt;
+}
+
+std::optional<Error> fault_in_amount(const Movement& movement) {
+  if (movement.money.currency != iso20022::kCurrency)
+    return Error{"currency", "It is in " + movement.money.currency + "."};
+  if (!movement.instructed_currency.empty())
+    return Error{"currency", "It was sent in " + movement.instructed_currency + "."};
+  if (amount_of(movement.money).value_or(notes::Amount()) == notes::Amount())
+    return Error{"not_bookable", "Its amount is zero, too large, or not in whole cents."};
+  return std::nullopt;
+}
+
+}  // namespace
+
+Result<bool> Matching::advance() {
+  PLEDGER_TRY(hub_.heed_tenure());
+  PLEDGER_TRY(hub_.context.restore.check_confirmed());
+  PLEDGER_TRY(hub_.context.wallet.losses().check_confirmed());
+  if (const auto failure = hub_.context.wallet.store().failure()) return fail(*failure);
+  const size_t movements = file_.movements.size();
+  const size_t all = movements + file_.statuses.size();
+  for (const size_t end = std::min(all, next_ + Slicer::kRows); next_ < end; ++next_) {
+    PLEDGER_TRY(next_ < movements ? take(file_.movements[next_])
+                                  : take(file_.statuses[next_ - movements]));
+  }
+  return next_ < all;
+}
+
+// An entry keeps its id from a notification to a statement, and from pending to booked.
+Matching::Identity Matching::identify(const Movement& movement) {
+  const std::string kind =
+      entry_id(movement.account, movement.is_credit, movement.is_reversal, movement.money);
+  Identity identity;
+  for (const std::string& ref : movement.bank_refs) identity.ids.push_back(entry_id(kind, ref));
+  if (!movement.ids.uetr.empty()) identity.ids.push_back(entry_id(kind, movement.ids.uetr));
+  if (identity.ids.empty()) {
+    identity = {{entry_id(kind, movement.statement, movement.date, movement.ids.end_to_end,
+                          movement.party_account, movement.remittance)},
+                Error{"no_reference",
+                      "The bank gives it no reference, so the wallet cannot tell it "
+                      "from a repeat."}};
+  }
+  const uint32_t earlier =
+      occurrences_[entry_id(identity.ids.front(), movement.statement, movement.is_booked)]++;
+  if (earlier == 0) return identity;
+  for (std::string& id : identity.ids) id = entry_id(id, earlier);
+  if (!identity.doubt)
+    identity.doubt = {"maybe_a_repeat", "Its statement has another entry with the same reference."};
+  return identity;
+}
+
+// A restored store may lack the entry, and then has only its paybacks from the ledger.
+Result<std::optional<BankEntry>> Matching::find_known(const Identity& identity,
+                                                      const Movement& movement) {
+  for (const std::string& id : identity.ids) {
+    auto entry = hub_.entries.find(id);
+    if (!entry || *entry) return entry;
+    const auto alias = hub_.context.wallet.store().get_as<std::string>(kAliasesTable, encode(id));
+    PLEDGER_TRY(alias);
+    if (*alias) return hub_.entries.find(**alias);
+  }
+  for (const std::string& id : movement.is_credit ? identity.ids : std::vector<std::string>()) {
+    const auto paybacks = paybacks_of(hub_.context, id);
+    PLEDGER_TRY(paybacks);
+    if (paybacks->all.empty()) continue;
+    const wallet::Request& first = paybacks->all.front().request;
+    Movement as_booked = movement;
+    if (const auto day = pool::unpack_details(first.details).value().value_date)
+      as_booked.date = to_string(*day);
+    BankEntry entry{.id = id,
+                    .what = std::move(as_booked),
+                    .read_ms = hub_.context.loop.unix_time_ms(),
+                    .borrower = service::engine_of(hub_.context).name_of(first.to.value())};
+    follow_paybacks(hub_, entry, *paybacks);
+    return entry;
+  }
+  return std::nullopt;
+}
+
+Result<> Matching::take(const Movement& movement) {
+  Identity identity = identify(movement);
+  auto known = find_known(identity, movement);
+  PLEDGER_TRY(known);
+  // Some banks' references are unique only within a day.
+  if (const Movement* before = *known ? (*known)->movement() : nullptr;
+      before && before->is_booked && movement.is_booked && before->date != movement.date) {
+    for (std::string& id : identity.ids) id = entry_id(id, movement.date);
+    identity.doubt = {
+        "maybe_a_repeat",
+        "The bank gave the same reference and amount to an entry of " + before->date + "."};
+    known = find_known(identity, movement);
+    PLEDGER_TRY(known);
+  }
+  BankEntry entry = known->value_or(BankEntry{.id = identity.ids.front()});
+  credits_.note_listed(entry.id);
+  for (const std::string& id : identity.ids) {
+    if (id != entry.id)
+      hub_.context.wallet.store().put(kAliasesTable, encode(id), encode(entry.id));
+  }
+  // The orders or the hub's accounts may have changed since. Any other credit is a clerk's by now.
+  const bool may_match_now =
+      entry.stage == EntryStage::waiting &&
+      (entry.reason.code == "other_account" || (!movement.is_credit && entry.order.empty()));
+  const bool is_news = !*known || (movement.is_booked && !entry.movement()->is_booked);
+  if (!is_news && !(may_match_now && movement.is_booked)) {
+    ++counts_.repeated;
+    return {};
+  }
+  const EntryStage was = entry.stage;
+  entry = {entry.id, EntryStage::waiting, entry.number, movement, hub_.context.loop.unix_time_ms()};
+  const Result<Verdict> verdict = match(entry, identity.doubt);
+  PLEDGER_TRY(verdict);
+  entry.reason = verdict->value_or(Error());
+  ++(!*verdict ? (movement.is_credit ? counts_.booked : counts_.confirmed)
+     : is_news ? counts_.waiting
+               : counts_.repeated);
+  hub_.entries.put(entry, was);
+  return {};
+}
+
+Result<Matching::Verdict> Matching::match(BankEntry& entry, const Verdict& doubt) {
+  const Movement& movement = *entry.movement();
+  if (auto fault = fault_of(movement, hub_.state().own_accounts)) return fault;
+  auto orders = orders_named(movement.ids, /*is_whole_file=*/false);
+  PLEDGER_TRY(orders);
+  if (orders->size() == 1) entry.order = orders->front().id;
+  // A borrower may quote an order's id when it pays back, so only the bank's word makes a return.
+  if (movement.is_reversal && movement.is_credit && orders->size() == 1)
+    return match_return(entry, orders->front());
+  if (movement.is_reversal) {
+    return Error{"reversal",
+                 movement.is_credit
+                     ? "It reverses or returns a debit, and names no wire order."
+                     : "It takes back a credit. If that was booked, reverse its payback."};
+  }
+  if (!movement.is_credit) return match_debit(entry, std::move(*orders));
+  if (auto fault = fault_in_amount(movement)) return fault;
+  if (!orders->empty())
+    return Error{"returned", "It has the id of a wire order, so it may be that wire coming back."};
+  if (movement.is_lump) return Error{"lump", "It is the sum of several transfers."};
+  return doubt ? doubt : match_credit(entry);
+}
+
+Result<Matching::Verdict> Matching::match_return(BankEntry& entry, Order& order) {
+  if (order.stage != OrderStage::cancelled &&
+      may_be_present_attempt(order, entry.movement()->ids)) {
+    order.setback = Setback::returned;
+    hub_.orders.move(order, OrderStage::unknown,
+                     fmt::format("The statement's entry {} says that {} {} came back.", entry.id,
+                                 entry.movement()->money.amount, entry.movement()->money.currency));
+  }
+  return Error{"returned", "It returns the wire " + order.id + ", which an administrator settles."};
+}
+
+// Money has gone under the orders' ids, so even in doubt none of them may go out again.
+Result<Matching::Verdict> Matching::match_debit(BankEntry& entry, std::vector<Order> orders) {
+  const Movement& debit = *entry.movement();
+  if (orders.empty()) return Error{"unknown_order", "It names no wire order of this wallet."};
+  notes::Amount sum;
+  Verdict verdict = fault_in_amount(debit);
+  for (const Order& order : orders) {
+    sum += order.amount;
+    if (order.stage == OrderStage::cancelled)
+      verdict = {"called_off",
+                 "The acceptance of " + order.id + " was cancelled: recall the money."};
+    if (!order.debit.empty() && order.debit != entry.id) {
+      verdict = {"second_debit", fmt::format("The entry {} has already confirmed {}. Ask the bank "
+                                             "whether it went twice.",
+                                             order.debit, order.id)};
+    }
+  }
+  if (!verdict && sum != amount_of(debit.money))
+    verdict = {"other_amount", "What it names was for " + to_string(sum) + "."};
+  for (Order& order : orders) {
+    if (verdict && (order.stage == OrderStage::ready || order.stage == OrderStage::rejected)) {
+      hub_.orders.move(order, OrderStage::unknown, "The debit " + entry.id + " names it.");
+    } else if (!verdict && may_be_present_attempt(order, debit.ids)) {
+      order.debit = entry.id;
+      order.setback == Setback::returned ? hub_.orders.save(order)
+                                         : hub_.orders.move(order, OrderStage::confirmed, "");
+    } else if (!verdict) {
+      verdict = {"earlier_attempt", "It may be of an earlier attempt at " + order.id + "."};
+      if (order.stage == OrderStage::ready)
+        hub_.orders.move(order, OrderStage::unknown, "The debit " + entry.id + " names it.");
+    }
+  }
+  if (!verdict) entry.stage = EntryStage::matched;
+  return verdict;
+}
+
+Result<Matching::Verdict> Matching::match_credit(BankEntry& entry) {
+  const Result<Credits::Reading> reading = credits_.read(entry);
+  PLEDGER_TRY(reading);
+  if (const Error* reason = std::get_if<Error>(&*reading)) return *reason;
+  const auto& paybacks = std::get<std::vector<wallet::Request>>(*reading);
+  PLEDGER_TRY(enter_paybacks(hub_.context, *call_, paybacks));
+  for (const wallet::Request& payback : paybacks) credits_.note_entered(payback);
+  entry.stage = EntryStage::booking;
+  return std::nullopt;
+}
+
+Result<std::vector<Order>> Matching::orders_named(const iso20022::SendersIds& ids,
+                                                  bool is_whole_file) const {
+  std::vector<Order> orders;
+  if (!ids.end_to_end.empty() || !ids.instruction.empty() || !ids.uetr.empty()) {
+    return hub_.orders.find_transfer(ids.end_to_end, ids.instruction).map([&](auto&& found) {
+      if (found) orders.push_back(std::move(*found));
+      return orders;
+    });
+  }
+  const std::string message =
+      is_whole_file ? ids.message : ids.batch.substr(0, ids.batch.rfind('-'));
+  const auto file = message.empty() ? std::nullopt : hub_.file_of_message(message);
+  PLEDGER_TRY(file);
+  for (const std::string& id : *file ? (*file)->orders : std::vector<std::string>()) {
+    auto order = hub_.orders.find(id);
+    PLEDGER_TRY(order);
+    if ((*order)->file == (*file)->id && (is_whole_file || (*order)->batch == ids.batch))
+      orders.push_back(std::move(**order));
+  }
+  return orders;
+}
+
+}  // namespace pledger::hub

@@ -1,0 +1,64 @@
+// Applies a bank's file: debits confirm orders, credits become paybacks, and statuses reject
+// orders. What it has seen before changes nothing, so a file may be sent any number of times, and
+// again after a failure midway.
+#pragma once
+
+#include "contracts/pool/api/hub/credits.h"
+
+namespace pledger::hub {
+
+class Matching {
+ public:
+  // Each of the file's movements and statuses is counted in one of these.
+  struct Counts {
+    size_t repeated = 0;
+    size_t confirmed = 0;
+    size_t booked = 0;
+    size_t rejected = 0;
+    size_t noted = 0;
+    size_t waiting = 0;
+  };
+
+  Matching(Hub& hub, Call::Ptr call, iso20022::BankFile file)
+      : hub_(hub), call_(std::move(call)), file_(std::move(file)), credits_(hub) {}
+
+  // Does a slice of the work, and gives whether any is left.
+  Result<bool> advance();
+
+  const iso20022::BankFile& file() const { return file_; }
+  const Counts& counts() const { return counts_; }
+
+ private:
+  struct Identity {
+    std::vector<std::string> ids;  // The first is its own, unless it is known by another.
+    std::optional<Error> doubt{};  // It may be an entry that the wallet has under another.
+  };
+  // An error with one of these is no failure, but what a clerk must know.
+  using Verdict = std::optional<Error>;
+
+  Identity identify(const iso20022::Movement& movement);
+  Result<std::optional<BankEntry>> find_known(const Identity& identity,
+                                              const iso20022::Movement& movement);
+  Result<> take(const iso20022::Movement& movement);
+  Result<Verdict> match(BankEntry& entry, const Verdict& doubt);
+  Result<Verdict> match_return(BankEntry& entry, Order& order);
+  Result<Verdict> match_debit(BankEntry& entry, std::vector<Order> orders);
+  Result<Verdict> match_credit(BankEntry& entry);
+  Result<std::vector<Order>> orders_named(const iso20022::SendersIds& ids,
+                                          bool is_whole_file) const;
+
+  // These are in statuses.cpp.
+  Result<> take(const iso20022::Status& status);
+  bool apply(const iso20022::Status& status, Order& order);
+
+  Hub& hub_;
+  const Call::Ptr call_;
+  const iso20022::BankFile file_;
+  Credits credits_;
+  size_t next_ = 0;
+  Counts counts_;
+  std::map<std::string, uint32_t> occurrences_;
+  std::set<std::string> have_own_status_;  // So that of their batch or file is not theirs.
+};
+
+}  // namespace pledger::hub

@@ -1,0 +1,93 @@
+// A wire order is the record of whether an acceptance's money has gone out. Only one that is
+// `ready` can be put in a file, and only a new acceptance or an administrator makes one so.
+#pragma once
+
+#include "contracts/pool/api/hub/staged_table.h"
+#include "contracts/pool/rules/date.h"
+#include "contracts/pool/rules/place.h"
+#include "iso20022/account.h"
+#include "iso20022/bank_file.h"
+#include "notes/amount.h"
+
+namespace pledger::hub {
+
+enum class OrderStage : uint8_t { ready, sent, confirmed, rejected, unknown, cancelled };
+constexpr OrderStage last_value(OrderStage) { return OrderStage::cancelled; }
+inline constexpr std::array kOrderStages{"ready",    "sent",    "confirmed",
+                                         "rejected", "unknown", "cancelled"};
+
+// What the bank has said against an order's present attempt.
+enum class Setback : uint8_t { none, rejected, returned };
+constexpr Setback last_value(Setback) { return Setback::returned; }
+
+struct Order {
+  std::string id;
+  OrderStage stage{};
+  uint64_t number = 0;
+  pool::Place payment;  // A recovery may give it another.
+  std::string borrower;
+  std::string ref;
+  notes::Amount amount;
+  std::optional<pool::Date> value_date{};  // If its acceptance names one.
+  uint64_t accepted_ms = 0;
+  // It rises with each change of stage. An administrator restates it, so that a decision which is
+  // sent again cannot apply to a later attempt.
+  uint32_t revision = 0;
+  // A bank refuses ids that it has seen, which is a last defence against wiring twice. So an order
+  // gets new ones only once the bank has said that it will not pay under the old.
+  uint32_t attempt = 0;
+  Setback setback{};
+  std::string why{};  // It is in this stage, as a sentence.
+  // Of the last file that it was put in.
+  std::string file{};
+  std::string batch{};
+  std::optional<iso20022::Account> account{};
+  std::string bank_status{};  // The last in a status report, such as ACCP.
+  std::string debit{};        // The id of the statement's entry.
+
+  std::string instruction_id() const { return id + "-" + std::to_string(attempt + 1); }
+  std::string uetr() const;
+  bool may_have_been_wired() const {
+    return stage == OrderStage::sent || stage == OrderStage::confirmed ||
+           stage == OrderStage::unknown;
+  }
+};
+
+// An id comes from what a payment says, and not from its place. So every store gives the same one,
+// before and after a recovery, and the banks that carry the wire cannot find it in the ledger.
+// `earlier` counts the orders for other payments that said the same.
+std::string order_id(const ledger::LedgerId& ledger, const std::string& bank, const Order& order,
+                     uint32_t earlier);
+
+// The first 100 bits of a hash, in the capitals and digits that every payment network carries.
+std::string short_id(std::string_view prefix, const std::array<uint8_t, 32>& hash);
+bool is_short_id(std::string_view prefix, std::string_view text);
+
+// Whether what a bank says under these ids, which name the order, is about its present attempt.
+bool is_present_attempt(const Order& order, const iso20022::SendersIds& ids);
+// The same unless they name another. Many statements give only the id that all attempts share.
+bool may_be_present_attempt(const Order& order, const iso20022::SendersIds& ids);
+
+class Orders {
+ public:
+  explicit Orders(wallet::Store& store) : store_(store), table_(store, "hub_orders") {}
+  Result<> load() { return table_.load(); }
+
+  const StagedTable<Order>& table() const { return table_; }
+  Result<std::optional<Order>> find(const std::string& id) const { return table_.find(id); }
+  // The last order that had this payment.
+  Result<std::optional<Order>> find(const pool::Place& payment) const;
+  // The order of a file's transfer, by any id that a bank may give it back under.
+  Result<std::optional<Order>> find_transfer(const std::string& end_to_end,
+                                             const std::string& instruction) const;
+
+  void save(Order& order) { move(order, order.stage, order.why); }
+  void move(Order& order, OrderStage stage, std::string why);
+  Result<> rebind(Order& order, const pool::Place& payment);
+
+ private:
+  wallet::Store& store_;
+  StagedTable<Order> table_;
+};
+
+}  // namespace pledger::hub

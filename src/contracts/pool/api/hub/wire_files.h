@@ -1,0 +1,28 @@
+// The files that the hub has taken. The hub names each with a reference of its own, and that gives
+// the same bytes for ever.
+#pragma once
+
+#include "notes/amount.h"
+#include "wallet/store/store.h"
+
+namespace pledger::hub {
+
+struct WireFile {
+  enum class Stage : uint8_t {
+    unmarked,  // Nobody has seen it, since the ledger has no mark of it yet.
+    given,
+    withheld,  // A restore or a recovery came first.
+  };
+  friend constexpr Stage last_value(Stage) { return Stage::withheld; }
+
+  std::string id;  // The hub's reference.
+  Stage stage{};
+  uint64_t number = 0;
+  std::string clerk;
+  uint64_t taken_ms = 0;
+  std::string message_id{};  // Empty if it has no orders.
+  std::vector<std::string> orders{};
+  notes::Amount total{};
+};
+
+}  // namespace pledger::hub

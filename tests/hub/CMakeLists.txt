@@ -1,0 +1,5 @@
+if(PLEDGER_TESTS)
+  pledger_python_test(banks_files_test)
+  pledger_python_test(hub_manual_test)
+  pledger_python_test(quarter_test)
+endif()
