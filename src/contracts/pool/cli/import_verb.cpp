@@ -231,7 +231,7 @@ Result<> save_result(const Caller& caller, const json& import, const std::string
   return write_file(file, response->body, Access::owner_only);
 }
 
-Result<> report(const Caller& caller, const json& import) {
+Result<> report_import(const Caller& caller, const json& import) {
   const auto is_setback = [](const json& row) {
     return !row["reason"].is_object() || row["reason"]["code"] != "wired_by_hub";
   };
@@ -281,7 +281,7 @@ Result<> run_import(ImportOptions options) {
     import = import.and_then(std::bind_front(try_again, *caller, options.rows_to_try));
   PLEDGER_TRY(import);
   if (!options.result_file.empty()) PLEDGER_TRY(save_result(*caller, *import, options.result_file));
-  return report(*caller, *import);
+  return report_import(*caller, *import);
 }
 
 void add_safeguards(CLI::App& verb, ImportOptions& options) {
