@@ -58,7 +58,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [draw-and-pay](draw-and-pay.md) | Save the link from a payment to its draw once, and let everything else read it | No. pairs-and-files-whole replaced it |
 | [partial-disclosure](partial-disclosure.md) | An extract proves some lines of each transaction, without the viewing key | Yes |
 | [format-3](format-3.md) | The first plan for the bytes of format 3 | In part |
-| [format-4](format-4.md) | Check only the head of a message, give keys labels of their own, and run beside 0.6 and nothing older | Yes. The index of seals is not built |
+| [format-4](format-4.md) | Check only the head of a message, give keys labels of their own, and run beside 0.6 and nothing older | Yes |
 | [hints-and-whole-leaves](hints-and-whole-leaves.md) | One hint with hidden counters serves banks, hosts and light wallets, and a leaf covers both rows | Yes |
 | [dormant-members](dormant-members.md) | A bank still tries every member's key, but with vector AES | Yes |
 | [privacy-of-light-wallets](privacy-of-light-wallets.md) | An independent review: the format holds, and five ways of routing calls did not | Yes |
@@ -118,6 +118,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [recovery-act](recovery-act.md) | The banks begin a new epoch by an act that anyone with the charter can check, in place of the operators' override | Yes |
 | [long-lived-core](long-lived-core.md) | A repair closes only the ledger, and the core goes on voting | Yes |
 | [archive](archive.md) | An archive judges certified seals and writes them once, and every recovery takes the longest chain | Yes |
+| [disclosures-that-do-not-age](disclosures-that-do-not-age.md) | A disclosure carries its rows, and its reader checks a block of headers against an index of seals | Yes |
 | [stale-recovery-acts](stale-recovery-acts.md) | An act may be stale by the time that it is signed | Yes |
 | [vouching-for-nullifiers](vouching-for-nullifiers.md) | Who vouches for a snapshot's nullifiers | Yes |
 
@@ -834,3 +835,4 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [WIRE-17: a sign-out and a file's progress got errors across a takeover](bugs/WIRE-17-sign-outs-and-progress-at-a-takeover.md) | Fixed |
 | [WIRE-18: the manual's program wired by the clerk's name](bugs/WIRE-18-the-manual-wired-by-name.md) | Fixed |
 | [WIRE-19: an import's summary said that another clerk wires what nobody was told to wire](bugs/WIRE-19-a-summary-that-named-a-wirer.md) | Fixed |
+| [YEARS-1: making an extract or checking a disclosure reads the whole ledger](bugs/YEARS-1-disclosures-read-the-whole-ledger.md) | Fixed |

@@ -59,11 +59,6 @@ A request that did not commit takes one byte more than before, since format 3 ha
 
 Scripts outside the project that forge or parse transactions by format 3's mark must found their ledgers with `--format=3`. The testers' `false_shard_is_served` and `false_snapshot_certifies_second_spend` pass that way.
 
-## The index of seals is not built
+## The index of seals
 
-The plan was that the ledger records one hash over the Merkle roots of each 4,096 seals, so that a disclosure is checked without reading history. It was also to cure [PEER-12](bugs/PEER-12-an-uncertified-seal-stops-a-bank.md), which is now fixed without it. These points came up, and none has been tried.
-
-- **Seals from before the switch are the hard part.** Every validator must get the same hash, but one that has coded its history, or joined by a snapshot, has no old headers. A leader's word is not enough, since a false root would make forged receipts check. Either most voters sign the roots, as holders sign a segment, or the banks' wallets work them out and the act carries them.
-- **One hash needs a list behind it,** which validators must store, mend and serve, through relays and archives too. If the roots were items of a public field, every wallet would have them already, and checking a receipt would fetch nothing. With one root for 16,384 seals that is at most 250 KB a year.
-- **The header need not grow.** A header names the one before it, so the tree needs only every 64th seal's hash, and a receipt carries at most 64 headers. The ledger has that hash as `previous` when it closes a seal, and can keep the open tree's frontier in a field. A checkpoint then needs nothing new.
-- **Making a receipt must not show its seal.** A light wallet sees no headers, so it would have to keep what it needs as each of its rows passes.
+Format 4 has one more field, which [the entry on disclosures](disclosures-that-do-not-age.md) explains.

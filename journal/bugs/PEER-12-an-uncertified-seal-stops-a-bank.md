@@ -38,7 +38,7 @@ It keeps the hashes of 65,536 seals, and one hash for the end of each later stre
 | --- | --- |
 | Erase the tables and start again at another relay | It needs the erasing that a recovery does, in a store that may hold open requests. One liar could also make a restore of days start again and again |
 | Count earlier voters' certificates | History from before 0.5 has none, and a removed validator's keys may have leaked |
-| [An index of seals](../format-4.md#the-index-of-seals-is-not-built) | It would save only the first reading of the headers. The seals after its last entry, a wallet with no room to queue, and every ledger of format 3 would still need this |
+| [An index of seals](../disclosures-that-do-not-age.md) | It would save only the first reading of the headers. The seals after its last entry, a wallet with no room to queue, and every ledger of format 3 would still need this |
 
 **Cost.** A restore of such history applies nothing until it has read the headers as far as the certificate, and a restart reads them again. That is 280 bytes a seal, twice. By arithmetic it is under 2% of what the restore reads at 70 transactions a second, and more on a quieter ledger. It was not measured on a long ledger. A restore whose history has certificates pays nothing.
 
