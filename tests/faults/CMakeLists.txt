@@ -11,6 +11,7 @@ if(PLEDGER_TESTS)
   pledger_fault_test(faults_of_networks_and_clients faults tour --only network clients --validators 4)
   pledger_fault_test(faults_of_wallet_groups faults tour --only groups --validators 3
                      --groups check-exporter-2 check-bank-2)
+  pledger_fault_test(faults_of_an_archive faults tour --archive --only archive --validators 3)
   # The mark is for "NET-8": at a distance, a busy party's requests can wait for over 30 s.
   pledger_fault_test(faults_across_regions faults tour --only lose_a_region
                      --regions ${PROJECT_SOURCE_DIR}/bench/regions.json --known-bug requests_end_soon)

@@ -48,6 +48,7 @@ def parse() -> argparse.Namespace:
                         help="parties whose wallet is a group of three, which adds their faults")
     parser.add_argument("--mixed", action="store_true",
                         help="add loans, light wallets, and a host with its faults")
+    parser.add_argument("--archive", action="store_true", help="add an archive, with its faults")
     parser.add_argument("--replace-validators", action="store_true",
                         help="also replace validators by acts")
     parser.add_argument("--regions", type=Path,
@@ -72,6 +73,7 @@ def soak(options: argparse.Namespace) -> bool:
         storm += ["--groups", *options.groups] if options.groups else []
         storm += ["--whole-history-mib=1"] if 3 + seed % 5 == 7 else []
         storm += ["--replace-validators"] * options.replace_validators + ["--mixed"] * options.mixed
+        storm += ["--archive"] * options.archive
         storm += [f"--regions={options.regions}"] if options.regions else []
         print("== scripts/faults", *storm, flush=True)
         if subprocess.run([sys.executable, "-B", "-m", "faults", *storm]).returncode != 0:
@@ -104,6 +106,8 @@ def try_schedule(options: argparse.Namespace, folder: Path) -> bool:
     if options.mixed:
         rig.recorder.mix()
     rig.start_servers()
+    if options.archive:
+        rig.start_archive()
     rig.start_clients(options.groups)
     state_plan(rig.tape, occasions(options, rig))
     schedule = {"tour": partial(schedules.tour, rig, options.seed, options.only),

@@ -7,6 +7,7 @@ from functools import partial
 from http.client import HTTPConnection
 from pathlib import Path
 
+from faults.archive import Archive
 from faults.disk import Disk, bad_disk_library
 from faults.names import name_of
 from faults.network import Network
@@ -59,6 +60,12 @@ class Rig:
         self.changes = 0  # Of the validators. It rises as one begins, and again as it ends.
         self.set_version = 0  # After the last of them.
         self.leavers: list[Part] = []
+        self.archives: list[Archive] = []
+
+    def start_archive(self) -> None:
+        addresses = [f"{name_of(one.place)}:{one.place.port + 1}" for one in self.validators]
+        self.archives = [Archive(self.layout, addresses, self.network.add_machine(), self.tape)]
+        self.mount(self.archives[0])
 
     def parts(self, kind: str, places: list[Place]) -> list[Part]:
         return [Part(kind, self.layout / f"{kind}s/{index:02}", place, self.tape)
@@ -173,21 +180,26 @@ class Rig:
         audited = self.validators[:MOST_AUDITS]
         self.recorder.note("auditing")
         self.recorder.together(partial(self.read_all_seals, self.id_of(one)) for one in audited)
+        for archive in self.archives:
+            self.recorder.expect(partial(archive.is_whole_up_to, self.recorder.last_seal),
+                                 "the archive to have every seal")
+            archive.audit()
         self.stop_servers()
         self.recorder.together(partial(self.audit, one) for one in audited)
         stored = [file for one in audited for file in self.disks[one].files()]
         stored += [file for part in [*self.members(), *self.hosts()]
                    for file in self.disks[part].files()]
+        stored += [file for one in self.archives for file in [*one.storage.files(), one.log]]
         for file in stored + [part.log for part in self.validators + self.leavers + self.relays]:
             self.tape.add(search(file))
         self.unmount()
 
     def stop_servers(self) -> None:
-        servers = [*self.validators, *self.relays, *self.hosts()]
+        servers = [*self.validators, *self.relays, *self.hosts(), *self.archives]
         self.recorder.together(part.stop for part in servers)
 
     def unmount(self) -> None:
-        for disk in self.disks.values():
+        for disk in [*self.disks.values(), *(one.storage for one in self.archives)]:
             disk.unmount()
 
     def read_all_seals(self, validator: int) -> None:

@@ -5,7 +5,8 @@ import time
 from collections.abc import Callable, Sequence
 from functools import partial
 
-from faults import catalogue, group_faults, host_faults, region_faults, validator_changes
+from faults import (archive_faults, catalogue, group_faults, host_faults, region_faults,
+                    validator_changes)
 from faults.fault import Chance, Fault
 from faults.rig import Rig
 from promises.processes import Part
@@ -16,6 +17,7 @@ WITHOUT_QUORUM_S = 2.5  # Longer than any validator holds a call.
 
 def faults_for(rig: Rig, only: Sequence[str] = ()) -> list[Fault]:
     return [fault for fault in FAULTS if (rig.groups or fault.lane != group_faults.LANE)
+            and (rig.archives or fault.lane != archive_faults.LANE)
             and (rig.hosts() or fault.lane != host_faults.LANE)
             and (rig.network.regions or fault.act not in region_faults.FAULTS)
             and (rig.replaces_validators or fault.act != validator_changes.replace_a_validator)
