@@ -119,6 +119,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [long-lived-core](long-lived-core.md) | A repair closes only the ledger, and the core goes on voting | Yes |
 | [archive](archive.md) | An archive judges certified seals and writes them once, and every recovery takes the longest chain | Yes |
 | [disclosures-that-do-not-age](disclosures-that-do-not-age.md) | A disclosure carries its rows, and its reader checks a block of headers against an index of seals | Yes |
+| [a-new-key-keeps-the-store](a-new-key-keeps-the-store.md) | The wallet of a new key takes over what the old one had read, and nothing that could still act | Yes |
 | [stale-recovery-acts](stale-recovery-acts.md) | An act may be stale by the time that it is signed | Yes |
 | [vouching-for-nullifiers](vouching-for-nullifiers.md) | Who vouches for a snapshot's nullifiers | Yes |
 

@@ -79,9 +79,11 @@ In proportion, 50 million notes would take about 70 minutes (extrapolated), agai
 `archive_test` has the stories, on validators in memory that it reads through their real routes. They cover outages, power cuts, a lying validator, altered, lost and repeated objects, forks, recoveries, and a power cut at each step of a draft.
 `tests/archive` uses real processes, on a folder and on MinIO. `disaster_every_disk_is_lost_*` erases seven validators with coded history and the archive's own state, while clerks draw, and follows only the manual's blocks. A wallet from the seed must then find just the draws that the clerks were told of.
 
+`pledger_sim --archive` has the real follower read the validators' routes among all the simulator's faults. Its storage fails and loses replies, and its own disk loses power or is wiped. It must refuse no seal, never go back, and in the end serve the whole ledger.
+`scripts/faults --archive` runs a real archive, which is killed, cut off, wiped, and has its storage filled and its objects damaged. In the end it must be whole, and the promise check holds the audit of what it serves against the clients' record.
+
 ## What is left
 
 - The archive's snapshot, as above. Pruning, receipts and the removal of coded history were left out on purpose.
 - An archive cannot begin on a ledger with a gap in its history, nor on a test ledger whose filler is its members' own, which the audit refuses too.
-- The simulator and the storms of the fault harness run no archive.
 - A validator asks the archives when it installs an act, but not again at each start.

@@ -5,12 +5,16 @@
 
 #include "base/descriptor.h"
 #include "cli/member_files.h"
+#include "cli/restore_options.h"
 #include "cli/seed_calls.h"
 #include "cli/verbs.h"
 #include "consortium/documents.h"
 #include "consortium/member_keys.h"
 #include "service/cli/document_files.h"
 #include "service/cli/wallet_calls.h"
+#include "service/folder/carried_store.h"
+#include "service/folder/folder.h"
+#include "service/folder/seed_file.h"
 
 namespace pledger::cli {
 namespace {
@@ -132,12 +136,49 @@ Result<> lock(const Caller& caller) {
       });
 }
 
+struct CarryOptions {
+  fs::path config;
+  fs::path old_store;
+  fs::path old_seed;
+};
+
+Result<> carry_store(const CarryOptions& options) {
+  PLEDGER_TRY(service::check_user_owns_wallet(options.config));
+  const auto config = config::load<service::Config>(options.config);
+  PLEDGER_TRY(config);
+  const auto old_seed = read_seed(options.old_seed);
+  PLEDGER_TRY(old_seed);
+  PLEDGER_TRY(service::load_seed(*config).and_then([&](const notes::Seed& seed) {
+    return service::carry_store({options.old_store, *old_seed}, config->data, seed);
+  }));
+  PLEDGER_TRY(service::reset_administrator(options.config,
+                                           RestoreOptions{.is_restore = true}.occasion(*config)));
+  fmt::print(
+      "The wallet has the old store's history, and new credentials for `admin`. Start it, add its "
+      "clerks, and then: pledger wallet confirm-restore\n");
+  return {};
+}
+
+void add_carry_store(CLI::App& member) {
+  auto options = std::make_shared<CarryOptions>();
+  CLI::App& verb = *member.add_subcommand(
+      "carry-store", "Give the stopped wallet of a new key what the old key's wallet had read");
+  verb.add_option("store", options->old_store,
+                  "The old wallet's data folder, a backup of it, or a backup's wallet.db")
+      ->required();
+  verb.add_option("--old-seed-file", options->old_seed, "Holds the seed that was replaced")
+      ->required();
+  verb.add_option("--config", options->config, "The new wallet's wallet.toml")->required();
+  on_run(verb, [options] { return carry_store(*options); });
+}
+
 }  // namespace
 
 void add_member_verb(CLI::App& app) {
   auto options = std::make_shared<KeysOptions>();
   CLI::App& member =
-      *app.add_subcommand("member", "Make a member's keys, or lock them")->require_subcommand(1);
+      *app.add_subcommand("member", "Make a member's keys, lock them, or move to new ones")
+           ->require_subcommand(1);
   CLI::App* verb = member.add_subcommand("keys", "Make a member's seed and its public file");
   verb->add_option("--dir", options->folder, "A new folder for them")->required();
   verb->add_option("--name", options->name, "The member's name")->required();
@@ -148,6 +189,7 @@ void add_member_verb(CLI::App& app) {
   on_call_by_clerk_or_seed(
       *member.add_subcommand("lock", "Stop this member's seed from doing anything, for good"),
       lock);
+  add_carry_store(member);
 }
 
 }  // namespace pledger::cli

@@ -2,14 +2,13 @@
 
 import copy
 import json
-import re
 import unittest
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from typing import Any
-from urllib.request import urlopen
 
 from described import Client
+from feed_meter import feed_bytes
 from local_cluster import LocalCluster, eventually, pledger
 from promises.program import configure
 
@@ -25,14 +24,6 @@ def old_cluster(*options: str) -> Iterator[LocalCluster]:
         configure(cluster.folder / "wallets/exporter-0002/wallet.toml", feed="full")
         cluster.run("start")
         yield cluster
-
-
-def feed_bytes(cluster: LocalCluster) -> float:
-    settings = (cluster.folder / "relays/00/relay.toml").read_text()
-    (address,) = re.findall(r'(?m)^metrics_listen = "(.*)"', settings)
-    with urlopen(f"http://{address}/metrics") as reply:
-        (count,) = re.findall(r"(?m)^pledger_relay_feed_bytes_total (\S+)", reply.read().decode())
-    return float(count)
 
 
 def pay_and_be_answered(cluster: LocalCluster, party: str) -> Client:

@@ -5,4 +5,6 @@ if(PLEDGER_TESTS)
   pledger_python_test(changing_banks_test)
   pledger_python_test(lines_across_acts_test)
   pledger_python_test(admissions_test)
+  pledger_python_cases(carried_store_test.py CarriedStoreTest carried_store_ ENVIRONMENT_MODIFICATION
+                       PYTHONPATH=path_list_append:${PROJECT_SOURCE_DIR}/tests/bugs)
 endif()

@@ -218,8 +218,11 @@ class RunbookTest(unittest.TestCase):
         with self.assertRaises(AssertionError):
             site.wallet.follow("Moving to the new seed")
         site.wallet.switch_off()
+        store = site.wallet.state / "wallet/data"
+        (seed,) = site.wallet.safe.glob("old-*/seed")
         site.wallet = site.add_machine("alder", **site.wallet.variables | {"HOLDER": "alder-2"})
         site.configure_wallet()
+        site.wallet.follow("Moving to the new seed", 1, STORE=str(store), OLD_SEED=str(seed))
         site.wallet.follow("Start a wallet")
         site.await_wallet()
         site.wallet.follow("Confirming a restore", 1)

@@ -3,7 +3,7 @@ if(NOT PLEDGER_TESTS)
 endif()
 
 pledger_part(simulator FOLDERS lying ALONE lying/mutation.cpp
-  DEPS pledger_audit pledger_consortium_testing pledger_group_testing pledger_regions pledger_relay pledger_validator_testing pledger_pool_wallet pledger_wallet_auction)
+  DEPS pledger_archive pledger_audit pledger_consortium_testing pledger_group_testing pledger_regions pledger_relay pledger_validator_testing pledger_pool_wallet pledger_wallet_auction)
 target_include_directories(pledger_simulator PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 
 find_package(CLI11 REQUIRED)
@@ -22,3 +22,5 @@ add_test(NAME Simulator.FixedSeedsKeepEveryPromiseWithLightWallets
          COMMAND pledger_sim --light --validators 3-6 --seeds 61-100 --threads 4)
 add_test(NAME Simulator.FixedSeedsKeepTheLoansInAgreement
          COMMAND pledger_sim --loans --validators 3-5 --seeds 1-16 --threads 4)
+add_test(NAME Simulator.FixedSeedsKeepEveryPromiseWithAnArchiveAndCarriedStores
+         COMMAND pledger_sim --archive --validators 3-7 --seeds 1-16 --threads 4)

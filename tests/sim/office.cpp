@@ -4,6 +4,8 @@
 #include "contracts/auction/wallet/auctioneer.h"
 #include "contracts/pool/wallet/line_rules.h"
 #include "sim/lenders.h"
+#include "wallet/sync/carried_tables.h"
+#include "wallet/sync/keyring.h"
 
 namespace pledger::sim {
 namespace {
@@ -129,13 +131,31 @@ void Office::replace_storage(Storage storage) {
   ++world_.report[Count::wallet_restores];
 }
 
+Office::Storage Office::store_for(size_t key_number) {
+  Storage storage = std::make_shared<wallet::MemoryStorage>();
+  if (!carries_store || key_number != key_number_ + 1) return storage;
+  const Storage old = storage_->after_power_cut();
+  const auto key = [&](size_t number) {
+    return notes::viewing_key(notes::spending_key(world_.founding.seeds[member_][number]));
+  };
+  // A later key's store is of use only once it has learnt the keys before it.
+  const bool knows_keys = key_number_ == 0 || old->get("sync.earlier_keys", {}).value();
+  if (!knows_keys || !storage->apply(carried_part_of(old->whole())) ||
+      !wallet::Keyring::hand_over(*storage, key(key_number_), key(key_number))) {
+    return std::make_shared<wallet::MemoryStorage>();
+  }
+  ++world_.report[Count::carried_stores];
+  return storage;
+}
+
 void Office::change_seed(size_t key_number) {
   if (key_number == key_number_) return;
   world_.trace("{} gets seed {}", name_, key_number);
   const bool was_up = wallet_ != nullptr;
+  Storage storage = store_for(key_number);
   if (was_up) with_old_keys_[key_number_] = leave();
   key_number_ = key_number;
-  replace_storage(std::make_shared<wallet::MemoryStorage>());
+  replace_storage(std::move(storage));
   if (was_up) start();
 }
 

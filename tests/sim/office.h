@@ -59,6 +59,7 @@ class Office {
   void close_books();
   bool has_closed_books() const { return has_closed_books_; }
 
+  bool carries_store = false;  // To its next key, if it can.
   Duration slowest_sync = 3ms;
   Duration slowest_proof;
   std::function<void(const ledger::Statement&)> on_proved = [](const auto&) {};
@@ -87,6 +88,7 @@ class Office {
       if (process == process_) task(arguments...);
     };
   }
+  Storage store_for(size_t key_number);
   void attend();
   void keep_attending();
   void enter_one(uint64_t id);

@@ -34,6 +34,7 @@ enum class Promise : uint8_t {
   all_are_answered,   // Soon after the faults end, no request is open and all have recovered.
   majority_serves,    // A minority's hung disks, bad sectors or poor links do not stop commits.
   health_is_true,     // A validator whose disk hangs is not ready, and counts in no margin.
+  archive_is_whole,  // An archive refuses no seal, never goes back, and in the end serves them all.
   // The rest are kept while one validator lies.
   certified_is_valid,  // No majority signs a seal with anything that clients and banks did not ask.
   signs_one_chain,     // All that a sound validator signs lies on one chain.
@@ -46,15 +47,15 @@ enum class Promise : uint8_t {
 };
 
 inline constexpr std::array kPromiseNames{
-    "commit_survives",  "history_survives",   "one_history",      "nullifier_once",
-    "key_once",         "verdict_is_right",   "root_window",      "reads_are_fresh",
-    "minority_refuses", "exactly_once",       "refusal_is_true",  "saved_is_kept",
-    "decision_holds",   "reads_own_writes",   "books_balance",    "lines_hold",
-    "lines_agree",      "loans_agree",        "locks_hold",       "acts_bind_at_once",
-    "time_is_true",     "nothing_leaks",      "all_are_answered", "majority_serves",
-    "health_is_true",   "certified_is_valid", "signs_one_chain",  "no_rivals",
-    "rivals_name_liar", "nothing_is_erased",  "serves_certified", "audit_is_right",
-    "rest_go_on"};
+    "commit_survives",  "history_survives", "one_history",        "nullifier_once",
+    "key_once",         "verdict_is_right", "root_window",        "reads_are_fresh",
+    "minority_refuses", "exactly_once",     "refusal_is_true",    "saved_is_kept",
+    "decision_holds",   "reads_own_writes", "books_balance",      "lines_hold",
+    "lines_agree",      "loans_agree",      "locks_hold",         "acts_bind_at_once",
+    "time_is_true",     "nothing_leaks",    "all_are_answered",   "majority_serves",
+    "health_is_true",   "archive_is_whole", "certified_is_valid", "signs_one_chain",
+    "no_rivals",        "rivals_name_liar", "nothing_is_erased",  "serves_certified",
+    "audit_is_right",   "rest_go_on"};
 
 // Counts that show what the seeds reached.
 enum class Count : uint8_t {
@@ -90,6 +91,8 @@ enum class Count : uint8_t {
   corrections_checked,
   locks,
   new_keys,
+  carried_stores,
+  archived_seals,
   auction_moves,
   auction_crashes,
   set_updates,
@@ -135,6 +138,8 @@ inline constexpr std::array kCountNames{"requests",
                                         "corrections_checked",
                                         "locks",
                                         "new_keys",
+                                        "carried_stores",
+                                        "archived_seals",
                                         "auction_moves",
                                         "auction_crashes",
                                         "set_updates",

@@ -44,6 +44,8 @@ int main(int argc, char** argv) {
       ->excludes("--liar");
   app.add_flag("--loans", sweep.has_loans, "Have the clerks lend, and correct their mistakes")
       ->excludes("--liar", "--light");
+  app.add_flag("--archive", sweep.has_archive, "Add an archive, and carry stores to new keys")
+      ->excludes("--liar", "--light", "--loans");
   app.add_option("--regions", sweep.regions,
                  "Spread the machines by a file such as bench/regions.json");
   app.callback([&] {

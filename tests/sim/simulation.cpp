@@ -4,6 +4,7 @@
 
 #include "ledger/wanted_format.h"
 #include "sim/approvals.h"
+#include "sim/archive_check.h"
 #include "sim/auctions.h"
 #include "sim/clerks.h"
 #include "sim/faults.h"
@@ -54,6 +55,11 @@ class Simulation {
     while (member == founding.changes_keys) member = world_.dice.below(kMembers);
     Office& office = offices_[member];
     approvals_.emplace(world_, books_, calls_, office, group_.emplace(world_, office));
+  }
+
+  void add_archive() {
+    archive_.emplace(world_, validators_);
+    for (Office& office : offices_) office.carries_store = true;
   }
 
   Report run() {
@@ -159,6 +165,7 @@ class Simulation {
     for (const Duration end = world_.now() + span; world_.now() < end && !is_stuck_;) {
       is_stuck_ = !world_.scheduler.run_for(kLookGap);
       if (codes_history_) history_.look();
+      if (archive_) archive_->look();
     }
     report_.require(!is_stuck_, Promise::all_are_answered, "tasks ran on with no time passing");
   }
@@ -257,6 +264,7 @@ class Simulation {
     calls_.check_against(seals, final);
     books_.check_against(final);
     auctions_.check_against(seals, final);
+    if (archive_) archive_->check_against(seals);
     world_.leaks.scan_disk(validators_.disk(world_.dice.pick(validators_.present())));
     report_[Count::seals] = seals.size();
     report_[Count::transactions] = seals.back().header.end - seals.front().header.end;
@@ -288,10 +296,12 @@ class Simulation {
   Faults faults_{world_, validators_, relays_, calls_, offices_};
   std::optional<Group> group_;
   std::optional<Approvals> approvals_;
+  std::optional<ArchiveCheck> archive_;
   bool is_stuck_ = false;
 };
 
-Report run_seed(size_t validators, uint64_t seed, bool has_light_wallets, bool is_traced) {
+Report run_seed(size_t validators, uint64_t seed, bool has_light_wallets, bool is_traced,
+                bool has_archive = false) {
   Dice dice(~seed);
   const bool everyone_verifies = dice.one_in(4) || validators < 2;
   // A ledger of an earlier format is switched to the current one by its last act.
@@ -303,11 +313,14 @@ Report run_seed(size_t validators, uint64_t seed, bool has_light_wallets, bool i
   const bool has_group = dice.one_in(3);
   const size_t changes = validators >= 3 && dice.one_in(2) ? dice.below(kWaysToChange) : 0;
   using enum KeyChange;
-  const KeyChange key_change = dice.any_of({none, none, none, exporter, bank});
+  const KeyChange key_change =
+      has_archive ? dice.any_of({exporter, bank}) : dice.any_of({none, none, none, exporter, bank});
   const Founding& founding =
       founding_for({validators, everyone_verifies, pieces, format, changes, key_change});
   const testing::SeededRandom seeded(random_seed);
-  return Simulation(founding, seed, has_group, has_light_wallets, is_traced).run();
+  Simulation simulation(founding, seed, has_group, has_light_wallets, is_traced);
+  if (has_archive) simulation.add_archive();
+  return simulation.run();
 }
 
 }  // namespace
@@ -325,6 +338,10 @@ Report simulate_loans(size_t validators, uint64_t seed, bool is_traced) {
   return Simulation(founding, seed, /*has_group=*/false, /*has_light_wallets=*/seed % 3 == 0,
                     is_traced)
       .run_loans(switches);
+}
+
+Report simulate_archive(size_t validators, uint64_t seed, bool is_traced) {
+  return run_seed(validators, seed, /*has_light_wallets=*/seed % 2 == 0, is_traced, true);
 }
 
 Report simulate_light(size_t validators, uint64_t seed, bool is_traced) {

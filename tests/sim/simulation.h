@@ -11,6 +11,8 @@ namespace pledger::sim {
 Report simulate(size_t validators, uint64_t seed, bool is_traced = false);
 // The same, but most starts of a wallet are in light mode.
 Report simulate_light(size_t validators, uint64_t seed, bool is_traced = false);
+// The same with an archive. A member always gets new keys, which take over its store.
+Report simulate_archive(size_t validators, uint64_t seed, bool is_traced = false);
 // The same faults, with the clerks of lenders.h and the check of their loans.
 Report simulate_loans(size_t validators, uint64_t seed, bool is_traced = false);
 

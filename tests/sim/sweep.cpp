@@ -18,12 +18,14 @@ namespace {
 std::string_view option_of(const Sweep& sweep) {
   if (sweep.has_liar) return "--liar ";
   if (sweep.has_loans) return "--loans ";
+  if (sweep.has_archive) return "--archive ";
   return sweep.has_light_wallets ? "--light " : "";
 }
 
 auto simulator_of(const Sweep& sweep) {
   if (sweep.has_liar) return simulate_liar;
   if (sweep.has_loans) return simulate_loans;
+  if (sweep.has_archive) return simulate_archive;
   return sweep.has_light_wallets ? simulate_light : simulate;
 }
 

@@ -22,6 +22,7 @@ struct Sweep {
   bool has_liar = false;
   bool has_light_wallets = false;
   bool has_loans = false;
+  bool has_archive = false;
   std::string regions = {};  // The file that Distances::use was given, if any.
 };
 

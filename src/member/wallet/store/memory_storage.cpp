@@ -189,6 +189,13 @@ size_t MemoryStorage::syncs() const {
   return syncs_;
 }
 
+WriteBatch MemoryStorage::whole() const {
+  const std::scoped_lock lock(mutex_);
+  WriteBatch batch{.history = contents_.history};
+  for (const auto& [name, rows] : contents_.tables) batch.tables[name] = {rows.begin(), rows.end()};
+  return batch;
+}
+
 size_t MemoryStorage::size_bytes() const {
   const std::scoped_lock lock(mutex_);
   size_t total = 0;

@@ -34,6 +34,7 @@ class MemoryStorage final : public Storage {
   bool has_power() const;
   size_t syncs() const;
   size_t size_bytes() const;
+  WriteBatch whole() const;  // Which would make an empty storage equal to this.
 
   // For tests of how work is spread.
   struct Work {

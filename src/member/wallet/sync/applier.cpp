@@ -7,8 +7,7 @@
 
 namespace pledger::wallet {
 
-Applier::Applier(const FollowerPorts& ports, const Keyring& keyring,
-                 std::vector<Listener*> listeners)
+Applier::Applier(const FollowerPorts& ports, Keyring& keyring, std::vector<Listener*> listeners)
     : ports_(ports),
       keyring_(keyring),
       listeners_(std::move(listeners)),
@@ -21,6 +20,14 @@ Result<> Applier::load(const ledger::LedgerId& ledger) {
   PLEDGER_TRY(waypoint);
   PLEDGER_TRY(tree_.load());
   waypoint_ = *waypoint;
+  if (keyring_.awaits_own_act()) {
+    bookmark_.set_details_for_others(DetailNeed::kOpen);
+    // Release 0.6 moved it past the act, so reading begins at the admission.
+    if (waypoint_ && keyring_.has_own_key(*waypoint_)) {
+      waypoint_ = nullptr;
+      PLEDGER_TRY(bookmark_.forget_waypoint());
+    }
+  }
   const auto head = bookmark_.is_certified() ? bookmark_.view_of_cursor(waypoint_) : waypoint_;
   PLEDGER_TRY(head);
   if (!waypoint_) return {};
@@ -123,12 +130,15 @@ void Applier::keep_ahead(const TreeStep& step, const FoundRow& row) {
 void Applier::take(const SharedSeal& given, std::span<const FoundRow> found, bool is_waypoint) {
   const SharedSeal seal = as_kept(given);
   const bool is_new = !is_applied(*seal);
+  const bool is_own_act = keyring_.awaits_own_act() && keyring_.has_own_key(*seal);
+  if (is_own_act) on_own_act(*seal);
   const SharedSeal& skipped = seal->skipped_through;
   // Nothing of the member's can be in the seals that were skipped.
   PLEDGER_CHECK(!is_new ||
                 (skipped ? self() == nullptr : seal->tree.first() >= bookmark_.cursor().end));
   if (is_new && !skipped && seal->tree.first() > reached())
     tree_.skip(head_->tree, seal->tree.first());
+  if (is_new && keyring_.is_replaced_in(*seal)) keep_place_for_next_key();
   bookmark_.advance(*seal);
   taken_ = seal;
   if (is_new || seal->header.number >= head_number()) head_ = seal;
@@ -140,9 +150,23 @@ void Applier::take(const SharedSeal& given, std::span<const FoundRow> found, boo
       listener->on_earlier_seal(*seal);
     }
   }
-  if (skipped || is_waypoint) return save_waypoint(seal);
+  if (skipped || is_waypoint || is_own_act) return save_waypoint(seal);
   // A store must know of every seal that has left a trace in it, in case a recovery loses that.
   if (is_new && (!found.empty() || ports_.store.writes() != writes)) save();
+}
+
+// No row after this seal is for an earlier key, and none up to it is for this one.
+void Applier::on_own_act(const SealView& seal) {
+  keyring_.on_own_act();
+  if (is_applied(seal)) bookmark_.pull_back_to(seal.header);
+}
+
+// The member's next key may take the store over, and must then read on from before its act. So the
+// saved waypoint goes to the last seal before that, and stays there.
+void Applier::keep_place_for_next_key() {
+  if (!bookmark_.is_certified() || !taken_ || keyring_.is_replaced_in(*taken_)) return;
+  bookmark_.set_waypoint(*taken_);
+  save();
 }
 
 void Applier::apply(const SharedSeal& seal, std::span<const FoundRow> found) {
@@ -205,6 +229,7 @@ void Applier::set_details_for_others(ledger::SealNumber last) {
 
 void Applier::save_waypoint(const SharedSeal& seal) {
   waypoint_ = seal;
+  if (bookmark_.is_certified() && keyring_.is_replaced_in(*seal)) return save();
   bookmark_.set_waypoint(*seal);
   save_at_once();
 }

@@ -12,7 +12,8 @@ namespace pledger::wallet {
 
 class Applier {
  public:
-  Applier(const FollowerPorts& ports, const Keyring& keyring, std::vector<Listener*> listeners);
+  Applier(const FollowerPorts& ports, Keyring& keyring, std::vector<Listener*> listeners);
+  // The keyring must be loaded.
   Result<> load(const ledger::LedgerId& ledger);
 
   // These do what Follower's of the same names do.
@@ -70,13 +71,15 @@ class Applier {
 
  private:
   bool is_at_cursor() const { return head_ && head_number() == bookmark_.cursor().number; }
+  void on_own_act(const SealView& seal);
+  void keep_place_for_next_key();
   void apply(const SharedSeal& seal, std::span<const FoundRow> found);
   void tell(const SharedSeal& seal, std::span<const FoundRow> found);
   SharedSeal as_kept(const SharedSeal& seal) const;
   void save_at_once();
 
   const FollowerPorts& ports_;
-  const Keyring& keyring_;
+  Keyring& keyring_;
   const std::vector<Listener*> listeners_;
   Bookmark bookmark_;
   SparseTree tree_;

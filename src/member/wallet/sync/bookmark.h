@@ -56,6 +56,8 @@ class Bookmark {
 
   // Takes each seal after the waypoint, in memory.
   void advance(const SealView& seal);
+  // The seals after this one, which `advance` gets next, will be applied again.
+  void pull_back_to(const ledger::SealHeader& seal) { saved_.cursor = seal; }
   // Forgets the cursor and the waypoint, so that reading begins at the genesis.
   Result<> start_over();
   // Keeps the cursor, so that the seals up to it are read again and not applied again. It saves.

@@ -20,8 +20,8 @@ class FeedFollower final : public Follower {
         applier_(ports_, keyring_, std::move(listeners)) {}
 
   Result<> start(const ledger::LedgerId& ledger) {
-    PLEDGER_TRY(applier_.load(ledger));
     PLEDGER_TRY(keyring_.load());
+    PLEDGER_TRY(applier_.load(ledger));
     if (is_certified())
       ports_.client.validators().note_governors(ledger::governors_hash(head()->fields));
     PLEDGER_TRY(updates_.load(ports_.client, head() != nullptr));

@@ -13,8 +13,19 @@ class Keyring {
   Result<> load();
   // Whether this seal shows the key to have predecessors that are not here yet.
   bool lacks_keys(const SealView& seal) const;
-  // Takes them from the seal, and saves them as the ledger has them, encrypted.
+  // Takes them from the seal, and saves them as the ledger has them, encrypted. It fails if the
+  // store was handed over by another key than the one before.
   Result<> learn(const SealView& seal);
+
+  // Makes the storage of a wallet that is not running fit for its member's next key.
+  static Result<> hand_over(Storage& storage, const notes::ViewingKey& earlier,
+                            const notes::ViewingKey& next);
+  // From then until the store has met the act that gives the member this key. Whatever it has read
+  // from that act on, it has read with the earlier keys alone.
+  bool awaits_own_act() const { return awaits_own_act_; }
+  void on_own_act();
+  bool has_own_key(const SealView& seal) const;
+  bool is_replaced_in(const SealView& seal) const;
 
   const std::vector<notes::ViewingKey>& keys() const { return keys_; }  // By number.
   notes::KeyNumber own_number() const { return keys_.size() - 1; }
@@ -31,6 +42,7 @@ class Keyring {
   std::vector<notes::ViewingKey> keys_;
   const notes::Address own_address_;
   notes::Address first_address_;
+  bool awaits_own_act_ = false;
   // Nearly every step of a wallet asks, and the registry seldom changes.
   mutable std::weak_ptr<const notes::Registry> searched_;
   mutable const notes::Member* found_ = nullptr;

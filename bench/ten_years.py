@@ -1,0 +1,198 @@
+"""Measures what must not grow with the ledger's age, and the archive, on real processes.
+
+    export PLEDGER=build/pledger PYTHONPATH=tests/api:tests/bugs:tests
+    /usr/bin/python3 bench/ten_years.py member ROWS ENTRIES   disclosures, and then a new key
+    /usr/bin/python3 bench/ten_years.py lag RATE SECONDS      an archive at that many requests a
+                                                              second, and as long an outage
+    /usr/bin/python3 bench/ten_years.py disaster NOTES        seven disks erased under load
+
+The clusters go in TMPDIR. A row takes about 1 kB there, and a note of a disaster 2.5 kB.
+"""
+
+import json
+import re
+import shutil
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+import tomllib
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+from threading import Event
+from urllib.request import urlopen
+
+from feed_meter import feed_bytes
+from local_cluster import pledger, reserve_address
+from new_key import Move
+from promises.program import PLEDGER, serve
+from stage import BANK, FIRM, FIRMS_WALLET, RELAY, Stage, need
+
+ARCHIVE = "archives/00"
+LONG_S = 3600
+
+
+@contextmanager
+def timed(what: str, stage: Stage | None = None) -> Iterator[None]:
+    began, before = time.monotonic(), feed_bytes(stage.cluster) if stage else 0
+    yield
+    read = f", {(feed_bytes(stage.cluster) - before) / 1e6:.1f} MB of feed" if stage else ""
+    print(f"{what}: {time.monotonic() - began:.2f} s{read}", flush=True)
+
+
+def metric(address: str, name: str) -> float:
+    with urlopen(f"http://{address}/metrics") as reply:
+        return float(re.findall(rf"(?m)^pledger_archive_{name} (\S+)$", reply.read().decode())[0])
+
+
+def start_all(stage: Stage) -> None:
+    stage.start(*stage.validators, RELAY, f"wallets/{BANK}", FIRMS_WALLET)
+    for party in (stage.bank, stage.firm):
+        need(lambda: party.readiness() == "ready", "the wallets", LONG_S)
+
+
+def time_disclosures(stage: Stage, move: Move, since: str) -> None:
+    file = stage.new_path()
+    for kind, selection in (("receipt", ("draw", "SHOWN")), ("extract", ("--from", since))):
+        for _ in range(3):
+            with timed(f"make the {kind}", stage):
+                move.ask(FIRM, "disclose", kind, *selection, "--out", file)
+            with timed("  check it", stage):
+                move.ask(BANK, "disclose", f"check-{kind}", file)
+
+
+def member(cleanup: ExitStack, rows: int, entries: int) -> None:
+    stage = Stage(cleanup, [f"--history-notes={3 * rows}"])
+    stage.configure(stage.validators[0], cores=8)
+    stage.configure(RELAY, feed_mib_per_second=10_000)
+    with timed(f"{rows} rows, read by both wallets"):
+        start_all(stage)
+    draws = "".join(f"draw,INV-{row},{1 + row % 300 / 100:.2f}\n" for row in range(entries))
+    (file := stage.new_path().with_suffix(".csv")).write_text("operation,ref,amount\n" + draws)
+    move = Move(stage, FIRM)
+    move.ask(FIRM, "import", file, "--yes")
+    time.sleep(2)
+    since = time.strftime("%FT%TZ", time.gmtime())
+    stage.firm.commit("draw", "SHOWN", "10.00")
+    stage.stop(RELAY)
+    stage.configure(RELAY, feed_mib_per_second=12)  # 100 Mbit/s
+    stage.start(RELAY)
+    for party in (stage.bank, stage.firm):
+        party.catch_up()
+    time_disclosures(stage, move, since)
+
+    move.ask(FIRM, "member", "lock")
+    move.consent(keys := move.make_keys())
+    move.enact()
+    with timed("from the act to the new key's first answer", stage):
+        stage.stop(FIRMS_WALLET)
+        move.make_wallet(keys)
+        stage.configure(move.new, proving_ms=1000)
+        with timed(f"  carry a store of {entries} entries"):
+            move.carry().check_returncode()
+        stage.start(move.new)
+        move.confirm().commit("repay", "FIRST", "1.00")
+
+
+def run_archive(cleanup: ExitStack, run: Path) -> str:
+    (folder := run / ARCHIVE).mkdir(parents=True)
+    validators = tomllib.loads((run / "cluster.toml").read_text())["validators"]
+    metrics = reserve_address(cleanup)
+    settings = {"genesis": str(run / "genesis"), "validators": validators, "data": "data",
+                "folder": "objects", "listen": reserve_address(cleanup), "metrics_listen": metrics}
+    (folder / "objects").mkdir()
+    (folder / "archive.toml").write_text(
+        "".join(f"{name} = {json.dumps(value)}\n" for name, value in settings.items()))
+    archive = cleanup.enter_context(serve("archive", folder / "archive.toml", folder / "log"))
+    cleanup.callback(archive.kill)
+    return metrics
+
+
+def lag(cleanup: ExitStack, rate: int, seconds: int) -> None:
+    """The archive runs for `seconds`, loses its storage for as long, and then catches up."""
+    folder = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
+    workload, run = folder / "workload", folder / "run"
+    pledger("bench", "generate", "--workload", workload, f"--rate={rate}",
+            f"--seconds={3 * seconds}", f"--seed={time.time_ns() % 10**9}")
+    bench = cleanup.enter_context(subprocess.Popen(
+        [PLEDGER, "bench", "--workload", str(workload), "--results", str(folder / "results"),
+         "--prover=delay", "--dir", str(run)],
+        text=True, stdout=subprocess.PIPE, stderr=subprocess.STDOUT))
+    assert bench.stdout
+    while not (run / "cluster.toml").exists():
+        time.sleep(0.1)
+    metrics = run_archive(cleanup, run)
+    next(line for line in bench.stdout if "the wallets are ready" in line)
+    need(lambda: metric(metrics, "seal") > 8, "the archive", LONG_S)
+    lags = []
+    for _ in range(10 * seconds):
+        lags.append(metric(metrics, "lag_seconds"))
+        time.sleep(0.1)
+    print(f"lag at {rate}/s: median {statistics.median(lags):.2f} s, worst {max(lags):.2f} s")
+    objects = run / ARCHIVE / "objects"
+    objects.rename(folder / "away")
+    time.sleep(seconds)
+    behind = metric(metrics, "lag_seconds")
+    (folder / "away").rename(objects)
+    with timed(f"catch up from {behind:.0f} s behind"):
+        need(lambda: metric(metrics, "lag_seconds") < 2, "the archive", LONG_S)
+    print(*(line for line in bench.stdout if re.match("submission to|check|.*tx/s", line)),
+          pledger("archive", "check", "--config", run / ARCHIVE / "archive.toml").stdout, sep="")
+
+
+def disaster(cleanup: ExitStack, notes: int) -> None:
+    with timed(f"lay out {notes} notes"):
+        stage = Stage(cleanup, ["--archives=1", f"--history-notes={notes}"], validators=7)
+    for part in stage.validators:
+        stage.configure(part, cores=4)
+    stage.configure(RELAY, feed_mib_per_second=10_000)
+    metrics = stage.settings(ARCHIVE)["metrics_listen"]
+    with timed("the wallets and a new archive read it"):
+        stage.start(ARCHIVE)
+        start_all(stage)
+        stage.firm.commit("draw", "FIRST", "1.00")
+        need(lambda: metric(metrics, "seal") >= stage.status_of(stage.validators[0])["certified"],
+             "the archive", LONG_S)
+    answered, stop = ["FIRST"], Event()
+
+    def work(clerk: int) -> None:
+        with suppress(Exception):
+            while not stop.is_set():
+                stage.firm.commit("draw", ref := f"C{clerk}-{time.monotonic_ns()}", "1.00")
+                answered.append(ref)
+    clerks = cleanup.enter_context(ThreadPoolExecutor(8))
+    cleanup.callback(stop.set)
+    for clerk in range(8):
+        clerks.submit(work, clerk)
+    time.sleep(3)
+    stop.set()
+    stage.kill(*stage.validators)
+    for part in stage.validators:
+        shutil.rmtree(stage.folder / part / "data")
+
+    with timed("from the erasure until every answer stands again"):
+        with timed("  the draft, the signatures and the installations"):
+            stage.install_a_recovery(stage.validators, "--accept-loss")
+        with timed("  the start, until a quorum serves"):
+            stage.start(*stage.validators)
+            need(lambda: sum(bool(stage.status_of(part).get("ready"))
+                             for part in stage.validators) > 3, "a quorum", LONG_S)
+
+        def goes_on() -> object:
+            if stage.firm("showRecovery")["stopped"]:
+                pledger("wallet", "confirm-recovery", "--yes", "--login", stage.firm.login_file)
+            return all(stage.firm("showRequest", operation="draw", ref=ref)["status"] == "committed"
+                       and stage.firm.commit("draw", "AFTER", "1.00") for ref in answered[-64:])
+        need(goes_on, "the wallet", LONG_S)
+    for ref in answered:
+        assert stage.firm("showRequest", operation="draw", ref=ref)["status"] == "committed"
+    print(f"all {len(answered)} answered draws stand")
+
+
+if __name__ == "__main__":
+    with ExitStack() as stack:
+        cases = {"member": member, "lag": lag, "disaster": disaster}
+        cases[sys.argv[1]](stack, *map(int, sys.argv[2:]))  # type: ignore[operator]
