@@ -102,7 +102,7 @@ function filesCard({ name }, signal) {
     "Files",
     form(
       { id: "take", class: "fields" },
-      ({ ref }) => take(ref),
+      ({ ref }, element) => take(ref).then(() => element.reset()),
       field("A new name for the file, such as today's date", input("ref")),
       submitButton("Take the orders that are ready"),
     ),
@@ -163,7 +163,7 @@ function entriesCard({ roles }, signal) {
   ];
   const sum = ({ movement: one }) => one && `${one.direction === "debit" ? "−" : ""}${one.amount} ${one.currency}`;
   const columns = [
-    { title: "Value date", cell: ({ movement }) => movement?.value_date },
+    { title: "Value date", class: "number", cell: ({ movement }) => movement?.value_date },
     { title: "Amount", class: "number", cell: sum },
     { title: "It says", class: "words", cell: (entry) => entryWords(entry).filter(Boolean).join(" · ") },
     { title: "Status", class: "words", cell: standing },

@@ -11,11 +11,16 @@ using nlohmann::json;
 using pool::CreditLine;
 using pool::Operation;
 
+// Answers the call. There is no payment if a draw under its reference had already failed.
+using SendPair = void (*)(const Context&, Call&, const wallet::Answer& draw,
+                          const std::optional<wallet::Answer>& pay);
+
 struct DrawAndPay {
   wallet::Request draw;
   wallet::Request pay;
   Retry retry;
   Duration wait{};
+  SendPair send = nullptr;
 };
 
 std::optional<std::string> why_not_taken(const Context& context, const wallet::Request& pay) {
@@ -68,9 +73,15 @@ void send_pair(const Context& context, Call& call, const wallet::Answer& draw,
              is_final(least) ? 200 : 202);
 }
 
+// The payment stands for both, as it does when a pair is asked after.
+void send_as_one(const Context& context, Call& call, const wallet::Answer& draw,
+                 const std::optional<wallet::Answer>& pay) {
+  reply_with_answer(context, call, draw.is_conflict() ? draw : pay.value_or(draw));
+}
+
 // `earlier` is the draw that had the reference before the call.
 void reply_with_pair(Context& context, const Call::Ptr& call, const wallet::Request& asked_draw,
-                     const MaybeState& earlier, const wallet::Answer& pay) {
+                     SendPair send, const MaybeState& earlier, const wallet::Answer& pay) {
   using enum wallet::Novelty;
   const auto found = context.approvals.find(name_of(asked_draw));
   if (!found) return call->send_error(found.error());
@@ -81,11 +92,11 @@ void reply_with_pair(Context& context, const Call::Ptr& call, const wallet::Requ
   const bool stood_before = earlier && status_of(*earlier) == Status::committed;
   if (!stood_before && !same_content(asked_draw, draw.state.request)) draw.novelty = conflict;
   when_presentable(context, call, pay.state, /*is_repeat=*/false,
-                   [=, &context](const Result<>&) { send_pair(context, *call, draw, pay); });
+                   [=, &context](const Result<>&) { send(context, *call, draw, pay); });
 }
 
 // Nothing is drawn for a payment that could not be made.
-Result<> enter_pair(Context& context, const Call::Ptr& call, const DrawAndPay& asked) {
+Result<> enter_checked(Context& context, const Call::Ptr& call, const DrawAndPay& asked) {
   const pool::Engine& engine = engine_of(context);
   const auto draw = context.approvals.find(name_of(asked.draw));
   const auto pay = context.approvals.find(name_of(asked.pay));
@@ -120,7 +131,7 @@ Result<> enter_pair(Context& context, const Call::Ptr& call, const DrawAndPay& a
     return refuse(**pay, "this reference was already used for a payment with no draw");
   }
   if (is_new_pay && !is_new_draw && status_of(**draw) > Status::committed) {
-    send_pair(context, *call, {wallet::Novelty::repeat, **draw}, std::nullopt);
+    asked.send(context, *call, {wallet::Novelty::repeat, **draw}, std::nullopt);
     return {};
   }
   // Unread mail may widen the line. If the call cannot wait for that, the judge decides.
@@ -131,8 +142,23 @@ Result<> enter_pair(Context& context, const Call::Ptr& call, const DrawAndPay& a
   }
   return enter_and_wait(
       context, *call, asked.pay, is_new_pay, asked.wait,
-      std::bind_front(reply_with_pair, std::ref(context), call, asked.draw, *draw),
+      std::bind_front(reply_with_pair, std::ref(context), call, asked.draw, asked.send, *draw),
       /*is_pair=*/true);
+}
+
+Result<> check_and_enter(Context& context, const Call::Ptr& call, DrawAndPay asked,
+                         bool is_different) {
+  const wallet::Request& pay = asked.pay;
+  if (!pay.to ||
+      context.wallet.follower().head()->registry().find(*pay.to)->role != notes::Role::bank) {
+    return fail("bad_counterparty", "name the bank that is to pay out");
+  }
+  asked.draw = {to_wallet(Operation::draw), pay.ref, pay.amount};
+  if (!is_different) {
+    PLEDGER_TRY(check_unlike_others(context, asked.draw, asked.retry));
+    PLEDGER_TRY(check_unlike_others(context, pay, asked.retry));
+  }
+  return enter_checked(context, call, asked);
 }
 
 Result<> draw_and_pay(Context& context, const Call::Ptr& call) {
@@ -146,19 +172,16 @@ Result<> draw_and_pay(Context& context, const Call::Ptr& call) {
   const bool is_different = body.flag("different");
   const auto pay = read_request(context, body);
   PLEDGER_TRY(pay);
-  if (!pay->to ||
-      context.wallet.follower().head()->registry().find(*pay->to)->role != notes::Role::bank) {
-    return fail("bad_counterparty", "name the bank that is to pay out");
-  }
-  const wallet::Request draw{to_wallet(Operation::draw), pay->ref, pay->amount};
-  if (!is_different) {
-    PLEDGER_TRY(check_unlike_others(context, draw, retry));
-    PLEDGER_TRY(check_unlike_others(context, *pay, retry));
-  }
-  return enter_pair(context, call, {draw, *pay, retry, wait});
+  return check_and_enter(context, call, {{}, *pay, retry, wait, send_pair}, is_different);
 }
 
 }  // namespace
+
+Result<> PoolPlugin::enter_pair(Context& context, const Call::Ptr& call,
+                                const wallet::Request& second, const Retry& retry,
+                                bool is_different, Duration wait) const {
+  return check_and_enter(context, call, {{}, second, retry, wait, send_as_one}, is_different);
+}
 
 Routes line_routes() {
   return {repeatable(with_query({"POST", "/v1/draw-and-pay", Role::enter, denying<draw_and_pay>}))};

@@ -27,6 +27,8 @@ class PoolPlugin final : public Plugin {
   bool needs_amount(wallet::Operation operation, const Input& details) const override;
   Result<> complete(const Context& context, Input& details, const Retry& retry,
                     wallet::Request& request) const override;
+  Result<> enter_pair(Context& context, const Call::Ptr& call, const wallet::Request& second,
+                      const Retry& retry, bool is_different, Duration wait) const override;
   nlohmann::json show_details(wallet::Operation operation, ByteView details) const override;
   void add_to_view(const wallet::HistoryEntry& entry, nlohmann::json& view) const override;
   void when_presentable(Context& context, const RequestState& state, bool is_repeat,

@@ -63,6 +63,13 @@ class Plugin {
                             wallet::Request& /*request*/) const {
     return {};
   }
+  // A call has named a pair of this contract, which is given as its second half. This enters it,
+  // and answers the call as for that one request.
+  virtual Result<> enter_pair(Context& /*context*/, const Call::Ptr& /*call*/,
+                              const wallet::Request& /*second*/, const Retry& /*retry*/,
+                              bool /*is_different*/, Duration /*wait*/) const {
+    return fail("bad_operation", "enter each half of this pair by itself");
+  }
   // Whether a new request could undo another copy's, unless the wallet has read all before it.
   virtual bool is_taken_only_on_fresh_books(wallet::Operation /*operation*/) const { return false; }
   // The reverse of `complete`, for details that are not empty. An approver restates what this

@@ -41,8 +41,14 @@ Result<std::optional<RequestState>> find_replaced_commit(const Context& context,
 Result<> enter_from(Context& context, const Call::Ptr& call, Input body, Duration wait) {
   const Retry retry = read_retry(body);
   const bool is_different = body.flag("different");
-  const auto request = read_request(context, body, /*may_be_pair=*/false, retry);
+  const wallet::Catalogue& catalogue = context.wallet.catalogue();
+  const bool is_pair = catalogue.find_second_of(Input(body).text("operation")).has_value();
+  const auto request = read_request(context, body, is_pair, is_pair ? Retry() : retry);
   PLEDGER_TRY(request);
+  if (is_pair) {
+    return context.plugins.owner_of(request->operation, catalogue)
+        .enter_pair(context, call, *request, retry, is_different, wait);
+  }
   if (!is_different) PLEDGER_TRY(check_unlike_others(context, *request, retry));
   const auto earlier = retry.is_asked ? find_answer(context, name_of(*request))
                                       : find_replaced_commit(context, *request);
