@@ -29,7 +29,7 @@ struct SendersIds {
 // An invoice that a structured remittance names.
 struct Invoice {
   std::vector<std::string> names;  // Its number and its creditor's reference, if it has them.
-  std::optional<Money> paid{};
+  std::optional<Money> paid{};     // Its currency is XXX, which means none, if it cannot be read.
   bool operator==(const Invoice&) const = default;
 };
 

@@ -75,6 +75,15 @@ TEST(BankFile, AmountsAreReadExactlyOrRefused) {
     EXPECT_THAT(refusal_of(statement(TestEntry{text})), HasSubstr("line 1: Amt is no amount"));
 }
 
+TEST(BankFile, NothingThatAPayerWritesMakesAStatementUnreadable) {
+  std::string remark = "x";
+  while (remark.size() < 5000) remark += "é";
+  const Movement credit = only(TestEntry{
+      .amount = "1", .structured = invoice("A", "-1,00"), .beside = xml("AddtlNtryInf", remark)});
+  EXPECT_EQ(credit.invoices.at(0).paid.value().currency, "XXX");
+  EXPECT_EQ(credit.note, remark.substr(0, 999));
+}
+
 TEST(BankFile, AnEntryIsSplitOnlyIfItsTransactionsAddUp) {
   TestEntry entry{.amount = "30", .ref = "B"};
   entry.details = transaction("10", xml("Refs/AcctSvcrRef", "T1")) +

@@ -64,13 +64,13 @@ bool says_it_is_returned(const Element& element) {
 }
 
 // An amount that stands beside several documents says nothing of any one.
-Result<> add_invoices(const Element& remittance, Movement& movement) {
+void add_invoices(const Element& remittance, Movement& movement) {
   std::vector<std::string> numbers = remittance.texts_at("RfrdDocInf/Nb");
   if (numbers.empty()) numbers = remittance.texts_at("RfrdDocInf/RfrdDocNb");
   std::ranges::move(remittance.texts_at("AddtlRmtInf"), std::back_inserter(movement.remittance));
   if (numbers.size() > 1) {
     for (std::string& number : numbers) movement.invoices.push_back({{std::move(number)}});
-    return {};
+    return;
   }
   Invoice invoice{std::move(numbers)};
   if (std::string ref = id_at(remittance, {"CdtrRefInf/Ref", "CdtrRefInf/CdtrRef"}); !ref.empty())
@@ -79,12 +79,10 @@ Result<> add_invoices(const Element& remittance, Movement& movement) {
   for (const Element* typed : remittance.all("RfrdDocAmt/RmtAmtAndTp")) {  // From version 12.
     if (typed->text_at({"Tp/Cd"}) == "REMI") paid = typed->find("Amt");
   }
-  if (paid != nullptr) {
-    PLEDGER_TRY(
-        money_in(*paid, movement.money.currency).map([&](auto sum) { invoice.paid = sum; }));
-  }
+  // The payer wrote it, and must not be able to make the bank's statement unreadable.
+  if (paid != nullptr)
+    invoice.paid = money_in(*paid, movement.money.currency).value_or(Money{"0.00", "XXX"});
   if (!invoice.names.empty()) movement.invoices.push_back(std::move(invoice));
-  return {};
 }
 
 void add_bank_ref(std::string ref, Movement& movement) {
@@ -98,7 +96,7 @@ void note_instructed_currency(const Element& element, Movement& movement) {
     movement.instructed_currency = asked->currency;
 }
 
-Result<> add_transaction(const Element& details, Movement& movement) {
+void add_transaction(const Element& details, Movement& movement) {
   movement.is_reversal |= says_it_is_returned(details);
   note_instructed_currency(details, movement);
   add_bank_ref(id_at(details, {"Refs/AcctSvcrRef"}), movement);
@@ -115,12 +113,11 @@ Result<> add_transaction(const Element& details, Movement& movement) {
                                parties + "Acct/Id/BBAN", parties + "Acct/Id/PrtryAcct/Id"}));
   movement.party_bic = plain_id(id_at(details, {bank, bank + "FI"}));
   movement.remittance = details.texts_at("RmtInf/Ustrd");
-  for (const Element* part : details.all("RmtInf/Strd")) PLEDGER_TRY(add_invoices(*part, movement));
+  for (const Element* part : details.all("RmtInf/Strd")) add_invoices(*part, movement);
   std::vector<std::string> notes;
   for (const char* path : {"RtrInf/Rsn/Cd", "RtrInf/Rsn/Prtry", "RtrInf/AddtlInf", "AddtlTxInf"})
     std::ranges::move(details.texts_at(path), std::back_inserter(notes));
   if (!notes.empty()) movement.note = absl::StrJoin(notes, ". ");
-  return {};
 }
 
 // Nothing unless their amounts add up to the entry's.
@@ -142,7 +139,7 @@ Result<std::vector<Movement>> split(const Movement& whole, const std::string& en
     Movement& part = parts.emplace_back(whole);
     part.money = *money;
     part.is_credit = *is_credit;
-    PLEDGER_TRY(add_transaction(*details, part));
+    add_transaction(*details, part);
     std::erase(part.bank_refs, entrys_ref);
     if (!entrys_ref.empty()) add_bank_ref(entrys_ref + " #" + std::to_string(parts.size()), part);
     left -= (*is_credit == whole.is_credit ? 1 : -1) * smallest_units_of(*money);
@@ -151,7 +148,10 @@ Result<std::vector<Movement>> split(const Movement& whole, const std::string& en
 }
 
 Result<Movement> whole_of(const Element& entry, const Element& statement) {
-  constexpr size_t kMaxNoteBytes = 2000;
+  constexpr size_t kMaxNoteBytes = 1000;
+  constexpr size_t kMostHeadings = 1000;  // They are searched for each entry.
+  if (statement.children.size() > kMostHeadings)
+    return fault_in(statement, "has over 1,000 elements beside its entries");
   const std::string account = statement.text_at(
       {"Acct/Id/IBAN", "Acct/Id/Othr/Id", "Acct/Id/BBAN", "Acct/Id/PrtryAcct/Id"});
   const std::string id = statement.text_at({"Id"});
@@ -161,7 +161,10 @@ Result<Movement> whole_of(const Element& entry, const Element& statement) {
   if (account.empty()) return fault_in(statement, "names no account before its entries");
   if (std::max(account.size(), id.size()) > kMaxIdBytes)
     return fault_in(statement, "has an id or an account that is far too long");
-  if (note.size() > kMaxNoteBytes) return fault_in(entry, "has an AddtlNtryInf that is too long");
+  // Each of its transactions gets a copy. The cut falls between two characters.
+  size_t kept = std::min(note.size(), kMaxNoteBytes);
+  while ((note[kept] & 0xc0) == 0x80) --kept;
+  note.resize(kept);
   if (amount == nullptr) return fault_in(entry, "has no Amt");
   if (status.empty()) return fault_in(entry, "has no Sts, which says whether it is booked");
   const Result<Money> money = money_in(*amount, statement.text_at({"Acct/Ccy"}));
@@ -212,7 +215,7 @@ Result<> read_entry(const Element& entry, const Element& statement, std::vector<
     if (!parts->empty()) return {};
   }
   whole->is_lump = transactions.size() > 1 || counts_several(entry);
-  if (transactions.size() == 1) PLEDGER_TRY(add_transaction(*transactions.front(), *whole));
+  if (transactions.size() == 1) add_transaction(*transactions.front(), *whole);
   if (whole->ids.batch.empty())
     whole->ids.batch = id_at(entry, {"NtryDtls/Btch/PmtInfId", "Btch/PmtInfId"});
   add_bank_ref(ref, *whole);
