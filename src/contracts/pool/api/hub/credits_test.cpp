@@ -59,6 +59,16 @@ TEST_F(Credits, ARestoredWalletBooksNothingAgain) {
   EXPECT_EQ(newest()["status"], "booked");
 }
 
+TEST_F(Credits, WhatAClerkHadBookedSinceTheBackupWaitsNoMore) {
+  const std::string file = statement(TestEntry{.amount = "50", .ref = "B1", .text = "no idea"});
+  read(file);
+  const BankWallet::Image backup = bank.image();
+  book(newest(), "50", "INV-7");
+  bank.restore(backup);
+  EXPECT_EQ(read(file)["repeated"], 1);
+  EXPECT_THAT(waiting(), IsEmpty());
+}
+
 TEST_F(Credits, SeveralInvoicesNeedTheirAmountsOrMustBePaidInFull) {
   read(statement(TestEntry{.amount = "30", .ref = "B1", .text = "INV-7 2027/8"}));
   read(statement(TestEntry{.amount = "31",

@@ -11,7 +11,6 @@
 namespace pledger::hub {
 namespace {
 
-constexpr std::string_view kXmlTable = "hub_file_texts.1";  // By the hub's reference.
 // The references under which there was nothing to take. A call that was delayed must not take
 // orders under one, once the hub has been told that it has none.
 constexpr std::string_view kEmptyTable = "hub_empty_files.1";
@@ -24,7 +23,7 @@ json file_json(const Hub& /*hub*/, const WireFile& file) {
           {"message_id", text_or_null(file.message_id)},
           {"taken_by", file.clerk},
           {"taken_at", service::time_text(file.taken_ms)},
-          {"count", file.orders.size()},
+          {"count", file.count},
           {"total", to_string(file.total)}};
 }
 
@@ -59,7 +58,9 @@ pool::Date day_to_wire(const Hub& hub, const Order& order) {
 
 void put_in_file(Hub& hub, std::vector<Order> orders, WireFile& file) {
   file.message_id = short_id("PF", crypto::random<Digest<struct FileTag>>().bytes);
+  file.count = orders.size();
   std::map<pool::Date, iso20022::Batch> batches;
+  std::vector<std::string> ids;
   for (Order& order : orders) {
     const pool::Date day = day_to_wire(hub, order);
     iso20022::Batch& batch = batches[day];
@@ -71,16 +72,15 @@ void put_in_file(Hub& hub, std::vector<Order> orders, WireFile& file) {
     batch.transfers.push_back(
         {order.instruction_id(), order.id, order.uetr(), order.amount, *order.account, order.ref});
     hub.orders.move(order, OrderStage::sent, "");
-    file.orders.push_back(order.id);
+    ids.push_back(order.id);
     file.total += order.amount;
   }
   iso20022::Initiation initiation{
       file.message_id, file.taken_ms, hub.state().own_accounts.at(0), {}};
   for (auto& [day, batch] : batches) initiation.batches.push_back(std::move(batch));
-  wallet::Store& store = hub.context.wallet.store();
-  store.put(kXmlTable, encode(file.id), encode(write_initiation(initiation)));
-  hub.note_message(file);
   hub.files.put(file, file.stage);
+  save_contents(hub.context.wallet.store(), file, ids, write_initiation(initiation));
+  hub.note_message(file);
   hub.context.marks.want();
 }
 
@@ -96,15 +96,17 @@ Result<> give(Hub& hub, const Call::Ptr& call, const WireFile& file) {
   }
   if (file.stage == WireFile::Stage::withheld) {
     return fail("undone",
-                "the wallet was restored, or the ledger recovered, while this file was being made. "
-                "Its orders wait for an administrator. Go on with a new reference");
+                "this file is withheld: a restore or a recovery came while it was being made, or "
+                "an administrator has taken one of its orders back. Go on with a new reference");
   }
   PLEDGER_TRY(check_not_removed(hub.context, *call));
-  const auto xml = hub.context.wallet.store().get_as<std::string>(kXmlTable, encode(file.id));
+  const auto orders = orders_in(hub.context.wallet.store(), file);
+  const auto xml = xml_of(hub.context.wallet.store(), file);
+  PLEDGER_TRY(orders);
   PLEDGER_TRY(xml);
   json reply = file_json(hub, file);
-  reply["orders"] = file.orders;
-  reply["xml"] = text_or_null(xml->value_or(""));
+  reply["orders"] = *orders;
+  reply["xml"] = text_or_null(*xml);
   hub.context.reply_when_durable(call, std::move(reply));
   return {};
 }

@@ -135,7 +135,7 @@ Result<> Hub::heed_tenure() {
   const bool is_restored = state_.tenure.store != now.store;
   PLEDGER_TRY(doubt_orders(is_restored ? "The wallet was restored" : "The ledger was recovered"));
   if (is_restored) accounts.doubt_all();
-  if (state_.tenure.epoch != now.epoch) state_.next_sequences = {};  // Entries may have moved.
+  state_.next_sequences = {};  // Entries may have moved, and another store's may now be in doubt.
   state_.tenure = now;
   save_state();
   return {};
@@ -147,17 +147,25 @@ Result<> Hub::doubt_orders(const std::string& cause) {
   auto unmarked = files.oldest(WireFile::Stage::unmarked, 0, UINT32_MAX);
   PLEDGER_TRY(doubtful);
   PLEDGER_TRY(unmarked);
-  for (const WireFile& file : *unmarked) {
-    for (const std::string& id : file.orders) {
-      const auto order = orders.find(id);
-      PLEDGER_TRY(order);
-      if ((*order)->stage == OrderStage::sent && (*order)->file == file.id)
-        doubtful->push_back(**order);
-    }
-  }
   for (Order& order : *doubtful) orders.move(order, OrderStage::unknown, why);
-  for (WireFile& file : *unmarked)
-    files.put(file, std::exchange(file.stage, WireFile::Stage::withheld));
+  for (const WireFile& file : *unmarked) PLEDGER_TRY(withhold(file.id, why));
+  return {};
+}
+
+Result<> Hub::withhold(const std::string& ref, const std::string& why) {
+  auto found = files.find(ref);
+  PLEDGER_TRY(found);
+  WireFile& file = found->value();
+  const bool is_unseen = file.stage == WireFile::Stage::unmarked;
+  const auto ids = is_unseen ? orders_in(context.wallet.store(), file) : std::vector<std::string>();
+  PLEDGER_TRY(ids);
+  for (const std::string& id : *ids) {
+    auto order = orders.find(id);
+    PLEDGER_TRY(order);
+    if ((*order)->stage == OrderStage::sent && (*order)->file == ref)
+      orders.move(**order, OrderStage::unknown, why);
+  }
+  files.put(file, std::exchange(file.stage, WireFile::Stage::withheld));
   return {};
 }
 

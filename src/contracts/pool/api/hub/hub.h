@@ -47,6 +47,8 @@ class Hub {
   Result<> check_is_a_banks() const;
   Result<> check_was_set_up() const;
 
+  // The hub gets this file no more. If it has never had it, the file's orders are put in doubt.
+  Result<> withhold(const std::string& ref, const std::string& why);
   // So that a status report can name a whole file.
   void note_message(const WireFile& file);
   Result<std::optional<WireFile>> file_of_message(const std::string& message_id) const;
@@ -56,7 +58,7 @@ class Hub {
   Result<> heed_tenure();
   // Runs `answer` once every acceptance that the wallet has shown has its order. It answers the
   // call, or returns the error that refuses it.
-  void when_up_to_date(Call::Ptr call, std::function<Result<>()> answer);
+  void when_up_to_date(const Call::Ptr& call, std::function<Result<>()> answer);
 
   // The order's payment, unless a recovery has lost that or its acceptance.
   Result<std::optional<pool::Payment>> payment_of(const Order& order) const;
@@ -78,11 +80,9 @@ class Hub {
   Result<> doubt_orders(const std::string& cause);
 
   // These are in order_intake.cpp.
-  void read_history(size_t kind, Call::Ptr call, std::function<Result<>()> answer);
+  void read_history(size_t kind, const Call::Ptr& call, const std::function<Result<>()>& answer);
   Result<> take_acceptance(const wallet::HistoryEntry& entry, const wallet::Request& request);
   Result<> take_cancellation(const wallet::Request& request);
-  Result<std::optional<std::string>> doubt_about(const wallet::HistoryEntry& entry,
-                                                 const pool::Payment& payment) const;
   Result<std::optional<Order>> find_or_name(const pool::Payment& payment, Order& fresh) const;
 
   State state_;

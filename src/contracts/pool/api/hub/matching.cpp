@@ -46,7 +46,7 @@ Result<bool> Matching::advance() {
   if (const auto failure = hub_.context.wallet.store().failure()) return fail(*failure);
   const size_t movements = file_.movements.size();
   const size_t all = movements + file_.statuses.size();
-  for (const size_t end = std::min(all, next_ + Slicer::kRows); next_ < end; ++next_) {
+  for (rows_read_ = 0; next_ < all && rows_read_ < Slicer::kRows; ++next_, ++rows_read_) {
     PLEDGER_TRY(next_ < movements ? take(file_.movements[next_])
                                   : take(file_.statuses[next_ - movements]));
   }
@@ -123,6 +123,17 @@ Result<> Matching::take(const Movement& movement) {
   for (const std::string& id : identity.ids) {
     if (id != entry.id)
       hub_.context.wallet.store().put(kAliasesTable, encode(id), encode(entry.id));
+  }
+  if (*known && entry.stage == EntryStage::waiting && movement.is_credit) {
+    // Another store may have booked it since.
+    const auto paybacks = paybacks_of(hub_.context, entry.id);
+    PLEDGER_TRY(paybacks);
+    if (!paybacks->all.empty()) {
+      if (movement.is_booked) entry.what = movement;
+      follow_paybacks(hub_, entry, *paybacks);
+      ++counts_.repeated;
+      return {};
+    }
   }
   // The orders or the hub's accounts may have changed since. Any other credit is a clerk's by now.
   const bool may_match_now =
@@ -227,7 +238,7 @@ Result<Matching::Verdict> Matching::match_credit(BankEntry& entry) {
 }
 
 Result<std::vector<Order>> Matching::orders_named(const iso20022::SendersIds& ids,
-                                                  bool is_whole_file) const {
+                                                  bool is_whole_file) {
   std::vector<Order> orders;
   if (!ids.end_to_end.empty() || !ids.instruction.empty() || !ids.uetr.empty()) {
     return hub_.orders.find_transfer(ids.end_to_end, ids.instruction).map([&](auto&& found) {
@@ -239,8 +250,12 @@ Result<std::vector<Order>> Matching::orders_named(const iso20022::SendersIds& id
       is_whole_file ? ids.message : ids.batch.substr(0, ids.batch.rfind('-'));
   const auto file = message.empty() ? std::nullopt : hub_.file_of_message(message);
   PLEDGER_TRY(file);
-  for (const std::string& id : *file ? (*file)->orders : std::vector<std::string>()) {
+  if (!*file) return orders;
+  const auto listed = orders_in(hub_.context.wallet.store(), **file);
+  PLEDGER_TRY(listed);
+  for (const std::string& id : *listed) {
     auto order = hub_.orders.find(id);
+    ++rows_read_;
     PLEDGER_TRY(order);
     if ((*order)->file == (*file)->id && (is_whole_file || (*order)->batch == ids.batch))
       orders.push_back(std::move(**order));

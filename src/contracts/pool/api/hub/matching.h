@@ -44,8 +44,7 @@ class Matching {
   Result<Verdict> match_return(BankEntry& entry, Order& order);
   Result<Verdict> match_debit(BankEntry& entry, std::vector<Order> orders);
   Result<Verdict> match_credit(BankEntry& entry);
-  Result<std::vector<Order>> orders_named(const iso20022::SendersIds& ids,
-                                          bool is_whole_file) const;
+  Result<std::vector<Order>> orders_named(const iso20022::SendersIds& ids, bool is_whole_file);
 
   // These are in statuses.cpp.
   Result<> take(const iso20022::Status& status);
@@ -56,6 +55,7 @@ class Matching {
   const iso20022::BankFile file_;
   Credits credits_;
   size_t next_ = 0;
+  size_t rows_read_ = 0;  // In this slice. One item may name a whole file's orders.
   Counts counts_;
   std::map<std::string, uint32_t> occurrences_;
   std::set<std::string> have_own_status_;  // So that of their batch or file is not theirs.

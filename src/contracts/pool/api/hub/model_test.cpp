@@ -72,14 +72,17 @@ class HubHistory : HubDesk {
   void poll(BankWallet& wallet) {
     tell("poll");
     const std::string body = json{{"ref", "F-" + std::to_string(files_)}}.dump();
-    calls_.push_back(wallet.service.begin(
-        TestService::request_by(wallet.token_of("hub"), "POST /v1/wire-files", body)));
+    const auto request =
+        TestService::request_by(wallet.token_of("hub"), "POST /v1/wire-files", body);
+    calls_.emplace_back(files_, wallet.service.begin(request));
   }
 
   void collect() {
-    std::erase_if(calls_, [&](const std::shared_ptr<Response>& call) {
+    std::erase_if(calls_, [&](const auto& numbered) {
+      const auto& [number, call] = numbered;
       if (!call->is_whole) return call->is_over;
-      files_ += call->status == 200 || call->code() == "undone" ? 1 : 0;
+      if (may_lose_answers_ && below(4) == 0) return true;
+      if (call->status == 200 || call->code() == "undone") files_ = std::max(files_, number + 1);
       const json file = call->json();
       const std::string xml = file.value("xml", json()).is_string() ? file["xml"] : "";
       re2::StringPiece rest = xml;
@@ -165,14 +168,18 @@ class HubHistory : HubDesk {
     collect();
     if (bank.call("enterer", "GET /v1/session").status != 200) restore(bank.image());
     confirm_recovery(alder, bank.token_of("enterer"), bank.token_of("administrator"));
-    const json page = bank.get("wires?status=unknown&limit=1000");
-    for (const json& one : page.value("orders", json::array()))
-      bank.resolve(one, wired_.contains(one["ref"]) ? "wired" : "send");
+    const json page = bank.get("wires?limit=1000");
+    for (const json& one : page.value("orders", json::array())) {
+      const bool has_gone = wired_.contains(one["ref"]);
+      if (one["status"] == "unknown" || (one["status"] == "sent" && !has_gone))
+        bank.resolve(one, has_gone ? "wired" : "send");
+    }
   }
 
   // With the hub on throughout, nothing that the bank has accepted may be left unwired either.
   void finish() {
-    for (int round = 0; round < 2; ++round) {
+    may_lose_answers_ = false;
+    for (int round = 0; round < 3; ++round) {
       mend();
       poll(bank);
       alder.loop.run_for(30s);
@@ -180,11 +187,6 @@ class HubHistory : HubDesk {
     }
     wire_as_told(bank);
     if (may_switch_) return;
-    const json files = bank.get("wire-files?limit=1000");
-    for (const json& file : files.at("files")) {
-      calls_.push_back(std::make_shared<Response>(bank.take(file["ref"])));
-      collect();
-    }
     const json page = bank.get("payments?status=accepted&limit=1000");
     for (const json& payment : page.at("payments"))
       EXPECT_TRUE(wired_.contains(payment["ref"])) << payment << order(payment["id"]) << story_;
@@ -196,13 +198,14 @@ class HubHistory : HubDesk {
   BankWallet twin_{clone_};
   const BankWallet::Image idle_ = twin_.image();
   std::vector<BankWallet::Image> images_;
-  std::vector<std::shared_ptr<Response>> calls_;
+  std::vector<std::pair<int, std::shared_ptr<Response>>> calls_;
   std::map<std::string, std::set<std::string>> wired_;
   std::string story_;
   ledger::SealNumber kept_ = 0;
   int invoices_ = 0;
   int files_ = 0;
   bool has_recovered_ = false;
+  bool may_lose_answers_ = true;
   bool has_clone_ = false;
   bool has_hidden_ = false;
 };

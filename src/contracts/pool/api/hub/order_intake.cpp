@@ -24,13 +24,34 @@ Result<size_t> count_earlier_loans(const Context& context, const pool::Payment& 
       });
 }
 
-}  // namespace
-
-void Hub::when_up_to_date(Call::Ptr call, std::function<Result<>()> answer) {
-  read_history(share_.periods.empty() ? kFollowed.size() : 0, std::move(call), std::move(answer));
+// Whether the store may not have made the acceptance, or has been restored since. No clerk is told
+// to wire such a one.
+Result<bool> may_be_anothers(const Context& context, const wallet::HistoryEntry& entry,
+                             const wallet::Request& acceptance) {
+  return context.wallet.find_last_of(acceptance.operation, acceptance.ref)
+      .map([&](const auto& state) {
+        return !state || entry.clerk == wallet::kUnknownClerk || context.restore.is_unconfirmed() ||
+               context.audit_trail.was_restored_since(state->entered_ms);
+      });
 }
 
-void Hub::read_history(size_t kind, Call::Ptr call, std::function<Result<>()> answer) {
+bool predates_a_recovery(const Context& context, const pool::Payment& payment) {
+  const ledger::EpochStart epoch = ledger::epoch_start_of(context.wallet.follower().head()->fields);
+  return payment.place.position < epoch.first_position ||
+         (epoch.epoch > 0 && pool::unpack_details(payment.details).value().is_asked_again);
+}
+
+}  // namespace
+
+void Hub::when_up_to_date(const Call::Ptr& call, std::function<Result<>()> answer) {
+  if (share_.periods.empty()) return read_history(kFollowed.size(), call, answer);
+  context.wallet.when_current([this, call, answer = std::move(answer)](const Result<>& current) {
+    current ? read_history(0, call, answer) : call->send_error(current.error());
+  });
+}
+
+void Hub::read_history(size_t kind, const Call::Ptr& call,
+                       const std::function<Result<>()>& answer) {
   const auto or_refuse = [call](const Result<>& done) {
     if (!done) call->send_error(done.error());
   };
@@ -61,28 +82,8 @@ void Hub::read_history(size_t kind, Call::Ptr call, std::function<Result<>()> an
     read_history(is_stale ? 0 : kind + (has_more ? 0 : 1), call, answer);
     return {};
   };
-  context.wallet.history(query,
-                         [or_refuse, take](const auto& found) { or_refuse(found.and_then(take)); });
-}
-
-// Nothing if this store made the acceptance, and can vouch that no other has given it out.
-Result<std::optional<std::string>> Hub::doubt_about(const wallet::HistoryEntry& entry,
-                                                    const pool::Payment& payment) const {
-  const auto state =
-      context.wallet.find_last_of(to_wallet(pool::Operation::accept), to_string(payment.place));
-  PLEDGER_TRY(state);
-  const ledger::EpochStart epoch = ledger::epoch_start_of(context.wallet.follower().head()->fields);
-  if (payment.place.position < epoch.first_position ||
-      (epoch.epoch > 0 && pool::unpack_details(payment.details).value().is_asked_again)) {
-    return "Its payment is older than a recovery of the ledger, so the wallet cannot tell whether "
-           "it was wired before that.";
-  }
-  if (!*state || entry.clerk == wallet::kUnknownClerk || context.restore.is_unconfirmed() ||
-      context.audit_trail.was_restored_since((*state)->entered_ms)) {
-    return "It may have been accepted at another copy of the wallet, or before a restore or a "
-           "recovery, so the wallet cannot tell whether it was wired.";
-  }
-  return std::nullopt;
+  context.wallet.more_history(
+      query, [or_refuse, take](const auto& found) { or_refuse(found.and_then(take)); });
 }
 
 // Gives the order that this payment has, perhaps from before a recovery, or else names `fresh`.
@@ -124,12 +125,27 @@ Result<> Hub::take_acceptance(const wallet::HistoryEntry& entry, const wallet::R
   auto known = find_or_name(**payment, fresh);
   PLEDGER_TRY(known);
   if (*known) return (*known)->payment == place ? Result<>() : orders.rebind(**known, place);
-  // With no clerk, another copy made it while this one ran, and so that one has it wired.
-  if (entry.clerk.empty() || service::is_never_wired(context, request.ref)) return {};
-  const auto doubt = doubt_about(entry, **payment);
-  PLEDGER_TRY(doubt);
-  if (share_.has(entry.position) || (*doubt && entry.unix_time_ms >= state_.doubts_since_ms))
-    orders.move(fresh, *doubt ? OrderStage::unknown : OrderStage::ready, doubt->value_or(""));
+  if (service::is_never_wired(context, request.ref)) return {};
+  Result<bool> is_doubtful = may_be_anothers(context, entry, request);
+  PLEDGER_TRY(is_doubtful);
+  // With no clerk, another store made it while this one ran. A copy has that wired itself, but a
+  // clone or a store that this one has replaced no longer can.
+  if (entry.clerk.empty() && !*is_doubtful && !context.restore.is_only_copy()) return {};
+  *is_doubtful |= entry.clerk.empty();
+  if (!share_.has(entry.position) &&
+      !(*is_doubtful && entry.unix_time_ms >= state_.doubts_since_ms))
+    return {};
+  if (predates_a_recovery(context, **payment)) {
+    orders.move(fresh, OrderStage::unknown,
+                "Its payment is older than a recovery of the ledger, so the wallet cannot tell "
+                "whether it was wired before that.");
+  } else if (*is_doubtful) {
+    orders.move(fresh, OrderStage::unknown,
+                "It may have been accepted at another copy of the wallet, or before a restore or a "
+                "recovery, so the wallet cannot tell whether it was wired.");
+  } else {
+    orders.move(fresh, OrderStage::ready, "");
+  }
   return {};
 }
 

@@ -112,10 +112,19 @@ Result<> resolve(Hub& hub, const Call::Ptr& call) {
   const std::string words = words_for(due);
   if (!due.empty() && ruling->stage == OrderStage::ready)
     PLEDGER_TRY(hub.context.consents.require(call->clerk.name, "have the hub wire " + words));
+  std::set<std::string> files;
   for (Order& order : due) {
+    // The hub may still be asking for its file, unless the bank has spoken of it.
+    const bool may_be_on_its_way =
+        order.bank_status.empty() && order.debit.empty() && order.setback == Setback::none;
+    if (ruling->stage != OrderStage::confirmed && !order.file.empty() && may_be_on_its_way)
+      files.insert(order.file);
     apply(hub, order, *ruling, call->clerk.name);
     views[order.id] = order_json(hub, order);
   }
+  for (const std::string& file : files)
+    PLEDGER_TRY(
+        hub.withhold(file, "Its file never left, since another of its orders was taken back."));
   json reply{{"orders", json::array()}};
   for (auto& [id, view] : views) reply["orders"].push_back(std::move(view));
   due.empty() ? hub.context.reply_when_recorded(call, std::move(reply))

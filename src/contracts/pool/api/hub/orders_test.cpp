@@ -138,6 +138,16 @@ TEST_F(WireOrders, ARejectedOrderGoesAgainOnlyOnceAndOnTwoPeoplesWord) {
   EXPECT_EQ(order(id)["status"], "confirmed");
 }
 
+TEST_F(WireOrders, AFileWhoseOrderIsTakenBackIsGivenOutNoMore) {
+  const std::string id = lend("A");
+  const std::string other = lend("B");
+  bank.take("ANSWER-LOST");
+  ASSERT_EQ(bank.resolve(order(id), "send").status, 200);
+  EXPECT_EQ(bank.take("ANSWER-LOST").code(), "undone");
+  EXPECT_EQ(bank.take("F").json()["orders"], json::array({order(id)["id"]}));
+  EXPECT_EQ(order(other)["status"], "sent");
+}
+
 TEST_F(WireOrders, ARejectionAsADuplicateIsNoProofThatNothingWent) {
   const std::string id = lend("A");
   read(status_report(bank.take("F").json()["message_id"], "",
@@ -230,6 +240,16 @@ TEST_F(WireOrders, WhatAnotherCopyAcceptsIsThatCopysToWire) {
   alder.loop.run_for(2s);
   EXPECT_EQ(wirer_of(id), "another");
   EXPECT_EQ(count_taken("F"), 0);
+}
+
+TEST_F(WireOrders, WhatAReplacedStoreHadAcceptedIsNotForgotten) {
+  TestService spare(consortium::kAlder, alder);
+  spare.put_back(bank.image().storage);
+  spare.wait_until_ready();
+  const std::string id = lend("A");
+  alder.loop.run_for(2s);
+  ASSERT_EQ(spare.send(spare.confirmation_of_restore()).code(), "");
+  EXPECT_EQ(spare.call("admin", "GET /v1/wires/" + id).json()["status"], "unknown");
 }
 
 TEST_F(WireOrders, AnOrderKeepsItsIdAndIsNotOfferedAgainAfterARecovery) {

@@ -11,7 +11,7 @@ struct WireFile {
   enum class Stage : uint8_t {
     unmarked,  // Nobody has seen it, since the ledger has no mark of it yet.
     given,
-    withheld,  // A restore or a recovery came first.
+    withheld,  // A restore or a recovery came first, or an administrator took an order back.
   };
   friend constexpr Stage last_value(Stage) { return Stage::withheld; }
 
@@ -21,8 +21,14 @@ struct WireFile {
   std::string clerk;
   uint64_t taken_ms = 0;
   std::string message_id{};  // Empty if it has no orders.
-  std::vector<std::string> orders{};
+  uint32_t count = 0;
   notes::Amount total{};
 };
+
+// The file must have its number.
+void save_contents(wallet::Store& store, const WireFile& file,
+                   const std::vector<std::string>& orders, const std::string& xml);
+Result<std::vector<std::string>> orders_in(const wallet::Store& store, const WireFile& file);
+Result<std::string> xml_of(const wallet::Store& store, const WireFile& file);
 
 }  // namespace pledger::hub
