@@ -22,6 +22,8 @@ void Stage::intercept(ValidatorId from, ValidatorId to, validator::SharedBytes b
     has_liar_led_ |= body_in<order::Append>(message) != nullptr;
     return liar_->send(to, std::move(message));
   }
+  if (const auto* append = body_in<order::Append>(message); append && append->appointment)
+    heirs_[std::get<order::Message>(message).term] = to;
   // The set of nullifiers is small here, so a portion is held to the policy's size.
   const size_t most_bytes = std::holds_alternative<validator::SpentCopy>(message)
                                 ? 32 * validators.policy().history.spent_portion_bytes

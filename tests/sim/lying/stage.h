@@ -14,6 +14,8 @@ class Stage {
   void stop_liar();
   ValidatorId liar() const { return liar_id_.value(); }
   bool has_liar_led() const { return has_liar_led_; }
+  // The terms that a sound leader has ended itself, by handing over, and to whom.
+  const std::map<order::Term, ValidatorId>& heirs() const { return heirs_; }
   ValidatorIds sound() const;  // Those that are up.
 
   void pass(Duration span);
@@ -39,6 +41,7 @@ class Stage {
   std::optional<ValidatorId> liar_id_;
   std::optional<Liar> liar_;
   bool has_liar_led_ = false;
+  std::map<order::Term, ValidatorId> heirs_;
   std::optional<ledger::Act> removal_;
   ValidatorIds voters_after_removal_;
 };

@@ -75,10 +75,16 @@ class Trial {
   void require_service(order::Term term) {
     ValidatorIds founders = stage_.sound();
     std::erase(founders, size_);
-    stage_.require(stage_.go_on(founders, 3s), Promise::majority_serves,
-                   "a follower holds the others up");
+    const bool goes_on = stage_.go_on(founders, 3s);
+    // Across regions, a sound leader hands over to one that is better placed, which may be the liar.
+    const order::Term first = term;
+    while (world_.distances.has_regions() && stage_.heirs().contains(term)) {
+      if (stage_.heirs().at(term++) == stage_.liar()) return;
+    }
+    stage_.require(goes_on, Promise::majority_serves, "a follower holds the others up");
     for (const ValidatorId id : founders) {
-      stage_.require(validators_.status(id).order.term == term, Promise::majority_serves,
+      const order::Term own = validators_.status(id).order.term;
+      stage_.require(first <= own && own <= term, Promise::majority_serves,
                      "a follower has ended a sound leader's term");
     }
   }
