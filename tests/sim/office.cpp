@@ -1,5 +1,7 @@
 #include "sim/office.h"
 
+#include <ranges>
+
 #include "consortium/act_check.h"
 #include "contracts/auction/wallet/auctioneer.h"
 #include "contracts/pool/wallet/line_rules.h"
@@ -333,8 +335,14 @@ void Office::close_books() {
 
 std::string Office::describe_wait() const {
   if (!wallet_) return fmt::format("{} is down", name_);
-  return fmt::format("{} has {} unanswered from {}; {}", name_, tickets_.size(),
-                     tickets_.empty() ? "" : tickets_.begin()->second.order.ref,
+  std::vector<std::string> pending;
+  for (const auto& [ticket, record] : wallet_->pending() | std::views::take(3)) {
+    const wallet::Request& request = record->state().request;
+    pending.push_back(fmt::format("{} {}", static_cast<int>(request.operation), request.ref));
+  }
+  return fmt::format("{} has {} unanswered from {}, and {} pending from [{}]; {}", name_,
+                     tickets_.size(), tickets_.empty() ? "" : tickets_.begin()->second.order.ref,
+                     wallet_->pending().size(), fmt::join(pending, ", "),
                      wallet_->fault()
                          .value_or(Error{.message = wallet_->ready() ? "ready" : "not ready"})
                          .message);
