@@ -41,9 +41,10 @@ Election::Election(Local& local, Instant now)
 
 // A voter that is leaving may be the only one with the entry that removes it. Those who lack that
 // entry need its vote and cannot get it, so it campaigns until it knows that the entry has
-// committed.
-bool Election::may_campaign() const {
+// committed. Likewise a joiner may be a voter only in the shorter log of a candidate that needs it.
+bool Election::may_campaign(Instant now) const {
   if (!local_.may_lead) return false;
+  if (now < needed_until_) return true;
   const Index changed_at = local_.log.membership_index();
   return local_.is_voter() || (local_.commit < changed_at &&
                                local_.log.membership_at(changed_at - 1).has(local_.config.self));
@@ -86,6 +87,7 @@ void Election::accept(NodeId leader, Instant now) {
   last_leader_ = leader;
   leaderless_terms_ = 0;
   appointment_.reset();
+  needed_until_ = Instant::min();
   loyal_until_ = now + loyalty(timeout);
   wait(timeout, now);
   first_stage_ = Stage::pre_vote;
@@ -113,7 +115,7 @@ void Election::other_disconnected(NodeId peer, Instant now) {
 void Election::appoint(const Signature& appointment, Instant now) {
   leader_disconnected(now);
   appointment_ = appointment;
-  if (may_campaign()) begin(Stage::pre_vote, now);
+  if (may_campaign(now)) begin(Stage::pre_vote, now);
 }
 
 void Election::term_raised(Instant now) {
@@ -126,6 +128,8 @@ void Election::term_raised(Instant now) {
 void Election::withdraw(Instant now) { wait(local_.config.election_timeout, now); }
 
 void Election::on_request_vote(const Sender& from, const RequestVote& request, Instant now) {
+  if (now >= loyal_until_ && is_behind(request.last, local_.log.last()))
+    needed_until_ = now + 2 * patience();
   if (request.stage == Stage::vote) {
     if (cast_vote(from, request, now)) return;
   } else if (would_support(from, request, now)) {
@@ -265,7 +269,7 @@ std::optional<Victory> Election::advance(Instant now) {
   }
   if (now >= campaign_at_ && !(stage_ && has_quorum())) {
     appointment_.reset();
-    may_campaign() ? begin(first_stage_, now) : withdraw(now);
+    may_campaign(now) ? begin(first_stage_, now) : withdraw(now);
   }
   while (stage_ && has_quorum()) {
     if (stage_ == Stage::vote) {

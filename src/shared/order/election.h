@@ -50,7 +50,7 @@ class Election {
     Instant at;
   };
 
-  bool may_campaign() const;
+  bool may_campaign(Instant now) const;
   NodeId turn() const;
   NodeId rank() const;  // The turn that it claims among candidates.
   Duration patience() const;
@@ -70,6 +70,7 @@ class Election {
   NodeId last_leader_;
   Instant campaign_at_;
   Instant loyal_until_;  // To the last leader, or to the candidate that has this node's vote.
+  Instant needed_until_ = Instant::min();  // A candidate with a shorter log has asked for its vote.
   Instant doubts_leader_until_ = Instant::min();
   Instant overdue_at_ = Instant::min();  // The last leader's next message is late from then on.
   Instant punctual_since_;               // None of its messages has been late since then.

@@ -63,6 +63,11 @@ TEST(Storm, ALeaverDoesNotSplitEveryVote) {
               ::testing::IsEmpty());
 }
 
+// Only a joiner has the last leader's entries, and only a stale log makes it a voter.
+TEST(Storm, AJoinerWithTheLongestLogDoesNotBlockEveryElection) {
+  EXPECT_THAT(run_storm(3, 1445, 4).broken, ::testing::IsEmpty());
+}
+
 TEST(Storm, SixtyVotersKeepEveryPromise) { expect_promises_kept(60, 2); }
 
 TEST(Storm, ASeedReplays) {

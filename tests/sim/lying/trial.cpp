@@ -76,7 +76,8 @@ class Trial {
     ValidatorIds founders = stage_.sound();
     std::erase(founders, size_);
     const bool goes_on = stage_.go_on(founders, 3s);
-    // Across regions, a sound leader hands over to one that is better placed, which may be the liar.
+    // Across regions, a sound leader hands over to one that is better placed, which may be the
+    // liar.
     const order::Term first = term;
     while (world_.distances.has_regions() && stage_.heirs().contains(term)) {
       if (stage_.heirs().at(term++) == stage_.liar()) return;
