@@ -3,6 +3,7 @@
 import csv
 import json
 import shutil
+import socket
 import unittest
 from contextlib import closing
 from typing import Any
@@ -179,6 +180,30 @@ class Operator(GroupCase):
         self.group.start()
         self.group.give_lead_to(new)
         self.assertEqual(self.settled(through(new, self.founder), "showBalances")["drawn"], "1.00")
+
+
+class BehindAProxy(GroupCase):
+    settings = {"proxies": "127.0.0.1"}
+
+    def test_a_guesser_slows_no_clerk_behind_the_same_proxy(self) -> None:
+        self.new_member("besieged")("addClerk", {"name": "ana", "password": PASSWORD, "roles": []})
+        machine = self.group.follower()
+
+        def sign_in(source: str, password: str, proxy: str = "127.0.0.1") -> int:
+            visitor = stranger_at(machine, "besieged")
+            name, _, port = visitor.address.partition(":")
+            with closing(visitor.connect()) as connection:
+                raw = socket.create_connection((name, int(port)), source_address=(proxy, 0))
+                raw.sendall(f"PROXY TCP4 {source} 127.0.0.1 50000 {port}\r\n".encode())
+                connection.sock = visitor.tls.wrap_socket(raw, server_hostname=name)
+                connection.request("POST", "/v1/session", json.dumps(
+                    {"name": "nobody" if password != PASSWORD else "ana", "password": password}),
+                    visitor.headers)
+                return connection.getresponse().status
+        eventually(lambda: sign_in("192.0.2.7", "a wrong guess") != 401, "the guesser's limit")
+        self.assertEqual(sign_in("192.0.2.8", PASSWORD), 200)
+        with self.assertRaises(OSError):
+            sign_in("192.0.2.8", PASSWORD, proxy="127.0.0.3")
 
 
 class LastMember(GroupCase):

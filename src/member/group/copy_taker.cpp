@@ -13,8 +13,8 @@ using namespace std::chrono_literals;
 constexpr size_t kLeastPartBytes = 512 << 10;
 constexpr size_t kMostPartBytes = 4 << 20;
 constexpr Duration kQuickPart = 500ms;
-// Together their parts fill half of what a link may have queued.
-constexpr size_t kSideStoresAtOnce = 32;
+// Together their parts fill under half of what a link may have queued.
+constexpr size_t kSideStoresAtOnce = 28;
 constexpr Duration kAskAgain = 250ms;
 constexpr Duration kAskAgainForSideStore = 1s;  // Its giver answers unasked once it has a copy.
 constexpr Duration kLongestPart = 8s;           // The giver may be sending something else.

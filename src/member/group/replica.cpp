@@ -38,6 +38,7 @@ order::Config config_of(NodeId self, bool has_side_stores) {
   return {.self = self,
           .voters = kMembers,
           .punctual_after = std::nullopt,
+          .holds_trials = !has_side_stores,  // A host's takeover costs more than a trial can gain.
           .quorum_timeout = std::chrono::milliseconds(700),
           .max_in_flight = has_side_stores ? 4096U : 64U,
           .max_uncommitted = SIZE_MAX};

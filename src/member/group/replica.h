@@ -71,6 +71,10 @@ class Replica {
     tell();
   }
 
+  // These two are as in order::Core.
+  void hand_over_to(NodeId heir) { tell().hand_over_to(heir); }
+  void set_round_trip(Duration round_trip) { core_.set_round_trip(round_trip); }
+
   std::optional<NodeId> leader() const { return core_.leader(); }
   // Whether an election may explain its having no leader, so that its clerks should wait. Otherwise
   // it may be cut off, and they are better served by another member.

@@ -35,7 +35,7 @@ bool Front::may_repeat(const net::HttpRequest& request) const {
 
 net::HttpServerOptions Front::options(const net::Tls& tls, service::Screen screen) const {
   net::HttpServerOptions options =
-      service::options_for_clerks(config_.common.listen, tls, members_, std::move(screen));
+      service::options_for_clerks(config_.common, tls, members_, std::move(screen));
   options.threads = 1 + threads_of(config_) / 2;
   options.max_connections = ::sysconf(_SC_OPEN_MAX) * 3 / 4;
   options.max_incoming_bytes *= 4;

@@ -103,7 +103,7 @@ Result<std::unique_ptr<service::Server>> start_in_group(const Config& config,
   const auto front = std::make_shared<const Front>(config);
   group::Charge charge{
       .noun = "host",
-      .links = {.ports = group::kPortsOfHost},
+      .links = {.ports = group::kPortsOfHost, .are_padded = true},
       .stores = stores_of_host(config.common.data, materials.seed),
       .side_threads = 16 * threads_of(config),
       .most_open_side_stores = config.open_wallets,

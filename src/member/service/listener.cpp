@@ -40,18 +40,19 @@ std::unique_ptr<Channel> channel_to(net::Responder responder) {
   return std::make_unique<SocketChannel>(std::move(responder));
 }
 
-Result<std::unique_ptr<net::HttpServer>> listen(const net::Address& address, const net::Tls& tls,
+Result<std::unique_ptr<net::HttpServer>> listen(const Config& config, const net::Tls& tls,
                                                 const Router& router, Screen screen,
                                                 Handler handler) {
-  return listen(options_for_clerks(address, tls, router, std::move(screen)), std::move(handler));
+  return listen(options_for_clerks(config, tls, router, std::move(screen)), std::move(handler));
 }
 
-net::HttpServerOptions options_for_clerks(const net::Address& address, const net::Tls& tls,
+net::HttpServerOptions options_for_clerks(const Config& config, const net::Tls& tls,
                                           const Router& router, Screen screen) {
   return {
-      .listen = address,
+      .listen = config.listen,
       .tls = tls,
       .threads = 2,
+      .proxies = config.proxies,
       .max_body_bytes =
           std::ranges::max(router.routes(), {}, &Route::max_long_body_bytes).max_long_body_bytes,
       .body_limit = [&router](const net::HttpRequest& head) { return router.body_limit_of(head); },

@@ -22,8 +22,8 @@ class Process final : public Server {
 
   Result<> start() {
     PLEDGER_TRY(open());
-    return listen(config_.listen, materials_.server_tls, router_,
-                  std::bind_front(&Process::screen, this), std::bind_front(&Process::handle, this))
+    return listen(config_, materials_.server_tls, router_, std::bind_front(&Process::screen, this),
+                  std::bind_front(&Process::handle, this))
         .map([this](std::unique_ptr<net::HttpServer> http) { http_ = std::move(http); });
   }
 

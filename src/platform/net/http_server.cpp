@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "net/detail/exchange.h"
+#include "net/detail/proxy_header.h"
 
 namespace pledger::net {
 namespace {
@@ -38,8 +39,8 @@ class Shard final : public ServerSession::Owner {
 
   EventLoop& loop() override { return *loop_; }
 
-  void serve(Descriptor socket) {
-    std::string network = network_of(socket);
+  void serve(Descriptor socket, std::optional<ClientAddress> behind_proxy) {
+    std::string network = behind_proxy ? behind_proxy->network : network_of(socket);
     if (options_.doorman != nullptr && !options_.doorman->admits_network(network)) return;
     const auto slot = std::make_shared<std::weak_ptr<ServerSession>>();
     // Only the listener evicts, and it stops before any shard is destroyed.
@@ -54,9 +55,10 @@ class Shard final : public ServerSession::Owner {
       ++load_.refusals;
     }
     loop_->post([this, slot, socket = std::move(socket), seat = std::move(seat),
-                 network = std::move(network)]() mutable {
+                 network = std::move(network), behind_proxy = std::move(behind_proxy)]() mutable {
       const auto session =
           std::make_shared<ServerSession>(options_, *this, std::move(seat), std::move(network));
+      if (behind_proxy) session->set_client_host(behind_proxy->host);
       *slot = session;
       sessions_.insert(session);
       session->accept(std::move(socket));
@@ -134,8 +136,14 @@ class ShardedServer final : public HttpServer {
     EventLoop& loop = first_crew().shards.front()->loop();
     loop.call([&] {
       outcome =
-          Listener::open(loop, options_.listen, [this](Descriptor socket) {
-            first_crew().next()->serve(std::move(socket));
+          Listener::open(loop, options_.listen, [this, &loop](Descriptor socket) {
+            const auto serve = [this](Descriptor its, std::optional<ClientAddress> client) {
+              first_crew().next()->serve(std::move(its), std::move(client));
+            };
+            if (options_.proxies.empty() ||
+                std::ranges::count(options_.proxies, peer_of(socket)) == 0)
+              return serve(std::move(socket), std::nullopt);
+            take_proxy_header(loop, std::move(socket), serve);
           }).map([&](Listener opened) { port_ = listener_.emplace(std::move(opened)).port(); });
     });
     return outcome;
@@ -179,6 +187,8 @@ class ShardedServer final : public HttpServer {
 
 Result<std::unique_ptr<HttpServer>> HttpServer::open(HttpServerOptions options,
                                                      HttpHandler handler) {
+  for (std::string& proxy : options.proxies)
+    PLEDGER_TRY(canonical_ip(proxy).map([&](const std::string& ip) { proxy = ip; }));
   auto server = std::make_unique<ShardedServer>(std::move(options), std::move(handler));
   PLEDGER_TRY(server->listen());
   return server;

@@ -64,6 +64,9 @@ struct HttpServerOptions {
   // These take over the connections of `urgent` clients in turn, once their handshakes have ended.
   // The server stops them as it ends.
   std::vector<std::shared_ptr<EventLoop>> urgent_loops{};
+  // IP addresses. A connection from one may begin with a PROXY header, and then counts in every way
+  // as one from the client that the header names.
+  std::vector<std::string> proxies{};
   Doorman* doorman = nullptr;  // It must outlive the server.
   size_t max_header_bytes = 16 << 10;
   size_t max_body_bytes = 1 << 20;

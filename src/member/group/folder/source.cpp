@@ -114,6 +114,7 @@ Result<> write_folder(const Source& source, const NewMember& target, const Membe
                       const NewCertificates& certificates) {
   service::Config config = source.config;
   config.data = service::Config().data;
+  config.is_home = false;
   config.listen.port = target.address.port;
   if (!config.listen.is_wildcard()) config.listen.host = target.address.host;
   for (const config::Setting& setting : settings_of(config)) {

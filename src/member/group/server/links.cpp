@@ -10,8 +10,17 @@ namespace {
 
 // Members link only at one version. Raise it with the version of the wallet's tables, since a
 // leader of an earlier release would misread what a later one has saved.
-constexpr uint32_t kVersion = 4;
+constexpr uint32_t kVersion = 5;
 constexpr size_t kQueuedBeforeParcels = 512 << 10;
+constexpr size_t kQueuedBeforeSmallParcels = 24 << 20;
+constexpr size_t kLeadersCellBytes = 8 << 10;  // Two hold all that a request writes, twice over.
+constexpr size_t kFollowersCellBytes = 1 << 10;
+// One far connection carries 10 MB/s at best, and takes seconds to get there after a takeover.
+// These are more than the copies under way, so that a cell always finds an idle one.
+constexpr uint8_t kConnectionsOfHost = 32;
+constexpr Duration kBetweenEchoes = std::chrono::milliseconds(250);
+constexpr size_t kEchoesKept = 20;
+constexpr Duration kLongestRoundTrip = std::chrono::seconds(2);
 constexpr Duration kBetweenLooks = std::chrono::seconds(1);
 
 }  // namespace
@@ -26,11 +35,61 @@ Links::Links(net::EventLoop& loop, MemberFile file, Member member, std::string l
       options_(options) {
   for (NodeId to = 0; to < kMembers; ++to) {
     parcels_.emplace_back(loop_, [this, to](const Slice& slice) {
-      return can_reach(to) && mesh_->queued_bytes(to) < kQueuedBeforeParcels &&
-             send_frame(to, slice);
+      return has_room_for(to, slice) && send_frame(to, slice);
     });
+    const auto send_cell = [this, to](Bytes cell) {
+      if (to != member_.self && can_reach(to))
+        mesh_->send(to, net::share(encode(Frame(Cell{std::move(cell)}))), net::Lane::bulk);
+    };
+    if (!options_.are_padded) continue;
+    padded_.emplace_back(loop_,
+                         PaddedLink::Ports{send_cell, std::bind_front(&Links::on_frame, this, to),
+                                           std::bind_front(handlers_.on_receiving, to),
+                                           [this, to] {
+                                             on_closed(to);
+                                             greet(to);
+                                           }},
+                         kFollowersCellBytes);
   }
   loop_.after(kBetweenLooks, [this] { watch_file(); });
+  loop_.after(kBetweenEchoes, [this] { measure(); });
+}
+
+// A small call or answer waits for no copy.
+bool Links::has_room_for(NodeId to, const Slice& slice) const {
+  if (!can_reach(to)) return false;
+  const size_t queued =
+      mesh_->queued_bytes(to) + (padded_.empty() ? 0 : padded_[to].waiting_bytes());
+  return queued < (slice.bytes.size() > kSmallParcelBytes ? kQueuedBeforeParcels
+                                                          : kQueuedBeforeSmallParcels);
+}
+
+void Links::set_leads(bool leads) {
+  leads_ = leads;
+  for (PaddedLink& link : padded_)
+    link.set_cell_bytes(leads ? kLeadersCellBytes : kFollowersCellBytes);
+}
+
+void Links::measure() {
+  loop_.after(kBetweenEchoes, [this] { measure(); });
+  for (NodeId peer = 0; peer < kMembers; ++peer) {
+    if (peer != member_.self) send_frame(peer, Echo{loop_.now().time_since_epoch().count()});
+  }
+}
+
+void Links::on_echo(NodeId from, const Echo& echo) {
+  if (!echo.is_answer) return void(send_frame(from, Echo{echo.sent_us, true}));
+  round_trips_[from].push_back(loop_.now() - Instant(Duration(echo.sent_us)));
+  if (round_trips_[from].size() > kEchoesKept) round_trips_[from].pop_front();
+}
+
+// The least of a member's last few, so that neither a pause nor a queue passes for distance.
+Duration Links::round_trip() const {
+  Duration longest{};
+  for (const std::deque<Duration>& samples : round_trips_) {
+    if (!samples.empty()) longest = std::max(longest, std::ranges::min(samples));
+  }
+  return std::min(longest, kLongestRoundTrip);
 }
 
 Result<> Links::open() {
@@ -44,7 +103,9 @@ Result<> Links::open() {
       .listen = {listen_host_, member_.roster.seats[member_.self].peer(options_.ports).port},
       .identity = *identity,
       .version = kVersion,
-      .digest = encode(member_.roster.group)};
+      .digest = encode(member_.roster.group),
+      .lanes_since_version = kVersion,
+      .bulk_connections = options_.are_padded ? kConnectionsOfHost : uint8_t{1}};
   for (const Seat& seat : member_.roster.seats) {
     options.peers.push_back({seat.peer(options_.ports), seat.authority_pem});
   }
@@ -56,11 +117,17 @@ Result<> Links::open() {
       .map([this](std::unique_ptr<net::Mesh> mesh) { mesh_ = std::move(mesh); });
 }
 
-// The roster goes first, so a peer has dropped a replaced member before it hears anything else.
 void Links::on_connected(NodeId peer) {
+  if (!padded_.empty()) padded_[peer].reset();
+  greet(peer);
+}
+
+// The roster goes first, so a peer has dropped a replaced member before it hears anything else.
+void Links::greet(NodeId peer) {
   send_frame(peer, member_.roster);
   for (const service::Repair& restore : restores_) send_frame(peer, restore);
   if (is_vouched_for_) send_frame(peer, Vouch{});
+  send_frame(peer, Echo{loop_.now().time_since_epoch().count()});
 }
 
 void Links::vouch() {
@@ -83,7 +150,15 @@ bool Links::can_reach(NodeId member) const {
 }
 
 bool Links::send_frame(NodeId to, const Frame& frame) {
-  return can_reach(to) && mesh_->send(to, net::share(encode(frame)));
+  if (!can_reach(to)) return false;
+  const auto* message = std::get_if<Message>(&frame);
+  // A leader keeps the wide lane for its log.
+  if (message != nullptr && std::holds_alternative<CopyPart>(*message))
+    return mesh_->send(to, net::share(encode(frame)),
+                       leads_ ? net::Lane::background : net::Lane::bulk);
+  if (padded_.empty()) return mesh_->send(to, net::share(encode(frame)));
+  padded_[to].send(encode(frame));
+  return true;
 }
 
 void Links::send(NodeId to, Message message) { send_frame(to, std::move(message)); }
@@ -109,6 +184,10 @@ void Links::on_frame(NodeId from, ByteView bytes) {
                         },
                         [&](Roster& roster) { adopt(roster); },
                         [&](service::Repair& restore) { spread(restore); }, [&](Vouch) { vouch(); },
+                        [&](Echo& echo) { on_echo(from, echo); },
+                        [&](Cell& cell) {
+                          if (!padded_.empty()) padded_[from].receive(cell.bytes);
+                        },
                         [&](order::LinkReport& report) { handlers_.on_report(from, report); },
                         [&](ReachMessage& message) { handlers_.on_reach(from, message); }},
              *frame);
@@ -116,6 +195,7 @@ void Links::on_frame(NodeId from, ByteView bytes) {
 
 void Links::on_closed(NodeId peer) {
   parcels_[peer].reset();
+  round_trips_[peer].clear();
   handlers_.on_closed(peer);
 }
 

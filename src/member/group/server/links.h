@@ -3,6 +3,7 @@
 
 #include "group/folder/member_file.h"
 #include "group/server/office.h"
+#include "group/server/padded_link.h"
 #include "group/server/parcels.h"
 #include "group/server/reach.h"
 #include "net/mesh.h"
@@ -35,6 +36,10 @@ class Links {
   // A parcel to this member itself arrives in a later task.
   void send(NodeId to, Parcel parcel);
   bool can_reach(NodeId member) const;
+  // To the farther member that answers, since any majority may need that one.
+  Duration round_trip() const;
+  // A leader sends far more than a follower, and so pads to more.
+  void set_leads(bool leads);
   const Roster& roster() const { return member_.roster; }
   void adopt(const Roster& roster);  // Whatever is newer in it.
 
@@ -50,12 +55,23 @@ class Links {
 
  private:
   struct Vouch {};
-  using Frame =
-      std::variant<Message, Slice, Roster, ReachMessage, service::Repair, order::LinkReport, Vouch>;
+  struct Echo {
+    int64_t sent_us = 0;  // By the clock of the member that asks.
+    bool is_answer = false;
+  };
+  struct Cell {
+    Bytes bytes;
+  };
+  using Frame = std::variant<Message, Slice, Roster, ReachMessage, service::Repair,
+                             order::LinkReport, Vouch, Echo, Cell>;
 
   bool send_frame(NodeId to, const Frame& frame);
+  bool has_room_for(NodeId to, const Slice& slice) const;
+  void measure();
+  void on_echo(NodeId from, const Echo& echo);
   void on_frame(NodeId from, ByteView bytes);
   void on_connected(NodeId peer);
+  void greet(NodeId peer);
   void on_closed(NodeId peer);
   void watch_file();
   void reopen();
@@ -66,9 +82,13 @@ class Links {
   const std::string listen_host_;
   Handlers handlers_;
   const LinkOptions options_;
-  std::deque<ParcelLink> parcels_;  // By member.
+  // These three are by member. The second is empty unless the links are padded.
+  std::deque<ParcelLink> parcels_;
+  std::deque<PaddedLink> padded_;
+  std::array<std::deque<Duration>, kMembers> round_trips_;  // The last few.
   std::vector<service::Repair> restores_;
   std::unique_ptr<net::Mesh> mesh_;
+  bool leads_ = false;
   bool is_vouched_for_ = false;
   bool is_outdated_ = false;  // The mesh still trusts a member that has been replaced.
 };

@@ -29,6 +29,8 @@ class Office {
 
 struct LinkOptions {
   unsigned ports = kPortsOfMember;  // Members meet on the last of so many.
+  // All three must agree. A wallet's links show no more than its clerks' connections do.
+  bool are_padded = false;
 };
 
 // What every member must know of it. The functions are thread-safe.

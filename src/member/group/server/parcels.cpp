@@ -4,7 +4,6 @@ namespace pledger::group {
 namespace {
 
 constexpr size_t kSliceBytes = 128 << 10;
-constexpr size_t kSmallParcelBytes = 16 << 10;
 constexpr Duration kLookForRoom = std::chrono::milliseconds(1);
 
 }  // namespace

@@ -12,6 +12,8 @@ namespace pledger::group {
 
 using CallId = uint64_t;  // Each start of a member counts up from a random one.
 
+inline constexpr size_t kSmallParcelBytes = 16 << 10;  // Such a one goes ahead of larger ones.
+
 struct Header {
   std::string name;
   std::string value;

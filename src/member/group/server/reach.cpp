@@ -22,6 +22,8 @@ constexpr Duration kPatienceOfWatch = 3s;
 constexpr Duration kBetweenPings = 10s;
 constexpr Duration kBetweenFailedPings = 1s;
 constexpr Duration kBetweenReports = 200ms;
+constexpr Duration kBreakInReports = 2s;
+constexpr Duration kBeforeReturningHome = 1min;
 // Only a leader sends records, so a member cannot find out whether those would now arrive.
 constexpr Duration kUnfitAfterSilence = 1min;
 
@@ -74,6 +76,16 @@ size_t Reach::able() const {
   return count;
 }
 
+std::optional<NodeId> Reach::home_to_return_to() const {
+  for (const auto& [member, span] : able_homes_) {
+    if (!is_home_ && span.until - span.from >= kBeforeReturningHome &&
+        loop_.now() - span.until <= kBreakInReports) {
+      return member;
+    }
+  }
+  return std::nullopt;
+}
+
 void Reach::watch() {
   transport_->ping(answering_server_, kPatienceOfWatch, [this](const wallet::Response& response) {
     if (response.status == wallet::Response::kOk) return on_watched(true);
@@ -89,11 +101,12 @@ void Reach::on_watched(bool is_reached) {
 void Reach::report() {
   loop_.after(kBetweenReports, [this] { report(); });
   for (NodeId other = 0; other < kMembers; ++other) {
-    if (other != self_) send_(other, ReachReport{reaches_[self_], can_open_[self_]});
+    if (other != self_) send_(other, ReachReport{reaches_[self_], can_open_[self_], is_home_});
   }
 }
 
 void Reach::on_new_leader() {
+  able_homes_.clear();  // So a home that cannot keep the lead costs a takeover a minute at most.
   ++asked_.round;
   waits_ = {};
   verdict_.reset();
@@ -135,6 +148,10 @@ void Reach::receive(NodeId from, const ReachMessage& message) {
   if (const auto* report = std::get_if<ReachReport>(&message)) {
     reaches_.at(from) = report->is_reached;
     can_open_.at(from) = report->can_open;
+    const Instant now = loop_.now();
+    Span& span = able_homes_.try_emplace(from, now, now).first->second;
+    span = {now - span.until > kBreakInReports ? now : span.from, now};
+    if (!report->is_home || !report->is_reached || !report->can_open) able_homes_.erase(from);
   } else if (const auto* asked = std::get_if<ReachAsked>(&message)) {
     answer(from, *asked);
   } else {

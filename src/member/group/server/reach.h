@@ -33,6 +33,7 @@ struct ReachFound {
 struct ReachReport {
   bool is_reached = false;
   bool can_open = false;
+  bool is_home = false;
 };
 using ReachMessage = std::variant<ReachAsked, ReachFound, ReachReport>;
 
@@ -59,6 +60,11 @@ class Reach {
   // How many could run the wallet, by both signs.
   size_t able() const;
 
+  void set_is_home(bool is_home) { is_home_ = is_home; }
+  // Another member that is the lead's home, and has been able for long enough to be trusted with
+  // it.
+  std::optional<NodeId> home_to_return_to() const;
+
  private:
   void watch();
   void on_watched(bool is_reached);
@@ -81,6 +87,12 @@ class Reach {
   Callback<bool> set_unfit_;
   std::array<bool, kMembers> reaches_{};
   std::array<bool, kMembers> can_open_{};
+  struct Span {
+    Instant from;
+    Instant until;
+  };
+  bool is_home_ = false;
+  std::map<NodeId, Span> able_homes_;  // By their reports, with no break.
   uint32_t answering_server_ = 0;
   LedgerWaits waits_;
   ReachAsked asked_;  // Its round rises whenever earlier replies no longer count.

@@ -91,6 +91,24 @@ TEST_F(GroupsReach, ALeaderThatCannotReadTheFeedMakesWayAndIsUnfitUntilItCan) {
   EXPECT_THAT(members[1].cut_off(), IsEmpty());
 }
 
+TEST_F(GroupsReach, TheLeadReturnsHomeOnlyAfterAWholeMinuteInWhichHomeCouldLead) {
+  members[2].set_is_home(true);
+  for (Reach& member : members) member.set_can_open(true);
+  loop.run_for(50s);
+  members[2].set_can_open(false);
+  loop.run_for(1s);
+  members[2].set_can_open(true);
+  loop.run_for(50s);
+  EXPECT_FALSE(members[0].home_to_return_to());
+  loop.run_for(11s);
+  EXPECT_EQ(members[0].home_to_return_to(), 2U);
+  members[0].set_is_home(true);
+  EXPECT_FALSE(members[0].home_to_return_to());
+  members[1].on_new_leader();
+  loop.run_for(50s);
+  EXPECT_FALSE(members[1].home_to_return_to());
+}
+
 TEST_F(GroupsReach, ALeaderStaysIfNoMemberCanReadTheFeed) {
   loses_seals = {true, true, true};
   lead(0, 1min, lacking_the_first_seal);

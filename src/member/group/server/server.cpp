@@ -139,6 +139,7 @@ class Process final : public service::Server {
     PLEDGER_TRY(waiting);
     if (*waiting && (*waiting)->is_restore) links_->spread(**waiting);
     PLEDGER_TRY(links_->open());
+    reach_->set_is_home(config_.is_home);
     reach_->start();
     watch_links();
     note_generation_later();
@@ -151,6 +152,9 @@ class Process final : public service::Server {
   void watch_links() {
     loop_.after(std::chrono::milliseconds(50), [this] { watch_links(); });
     link_watch_->tick(loop_.now());
+    replica_->set_round_trip(links_->round_trip());
+    if (const auto home = reach_->home_to_return_to(); home && tenure_)
+      replica_->hand_over_to(*home);
     if (replica_->applier().is_damaged()) judge_early_calls();
   }
 
@@ -300,6 +304,7 @@ class Process final : public service::Server {
   }
 
   void on_new_leader() {
+    links_->set_leads(replica_->leader() == self_);
     judge_early_calls();
     forwarder_.on_new_leader();
     reach_->on_new_leader();

@@ -75,8 +75,7 @@ Result<std::unique_ptr<service::Server>> start_member(const service::Config& con
   Charge charge{
       .noun = "wallet",
       .stores = stores_of_wallet(config.data, materials->seed),
-      .clerks =
-          service::options_for_clerks(config.listen, materials->server_tls, routing->router, {}),
+      .clerks = service::options_for_clerks(config, materials->server_tls, routing->router, {}),
       .may_repeat = [routing](const auto& request) { return routing->router.may_repeat(request); },
       .is_of_another_ledger =
           [ledger = id_of(materials->charter)](wallet::Storage& storage) {

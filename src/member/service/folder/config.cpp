@@ -6,6 +6,8 @@ config::Settings settings_of(Config& config) {
   using config::kRequired;
   return {
       {"listen", &config.listen, "Where clerks reach the page and the API, over HTTPS."},
+      {"proxies", &config.proxies,
+       "The IP addresses of proxies in front, which say by the PROXY protocol who each client is."},
       {"certificate", &config.certificate,
        "The certificate that clerks' browsers see, followed by its key.", kRequired},
       {"data", &config.data, "The folder for the seed and the store, both encrypted, and backups.",
@@ -46,7 +48,12 @@ config::Settings settings_of(Config& config) {
        "The key by which they know this wallet, from `pledger prover key`."},
       {"prover_certificates", &config.prover_certificates,
        "The certificates of their keys, in one file."},
-      {"proving_ms", &config.proving_time, "The CPU time that the mock prover spends on a proof."}};
+      {"proving_ms", &config.proving_time, "The CPU time that the mock prover spends on a proof."},
+      // It keeps the lead near the clerks and the provers. It is off, since each return costs a
+      // takeover, and only the operator knows which machine that is. Set it on one member of a
+      // group that spans regions. See journal/a-replicated-host.md.
+      {"group_home", &config.is_home,
+       "In a group: the lead returns to this member once it has been able to lead for a minute."}};
 }
 
 }  // namespace pledger::service

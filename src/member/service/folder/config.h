@@ -13,6 +13,7 @@ struct BackupSchedule {
 // wallet.toml. `settings_of` says what each field means.
 struct Config {
   net::Address listen{"127.0.0.1", 8443};
+  std::vector<std::string> proxies;
   std::filesystem::path certificate = "server.pem";
   std::filesystem::path data = "data";
   std::filesystem::path passphrase_file;
@@ -31,6 +32,8 @@ struct Config {
   std::vector<net::Address> remote_provers;
   std::filesystem::path prover_key;
   std::filesystem::path prover_certificates;
+
+  bool is_home = false;
 };
 
 config::Settings settings_of(Config& config);

@@ -34,7 +34,7 @@ EventLoop* ServerSession::leave_for() {
 
 void ServerSession::on_established() {
   client_name_ = tls().peer_name();
-  client_host_ = socket().remote_host();
+  if (client_host_.empty()) client_host_ = socket().remote_host();
   if (options_.doorman != nullptr) {
     admission_ = options_.doorman->admit_client(client_name_, network_);
     if (!admission_) return abort({"unwanted", "the client was turned away"});

@@ -53,6 +53,8 @@ class ServerSession final : public Channel {
   ServerSession(const HttpServerOptions& options, Owner& owner,
                 std::unique_ptr<Occupancy::Seat> seat, std::string network);
 
+  // In place of the socket's other end, which is a proxy.
+  void set_client_host(std::string host) { client_host_ = std::move(host); }
   ServerProtocol& protocol() { return *protocol_; }
   void close_if_overdue(Instant now);
 

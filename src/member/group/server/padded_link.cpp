@@ -1,0 +1,88 @@
+#include "group/server/padded_link.h"
+
+#include "base/codec.h"
+
+namespace pledger::group {
+namespace {
+
+constexpr size_t kCellsBeforeBurst = 2;
+constexpr size_t kBurstCellBytes = 12 << 10;  // What a connection that has been quiet may send.
+constexpr size_t kBytesOfEmptyPiece = 5;
+constexpr Duration kLongestGap = std::chrono::seconds(3);  // As long as the mesh bears silence.
+
+}  // namespace
+
+PaddedLink::PaddedLink(Loop& loop, Ports ports, size_t cell_bytes)
+    : loop_(loop),
+      ports_(std::move(ports)),
+      cell_bytes_(cell_bytes),
+      next_tick_(loop.now() + kTick),
+      tick_(loop, [this] { on_tick(); }),
+      burst_(loop, [this] {
+        while (!waiting_.empty())
+          send_cell(waiting_bytes_ > cell_bytes_ ? kBurstCellBytes : cell_bytes_);
+      }) {
+  tick_.ring_by(next_tick_);
+}
+
+void PaddedLink::send(Bytes frame) {
+  waiting_bytes_ += kBytesOfEmptyPiece + waiting_.emplace_back(std::move(frame)).size();
+  if (waiting_bytes_ > kCellsBeforeBurst * cell_bytes_) burst_.ring_soon();
+}
+
+// Ticks keep to one beat, so a late one says nothing of what the loop did before it.
+void PaddedLink::on_tick() {
+  const Duration late = loop_.now() - next_tick_;
+  next_tick_ += kTick * (1 + late / kTick);
+  tick_.ring_by(next_tick_);
+  gap_since_ += late;  // The missing cell may have been waiting for this loop too.
+  if (!early_.empty() && loop_.now() - gap_since_ > kLongestGap) {
+    begin_epoch(epoch_ + 1);
+    ports_.on_broken();
+  }
+  send_cell(cell_bytes_);
+}
+
+void PaddedLink::send_cell(size_t bytes) {
+  Cell cell{epoch_, ++sent_};
+  size_t room = bytes - encoded_size(cell);
+  while (!waiting_.empty() && room > kBytesOfEmptyPiece) {
+    const ByteView rest = ByteView(waiting_.front()).subspan(offset_);
+    const ByteView taken = rest.first(std::min(rest.size(), room - kBytesOfEmptyPiece));
+    const bool ends = taken.size() == rest.size();
+    room -= encoded_size(cell.pieces.emplace_back(ends, to_bytes(taken)));
+    waiting_bytes_ -= taken.size() + (ends ? kBytesOfEmptyPiece : 0);
+    offset_ = ends ? 0 : offset_ + taken.size();
+    if (ends) waiting_.pop_front();
+  }
+  cell.padding.resize(room);
+  ports_.send_cell(encode(cell));
+}
+
+void PaddedLink::receive(ByteView bytes) {
+  auto cell = decode<Cell>(bytes);
+  if (!cell || cell->epoch < epoch_) return;
+  if (cell->epoch > epoch_) {
+    begin_epoch(cell->epoch);
+    ports_.on_broken();
+  }
+  if (early_.empty() || cell->number == received_ + 1) gap_since_ = loop_.now();
+  if (cell->number > received_) early_.emplace(cell->number, std::move(cell->pieces));
+  while (const auto next = early_.extract(received_ + 1)) {
+    ++received_;
+    for (const Piece& piece : next.mapped()) {
+      arriving_.insert(arriving_.end(), piece.bytes.begin(), piece.bytes.end());
+      piece.ends ? ports_.on_frame(std::exchange(arriving_, {})) : ports_.on_receiving();
+    }
+  }
+}
+
+void PaddedLink::begin_epoch(uint32_t epoch) {
+  epoch_ = epoch;
+  waiting_.clear();
+  early_.clear();
+  arriving_.clear();
+  offset_ = waiting_bytes_ = sent_ = received_ = 0;
+}
+
+}  // namespace pledger::group
