@@ -84,30 +84,47 @@ void FailoverClient::leave(size_t member) {
   is_alive_ = false;
 }
 
+// The first probe of a member also connects, which takes three round trips. So it stays under way
+// while the next member is tried, and whichever answers first gets the calls.
 void FailoverClient::probe() {
   if (calls_.empty() || std::exchange(is_probing_, true)) return;
-  members_[current_].probes->request(
-      {.target = "/groupz"}, patience_,
-      [this, member = current_, sent_at = loop_.now(),
-       moved = members_[current_].calls->moved_bytes()](const Result<net::HttpResponse>& response) {
-        is_probing_ = false;
-        const Duration took = loop_.now() - sent_at;
-        // On a slow line, a probe waits in the same queue as an upload or a download.
-        const bool is_only_late = !response && response.error().code == "timeout" &&
-                                  members_[member].calls->moved_bytes() > moved + kMoreThanACall;
-        if (is_alive_ && (response || is_only_late))
-          patience_ = std::clamp(2 * took, patience_, kLongestPatience);
-        if (response && response->status == kNotFound && !is_alive_ &&
-            silent_in_a_row_ < members_.size()) {
-          on_silence(member, {"unreachable", "the wallet is not a member of its group"});
-        } else if (response) {
-          is_alive_ |= member == current_;
-          silent_in_a_row_ = 0;
-        } else if (!is_only_late) {
-          on_silence(member, response.error());
-        }
-        send_waiting();
-      });
+  const auto probe =
+      std::make_shared<Probe>(current_, loop_.now(), members_[current_].calls->moved_bytes());
+  members_[current_].probes->request({.target = "/groupz"},
+                                     is_alive_ ? patience_ : kLongestPatience,
+                                     std::bind_front(&FailoverClient::on_probed, this, probe));
+  if (is_alive_) return;
+  loop_.after(patience_, lifetime_.guard([this, probe] {
+    on_probed(probe, fail("timeout", "no member of the wallet's group answers"));
+  }));
+}
+
+void FailoverClient::on_probed(const std::shared_ptr<Probe>& probe,
+                               const Result<net::HttpResponse>& response) {
+  const size_t member = probe->member;
+  if (std::exchange(probe->is_judged, true)) {
+    if (is_alive_ || !response || response->status == kNotFound) return;
+    current_ = member;
+    is_alive_ = true;
+    silent_in_a_row_ = 0;
+    return send_waiting();
+  }
+  is_probing_ = false;
+  // On a slow line, a probe waits in the same queue as an upload or a download.
+  const bool is_only_late = !response && response.error().code == "timeout" &&
+                            members_[member].calls->moved_bytes() > probe->moved + kMoreThanACall;
+  if (is_alive_ && (response || is_only_late))
+    patience_ = std::clamp(2 * (loop_.now() - probe->sent_at), patience_, kLongestPatience);
+  if (response && response->status == kNotFound && !is_alive_ &&
+      silent_in_a_row_ < members_.size()) {
+    on_silence(member, {"unreachable", "the wallet is not a member of its group"});
+  } else if (response) {
+    is_alive_ |= member == current_;
+    silent_in_a_row_ = 0;
+  } else if (!is_only_late) {
+    on_silence(member, response.error());
+  }
+  send_waiting();
 }
 
 void FailoverClient::on_silence(size_t member, const Error& error) {

@@ -38,9 +38,17 @@ class FailoverClient {
     std::optional<size_t> sent_to;
   };
 
+  struct Probe {
+    size_t member = 0;
+    Instant sent_at;
+    uint64_t moved = 0;  // By that member's calls, until then.
+    bool is_judged = false;
+  };
+
   void send_waiting();
   void on_response(uint64_t id, Result<net::HttpResponse> response);
   void probe();
+  void on_probed(const std::shared_ptr<Probe>& probe, const Result<net::HttpResponse>& response);
   void on_silence(size_t member, const Error& error);
   void leave(size_t member);
 

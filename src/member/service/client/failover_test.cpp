@@ -69,5 +69,37 @@ TEST_F(CrowdedLine, ACallThatHasStoppedDoesNot) {
   EXPECT_EQ(call_that_moves(2).error().code, "connection_lost");
 }
 
+// Each takes longer over a connection's first answer than a caller waits for one, as a far member
+// does.
+TEST(FarMembers, OneThatAnswersOnlyOnceTheNextIsBeingTriedGetsTheCall) {
+  net::EventLoop loop("failover");
+  const net::Identity authority = net::make_authority("office");
+  const net::Tls identity = net::Tls::make({issue(authority, {.name = "wallet"}).value()}).value();
+  std::vector<net::Responder> probes;
+  std::vector<std::unique_ptr<net::HttpServer>> servers;
+  const auto serve = [&](const net::HttpRequest& request, const net::Responder& responder) {
+    if (request.path() != "/groupz") return responder.send({});
+    loop.post([&, responder] {
+      probes.push_back(responder);
+      if (probes.size() == 2) probes.front().send({});
+    });
+  };
+  while (servers.size() < 2)
+    servers.push_back(
+        net::HttpServer::open({.listen = {"127.0.0.1", 0}, .tls = identity}, serve).value());
+  FailoverClient client(
+      loop,
+      {.wallet = {"127.0.0.1", servers[0]->port()}, .others = {{"127.0.0.1", servers[1]->port()}}},
+      {.tls = net::Tls::make({.roots_pem = {authority.certificate_pem}}).value()});
+  std::promise<bool> is_answered;
+  loop.call([&] {
+    client.request({"POST", "/call"}, 60s,
+                   [&](const auto& answer) { is_answered.set_value(answer.has_value()); });
+  });
+  EXPECT_TRUE(is_answered.get_future().get());
+  loop.stop();
+  servers.clear();
+}
+
 }  // namespace
 }  // namespace pledger::service
