@@ -65,17 +65,6 @@ void add_local(CLI::App& host, const char* name, const char* help,
   });
 }
 
-Result<> run(const fs::path&, const host::Config& config) {
-  const StopSignal stop;
-  const auto server = host::Server::start(config);
-  PLEDGER_TRY(server);
-  while (!stop.has_come()) {
-    PLEDGER_TRY((*server)->tend());
-    std::this_thread::sleep_for(std::chrono::milliseconds(100));
-  }
-  return {};
-}
-
 Result<> reset_operator(const fs::path& file) {
   const auto config = config::load<host::Config>(file);
   PLEDGER_TRY(config);
@@ -271,12 +260,27 @@ void add_errands(CLI::App& host) {
 }  // namespace
 }  // namespace hosting
 
-void add_host_verb(CLI::App& app) {
+Result<> run_host(const host::Config& config) {
+  const StopSignal stop;
+  const auto server = host::Server::start(config);
+  PLEDGER_TRY(server);
+  while (!stop.has_come()) {
+    PLEDGER_TRY((*server)->tend());
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  }
+  return {};
+}
+
+void add_host_verb(CLI::App& app, BeforeWallet before_wallet) {
   CLI::App& host = *app.add_subcommand("host", "Run the wallets of many exporters");
   host.require_subcommand(1);
   hosting::add_making(host, "init", "Make a host's folder", false);
   hosting::add_making(host, "rebuild", "Make a lost host's folder from its backups", true);
-  hosting::add_local(host, "run", "Serve the members' clerks", hosting::run);
+  hosting::add_local(host, "run", "Serve the members' clerks",
+                     [before_wallet = std::move(before_wallet)](const auto&, host::Config config) {
+                       before_wallet(config.common);
+                       return run_host(config);
+                     });
   add_configured(host, "reset-operator", "Write a new token to operator.toml",
                  hosting::reset_operator);
   hosting::add_local(host, "renew", "Renew the certificate that `init` issued",

@@ -55,7 +55,7 @@ void add_verbs(CLI::App& app, BeforeWallet before_wallet) {
   add_disclose_verb(app);
   add_genesis_verb(app);
   add_govern_verb(app);
-  add_host_verb(app);
+  add_host_verb(app, before_wallet);
   add_member_verb(app);
   add_prover_verb(app);
   add_recovery_verb(app);

@@ -8,7 +8,8 @@
 
 namespace pledger::cli {
 
-// Sees a wallet's settings before the wallet starts, and may change them or replace the process.
+// Sees a wallet's or a host's settings before it starts, and may change them or replace the
+// process.
 using BeforeWallet = std::function<void(service::Config&)>;
 
 // Runs the command line and returns the exit code. `add_lab_verbs` adds age, bench, cluster and

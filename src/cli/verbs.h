@@ -11,6 +11,10 @@
 #include "cli/program.h"
 #include "service/cli/on_run.h"
 
+namespace pledger::host {
+struct Config;
+}
+
 namespace pledger::cli {
 
 // Keep these in order of name, one a line.
@@ -21,7 +25,9 @@ void add_config_verb(CLI::App& app);
 void add_disclose_verb(CLI::App& app);
 void add_genesis_verb(CLI::App& app);
 void add_govern_verb(CLI::App& app);
-void add_host_verb(CLI::App& app);
+void add_host_verb(CLI::App& app, BeforeWallet before_wallet);
+// Until a signal stops it.
+Result<> run_host(const host::Config& config);
 void add_member_verb(CLI::App& app);
 void add_prover_verb(CLI::App& app);
 void add_recovery_verb(CLI::App& app);

@@ -63,6 +63,18 @@ class BenchTest(unittest.TestCase):
         self.assertIn("every answer is right", report)
         self.assertGreaterEqual(sum("took over the wallet" in log for log in logs), 2)
 
+    def test_every_answer_is_right_when_the_leader_of_the_host_is_killed(self) -> None:
+        with tempfile.TemporaryDirectory() as folder:
+            workload, kept = Path(folder, "workload"), Path(folder, "run")
+            bench("generate", "--workload", workload, "--banks=1", "--exporters=6", "--rate=30",
+                  "--seconds=2")
+            report = bench("--workload", workload, "--results", Path(folder, "results"),
+                           "--validators=1", "--relays=1", "--prover=delay", "--hosted=6",
+                           "--kill-host-at=1", "--dir", kept)
+            logs = [log.read_text() for log in kept.glob("hosts/*/log")]
+        self.assertIn("every answer is right", report)
+        self.assertGreaterEqual(sum("took over the host" in log for log in logs), 2)
+
     def test_each_wallet_reads_the_feed_and_outlives_its_relay_in_several_drivers(self) -> None:
         with tempfile.TemporaryDirectory() as folder:
             workload, kept = Path(folder, "workload"), Path(folder, "run")

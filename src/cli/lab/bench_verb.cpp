@@ -3,12 +3,15 @@
 #include <nlohmann/json.hpp>
 
 #include "base/files.h"
+#include "bench/local_drivers.h"
 #include "bench/regional_run.h"
 #include "bench/report.h"
 #include "bench/subscribers.h"
 #include "cli/lab/bench_generate.h"
 #include "cli/lab/verbs.h"
 #include "cli/options.h"
+#include "cli/verbs.h"
+#include "host/config.h"
 
 namespace pledger::cli {
 namespace {
@@ -31,6 +34,7 @@ struct Options {
   std::optional<uint32_t> relays;
   bool serves_busiest = false;
   bool is_group = false;
+  bool has_real_host = false;
   double step_s = 0;
   uint32_t dormant = 0;
   uint32_t members = 0;
@@ -64,6 +68,26 @@ Result<> report(const Options& options, const bench::Workload& workload,
                                     options.regional->placement));
   }
   return bench::report(workload, played.results, played.measures, options.step_s, options.regional);
+}
+
+Result<> plan_real_host(Options& options, const bench::Workload& workload,
+                        const bench::Roster& roster) {
+  cluster::Plan& plan = options.plan;
+  const bool is_struck = options.local.kill_host_at_s || options.local.pause_host_at_s;
+  plan.is_host_in_group |= is_struck && !options.has_real_host;
+  if (!options.has_real_host && !plan.is_host_in_group) return {};
+  if (options.local.pause_host_at_s && !plan.is_host_in_group)
+    return fail("bad_option", "--pause-host-at needs --host-group, or nobody would answer again");
+  for (notes::MemberId party = 0; party < roster.modes.size(); ++party) {
+    if (roster.modes[party] != bench::Mode::hosted) continue;
+    plan.hosted.push_back(workload.name_of(party));
+    if (options.prover == "delay") options.local.delay_provers += roster.cores[party];
+    if (std::ranges::count(plan.wallets, plan.hosted.back()) > 0)
+      return fail("bad_option", "the busiest party cannot both be hosted and have its own wallet");
+  }
+  if (plan.hosted.empty()) return fail("bad_option", "say with --hosted how many the host has");
+  plan.host_threads = bench::kLanesOfHost;
+  return {};
 }
 
 Result<bench::Workload> prepare(Options& options) {
@@ -104,6 +128,7 @@ Result<bench::Workload> prepare(Options& options) {
     options.plan.provers = roster->cores[busiest];
   }
   if (wanted.hosted > 0) options.plan.hosts = options.play.host_drivers;
+  PLEDGER_TRY(plan_real_host(options, *workload, *roster));
   if (options.is_group) {
     if (options.plan.wallets.empty())
       return fail("bad_option", "the workload has no busiest party");
@@ -256,6 +281,10 @@ void add_distance_options(CLI::App& verb, bench::RegionalOptions& across) {
   };
   bench::LinkFaults& faults = across.faults;
   add("--first-leader", across.first_leader, "Its region; default the first", "--regions");
+  add("--host-regions", across.host_regions,
+      "Of a real host's machines, with commas; default the first, the second and the last",
+      "--regions")
+      ->delimiter(',');
   add("--congestion-control", across.congestion_control, "TCP's, between regions; default cubic",
       "--regions")
       ->check(CLI::IsMember({"cubic", "bbr", "reno"}));
@@ -305,6 +334,10 @@ void add_plan_options(CLI::App& verb, Options& options) {
   verb.add_flag("--real-wallet", options.serves_busiest,
                 "The busiest party is a pledger wallet process, called over HTTPS");
   verb.add_flag("--wallet-group", options.is_group, "The same, as a group of three processes");
+  verb.add_flag("--real-host", options.has_real_host,
+                "Those of --hosted share one pledger host process, called over HTTPS");
+  verb.add_flag("--host-group", options.plan.is_host_in_group,
+                "The same, as a group of three processes");
   verb.add_flag("--fast-senders", options.plan.has_fast_senders,
                 "Raise the relays' limit on calls");
   verb.add_option("--dormant", options.dormant, "More members, which have no wallet and no notes")
@@ -334,6 +367,10 @@ void add_bench_verb(CLI::App& app) {
   verb->add_option("--kill-wallet-at", options->local.kill_wallet_at_s,
                    "The busiest party runs as a group, whose leader is killed at this second");
   verb->add_option("--pause-wallet-at", options->local.pause_wallet_at_s, "The same, with a pause");
+  verb->add_option("--kill-host-at", options->local.kill_host_at_s,
+                   "The host runs as a group, whose leader is killed at this second. With only "
+                   "--real-host, that is killed and started again");
+  verb->add_option("--pause-host-at", options->local.pause_host_at_s, "The same, with a pause");
   add_report_options(*verb, *options);
   add_distance_options(*verb, options->across);
   add_plan_options(*verb, *options);
@@ -390,6 +427,16 @@ void add_bench_verb(CLI::App& app) {
   step->add_option("--metrics", options->metrics,
                    "For each validator in turn, its /metrics at the start and at the end")
       ->needs("--regions");
+
+  add_configured(*verb, "host", "Run a host whose proofs wait out their second",
+                 [options](const path& file) {
+                   return config::load<host::Config>(file).and_then([&](host::Config config) {
+                     config.delay_provers = options->local.delay_provers;
+                     return run_host(config);
+                   });
+                 })
+      .add_option("--delay-provers", options->local.delay_provers, "So many at once")
+      ->required();
 
   step = verb->add_subcommand("place", "Print the region of each validator and member, as JSON");
   on_run(*step, [options] { return print_places(*options); });

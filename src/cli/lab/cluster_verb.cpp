@@ -24,6 +24,7 @@ struct ClusterOptions {
   uint32_t banks = 2;
   uint32_t exporters = 3;
   uint32_t wallets = 10;
+  uint32_t hosted = 0;
   uint32_t proving_ms = 1000;
   std::vector<std::string> only;
   std::string leaver;
@@ -38,10 +39,18 @@ Result<Layout> lay_out(const ClusterOptions& options) {
   plan.proving_time = std::chrono::milliseconds(options.proving_ms);
   if (plan.has_light_exporters && plan.format >= ledger::Format::v3)
     plan.history.format = plan.format;
-  for (const auto& member : plan.consortium.members) {
-    if (plan.wallets.size() < options.wallets) plan.wallets.push_back(member.name);
+  const size_t hosted = std::max<size_t>(options.hosted, plan.is_host_in_group);
+  if (hosted > options.exporters) return fail("bad_option", "--hosted is more than --exporters");
+  for (size_t left = plan.consortium.members.size(); const auto& member : plan.consortium.members) {
+    if (left-- <= hosted) {
+      plan.hosted.push_back(member.name);
+    } else if (plan.wallets.size() < options.wallets) {
+      plan.wallets.push_back(member.name);
+    }
   }
   for (const std::string& party : plan.groups) {
+    if (std::ranges::count(plan.hosted, party) > 0)
+      return fail("bad_option", party + " is hosted, and so has no group of its own");
     if (std::ranges::count(plan.wallets, party) > 0) continue;
     plan.wallets.push_back(party);
   }
@@ -66,7 +75,7 @@ Result<std::vector<Part>> find_parts(const Layout& layout, const std::vector<std
 nlohmann::json describe(const Cluster& cluster, const status::Survey& survey) {
   const Layout& layout = cluster.layout();
   nlohmann::json all = to_json(survey);
-  all["relays"] = all["wallets"] = all["archives"] = nlohmann::json::array();
+  all["relays"] = all["wallets"] = all["archives"] = all["hosts"] = nlohmann::json::array();
   for (const Part part : layout.parts()) {
     nlohmann::json& entry = all[fmt::format("{}s", to_string(part.kind))][part.index];
     entry["folder"] = layout.folder_of(part);
@@ -103,7 +112,7 @@ Result<> show(const Cluster& cluster, bool json) {
                to_string(layout.addresses().of(part.kind)[part.index]),
                cluster.pid_of(part) ? "running" : "stopped");
   }
-  if (!layout.addresses().wallets.empty()) {
+  if (!layout.addresses().wallets.empty() || !layout.addresses().hosts.empty()) {
     fmt::print("Each wallet's sign-in is in {}.\n",
                (layout.folder() / "wallets/NAME" / service::kAdminLoginFile).string());
   }
@@ -170,6 +179,8 @@ CLI::App* add_plan_options(CLI::App& verb, ClusterOptions& options) {
   group->add_option("--exporters", options.exporters)->check(CLI::Range(0, 100'000));
   group->add_option("--wallets", options.wallets, "How many members get a wallet, banks first");
   group->add_option("--group", options.plan.groups, "A member whose wallet is a group of three");
+  group->add_option("--hosted", options.hosted, "So many exporters, the last, share a host");
+  group->add_flag("--host-group", options.plan.is_host_in_group, "That host is a group of three");
   group->add_flag("--light", options.plan.has_light_exporters, "Exporters read the light feed");
   group->add_option("--proving-ms", options.proving_ms, "The CPU time of a proof");
   group->add_option("--history-notes", options.plan.history.notes, "Age the ledger first");

@@ -169,7 +169,9 @@ class Driver {
     std::this_thread::sleep_until(*met);  // Or the next meeting could be taken for this one.
     // A served wallet may lag a seal, and drivers that do not meet can only guess.
     const bool has_not_met = options_.drivers > 1 && options_.meet_at.empty();
-    if (has_not_met || !layout_.addresses().wallets.empty()) std::this_thread::sleep_for(5s);
+    const cluster::Addresses& addresses = layout_.addresses();
+    if (has_not_met || !addresses.wallets.empty() || !addresses.hosts.empty())
+      std::this_thread::sleep_for(5s);
   }
 
   // Every payment has committed by now, so a bank that has caught up has seen all of its own.

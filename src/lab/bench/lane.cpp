@@ -228,7 +228,14 @@ void Lane::await_quiet_seals(MemberId party) {
 
 Result<> Lane::open_served(MemberId party) {
   const auto folder = stage_.layout.wallet_folder(stage_.workload.name_of(party));
-  auto wallet = ServedWallet::open(loop_, folder / service::kAdminLoginFile);
+  const bool is_hosted = stage_.layout.is_hosted(stage_.workload.name_of(party));
+  if (is_hosted && !to_host_) {
+    const auto client = ServedWallet::connect_to_host(loop_, stage_.layout);
+    PLEDGER_TRY(client);
+    to_host_ = *client;
+  }
+  auto wallet =
+      ServedWallet::open(loop_, folder / service::kAdminLoginFile, is_hosted ? to_host_ : nullptr);
   PLEDGER_TRY(wallet);
   ++stage_.steps_left;
   (*wallet)->read_closing([this](const Result<Closing>& closing) {
@@ -236,8 +243,10 @@ Result<> Lane::open_served(MemberId party) {
     --stage_.steps_left;
   });
   served_[party] = std::move(*wallet);
-  measures_.parties.push_back({party, Mode::full, stage_.roster.cores[party]});
-  ++measures_.cpu_prover_wallets;
+  measures_.parties.push_back(
+      {party, is_hosted ? Mode::hosted : Mode::full, stage_.roster.cores[party]});
+  ++(is_hosted && stage_.options.delay_prover ? measures_.delay_prover_wallets
+                                              : measures_.cpu_prover_wallets);
   return {};
 }
 

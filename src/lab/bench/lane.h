@@ -123,6 +123,7 @@ class Lane {
   net::EventLoop loop_{"lane"};
   std::map<MemberId, Party> parties_;
   std::map<MemberId, std::unique_ptr<ServedWallet>> served_;
+  ServedWallet::SharedClient to_host_;
   Instant start_;
   std::vector<size_t> requests_;
   size_t entered_ = 0;

@@ -16,7 +16,7 @@ uint32_t drivers_needed(const cluster::Layout& layout, size_t wallets, const Pla
   const bool calls_validators = options.direct_feed || addresses.relays.empty();
   const size_t servers =
       addresses.relays.size() + (calls_validators ? addresses.validators.size() : 0);
-  const size_t for_served = addresses.wallets.empty() ? 0 : 1;
+  const size_t for_served = addresses.wallets.empty() && addresses.hosts.empty() ? 0 : 1;
   const size_t drivers = drivers_for(wallets, servers);
   if (drivers == 1 && options.roster.hosted == 0) return 1;
   // Served wallets get a driver to themselves.
@@ -105,7 +105,7 @@ Result<Played> play_in_enough_processes(const cluster::Cluster& cluster, const W
                                         const fs::path& workload_file, PlayOptions options,
                                         PlayObservers observers) {
   const cluster::Layout& layout = cluster.layout();
-  const uint32_t hosts = options.roster.hosted > 0 ? 1 : 0;
+  const uint32_t hosts = options.roster.hosted > 0 && layout.addresses().hosts.empty() ? 1 : 0;
   const uint32_t for_lone =
       drivers_needed(layout, workload.opening.members.size() - options.roster.hosted, options);
   options.drivers = hosts + for_lone;

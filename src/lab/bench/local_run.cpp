@@ -8,6 +8,15 @@
 
 namespace pledger::bench {
 
+Result<> await_host(const cluster::Cluster& cluster) {
+  if (cluster.layout().addresses().hosts.size() <= 1) return {};
+  const auto began = std::chrono::steady_clock::now();
+  PLEDGER_TRY(cluster.await_hosts_margin());
+  spdlog::info("the host's other machines had every store {:.1f} s after it was ready",
+               std::chrono::duration<double>(std::chrono::steady_clock::now() - began).count());
+  return {};
+}
+
 Result<Played> run_locally(const cluster::Plan& plan, const Workload& workload,
                            const PlayOptions& play_options, const LocalOptions& options) {
   const TempDir temporary;
@@ -15,8 +24,9 @@ Result<Played> run_locally(const cluster::Plan& plan, const Workload& workload,
   auto layout =
       cluster::Layout::create(options.folder.empty() ? temporary.path() : options.folder, plan);
   PLEDGER_TRY(layout);
-  cluster::Cluster cluster(std::move(*layout));
+  cluster::Cluster cluster(std::move(*layout), {.delay_provers = options.delay_provers});
   PLEDGER_TRY(cluster.start());
+  PLEDGER_TRY(await_host(cluster));
   if (play_options.roster.asleep > 0) PLEDGER_TRY(cluster.await_light_feed());
   spdlog::info("{} validators are ready", cluster.layout().charter().validators.size());
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "bench/driver.h"
+#include "cluster/cluster.h"
 
 namespace pledger::bench {
 
@@ -12,10 +13,17 @@ struct LocalOptions {
   // These two strike the leader of the plan's first group.
   std::optional<double> kill_wallet_at_s;
   std::optional<double> pause_wallet_at_s;
+  // These two strike the host's leader. A host on one machine is started again at once.
+  std::optional<double> kill_host_at_s;
+  std::optional<double> pause_host_at_s;
+  uint32_t delay_provers = 0;  // As in cluster::RunOptions.
   std::optional<double> kill_relay_at_s;
   uint32_t killed_relays = 1;                 // Those that feed the most wallets.
   std::optional<uint64_t> whole_history_mib;  // If set, the run ends only once the rest is coded.
 };
+
+// Logs how long a host's other machines took to fetch their stores.
+Result<> await_host(const cluster::Cluster& cluster);
 
 // Lays out and starts a cluster on this machine, plays the workload, and stops the cluster.
 Result<Played> run_locally(const cluster::Plan& plan, const Workload& workload,

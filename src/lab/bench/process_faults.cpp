@@ -30,7 +30,8 @@ Result<> ProcessFaults::add_to(Measures& measures) {
 void ProcessFaults::on_start(Instant start, const PlayObservers::FeedSources& feed_sources) {
   for (const Part part : cluster_.layout().parts()) {
     const auto id = cluster_.pid_of(part);
-    if (id && part.kind != Kind::wallet) meters_.emplace(part, std::vector{*id});
+    if (id && part.kind != Kind::wallet && part.kind != Kind::host)
+      meters_.emplace(part, std::vector{*id});
   }
 
   const auto schedule = [&](std::optional<double> at_s, const Find& find, Fault fault) {
@@ -46,6 +47,9 @@ void ProcessFaults::on_start(Instant start, const PlayObservers::FeedSources& fe
   schedule(options_.pause_leader_at_s, validator, &Cluster::pause);
   schedule(options_.kill_wallet_at_s, wallet, &Cluster::kill);
   schedule(options_.pause_wallet_at_s, wallet, &Cluster::pause);
+  const auto host = [=, this] { return cluster_.host_leader().map(alone); };
+  schedule(options_.kill_host_at_s, host, &Cluster::kill);
+  schedule(options_.pause_host_at_s, host, &Cluster::pause);
   schedule(options_.kill_relay_at_s, relay, &Cluster::kill);
 }
 
@@ -75,6 +79,8 @@ Result<> ProcessFaults::strike(const Find& find, Fault fault, Instant due) {
     spdlog::info("{}, {}, is down", victim.kind == Kind::relay ? "a busy relay" : "the leader",
                  cluster_.layout().name_of(victim));
   });
+  if (victims->front().kind == Kind::host && !plan_.is_host_in_group)
+    return cluster_.start(victims->front());
   return {};
 }
 

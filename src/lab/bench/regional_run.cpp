@@ -13,6 +13,7 @@
 #include "bench/meeting.h"
 #include "bench/process_faults.h"
 #include "bench/shares.h"
+#include "group/folder/member_file.h"
 #include "regions/networks.h"
 
 namespace pledger::bench {
@@ -25,6 +26,7 @@ using regions::Networks;
 
 constexpr auto kPatienceForValidators = 10min;
 constexpr int kMostElections = 50;
+constexpr uint16_t kFirstHostPort = regions::kMeetingPort + 100;
 
 // The drivers of a run, in the order that `share_of` expects.
 struct Crew {
@@ -40,9 +42,10 @@ Crew crew_for(const cluster::Plan& plan, const Workload& workload, const Roster&
   std::map<RegionId, size_t> served;
   size_t all_lone = 0;
   for (MemberId party = 0; party < placement.members.size(); ++party) {
-    auto& kind = std::ranges::count(plan.wallets, workload.name_of(party)) > 0 ? served
-                 : roster.modes[party] == Mode::hosted                         ? hosted
-                                                                               : lone;
+    const bool is_hosted = roster.modes[party] == Mode::hosted;
+    const bool has_process = std::ranges::count(plan.wallets, workload.name_of(party)) > 0 ||
+                             (is_hosted && !plan.hosted.empty());
+    auto& kind = has_process ? served : is_hosted ? hosted : lone;
     ++kind[placement.members[party]];
     all_lone += &kind == &lone ? 1 : 0;
   }
@@ -223,6 +226,18 @@ Result<RegionId> first_leader_in(const Placement& placement, const std::string& 
   return region;
 }
 
+Result<std::vector<RegionId>> regions_of_host(const regions::World& world,
+                                              const std::vector<std::string>& names,
+                                              const cluster::Plan& plan) {
+  const size_t machines = plan.hosted.empty() ? 0 : plan.is_host_in_group ? group::kMembers : 1;
+  if (!names.empty() && names.size() != machines)
+    return fail("bad_option", "--host-regions must name one for each of the host's machines");
+  if (!names.empty()) return find_regions(world, names);
+  std::vector<RegionId> usual{0, RegionId(1 % world.size()), RegionId(world.size() - 1)};
+  usual.resize(machines);
+  return usual;
+}
+
 }  // namespace
 
 Result<Played> run_across_regions(cluster::Plan plan, const Workload& workload,
@@ -233,7 +248,9 @@ Result<Played> run_across_regions(cluster::Plan plan, const Workload& workload,
   const auto first_leader = first_leader_in(placement, across.first_leader);
   const auto schedule = LinkSchedule::make(world, across.faults, workload.last_at_s());
   const auto roster = make_roster(workload, play_options.roster);
+  const auto of_host = regions_of_host(world, across.host_regions, plan);
   PLEDGER_TRY(first_leader);
+  PLEDGER_TRY(of_host);
   PLEDGER_TRY(schedule);
   PLEDGER_TRY(roster);
   PLEDGER_TRY(regions::leave_the_machines_network());
@@ -244,6 +261,7 @@ Result<Played> run_across_regions(cluster::Plan plan, const Workload& workload,
       plan.wallets.empty() ? 0 : placement.members[*Directory(workload).find(plan.wallets.front())];
   const auto region_of = [&](Part part) -> RegionId {
     if (part.kind == Kind::wallet) return of_wallets;
+    if (part.kind == Kind::host) return of_host->at(part.index);
     return part.kind == Kind::relay ? part.index % world.size() : placement.validators[part.index];
   };
   const auto address_of = [&](Part part, uint16_t first_port) {
@@ -253,6 +271,10 @@ Result<Played> run_across_regions(cluster::Plan plan, const Workload& workload,
     plan.validator_hosts.push_back(address_of({Kind::validator, id}, regions::kFirstValidatorPort));
   for (uint32_t id = 0; id < plan.relays; ++id)
     plan.relay_hosts.push_back(address_of({Kind::relay, id}, regions::kFirstRelayPort));
+  for (const RegionId region : *of_host) {
+    plan.host_machines.push_back(net::Address{Networks::host_of(region), kFirstHostPort}.plus(
+        group::kPortsOfHost * plan.host_machines.size()));
+  }
   plan.hosts_share_machine = true;
   plan.local_host = Networks::host_of(of_wallets);
   const Crew crew = crew_for(plan, workload, *roster, placement, play_options);
@@ -266,11 +288,13 @@ Result<Played> run_across_regions(cluster::Plan plan, const Workload& workload,
   PLEDGER_TRY(layout);
   const auto office = layout->read_office();
   PLEDGER_TRY(office);
-  cluster::Cluster cluster(std::move(*layout), {.prefix_of = [&](Part part) {
-                             return (*networks)->prefix_of(region_of(part));
-                           }});
+  cluster::Cluster cluster(
+      std::move(*layout),
+      {.prefix_of = [&](Part part) { return (*networks)->prefix_of(region_of(part)); },
+       .delay_provers = options.delay_provers});
   RegionalRun run(cluster, **networks, *schedule, workload, regional);
   PLEDGER_TRY(run.start(*first_leader));
+  PLEDGER_TRY(await_host(cluster));
   if (play_options.roster.asleep > 0) PLEDGER_TRY(cluster.await_light_feed());
   spdlog::info("{} validators are ready; playing in {} processes", plan.validators,
                crew.regions.size());

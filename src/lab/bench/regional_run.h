@@ -10,6 +10,8 @@ struct RegionalOptions {
   std::filesystem::path file;
   std::string first_leader;                  // By default the first region that has a validator.
   std::string congestion_control = "cubic";  // Debian's default.
+  // Of a real host's machines. By default the first region, the second and the last.
+  std::vector<std::string> host_regions;
   LinkFaults faults;
 };
 

@@ -1,6 +1,8 @@
 #include "bench/served_wallet.h"
 
+#include "base/files.h"
 #include "service/client/api_client.h"
+#include "service/folder/folder.h"
 
 namespace pledger::bench {
 namespace {
@@ -36,12 +38,32 @@ Result<Closing> closing_of(const json& balances) {
 }  // namespace
 
 Result<std::unique_ptr<ServedWallet>> ServedWallet::open(net::EventLoop& loop,
-                                                         const std::filesystem::path& login_file) {
+                                                         const std::filesystem::path& login_file,
+                                                         SharedClient to_host) {
   const auto login = config::load<service::Login>(login_file);
   PLEDGER_TRY(login);
-  const auto tls = tls_of(*login);
-  PLEDGER_TRY(tls);
-  return std::make_unique<ServedWallet>(loop, *login, *tls);
+  if (to_host) return std::make_unique<ServedWallet>(loop, *login, std::move(to_host), true);
+  return tls_of(*login).map([&](const net::Tls& tls) {
+    const auto client = std::make_shared<service::FailoverClient>(
+        loop, *login, net::HttpClientOptions{.tls = tls, .http2 = true});
+    return std::make_unique<ServedWallet>(loop, *login, client, false);
+  });
+}
+
+// The machines are called by their own addresses, which the certificate does not name.
+Result<ServedWallet::SharedClient> ServedWallet::connect_to_host(net::EventLoop& loop,
+                                                                 const cluster::Layout& layout) {
+  const std::vector<net::Address>& machines = layout.addresses().hosts;
+  const service::Login login{.wallet = machines.front(),
+                             .others = {machines.begin() + 1, machines.end()}};
+  return read_text_file(layout.folder_of({cluster::Kind::host, 0}) / service::kAuthorityFile)
+      .and_then([](const std::string& root) {
+        return net::Tls::make({.roots_pem = {root}, .any_host = true});
+      })
+      .map([&](const net::Tls& tls) {
+        return std::make_shared<service::FailoverClient>(
+            loop, login, net::HttpClientOptions{.tls = tls, .http2 = true});
+      });
 }
 
 void ServedWallet::enter(const Request& request, const std::string& counterparty,
@@ -50,7 +72,12 @@ void ServedWallet::enter(const Request& request, const std::string& counterparty
              {"ref", request.ref},
              {"amount", to_string(request.amount)}};
   if (!counterparty.empty()) order["counterparty"] = counterparty;
-  queue({std::move(order), std::move(done)});
+  if (name_at_host_.empty()) return queue({std::move(order), std::move(done)});
+  call({.method = "POST",
+        .target = "/v1/requests?wait=30",
+        .headers = {{"Content-Type", "application/json"}},
+        .body = to_bytes(as_bytes(order.dump()))},
+       [done = std::move(done)](const Result<json>& answer) mutable { done(outcome_of(answer)); });
 }
 
 void ServedWallet::queue(Entry entry) {
@@ -84,7 +111,7 @@ void ServedWallet::send_gathered() {
       }
     });
   };
-  client_.request(
+  client_->request(
       {.method = "POST",
        .target = "/v1/requests/many?wait=30",
        .headers = {{"Content-Type", "application/json"}, {"Authorization", "Bearer " + token_}},
@@ -136,17 +163,21 @@ void ServedWallet::add_returns(Result<Closing> closing, Operation operation,
 void ServedWallet::call(net::HttpRequest request, Callback<Result<json>> done) {
   net::HttpRequest signed_in = request;
   signed_in.headers.emplace_back("Authorization", "Bearer " + token_);
+  if (!name_at_host_.empty()) signed_in.headers.emplace_back("Host", name_at_host_);
   auto on_response = [this, request = std::move(request),
                       done = std::move(done)](const Result<net::HttpResponse>& response) mutable {
     Result<json> answer = response.and_then(service::read_response);
     if (is_final(response ? response->status : 0, answer)) {
       return done(std::move(answer));
     }
-    loop_.after(kPause, [this, request = std::move(request), done = std::move(done)]() mutable {
-      call(std::move(request), std::move(done));
-    });
+    // Thousands of a host's members may be waiting to be read.
+    const bool is_one_of_many = !name_at_host_.empty() && request.method == "GET";
+    loop_.after(is_one_of_many ? 1s : kPause,
+                [this, request = std::move(request), done = std::move(done)]() mutable {
+                  call(std::move(request), std::move(done));
+                });
   };
-  client_.request(std::move(signed_in), kTimeout, std::move(on_response));
+  client_->request(std::move(signed_in), kTimeout, std::move(on_response));
 }
 
 }  // namespace pledger::bench

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "bench/results.h"
+#include "cluster/layout.h"
 #include "service/client/failover.h"
 
 namespace pledger::bench {
@@ -11,10 +12,20 @@ namespace pledger::bench {
 // Used from one loop. Each call is made again until the wallet answers it.
 class ServedWallet {
  public:
+  using SharedClient = std::shared_ptr<service::FailoverClient>;
+
+  // A hosted party's calls go by `to_host`, and each enters one request, as a clerk's does.
   static Result<std::unique_ptr<ServedWallet>> open(net::EventLoop& loop,
-                                                    const std::filesystem::path& login_file);
-  ServedWallet(net::EventLoop& loop, const service::Login& login, const net::Tls& tls)
-      : loop_(loop), client_(loop, login, {.tls = tls, .http2 = true}), token_(login.token) {}
+                                                    const std::filesystem::path& login_file,
+                                                    SharedClient to_host = nullptr);
+  // For all the hosted parties on one loop, as if they were behind one proxy.
+  static Result<SharedClient> connect_to_host(net::EventLoop& loop, const cluster::Layout& layout);
+  ServedWallet(net::EventLoop& loop, const service::Login& login, SharedClient client,
+               bool is_hosted)
+      : loop_(loop),
+        client_(std::move(client)),
+        token_(login.token),
+        name_at_host_(is_hosted ? login.wallet.host : "") {}
 
   // `counterparty` is empty for a draw or a repayment.
   void enter(const Request& request, const std::string& counterparty,
@@ -41,8 +52,9 @@ class ServedWallet {
   void call(net::HttpRequest request, Callback<Result<nlohmann::json>> done);
 
   net::EventLoop& loop_;
-  service::FailoverClient client_;
+  SharedClient client_;
   std::string token_;
+  std::string name_at_host_;
   std::deque<Entry> gathered_;
   bool will_send_ = false;
 };

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <set>
 
 #include "base/cores.h"
 
@@ -16,11 +17,12 @@ size_t files_for_wallets() {
 }
 
 bool is_served(const cluster::Layout& layout, const std::string& party) {
-  return std::ranges::count(layout.addresses().wallet_names, party) > 0;
+  return std::ranges::count(layout.addresses().wallet_names, party) > 0 || layout.is_hosted(party);
 }
 
 // Each of the first drivers is a host and plays nobody else, so that it can be measured.
 // Wallets that are processes of their own listen on one machine, so the last driver plays those.
+// With regions, the last ones each play a region's members of a real host.
 // If there are other drivers, it plays nobody else, and leaves that machine's cores to them.
 // Wallets that will restart get a third of the drivers, so that the others feel only the relays.
 Result<std::vector<MemberId>> share_of(const cluster::Layout& layout, const Workload& workload,
@@ -46,7 +48,10 @@ Result<std::vector<MemberId>> share_of(const cluster::Layout& layout, const Work
   }
   const size_t for_hosted = hosted.empty() ? 0 : options.host_drivers;
   const size_t for_restarted = restarted.empty() ? 0 : options.drivers / 3;
-  const size_t for_served = served.empty() ? 0 : 1;
+  std::set<uint32_t> regions_of_served;
+  for (const MemberId party : served)
+    regions_of_served.insert(has_regions ? options.regions_of_members[party] : 0);
+  const size_t for_served = regions_of_served.size();
   const size_t taken = for_hosted + options.bank_drivers + for_restarted + for_served;
   if (taken + (others.empty() ? 0 : 1) > options.drivers) {
     return fail("bad_option", "give more --drivers, since hosts and banks take all of these");

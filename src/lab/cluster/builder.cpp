@@ -6,6 +6,7 @@
 #include "base/cores.h"
 #include "base/files.h"
 #include "cluster/files.h"
+#include "cluster/host_folders.h"
 #include "cluster/owned_filler.h"
 #include "cluster/validator_folder.h"
 #include "crypto/random.h"
@@ -23,6 +24,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kOfficeCertificateFile = "office-certificate.pem";
+constexpr const char* kNameOfHost = "host";
 
 Result<> make_empty_folder(const fs::path& folder) {
   std::error_code error;
@@ -72,8 +74,11 @@ class Builder {
       const bool is_group = std::ranges::count(plan_.groups, party) > 0;
       wallets.insert(wallets.end(), is_group ? group::kMembers : 1, party);
     }
+    const size_t hosts = plan_.hosted.empty() || !plan_.host_machines.empty() ? 0
+                         : plan_.is_host_in_group                             ? group::kMembers
+                                                                              : 1;
     auto ports = net::ReservedPorts::reserve(
-        validators * kPortsOfValidator + relays * kPortsOfRelay +
+        hosts * group::kPortsOfHost + validators * kPortsOfValidator + relays * kPortsOfRelay +
         wallets.size() * group::kPortsOfMember + size_t{plan_.archives} * kPortsOfArchive);
     PLEDGER_TRY(ports);
     net::Address next{plan_.local_host, ports->first()};
@@ -85,7 +90,10 @@ class Builder {
     layout_.addresses_ = {.relays = extend(plan_.relay_hosts, relays, kPortsOfRelay),
                           .wallet_names = wallets,
                           .wallets = extend({}, wallets.size(), group::kPortsOfMember),
-                          .archives = extend({}, plan_.archives, kPortsOfArchive)};
+                          .archives = extend({}, plan_.archives, kPortsOfArchive),
+                          .hosts = extend(plan_.host_machines, hosts, group::kPortsOfHost),
+                          .hosted_names = plan_.hosted};
+    std::ranges::sort(layout_.addresses_.hosted_names);
     for (const net::Address& peer : peers_) {
       layout_.addresses_.validators.push_back(peer.plus(kPortsOfValidator - 1));
     }
@@ -134,9 +142,16 @@ class Builder {
     if (part.kind == Kind::validator) return make_validator(part);
     if (part.kind == Kind::archive) return make_archive(part);
     if (part.kind == Kind::wallet && part != members_beside(part).front()) return {};
+    if (part.kind == Kind::host && part.index > 0) return {};
     const fs::path folder = layout_.folder_of(part);
     PLEDGER_TRY(write_charter(folder));
     PLEDGER_TRY(write_text(folder / kOfficeCertificateFile, office_.certificate_pem));
+    if (part.kind == Kind::host) {
+      return config_for(part, kNameOfHost).and_then([&](service::Config config) {
+        config.listen = listen_address(config.listen, !plan_.host_machines.empty());
+        return make_host(layout_, plan_, std::move(config), made_.seeds);
+      });
+    }
     return part.kind == Kind::relay ? make_relay(part) : make_wallet(part);
   }
 
@@ -183,6 +198,7 @@ class Builder {
                          .feed_mbit = plan_.relay_mbit};
     while (config.hosts.size() < plan_.hosts)
       config.hosts.push_back(host_name(config.hosts.size()));
+    if (!plan_.hosted.empty()) config.hosts.emplace_back(kNameOfHost);
     // A wallet's rate follows its prover's.
     if (plan_.has_fast_senders || plan_.proving_time < Plan{}.proving_time) {
       config.calls_per_second = kCallsOfFastSenders;
@@ -206,14 +222,23 @@ class Builder {
     if (member == members.end())
       return fail("no_member", fmt::format("'{}' is not a member", name));
 
+    auto config = config_for(part, name);
+    PLEDGER_TRY(config);
+    if (plan_.has_light_exporters && member->role == notes::Role::exporter) config->feed = "light";
+    PLEDGER_TRY(service::create_folder(layout_.folder_of(part),
+                                       {*config, made_.seeds[member - members.begin()]}));
+    return form_group(members_beside(part));
+  }
+
+  // For a wallet or a host. It also issues the certificate by which the relays know that.
+  Result<service::Config> config_for(Part part, const std::string& name) const {
     const Addresses& addresses = layout_.addresses();
-    service::Config config{.listen = addresses.wallets[part.index],
+    service::Config config{.listen = addresses.of(part.kind)[part.index],
                            .passphrase_file = "passphrase",
                            .charter = kCharterFile,
                            .relays = addresses.relays,
                            .provers = plan_.provers,
                            .proving_time = plan_.proving_time};
-    if (plan_.has_light_exporters && member->role == notes::Role::exporter) config.feed = "light";
     if (addresses.relays.empty()) {
       config.validators = addresses.validators;
     } else {
@@ -225,9 +250,7 @@ class Builder {
                                        identity);
           }));
     }
-    PLEDGER_TRY(service::create_folder(layout_.folder_of(part),
-                                       {config, made_.seeds[member - members.begin()]}));
-    return form_group(members_beside(part));
+    return config;
   }
 
   std::vector<Part> members_beside(Part wallet) const {

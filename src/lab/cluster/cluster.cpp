@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <boost/asio/ip/tcp.hpp>
 #include <csignal>
 #include <ranges>
 
@@ -55,6 +56,49 @@ Result<net::Tls> tls_for(const Layout& layout, Part part) {
       .and_then([](const std::string& root) { return net::Tls::make({.roots_pem = {root}}); });
 }
 
+// A host answers on the port of its metrics, which has no TLS, and our own client speaks only that.
+Result<net::HttpResponse> probe_host(const net::Address& host, const std::string& target,
+                                     Duration timeout) {
+  boost::asio::ip::tcp::iostream stream;
+  stream.expires_after(timeout);
+  stream.connect(host.host, std::to_string(host.plus(1).port));
+  stream << "GET " << target << " HTTP/1.1\r\nHost: host\r\nConnection: close\r\n\r\n"
+         << std::flush;
+  net::HttpResponse response;
+  std::string line;
+  if (!(stream >> line >> response.status)) return fail("unreachable", "the host does not answer");
+  while (std::getline(stream, line) && line != "\r") continue;
+  std::getline(stream, line);
+  response.body = to_bytes(as_bytes(line));
+  return response;
+}
+
+// For the paths that answer with one line.
+Result<net::HttpResponse> probe(const Layout& layout, Part part, const net::Tls& tls,
+                                const std::string& target, Duration timeout) {
+  const net::Address& address = layout.addresses().of(part.kind).at(part.index);
+  return part.kind == Kind::host ? probe_host(address, target, timeout)
+                                 : net::fetch(address, tls, {.target = target}, timeout);
+}
+
+// Waits for a member of a group whose /groupz satisfies `holds`, which also gets the member's id.
+std::optional<Part> await_member(const Layout& layout, const std::vector<Part>& members,
+                                 std::chrono::seconds limit,
+                                 const std::function<bool(const nlohmann::json&, size_t)>& holds) {
+  for (const auto deadline = Clock::now() + limit;; std::this_thread::sleep_for(kPollInterval)) {
+    for (size_t id = 0; id < members.size(); ++id) {
+      const auto response = tls_for(layout, members[id]).and_then([&](const net::Tls& tls) {
+        return probe(layout, members[id], tls, "/groupz", 1s);
+      });
+      if (response && response->status == 200 && holds(nlohmann::json::parse(response->body), id))
+        return members[id];
+    }
+    if (Clock::now() > deadline) return std::nullopt;
+  }
+}
+
+bool leads(const nlohmann::json& status, size_t id) { return status.at("leader") == id; }
+
 // Such a validator is not ready, but no wait would make it so. The wallets then say why.
 bool serves_without_room(const net::Address& validator, const net::Tls& tls) {
   const auto response = net::fetch(validator, tls, {.target = "/v1/status"}, 2s);
@@ -107,8 +151,14 @@ Result<> Cluster::start(Part part) {
   if (pid_of(part)) return {};
   std::vector<std::string> command;
   if (options_.prefix_of) command = options_.prefix_of(part);
-  command.insert(command.end(), {options_.program, std::string(to_string(part.kind)), "run",
-                                 "--config", layout_.config_of(part)});
+  command.push_back(options_.program);
+  if (part.kind == Kind::host && options_.delay_provers > 0) {
+    command.insert(command.end(),
+                   {"bench", "host", fmt::format("--delay-provers={}", options_.delay_provers)});
+  } else {
+    command.insert(command.end(), {std::string(to_string(part.kind)), "run"});
+  }
+  command.insert(command.end(), {"--config", layout_.config_of(part)});
   const auto process =
       Process::spawn(command, layout_.log_of(part),
                      options_.detached ? process::Tie::detached : process::Tie::dies_with_us);
@@ -126,7 +176,7 @@ Result<> Cluster::await_ready(Part part, std::chrono::seconds limit) const {
   const net::Address& address = layout_.addresses().of(part.kind).at(part.index);
   for (const auto deadline = Clock::now() + limit; Clock::now() < deadline;) {
     if (!pid_of(part)) return failed("is not running");
-    const auto response = net::fetch(address, *tls, {.target = "/readyz"}, 2s);
+    const auto response = probe(layout_, part, *tls, "/readyz", 2s);
     if (response && response->status == 200) return {};
     if (knows_it_was_removed(layout_, part)) return failed("has been removed");
     if (part.kind == Kind::validator && serves_without_room(address, *tls)) return {};
@@ -164,18 +214,25 @@ Result<Part> Cluster::leader(std::chrono::seconds limit) const {
 }
 
 Result<Part> Cluster::wallet_leader(const std::string& party, std::chrono::seconds limit) const {
-  const std::vector<Part> members = layout_.wallets_of(party);
-  for (const auto deadline = Clock::now() + limit;; std::this_thread::sleep_for(kPollInterval)) {
-    for (size_t id = 0; id < members.size(); ++id) {
-      const auto response = tls_for(layout_, members[id]).and_then([&](const net::Tls& tls) {
-        return net::fetch(layout_.addresses().wallets[members[id].index], tls,
-                          {.target = "/groupz"}, 1s);
-      });
-      if (!response || response->status != 200) continue;
-      if (nlohmann::json::parse(response->body).at("leader") == id) return members[id];
-    }
-    if (Clock::now() > deadline) return fail("no_leader", "no member leads the group of " + party);
-  }
+  if (const auto found = await_member(layout_, layout_.wallets_of(party), limit, leads))
+    return *found;
+  return fail("no_leader", "no member leads the group of " + party);
+}
+
+Result<Part> Cluster::host_leader(std::chrono::seconds limit) const {
+  const std::vector<Part> machines = layout_.parts(Kind::host);
+  if (machines.size() == 1) return machines.front();
+  if (const auto found = await_member(layout_, machines, limit, leads)) return *found;
+  return fail("no_leader", "no member leads the host's group");
+}
+
+Result<> Cluster::await_hosts_margin(std::chrono::seconds limit) const {
+  const std::vector<Part> machines = layout_.parts(Kind::host);
+  const auto is_whole = [](const nlohmann::json& status, size_t id) {
+    return leads(status, id) && status.at("may_fail") == 1 && status.at("cannot_open_at").empty();
+  };
+  if (machines.size() <= 1 || await_member(layout_, machines, limit, is_whole)) return {};
+  return fail("not_ready", "the host's machines have not all fetched their stores");
 }
 
 Result<> Cluster::await_light_feed(std::chrono::seconds limit) const {

@@ -12,6 +12,7 @@ struct RunOptions {
   bool detached = false;
   // If set, it gives the words that go before a part's command, such as to enter a namespace.
   std::function<std::vector<std::string>(Part)> prefix_of = {};
+  uint32_t delay_provers = 0;  // If set, a host runs as the benchmark's, with so many of those.
 };
 
 // The processes of a layout on this machine, those that another process started included. Any
@@ -47,6 +48,10 @@ class Cluster {
   // The same for the members of a party's group.
   Result<Part> wallet_leader(const std::string& party,
                              std::chrono::seconds limit = std::chrono::seconds(30)) const;
+  // The same for the host's machines, of which there may be only one.
+  Result<Part> host_leader(std::chrono::seconds limit = std::chrono::seconds(30)) const;
+  // Waits until a host's group could lose any machine.
+  Result<> await_hosts_margin(std::chrono::seconds limit = std::chrono::minutes(15)) const;
   // Waits until the validators that answer have coded all history beyond their budget, hold their
   // shards and have dropped what they may. Fails if none of that advances for `patience`.
   Result<> await_coding(std::chrono::seconds patience = std::chrono::minutes(2)) const;

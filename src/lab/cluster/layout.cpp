@@ -20,11 +20,13 @@ config::Settings settings_of(Addresses& addresses) {
        "Move a relay's address here, and the benchmark's wallets use it only for the feed."},
       {"wallet_names", &addresses.wallet_names, "The members that have a wallet here."},
       {"wallets", &addresses.wallets, "The address of each of those wallets."},
-      {"archives", &addresses.archives, "Each archive's address."}};
+      {"archives", &addresses.archives, "Each archive's address."},
+      {"hosts", &addresses.hosts, "The address of each of the host's machines."},
+      {"hosted_names", &addresses.hosted_names, "The host's members, in order."}};
 }
 
 std::string_view to_string(Kind kind) {
-  return std::array{"validator", "relay", "wallet", "archive"}[static_cast<size_t>(kind)];
+  return std::array{"validator", "relay", "wallet", "archive", "host"}[static_cast<size_t>(kind)];
 }
 
 Result<Layout> Layout::open(const fs::path& folder) {
@@ -75,6 +77,7 @@ std::vector<Part> Layout::parts(Kind kind) const {
 const std::vector<net::Address>& Addresses::of(Kind kind) const {
   if (kind == Kind::validator) return validators;
   if (kind == Kind::archive) return archives;
+  if (kind == Kind::host) return hosts;
   return kind == Kind::relay ? relays : wallets;
 }
 
@@ -82,6 +85,10 @@ std::vector<Part> Layout::wallets_of(const std::string& party) const {
   std::vector<Part> wallets = parts(Kind::wallet);
   std::erase_if(wallets, [&](Part part) { return addresses_.wallet_names[part.index] != party; });
   return wallets;
+}
+
+bool Layout::is_hosted(const std::string& party) const {
+  return std::ranges::binary_search(addresses_.hosted_names, party);
 }
 
 std::string Layout::name_of(Part part) const {

@@ -6,6 +6,7 @@
 //   archives/NN/     pledger archive run --config archives/NN/archive.toml
 //   wallets/PARTY/   pledger wallet run --config wallets/PARTY/wallet.toml
 //   wallets/PARTY@1/ and wallets/PARTY@2/, the other members if the wallet is a group
+//   hosts/NN/        pledger host run --config hosts/NN/host.toml
 //
 // Each part's folder is complete and has no absolute path in it, so it can run on another machine.
 #pragma once
@@ -57,14 +58,19 @@ struct Plan {
 
   std::vector<std::string> wallets;  // The members that get a `pledger wallet` on this machine.
   std::vector<std::string> groups;   // Those of them whose wallet is a group of three.
+  std::vector<std::string> hosted;   // The exporters that share a `pledger host`.
+  bool is_host_in_group = false;
+  std::vector<net::Address> host_machines;  // As `relay_hosts`.
+  uint32_t host_threads = 0;
   bool has_light_exporters = false;  // Whether the exporters among them read the light feed.
   uint32_t provers = 0;              // Of each of those wallets. 0 is one for each core.
   std::chrono::milliseconds proving_time{1000};
   bool has_fast_senders = false;  // Some member sends more calls than a relay allows by default.
 };
 
-enum class Kind : uint8_t { validator, relay, wallet, archive };
-inline constexpr std::array kKinds{Kind::validator, Kind::relay, Kind::wallet, Kind::archive};
+enum class Kind : uint8_t { validator, relay, wallet, archive, host };
+inline constexpr std::array kKinds{Kind::validator, Kind::relay, Kind::wallet, Kind::host,
+                                   Kind::archive};
 std::string_view to_string(Kind kind);
 
 // The name on the certificate of a host that the benchmark runs.
@@ -77,6 +83,8 @@ struct Addresses {
   std::vector<std::string> wallet_names;  // A group's party is here once for each member.
   std::vector<net::Address> wallets;
   std::vector<net::Address> archives;
+  std::vector<net::Address> hosts;        // The one host's machines.
+  std::vector<std::string> hosted_names;  // Sorted.
 
   const std::vector<net::Address>& of(Kind kind) const;
 };
@@ -103,6 +111,7 @@ class Layout {
   std::vector<Part> parts() const;
   std::vector<Part> parts(Kind kind) const;
   std::vector<Part> wallets_of(const std::string& party) const;  // By id, if it has a group.
+  bool is_hosted(const std::string& party) const;
   std::string name_of(Part part) const;  // Such as validators/03 or wallets/bank-01.
   std::filesystem::path folder_of(Part part) const { return folder_ / name_of(part); }
   std::filesystem::path config_of(Part part) const;

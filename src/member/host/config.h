@@ -19,6 +19,10 @@ struct Config {
   uint32_t member_pending = 25'000;
   uint32_t member_provers = 8;
   uint32_t member_store_mib = 2048;
+
+  // This is no setting, and only the benchmark's program sets it. So many proofs at once then wait
+  // out their time instead of burning it, as on cores that one machine does not have.
+  uint32_t delay_provers = 0;
 };
 
 config::Settings settings_of(Config& config);

@@ -17,7 +17,8 @@ Premises::Premises(Config config, service::Materials materials, std::shared_ptr<
       prover_count(service::provers_for(this->config.common)),
       validators(wallet::KnownValidators::of(this->materials.charter)),
       endpoints(std::make_shared<const wallet::Endpoints>(this->materials.endpoints)),
-      prover_(this->config.common.proving_time) {
+      prover_(this->config.delay_provers > 0 ? proof::CpuCost::zero()
+                                             : this->config.common.proving_time) {
   while (lanes.size() < threads) lanes.emplace_back("wallets");
 }
 
@@ -43,14 +44,16 @@ Result<> Premises::open() {
                             [this](size_t cores) { host->set_remote_cores(cores); });
   }
   auto& for_mail = *transports_.emplace_back(wallet::open_https_transport(reading, endpoints));
+  const bool is_delayed = config.delay_provers > 0;
   Ports ports{{reading, searching, threads, for_mail, validators, consortium::check_acts},
               *mail,
               {},
               disk,
               opening,
               building,
-              {provers, prover_, prover_count, config.member_provers, config.common.proving_time,
-               remote_provers_ ? &*remote_provers_ : nullptr},
+              {is_delayed ? static_cast<Workers&>(building) : provers, prover_,
+               is_delayed ? config.delay_provers : prover_count, config.member_provers,
+               config.common.proving_time, remote_provers_ ? &*remote_provers_ : nullptr},
               mail_replication_.get()};
   for (net::EventLoop& lane : lanes)
     ports.lanes.push_back({lane, *transports_.emplace_back(switchboard_.extension_on(lane))});

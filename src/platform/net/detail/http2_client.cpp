@@ -49,7 +49,8 @@ class Http2Client final : public HttpClient, Http2Connection::Owner {
     head.reserve(5 + request.headers.size());
     head.emplace_back(":method", request.method);
     head.emplace_back(":scheme", "https");
-    head.emplace_back(":authority", authority_);
+    // A caller may name another of the server's hosts.
+    head.emplace_back(":authority", find_header(request.headers, "Host").value_or(authority_));
     head.emplace_back(":path", request.target);
     if (request.method != "GET" || !request.body.empty()) {
       head.emplace_back("content-length", std::to_string(request.body.size()));
