@@ -24,7 +24,7 @@ def statement_of(client: Client) -> list[dict[str, Any]]:
 
 
 class HostCase(unittest.TestCase):
-    settings: dict[str, int] = {}
+    settings: dict[str, int | str] = {}
     cluster: LocalCluster
     host: LocalHost
     other_host: LocalHost  # It is not started.
