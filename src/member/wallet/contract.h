@@ -142,6 +142,8 @@ class Contract {
   virtual double backlog() const { return 0; }
   // Whether it owes a transaction that no request asks for yet, so that the wallet must stay open.
   virtual bool has_duties() const { return false; }
+  // Whether it needs the detail rows of what others send the member in this seal.
+  virtual bool reads_attachments(ledger::SealNumber /*seal*/) const { return false; }
   // Whether a draft that has been proved may be sent.
   virtual Review review(Draft::Id /*draft*/) { return Review::send; }
   // The draft has a receipt, which counts only once its seal is certified.

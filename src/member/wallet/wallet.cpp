@@ -109,7 +109,12 @@ class RunningWallet final : public Wallet, Host {
          .on_recovery = [this] { recovery_.on_recovery(); },
          .source = feed == FeedMode::light ? light_source : scan_source,
          .on_tip = [this] { outbox_->on_tip(); },
-         .next_start = [this] { return recovery_.next_start(); }},
+         .next_start = [this] { return recovery_.next_start(); },
+         .reads_attachments =
+             [this](ledger::SealNumber seal) {
+               return std::ranges::any_of(
+                   contracts_, [&](const auto& one) { return one->reads_attachments(seal); });
+             }},
         client_.validators().ledger, notes::viewing_key(key_), std::move(listeners));
     PLEDGER_TRY(follower);
     follower_ = std::move(*follower);

@@ -131,6 +131,8 @@ Result<> Engine::open(wallet::Host& host) {
   PLEDGER_TRY(stamps_.emplace(host.store()).load());
   PLEDGER_TRY(refusal_keys_.emplace(host.store()).load());
   PLEDGER_TRY(windows_.emplace(host.store()).load());
+  PLEDGER_TRY(listening_.emplace(host.store()).load());
+  planner_.set_listeners(listening_->listeners());
   PLEDGER_TRY(returned_cash_.emplace(host).load());
   const auto busy_cores = host.store().get_as<uint32_t>(kBusyCoresTable, {0});
   PLEDGER_TRY(busy_cores);
@@ -172,6 +174,7 @@ Result<> Engine::forget_feed() {
   PLEDGER_TRY(stamps_->erase_saved());
   PLEDGER_TRY(refusal_keys_->erase_saved());
   PLEDGER_TRY(windows_->erase_saved());
+  PLEDGER_TRY(listening_->erase_saved());
   PLEDGER_TRY(open_->uploads().forget_positions());
   return holdings_->erase_saved();
 }

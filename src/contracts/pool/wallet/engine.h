@@ -11,6 +11,7 @@
 #include "contracts/pool/wallet/giving_way.h"
 #include "contracts/pool/wallet/holdings.h"
 #include "contracts/pool/wallet/late_acceptances.h"
+#include "contracts/pool/wallet/listening.h"
 #include "contracts/pool/wallet/loans/lending.h"
 #include "contracts/pool/wallet/open_requests.h"
 #include "contracts/pool/wallet/other_copies.h"
@@ -98,6 +99,9 @@ class Engine final : public wallet::Contract {
   Result<> forget_feed() override;
   const wallet::ReplayRules& replay_rules() const override { return *replay_; }
   bool has_duties() const override;
+  bool reads_attachments(ledger::SealNumber seal) const override {
+    return listening_ && listening_->expects_any(seal);
+  }
   std::optional<wallet::Draft> next(const wallet::SealView& head) override {
     return next_or_replace(head, {});
   }
@@ -121,6 +125,8 @@ class Engine final : public wallet::Contract {
   judging::Cents sealed(judging::Counter counter) const;
   wallet::Draft begin(const plan::Job& job, const wallet::SealView& head);
   wallet::Draft draft_of(const plan::Job& job, const wallet::SealView& head);
+  bool listens_to(MemberId bank) const;
+  std::optional<Effects> effects_of(const wallet::SealView& seal, const wallet::Finding& finding);
   struct Sent {
     wallet::Origin origin;
     std::vector<wallet::Rank> commits{};  // Only if this store sent it before a restart.
@@ -151,6 +157,7 @@ class Engine final : public wallet::Contract {
   std::optional<Stamps> stamps_;
   std::optional<RefusalKeys> refusal_keys_;
   std::optional<BookingWindows> windows_;
+  std::optional<Listening> listening_;
 
   // A look at the judge may move its cursors.
   mutable judging::Judge judge_{std::bind_front(&Engine::sealed, this)};

@@ -38,6 +38,11 @@ std::optional<wallet::Draft> Engine::next_or_replace(const wallet::SealView& hea
   if (!job) job = planner_.knock(giving_way_->take_knock());
   const size_t notes_kept = plan::notes_for_a_rush(planner_.most_busy_cores());
   if (!job) job = planner_.next(head.registry(), host_->cores(), young_jobs);
+  // Only one that has failed can be so old.
+  if (job && job->needs_a_listener && !listening_->listeners().contains(*job->receiver)) {
+    planner_.forget_job_of(std::exchange(job, {})->items.front().rank);
+    host_->wake();
+  }
   if (!job) job = planner_.knock(giving_way_->take_withdrawal());
   if (plan::notes_for_a_rush(planner_.most_busy_cores()) != notes_kept) {
     host_->store().put(kBusyCoresTable, {0}, encode(planner_.most_busy_cores()));
@@ -70,6 +75,22 @@ wallet::Draft Engine::begin(const Job& job, const wallet::SealView& head) {
     host_->wake();
   }));
   return draft_of(job, head);
+}
+
+// A host reads every detail file anyway. A light wallet fetches whole rows, but would need all the
+// details of any stretch that it must read in full, so it listens only on a busy line.
+bool Engine::listens_to(MemberId bank) const {
+  constexpr size_t kBusy = 64;
+  const wallet::Progress progress = host_->follower().progress();
+  if (progress.is_hosted || !progress.is_light) return progress.is_hosted;
+  size_t open = book().count_awaiting(/*is_received=*/false) + judge_.docket().waiting();
+  for (const auto& [id, job] : planner_.in_flight())
+    open += job.receiver == bank ? job.items.size() : 0;
+  if (const auto loans = lending_->loans()) {
+    for (const auto& line : (*loans)->open().of_lines(/*is_lent=*/false, bank))
+      open += line.second.size();
+  }
+  return open >= kBusy;
 }
 
 wallet::Draft Engine::draft_of(const Job& job, const wallet::SealView& head) {
@@ -109,6 +130,7 @@ wallet::Draft Engine::draft_of(const Job& job, const wallet::SealView& head) {
       host_->take_turn(addressed == plan.decisions.end() ? std::nullopt : addressed->request.to,
                        most_cut_by(plan.decisions));
   plan.counters = draft.turn.counters;
+  plan.listens = addressed != plan.decisions.end() && listens_to(*addressed->request.to);
   for (const Piece& piece : job.inputs) {
     plan.inputs.push_back(holdings_->input(piece.id, host_->follower()));
   }

@@ -20,15 +20,32 @@ void mark_overtaken(std::span<wallet::HistoryLine> lines, std::span<const Decisi
 
 }  // namespace
 
+std::optional<Effects> Engine::effects_of(const wallet::SealView& seal,
+                                          const wallet::Finding& finding) {
+  const notes::Member& self = *host_->follower().self();
+  const bool is_bank = self.role == notes::Role::bank;
+  const ledger::SealNumber number = seal.header.number;
+  if (finding.sender == self.id) {
+    auto own = read_own(*state_of(seal), *finding.key, self.id, *finding.scan, *finding.detail);
+    if (!own || is_bank) return own;
+    const auto sent = std::ranges::find_if(own->decisions, is_addressed);
+    if (sent != own->decisions.end()) listening_->on_said(*sent->request.to, own->listens, number);
+    return own;
+  }
+  const bool may_attach = is_bank || listening_->expects_from(finding.sender, number);
+  PLEDGER_CHECK(is_bank || !may_attach || finding.detail != nullptr);
+  auto got = read_itemised(*state_of(seal), *finding.key, self.id, finding.sender, *finding.scan,
+                           may_attach ? finding.detail : nullptr);
+  if (got && is_bank && !got->received.empty())
+    listening_->on_said(finding.sender, got->listens, number);
+  return got;
+}
+
 std::optional<std::vector<wallet::HistoryLine>> Engine::read(
     const wallet::SealView& seal, const wallet::Finding& finding,
     std::optional<wallet::Draft::Id> draft) {
   const MemberId self = host_->follower().self()->id;
-  const auto effects =
-      finding.sender == self
-          ? read_own(*state_of(seal), *finding.key, self, *finding.scan, *finding.detail)
-          : read_itemised(*state_of(seal), *finding.key, self, finding.sender, *finding.scan,
-                          finding.detail);
+  const std::optional<Effects> effects = effects_of(seal, finding);
   if (!effects) return std::nullopt;
   if (finding.sender == self) giving_way_->on_read(*effects, draft.has_value());
   const auto [origin, earlier_commits] =

@@ -139,7 +139,8 @@ class HostedFollower final : public wallet::Follower, Window::Addressee {
             .confirmed = confirmed_,
             .fetched = window_.head() ? window_.head()->header.end : header.end,
             .seal = header.number,
-            .is_host_cut_off = window_.is_in_outage()};
+            .is_host_cut_off = window_.is_in_outage(),
+            .is_hosted = true};
   }
 
   const std::optional<Error>& failure() const override {
@@ -291,7 +292,8 @@ class HostedFollower final : public wallet::Follower, Window::Addressee {
                             .sender = letter.sender,
                             .scan = &letter.scan,
                             .detail = letter.detail ? &*letter.detail : nullptr,
-                            .key = &keyring_.keys().at(letter.key_number)});
+                            .key = &keyring_.keys().at(letter.key_number),
+                            .leaf = &letter.leaf});
       }
     }
     telling_ = parcel;

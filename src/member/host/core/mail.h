@@ -26,7 +26,7 @@ struct Letter {
   notes::MemberId sender = 0;
   notes::KeyNumber key_number = 0;
   ledger::ScanRow scan;
-  std::optional<ledger::DetailRow> detail;  // Of the member's own transaction.
+  std::optional<ledger::DetailRow> detail;  // Release 0.6 kept it only for the member's own.
 };
 
 // All of a member's rows in one seal, in order.

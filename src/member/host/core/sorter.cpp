@@ -54,8 +54,8 @@ void Sorter::on_hits(const std::vector<Search::Hit>& hits) {
     Parcel& parcel = parcels.try_emplace(hit.seat, Parcel{seal->header}).first->second;
     parcel.letters.push_back({wallet::KeptLeaf::in(seal->tree, seal->tree.first() + hit.row),
                               hit.sender, hit.key_number, seal->rows.at(hit.row),
-                              hit.is_own ? sorted.detail_at(hit.row) : std::nullopt});
-    PLEDGER_CHECK(parcel.letters.back().detail.has_value() == hit.is_own);
+                              sorted.detail_at(hit.row)});
+    PLEDGER_CHECK(parcel.letters.back().detail.has_value());
   }
   feed_.acknowledge(*seal);
   details_.pop();

@@ -20,7 +20,7 @@ struct Finding {
   notes::MemberId sender = 0;  // The member itself, for a transaction under its own key.
   const ledger::ScanRow* scan = nullptr;
   // Set for every transaction under the member's key that no listener made. A bank has it for
-  // every finding.
+  // every finding, and so does a member that reads attachments.
   const ledger::DetailRow* detail = nullptr;
   const notes::ViewingKey* key = nullptr;  // The one that the member had when the row was made.
   // Its place in the tree, under the root of the seal at hand or of `later_root`.
@@ -88,6 +88,8 @@ struct FollowerPorts {
   // Where `when_all_is_readable` tries first, and whenever it is stuck. None stands for the
   // genesis.
   std::function<std::optional<DryStart>()> next_start = [] { return std::nullopt; };
+  // Whether every finding in that seal needs its detail row, by what listeners have seen so far.
+  std::function<bool(ledger::SealNumber)> reads_attachments = [](auto) { return false; };
 };
 
 struct Progress {
@@ -99,6 +101,7 @@ struct Progress {
   bool is_light = false;         // Whether it is reading summaries just now.
   size_t waiting_rows = 0;       // That a light wallet has found, and has yet to fetch.
   bool is_host_cut_off = false;  // A wallet that has just woken cannot yet know that by itself.
+  bool is_hosted = false;
 };
 
 using CutsByBank = std::map<notes::MemberId, notes::Amount>;

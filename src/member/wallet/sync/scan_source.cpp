@@ -110,6 +110,12 @@ class ScanSource final : public SealSource {
     if (member != nullptr && member->role == notes::Role::bank && !ports_.hides_member) {
       details_.read_all();
     }
+    // After a gap it must turn back first.
+    const ledger::SealNumber number = seal->header.number;
+    if (member != nullptr && member->role == notes::Role::exporter &&
+        number - 1 <= details_.last() && ports_.reads_attachments(number)) {
+      details_.read_all();
+    }
     if (member != nullptr && member->role == notes::Role::exporter && !ports_.needs_every_row) {
       ports_.client.seal_check().allow_sampling();
     }
@@ -139,8 +145,16 @@ class ScanSource final : public SealSource {
     work_off_backlog();
   }
 
+  // For attachments it does not look at the rows, so turning back shows nothing about those.
+  bool lacks_details(const SealView& seal, std::span<const FoundRow> found) const {
+    const ledger::SealNumber number = seal.header.number;
+    return applier_.needs_details(seal, found) ||
+           (number > details_.last() && !applier_.is_applied(seal) &&
+            ports_.reads_attachments(number));
+  }
+
   void take_or_put_off(const SharedSeal& seal, std::vector<FoundRow> found) {
-    if (applier_.needs_details(*seal, found)) return on_unknown_transaction(*seal);
+    if (lacks_details(*seal, found)) return on_unknown_transaction(*seal);
     if (ports_.needs_every_row ||
         (backlog_->empty() && may_apply(seal->header.end) && may_take(seal->header.number) &&
          !applier_.needs_disk(seal->header.number))) {
@@ -214,7 +228,7 @@ class ScanSource final : public SealSource {
       return;
     }
     // A listener may have given up an attempt meanwhile.
-    if (applier_.needs_details(**seal, put_off.found)) return on_unknown_transaction(**seal);
+    if (lacks_details(**seal, put_off.found)) return on_unknown_transaction(**seal);
     take(*seal, put_off.found);
   }
 
