@@ -14,13 +14,33 @@ const phrases = {
   "write-off": ["Write off debt of", "Debt written off by"],
   terms: ["Set terms for", "Terms set by"],
   extend: ["Extend a loan of", "Loan extended by"],
+  reprice: ["Reprice loans of", "Loans repriced by"],
   reverse: ["Reverse payback to", "Payback reversed by"],
   cancel: ["Cancel acceptance for", "Acceptance cancelled by"],
   "write-back": ["Write back debt of", "Debt written back by"],
 };
 
+// A payback for which no wire came. While it is open, the name of its sum says why.
+const causes = {
+  credit: ["from_credit", "Apply the credit of", "Credit applied by"],
+  wired_back: ["wired_back", "Wire back the credit of", "Credit wired back by"],
+  waiver: ["waived", "Waive debt of", "Debt waived by"],
+  interest_waiver: ["waived_interest", "Waive interest of", "Interest waived by"],
+  fee_waiver: ["waived_fees", "Waive fees of", "Fees waived by"],
+};
+
+export function nameOfSum(details) {
+  return ["wired", ...Object.values(causes).map(([sum]) => sum)].find((name) => details?.[name]);
+}
+
+function phrasesOf({ operation, details }) {
+  if (details?.opening) return ["Open a loan of", "Loan opened by"];
+  const isIts = ([cause, [sum]]) => details?.cause === cause || details?.[sum];
+  return Object.entries(causes).find(isIts)?.[1].slice(1) ?? phrases[operation];
+}
+
 export function hasAmount({ operation }) {
-  return !["stop", "resume", "terms", "extend"].includes(operation);
+  return !["stop", "resume", "terms", "extend", "reprice"].includes(operation);
 }
 
 export function answersPayment({ operation }) {
@@ -30,21 +50,22 @@ export function answersPayment({ operation }) {
 export function describe(request) {
   const name = request.operation === "opening" ? "Opening limit" : capitalise(request.operation);
   if (!request.counterparty) return name;
-  const [own, received] = phrases[request.operation] ?? [`${name} to`, `${name} from`];
+  const [own, received] = phrasesOf(request) ?? [`${name} to`, `${name} from`];
   return `${request.received ? received : own} ${request.counterparty}`;
 }
 
 // A payback's amount is only its principal, and a clerk knows it by all that was wired.
-export function wholeSum({ amount, details }) {
-  if (details?.wired) return details.wired;
-  const charges = [details?.interest, details?.fees].filter((charge) => charge);
+export function wholeSum({ operation, amount, details }) {
+  if (nameOfSum(details)) return details[nameOfSum(details)];
+  const surplus = operation !== "reverse" && details?.surplus;
+  const charges = [details?.interest, details?.fees, surplus].filter((charge) => charge);
   return charges.length === 0 ? amount : sumOf([amount, ...charges]);
 }
 
 export function particulars(request) {
   const { amount, details, subject } = request;
   const each = ([name, value]) => `${capitalise(name)}: ${value ?? "none"}`;
-  const isSplit = amount && !details?.wired && wholeSum(request) !== amount;
+  const isSplit = amount && !nameOfSum(details) && wholeSum(request) !== amount;
   const all = { ...details, ...(isSplit && { principal: amount }) };
   const isLate = details?.due && hasPassed(details.due, request.entered_at ?? request.time);
   return [

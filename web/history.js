@@ -16,7 +16,7 @@ const openLists = { awaiting_approval: "/v1/approvals", pending: "/v1/requests/p
 const operations = [
   ...["draw", "repay", "grant", "release", "pay", "accept", "return", "return-release"],
   ...["stop", "resume", "cut", "write-off"],
-  ...["terms", "extend", "reverse", "cancel", "write-back", "refund"],
+  ...["terms", "extend", "reprice", "reverse", "cancel", "write-back", "refund"],
 ];
 const writeBack = (entry) =>
   entry.operation === "write-off" && mayBeUndone(entry) && undoButton("write-back", entry);

@@ -21,6 +21,7 @@ import { filterForm, reportReader } from "./filters.js";
 import { capitalise, count, money, periodOf, requireAmount } from "./format.js";
 import { askForTerms } from "./loan_dialogs.js";
 import { drawReach } from "./overview.js";
+import { askForRepricing, askToApplyCredit, askToWireBack } from "./servicing_dialogs.js";
 
 const pageSize = 50;
 const lentAmounts = [
@@ -34,7 +35,10 @@ const lentAmounts = [
 ];
 const borrowedAmounts = lentAmounts.slice(0, 5);
 const actions = {
-  terms: { label: "Terms" },
+  terms: { label: "Terms", ask: askForTerms },
+  reprice: { label: "Reprice", ask: askForRepricing },
+  "apply-credit": { label: "Apply credit", ask: askToApplyCredit },
+  "wire-back": { label: "Wire back", ask: askToWireBack },
   stop: { label: "Stop", effect: "The payments that await, and all later ones, are returned." },
   resume: { label: "Resume", effect: "Later payments are taken again." },
   cut: {
@@ -52,7 +56,7 @@ const actions = {
 };
 
 function askFor(operation, line, enter) {
-  if (operation === "terms") return askForTerms(line);
+  if (actions[operation].ask) return actions[operation].ask(line);
   const order = { operation, counterparty: line.member };
   const ref = input("ref");
   const amount = input("amount", { inputmode: "decimal", placeholder: "0.00" });
@@ -102,7 +106,7 @@ function memberColumn(title, direction) {
 
 function amountColumns(names, lines) {
   const isUsed = (name) => lines.some((line) => (line[name] ?? "0.00") !== "0.00");
-  const shown = [...names, ...["set_off", "reversing"].filter(isUsed)];
+  const shown = [...names, ...["set_off", "reversing", "credit"].filter(isUsed)];
   return shown.map((name) => moneyColumn(capitalise(name), (line) => line[name]));
 }
 
@@ -139,6 +143,7 @@ function lentCard(isBank, actionColumn, saveButton, onChange) {
         ["cut", "Cut"],
         ["written_off", "Written off"],
         ["reversing", "With a reversal pending"],
+        ["credit", "With a credit"],
       ]),
     ),
     field(
@@ -152,7 +157,14 @@ function lentCard(isBank, actionColumn, saveButton, onChange) {
   ];
   const moment = dayField("At the end of", "day");
   const filters = filterForm(() => turnTo([]), isBank && choices, moment, saveButton);
-  const operationsOn = (line) => [line.stopped ? "resume" : "stop", "cut", "write-off", "terms"];
+  const operationsOn = (line) => [
+    line.stopped ? "resume" : "stop",
+    "cut",
+    "write-off",
+    "terms",
+    ...(line.terms && line.paid_out !== "0.00" ? ["reprice"] : []),
+    ...(line.credit ? ["apply-credit", "wire-back"] : []),
+  ];
   const columns = (shown, isOfADay) => [
     memberColumn("Borrower", "received"),
     ...amountColumns(lentAmounts, shown),

@@ -20,8 +20,14 @@ const undoings = {
 
 const percentages = { rate: "rate", late_margin: "late margin", fee: "fee" };
 
-// `toDetails` turns the values of the fields into the request's details.
-function askForDetails(order, label, toDetails, words, ...fields) {
+export function requirePercent(text, words) {
+  if (/^(\d{1,2}(\.\d{1,4})?|100(\.0{1,4})?)$/.test(text)) return text;
+  throw new Error(`Give the ${words} like 6.5: up to 100, with a point and at most four decimals.`);
+}
+
+// `toDetails` turns the values of the fields into the request's details. Any that `order` has only
+// choose the title.
+export function askForDetails(order, label, toDetails, words, ...fields) {
   const all = h("div", { class: "fields" }, field("Reference", input("ref")), fields);
   const send = () => {
     const { ref, amount = "0", ...values } = valuesIn(all);
@@ -41,10 +47,7 @@ export function askForTerms({ member, terms }) {
   basis.value = terms?.basis ?? basis.value;
   const toDetails = ({ tenor, ...rest }) => {
     if (!rest.rate) throw new Error("Give the rate, such as 6.5.");
-    for (const [name, words] of Object.entries(percentages)) {
-      if (/^(\d{1,2}(\.\d{1,4})?|100(\.0{1,4})?)$/.test(rest[name] ?? "0")) continue;
-      throw new Error(`Give the ${words} like 6.5: up to 100, with a point and at most four decimals.`);
-    }
+    for (const [name, words] of Object.entries(percentages)) requirePercent(rest[name] ?? "0", words);
     if (!/^[+-]((0\d|1[0-3]):[0-5]\d|14:00)$/.test(rest.utc_offset ?? "+00:00")) {
       throw new Error("Give the offset like +08:00, from -14:00 to +14:00.");
     }
@@ -87,19 +90,37 @@ function askForPaybackByBank(loan) {
   );
 }
 
+function itemsIn(text) {
+  const items = text.split(";").map((item) => item.trim());
+  return items.filter((item) => item);
+}
+
 export async function askForPayback(loan) {
   const { from_role: role } = await get(`/v1/payments/${loan.id}`);
   if (role === "bank") return askForPaybackByBank(loan);
   askForDetails(
     { operation: "pay", counterparty: loan.member },
     "Pay back",
-    ({ wired = "", ...rest }) => ({ ...rest, wired: requireAmount(wired), loan: loan.id }),
+    ({ wired = "", invoices, surplus, ...rest }) => ({
+      ...rest,
+      wired: requireAmount(wired),
+      ...(invoices ? { invoices: [loan.ref, ...itemsIn(invoices)] } : { loan: loan.id }),
+      ...(surplus && { hold_surplus: true }),
+    }),
     [
       figures(loan, ["outstanding", "owed"]),
       hint(`The wire pays the fee of ${loan.ref ?? loan.id}, then its interest, then principal.`),
     ],
     field("Wired", input("wired", { inputmode: "decimal", placeholder: "0.00" })),
     dayField("Value date, if not today", "value_date"),
+    loan.ref && field("Then these invoices, parted by semicolons", input("invoices")),
+    field(
+      "What is left",
+      select("surplus", [
+        ["", "Pays the next loans"],
+        ["hold", "Is held as a credit"],
+      ]),
+    ),
   );
 }
 
@@ -121,7 +142,7 @@ export function askForExtension(loan) {
 export function undoButton(operation, { ref, name = ref, amount, details = {}, counterparty }) {
   const order = { operation, ref, amount, counterparty };
   const { label, effect } = undoings[operation];
-  const sum = money(wholeSum({ amount, details }));
+  const sum = money(wholeSum({ operation: "pay", amount, details }));
   const title = [`${describe(order)}: `, h("bdi", {}, name), ` for ${sum}?`];
   const words = hint(`${effect} Nobody wires anything.`);
   const confirm = () => ask(title, label, () => retryHooks.enter(order), words);

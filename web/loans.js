@@ -20,6 +20,7 @@ import { enteredBy } from "./entered.js";
 import { filterForm, memberField, reportReader } from "./filters.js";
 import { capitalise, count, money, periodOf, sumOf, when } from "./format.js";
 import { askForExtension, askForPayback, undoButton } from "./loan_dialogs.js";
+import { askForRepricing, askForWaiver, askForWriteOff } from "./servicing_dialogs.js";
 
 const pageSize = 50;
 const shownLines = 10;
@@ -32,6 +33,9 @@ const shownFigures = [
   "fee_paid",
   "owed",
   "written_off",
+  "principal_waived",
+  "interest_waived",
+  "fee_waived",
 ];
 const amountColumn = (name) => moneyColumn(capitalise(name), (row) => row[name]);
 
@@ -58,12 +62,19 @@ function showLoan(loan, mayCorrect) {
       class: "ref",
       cell: (one) => [
         h("bdi", {}, one.ref ?? "Set off"),
+        one.waived && h("div", { class: "detail" }, "Waived"),
         one.undone_at && h("div", { class: "detail" }, `Undone ${when(one.undone_at)}`),
       ],
     },
     ...["principal", "interest", "fees"].map(amountColumn),
   ];
-  const isUntouched = loan.status !== "cancelled" && loan.repaid === "0.00";
+  const isUntouched = loan.status !== "cancelled" && loan.outstanding === loan.principal;
+  const isOut = loan.outstanding !== "0.00";
+  const servicing = [
+    loan.owed !== "0.00" && button("Waive", () => askForWaiver(loan)),
+    isOut && loan.rate && button("Reprice", () => askForRepricing(loan)),
+    isOut && loan.status !== "written_off" && button("Write off", () => askForWriteOff(loan)),
+  ];
   // The whole payment goes back, and between banks the principal lacks what was set off.
   const setOff = instalments.filter((one) => !one.ref && !one.undone_at);
   const amount = sumOf([loan, ...setOff].map(({ principal }) => principal));
@@ -72,15 +83,18 @@ function showLoan(loan, mayCorrect) {
     [h("bdi", {}, ref ?? id), ` with ${counterparty}`],
     hint([
       `From ${loan.value_date}`,
-      loan.rate && ` at ${loan.rate}% ${loan.basis.toUpperCase()}`,
+      loan.rate && ` at ${loan.first_rate ?? loan.rate}% ${loan.basis.toUpperCase()}`,
       loan.late_margin > 0 && `, and ${loan.late_margin}% more if late`,
       ".",
       loan.extensions.map(({ due, time }) => ` Extended to ${due} on ${when(time)}.`),
+      loan.repricings?.map(({ rate, value_date: day }) => ` At ${rate}% from ${day}.`),
+      loan.opened && " Another system paid it out.",
     ]),
     figures(loan, shownFigures),
     loan.beyond_terms !== "0.00" &&
       hint(`${money(loan.beyond_terms)} of interest and fees was paid beyond its terms.`),
     table(columns, instalments, "Nothing has been paid back."),
+    mayCorrect && h("div", { class: "buttons" }, servicing),
     mayCorrect && isUntouched && undoButton("cancel", mistake),
   );
 }

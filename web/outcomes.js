@@ -1,7 +1,7 @@
 // What a clerk's decisions on this visit came to, since the ledger may still refuse one. They are
 // followed in the history, so a whole file costs a call for each thousand rows.
 import { currentSession, get, getHistory, newestEntry, unlessCatchingUp } from "./api.js";
-import { answersPayment, column, contentOf, wholeSum } from "./columns.js";
+import { answersPayment, column, contentOf, nameOfSum, wholeSum } from "./columns.js";
 import { button, card, h, hint, live, table } from "./dom.js";
 import { count } from "./format.js";
 import { letOrdersLapse } from "./orders_to_wire.js";
@@ -73,8 +73,8 @@ function whyOvertaken(entry) {
 
 // The wallet splits a wire in its turn, and may name the loan of a payback that has a value date.
 function asksTheSame(request, entry) {
-  const { wired, value_date: day } = request.details ?? {};
-  const isCompleted = request.operation === "pay" && (wired || day);
+  const { operation, details } = request;
+  const isCompleted = operation === "pay" && (nameOfSum(details) || details?.value_date);
   const gist = (one) =>
     isCompleted ? [one.operation, one.counterparty, wholeSum(one)] : contentOf(one);
   return JSON.stringify(gist(request)) === JSON.stringify(gist(entry));

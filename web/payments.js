@@ -43,6 +43,15 @@ const betweenBanks =
   "Between banks this wire is also how a loan is paid back. So never wire a repayment before you " +
   "have accepted the lender's payment.";
 
+const sources = [
+  ["", "Is to be wired"],
+  ["opening", "Was paid out by another system, and bears interest from that day"],
+];
+
+function acceptanceIn(day, source) {
+  return { ...valuesIn(day), ...(source && valuesIn(source).opening && { opening: true }) };
+}
+
 function isFromBank(payment) {
   return payment.from_role === "bank";
 }
@@ -106,11 +115,16 @@ function paybacksList({ party }, signal, filters) {
       : from === party.name &&
         !irreversible &&
         undoButton("reverse", { ref, amount, details, counterparty: to });
+  const referenceOf = ({ ref, details }) => [
+    ref,
+    details?.cause && h("div", { class: "detail" }, capitalise(details.cause)),
+    details?.surplus && !details.cause && h("div", { class: "detail" }, `${money(details.surplus)} held`),
+  ];
   const columns = [
     column.time,
     { title: "From", class: "words", cell: (payback) => payback.from },
     { title: "To", class: "words", cell: (payback) => payback.to },
-    { title: "Reference", class: "words", cell: (payback) => payback.ref },
+    { title: "Reference", class: "words", cell: referenceOf },
     { ...column.amount, title: "Total" },
     moneyColumn("Principal", (payback) => payback.amount),
     moneyColumn("Interest", (payback) => payback.details?.interest),
@@ -165,9 +179,10 @@ export function paymentsScreen(session, signal) {
       const onclick = () => {
         const warning = decision === "accept" && payments.some(isFromBank) && hint(betweenBanks);
         const day = decision === "accept" && dayField("Day of the wire, if not today", "value_date");
-        const act = () => send(decision, payments, day && valuesIn(day));
+        const source = day && !payments.some(isFromBank) && field("The money", select("opening", sources));
+        const act = () => send(decision, payments, day && acceptanceIn(day, source));
         const overdue = day && overdueNotice(payments, day);
-        ask(question, verb, act, hint(effects[decision]), warning, overdue, day);
+        ask(question, verb, act, hint(effects[decision]), warning, overdue, day, source);
       };
       return button(`${verb} ${which}`.trim(), onclick, { "aria-label": `${verb} ${name}` });
     });

@@ -41,6 +41,7 @@ const operations = [
   ["repay", "Repay"],
   ["pay", "Pay"],
   ["pay-wired", "Book a wire that came"],
+  ["pay-wired-and-hold", "Book a wire, and hold its surplus"],
   ["release", "Release"],
   ["cut", "Cut"],
   ["set-terms", "Set terms"],

@@ -1,14 +1,6 @@
 // Asking afresh for a request that came to nothing, perhaps with another amount or at another bank.
 import { currentSession } from "./api.js";
-import {
-  answersPayment,
-  contentOf,
-  describe,
-  hasAmount,
-  particulars,
-  refOf,
-  status,
-} from "./columns.js";
+import { answersPayment, contentOf, describe, hasAmount, nameOfSum, particulars, refOf, status } from "./columns.js";
 import { ask } from "./dialog.js";
 import { button, dayField, field, h, hint, input, select, valuesIn } from "./dom.js";
 import { memberField } from "./filters.js";
@@ -18,7 +10,20 @@ import { canBeRetried } from "./standing.js";
 // The frame replaces it with one that enters the order and shows its answer.
 export const retryHooks = { enter(_order) {} };
 
-function paybackFields({ wired, interest, fees, value_date: day, loan }) {
+// These have no parts that a clerk could give.
+function servicedFields(details) {
+  const sum = nameOfSum(details);
+  if (!sum || (sum === "wired" && !details.hold_surplus)) return undefined;
+  const { [sum]: _sum, ...rest } = details;
+  const others = detailFields({ operation: "pay", details: rest });
+  const content = (amount) => {
+    const stated = others.content(amount);
+    return { ...stated, details: { ...stated.details, [sum]: stated.amount } };
+  };
+  return { shown: others.shown, content };
+}
+
+function paybackFields({ wired, interest, fees, value_date: day, loan, loans }) {
   if (!(wired || interest || fees || day)) return undefined;
   const meaning = select("meaning", [
     ["wired", "The whole wire, which the wallet splits"],
@@ -35,13 +40,14 @@ function paybackFields({ wired, interest, fees, value_date: day, loan }) {
   meaning.onchange();
   const content = (amount) => {
     const { meaning: chosen, value_date, ...parts } = valuesIn(fields);
-    const details = { loan, value_date };
+    const details = { loan, loans, value_date };
     for (const [name, text] of Object.entries(parts)) details[name] = requireAmount(text);
     if (chosen === "wired") details.wired = requireAmount(amount);
     const paysOnlyCharges = Object.keys(parts).length > 0 && !/[1-9]/.test(amount);
     return { amount: paysOnlyCharges ? "0" : requireAmount(amount), details };
   };
-  return { shown: [fields, loan && hint(`It goes first to the loan ${loan}.`)], content };
+  const first = loans ? `loans ${loans.join(", ")}` : loan && `loan ${loan}`;
+  return { shown: [fields, first && hint(`It goes first to the ${first}.`)], content };
 }
 
 // All of a request's details are sent again, so all are shown. Its dates can be corrected.
@@ -63,7 +69,7 @@ function detailFields(request) {
 
 function openDialog(request) {
   const amount = input("amount", {
-    value: money(request.details?.wired ?? request.amount),
+    value: money(request.details?.[nameOfSum(request.details)] ?? request.amount),
     inputmode: "decimal",
     readonly: answersPayment(request),
   });
@@ -71,7 +77,8 @@ function openDialog(request) {
   const to = memberField("To", "counterparty", currentSession().party);
   const counterparty = to.querySelector("input");
   counterparty.value = request.counterparty;
-  const payback = request.operation === "pay" && paybackFields(request.details ?? {});
+  const stated = request.details ?? {};
+  const payback = request.operation === "pay" && (servicedFields(stated) ?? paybackFields(stated));
   const details = payback || detailFields(request);
   // It names the failure that the clerk saw, so sending it twice asks afresh only once.
   const send = () =>

@@ -25,15 +25,95 @@ void audit_credit(const json& entry, LineModel& line, Counts& counts) {
   ++counts["credits that settled a loan"];
 }
 
+uint64_t position_of(const json& entry) { return entry.at("receipt").at("position"); }
+
+// As the ledger has it.
+Payback as_booked(const History& history, const json& entry) {
+  const Payback& asked = history.paybacks.at(entry["ref"]);
+  const pool::Details stated = history.details_of_payback(entry["ref"]);
+  Payback booked{
+      .ref = asked.ref,
+      .day = asked.day,
+      .loan = stated.loan ? to_string(*stated.loan) : "",
+      .parts = {stated.fees.cents, stated.interest.cents, cents(entry["amount"])},
+      .is_wire = stated.passing == pool::Passing::credits_too,
+      .goes_by_its_day = stated.passing != pool::Passing::nothing || history.goes_by_value_dates(),
+      .more_loans = asked.more_loans,
+      .source = asked.source,
+      .surplus = stated.surplus.cents,
+      .position = position_of(entry)};
+  if (stated.value_date)
+    booked.day = asked.day.value_or(history.day_of(to_string(*stated.value_date)));
+  Parts rest = booked.parts;
+  for (const auto& [loan, paid] : stated.shares) {
+    booked.stated.push_back(
+        {to_string(loan), {paid.fees.cents, paid.interest.cents, paid.principal.cents}});
+    rest = rest + Parts{-paid.fees.cents, -paid.interest.cents, -paid.principal.cents};
+  }
+  if (!booked.stated.empty()) booked.stated.back().second = rest;
+  return booked;
+}
+
+// The ledger has taken these out of the order of their keys. In that order they must be split as
+// if each were booked alone, unless one between them has failed and left its key to a later one.
+class OutOfTurn {
+ public:
+  void add(uint64_t key, const json& entry, const LineModel& line) {
+    if (entries_.empty()) before_ = line;
+    entries_.emplace(key, entry);
+  }
+  void audit(const History& history, Counts& counts) {
+    for (const auto& [key, entry] : std::exchange(entries_, {})) {
+      if (entry["operation"] == "accept") {
+        before_.book(history.payments.at(entry["ref"]));
+        continue;
+      }
+      const Payback booked = as_booked(history, entry);
+      if (!std::ranges::all_of(booked.stated,
+                               [&](auto& one) { return before_.was_lent(one.first); })) {
+        ++counts["paybacks out of turn beside a failure"];
+        return;
+      }
+      Shares shares = before_.split(history.paybacks.at(entry["ref"])).shares;
+      std::erase_if(shares, [](const auto& share) { return share.second == Parts{}; });
+      ++counts[shares == booked.stated ? "paybacks out of turn"
+                                       : "paybacks out of turn beside a failure"];
+      before_.book(booked);
+    }
+  }
+
+ private:
+  LineModel before_;
+  std::multimap<uint64_t, json> entries_;
+};
+
+void audit_out_of_turn(const History& history, const json& entry, LineModel& line) {
+  const Payback booked = as_booked(history, entry);
+  insist(!booked.stated.empty() &&
+             booked.parts.sum() == history.paybacks.at(booked.ref).parts.principal,
+         "a payback that may be overtaken states where all of it goes", entry);
+  for (const auto& [id, paid] : booked.stated) {
+    insist(line.was_lent(id), "a share follows the acceptance of its loan", entry);
+    const Loan& loan = line.loan(id);
+    insist(loan.value_date <= booked.day.value_or(loan.terms.today) &&
+               paid.principal <= loan.unpaid(0).principal &&
+               paid.fees <= std::max<int64_t>(0, loan.unpaid(0).fees),
+           "no share pays what another has paid", entry);
+  }
+  line.book(booked);
+}
+
 void audit_payback(const History& history, const json& entry, LineModel& line, Counts& counts) {
   if (!history.paybacks.contains(entry["ref"])) return audit_credit(entry, line, counts);
   const Payback& asked = history.paybacks.at(entry["ref"]);
-  if (!asked.loan.empty() && !line.was_lent(asked.loan)) {
+  if (!std::ranges::all_of(asked.names(), std::bind_front(&LineModel::was_lent, &line))) {
     insist(entry["status"] != "committed",
            "a payback that names an unaccepted payment pays no other", entry);
     ++counts["paybacks that named no loan"];
     return;
   }
+  if (entry["status"] == "committed" && history.key_out_of_turn(asked.ref))
+    return audit_out_of_turn(history, entry, line);
   const LineModel::Split split = line.split(asked);
   if (entry["status"] != "committed") {
     if (entry["status"] != "refused" || entry["reason"]["code"] != "no_debt" || !split.parts)
@@ -49,17 +129,9 @@ void audit_payback(const History& history, const json& entry, LineModel& line, C
     ++counts["paybacks that no name can steer"];
     return;
   }
-  const pool::Details stated = history.details_of_payback(entry["ref"]);
-  Payback booked{
-      .ref = asked.ref,
-      .day = asked.day,
-      .loan = stated.loan ? to_string(*stated.loan) : "",
-      .parts = {stated.fees.cents, stated.interest.cents, cents(entry["amount"])},
-      .is_wire = stated.passing == pool::Passing::credits_too,
-      .goes_by_its_day = stated.passing != pool::Passing::nothing || history.goes_by_value_dates()};
-  if (stated.value_date)
-    booked.day = asked.day.value_or(history.day_of(to_string(*stated.value_date)));
-  insist(split.parts == booked.parts, "a wire is split as if it were booked alone", entry);
+  const Payback booked = as_booked(history, entry);
+  insist(split.parts == booked.parts && split.surplus == booked.surplus,
+         "a wire is split as if it were booked alone", entry);
 
   const LineModel before = line;
   line.book(booked);
@@ -70,6 +142,11 @@ void audit_payback(const History& history, const json& entry, LineModel& line, C
                               (share != split.shares.end() ? share->second : Parts{}),
            "a payback goes to the loans of its day", entry);
   }
+  constexpr std::array kKinds{"",        "credits applied", "credits wired back",
+                              "waivers", "waivers",         "waivers"};
+  if (asked.source != Source::wire) ++counts[kKinds.at(size_t(asked.source))];
+  if (asked.source == Source::wire && booked.surplus > 0) ++counts["surpluses held"];
+  if (!asked.more_loans.empty()) ++counts["paybacks that named several loans"];
   if (split.passes_a_coming_loan) ++counts["paybacks that a name steered"];
 }
 
@@ -83,7 +160,16 @@ void audit_entry(const History& history, const json& entry, LineModel& line, Cou
   }
   if (entry["status"] != "committed") return;
   if (operation == "accept") line.book(history.payments.at(entry["ref"]));
-  if (operation == "reverse" || operation == "cancel") line.undo(entry["ref"]);
+  if (operation == "reverse" || operation == "cancel") {
+    const std::string mistake = operation == "cancel" ? entry["ref"] : entry["details"]["payback"];
+    line.undo(entry["ref"], pool::parse_place(mistake).value().position);
+    insist(line.credit() >= 0, "no surplus is reversed once it is spent", entry);
+  }
+  if (operation == "reprice") {
+    const json& details = entry["details"];
+    line.book(Repricing{details.value("loan", ""), history.day_of(details["value_date"]),
+                        std::stoi(details["new_rate"].get<std::string>())});
+  }
   if (operation == "extend")
     line.book(Extension{entry["details"]["loan"], history.day_of(entry["details"]["due"])});
 }
@@ -94,21 +180,40 @@ void audit_reports(TestService& office, bool is_lender, const LineModel& line) {
   };
   audit_loans(office, line);
   int64_t lent = 0;
-  for (const Loan& loan : line.loans()) lent += loan.amount;
+  int64_t opened = 0;
+  for (const Loan& loan : line.loans()) {
+    lent += loan.amount;
+    if (loan.is_opened) opened += loan.amount;
+  }
   const Parts received = line.received();
+  const Parts waived = line.waived();
   const json ageing = get("ageing").json();
   insist(cents(ageing.at("totals").at("outstanding")) == lent - received.principal,
          "the ageing adds up to the loans", ageing);
   const json paid = get(is_lender ? "lines/statement?member=mill" : "lines/statement?member=alder")
                         .json()
                         .at("paid");
-  insist(cents(paid["interest"]) == received.interest && cents(paid["fees"]) == received.fees,
+  insist(cents(paid["interest"]) == received.interest - waived.interest &&
+             cents(paid["fees"]) == received.fees - waived.fees,
          "the statement has every charge that was paid", paid);
   const std::string journal = get("journal").text;
   const int sign = is_lender ? 1 : -1;
-  insist(sign * balance_of("bank", journal) == received.sum() - lent &&
-             sign * balance_of("loans ", journal) == lent - received.principal,
+  insist(sign * balance_of("bank", journal) ==
+                 received.sum() - waived.sum() + line.credit() - lent + opened &&
+             sign * balance_of("credits ", journal) == -line.credit() &&
+             sign * balance_of(is_lender ? "loans receivable" : "loans payable", journal) ==
+                 lent - received.principal &&
+             balance_of("", journal) == 0,
          "the journal has every cent that was wired", journal);
+  const json lines = get("lines").json();
+  const json& shown = lines.at(is_lender ? "lines" : "borrowed").at(0);
+  insist(cents(shown.value("credit", "")) == line.credit(), "a line shows its credit", shown);
+  int64_t written_off = 0;
+  for (const json loans = get("loans").json(); const json& loan : loans.at("loans"))
+    written_off += cents(loan.value("written_off", ""));
+  insist(written_off == cents(shown.value("written_off", "")) &&
+             written_off == -balance_of("loans written off", journal),
+         "the loans, the line and the journal have the same write-offs", shown);
 }
 
 }  // namespace
@@ -123,7 +228,8 @@ int64_t balance_of(const std::string& account, const std::string& journal) {
       absl::StrSplit(absl::StrReplaceAll(journal, {{"\"", ""}}), "\r\n", absl::SkipEmpty());
   for (const std::string& row : rows) {
     const std::vector<std::string> cells = absl::StrSplit(row, ',');
-    if (cells.at(6).starts_with(account)) sum += cents(cells.at(7)) - cents(cells.at(8));
+    if (cells.at(6) != "account" && cells.at(6).starts_with(account))
+      sum += cents(cells.at(7)) - cents(cells.at(8));
   }
   return sum;
 }
@@ -132,9 +238,16 @@ int64_t audit_loans(TestService& office, const LineModel& line) {
   int64_t outstanding = 0;
   for (const Loan& loan : line.loans()) {
     const json shown = office.call("viewer", "GET /v1/loans/" + loan.id).json();
+    insist(shown.contains("fee_paid"), "a loan of the model is there", shown);
     const Parts paid{cents(shown.at("fee_paid")), cents(shown.at("interest_paid")),
                      cents(shown.at("repaid"))};
-    insist(paid == loan.paid() && cents(shown["outstanding"]) == loan.unpaid(0).principal &&
+    const Parts waived{cents(shown.value("fee_waived", "")),
+                       cents(shown.value("interest_waived", "")),
+                       cents(shown.value("principal_waived", ""))};
+    insist(paid + waived == loan.paid() && waived.sum() == loan.waived.sum() &&
+               waived.fees == std::min(loan.waived.fees, loan.paid().fees) &&
+               waived.interest == std::min(loan.waived.interest, loan.paid().interest) &&
+               cents(shown["outstanding"]) == loan.unpaid(0).principal &&
                cents(shown["interest"]) == loan.interest_before(loan.terms.today) &&
                cents(shown["owed"]) == loan.owed(),
            "a loan stands as in the model", shown);
@@ -147,9 +260,17 @@ void audit(History& history, Counts& counts) {
   json entries = history.bank.call("viewer", "GET /v1/history?limit=1000").json().at("entries");
   std::reverse(entries.begin(), entries.end());
   LineModel line;
+  OutOfTurn out_of_turn;
   for (const json& entry : entries) {
-    if (entry["received"] == false) audit_entry(history, entry, line, counts);
+    if (entry["received"] != false) continue;
+    const bool books = entry["status"] == "committed" &&
+                       (entry["operation"] == "pay" || entry["operation"] == "accept");
+    const auto key = books ? history.key_out_of_turn(entry["ref"]) : std::nullopt;
+    if (key) out_of_turn.add(*key, entry, line);
+    if (books && !key) out_of_turn.audit(history, counts);
+    audit_entry(history, entry, line, counts);
   }
+  out_of_turn.audit(history, counts);
   const json balances = history.bank.call("viewer", "GET /v1/balances").json();
   for (const Loan& loan : line.loans()) {
     insist(!loan.is_covered() || cents(balances.at("cash")) < loan.unpaid(0).principal,
@@ -157,6 +278,9 @@ void audit(History& history, Counts& counts) {
   }
   for (TestService* office : {&history.bank, &history.copy, &history.mill})
     audit_reports(*office, office != &history.mill, line);
+  if (!history.has_servicing()) return;
+  restore(history.mill);
+  audit_reports(history.mill, /*is_lender=*/false, line);
 }
 
 }  // namespace pledger::loan_sim

@@ -31,12 +31,26 @@ void restart(TestService& office) {
 
 }  // namespace
 
+void restore(TestService& office) {
+  using enum service::Role;
+  office.storage = std::make_shared<wallet::MemoryStorage>();
+  for (const char* name : {"viewer", "enterer", "both", "almighty", "approver"}) {
+    const service::Clerk clerk{name, {view, enter, approve}, "", service::hash_token(name)};
+    PLEDGER_CHECK(service::Staff::install(*office.storage, clerk).has_value());
+  }
+  PLEDGER_CHECK(service::Provenance{.has_place = true}.save(*office.storage).has_value());
+  restart(office);
+}
+
 consortium::TestGenesis genesis_for(uint64_t seed) {
   return consortium::TestLedger(seed % 2 == 1 ? ledger::Format::v3 : ledger::kCurrentFormat)
       .genesis();
 }
 
-History::History(uint64_t seed) : bank(consortium::kAlder, genesis_for(seed)), random_(seed) {
+History::History(uint64_t seed, bool has_servicing)
+    : bank(consortium::kAlder, genesis_for(has_servicing ? 0 : seed)),
+      random_(seed),
+      has_servicing_(has_servicing) {
   for (TestService* office : {&bank, &copy}) {
     PLEDGER_CHECK(service::Provenance{.has_place = true}.save(*office->storage).has_value());
     restart(*office);
@@ -73,16 +87,34 @@ bool History::goes_by_value_dates() const {
   return pool::books_by_value_dates(bank.ledger.state()->format());
 }
 
-pool::Details History::details_of_payback(const std::string& ref) const {
-  if (stated_.empty()) {
-    for (const pool::Effects& effects : bank.ledger.restore(consortium::kAlder).history) {
-      for (const auto& [request, outcome] : effects.decisions) {
-        if (request.operation == pool::Operation::pay && outcome == pool::Outcome::committed)
-          stated_[request.ref] = pool::unpack_details(request.details).value();
-      }
+void History::read_ledger() const {
+  if (!stated_.empty()) return;
+  std::set<uint64_t> taken;
+  for (const pool::Effects& effects : bank.ledger.restore(consortium::kAlder).history) {
+    std::vector<uint64_t> keys;
+    for (const pool::NumberedKey& key : effects.keys) {
+      if (key.series == pool::Series::window) keys.push_back(key.number);
+    }
+    const bool has_no_gap = taken.empty() || *taken.rbegin() + 1 == taken.size();
+    const bool is_in_turn = keys.size() != 1 || (has_no_gap && keys.front() == taken.size());
+    taken.insert(keys.begin(), keys.end());
+    for (const auto& [request, outcome] : effects.decisions) {
+      if (outcome != pool::Outcome::committed) continue;
+      if (request.operation == pool::Operation::pay)
+        stated_[request.ref] = pool::unpack_details(request.details).value();
+      if (!is_in_turn) out_of_turn_[request.ref] = keys.front();
     }
   }
+}
+
+pool::Details History::details_of_payback(const std::string& ref) const {
+  read_ledger();
   return stated_.at(ref);
+}
+
+std::optional<uint64_t> History::key_out_of_turn(const std::string& ref) const {
+  read_ledger();
+  return out_of_turn_.contains(ref) ? std::optional(out_of_turn_.at(ref)) : std::nullopt;
 }
 
 void History::play_round() {
@@ -90,13 +122,19 @@ void History::play_round() {
   std::vector<std::string> undecided(payments.empty() ? 2 : roll(3));
   for (std::string& id : undecided) id = ask_for_a_loan();
   rest();
-  for (int steps = 2 + roll(7); steps > 0 || !undecided.empty(); --steps) {
+  for (int steps = 2 + roll(has_servicing_ ? 12 : 7); steps > 0 || !undecided.empty(); --steps) {
     TestService& office = roll(2) == 0 ? bank : copy;
+    if (has_servicing_) {
+      for (auto& validator : bank.network.validators)
+        validator.extra_delay = std::chrono::milliseconds(roll(2) * roll(400));
+    }
     if (undecided.empty() || roll(3) == 0) {
-      act(office);
+      has_servicing_&& roll(3) > 0 ? do_servicing(office) : act(office);
     } else {
       const Loan& loan = payments.at(undecided.back());
-      enter(office, order_for_mill("accept", loan.id, {{"value_date", date(loan.value_date)}}));
+      json details{{"value_date", date(loan.value_date)}};
+      if (loan.is_opened) details["opening"] = true;
+      enter(office, order_for_mill("accept", loan.id, details));
       undecided.pop_back();
     }
     if (roll(2) == 0) bank.loop.run_for(std::chrono::milliseconds(roll(1'500)));
@@ -122,6 +160,11 @@ std::string History::ask_for_a_loan() {
   Loan loan{"", 2'000 + roll(6'000), -roll(40), roll(40) - 15, terms_, payments.size()};
   if (loan.value_date < -33) loan.value_date += 40;  // It is paid out in the coming week.
   loan.goes_by_its_value_date = goes_by_value_dates();
+  loan.is_opened = has_servicing_ && roll(6) == 0;
+  if (loan.is_opened) {
+    loan.value_date = -1 - roll(500);
+    loan.terms.fee = 0;
+  }
   const json answer = mill.call("enterer", "POST /v1/draw-and-pay?wait=30",
                                 {{"ref", fresh_ref()},
                                  {"amount", money(loan.amount)},
@@ -191,6 +234,54 @@ void History::act(TestService& office) {
   json again = any_of(orders_).second;
   again["try_again"] = true;
   enter(office, again);
+}
+
+void History::do_servicing(TestService& office) {
+  const auto pay = [&](Source source, int most_cents, int names, bool holds = false) {
+    constexpr std::array kSums{"wired",  "from_credit",     "wired_back",
+                               "waived", "waived_interest", "waived_fees"};
+    Payback payback{.ref = fresh_ref(),
+                    .parts = {.principal = 1 + roll(most_cents)},
+                    .is_wire = true,
+                    .source = source,
+                    .holds_surplus = holds};
+    json details{{kSums.at(size_t(source)), money(payback.parts.principal)}};
+    if (holds) details["hold_surplus"] = true;
+    if (roll(4) == 0) details["value_date"] = date(payback.day.emplace(-roll(20)));
+    for (; names > 0; --names) {
+      const std::string& id = any_of(payments).first;
+      if (std::ranges::count(payback.names(), id) > 0) continue;
+      payback.loan.empty() ? void(payback.loan = id) : payback.more_loans.push_back(id);
+    }
+    if (!payback.loan.empty()) details["loans"] = payback.names();
+    paybacks[payback.ref] = payback;
+    enter(office, orders_[payback.ref] = order_for_mill("pay", payback.ref, details));
+  };
+  const json a_loan{{"loan", any_of(payments).first}};
+  const std::vector<std::function<void()>> acts{
+      [&] { pay(Source::wire, 9'000, roll(4), /*holds=*/true); },
+      [&] { pay(Source::wire, 9'000, 2 + roll(2)); },
+      [&] { pay(Source::credit, 1'500, roll(3)); },
+      [&] { pay(Source::wired_back, 1'000, 0); },
+      [&] { pay(Source(int(Source::waiver) + roll(3)), roll(2) == 0 ? 30 : 200, 1 + roll(2)); },
+      [&] {  // Many transactions are then on their way at once.
+        for (int count = 4 + roll(12); count > 0; --count) {
+          pay(Source::wire, 700, roll(4) / 3);
+          bank.loop.run_for(std::chrono::milliseconds(roll(150)));
+        }
+      },
+      [&] {
+        json details = roll(2) == 0 ? a_loan : json::object();
+        details.update(
+            {{"new_rate", std::to_string(roll(70))}, {"value_date", date(3 - roll(25))}});
+        enter(office, order_for_mill("reprice", fresh_ref(), details));
+      },
+      [&] {
+        if (roll(3) > 0) return enter(office, order_for_mill("write-off", fresh_ref(), a_loan));
+        // Its requests and its clerks' approvals are lost, and some of them are on their way.
+        restore(copy);
+      }};
+  acts.at(roll(int(acts.size())))();
 }
 
 // Some orders are slips that the wallet turns away.

@@ -11,18 +11,24 @@ namespace pledger::loan_sim {
 using nlohmann::json;
 using service::TestService;
 
+void restore(TestService& office);  // From its seed alone, with new clerks.
 // Odd seeds play on format 3, whose paybacks are booked as release 0.6 books them.
 consortium::TestGenesis genesis_for(uint64_t seed);
 
 class History {
  public:
-  // It returns once all the wallets are at rest.
-  explicit History(uint64_t seed);
+  // It returns once all the wallets are at rest. With servicing, the ledger has format 4, it takes
+  // transactions out of their order, and the second copy is sometimes made afresh from the seed.
+  History(uint64_t seed, bool has_servicing);
 
   int day_of(const json& date) const;
   bool goes_by_value_dates() const;
+  bool has_servicing() const { return has_servicing_; }
   // What the ledger has of the bank's committed payback with this reference.
   pool::Details details_of_payback(const std::string& ref) const;
+  // For a committed acceptance or payback whose transaction took one key of the line's window, the
+  // number of that key, if the ledger has it out of the keys' order.
+  std::optional<uint64_t> key_out_of_turn(const std::string& ref) const;
 
   TestService bank;
   TestService copy{consortium::kAlder, bank};
@@ -44,15 +50,19 @@ class History {
   json wire_of_what_is_owed(TestService& office);
   void upload_wires(TestService& office);
   void act(TestService& office);
+  void do_servicing(TestService& office);
+  void read_ledger() const;
   void enter(TestService& office, const json& order);
   void decide_held(TestService& office);
   void rest();
 
   std::mt19937_64 random_;
+  bool has_servicing_;
   Terms terms_;
   size_t refs_ = 100;
   std::map<std::string, json> orders_;
   mutable std::map<std::string, pool::Details> stated_;
+  mutable std::map<std::string, uint64_t> out_of_turn_;
   std::vector<std::pair<TestService*, std::string>> files_;
 };
 

@@ -24,8 +24,10 @@ int64_t fee_of(const Loan& loan) { return (loan.amount * loan.terms.fee + 50) / 
 int64_t day_by_day(const Loan& loan, int end) {
   int64_t sum = 0;
   for (int day = loan.value_date; day < end; ++day) {
+    int64_t rate = loan.terms.rate;
+    for (const auto& [from, later] : loan.rates) rate = from <= day ? later : rate;
     sum += (loan.amount - loan.paid(day).principal) *
-           (loan.terms.rate + (day >= loan.due ? loan.terms.late_margin : 0));
+           (rate + (day >= loan.due ? loan.terms.late_margin : 0));
   }
   return (sum + 18'000) / 36'000;
 }
@@ -41,6 +43,11 @@ Parts owed_on(const Loan& loan, int day, const Payback& payback) {
   return loan.due_on(day, payback.is_wire);
 }
 
+void pay(Loan& loan, const Payback& payback, int day, const Parts& parts) {
+  loan.instalments.emplace_back(day, parts);
+  if (payback.source >= Source::waiver) loan.waived = loan.waived + parts;
+}
+
 // Overpaid fees are spent before overpaid interest.
 bool is_settled_by(const Loan& loan, const Payback& credit) {
   const Parts unpaid = loan.unpaid(1);
@@ -51,6 +58,12 @@ bool is_settled_by(const Loan& loan, const Payback& credit) {
 }
 
 }  // namespace
+
+std::vector<std::string> Payback::names() const {
+  std::vector<std::string> all = more_loans;
+  if (!loan.empty()) all.insert(all.begin(), loan);
+  return all;
+}
 
 Parts Loan::paid(int through_day) const {
   Parts sum;
@@ -94,7 +107,7 @@ int64_t Loan::owed() const { return above_zero(balance(*this, interest_before(te
 
 void LineModel::book(const Event& event) { apply(events_.emplace_back(event)); }
 
-void LineModel::undo(const std::string& loan_or_payback) {
+void LineModel::undo(const std::string& loan_or_payback, uint64_t position) {
   std::erase_if(events_, [&](const Event& event) {
     const auto* loan = std::get_if<Loan>(&event);
     const auto* payback = std::get_if<Payback>(&event);
@@ -103,10 +116,14 @@ void LineModel::undo(const std::string& loan_or_payback) {
   });
   loans_.clear();
   surplus_ = 0;
-  for (const Event& event : events_) apply(event);
+  for (Event& event : events_) {
+    auto* payback = std::get_if<Payback>(&event);
+    if (payback != nullptr && payback->position >= position) payback->stated.clear();
+    apply(event);
+  }
 }
 
-void LineModel::apply(const Event& event) {
+void LineModel::apply(Event& event) {
   if (const auto* loan = std::get_if<Loan>(&event)) {
     ever_lent_.insert(loan->id);
     const Parts set_off{.principal = take(surplus_, loan->amount)};
@@ -118,25 +135,43 @@ void LineModel::apply(const Event& event) {
     return;
   }
   if (const auto* payback = std::get_if<Payback>(&event)) return allot(*payback);
+  if (auto* change = std::get_if<Repricing>(&event)) {
+    for (Loan& loan : loans_) {
+      if (change->loan.empty() ? loan.paid().principal < loan.amount : loan.id == change->loan)
+        change->reached.insert(loan.id);
+      if (change->reached.contains(loan.id)) loan.rates.emplace_back(change->from, change->rate);
+    }
+    return;
+  }
   for (Loan& loan : loans_) {
     if (loan.id == std::get<Extension>(event).loan) loan.due = std::get<Extension>(event).due;
   }
 }
 
-std::vector<Loan*> LineModel::in_turn(const std::string& named) {
+std::vector<Loan*> LineModel::in_turn(const Payback& payback) {
+  const std::vector<std::string> names = payback.names();
+  const auto place_of = [&](const Loan& loan) {
+    return size_t(std::ranges::find(names, loan.id) - names.begin());
+  };
   std::vector<Loan*> turn;
   for (Loan& loan : loans_) {
     const Parts unpaid = loan.unpaid(1);
-    if (loan.id == named || std::max({unpaid.fees, unpaid.interest, unpaid.principal}) > 0)
+    if (place_of(loan) < names.size() ||
+        std::max({unpaid.fees, unpaid.interest, unpaid.principal}) > 0)
       turn.push_back(&loan);
   }
   std::ranges::sort(turn, {}, [&](const Loan* loan) {
-    return std::tuple(loan->id != named, loan->due, loan->number);
+    return std::tuple(place_of(*loan), loan->due, loan->number);
   });
   return turn;
 }
 
 void LineModel::allot(const Payback& payback) {
+  for (const auto& [id, parts] : payback.stated) {
+    Loan& loan = *std::ranges::find(loans_, id, &Loan::id);
+    pay(loan, payback, payback.day.value_or(loan.terms.today), parts);
+  }
+  if (!payback.stated.empty()) return;
   Parts left = payback.parts;
   if (payback.goes_by_its_day) allot(payback, Reach::owed_on_its_day, left);
   if (payback.goes_by_its_day) allot(payback, Reach::out_on_its_day, left);
@@ -147,7 +182,7 @@ void LineModel::allot(const Payback& payback) {
 // Charges go at most one open loan further than the principal, and what is left to the first loan.
 void LineModel::allot(const Payback& payback, Reach reach, Parts& left) {
   std::vector<std::pair<Loan*, Parts>> shares;
-  for (Loan* loan : in_turn(payback.loan)) {
+  for (Loan* loan : in_turn(payback)) {
     const int day = payback.day.value_or(loan->terms.today);
     if (reach != Reach::all && came_after(*loan, day)) continue;
     Parts due = reach == Reach::all ? loan->unpaid(day) : loan->due_on(day, false);
@@ -169,14 +204,20 @@ void LineModel::allot(const Payback& payback, Reach reach, Parts& left) {
       parts.*payback.credit = -parts.principal;
       if (stands) day = loan->last_day();
     }
-    if (parts != Parts{}) loan->instalments.emplace_back(day, parts);
+    if (parts != Parts{}) pay(*loan, payback, day, parts);
   }
 }
 
 LineModel::Split LineModel::split(const Payback& asked) {
   Split split;
   int64_t left = asked.parts.principal;
-  for (const Loan* loan : in_turn(asked.loan)) {
+  if (asked.source == Source::credit && left > credit()) return {};
+  if (asked.source == Source::wired_back)
+    return left > credit() ? Split() : Split{.parts = Parts{}, .surplus = left};
+  const bool is_waiver = asked.source >= Source::waiver;
+  const bool only_named = !asked.loan.empty() && (asked.holds_surplus || is_waiver);
+  for (const Loan* loan : in_turn(asked)) {
+    if (only_named && std::ranges::count(asked.names(), loan->id) == 0) break;
     const int day = asked.day.value_or(loan->terms.today);
     if (loan->value_date > std::min(day, loan->terms.today)) {
       split.passes_a_coming_loan |= left > 0 && !came_after(*loan, day);
@@ -185,15 +226,19 @@ LineModel::Split LineModel::split(const Payback& asked) {
     Parts due = owed_on(*loan, day, asked);
     const bool owes = loan->unpaid(0).principal > 0 || due.fees > 0 || due.interest > 0;
     if (left > 0 && owes && day > loan->terms.today) return {};
+    if (asked.source == Source::interest_waiver) due = {.interest = due.interest};
+    if (asked.source == Source::fee_waiver) due = {.fees = due.fees};
     if (!asked.is_wire) due = {.principal = due.principal};
     split.shares.push_back(
         {loan->id, {take(left, due.fees), take(left, due.interest), take(left, due.principal)}});
   }
   Parts sum;
   for (auto& [id, share] : split.shares) {
-    share.principal += take(left, loan(id).unpaid(0).principal - share.principal);
+    if (!asked.holds_surplus && !is_waiver)
+      share.principal += take(left, loan(id).unpaid(0).principal - share.principal);
     sum = sum + share;
   }
+  if (asked.holds_surplus) split.surplus = std::exchange(left, 0);
   if (left == 0) split.parts = sum;
   return split;
 }
@@ -211,6 +256,26 @@ Parts LineModel::received() const {
     if (payback->credit != nullptr) sum.*payback->credit -= payback->parts.principal;
   }
   return sum;
+}
+
+Parts LineModel::waived() const {
+  Parts sum;
+  for (const Event& event : events_) {
+    const auto* payback = std::get_if<Payback>(&event);
+    if (payback != nullptr && payback->source >= Source::waiver) sum = sum + payback->parts;
+  }
+  return sum;
+}
+
+int64_t LineModel::credit() const {
+  int64_t held = 0;
+  for (const Event& event : events_) {
+    const auto* payback = std::get_if<Payback>(&event);
+    if (payback == nullptr || payback->source >= Source::waiver) continue;
+    held += payback->source == Source::wire ? payback->surplus
+                                            : -payback->surplus - payback->parts.sum();
+  }
+  return held;
 }
 
 }  // namespace pledger::loan_sim

@@ -39,6 +39,9 @@ struct Loan {
   size_t number = 0;                                 // Of its payment, in the ledger's order.
   bool goes_by_its_value_date = false;               // It was accepted in format 4.
   std::vector<std::pair<int, Parts>> instalments{};  // With their days.
+  std::vector<std::pair<int, int64_t>> rates{};      // Each with its first day. The last decides.
+  Parts waived{};
+  bool is_opened = false;
 
   Parts paid(int through_day = INT32_MAX) const;
   int64_t interest_before(int day) const;
@@ -51,6 +54,9 @@ struct Loan {
       const;  // A credit is as large as all that is left, and some of that is principal.
 };
 
+enum class Source : uint8_t { wire, credit, wired_back, waiver, interest_waiver, fee_waiver };
+using Shares = std::vector<std::pair<std::string, Parts>>;  // By loan.
+
 struct Payback {
   std::string ref;
   std::optional<int> day;
@@ -59,6 +65,21 @@ struct Payback {
   bool is_wire = false;
   bool goes_by_its_day = false;
   int64_t Parts::* credit = nullptr;  // The charge that pays for it, if nobody wired it.
+  std::vector<std::string> more_loans{};
+  Source source{};
+  bool holds_surplus = false;
+  int64_t surplus = 0;
+  Shares stated{};  // Until a correction books it again.
+  uint64_t position = 0;
+
+  std::vector<std::string> names() const;
+};
+
+struct Repricing {
+  std::string loan;  // Empty for all that are open.
+  int from = 0;
+  int64_t rate = 0;
+  std::set<std::string> reached{};
 };
 
 struct Extension {
@@ -68,18 +89,20 @@ struct Extension {
 
 class LineModel {
  public:
-  using Event = std::variant<Loan, Payback, Extension>;
+  using Event = std::variant<Loan, Payback, Extension, Repricing>;
 
   // Between banks, what is set off against a payment is no part of its loan.
   explicit LineModel(bool is_between_banks = false) : is_between_banks_(is_between_banks) {}
 
   void book(const Event& event);
-  void undo(const std::string& loan_or_payback);
+  // What came from that position on is booked by the waterfall.
+  void undo(const std::string& loan_or_payback, uint64_t position = 0);
 
   struct Split {
     // None if the loans of its day owe less, or its day has not come for one of them.
     std::optional<Parts> parts;
-    std::vector<std::pair<std::string, Parts>> shares;  // By loan.
+    Shares shares;
+    int64_t surplus = 0;
     bool passes_a_coming_loan = false;  // The books would not pass over it by themselves.
   };
   Split split(const Payback& asked);
@@ -88,14 +111,16 @@ class LineModel {
   bool was_lent(const std::string& id) const { return ever_lent_.contains(id); }
   const Loan& loan(const std::string& id) const;
   Parts received() const;
+  Parts waived() const;  // A part of that.
+  int64_t credit() const;
 
  private:
-  void apply(const Event& event);
+  void apply(Event& event);
   enum class Reach : uint8_t { owed_on_its_day, out_on_its_day, all };
 
   void allot(const Payback& payback);
   void allot(const Payback& payback, Reach reach, Parts& left);
-  std::vector<Loan*> in_turn(const std::string& named);
+  std::vector<Loan*> in_turn(const Payback& payback);
 
   bool is_between_banks_;
   std::vector<Event> events_;

@@ -11,10 +11,13 @@ int main(int argc, char** argv) {
   uint64_t first = 0;
   uint64_t count = 1;
   bool tells = false;
+  bool has_servicing = false;
   CLI::App app("Plays random histories of loans against real wallets, and holds them to a model.");
   app.add_option("first", first, "The first seed")->required();
   app.add_option("count", count, "How many seeds to play (1)");
   app.add_flag("--tell", tells, "Print the bank's history of each, and the log");
+  app.add_flag("--servicing", has_servicing,
+               "With credits, waivers, new rates, restores, and commits out of their order");
   CLI11_PARSE(app, argc, argv);
   if (!tells) spdlog::set_level(spdlog::level::off);
 
@@ -23,10 +26,10 @@ int main(int argc, char** argv) {
   for (uint64_t seed = first; seed < first + count; ++seed) {
     const pledger::testing::SeededRandom random(seed);
     try {
-      sim::History history(seed);
+      sim::History history(seed, has_servicing);
       if (tells) fmt::print("{}\n", history.bank.call("viewer", "GET /v1/history?limit=1000").text);
       audit(history, counts);
-      sim::play_between_banks(seed, counts);
+      if (!has_servicing) sim::play_between_banks(seed, counts);
     } catch (const std::exception& broken) {
       ++failures;
       fmt::print("seed {} broke: {}\n", seed, broken.what());

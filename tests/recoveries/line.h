@@ -86,6 +86,7 @@ struct Party : TestService {
     const pool::Balances held = on_ledger();
     std::multiset<std::string> all{fmt::format("room {}, drawn {}, cash {}", held.room.cents,
                                                held.drawn.cents, held.cash.cents)};
+    all.insert(fmt::format("a credit of {}", line().credit.value.cents));
     // The wallet's next duties follow from whose cash it takes to be unspent.
     for (const auto& [id, left] : engine().lending().payback_cash().unspent())
       all.insert(fmt::format("{} is left of a payback of {}", left.amount.cents, left.bank));
@@ -93,6 +94,8 @@ struct Party : TestService {
       std::string text = "loan";
       for (const char* field : {"ref", "status", "due", "outstanding", "fee_paid", "interest_paid"})
         text += " " + loan.at(field).dump();
+      for (const char* field : {"rate", "principal_waived", "interest_waived", "fee_waived"})
+        text += " " + loan[field].dump();
       all.insert(text);
     }
     for (const json history = get("/v1/history?limit=1000"); json entry : history.at("entries")) {

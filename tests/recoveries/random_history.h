@@ -14,6 +14,8 @@ class RandomHistory : public Line {
   explicit RandomHistory(uint64_t seed, bool has_charges = false)
       : Line(seed), dice_(seed), has_charges_(has_charges) {}
 
+  bool has_servicing = false;  // It needs charges.
+
   void play(bool loses_history) {
     if (has_charges_) {
       set_terms({.rate = {below(2) == 0 ? 0U : 360'000U}, .fee = {100'000}});
@@ -24,6 +26,7 @@ class RandomHistory : public Line {
     if (loses_history) lose_history_so_far();
     std::vector<ledger::SealNumber> seals{now()};
     for (int step = 0; step < 16; ++step) {
+      if (has_servicing && below(2) == 0) do_servicing(std::to_string(step));
       has_charges_&& below(2) == 0 ? act_with_charges(std::to_string(step))
                                    : act(std::to_string(step));
       seals.push_back(now());
@@ -145,6 +148,28 @@ class RandomHistory : public Line {
         [&] { mill.repay_unasked(below(3) > 0); }};
     acts[below(acts.size())]();
     if (below(2) == 0) loop.run_for(10s);  // For what the wallets do unasked.
+  }
+  void do_servicing(const std::string& number) {
+    const json one = any_payment("accepted");
+    const json other = any_payment("accepted");
+    if (one.is_null()) return;
+    const std::string ref = below(2) == 0 ? "W" + std::to_string(below(4)) : "X" + number;
+    const auto enter = [&](const char* operation, const json& details) {
+      bank.enter(operation, ref, {{"counterparty", "mill"}, {"details", details}});
+    };
+    const std::vector<std::function<void()>> acts{
+        [&] { enter("pay", {{"wired", "6"}, {"hold_surplus", true}, {"loan", one["id"]}}); },
+        [&] { enter("pay", {{"wired", "5"}, {"loans", json::array({one["id"], other["id"]})}}); },
+        [&] { enter("pay", {{"from_credit", "0.70"}}); },
+        [&] { enter("pay", {{"wired_back", "0.50"}}); },
+        [&] { enter("pay", {{"waived", "0.45"}, {"loan", one["id"]}}); },
+        [&] { enter("pay", {{"waived_fees", "0.10"}, {"loan", one["id"]}}); },
+        [&] { enter("write-off", {{"loan", one["id"]}}); },
+        [&] { enter("reprice", {{"new_rate", "72"}, {"value_date", days_ago(10)}}); },
+        [&] {
+          enter("reprice", {{"new_rate", "9"}, {"value_date", days_ago(5)}, {"loan", one["id"]}});
+        }};
+    acts[below(acts.size())]();
   }
 
   std::mt19937_64 dice_;

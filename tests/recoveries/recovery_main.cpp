@@ -9,14 +9,15 @@
 namespace {
 
 // The seed decides the kind of history too.
-void play(uint64_t seed, bool recovers_twice) {
+void play(uint64_t seed, bool recovers_twice, bool has_servicing) {
   namespace recoveries = pledger::service::recoveries;
-  if (seed % 4 == 3) {
+  if (seed % 4 == 3 && !has_servicing) {
     recoveries::BusyHistory history(seed);
     if (recovers_twice) history.second_recovery.emplace(seed);
     return history.play();
   }
-  recoveries::RandomHistory history(seed, /*has_charges=*/seed % 4 > 0);
+  recoveries::RandomHistory history(seed, /*has_charges=*/seed % 4 > 0 || has_servicing);
+  history.has_servicing = has_servicing;
   if (recovers_twice) history.second_recovery.emplace(seed);
   history.play(seed % 3 == 0);
 }
@@ -29,12 +30,14 @@ int main(int argc, char** argv) {
   uint64_t stride = 1;
   bool tells = false;
   bool recovers_twice = false;
+  bool has_servicing = false;
   CLI::App app("Plays random histories, loses their ends in a recovery, and compares the books.");
   app.add_option("first", first, "The first seed")->required();
   app.add_option("count", count, "How many seeds to play (1)");
   app.add_option("--stride", stride, "Play every so many seeds. With 4, all are of one kind");
   app.add_flag("--tell", tells, "Print the borrower's history before and after each failure");
   app.add_flag("--twice", recovers_twice, "A second recovery comes while the wallets ask again");
+  app.add_flag("--servicing", has_servicing, "With credits, waivers and new rates");
   CLI11_PARSE(app, argc, argv);
   spdlog::set_level(spdlog::level::off);
 
@@ -43,7 +46,7 @@ int main(int argc, char** argv) {
     testing::TestPartResultArray results;
     {
       const testing::ScopedFakeTestPartResultReporter reporter(&results);
-      play(seed, recovers_twice);
+      play(seed, recovers_twice, has_servicing);
     }
     failures += results.size() > 0 ? 1 : 0;
     for (int index = 0; index < results.size(); ++index) {

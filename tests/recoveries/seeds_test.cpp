@@ -18,6 +18,15 @@ TEST(RecoveredHistory, SoDoesOneWithChargesLateWiresAndUnaskedRepayments) {
   play_random_histories(true);
 }
 
+TEST(RecoveredHistory, SoDoesOneWithCreditsWaiversAndNewRates) {
+  for (uint64_t seed = 0; seed < 6; ++seed) {
+    SCOPED_TRACE(seed);
+    RandomHistory history(seed, /*has_charges=*/true);
+    history.has_servicing = true;
+    history.play(/*loses_history=*/seed % 3 == 0);
+  }
+}
+
 TEST(RecoveredHistory, SoDoesABusyOneWithTwoBanks) {
   for (uint64_t seed = 0; seed < 6; ++seed) {
     SCOPED_TRACE(seed);

@@ -96,7 +96,8 @@ Result<> answer(Context& context, const Call::Ptr& call) {
   Input body = body_of(*call);
   const Answers answers{kOperation, body.optional_texts("ids").value_or(std::vector<std::string>()),
                         read_retry(body), read_wait(query),
-                        pool::pack({.value_date = pool::date_in(body, "value_date")})};
+                        pool::pack({.value_date = pool::date_in(body, "value_date"),
+                                    .is_opening = body.flag("opening")})};
   PLEDGER_TRY(query.check());
   PLEDGER_TRY(body.check());
   if (answers.ids.empty() || answers.ids.size() > kMaxAtOnce) {

@@ -64,7 +64,7 @@ Result<EntryDay> EntryDays::of(const pool::Posting& posting, wallet::Storage& st
       return of_payback(posting, storage);
     case pool::Posting::cancellation:
       return saved_loan(storage, posting.account, posting.id.value()).map([](const auto& loan) {
-        return EntryDay{loan.value_date};
+        return EntryDay{.day = loan.value_date, .undoes_an_opening = loan.is_opened};
       });
     case pool::Posting::reversal: {
       Result<EntryDay> entry = payback_undone_by(posting, storage).and_then([&](const auto& paid) {

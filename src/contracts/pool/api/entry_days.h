@@ -11,6 +11,7 @@ struct EntryDay {
   // A payback with no value date may pay loans in several time zones, on a day each. These are the
   // parts of it that are on a later one. A reversal's are below zero.
   std::map<pool::Date, pool::Parts> later_parts{};
+  bool undoes_an_opening = false;
 };
 
 // Used on any one thread at a time.

@@ -27,6 +27,7 @@ constexpr LedgerAccount kFeesEarned{"fee income", "fee expense"};
 constexpr LedgerAccount kInterestSuspended{"interest suspended", ""};
 constexpr LedgerAccount kLoanLosses{"loan losses", ""};
 constexpr LedgerAccount kWrittenOff{"loans written off", ""};
+constexpr LedgerAccount kOpeningBalances{"opening balances", "opening balances"};
 constexpr LedgerAccount kCredits{"credits held", "credits receivable"};
 constexpr LedgerAccount kPrincipalWaived{"principal waived", "principal forgiven"};
 constexpr LedgerAccount kInterestWaived{"interest waived", "interest forgiven"};
@@ -55,12 +56,11 @@ class Journal final : public PeriodReport {
     pool::Parts rest = parts_paid_by(posting);
     rest.principal = -posting.change_of_loans();
     for (const auto& [day, parts] : entry.later_parts) rest = rest - parts;
-    add_wire(posting, entry.day, rest, /*with_surplus=*/true);
+    add_wire(posting, entry, entry.day, rest);
     const notes::Amount written_off =
         before_.first == posting.account.other ? before_.second : notes::Amount{};
     transfer(kLoanLosses, kWrittenOff, Charge::of(posting.after.written_off - written_off));
-    for (const auto& [day, parts] : entry.later_parts)
-      add_wire(posting, day, parts, /*with_surplus=*/false);
+    for (const auto& [day, parts] : entry.later_parts) add_wire(posting, entry, day, parts);
     pass(posting);
   }
 
@@ -68,7 +68,9 @@ class Journal final : public PeriodReport {
     for (const auto& [member, line] : charges) {
       begin(fmt::format("A{}-{}", end_.until_ms, member), end_.until_ms - 1, "", "accrual", member,
             "");
-      transfer(kInterestOwed, kInterestEarned, line.interest - line.interest_suspended);
+      transfer(kInterestOwed, kInterestEarned,
+               line.interest - line.interest_suspended - line.interest_opened);
+      transfer(kInterestOwed, kOpeningBalances, line.interest_opened);
       transfer(kInterestOwed, kInterestSuspended, line.interest_suspended);
       transfer(kFeesOwed, kFeesEarned, line.fees);
     }
@@ -77,21 +79,23 @@ class Journal final : public PeriodReport {
   void finish() override { download_.finish(); }
 
  private:
-  void add_wire(const Posting& posting, pool::Date day, const pool::Parts& paid,
-                bool with_surplus) {
+  void add_wire(const Posting& posting, const EntryDay& entry, pool::Date day,
+                const pool::Parts& paid) {
     begin(fmt::format("E{}-{}", posting.step.position, posting.step.index), posting.unix_time_ms,
           to_string(day), name_of_entry(posting), posting.account.other, posting.ref);
     debit(kLoansAccount, Charge::of(-paid.principal));
     debit(kInterestOwed, Charge::of(-paid.interest));
     debit(kFeesOwed, Charge::of(-paid.fees));
     const pool::Details details = pool::unpack_details(posting.details).value();
+    if (details.is_opening || entry.undoes_an_opening)
+      return debit(kOpeningBalances, Charge::of(paid.principal));
     if (is_waiver(details.cause)) {
       debit(kPrincipalWaived, Charge::of(paid.principal));
       debit(kInterestWaived, Charge::of(paid.interest));
       return debit(kFeesWaived, Charge::of(paid.fees));
     }
     const Charge sum = Charge::of(paid.interest + paid.fees) + Charge::of(paid.principal);
-    const Charge surplus = Charge::of(!with_surplus                       ? notes::Amount{}
+    const Charge surplus = Charge::of(day != entry.day                    ? notes::Amount{}
                                       : posting.kind == Posting::reversal ? -details.surplus
                                                                           : details.surplus);
     if (details.cause == pool::Cause::wire) {

@@ -26,7 +26,7 @@ Result<LineMeasure> measure_named(const std::string& name) {
       {"cut", [](const CreditLine& line) { return line.cut.cents; }},
       {"written_off", [](const CreditLine& line) { return line.written_off.cents; }},
       {"reversing", [](const CreditLine& line) { return line.reversing.cents; }},
-      {"credit", [](const CreditLine& line) { return line.credit.amount.cents; }},
+      {"credit", [](const CreditLine& line) { return line.credit.value.cents; }},
       {"stopped", [](const CreditLine& line) { return int64_t{line.is_stopped}; }}};
   if (const auto found = kMeasures.find(name); found != kMeasures.end()) return found->second;
   return fail("bad_request",

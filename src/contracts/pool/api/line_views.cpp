@@ -19,7 +19,7 @@ LineAmounts::LineAmounts(const pool::CreditLine& line, uint64_t unix_time_ms) {
               line.written_off,
               line.exposure(),
               line.reversing,
-              line.credit.amount};
+              line.credit.value};
 }
 
 void LineAmounts::operator+=(const LineAmounts& other) {

@@ -34,7 +34,7 @@ auto loan_fields(const ShownLoan& shown, const std::string& member) {
        {"value_date", to_string(loan.value_date)},
        {"due", now.due ? to_string(*now.due) : ""},
        {"days_overdue", std::to_string(now.days_overdue), LoanField::number},
-       {"rate", terms ? to_string(terms->rate) : ""},
+       {"rate", terms ? to_string(now.rate) : ""},
        {"basis", std::string(terms ? to_string(terms->basis) : "")},
        {"late_margin", terms ? to_string(terms->late_margin) : ""},
        {"interest", to_string(now.interest)},

@@ -105,14 +105,14 @@ struct WholeSum {
 
 std::optional<WholeSum> whole_sum_in(Input& stated) {
   std::optional<WholeSum> sum;
-  for (uint8_t code = 0; code <= uint8_t(last_value(pool::Cause{})); ++code) {
-    const char* name = name_of_sum(pool::Cause{code});
+  for (const pool::Cause cause : pool::kCauses) {
+    const char* name = name_of_sum(cause);
     const std::optional<Amount> amount = pool::amount_in(stated, name);
     if (amount && sum) {
       const auto problem = fmt::format("give it or `{}`, not both", name_of_sum(sum->cause));
       stated.value_of(name, Result<bool>(fail("bad_request", problem)));
     }
-    if (amount) sum = {pool::Cause{code}, *amount};
+    if (amount) sum = {cause, *amount};
   }
   return sum;
 }
@@ -229,6 +229,22 @@ Result<> check_for_slips(const Context& context, const wallet::Request& request,
   return !was_out && coming.has_one_out_on(*request.to, day) ? Result<>() : was_out;
 }
 
+// It is for all of the loan's principal that is not written off yet.
+Result<> write_off_whole_loan(const Context& context, const pool::Place& id,
+                              wallet::Request& request) {
+  const pool::Account account{true, *request.to};
+  const auto loan = engine_of(context).lending().loans_of(account).and_then(
+      [&](const pool::LoanBook* book) { return book->find(account, id); });
+  PLEDGER_TRY(loan);
+  if (!*loan) return fail("not_found", "this member has no loan " + to_string(id));
+  const pool::LoanStanding standing = final_standing(**loan);
+  const Amount left = standing.outstanding - impairment_of(**loan, {}, standing).written_off;
+  if (left == Amount{}) return fail("conflict", to_string(id) + " has nothing left to write off");
+  if (request.amount == Amount{}) request.amount = left;
+  if (request.amount == left) return {};
+  return fail("bad_amount", "a write-off that names this loan is for all its " + to_string(left));
+}
+
 // The view of a committed payback has these, and a repeat may restate that view.
 Result<> check_states_no_results(const Context& context, const wallet::Request& request,
                                  const Details& details, bool has_a_sum, const Retry& retry) {
@@ -297,6 +313,10 @@ Result<> complete_about_loans(const Context& context, Input& stated, const Retry
       details.passing = pool::Passing::newer_loans;
     if (wired) details.cause = wired->cause;
     if (!*earlier) PLEDGER_TRY(check_for_slips(context, request, details, coming));
+    if (request.operation == to_wallet(Operation::write_off) && details.loan) {
+      if (!*earlier) PLEDGER_TRY(write_off_whole_loan(context, *details.loan, request));
+      if (request.amount == Amount{}) request.amount = (*earlier)->request.amount;
+    }
     if (wired && *earlier && engine_of(context).lending().stated_principal().contains(**earlier)) {
       return fail("conflict", "this reference was already used for a payback of principal");
     }
@@ -304,6 +324,13 @@ Result<> complete_about_loans(const Context& context, Input& stated, const Retry
   }
   request.details = pack(details);
   return {};
+}
+
+bool imply_an_amount(wallet::Operation operation, const Input& details) {
+  if (operation == to_wallet(Operation::write_off))
+    return details.has("loan") || details.has("invoice");
+  return std::ranges::any_of(pool::kCauses,
+                             [&](pool::Cause cause) { return details.has(name_of_sum(cause)); });
 }
 
 void add_reversal(const pool::Engine& engine, ByteView details, nlohmann::json& view) {

@@ -14,4 +14,7 @@ Result<> complete_about_loans(const Context& context, Input& stated, const Retry
 // Adds `reversal` to the view of one that has committed.
 void add_reversal(const pool::Engine& engine, ByteView details, nlohmann::json& view);
 
+// Whether the details stand in for the request's amount.
+bool imply_an_amount(wallet::Operation operation, const Input& details);
+
 }  // namespace pledger::service

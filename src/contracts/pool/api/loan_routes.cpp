@@ -169,6 +169,14 @@ Result<json> whole_loan_json(const Context& context, std::optional<pool::Place> 
     if (viewpoint.knows(booked_ms))
       view["extensions"].push_back({{"due", to_string(due)}, {"time", time_text(booked_ms)}});
   }
+  for (const auto& [step, change, booked_ms] : (*loan)->repricings) {
+    if (!viewpoint.knows(booked_ms)) continue;
+    view["repricings"].push_back({{"rate", to_string(change.rate)},
+                                  {"value_date", to_string(change.from)},
+                                  {"time", time_text(booked_ms)}});
+  }
+  if (view.contains("repricings")) view["first_rate"] = to_string((*loan)->terms->rate);
+  if ((*loan)->is_opened) view["opened"] = true;
   return view;
 }
 

@@ -2,6 +2,7 @@
 
 #include "contracts/pool/api/plugin.h"
 #include "contracts/pool/rules/credit.h"
+#include "contracts/pool/rules/details_json.h"
 
 namespace pledger::service {
 namespace {
@@ -40,9 +41,11 @@ Result<std::optional<json>> payback_in(const Context& context, const PaybackQuer
             {"time", time_text(entry.unix_time_ms)}};
   const pool::Details details =
       pool::unpack_details(own != nullptr ? own->request.details : got->details).value();
-  if (details.interest != notes::Amount{})
-    view["details"]["interest"] = to_string(details.interest);
-  if (details.fees != notes::Amount{}) view["details"]["fees"] = to_string(details.fees);
+  const json shown = pool::details_json({.interest = details.interest,
+                                         .fees = details.fees,
+                                         .cause = details.cause,
+                                         .surplus = details.surplus});
+  if (!shown.empty()) view["details"] = shown;
   // The wallet itself reverses what it has paid from a credit, and another bank cancels its wire.
   if (!entry.about.empty() || pool::is_ref_of_credit(ref)) view["irreversible"] = true;
   const auto& reversals = engine_of(context).book().reversals();

@@ -142,7 +142,9 @@ Result<> reply_with_payments_file(Context& context, const Call::Ptr& call, Payme
                   {"interest", "/details/interest"},
                   {"fees", "/details/fees"},
                   {"total", "/total"},
-                  {"due", "/due"}});
+                  {"due", "/due"},
+                  {"surplus", "/details/surplus"},
+                  {"cause", "/details/cause"}});
     return export_payments(std::make_shared<Export>(context, call, held, moment, std::move(csv)),
                            query);
   });

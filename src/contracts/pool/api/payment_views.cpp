@@ -33,8 +33,9 @@ std::optional<pool::Date> due_before(const Context& context, const Payment& paym
 
 void add_total(json& row) {
   if (!row.contains("amount") || row["amount"].is_null()) return;
+  if (row.contains(json::json_pointer("/details/cause"))) return;  // Nobody wired it.
   notes::Amount total;
-  for (const char* part : {"/amount", "/details/interest", "/details/fees"})
+  for (const char* part : {"/amount", "/details/interest", "/details/fees", "/details/surplus"})
     total += notes::parse_amount(row.value(json::json_pointer(part), "0")).value();
   row["total"] = to_string(total);
 }

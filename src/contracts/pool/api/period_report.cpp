@@ -51,6 +51,14 @@ struct SideReader {
     line.interest += end.interest - start.interest;
     line.interest_suspended += suspended_at_end - suspended_at_start;
     line.fees += end.fee - start.fee;
+    if (loan.is_opened) {
+      const auto stands = [&](uint64_t time_ms) {
+        return loan.booked_ms < time_ms && loan.cancelled_ms.value_or(UINT64_MAX) >= time_ms;
+      };
+      const pool::Charge brought = at(loan.booked_ms + 1).first.interest;
+      if (stands(until_ms)) line.interest_opened += brought;
+      if (stands(from_ms)) line.interest_opened = line.interest_opened - brought;
+    }
     line.interest_on_no_loan += start.interest_paid - end.interest_paid;
     line.fees_on_no_loan += start.fee_paid - end.fee_paid;
     return {};

@@ -9,6 +9,7 @@ namespace pledger::service {
 struct Charges {
   pool::Charge interest;
   pool::Charge interest_suspended;  // The part of that which is no income, after a write-off.
+  pool::Charge interest_opened;     // Nor is what loans brought along from another system.
   pool::Charge fees;
   pool::Charge interest_paid;
   pool::Charge fees_paid;

@@ -78,7 +78,7 @@ void PoolPlugin::add_metrics(const Context& context, const AddMetric& add) const
 bool PoolPlugin::needs_amount(wallet::Operation operation, const Input& details) const {
   const pool::Operation asked = pool::from_wallet(operation);
   return has_amount(asked) && !answers_a_payment(asked) && !is_correction(asked) &&
-         !details.has("wired");
+         !imply_an_amount(operation, details);
 }
 
 // A payment's id is enough to answer it.

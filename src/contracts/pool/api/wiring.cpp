@@ -71,6 +71,9 @@ std::optional<Wiring> wiring_if_called_off(const Context& context, const std::st
   const auto off = [](Wirer by, std::string message) {
     return Wiring{by, std::move(message), true};
   };
+  const auto accepted = context.wallet.find(to_wallet(pool::Operation::accept), id);
+  if (accepted && *accepted && is_opening((*accepted)->request))
+    return off(Wirer::nobody, "Do not wire it. Another system has paid it out.");
   const pool::Engine& engine = engine_of(context);
   const pool::Place place = pool::parse_place(id).value();
   const auto payment = engine.book().payments().find(place);
@@ -88,7 +91,7 @@ std::optional<Wiring> wiring_if_called_off(const Context& context, const std::st
                "cancel it unless it was wired.");
   }
   if (is_cancelled) return off(Wirer::nobody, "Do not wire it. Its acceptance was cancelled.");
-  if (payment && cancellation && !is_asked) return std::nullopt;
+  if (accepted && payment && cancellation && !is_asked) return std::nullopt;
   // The cancellation may yet be rejected.
   return off(Wirer::unknown,
              "Do not wire it yet. A clerk has asked to cancel its acceptance, so ask again once "
@@ -127,6 +130,10 @@ std::optional<std::string_view> how_closed(const pool::Engine& engine, const poo
 }
 
 }  // namespace
+
+bool is_opening(const wallet::Request& acceptance) {
+  return pool::unpack_details(acceptance.details).value_or(pool::Details()).is_opening;
+}
 
 bool is_closed(const Context& context, const pool::Place& payment) {
   return how_closed(engine_of(context), payment).has_value();

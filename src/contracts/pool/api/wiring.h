@@ -16,6 +16,9 @@ struct Wiring {
   bool is_called_off = false;  // It came too late, is or is about to be cancelled, or is closed.
 };
 
+// Whether it accepts a payment that another system has paid out, so that nobody wires it.
+bool is_opening(const wallet::Request& acceptance);
+
 // For any acceptance, as the caller sees it.
 Wiring wiring_of(const Context& context, const Call& call, const RequestState& acceptance);
 

@@ -14,7 +14,7 @@ constexpr size_t kIdsAtOnce = 1'000;
 void print_lines(const char* title, json lines, const json& totals) {
   if (lines.empty()) return;
   std::vector<const char*> columns{"limit", "paid_out", "awaiting", "cut", "available"};
-  for (const char* rare : {"set_off", "reversing"}) {
+  for (const char* rare : {"set_off", "reversing", "credit"}) {
     const auto has_any = [rare](const json& line) { return line.value(rare, "0.00") != "0.00"; };
     if (std::ranges::any_of(lines, has_any)) columns.push_back(rare);
   }
@@ -142,7 +142,10 @@ void add_line_verbs(CLI::App& wallet) {
   add_entry(wallet, "stop", "As a bank, return every payment on a member's line", true, false);
   add_entry(wallet, "resume", "As a bank, end a stop", true, false);
   add_entry(wallet, "cut", "As a bank, call back a part of a member's limit", true);
-  add_entry(wallet, "write-off", "As a bank, record a loss on a member's line", true);
+  const auto [verb, order] =
+      add_entry(wallet, "write-off", "As a bank, record a loss on a member's line", true);
+  verb.get_option("amount")->required(false)->description("Leave it out if you name a loan");
+  add_loan_names(verb, order);
 }
 
 }  // namespace pledger::cli

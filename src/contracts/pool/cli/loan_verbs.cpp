@@ -119,11 +119,68 @@ void add_corrections(CLI::App& wallet) {
   add_undoing("write-back", "As a bank, undo a write-off", "The write-off's reference");
 }
 
+// These are paybacks to the API, which knows each by the name of its sum.
+EntryVerb add_payback(CLI::App& wallet, const char* name, const char* help, const char* sum) {
+  const auto [verb, order] = add_entry(wallet, name, help, true, false);
+  order.operation = "pay";
+  verb.add_option_function<std::string>(
+          "amount",
+          [&details = order.details, sum](const std::string& text) { details[sum] = text; },
+          "Such as 12.50")
+      ->required(sum != std::string_view("waived"));
+  add_detail(verb, order, "value_date", "Its day, if that is not today");
+  return {verb, order};
+}
+
+void add_servicing(CLI::App& wallet) {
+  const EntryVerb apply = add_payback(wallet, "apply-credit",
+                                      "As a bank, pay loans with a line's credit", "from_credit");
+  add_loan_names(apply.verb, apply.order);
+  add_payback(wallet, "wire-back", "As a bank, record that credit is wired back", "wired_back");
+
+  const EntryVerb waive = add_payback(
+      wallet, "waive", "As a bank, forgive a loan's fee, interest and principal in turn", "waived");
+  add_loan_names(waive.verb, waive.order);
+  for (const std::string part : {"interest", "fees"}) {
+    waive.verb.add_option_function<std::string>(
+        "--" + part,
+        [&details = waive.order.details, part](const std::string& text) {
+          details["waived_" + part] = text;
+        },
+        "In place of the amount: forgive only so much of its " + part);
+  }
+
+  const auto [verb, order] = add_entry(
+      wallet, "reprice", "As a bank, change the rate of one open loan, or of all", true, false);
+  add_detail(verb, order, "new_rate", "Percent a year, such as 6.5")->required();
+  add_detail(verb, order, "value_date", "The first day at that rate")->required();
+  add_loan_names(verb, order);
+}
+
+// It is no option of `accept`, which fails unless its caller is to wire.
+void add_opening(CLI::App& wallet) {
+  const auto [verb, order] =
+      add_entry(wallet, "open-loan", "As a bank, accept a payment that another system has paid out",
+                false, false);
+  order.operation = "accept";
+  order.details["opening"] = true;
+  verb.get_option("ref")->description("The payment's id");
+  add_detail(verb, order, "value_date", "The day from which its interest is unpaid")->required();
+}
+
 }  // namespace
 
 void add_loan_names(CLI::App& verb, Order& order) {
-  add_detail(verb, order, "loan", "The loan's id, as `loans` lists it");
-  add_detail(verb, order, "invoice", "Or else the reference of its payment");
+  const auto add = [&](const std::string& name, const std::string& help) {
+    const auto set = [&details = order.details, name](const std::vector<std::string>& all) {
+      all.size() == 1 ? details[name] = all.front() : details[name + "s"] = all;
+    };
+    verb.add_option_function<std::vector<std::string>>("--" + name, set,
+                                                       help + "; a payback may name several")
+        ->allow_extra_args(false);
+  };
+  add("loan", "The loan's id, as `loans` lists it");
+  add("invoice", "Or else the reference of its payment");
 }
 
 void add_loan_verbs(CLI::App& wallet) {
@@ -132,6 +189,8 @@ void add_loan_verbs(CLI::App& wallet) {
   add_repay_unasked(wallet);
   add_terms(wallet);
   add_corrections(wallet);
+  add_servicing(wallet);
+  add_opening(wallet);
 }
 
 }  // namespace pledger::cli

@@ -63,6 +63,10 @@ void add_pay(CLI::App& wallet) {
   add_detail(verb, order, "fees", "Likewise");
   add_detail(verb, order, "value_date", "The day on which a payback's wire came");
   add_loan_names(verb, order);
+  verb.add_flag_callback(
+      "--hold-surplus", [&details = order.details] { details["hold_surplus"] = true; },
+      "Hold what the wire does not pay as the line's credit. It then pays no loan that it does not "
+      "name, if it names any");
 }
 
 }  // namespace

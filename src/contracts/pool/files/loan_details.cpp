@@ -1,5 +1,8 @@
 #include "contracts/pool/files/loan_details.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
 #include "contracts/pool/rules/details_json.h"
 
 namespace pledger::sheets {
@@ -11,6 +14,8 @@ constexpr unsigned kInAcceptance = 4;
 constexpr unsigned kInTerms = 8;
 constexpr unsigned kInExtension = 16;
 constexpr unsigned kInWire = 32;
+constexpr unsigned kInWriteOff = 64;
+constexpr unsigned kInRepricing = 128;
 
 }  // namespace
 
@@ -18,7 +23,7 @@ std::vector<Detail> loan_details() {
   using enum Detail::Kind;
   // A bank's own systems have loan numbers and interest of their own.
   constexpr unsigned kInBooks = kInPayback | kInWire | kInAcceptance;
-  constexpr unsigned kOnALoan = kInPayback | kInWire | kInExtension;
+  constexpr unsigned kOnALoan = kInPayback | kInWire | kInExtension | kInWriteOff | kInRepricing;
   const auto rate = [](std::string name, std::vector<std::string> headings, double most_usual) {
     return Detail{std::move(name), percent, kInTerms, std::move(headings), 0, most_usual};
   };
@@ -30,9 +35,16 @@ std::vector<Detail> loan_details() {
            .heading_of_sums = "due",
            .is_in_any_list = true,
            .uses_that_may_mean_it = kInTerms | kInAcceptance},
-          {"value_date", date, kInBooks, {"valuedate"}, kInBooks},
-          {"loan", text, kOnALoan, {"loanid", "loan"}, kInBooks},
-          {"invoice", text, kOnALoan, {"invoice", "invoicenumber", "invoiceno"}, kInBooks},
+          {"value_date", date, kInBooks | kInRepricing, {"valuedate"}, kInBooks},
+          {"loan", text, kOnALoan, {"loanid", "loan"}, kInBooks | kInWriteOff},
+          {"invoice",
+           text,
+           kOnALoan,
+           {"invoice", "invoicenumber", "invoiceno"},
+           kInBooks | kInWriteOff},
+          {"loans", text, kInPayback | kInWire, {"loanids", "loans"}, kInBooks},
+          {"invoices", text, kInPayback | kInWire, {"invoices"}, kInBooks},
+          {"new_rate", percent, kInRepricing, {"newrate"}, 0, 25},
           {"interest", money, kInPayback, {"interest"}, kInBooks},
           {"fees", money, kInPayback, {"fees", "fee"}, kInBooks},
           rate("rate", {"rate", "interestrate"}, 25),
@@ -59,21 +71,34 @@ unsigned uses_of_details(const Order& order, std::string_view counterparty,
       return kInTerms;
     case pool::Operation::extend:
       return kInExtension;
+    case pool::Operation::write_off:
+      return kInWriteOff;
+    case pool::Operation::reprice:
+      return kInRepricing;
     default:
       return 0;
   }
 }
 
-Result<Bytes> pack_stated(std::span<const StatedDetail> stated, pool::Operation operation) {
-  if (stated.empty() && operation != pool::Operation::reverse) return {};
+std::vector<std::string> items_in(std::string_view cell) {
+  std::vector<std::string> items = absl::StrSplit(std::string(cell), ';', absl::SkipWhitespace());
+  for (std::string& item : items) absl::StripAsciiWhitespace(&item);
+  return items;
+}
+
+Result<Bytes> pack_stated(std::span<const StatedDetail> stated, const Order& order) {
+  const pool::Operation operation = order.operation;
+  if (stated.empty() && operation != pool::Operation::reverse && !order.is_opening) return {};
   document::Json object = document::Json::object();
   for (const auto& [name, value] : stated) {
     object[name] = name == "tenor" ? document::parse_untrusted(value) : document::Json(value);
+    if (name == "loans") object[name] = items_in(value);
   }
+  if (order.is_opening) object["opening"] = true;
   if (operation == pool::Operation::terms && !object.contains("rate")) {
     return fail("bad_request", "terms need a rate, in a column headed Rate");
   }
-  const bool names_invoice = object.erase("invoice") > 0;
+  const bool names_invoice = object.erase("invoice") + object.erase("invoices") > 0;
   document::Reader in(std::move(object));
   pool::Details details = pool::details_in(in);
   if (names_invoice && !details.loan) details.loan.emplace();

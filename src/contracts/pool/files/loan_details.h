@@ -12,6 +12,9 @@ unsigned uses_of_details(const Order& order, std::string_view counterparty,
                          const std::optional<Members>& members);
 
 // Only a wallet knows the loan of an invoice, or a payback's id. Until then they are Place{}.
-Result<Bytes> pack_stated(std::span<const StatedDetail> stated, pool::Operation operation);
+Result<Bytes> pack_stated(std::span<const StatedDetail> stated, const Order& order);
+
+// The items of a cell that names several loans or invoices, which semicolons part.
+std::vector<std::string> items_in(std::string_view cell);
 
 }  // namespace pledger::sheets

@@ -29,7 +29,7 @@ OwnFile::OwnFile(const Layout& layout)
   for (const char* key : {"payment", "paymentid"}) outcomes_.push_back(column_headed(layout, key));
   if (!column_headed(layout, "principal")) return;
   // These are the parts of a wire.
-  for (const char* key : {"principal", "interest", "fees"}) {
+  for (const char* key : {"principal", "interest", "fees", "surplus"}) {
     outcomes_.push_back(column_headed(layout, key));
   }
 }

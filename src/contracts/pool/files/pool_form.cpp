@@ -7,10 +7,25 @@ namespace {
 
 constexpr Order kDrawAndPay{.operation = pool::Operation::pay, .draws_first = true};
 constexpr Order kWire{.operation = pool::Operation::pay, .is_wire = true};
+constexpr Order sum_from(pool::Cause cause) {
+  return {.operation = pool::Operation::pay, .is_wire = true, .cause = cause};
+}
+constexpr Order kHeldWire{
+    .operation = pool::Operation::pay, .is_wire = true, .holds_surplus = true};
+constexpr Order kOpening{.operation = pool::Operation::accept, .is_opening = true};
+constexpr Order kRepricing{pool::Operation::reprice};
 // Exports have bare words such as "reverse" and "cancel" for rows that are no requests at all.
 constexpr auto kOwnWords = std::to_array<std::pair<Order, std::string_view>>(
     {{kDrawAndPay, "draw-and-pay"},
      {kWire, "pay-wired"},
+     {kHeldWire, "pay-wired-and-hold"},
+     {sum_from(pool::Cause::credit), "apply-credit"},
+     {sum_from(pool::Cause::wired_back), "wire-back-credit"},
+     {sum_from(pool::Cause::waiver), "waive-owed"},
+     {sum_from(pool::Cause::interest_waiver), "waive-interest"},
+     {sum_from(pool::Cause::fee_waiver), "waive-fees"},
+     {kOpening, "open-loan"},
+     {kRepricing, "reprice-loans"},
      {{pool::Operation::terms}, "set-terms"},
      {{pool::Operation::extend}, "extend-loan"},
      {{pool::Operation::write_back}, "undo-write-off"},
@@ -78,8 +93,16 @@ std::vector<Verb> pool_verbs() {
   verbs.push_back({.name = word_for(kDrawAndPay),
                    .other_words = {"draw and pay", "draw & pay"},
                    .is_routine = true});
-  verbs.push_back(
-      {.name = word_for(kWire), .amount_headings = {"wired", "amountwired", "amountreceived"}});
+  for (const Order& wire : {kWire, kHeldWire}) {
+    verbs.push_back(
+        {.name = word_for(wire), .amount_headings = {"wired", "amountwired", "amountreceived"}});
+  }
+  for (const pool::Cause cause : std::span(pool::kCauses).subspan(1))
+    verbs.push_back({word_for(sum_from(cause))});
+  verbs.push_back({word_for(kOpening)});
+  verbs.back().has_series = false;
+  verbs.push_back({word_for(kRepricing)});
+  verbs.back().has_amount = false;
   return verbs;
 }
 

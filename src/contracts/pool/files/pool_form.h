@@ -15,6 +15,9 @@ struct Order {
   pool::Operation operation{};
   bool draws_first = false;  // A draw-and-pay: a draw, and then the payment of what it drew.
   bool is_wire = false;      // A payback whose amount also pays fees and interest.
+  pool::Cause cause{};       // These are as in Details.
+  bool holds_surplus = false;
+  bool is_opening = false;
   bool operator==(const Order&) const = default;
 };
 // For a verb of the pool's form.

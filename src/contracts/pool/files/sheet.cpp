@@ -115,11 +115,11 @@ class RequestMaker {
     if (line.ref && line.verb != nullptr) {
       const Order order = order_of(*line.verb);
       if (order.draws_first) requests.push_back({pool::Operation::draw, *line.ref, line.value});
-      packed = pack_stated(details, order.operation);
+      packed = pack_stated(details, order);
       const std::string ref =
           names_a_payment(order.operation) ? pool::respell_id(*line.ref) : *line.ref;
       requests.push_back({order.operation, ref, line.value, {}, 0, packed.value_or(Bytes())});
-      if (order.is_wire) note_wire(line.number);
+      if (order.is_wire) note_wire(line.number, order);
     }
     const std::string name = line.texts.empty() ? "" : line.texts[kCounterparty];
     std::string problem = claim_reference(line, requests);
@@ -143,12 +143,15 @@ class RequestMaker {
     for (const StatedDetail& one : details) {
       sheet_.details[row].push_back(one);
       note(one.name);
-      if (one.name == "invoice") note("loan");
+      if (one.name.starts_with("invoice")) note("loan");
+      if (one.name == "invoices") note("loans");
+      if (one.name == "loans") note("loan");
     }
   }
-  void note_wire(uint32_t row) {
-    sheet_.wires.insert(row);
+  void note_wire(uint32_t row, const Order& order) {
+    sheet_.wires.emplace(row, order);
     for (const char* name : {"value_date", "fees", "interest", kPrincipalOfWire}) note(name);
+    if (order.holds_surplus) note("surplus");
   }
   void note(const std::string& name) {
     if (std::ranges::count(sheet_.detail_names, name) == 0) sheet_.detail_names.push_back(name);
@@ -212,8 +215,11 @@ Cells cells_of(const Sheet& sheet, uint32_t number) {
   const auto rows = std::ranges::equal_range(sheet.rows, number, {}, &Row::number);
   PLEDGER_CHECK(!rows.empty());
   const pool::LedgerRequest& request = rows.back().request;
-  return {word_for({request.operation, rows.size() > 1, sheet.wires.contains(number)}), request.ref,
-          request.to ? sheet.names.at(*request.to) : "", to_string(request.amount),
+  Order order{request.operation, rows.size() > 1};
+  order.is_opening = pool::unpack_details(request.details).value_or(pool::Details()).is_opening;
+  if (sheet.wires.contains(number)) order = sheet.wires.at(number);
+  return {word_for(order), request.ref, request.to ? sheet.names.at(*request.to) : "",
+          to_string(request.amount),
           sheet.details.contains(number) ? sheet.details.at(number) : std::vector<StatedDetail>()};
 }
 

@@ -74,7 +74,8 @@ struct Sheet : Reading {
   std::map<notes::MemberId, std::string> names;  // The counterparties', as the file has them.
   std::map<uint32_t, std::vector<StatedDetail>> details;  // By row, for those that have any.
   std::vector<std::string> detail_names;                  // Of all rows, bad ones too.
-  std::set<uint32_t> wires;  // The paybacks whose amount is a whole wire, for a wallet to split.
+  std::map<uint32_t, Order>
+      wires;  // The paybacks whose amount is a whole wire, for a wallet to split.
   std::shared_ptr<class Lookalikes> lookalikes;  // For a wallet to compare with its requests.
 };
 

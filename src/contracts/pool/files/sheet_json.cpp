@@ -9,10 +9,12 @@ namespace pledger::sheets {
 namespace {
 
 std::string plural_of(pool::Operation operation) {
-  constexpr std::array<const char*, size_t(last_value(pool::Operation{})) + 1> kPlurals{
-      "draws",   "repayments",        "grants",    "releases",      "payments",    "acceptances",
-      "returns", "returned_releases", "stops",     "resumptions",   "cuts",        "write_offs",
-      "terms",   "extensions",        "reversals", "cancellations", "write_backs", "refunds"};
+  constexpr std::array kPlurals{"draws",       "repayments",  "grants",    "releases",
+                                "payments",    "acceptances", "returns",   "returned_releases",
+                                "stops",       "resumptions", "cuts",      "write_offs",
+                                "terms",       "extensions",  "reversals", "cancellations",
+                                "write_backs", "refunds",     "repricings"};
+  static_assert(kPlurals.size() == size_t(last_value(pool::Operation{})) + 1);
   return kPlurals.at(size_t(operation));
 }
 

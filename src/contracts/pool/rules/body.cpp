@@ -93,6 +93,12 @@ constexpr std::array kBodyFields{
     BodyField{18, kMaxCharge.cents,
               [](const Details& d) { return unless_zero(d.surplus.cents); },
               [](Details& d, uint64_t n) { d.surplus = {int64_t(n)}; }},
+    BodyField{21, Rate::kWhole,
+              [](const Details& d) { return d.new_rate ? Value(d.new_rate->millionths) : Value(); },
+              [](Details& d, uint64_t n) { d.new_rate = {uint32_t(n)}; }},
+    BodyField{22, 1,
+              [](const Details& d) { return unless_zero(d.is_opening ? 1 : 0); },
+              [](Details& d, uint64_t n) { d.is_opening = n == 1; }},
 };
 // clang-format on
 constexpr uint8_t kFirstTagOfFormat4 = 16;

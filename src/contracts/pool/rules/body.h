@@ -13,7 +13,7 @@ namespace pledger::pool {
 
 inline constexpr size_t kMaxBodyBytes = 33;  // With no field that format 3 lacks.
 
-// In the order of the tags. What the ledger never has, such as Details::wired, is left out.
+// What the ledger never has, such as Details::wired, is left out.
 Bytes pack_body(const Details& details);
 
 // Any bytes give details, since any member can send any. A body that is malformed, or has a value

@@ -90,7 +90,8 @@ unsigned Details::fields() const {
          flag(payback.has_value(), has_payback) | flag(interest.cents != 0, has_interest) |
          flag(fees.cents != 0, has_fees) | flag(terms.has_value(), has_terms) |
          flag(wired.cents != 0 || is_by_invoice, has_wired) | flag(is_serviced, has_servicing) |
-         flag(surplus.cents != 0, has_surplus);
+         flag(surplus.cents != 0, has_surplus) | flag(new_rate.has_value(), has_new_rate) |
+         flag(is_opening, has_opening);
 }
 
 Bytes pack(const Details& details) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <vector>
 
 #include "contracts/pool/rules/line_terms.h"
@@ -59,6 +60,8 @@ enum class Cause : uint8_t {
   fee_waiver,
 };
 constexpr Cause last_value(Cause) { return Cause::fee_waiver; }
+inline constexpr std::array kCauses{Cause::wire,   Cause::credit,          Cause::wired_back,
+                                    Cause::waiver, Cause::interest_waiver, Cause::fee_waiver};
 constexpr bool is_waiver(Cause cause) { return cause >= Cause::waiver; }
 constexpr bool spends_the_lines_credit(Cause cause) {
   return cause == Cause::credit || cause == Cause::wired_back;
@@ -92,8 +95,10 @@ struct Details {
   // The bank's wallet sets them. The last one states no parts, and gets all that is left.
   std::vector<Share> shares{};
   Cause cause{};
-  bool holds_surplus = false;  // Of a wire: what its loans do not take is the line's credit.
-  notes::Amount surplus;       // The part of a payback's sum that pays no loan.
+  bool holds_surplus = false;    // Of a wire: what its loans do not take is the line's credit.
+  notes::Amount surplus;         // The part of a payback's sum that pays no loan.
+  std::optional<Rate> new_rate;  // Of a repricing, from its value date on.
+  bool is_opening = false;       // Another system paid the loan out, so nobody wires it.
   bool operator==(const Details&) const = default;
 
   bool names(const Place& id) const {
@@ -110,8 +115,10 @@ struct Details {
     has_fees = 32,
     has_terms = 64,
     has_wired = 128,
-    has_servicing = 256,  // Any field of format 4 but the next.
+    has_servicing = 256,  // Any of a payback's fields of format 4 but the next.
     has_surplus = 512,
+    has_new_rate = 1'024,
+    has_opening = 2'048,
   };
   unsigned fields() const;
   bool needs_format4() const { return fields() >= has_servicing; }

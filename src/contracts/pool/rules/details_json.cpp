@@ -57,7 +57,7 @@ struct CauseNames {
   std::string_view cause;
   const char* sum;
 };
-constexpr std::array<CauseNames, size_t(last_value(Cause{})) + 1> kCauseNames{
+constexpr std::array<CauseNames, kCauses.size()> kCauseNames{
     {{"wire", "wired"},
      {"credit", "from_credit"},
      {"wired_back", "wired_back"},
@@ -138,6 +138,8 @@ document::Json details_json(const Details& details) {
   if (details.fees.cents != 0) view["fees"] = to_string(details.fees);
   if (details.surplus.cents != 0) view["surplus"] = to_string(details.surplus);
   if (details.holds_surplus) view["hold_surplus"] = true;
+  if (details.new_rate) view["new_rate"] = to_string(*details.new_rate);
+  if (details.is_opening) view["opening"] = true;
   if (details.wired.cents != 0) {
     view[name_of_sum(details.cause)] = to_string(details.wired);
   } else if (details.cause != Cause::wire) {
@@ -156,7 +158,9 @@ Details details_in(document::Reader& in) {
                   .terms = in.has("rate") ? std::optional(line_terms_in(in)) : std::nullopt,
                   .cause = optional_in(in, "cause", parse_cause).value_or(Cause::wire),
                   .holds_surplus = in.flag("hold_surplus"),
-                  .surplus = charge_in(in, "surplus")};
+                  .surplus = charge_in(in, "surplus"),
+                  .new_rate = optional_in(in, "new_rate", parse_rate),
+                  .is_opening = in.flag("opening")};
   if (const auto ids = in.optional_texts("loans")) in.value_of("loans", name_loans(*ids, details));
   return details;
 }

@@ -8,10 +8,10 @@
 namespace pledger::pool {
 namespace {
 
-constexpr std::array<std::string_view, 18> kOperationNames{
-    "draw",   "repay",          "grant",   "release", "pay",        "accept",
-    "return", "return-release", "stop",    "resume",  "cut",        "write-off",
-    "terms",  "extend",         "reverse", "cancel",  "write-back", "refund"};
+constexpr std::array<std::string_view, 19> kOperationNames{
+    "draw",           "repay",  "grant",      "release", "pay",       "accept", "return",
+    "return-release", "stop",   "resume",     "cut",     "write-off", "terms",  "extend",
+    "reverse",        "cancel", "write-back", "refund",  "reprice"};
 constexpr std::array<std::string_view, 9> kOutcomeNames{"committed", "no_room",   "no_debt",
                                                         "no_cash",   "frozen",    "suspended",
                                                         "rejected",  "withdrawn", "overtaken"};
@@ -58,7 +58,14 @@ Fields fields_of(Operation operation, bool is_to_bank) {
       return {0, has_value_date | has_loan | has_interest | has_fees | has_servicing | has_surplus,
               "a payback takes only its loans, a value date, interest and fees"};
     case Operation::accept:
-      return {0, has_value_date, "an acceptance takes only a value date"};
+      if (is_to_bank) return {0, has_value_date, "an acceptance takes only a value date"};
+      return {0, has_value_date | has_opening,
+              "an acceptance takes only a value date, and whether it is an opening"};
+    case Operation::write_off:
+      return {0, has_loan, "a write-off takes only its loan"};
+    case Operation::reprice:
+      return {has_new_rate | has_value_date, has_loan,
+              "a repricing takes a new rate and its value date, and at most one loan"};
     case Operation::terms:
       return {has_terms, 0, "terms need a rate, and are about no single loan"};
     case Operation::extend:
@@ -122,10 +129,13 @@ Result<> check_has_loans(ledger::Format format) {
 Result<> check_format_holds(ledger::Format format, const LedgerRequest& request) {
   if (format >= ledger::Format::v4 || !request.is_about_loans()) return {};
   PLEDGER_TRY(check_has_loans(format));
-  if (!unpack_details(request.details).value_or(Details{}).needs_format4()) return {};
+  if (request.operation != Operation::reprice && request.operation != Operation::write_off &&
+      !unpack_details(request.details).value_or(Details{}).needs_format4()) {
+    return {};
+  }
   return fail("old_format",
-              "credits, waivers and paybacks of several named loans need format 4, and the banks "
-              "have not yet passed the act `new-format` on this ledger");
+              "this kind of servicing needs format 4, and the banks have not yet passed the act "
+              "`new-format` on this ledger");
 }
 
 std::string_view to_string(Operation operation) {
@@ -206,6 +216,8 @@ Bytes details_in_body(Operation operation, bool is_to_bank, ByteView body) {
   keep(Details::has_servicing, &Details::cause);
   keep(Details::has_servicing, &Details::holds_surplus);
   keep(Details::has_surplus, &Details::surplus);
+  keep_or_zero(Details::has_new_rate, &Details::new_rate);
+  keep(Details::has_opening, &Details::is_opening);
   if (operation == Operation::pay) {
     kept.passing = all.passing;
     kept.is_asked_again = all.is_asked_again;

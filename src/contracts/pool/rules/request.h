@@ -60,8 +60,9 @@ enum class Operation : uint8_t {
   cancel,      // An acceptance, whose ref it has. It sends the payment back.
   write_back,  // Undoes the write-off whose ref it has.
   refund,      // The borrower gives back a reversed payback's cash. The ref is the payback's Place.
+  reprice,     // From format 4: a new rate for one open loan, or for all of a line's.
 };
-constexpr Operation last_value(Operation) { return Operation::refund; }
+constexpr Operation last_value(Operation) { return Operation::reprice; }
 // Format 4 has room for kinds of message that a later release may define. Any member may send one
 // about a counterparty. It moves nothing, has no Place, and this release passes over it.
 inline constexpr Operation kFirstNotice{32};
@@ -80,10 +81,11 @@ constexpr bool has_counterparty(Operation operation) {
 constexpr bool has_amount(Operation operation) {
   using enum Operation;
   return operation != accept && operation != stop && operation != resume && operation != terms &&
-         operation != extend;
+         operation != extend && operation != reprice;
 }
 constexpr bool is_correction(Operation operation) {
-  return operation >= Operation::extend && operation <= Operation::write_back;
+  return (operation >= Operation::extend && operation <= Operation::write_back) ||
+         operation == Operation::reprice;
 }
 constexpr bool is_answer(Operation operation) {
   return operation >= Operation::accept && operation <= Operation::return_release;

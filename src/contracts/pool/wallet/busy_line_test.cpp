@@ -94,13 +94,16 @@ TEST_F(BusyLine, PaybacksDoNotWaitForEachOthersCommits) {
     told.push_back(bank.enter(send(Operation::pay, next_ref(), 1, kMill)));
   EXPECT_GT(transactions_until_settled(), 0U);
   // One transaction for each commit would carry ten a second, and keep the last for six seconds.
-  for (const SharedTold& one : told) EXPECT_LT(one->wait, 3s);
+  for (const SharedTold& one : told) {
+    EXPECT_EQ(one->outcome(), Outcome::committed);
+    EXPECT_LT(one->wait, 3s);
+  }
   expect_both_sides_to_agree();
 }
 
 TEST_F(BusyLine, ALightWalletGetsAttachmentsOnceItsLineIsBusy) {
   borrow(40);
-  EXPECT_GE(accept_all(), 2U);
+  EXPECT_EQ(accept_all(), 1U);
   EXPECT_GE(pay_back(40), 7U);
   borrow(120);
   EXPECT_LE(accept_all(), 3U);

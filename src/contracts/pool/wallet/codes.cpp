@@ -52,8 +52,8 @@ wallet::Vocabulary make_vocabulary() {
              "The payment is over the line, or the line is stopped.");
   refusal_of(Operation::cut, Outcome::no_room,
              "The amount is more than is left of the line's limit.");
-  refusal_of(Operation::extend, Outcome::no_debt,
-             "The payment is no loan, since it was not accepted.");
+  for (const Operation operation : {Operation::extend, Operation::reprice})
+    refusal_of(operation, Outcome::no_debt, "The payment is no loan, since it was not accepted.");
   refusal_of(Operation::pay, Outcome::no_debt,
              "A loan that it names must have been accepted, and an invoice must not be settled. "
              "A payback cannot exceed what is owed on the loans that were out on its day, less the "

@@ -21,25 +21,32 @@ struct LineId {
   auto operator<=>(const LineId&) const = default;
 };
 
-// What a bank holds of a borrower's wires, beyond what they paid on loans. Release 0.6 saved lines
-// in the middle of other rows. So this is encoded only if there is any, behind a byte with which
-// the next field never starts.
-struct HeldCredit {
-  Amount amount;
-  bool operator==(const HeldCredit&) const = default;
+// Release 0.6 saved lines in the middle of other rows. So a later field is encoded only if it has a
+// value, behind a mark with which the next field never starts.
+template <uint8_t kMark, class T>
+struct IfAny {
+  T value{};
+  bool operator==(const IfAny&) const = default;
 };
-inline constexpr uint8_t kCreditFollows = 0xFF;
-void encode_custom(auto& sink, const HeldCredit& credit) {
-  if (credit.amount == Amount{}) return;
-  encode_to(sink, kCreditFollows);
-  encode_to(sink, credit.amount);
+template <uint8_t kMark, class T>
+void encode_custom(auto& sink, const IfAny<kMark, T>& field) {
+  if (field.value == T{}) return;
+  encode_to(sink, kMark);
+  encode_to(sink, field.value);
 }
-inline bool read_custom(Decoder& in, HeldCredit& credit) {
-  credit = {};
-  if (in.rest().empty() || in.rest()[0] != kCreditFollows) return true;
+template <uint8_t kMark, class T>
+bool read_custom(Decoder& in, IfAny<kMark, T>& field) {
+  field = {};
+  if (in.rest().empty() || in.rest()[0] != kMark) return true;
   uint8_t mark = 0;
-  return in.read(mark) && in.read(credit.amount) && credit.amount != Amount{};
+  return in.read(mark) && in.read(field.value) && field.value != T{};
 }
+
+struct NamedWriteOff {
+  Place loan;
+  Amount amount;  // That has not been recovered.
+  bool operator==(const NamedWriteOff&) const = default;
+};
 
 // Since format 2, nothing lowers `limit` below `paid_out + awaiting`, and only a correction raises
 // that sum above it.
@@ -55,20 +62,23 @@ struct CreditLine {
   bool is_stopped = false;
   Place cut_since;   // Names the release that is due, so that no copy of a wallet makes it twice.
   Amount reversing;  // The cash of reversed paybacks that the borrower has yet to give back.
-  HeldCredit credit;
+  IfAny<0xFF, Amount> credit;  // What the bank holds of wires, beyond what they paid on loans.
+  IfAny<0xFE, std::vector<NamedWriteOff>> named_write_offs;  // They are a part of `written_off`.
   std::optional<LineTerms> terms;
   bool operator==(const CreditLine&) const = default;
 
-  // What comes in beyond the exposure recovers a write-off.
-  void pay_back(Amount amount) {
-    paid_out -= amount;
-    written_off = std::min(written_off, std::max(Amount{}, paid_out));
-  }
+  // What comes in beyond the exposure recovers a write-off. So does a share of a loan that one
+  // names.
+  void pay_back(Amount amount, std::span<const Share> shares = {});
   // The bounds stop no honest bank.
   void add_credit(Amount change) {
-    credit = {std::clamp(credit.amount + change, -notes::kMaxAmount, notes::kMaxAmount)};
+    credit = {std::clamp(credit.value + change, -notes::kMaxAmount, notes::kMaxAmount)};
   }
-  void write_off(Amount amount) { written_off += std::min(amount, exposure()); }
+  // A second one that names the same loan does nothing.
+  void write_off(Amount amount, std::optional<Place> loan = {});
+  bool has_written_off(const Place& loan) const {
+    return std::ranges::count(named_write_offs.value, loan, &NamedWriteOff::loan) > 0;
+  }
 
   // The largest payment that would be within the line.
   Amount available() const {

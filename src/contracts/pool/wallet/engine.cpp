@@ -182,14 +182,13 @@ Result<> Engine::forget_feed() {
 Amount Engine::stake(const wallet::Request& request) const {
   const Operation operation = from_wallet(request.operation);
   // Terms hold for limits that are yet to be granted, so like a correction they are above any sum.
-  if (is_correction(operation) || operation == Operation::terms)
+  // So is whatever changes a loan with no wire.
+  const Details details = unpack_details(request.details).value_or(Details{});
+  if (is_correction(operation) || operation == Operation::terms || details.cause != Cause::wire ||
+      details.is_opening || (operation == Operation::write_off && details.loan)) {
     return notes::kMaxAmount + Amount{1};
-  if (operation == Operation::pay) {
-    // So is a payback for which no wire has come.
-    const Cause cause = unpack_details(request.details).value_or(Details{}).cause;
-    return cause == Cause::wire ? whole_sum_of(from_wallet(request))
-                                : notes::kMaxAmount + Amount{1};
   }
+  if (operation == Operation::pay) return whole_sum_of(from_wallet(request));
   if (!is_switch(operation) || !request.to) return request.amount;
   const CreditLine line = book().lent_to(*request.to);
   return std::max(line.limit, line.paid_out);

@@ -200,13 +200,16 @@ void LineBook::apply(const Dealing& dealing) {
       cut(dealing);
       return post_as(Posting::cut);
     case Operation::write_off:
-      change(id, [&](CreditLine& line) { line.write_off(dealing.amount); });
+      change(id,
+             [&](CreditLine& line) { line.write_off(dealing.amount, dealing.unpacked().loan); });
       return post_as(Posting::write_off);
     case Operation::terms:
       change(id, [&](CreditLine& line) { line.terms = dealing.unpacked().terms; });
       return post_as(Posting::terms);
     case Operation::extend:
       return post_as(Posting::extension);
+    case Operation::reprice:
+      return post_as(Posting::repricing);
     case Operation::reverse:
       return reverse(dealing);
     case Operation::cancel:
@@ -324,7 +327,10 @@ void LineBook::pay_out(const Dealing& dealing, const Payment& payment) {
   const std::optional<Date> value_date = dealing.unpacked().value_date;
   change(payment.line, [&](CreditLine& line) { line.paid_out += payment.amount; });
   post(dealing, Posting::payout, payment,
-       pack({.due = asked.due, .value_date = value_date, .terms = asked.terms}));
+       pack({.due = asked.due,
+             .value_date = value_date,
+             .terms = asked.terms,
+             .is_opening = dealing.unpacked().is_opening}));
   if (!dealing.occasion.is_bank(borrower)) return;
   pay_back(dealing, {borrower, lender},
            {.ref = payment.ref,
@@ -336,7 +342,7 @@ void LineBook::pay_out(const Dealing& dealing, const Payment& payment) {
 void LineBook::pay_back(const Dealing& dealing, const LineId& id, Posting payback) {
   payback.kind = Posting::payback;
   change(id, [&](CreditLine& line) {
-    line.pay_back(payback.amount);
+    line.pay_back(payback.amount, unpack_details(payback.details).value().shares);
     line.add_credit(payback.change_of_credit());
   });
   post(dealing, id, std::move(payback));

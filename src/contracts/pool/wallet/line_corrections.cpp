@@ -74,7 +74,11 @@ void LineBook::post_correction(const Dealing& dealing, const LineId& id, Posting
   correction.amount = dealing.amount;
   post(dealing, id, std::move(correction));
   Posting& posted = posted_.back();
-  posted.after.written_off = postings_.written_off_after(posted);
+  const CreditLine before = std::exchange(posted.after, postings_.with_write_offs_after(posted));
+  for (const NamedWriteOff& named : before.named_write_offs.value) {
+    if (posted.kind == Posting::write_back && !posted.after.has_written_off(named.loan))
+      posted.id = named.loan;
+  }
   change(id, [&](CreditLine& line) { line = posted.after; });
   postings_.put(posted);
 }

@@ -73,7 +73,7 @@ Amount value_in(const LineBook& book, judging::Counter counter) {
     case Counter::exposure:
       return line.paid_out - line.written_off;
     case Counter::credit:
-      return line.credit.amount;
+      return line.credit.value;
     default:
       PLEDGER_CHECK(counter.kind >= Counter::unstopped && counter.kind <= Counter::unmended);
       return {1};

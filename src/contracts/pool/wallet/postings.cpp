@@ -45,16 +45,17 @@ Amount Posting::change_of_loans() const {
 }
 
 std::string_view to_string(Posting::Kind kind) {
-  constexpr std::array<std::string_view, Posting::refund + 1> kNames{
-      "grant",    "release",      "payment",    "payout",    "return", "payback",
-      "stop",     "resume",       "cut",        "write-off", "terms",  "extension",
-      "reversal", "cancellation", "write-back", "refund"};
+  constexpr std::array<std::string_view, Posting::repricing + 1> kNames{
+      "grant",    "release",      "payment",    "payout",    "return",   "payback",
+      "stop",     "resume",       "cut",        "write-off", "terms",    "extension",
+      "reversal", "cancellation", "write-back", "refund",    "repricing"};
   return kNames.at(kind);
 }
 
 std::string_view name_of_entry(const Posting& posting) {
-  if (posting.kind != Posting::payback) return to_string(posting.kind);
-  const Cause cause = unpack_details(posting.details).value().cause;
+  const Details details = unpack_details(posting.details).value();
+  if (details.is_opening) return "opening";
+  const Cause cause = posting.kind == Posting::payback ? details.cause : Cause::wire;
   if (is_waiver(cause)) return "waiver";
   if (cause == Cause::wire) return to_string(posting.kind);
   return cause == Cause::credit ? "credit applied" : "credit wired back";
@@ -105,12 +106,13 @@ Result<std::vector<Account>> Postings::with_write_offs() const {
 
 // A payback may have recovered a write-off, so a correction of either changes what came after it.
 // This goes back to the earliest mistake that matters, and then forward without the mistakes.
-Amount Postings::written_off_after(const Posting& last) const {
+CreditLine Postings::with_write_offs_after(const Posting& last) const {
   const std::optional<ledger::Position> first = first_write_off(*store_, last.account);
-  if (!first) return {};
+  if (!first) return last.after;
   struct Effect {
     Amount written_off;
     Amount paid_out;
+    Details details;
   };
   std::vector<Effect> newest_first;
   std::set<Place> undone;
@@ -120,16 +122,20 @@ Amount Postings::written_off_after(const Posting& last) const {
     if (posting.step != last.step && written_back.empty() &&
         (undone.empty() || posting.step.position < undone.begin()->position)) {
       line.written_off = posting.after.written_off;
+      line.named_write_offs = posting.after.named_write_offs;
       return false;
     }
+    const Details details = unpack_details(posting.details).value();
     if (posting.is_correction()) {
       undone.insert(posting.id.value());
     } else if (posting.kind == Posting::write_back) {
       written_back.insert(posting.ref);
     } else if (posting.kind == Posting::write_off) {
-      if (written_back.erase(posting.ref) == 0) newest_first.push_back({posting.amount, {}});
+      const bool has_lost_its_loan = posting.id && undone.contains(*posting.id);
+      if (written_back.erase(posting.ref) == 0 && !has_lost_its_loan)
+        newest_first.push_back({posting.amount, {}, details});
     } else if (!posting.id || !undone.contains(*posting.id)) {
-      newest_first.push_back({{}, posting.change_of_paid_out()});
+      newest_first.push_back({{}, posting.change_of_paid_out(), details});
       line.paid_out -= posting.change_of_paid_out();
     }
     return true;
@@ -142,10 +148,13 @@ Amount Postings::written_off_after(const Posting& last) const {
     rest.pass(key(last.account, page->back().step));
   }
   for (const Effect& effect : newest_first | std::views::reverse) {
-    line.write_off(effect.written_off);
-    line.pay_back(-effect.paid_out);
+    line.write_off(effect.written_off, effect.details.loan);
+    line.pay_back(-effect.paid_out, effect.details.shares);
   }
-  return line.written_off;
+  CreditLine after = last.after;
+  after.written_off = line.written_off;
+  after.named_write_offs = line.named_write_offs;
+  return after;
 }
 
 }  // namespace pledger::pool

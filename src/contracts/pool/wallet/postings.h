@@ -42,8 +42,9 @@ struct Posting {
     cancellation,
     write_back,
     refund,
+    repricing,
   };
-  friend constexpr Kind last_value(Kind) { return refund; }
+  friend constexpr Kind last_value(Kind) { return repricing; }
 
   Account account;
   Place step;  // Unlike an id, its index also counts what the other side is not told.
@@ -56,7 +57,7 @@ struct Posting {
   std::optional<Place> id;
   Bytes details;
   CreditLine after;
-  std::vector<Place> loans;  // Those that a payback now counts for. The loan book fills it in.
+  std::vector<Place> loans;  // That a payback or a repricing counts for. The loan book fills it in.
   bool goes_by_value_dates = false;  // See `books_by_value_dates`.
 
   Amount change_of_paid_out() const;
@@ -68,7 +69,7 @@ struct Posting {
 };
 inline bool read_custom(Decoder& in, Posting& row) { return read_as_far_as_stored(in, row); }
 std::string_view to_string(Posting::Kind kind);
-// That of its kind, unless it is a payback for which no wire came.
+// That of its kind, unless it is a payout or a payback with no wire.
 std::string_view name_of_entry(const Posting& posting);
 // What a payback has added to the credit of its line, which its reversal takes back.
 inline Amount surplus_held_by(const Posting& payback) {
@@ -92,9 +93,9 @@ class Postings {
 
   // The lines on which anything has ever been written off.
   Result<std::vector<Account>> with_write_offs() const;
-  // What is written off once this correction is made. After a read that fails the store saves
-  // nothing more, so this need not report one.
-  Amount written_off_after(const Posting& last) const;
+  // The line with what is written off once this correction is made. After a read that fails the
+  // store saves nothing more, so this need not report one.
+  CreditLine with_write_offs_after(const Posting& last) const;
 
  private:
   wallet::Store* store_;

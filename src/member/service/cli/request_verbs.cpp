@@ -20,10 +20,11 @@ bool is_for_hub(const json& request) {
   return request.value(json::json_pointer("/wire/by"), "") == "hub";
 }
 
-// Whoever sees an acceptance succeed wires the money.
+// Whoever sees an acceptance succeed wires the money, unless it opens a loan of another system.
 bool is_not_callers_to_wire(const json& request) {
   return request["operation"] == "accept" && request["status"] == "committed" &&
-         request.value(json::json_pointer("/wire/by"), "") != "you" && !is_for_hub(request);
+         request.value(json::json_pointer("/wire/by"), "") != "you" && !is_for_hub(request) &&
+         !request.contains(json::json_pointer("/details/opening"));
 }
 
 // Every verb for requests ends here, with the code of the first that is no success.

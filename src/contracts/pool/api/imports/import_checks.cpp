@@ -5,6 +5,7 @@
 #include "contracts/pool/api/hub_share.h"
 #include "contracts/pool/api/imports/import_lookalikes.h"
 #include "contracts/pool/api/loan_requests.h"
+#include "contracts/pool/files/loan_details.h"
 #include "contracts/pool/rules/details_json.h"
 #include "contracts/pool/wallet/line_rules.h"
 #include "service/api/orders.h"
@@ -134,10 +135,14 @@ class Checks {
       stated.erase("loan");
       for (const auto& [name, value] : sheet_.details.at(row.number)) {
         if (name == "loan" || name == "invoice") stated[name] = value;
+        if (name == "invoices") stated[name] = sheets::items_in(value);
       }
     }
     wallet::Request request = to_wallet(row.request);
-    if (sheet_.wires.contains(row.number)) stated["wired"] = to_string(request.amount);
+    if (const auto wire = sheet_.wires.find(row.number); wire != sheet_.wires.end()) {
+      stated[name_of_sum(wire->second.cause)] = to_string(request.amount);
+      if (wire->second.holds_surplus) stated["hold_surplus"] = true;
+    }
     Input in(std::move(stated));
     PLEDGER_TRY(complete_about_loans(context_, in, {}, coming_, request));
     // A call may omit a correction's amount, but a row always states it, even if it is 0.00.

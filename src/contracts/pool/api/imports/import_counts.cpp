@@ -222,7 +222,8 @@ bool ImportCounts::recount(File& file, uint32_t index, const WholeRow& row) {
     by_ref_.insert(key);
     return false;
   }
-  if (operation != pool::Operation::accept) return now.kind == plain;
+  if (operation != pool::Operation::accept || is_opening(row.state->request))
+    return now.kind == plain;
   const std::string& id = row.state->request.ref;
   if (const auto book = engine().lending().loans(); book && file.accepted.empty())
     file.closings_seen = (*book)->closings().count();

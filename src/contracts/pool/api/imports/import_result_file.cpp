@@ -1,8 +1,10 @@
 #include "contracts/pool/api/imports/import_result_file.h"
 
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 
 #include "contracts/pool/files/sheet.h"
+#include "contracts/pool/rules/details_json.h"
 
 namespace pledger::service {
 namespace {
@@ -29,10 +31,20 @@ std::vector<ResultColumn> result_columns(std::span<const std::string> detail_nam
 }
 
 // As the file had it, so that the result can be uploaded again even if a wire left no principal.
-void show_as_wire(json& row) {
+sheets::Order show_as_entered(pool::Operation operation, json& row) {
+  sheets::Order order{operation};
+  if (!row.contains("details")) return order;
   json& details = row["details"];
-  if (row["status"] == "committed") details[sheets::kPrincipalOfWire] = row["amount"];
-  row["amount"] = details["wired"];
+  order.is_opening = details.contains("opening");
+  if (details.contains("loans"))
+    details["loans"] = absl::StrJoin(details["loans"].get<std::vector<std::string>>(), "; ");
+  for (const pool::Cause cause : pool::kCauses) {
+    if (!details.contains(name_of_sum(cause))) continue;
+    if (row["status"] == "committed") details[sheets::kPrincipalOfWire] = row["amount"];
+    row["amount"] = details[name_of_sum(cause)];
+    order = {operation, false, /*is_wire=*/true, cause, details.contains("hold_surplus")};
+  }
+  return order;
 }
 
 std::string name_for(std::string_view upload_name, bool is_workbook) {
@@ -65,11 +77,8 @@ ResultFile::ResultFile(const Call::Ptr& call, std::string_view upload_name, bool
 
 void ResultFile::add(json row) {
   const auto operation = pool::parse_operation(row["operation"].get_ref<std::string&>());
-  if (operation && row["status"] != "left_out") {
-    const bool is_wire = row.contains(json::json_pointer("/details/wired"));
-    if (is_wire) show_as_wire(row);
-    row["operation"] = sheets::word_for({.operation = *operation, .is_wire = is_wire});
-  }
+  if (operation && row["status"] != "left_out")
+    row["operation"] = sheets::word_for(show_as_entered(*operation, row));
   if (auto* csv = std::get_if<CsvReply>(&writer_)) return csv->add(row);
   std::vector<sheets::Cell> cells;
   cells.reserve(columns_.size());

@@ -84,7 +84,8 @@ Result<> show_import(Context& context, const Call::Ptr& call) {
 // Whoever accepts a payment wires the money, so such a row is no success for any other caller.
 std::optional<Wiring> why_not_to_wire(const Context& context, const Call& call,
                                       const WholeRow& row) {
-  if (row.row.request.operation != pool::Operation::accept || row.ending() != Ending::committed) {
+  if (row.row.request.operation != pool::Operation::accept || row.ending() != Ending::committed ||
+      is_opening(row.state->request)) {
     return std::nullopt;
   }
   Wiring wiring = wiring_of(context, call, *row.state);

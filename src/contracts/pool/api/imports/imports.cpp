@@ -201,10 +201,11 @@ Result<std::vector<wallet::Request>> Imports::unentered_like(const wallet::Reque
 Result<> Imports::check_awaits_no_row(const wallet::Request& request) const {
   using enum pool::Operation;
   const pool::Operation operation = pool::from_wallet(request.operation);
-  if ((operation != resume && operation != extend) || !request.to) return {};
+  if ((operation != resume && operation != extend && operation != reprice) || !request.to)
+    return {};
   for (const auto& [id, file] : entering_) {
     const auto& switches = file.index.last_switches;
-    const auto last = switches.find({operation == resume ? stop : extend, *request.to});
+    const auto last = switches.find({operation == resume ? stop : operation, *request.to});
     if (last == switches.end() || last->second < file.entered) continue;
     return fail("busy",
                 "an earlier file that changes this line is still being entered: try again in a "

@@ -377,6 +377,7 @@ void apply_rule(Transcript& books, const LedgerRequest& request, PayKind kind) {
     case Operation::terms:
       return books.keep_order_on({terms, other});
     case Operation::extend:
+    case Operation::reprice:
       need_named_loan(books, unpack_details(request.details).value());
       books.move({steady, other}, -1);
       return books.keep_order_on({terms, other});
@@ -385,6 +386,7 @@ void apply_rule(Transcript& books, const LedgerRequest& request, PayKind kind) {
     case Operation::write_off:
       books.confirm();
       books.need({unmended, other}, 1, std::nullopt);
+      need_named_loan(books, unpack_details(request.details).value());
       return books.take({exposure, other}, amount, Outcome::no_debt);
     case Operation::reverse:
       return reverse_payback(books, amount, unpack_details(request.details).value().surplus.cents,
@@ -416,7 +418,8 @@ bool can_be_forestalled(const LedgerRequest& request, PayKind kind, Values value
 bool books_loans(const LedgerRequest& request, Values values) {
   using enum Operation;
   if (request.operation == pay) return values({is_bank, request.to.value()}) == 0;
-  return std::ranges::count(std::array{accept, extend, reverse, cancel}, request.operation) > 0;
+  return std::ranges::count(std::array{accept, extend, reprice, reverse, cancel},
+                            request.operation) > 0;
 }
 
 bool only_opens_a_loan(const LedgerRequest& request, Values values) {
@@ -425,7 +428,7 @@ bool only_opens_a_loan(const LedgerRequest& request, Values values) {
 
 std::optional<MemberId> line_switched_by(const LedgerRequest& request) {
   using enum Operation;
-  constexpr std::array kSwitches{stop, resume, terms, extend};
+  constexpr std::array kSwitches{stop, resume, terms, extend, reprice};
   return std::ranges::count(kSwitches, request.operation) > 0 ? request.to : std::nullopt;
 }
 
@@ -438,6 +441,7 @@ Precedence precedence_of(const LedgerRequest& later, const LedgerRequest& earlie
     return Precedence::withdraws_it;
   const bool waits =
       both == std::pair(resume, stop) || both == std::pair(accept, stop) ||
+      both == std::pair(reprice, reprice) ||
       (both == std::pair(extend, extend) &&
        unpack_details(later.details).value().loan == unpack_details(earlier.details).value().loan);
   return waits ? Precedence::waits : Precedence::either_order;

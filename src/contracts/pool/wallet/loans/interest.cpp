@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <utility>
+
 namespace pledger::pool {
 namespace {
 
@@ -14,11 +17,19 @@ std::string to_string(Charge charge) {
   return fmt::format("{}{}.{:02}", charge.cents < 0 ? "-" : "", size / 100, int(size % 100));
 }
 
+Rate Accrual::rate_on(Date day) const {
+  const auto next = std::ranges::upper_bound(changes_, day, {}, &RateChange::from);
+  return next == changes_.begin() ? terms_.rate : std::prev(next)->rate;
+}
+
 void Accrual::add(Amount principal, Date first, Date end) {
-  const int64_t days = std::max(0, end - first);
-  const int64_t late_days = due_ ? std::max(0, end - std::max(first, *due_)) : 0;
-  sum_ += absl::int128(principal.cents) *
-          (days * terms_.rate.millionths + late_days * terms_.late_margin.millionths);
+  const auto days_from = [&](Date day) { return int64_t{std::max(0, end - std::max(first, day))}; };
+  int64_t rate = terms_.rate.millionths;
+  int64_t rate_days = days_from(first) * rate;
+  for (const auto& [from, next] : changes_)
+    rate_days += days_from(from) * (next.millionths - std::exchange(rate, next.millionths));
+  if (due_) rate_days += days_from(*due_) * terms_.late_margin.millionths;
+  sum_ += absl::int128(principal.cents) * rate_days;
 }
 
 Charge Accrual::total() const {

@@ -29,9 +29,20 @@ inline Amount take_from(Amount& left, Charge owed) {
   return taken;
 }
 
+// The rate holds from that day until the next change.
+struct RateChange {
+  Date from;
+  Rate rate;
+  bool operator==(const RateChange&) const = default;
+};
+
 class Accrual {
  public:
-  Accrual(const LineTerms& terms, std::optional<Date> due) : terms_(terms), due_(due) {}
+  // The changes are in the order of their days.
+  Accrual(const LineTerms& terms, std::optional<Date> due, std::vector<RateChange> changes = {})
+      : terms_(terms), due_(due), changes_(std::move(changes)) {}
+
+  Rate rate_on(Date day) const;
 
   // This much was outstanding from the first day on, and no longer on the day `end`.
   void add(Amount principal, Date first, Date end);
@@ -41,6 +52,7 @@ class Accrual {
  private:
   LineTerms terms_;
   std::optional<Date> due_;
+  std::vector<RateChange> changes_;
   absl::int128 sum_ = 0;  // Of cents times millionths, for each day.
 };
 

@@ -179,7 +179,9 @@ void Lending::expect(const LedgerRequest& request, LoanBook::Draft& draft) const
     loans_.expect(as_next_payback(request, now_ms()), draft);
   } else if (const Payment* payment = payment_of(request)) {
     Details details = unpack_details(payment->details).value();
-    details.value_date = unpack_details(request.details).value().value_date;
+    const Details accepted = unpack_details(request.details).value();
+    details.value_date = accepted.value_date;
+    details.is_opening = accepted.is_opening;
     loans_.expect({.account = {true, payment->line.borrower},
                    .step = {UINT64_MAX - 1},
                    .unix_time_ms = now_ms(),
@@ -246,7 +248,7 @@ std::string Lending::advice_on(const LedgerRequest& payback, Amount under_way) c
   const Posting posting = as_next_payback(payback, now_ms());
   if (!loans_of(posting.account) || spends_a_credit(payback)) return "";
   const Details stated = unpack_details(payback.details).value();
-  const Amount credit = lines_.lent_to(*payback.to).credit.amount;
+  const Amount credit = lines_.lent_to(*payback.to).credit.value;
   if (spends_the_lines_credit(stated.cause) &&
       (whole_sum_of(payback) > credit || stated.cause == Cause::wired_back)) {
     return fmt::format(" Nor can it take more than the line's credit, which is now {}.",

@@ -9,8 +9,8 @@ Charge fee_credit_of(const LoanStanding& loan, const LineTerms& terms) {
   return terms.fee != Rate{} ? loan.fee_paid.less(loan.fee) : Charge{};
 }
 
-Charge credit_of(const LoanStanding& loan, const LineTerms& terms) {
-  const bool has_interest = terms.rate != Rate{} || terms.late_margin != Rate{};
+Charge credit_of(const LoanStanding& loan, const LineTerms& terms, bool is_repriced) {
+  const bool has_interest = terms.rate != Rate{} || terms.late_margin != Rate{} || is_repriced;
   return (has_interest ? loan.interest_paid.less(loan.interest) : Charge{}) +
          fee_credit_of(loan, terms);
 }
@@ -19,6 +19,7 @@ Charge credit_of(const LoanStanding& loan, const LineTerms& terms) {
 struct Repaid {
   Accrual accrual;  // On their principal, for as long as that was out.
   Date last_day;
+  bool is_repriced = false;
   Amount set_off{};  // Between banks. It is no part of the loan.
   Amount principal{};
   Charge interest{};
@@ -37,7 +38,14 @@ void for_all_paid(const Loan& loan, auto visit) {
 }
 
 Repaid repaid_on(const Loan& loan, const Viewpoint& viewpoint, std::optional<Date> due) {
-  Repaid sum{Accrual(loan.terms.value_or(LineTerms{}), due), loan.value_date};
+  std::vector<RateChange> rates;
+  for (const auto& [step, change, booked_ms] : loan.repricings) {
+    if (!viewpoint.knows(booked_ms) || step >= viewpoint.extended_before) continue;
+    while (!rates.empty() && rates.back().from >= change.from) rates.pop_back();
+    rates.push_back(change);
+  }
+  Repaid sum{Accrual(loan.terms.value_or(LineTerms{}), due, rates), loan.value_date,
+             !rates.empty()};
   const Date accrued_to = viewpoint.accrued_to(loan.offset());
   const auto add = [&](Date value_date, const Parts& paid) {
     sum.principal += paid.principal;
@@ -134,6 +142,7 @@ std::optional<LoanStanding> standing_of(const Loan& loan, const Viewpoint& viewp
       now.due = extension.due;
   }
   if (viewpoint.knows(loan.cancelled_ms)) {
+    now.rate = loan.terms.value_or(LineTerms{}).rate;
     now.principal = loan.amount;
     now.status = LoanStatus::cancelled;
     return now;
@@ -147,16 +156,23 @@ std::optional<LoanStanding> standing_of(const Loan& loan, const Viewpoint& viewp
   now.repaid = repaid.principal;
   now.interest_paid = repaid.interest;
   now.fee_paid = repaid.fees;
+  now.rate = accrual.rate_on(now.day);
   now.principal_waived = repaid.principal_waived;
-  now.interest_waived = repaid.interest_waived;
-  now.fee_waived = repaid.fees_waived;
+  // If a charge has fallen below its waiver, a credit may have moved the rest to the principal.
+  const auto left_of = [&now](Charge waived, Charge paid) {
+    const Charge moved = waived.less(paid.less({}));
+    now.principal_waived += moved.up_to(now.repaid);
+    return waived - moved;
+  };
+  now.interest_waived = left_of(repaid.interest_waived, repaid.interest);
+  now.fee_waived = left_of(repaid.fees_waived, repaid.fees);
   if (now.principal == Amount{}) return std::nullopt;
   now.outstanding = now.principal - now.repaid;
   now.fee = fee_on(now.principal, terms);
   const auto accrue = [&](Date first, Date end) {
     accrual.add(now.outstanding, first, end);
     now.interest = accrual.total();
-    now.credit = credit_of(now, terms);
+    now.credit = credit_of(now, terms, repaid.is_repriced);
   };
   accrue(loan.value_date, std::min(last_paid, accrued_to));
   if (now.owed() != Charge{}) accrue(last_paid, accrued_to);  // What a credit has settled stays so.

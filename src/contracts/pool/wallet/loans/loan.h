@@ -42,6 +42,14 @@ struct Extension {
   bool operator==(const Extension&) const = default;
 };
 
+// It overrides each earlier one from its own day on.
+struct Repricing {
+  Place step;
+  RateChange change;
+  uint64_t booked_ms = 0;
+  bool operator==(const Repricing&) const = default;
+};
+
 // From that time until the next, so much of a loan's principal is written off.
 struct WrittenOff {
   Amount amount;
@@ -68,9 +76,11 @@ struct Loan {
   bool goes_by_its_value_date = false;  // See `books_by_value_dates`.
   std::vector<WrittenOff> write_offs;   // Only the bank knows them.
   // For instalments that are not in this row: see filed_instalments.h.
-  std::optional<Place> last_filed;  // The latest step among them.
-  std::vector<DaySum> filed_sums;   // Of those that stand.
-  std::vector<Place> waivers;       // The steps of the instalments that nobody paid.
+  std::optional<Place> last_filed;    // The latest step among them.
+  std::vector<DaySum> filed_sums;     // Of those that stand.
+  std::vector<Place> waivers;         // The steps of the instalments that nobody paid.
+  std::vector<Repricing> repricings;  // In the order of their steps.
+  bool is_opened = false;             // Another system paid it out.
   bool operator==(const Loan&) const = default;
 
   UtcOffset offset() const { return terms ? terms->offset : UtcOffset{}; }
@@ -91,7 +101,7 @@ struct Viewpoint {
   uint64_t known_until_ms = UINT64_MAX;  // Only what was booked before this counts.
   uint64_t unix_time_ms = 0;             // It gives the day, in each loan's own calendar.
   std::optional<Date> on;                // Another day. What has a later value date is left out.
-  Place extended_before{UINT64_MAX};     // An extension counts only if its step is before this.
+  Place extended_before{UINT64_MAX};     // Only earlier extensions and repricings count.
   bool is_an_end = false;
 
   // The end of a day or of any period, as every report has it. All that was booked before that time
@@ -132,6 +142,7 @@ struct LoanStanding {
   Amount principal_waived;
   Charge interest_waived;
   Charge fee_waived;
+  Rate rate;  // On that day.
   bool operator==(const LoanStanding&) const = default;
 
   // What paybacks can still be booked on it, since each of their parts goes by itself.

@@ -38,7 +38,9 @@ Loan loan_of(const Posting& payout) {
             .first_due = details.due,
             .terms = details.terms,
             .booked_ms = payout.unix_time_ms,
-            .goes_by_its_value_date = payout.goes_by_value_dates};
+            .goes_by_its_value_date = payout.goes_by_value_dates,
+            .is_opened = details.is_opening};
+  if (loan.is_opened && loan.terms) loan.terms->fee = {};  // The other system has charged it.
   loan.value_date = value_date_of(payout, loan.offset());
   return loan;
 }
@@ -133,6 +135,8 @@ void LoanBook::book(Posting posting, Amount paid_out_before, uint64_t now_ms, bo
   } else if (posting.kind == Posting::extension) {
     revise(posting.account, posting.id.value(), at, step_after(at.step),
            [&](Loan& loan) { add_extension(loan, posting); });
+  } else if (posting.kind == Posting::repricing) {
+    reprice(std::move(posting), now_ms);
   } else if (posting.kind == Posting::payback) {
     Draft draft;
     const std::optional<CreditKind> credit = credit_spent_by(posting);
@@ -148,6 +152,32 @@ void LoanBook::book(Posting posting, Amount paid_out_before, uint64_t now_ms, bo
     }
     postings_.put(posting);
   }
+}
+
+// After a correction it also reaches the loans that turn out to have been open at its step.
+void LoanBook::reprice(Posting posting, uint64_t now_ms) {
+  const Details details = unpack_details(posting.details).value();
+  const Repricing added{
+      posting.step, {details.value_date.value(), details.new_rate.value()}, now_ms};
+  std::set<Place> ids(posting.loans.begin(), posting.loans.end());
+  for (const auto& line : open_.of_lines(posting.account.is_lent, posting.account.other)) {
+    for (const auto& [turn, brief] : line.second) {
+      if (!details.loan) ids.insert(turn.id());
+    }
+  }
+  if (details.loan) ids.insert(*details.loan);
+  posting.loans.clear();
+  for (const Place& id : ids) {
+    const std::optional<Loan> found = stored(posting.account, id);
+    if (!found || !found->terms || found->step > added.step) continue;
+    posting.loans.push_back(id);
+    revise(posting.account, id, {added.step, now_ms}, step_after(added.step), [&](Loan& loan) {
+      const auto next = std::ranges::lower_bound(loan.repricings, added.step, {}, &Repricing::step);
+      if (next == loan.repricings.end() || next->step != added.step)
+        loan.repricings.insert(next, added);
+    });
+  }
+  postings_.put(posting);
 }
 
 // An honest bank's shares always fit, in whatever order its paybacks commit.
@@ -204,8 +234,7 @@ void LoanBook::pay_out(const Posting& payout) {
 }
 
 void LoanBook::spread_write_offs(const Posting& posting) {
-  for (const auto& [id, amount] :
-       write_offs_.changes_for(posting.account, posting.after.written_off, open_)) {
+  for (const auto& [id, amount] : write_offs_.changes_for(posting, open_)) {
     std::optional<Loan> loan = stored(posting.account, id);
     if (!loan) return;
     write_offs_.set(*loan, amount, posting.unix_time_ms);

@@ -141,6 +141,7 @@ class LoanBook {
   void pay_out(const Posting& payout);
   // All that a correction may have to do again.
   void book(Posting posting, Amount paid_out_before, uint64_t now_ms, bool is_again);
+  void reprice(Posting posting, uint64_t now_ms);
   // Books the shares that a payback states, unless it states none or they do not fit its loans.
   bool add_shares(const Posting& payback, uint64_t now_ms, Draft& draft) const;
   void pay(const Loan& loan, Instalment instalment, Cause cause, Draft& draft) const;

@@ -78,9 +78,10 @@ void LoanBook::turn_back(Backlog& backlog, const Posting& posting) {
   const Booking at{posting.step, mending.now_ms};
   backlog.next = posting.step;
   if (posting.is_correction()) return mending.mistakes.push_back(posting.id.value());
-  if (posting.kind == Posting::extension) {
-    return revise(posting.account, posting.id.value(), {step_after(at.step), at.now_ms}, at.step,
-                  [](Loan&) {});
+  if (posting.kind == Posting::extension || posting.kind == Posting::repricing) {
+    for (const Place& id : posting.id ? std::vector{*posting.id} : posting.loans)
+      revise(posting.account, id, {step_after(at.step), at.now_ms}, at.step, [](Loan&) {});
+    return;
   }
   if (!mending.passes_over(posting)) mending.paid_out -= posting.change_of_paid_out();
   if (posting.kind == Posting::payback && posting.id) credits_.erase(*posting.id);

@@ -14,11 +14,11 @@ namespace {
 // is a slip of the finger. Today is the latest day that it is anywhere, since a request that has
 // passed must go on passing whatever becomes of its line's terms. A new one is also held against
 // the line's own calendar, and in its turn against those of its loans.
-Result<> check_value_date(Operation operation, Date value_date, uint64_t now_ms,
-                          bool is_for_later) {
+Result<> check_value_date(Operation operation, Date value_date, uint64_t now_ms, bool is_for_later,
+                          bool may_be_old) {
   const int most_days_back = is_for_later ? 367 : 397;
   const Date today = date_at(now_ms, {UtcOffset::kMostMinutes});
-  if (today - value_date > most_days_back) {
+  if (today - value_date > most_days_back && !may_be_old) {
     return fail("bad_request", "the value date is more than a year ago");
   }
   if (operation == Operation::pay && value_date > today) {
@@ -77,6 +77,13 @@ Result<> check_extension(const LineBook& lines, MemberId borrower, const Details
   return fail("conflict", "the loan cannot fall due before the agreed " + to_string(*agreed));
 }
 
+Result<> check_has_terms(const LineBook& lines, const Place& id, MemberId borrower) {
+  const Result<Payment> payment = possible_loan(lines, id, borrower);
+  PLEDGER_TRY(payment);
+  if (unpack_details(payment->details).value().terms) return {};
+  return fail("conflict", "this loan has no rate to change, since its line had no terms");
+}
+
 Result<> check_cancellation(const LineBook& lines, const LedgerRequest& request) {
   const auto payment = possible_loan(lines, parse_place(request.ref).value(), *request.to);
   PLEDGER_TRY(payment);
@@ -131,12 +138,19 @@ Result<> Lending::check(const wallet::SealView& head, const LedgerRequest& reque
   if (request.operation == Operation::pay && details.needs_format4())
     PLEDGER_TRY(check_servicing(request, details));
   if (details.value_date || is_wire(request)) PLEDGER_TRY(host_.clock().check_is_sure());
+  if (details.is_opening && !details.value_date)
+    return fail("bad_request", "an opening needs the value date from which its interest is unpaid");
   if (details.value_date) {
-    PLEDGER_TRY(check_value_date(request.operation, *details.value_date, now_ms(), is_for_later));
+    const bool may_be_old =
+        details.is_opening || (request.operation == Operation::reprice && details.loan);
+    PLEDGER_TRY(check_value_date(request.operation, *details.value_date, now_ms(), is_for_later,
+                                 may_be_old));
   }
   switch (request.operation) {
     case Operation::extend:
       return check_extension(lines_, *request.to, details);
+    case Operation::reprice:
+      return details.loan ? check_has_terms(lines_, *details.loan, *request.to) : Result<>();
     case Operation::reverse:
       return check_reversal(lines_, request, *details.payback);
     case Operation::cancel:

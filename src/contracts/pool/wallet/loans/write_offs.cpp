@@ -1,6 +1,7 @@
 #include "contracts/pool/wallet/loans/write_offs.h"
 
 #include <ranges>
+#include <set>
 
 namespace pledger::pool {
 namespace {
@@ -40,24 +41,39 @@ void WriteOffs::set(Loan& loan, Amount amount, uint64_t now_ms) {
   store_.put(kTable, key, encode(WrittenOffLoan{loan.account, loan.id, amount}));
 }
 
-// What is written back leaves the loans that a write-off would reach last.
-std::vector<std::pair<Place, Amount>> WriteOffs::changes_for(const Account& account, Amount total,
+// What is written back leaves the loan that it named, or else those that a write-off would reach
+// last.
+std::vector<std::pair<Place, Amount>> WriteOffs::changes_for(const Posting& posting,
                                                              const OpenLoans& open) const {
+  const Account& account = posting.account;
   const auto known = lines_.find(account);
-  Amount missing = total - (known != lines_.end() ? known->second.total : Amount{});
+  Amount missing =
+      posting.after.written_off - (known != lines_.end() ? known->second.total : Amount{});
   std::vector<std::pair<Place, Amount>> changes;
-  const auto spread_over = [&](auto&& loans) {
+  if (missing == Amount{}) return changes;
+  std::set<Place> named;
+  for (const NamedWriteOff& one : posting.after.named_write_offs.value) named.insert(one.loan);
+  // Each loan is met in one of three passes.
+  const auto pass_of = [&, rises = missing > Amount{}](const Place& id) {
+    if (rises) return named.contains(id) ? 0 : 1;
+    if (posting.kind == Posting::write_back && posting.id == id) return 0;
+    return named.contains(id) ? 2 : 1;
+  };
+  const auto spread_over = [&](auto&& loans, int pass) {
     for (const auto& [turn, brief] : loans) {
       if (missing == Amount{}) return;
+      if (pass_of(turn.id()) != pass) continue;
       const Amount before = of(account, turn.id());
       const Amount after = std::clamp(before + missing, Amount{}, brief.outstanding);
       missing -= after - before;
       if (after != before) changes.emplace_back(turn.id(), after);
     }
   };
-  if (missing == Amount{}) return changes;
-  for (const auto& [its_account, loans] : open.of_lines(account.is_lent, account.other))
-    missing > Amount{} ? spread_over(loans) : spread_over(loans | std::views::reverse);
+  for (const auto& [its_account, loans] : open.of_lines(account.is_lent, account.other)) {
+    for (int pass = named.empty() && !posting.id ? 1 : 0; pass < 3; ++pass)
+      missing > Amount{} ? spread_over(loans, pass)
+                         : spread_over(loans | std::views::reverse, pass);
+  }
   return changes;
 }
 

@@ -1,5 +1,5 @@
-// Which loans a line's write-offs are for. A write-off names only a sum, so it goes to the open
-// loans in the order in which paybacks do. It then stays with them for as long as they are
+// Which loans a line's write-offs are for. One that names no loan goes to the open loans in the
+// order in which paybacks do. It then stays with them for as long as they are
 // outstanding.
 #pragma once
 
@@ -18,8 +18,9 @@ class WriteOffs {
   // The caller saves the loan.
   void set(Loan& loan, Amount amount, uint64_t now_ms);
 
-  // What some of the line's loans must have written off, so that all of them add up to `total`.
-  std::vector<std::pair<Place, Amount>> changes_for(const Account& account, Amount total,
+  // What some of the line's loans must have written off, so that all of them add up to what the
+  // posting leaves.
+  std::vector<std::pair<Place, Amount>> changes_for(const Posting& posting,
                                                     const OpenLoans& open) const;
 
  private:

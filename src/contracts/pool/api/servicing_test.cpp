@@ -1,0 +1,298 @@
+// Credits, waivers, write-offs that name a loan, new rates and openings. Each loan is of 100.00,
+// and costs 0.10 a day.
+#include <gmock/gmock.h>
+
+#include "contracts/pool/api/test_loan_desk.h"
+
+namespace pledger::service::servicing_test {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::Pair;
+
+struct Servicing : ::testing::Test, LoanDesk {
+  json sum(const char* name, const std::string& amount, json details = json::object()) {
+    details[name] = amount;
+    return order("pay", "", std::move(details));
+  }
+  static json reversal_of(const json& request) {
+    return {{"operation", "reverse"}, {"ref", request.at("ref")}};
+  }
+  std::string refusal(const json& request) {
+    const json answer = enter(request).json();
+    return answer.contains("error") ? answer["error"]["message"] : answer["reason"]["message"];
+  }
+  // As both sides have it, but for write-offs.
+  json loan(const std::string& id) {
+    json lent = get("loans/" + id);
+    json told = lent;
+    json borrowed = mill.call("viewer", "GET /v1/loans/" + id).json();
+    for (const char* own : {"member", "status", "written_off"}) {
+      told.erase(own);
+      borrowed.erase(own);
+    }
+    EXPECT_EQ(told, borrowed);
+    return lent;
+  }
+  std::string credit() {
+    const std::string held = get("lines")["lines"][0].value("credit", "0.00");
+    const json borrowed = mill.call("viewer", "GET /v1/lines").json()["borrowed"];
+    const auto line = std::ranges::find(borrowed, "alder", [](auto& one) { return one["member"]; });
+    EXPECT_EQ(line->value("credit", "0.00"), held);
+    return held;
+  }
+  // Debits less credits, of the journal's rows with this reference.
+  std::map<std::string, std::string> booked(const json& ref) {
+    std::map<std::string, notes::Amount> sums;
+    for (CsvRow row : table("journal")) {
+      const auto cents = [&](auto side) {
+        return notes::parse_amount(row[side]).value_or(Amount{});
+      };
+      if (row["reference"] == ref) sums[row["account"]] += cents("debit") - cents("credit");
+    }
+    std::map<std::string, std::string> texts;
+    for (const auto& [account, balance] : sums) {
+      if (balance != Amount{}) texts[account] = to_string(balance);
+    }
+    return texts;
+  }
+  // The wallet asks whether three of its columns mean what their headings say.
+  json upload(const std::string& file) {
+    const auto send = [&](const std::string& query) {
+      return bank.send(TestService::request_by("enterer", "POST /v1/imports" + query, file)).json();
+    };
+    const std::string code = send("").at("error").value("confirm", "");
+    const json begun = send("?answers=1%3Dyes,2%3Dyes,3%3Dyes&confirm=" + code);
+    EXPECT_TRUE(begun.contains("id")) << begun;
+    bank.loop.run_for(20s);
+    return begun;
+  }
+  using Amount = notes::Amount;
+};
+
+TEST_F(Servicing, AWireThatIsOneCentTooLargeLeavesACredit) {
+  const std::string id = lend(-10, 20);
+  EXPECT_THAT(refusal(wire("101.01")), HasSubstr("is now 101.00"));
+  const json held = wire("101.01", {{"hold_surplus", true}});
+  const json answer = commit(held);
+  EXPECT_EQ(answer["amount"], "100.00");
+  EXPECT_EQ(answer["details"]["surplus"], "0.01");
+  EXPECT_EQ(loan(id)["owed"], "0.00");
+  EXPECT_EQ(credit(), "0.01");
+  EXPECT_THAT(
+      booked(held["ref"]),
+      ElementsAre(Pair("bank", "101.01"), Pair("credits held", "-0.01"),
+                  Pair("interest receivable", "-1.00"), Pair("loans receivable", "-100.00")));
+  EXPECT_EQ(commit(held)["receipt"], answer["receipt"]);
+
+  EXPECT_THAT(refusal(sum("wired_back", "0.02")), HasSubstr("credit, which is now 0.01"));
+  const json back = sum("wired_back", "0.01");
+  commit(back);
+  EXPECT_EQ(credit(), "0.00");
+  EXPECT_THAT(booked(back["ref"]),
+              ElementsAre(Pair("bank", "-0.01"), Pair("credits held", "0.01")));
+}
+
+TEST_F(Servicing, ACreditPaysALaterLoanAndIsUndoneInTheOppositeOrder) {
+  const json early = wire("30", {{"hold_surplus", true}});
+  EXPECT_EQ(commit(early)["details"]["value_date"], day(0));
+  const std::string id = lend(-10, 20);
+  const json applied = sum("from_credit", "21");
+  commit(applied);
+  EXPECT_EQ(loan(id)["outstanding"], "80.00");
+  EXPECT_EQ(credit(), "9.00");
+  EXPECT_THAT(booked(applied["ref"]),
+              ElementsAre(Pair("credits held", "21.00"), Pair("interest receivable", "-1.00"),
+                          Pair("loans receivable", "-20.00")));
+
+  EXPECT_THAT(refusal(reversal_of(early)), HasSubstr("reverse that first"));
+  commit(reversal_of(applied));
+  EXPECT_EQ(credit(), "30.00");
+  json again = reversal_of(early);
+  again["try_again"] = true;
+  commit(again);
+  EXPECT_EQ(credit(), "0.00");
+  EXPECT_EQ(loan(id)["outstanding"], "100.00");
+  EXPECT_THAT(booked(early["ref"]), ElementsAre());
+}
+
+TEST_F(Servicing, OneWirePaysTheInvoicesThatItNamesInTheirOrder) {
+  const std::vector ids{lend(-10, 1), lend(-10, 2), lend(-10, 3), lend(-10, 4)};
+  const json invoices{loan(ids[2])["ref"], loan(ids[1])["ref"]};
+  const json first = wire("150", {{"invoices", invoices}});
+  EXPECT_EQ(commit(first)["details"]["loans"], json({ids[2], ids[1]}));
+  EXPECT_EQ(commit(first)["status"], "committed");
+  EXPECT_EQ(loan(ids[2])["owed"], "0.00");
+  EXPECT_EQ(loan(ids[1])["owed"], "52.00");
+
+  commit(wire("160", {{"loans", {ids[1], ids[3]}}, {"hold_surplus", true}}));
+  EXPECT_EQ(loan(ids[0])["owed"], "101.00");
+  EXPECT_EQ(credit(), "7.00");
+
+  commit(reversal_of(first));
+  EXPECT_EQ(loan(ids[2])["owed"], "101.00");
+  EXPECT_EQ(loan(ids[0])["owed"], "101.00");
+  EXPECT_THAT(refusal(wire("5", {{"loans", {ids[0], ids[0]}}})), HasSubstr("twice"));
+  EXPECT_THAT(refusal(wire("5", {{"invoices", {invoices[0], "NONE"}}})), HasSubstr(": NONE"));
+}
+
+TEST_F(Servicing, AWaiverStaysOnItsLoanAndDebitsNoBankAccount) {
+  commit(order("terms", "", {{"rate", "36"}, {"fee", "2"}}));
+  const std::string other = lend(-10, 1);
+  const std::string id = lend(-10, 20);
+  EXPECT_THAT(refusal(sum("waived_interest", "1.01", {{"loan", id}})), HasSubstr("is now 1.00"));
+  EXPECT_THAT(refusal(sum("waived", "1")), HasSubstr("names its"));
+  const json interest = sum("waived_interest", "0.60", {{"loan", id}});
+  commit(interest);
+  EXPECT_THAT(booked(interest["ref"]),
+              ElementsAre(Pair("interest receivable", "-0.60"), Pair("interest waived", "0.60")));
+  commit(sum("waived_fees", "2", {{"loan", id}}));
+  commit(wire("100.37", {{"loan", id}}));
+  EXPECT_THAT(refusal(sum("waived", "0.04", {{"loan", id}})), HasSubstr("is now 0.03"));
+  const json residue = sum("waived", "0.03", {{"loan", id}});
+  commit(residue);
+  EXPECT_THAT(booked(residue["ref"]),
+              ElementsAre(Pair("loans receivable", "-0.03"), Pair("principal waived", "0.03")));
+
+  const json shown = loan(id);
+  for (const auto& [name, amount] : std::map<std::string, std::string>{{"status", "repaid"},
+                                                                       {"owed", "0.00"},
+                                                                       {"repaid", "99.97"},
+                                                                       {"principal_waived", "0.03"},
+                                                                       {"interest_paid", "0.40"},
+                                                                       {"interest_waived", "0.60"},
+                                                                       {"fee_waived", "2.00"}}) {
+    EXPECT_EQ(shown[name], amount) << name;
+  }
+  EXPECT_EQ(loan(other)["owed"], "103.00");
+  const json statement = get("lines/statement?member=mill");
+  EXPECT_EQ(statement["paid"], json({{"interest", "0.40"}, {"fees", "0.00"}}));
+  EXPECT_EQ(statement["waived"], json({{"interest", "0.60"}, {"fees", "2.00"}}));
+}
+
+TEST_F(Servicing, AWriteOffStaysWithTheLoanThatItNames) {
+  const std::string sound = lend(-10, 1);
+  const std::string bad = lend(-10, 20);
+  EXPECT_THAT(refusal(order("write-off", "40", {{"loan", bad}})), HasSubstr("all its 100.00"));
+  const json off = order("write-off", "", {{"loan", bad}});
+  EXPECT_EQ(commit(off)["amount"], "100.00");
+  EXPECT_EQ(commit(off)["amount"], "100.00");
+  const auto written_off = [&] {
+    return std::vector<std::string>{loan(sound).value("written_off", "0.00"),
+                                    loan(bad).value("written_off", "0.00"),
+                                    get("lines")["totals"]["written_off"]};
+  };
+  EXPECT_THAT(written_off(), ElementsAre("0.00", "100.00", "100.00"));
+  skip_days(5);
+  EXPECT_EQ(booked("")["interest suspended"], "-0.50");
+
+  const json recovery = wire("61.50", {{"loan", bad}});
+  commit(recovery);
+  EXPECT_THAT(written_off(), ElementsAre("0.00", "40.00", "40.00"));
+  commit(reversal_of(recovery));
+  EXPECT_THAT(written_off(), ElementsAre("0.00", "100.00", "100.00"));
+  commit(order("write-off", "30"));
+  commit({{"operation", "write-back"}, {"ref", off["ref"]}});
+  EXPECT_THAT(written_off(), ElementsAre("30.00", "0.00", "30.00"));
+}
+
+TEST_F(Servicing, ANewRateReachesOpenLoansFromItsDay) {
+  const std::string repaid = lend(-10, 1);
+  const std::string open = lend(-10, 20);
+  const json mistake = wire("101");
+  commit(mistake);
+  commit(order("reprice", "", {{"new_rate", "72"}, {"value_date", day(-4)}}));
+  const std::string later = lend(-10, 30);
+  EXPECT_EQ(loan(open)["interest"], "1.40");
+  EXPECT_EQ(loan(open)["rate"], "72");
+  EXPECT_EQ(loan(repaid)["owed"], "0.00");
+  EXPECT_EQ(loan(later)["interest"], "1.00");
+
+  commit(reversal_of(mistake));
+  EXPECT_EQ(loan(repaid)["interest"], "1.40");
+  EXPECT_EQ(loan(later)["interest"], "1.00");
+  commit(order("reprice", "", {{"new_rate", "0"}, {"value_date", day(-5)}, {"loan", open}}));
+  EXPECT_EQ(loan(open)["interest"], "0.50");
+  EXPECT_EQ(commit(wire("201.90"))["details"]["interest"], "1.90");
+}
+
+TEST_F(Servicing, AnOpenedLoanKeepsItsOldDayAndIsNotWired) {
+  commit(order("terms", "", {{"rate", "36"}, {"fee", "2"}}));
+  const std::string id = ask(20);
+  EXPECT_THAT(refusal(acceptance(id, on(-500))), HasSubstr("more than a year ago"));
+  const json answer = commit(acceptance(id, {{"value_date", day(-500)}, {"opening", true}}));
+  EXPECT_EQ(answer["wire"]["by"], "nobody");
+  EXPECT_EQ(loan(id)["owed"], "150.00");
+  skip_days(1);
+  EXPECT_THAT(booked(loan(id)["ref"]),
+              ElementsAre(Pair("loans receivable", "100.00"), Pair("opening balances", "-100.00")));
+  EXPECT_THAT(booked(""),
+              ElementsAre(Pair("interest income", "-0.10"), Pair("interest receivable", "50.10"),
+                          Pair("opening balances", "-50.00")));
+  commit({{"operation", "cancel"}, {"ref", id}});
+  EXPECT_THAT(booked(loan(id)["ref"]), ElementsAre());
+  EXPECT_THAT(booked(""), ElementsAre());
+}
+
+TEST_F(Servicing, EachNeedsASecondClerkHoweverSmall) {
+  const std::string id = lend(-10, 20);
+  const std::string coming = ask(20);
+  commit(wire("102", {{"hold_surplus", true}, {"value_date", day(-10)}, {"loan", lend(-10, 20)}}));
+  bank.call("administrator", "PUT /v1/policy", {{"approval_above", "1000.00"}});
+  for (const json& request : {sum("from_credit", "0.01"), sum("wired_back", "0.01"),
+                              sum("waived", "0.01", {{"loan", id}}),
+                              order("reprice", "", {{"new_rate", "1"}, {"value_date", day(0)}}),
+                              order("write-off", "", {{"loan", id}}),
+                              acceptance(coming, {{"value_date", day(-1)}, {"opening", true}})}) {
+    const json held = enter(request).json();
+    ASSERT_EQ(held["status"], "awaiting_approval") << held;
+    json restated;
+    for (const char* name : {"operation", "ref", "amount", "counterparty", "details"})
+      restated[name] = held[name];
+    bank.call("approver", "POST /v1/approvals/approve", {{"requests", json::array({restated})}});
+    EXPECT_EQ(commit(request)["approved_by"], "approver");
+  }
+}
+
+TEST_F(Servicing, AFileHasEachAndItsResultCanBeUploadedAgain) {
+  const std::vector ids{lend(-10, 1), lend(-10, 2), lend(-10, 3), lend(-10, 4), ask(5)};
+  const auto invoice = [&](size_t index) { return loan(ids[index])["ref"].get<std::string>(); };
+  const std::string file =
+      "ref,type,to,amount,loan id,invoices,value date,new rate (%)\n"
+      "WIRE-A,pay-wired-and-hold,mill,210,," +
+      invoice(0) + "; " + invoice(1) + ",,\n" + "APPLY-B,apply-credit,mill,6," + ids[2] + ",,,\n" +
+      "BACK-C,wire-back-credit,mill,2,,,,\n" + "WAIVE-D,waive-interest,mill,1," + ids[3] + ",,,\n" +
+      "LOSS-E,write-off,mill,100," + ids[3] + ",,,\n" + "RATE-F,reprice-loans,mill,,,," + day(0) +
+      ",7.5\n" + ids[4] + ",open-loan,mill,100,,," + day(-400) + ",\n";
+  const std::string result = "imports/" + upload(file).value("id", "") + "/result";
+  for (CsvRow row : table(result)) EXPECT_EQ(row["status"], "committed") << row["reason"];
+  EXPECT_EQ(credit(), "0.00");
+  EXPECT_EQ(loan(ids[2])["outstanding"], "95.00");
+  EXPECT_EQ(loan(ids[2])["rate"], "7.5");
+  EXPECT_EQ(loan(ids[3])["status"], "written_off");
+  EXPECT_EQ(loan(ids[3])["interest_waived"], "1.00");
+  EXPECT_EQ(loan(ids[4])["opened"], true);
+
+  const json before = get("history?limit=1")["entries"];
+  const json again = upload(bank.call("viewer", "GET /v1/" + result).text);
+  for (CsvRow row : table("imports/" + again.value("id", "") + "/result"))
+    EXPECT_EQ(row["status"], "committed") << row["reason"];
+  EXPECT_EQ(get("history?limit=1")["entries"], before);
+}
+
+TEST(ServicingOnFormat3, EachIsTurnedAway) {
+  LoanDesk desk(ledger::Format::v3);
+  const std::string id = desk.lend(-10, 20);
+  for (const json& request :
+       {desk.wire("200", {{"hold_surplus", true}}),
+        desk.order("pay", "", {{"waived", "1"}, {"loan", id}}),
+        desk.order("write-off", "", {{"loan", id}}),
+        desk.order("reprice", "", {{"new_rate", "1"}, {"value_date", desk.day(0)}}),
+        LoanDesk::acceptance(desk.ask(9), {{"value_date", desk.day(0)}, {"opening", true}})}) {
+    EXPECT_EQ(desk.enter(request).json()["error"]["code"], "old_format") << request;
+  }
+}
+
+}  // namespace
+}  // namespace pledger::service::servicing_test
