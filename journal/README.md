@@ -59,6 +59,9 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [partial-disclosure](partial-disclosure.md) | An extract proves some lines of each transaction, without the viewing key | Yes |
 | [format-3](format-3.md) | The first plan for the bytes of format 3 | In part |
 | [format-4](format-4.md) | Check only the head of a message, give keys labels of their own, and run beside 0.6 and nothing older | Yes |
+| [stated-shares](stated-shares.md) | A payback says which loans it pays, and credits and waivers are paybacks with a cause | Yes |
+| [a-window-of-keys](a-window-of-keys.md) | Eight chains of keys let one copy have many bookings of a line on their way | Yes |
+| [attachments](attachments.md) | A borrower says whether it reads attachments, and a full wallet fetches all of them or none | Yes |
 | [hints-and-whole-leaves](hints-and-whole-leaves.md) | One hint with hidden counters serves banks, hosts and light wallets, and a leaf covers both rows | Yes |
 | [dormant-members](dormant-members.md) | A bank still tries every member's key, but with vector AES | Yes |
 | [privacy-of-light-wallets](privacy-of-light-wallets.md) | An independent review: the format holds, and five ways of routing calls did not | Yes |

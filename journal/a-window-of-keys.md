@@ -1,0 +1,39 @@
+# A window of keys for each line
+
+**The problem.** Two copies of a bank's wallet must not both book one line's loans from the same books, or two wires would each pay the same interest. Release 0.6 prevented that with a *serial*: each transaction that books takes the line's next request key, and is sent only after the one before it has committed. A scan row held five paybacks. So with commits of 260 ms a line could take under 20 paybacks a second, and at that rate their p99 was 131 s.
+
+Three changes remove that limit. [A payback states its shares](stated-shares.md), so that most bookings commute. [Attachments](attachments.md) put more paybacks in a transaction. This file is about the third, which lets several transactions of one line be on their way at once.
+
+## The design
+
+A line has eight chains of keys. A run of the wallet *holds the pen* of a line while the last booking there is its own.
+
+- A booking by a run that holds the pen takes the next key of one chain. So eight can be on their way, and commit in any order.
+- Any other booking takes the next key of all eight, and later ones await its receipt. It fails if its wallet has missed a booking. Once it commits, all that other copies have on their way fail.
+- The pen is never saved. A restart, a restore and an old image all begin without it.
+- A booking that does not commute takes all eight too. Those are corrections, repricings, and paybacks that could not state their shares.
+- A payback that pays a loan whose acceptance is still on its way awaits that receipt.
+
+Stops, resumptions and terms take stamps and no window keys, so they never wait for paybacks.
+
+| Option | Verdict |
+| --- | --- |
+| A fence around the party, so that only one copy may write. The study assumed one | Banks run two copies that both book, and a fence needs a way to take over from a dead holder |
+| A window of consecutive numbers, where a newcomer takes the next eight | A booking that fails leaves a gap, and the holder can then be more than eight ahead of what a newcomer has read. With chains, "the next of each" is always well defined |
+| A key for each loan | A wire's split depends on which loans are open, which no key of one loan guards. One wire could also need dozens of keys |
+| **Eight chains and a pen** | Chosen. The whole window costs 8 of a transaction's 64 keys, and only in the first booking |
+
+Eight chains with commits of 200 ms carry 40 transactions a second, which is more than 32 cores can prove.
+
+## What it costs
+
+A payback is split on top of those that are on their way. If one of those fails for good while a later one commits, the later one keeps its shares. It has then paid a newer loan while an older one is open. No share is wrong, since each pays only what was owed, and the next wire goes to the older loan.
+A payback that was passed in this way is bound, as in [the log of outcomes](log-of-outcomes.md). If it no longer fits, it is withdrawn as `overtaken`.
+
+Two limits remain. A copy of a running wallet's *memory*, such as a cloned virtual machine, holds the pen too, until it reads the other's first booking. And a validator's false receipt can release a booking early, as it could with the serial.
+
+## Checks
+
+`window_model_test.cpp` came before the code. It has two copies that book at random, restart and are put back to old images, over a network that delays, reorders and loses. It checks that of any two committed bookings one knew of the other, and that a booking which must be alone was overtaken by none. It passes 300 seeds, and catches three planted flaws: a pen that survives a restart, a whole window that misses a chain, and a booking that awaits no receipt.
+
+`loan_sim --servicing` gives validators uneven delays, so that real wallets commit out of turn. `BusyLine.PaybacksDoNotWaitForEachOthersCommits` has commits of 500 ms.

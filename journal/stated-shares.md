@@ -1,0 +1,45 @@
+# A payback states its shares
+
+**The problem.** In release 0.6 a payback said only how much principal, interest and fees it had. Bank and borrower each worked out which loans it paid, by the same *waterfall*. That had three costs.
+
+- Both sides had to repeat each other's rules in every release. BOOK-15, BOOK-20 and BOOK-35 came from that.
+- The result depended on the order of the ledger, so a line's bookings had to commit one at a time.
+- Each payback read and wrote its loan with all its past instalments, so planning grew with them.
+
+## What was built
+
+From format 4 a payback lists its loans, with the fee, interest and principal of each. Only the bank chooses, and booking is addition. The last loan takes the rest, so a payback of one loan costs only that loan's id.
+
+Shares may take at most 40 bytes, and the message must fit a scan row, since a borrower that reads no attachments must still get it. A wire that pays more loans than that states none. It takes [the whole window](a-window-of-keys.md), and both sides book it by the waterfall.
+The waterfall is frozen in `loans/waterfall.cpp`. It also books the paybacks of formats 1 to 3, so a book of 0.6 keeps its figures.
+
+A loan's row now keeps at most eight instalments. Older ones are filed in a table of their own, and the row has their sums by value date, which is all that interest depends on. Reports of a past time and corrections read the filed ones.
+
+## Why a correction states no moves
+
+The plan was that a correction lists how each later payback moves. That was not built. A correction takes the whole window, and both sides book the later paybacks again by the waterfall, which gives the result that the manual has always described.
+
+| A list of moves | Why that is worse |
+| --- | --- |
+| Has no bound. Reversing an old wire on a busy line moves thousands of paybacks | It needs many transactions, since each has one size |
+| Is then not atomic | Between two of them the books are neither the old ones nor the new, and every report, restore and recovery would need a state for that |
+| Takes as many transactions as the correction is large | A relay would see that size |
+
+The price is that the two sides still share one rule. It can never change, so a new rule for choosing loans must be stated in shares.
+
+## Servicing
+
+Credits and waivers are paybacks with a *cause*. So they share the payback's split, its reversal, its approvals, its repeats, its disclosures and its replay after a recovery, and only the journal's accounts differ. Five new operations would have needed each of those five times.
+
+| Decision | Why |
+| --- | --- |
+| A surplus is held only if the clerk asks | Programs rely on the refusal of a wire that is too large, and a slip of a digit should not become a credit |
+| A held wire that names loans pays no others | The borrower said what the money is for |
+| A waiver stays on its loans when a correction moves other paybacks | The bank forgave that loan, and no other |
+| A named write-off is for the whole loan | A part of a loan would need a rule for which part a payback recovers |
+| A repricing is a new operation, and reaches the loans that are open at its place in the ledger | Both sides can tell those without a list. It reads each of them in one task, which is slow on a line with very many |
+| An opened loan is an acceptance of the borrower's own payment | The borrower must agree to the debt, and the pool must count it |
+
+## A bug that this caused
+
+BOOK-39: the export of payments read a loan's past without its filed instalments, and stopped the wallet. It was found within the hour, and was never released.
