@@ -73,7 +73,7 @@ def member(cleanup: ExitStack, rows: int, entries: int) -> None:
     draws = "".join(f"draw,INV-{row},{1 + row % 300 / 100:.2f}\n" for row in range(entries))
     (file := stage.new_path().with_suffix(".csv")).write_text("operation,ref,amount\n" + draws)
     move = Move(stage, FIRM)
-    move.ask(FIRM, "import", file, "--yes")
+    move.ask(FIRM, "import", file)
     time.sleep(2)
     since = time.strftime("%FT%TZ", time.gmtime())
     stage.firm.commit("draw", "SHOWN", "10.00")
