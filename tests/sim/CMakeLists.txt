@@ -3,7 +3,7 @@ if(NOT PLEDGER_TESTS)
 endif()
 
 pledger_part(simulator FOLDERS lying ALONE lying/mutation.cpp
-  DEPS pledger_archive pledger_audit pledger_consortium_testing pledger_group_testing pledger_regions pledger_relay pledger_validator_testing pledger_pool_wallet pledger_wallet_auction)
+  DEPS pledger_archive pledger_audit pledger_consortium_testing pledger_disclosure pledger_group_testing pledger_regions pledger_relay pledger_validator_testing pledger_pool_wallet pledger_wallet_auction)
 target_include_directories(pledger_simulator PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 
 find_package(CLI11 REQUIRED)

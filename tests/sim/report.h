@@ -35,6 +35,7 @@ enum class Promise : uint8_t {
   majority_serves,    // A minority's hung disks, bad sectors or poor links do not stop commits.
   health_is_true,     // A validator whose disk hangs is not ready, and counts in no margin.
   archive_is_whole,  // An archive refuses no seal, never goes back, and in the end serves them all.
+  rows_prove_history,  // A wallet can prove each entry of its history to a stranger.
   // The rest are kept while one validator lies.
   certified_is_valid,  // No majority signs a seal with anything that clients and banks did not ask.
   signs_one_chain,     // All that a sound validator signs lies on one chain.
@@ -53,9 +54,9 @@ inline constexpr std::array kPromiseNames{
     "decision_holds",   "reads_own_writes", "books_balance",      "lines_hold",
     "lines_agree",      "loans_agree",      "locks_hold",         "acts_bind_at_once",
     "time_is_true",     "nothing_leaks",    "all_are_answered",   "majority_serves",
-    "health_is_true",   "archive_is_whole", "certified_is_valid", "signs_one_chain",
-    "no_rivals",        "rivals_name_liar", "nothing_is_erased",  "serves_certified",
-    "audit_is_right",   "rest_go_on"};
+    "health_is_true",   "archive_is_whole", "rows_prove_history", "certified_is_valid",
+    "signs_one_chain",  "no_rivals",        "rivals_name_liar",   "nothing_is_erased",
+    "serves_certified", "audit_is_right",   "rest_go_on"};
 
 // Counts that show what the seeds reached.
 enum class Count : uint8_t {
@@ -93,6 +94,7 @@ enum class Count : uint8_t {
   new_keys,
   carried_stores,
   archived_seals,
+  rows_proved,
   auction_moves,
   auction_crashes,
   set_updates,
@@ -140,6 +142,7 @@ inline constexpr std::array kCountNames{"requests",
                                         "new_keys",
                                         "carried_stores",
                                         "archived_seals",
+                                        "rows_proved",
                                         "auction_moves",
                                         "auction_crashes",
                                         "set_updates",

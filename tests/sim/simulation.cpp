@@ -13,6 +13,7 @@
 #include "sim/lenders.h"
 #include "sim/lone_faults.h"
 #include "sim/read_ledger.h"
+#include "sim/rows_check.h"
 #include "sim/stragglers.h"
 #include "testing/seeded_random.h"
 
@@ -264,6 +265,7 @@ class Simulation {
     calls_.check_against(seals, final);
     books_.check_against(final);
     auctions_.check_against(seals, final);
+    for (Office& office : offices_) check_kept_rows(report_, office.storage(), seals);
     if (archive_) archive_->check_against(seals);
     world_.leaks.scan_disk(validators_.disk(world_.dice.pick(validators_.present())));
     report_[Count::seals] = seals.size();
