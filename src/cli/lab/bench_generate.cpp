@@ -10,6 +10,7 @@ struct GenerateOptions {
   std::filesystem::path workload;
   std::filesystem::path opening_from;
   std::filesystem::path regions;
+  std::string home;
   bench::Traffic traffic;
 };
 
@@ -18,6 +19,9 @@ Result<> generate(GenerateOptions& options) {
     const auto world = regions::read_world(options.regions);
     PLEDGER_TRY(world);
     options.traffic.world = *world;
+    if (!options.home.empty()) {
+      PLEDGER_TRY(world->find(options.home).map([&](auto home) { options.traffic.home = home; }));
+    }
   }
   bench::Workload workload = bench::generate(options.traffic);
   if (!options.opening_from.empty()) {
@@ -44,6 +48,8 @@ void add_events(CLI::App& verb, bench::Events& events) {
   verb.add_option("--fresh-draws", events.fresh_draws, "Parties that draw a grant just made");
   verb.add_option("--echoes", events.echoes, "Parties whose clerks repeat one ref 30 times");
   verb.add_option("--programs", events.programs, "Parties with four programs that never rest");
+  verb.add_option("--rollovers", events.rollovers,
+                  "Parties whose program repays its oldest draws to make room");
   verb.add_option("--program-rate", events.program_rate, "Requests a second of each such party")
       ->check(CLI::PositiveNumber);
 }
@@ -69,6 +75,9 @@ void add_bench_generate(CLI::App& bench_verb) {
   verb->add_option("--zipf", traffic.zipf, "The k-th exporter's share falls like 1/k^zipf");
   verb->add_option("--amount-spread", traffic.amount_spread, "The sigma of log-normal amounts");
   verb->add_option("--headroom", traffic.headroom, "Balances over need; 1.2 is tight");
+  verb->add_option("--near-limit", traffic.near_limit_share,
+                   "Share of exporters that stay within a tenth of their limits")
+      ->check(CLI::Range(0., 1.));
   verb->add_option("--grants", traffic.grant_share, "Share of lines")->check(CLI::Range(0., 1.));
   verb->add_option("--payments", traffic.payment_share, "Share of lines")
       ->check(CLI::Range(0., 1.));
@@ -81,6 +90,7 @@ void add_bench_generate(CLI::App& bench_verb) {
       ->check(CLI::NonNegativeNumber);
   CLI::Option* regions =
       verb->add_option("--regions", options->regions, "Gives each member a region of this file");
+  verb->add_option("--home", options->home, "Puts all members in this region")->needs(regions);
   CLI::Option* peak = verb->add_option("--peak", traffic.peak_s,
                                        "Seconds after which the peak moves to the next region")
                           ->check(CLI::Range(0.001, 1e6))

@@ -44,6 +44,7 @@ class Generator {
           next_request(at_s - into_pulse_s + into_pulse_s / traffic_.pulse_s));
       at_s += gap(random_);
     }
+    if (traffic_.near_limit_share > 0) crowd_limits();
     open_limits();
     add_events(traffic_, random_, workload_);
     if (traffic_.world) name_regions();
@@ -97,7 +98,7 @@ class Generator {
       const MemberId neighbour = party < homes_.size()
                                      ? party
                                      : communities_[party % communities_.size()].exporters.front();
-      workload_.regions[party] = traffic_.world->name_of(homes_[neighbour]);
+      workload_.regions[party] = traffic_.world->name_of(traffic_.home.value_or(homes_[neighbour]));
     }
   }
 
@@ -173,15 +174,51 @@ class Generator {
     return request;
   }
 
+  // The last tenth of such a limit holds what its exporter draws in a second, or a few draws. Its
+  // clerks know roughly how much is left, so most draws that would not fit become repayments.
+  void crowd_limits() {
+    constexpr Amount kLeastTenth{50'000'00};
+    constexpr double kShareThatTriesAnyway = 0.2;
+    std::vector<Amount> tenths(needs_.size());
+    std::vector<Amount> rooms(needs_.size());
+    for (const Community& community : communities_) {
+      for (const MemberId party : community.exporters) {
+        if (party != community.exporters.front() && !chance(traffic_.near_limit_share)) continue;
+        tenths[party] = std::max(kLeastTenth,
+                                 Amount{std::llround(needs_[party].room.cents / traffic_.seconds)});
+        rooms[party] = {int64_t(below(tenths[party].cents))};
+        crowded_[party] = {rooms[party], Amount{10 * tenths[party].cents} - rooms[party]};
+      }
+    }
+    for (Request& request : workload_.requests) {
+      if (request.operation == Operation::grant) rooms[*request.to] += request.amount;
+      if (!crowded_.contains(request.party) || !request.ref.starts_with("INV")) continue;
+      Amount& room = rooms[request.party];
+      const Amount most_repaid = tenths[request.party] - room;
+      bool draws = request.operation == Operation::draw || request.amount > most_repaid;
+      if (draws && request.amount > room && most_repaid > Amount{} &&
+          !chance(kShareThatTriesAnyway)) {
+        draws = false;
+        request.amount = std::min(request.amount, most_repaid);
+      }
+      request.operation = draws ? Operation::draw : Operation::repay;
+      if (!draws) room += request.amount;
+      if (draws && request.amount <= room) room -= request.amount;
+    }
+  }
+
   void open_limits() {
     auto& members = workload_.opening.members;
     for (MemberId party = 0; party < members.size(); ++party) {
-      const Amount room = traffic_.with_headroom(needs_[party].room);
+      const bool is_crowded = crowded_.contains(party);
+      const Amount room =
+          is_crowded ? crowded_[party].room : traffic_.with_headroom(needs_[party].room);
       if (workload_.is_bank(party)) {
         members[party].share += room;
         continue;
       }
-      const Amount drawn = traffic_.with_headroom(needs_[party].drawn);
+      const Amount drawn =
+          is_crowded ? crowded_[party].drawn : traffic_.with_headroom(needs_[party].drawn);
       auto& bank = members[bank_of(party)];
       bank.share += room + drawn;
       workload_.opening.limits.push_back({members[party].name, bank.name, room + drawn, drawn});
@@ -195,6 +232,7 @@ class Generator {
   std::vector<regions::RegionId> homes_;
   std::vector<MemberId> banks_;
   std::vector<pool::Balances> needs_;
+  std::map<MemberId, pool::Balances> crowded_;  // The openings of those that are near their limits.
   Workload workload_;
 };
 

@@ -20,7 +20,8 @@ struct Events {
   uint32_t fresh_draws = 0;  // A draw that needs a grant which was final a second before.
   uint32_t echoes = 0;       // Thirty repeats of one ref.
   uint32_t programs = 0;     // Four programs of one party draw and repay from start to end.
-  double program_rate = 20;  // Requests a second, of the four together.
+  uint32_t rollovers = 0;    // One program repays its oldest draws to make room for new ones.
+  double program_rate = 20;  // Requests a second, of each party of those two kinds.
 };
 
 struct Traffic {
@@ -34,6 +35,8 @@ struct Traffic {
   double zipf = 1.0;           // The k-th busiest exporter has a share like 1/k^zipf.
   double amount_spread = 1.5;  // The sigma of log-normal amounts, whose median is 5,000.00.
   double headroom = 10;        // Opening balances over what the requests need. Tight is 1.2.
+  // This share of the exporters, and the busiest, stay within a tenth of their limits.
+  double near_limit_share = 0;
   double grant_share = 0.04;
   double payment_share = 0;  // Exporters pay their own bank, which accepts.
   double refusal_share = 0;  // Draws that no limit covers.
@@ -44,6 +47,7 @@ struct Traffic {
   double shift_s = 0;
   // With this, every member gets a region, and an exporter's bank is in its own if any is.
   std::optional<regions::World> world;
+  std::optional<regions::RegionId> home;  // Of all members, if set.
   // For each span of this many seconds, the next region sends `peak_share` of the requests, and
   // the others share the rest by their members. 0 means that there is no peak.
   double peak_s = 0;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <deque>
 
 namespace pledger::bench {
 namespace {
@@ -177,6 +178,37 @@ class EventMaker {
     open(party, with_headroom(needs.room), with_headroom(needs.drawn));
   }
 
+  // Every request rests on those just before it, and all must commit.
+  void rollover() {
+    constexpr int64_t kUsualCents = 5'000'00;
+    constexpr Amount kLimit{30 * kUsualCents};
+    const auto any_draw = [this] {
+      return Amount{std::llround(kUsualCents * (0.3 + uniform(1.4)))};
+    };
+    const MemberId party = add_member(notes::Role::exporter);
+    std::deque<Amount> financed;
+    Amount room = kLimit;
+    Amount wanted = any_draw();
+    const auto draw = [&] {
+      room -= financed.emplace_back(std::exchange(wanted, any_draw()));
+      return financed.back();
+    };
+    while (wanted <= room) draw();
+    open(party, room, kLimit - room);
+    // A workload's times are in milliseconds, and the checker takes equal ones in any order.
+    constexpr double kLeastGapS = 0.001;
+    std::exponential_distribution gap(
+        1 / std::max(1 / traffic_.events.program_rate - kLeastGapS, kLeastGapS / 10));
+    for (double at_s = 0; (at_s += kLeastGapS + gap(random_)) < traffic_.seconds;) {
+      if (wanted <= room) {
+        add(at_s, Operation::draw, party, 1, "ROLL", draw());
+        continue;
+      }
+      room += add(at_s, Operation::repay, party, 1, "ROLL", financed.front());
+      financed.pop_front();
+    }
+  }
+
  private:
   double uniform(double bound) { return std::uniform_real_distribution(0.0, 1.0)(random_) * bound; }
   double any_time(double length_s) { return uniform(std::max(0.0, traffic_.seconds - length_s)); }
@@ -227,6 +259,7 @@ void add_events(const Traffic& traffic, std::mt19937_64& random, Workload& workl
   for (uint32_t count = 0; count < events.paybacks; ++count) maker.payback();
   for (uint32_t count = 0; count < events.fresh_draws; ++count) maker.fresh_draw();
   for (uint32_t count = 0; count < events.programs; ++count) maker.programs();
+  for (uint32_t count = 0; count < events.rollovers; ++count) maker.rollover();
   std::ranges::stable_sort(workload.requests, {}, &Request::at_s);
 }
 
