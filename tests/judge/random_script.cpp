@@ -136,6 +136,11 @@ class Author {
     script_.longest_delay = dice_.any_of<Duration>({1500ms, 3s});
     others_ = {kAlder, kBirch};
     longest_pause_ = 100ms;
+    // In a wallet that is as busy as this, refusals go in transactions of their own.
+    const bool is_busy = dice_.one_in(2);
+    if (is_busy) clerks_ = 1 + dice_.below(kClerks.size());
+    for (size_t count = is_busy ? 8 : 0; count > 0; --count)
+      add(Verb::enter, {{draw, new_ref(), {1}}}).pause = 200ms;
     if (dice_.one_in(3)) suffer<Verb::jam>();
     for (size_t count = 3 + dice_.below(6); count > 0; --count) {
       Order each = order(dice_.any_of({draw, repay}));

@@ -24,6 +24,10 @@ bool Entry::may_be_overtaken() const {
   return lane->on_their_way.upper_bound(want.rank) != lane->on_their_way.end();
 }
 
+bool Entry::follows_one_apart() const {
+  return !lane->apart.empty() && *lane->apart.begin() < want.rank;
+}
+
 void Docket::add(Want want) {
   const Rank rank = want.rank;
   Lane& lane = lanes_[want.lane];

@@ -82,6 +82,7 @@ struct Entry {
   bool has_fitted = false;  // A job has had it to commit, so later paybacks may count on that.
   bool is_early = false;    // It was admitted ahead of an earlier request of its lane.
   bool is_doomed = false;   // Its job will never be sent, but has yet to give it up.
+  uint8_t tries_apart = 0;  // See judge_gains.cpp.
   uint64_t arrival = 0;     // These rise as requests are entered or approved.
 
   Sums change() const { return want.change((result & kRedraws) != 0); }  // In its job.
@@ -90,6 +91,7 @@ struct Entry {
   // Whether a later request of its lane has committed, as far as anyone can tell.
   bool is_overtaken() const;
   bool may_be_overtaken() const;  // One is on its way.
+  bool follows_one_apart() const;
 };
 
 using Escrows = absl::flat_hash_map<Counter, Escrow>;
@@ -106,6 +108,7 @@ struct Lane {
   Rank last_committed;
   absl::btree_set<Rank> on_their_way;
   absl::btree_set<Rank> awaiting_persons;
+  absl::btree_set<Rank> apart;  // Refusals in jobs of their own, with no receipt.
   // Its first row, and how many jobs with single requests have started since that was first.
   std::pair<Rank, size_t> passed_over;
   // For those that were admitted early before a restart, what they are still ahead of. It is worked

@@ -93,11 +93,13 @@ Run Judge::begin(std::span<const JobId> without) {
     for (const Stake& stake : jobs_.at(id).stakes) undone[stake.counter].append(stake);
   }
   if (!without.empty()) std::ranges::sort(admitted, {}, &Entry::turn);
-  return {docket_, admitted, [this, undone](Counter counter) {
-            Outlook rest = outlook(counter);
-            if (const Stake* stake = undone.find(counter)) rest.add(*stake, -1);
-            return rest;
-          }};
+  Run run(docket_, admitted, [this, undone](Counter counter) {
+    Outlook rest = outlook(counter);
+    if (const Stake* stake = undone.find(counter)) rest.add(*stake, -1);
+    return rest;
+  });
+  run.waited_through_ = waited_through();
+  return run;
 }
 
 bool Judge::must_wait(const Run& run) const {
@@ -140,6 +142,8 @@ void Judge::start(JobId id, Run run, const Sums& inputs) {
     ceiling = std::min(ceiling, standing + 1);
   }
   job.needs_confirming = job.needs_confirming || nets_in_a_lane(job, inputs);
+  note_start(job);
+  if (run.is_apart_ && !job.entries.empty()) set_apart(job);
   count(job, 1);
 
   for (const Entry* entry : job.entries)
@@ -267,6 +271,8 @@ void Judge::set_stage(Job& job, Job::Stage stage) {
     const Rank rank = entry->want.rank;
     if (before == Job::committed) lane.undecided.emplace(rank, entry);
     if (stage == Job::committed) lane.undecided.erase(rank);
+    if (job.is_apart)
+      stage >= Job::committed ? void(lane.apart.erase(rank)) : void(lane.apart.insert(rank));
     if (outcome_in(entry->result) != Outcome::committed) continue;
     if (before == Job::sent) lane.on_their_way.erase(rank);
     if (stage == Job::committed) lane.last_committed = std::max(lane.last_committed, rank);
@@ -300,7 +306,9 @@ std::vector<JobId> Judge::followers_of(std::span<const JobId> jobs) const {
       if (std::ranges::none_of(job.stakes, waits) && std::ranges::none_of(lost, follows)) continue;
       followers.push_back(id);
     }
-    for (const Stake& stake : job.stakes) shaken.insert(stake.counter);
+    for (const Stake& stake : job.stakes) {
+      if (!job.is_apart || stake.escrow != Escrow{}) shaken.insert(stake.counter);
+    }
     lost.insert(lost.end(), job.entries.begin(), job.entries.end());
   }
   return followers;
@@ -314,7 +322,7 @@ void Judge::forget(JobId id, bool is_replaced) {
     entry->job.reset();
     entry->is_doomed = false;
   }
-  if (!is_replaced) docket_.on_setback();
+  if (!is_replaced && !found->second.is_apart) docket_.on_setback();
   jobs_.erase(found);
   docket_.on_change();
 }
@@ -342,7 +350,7 @@ void Judge::doom(JobId id) {
     for (Entry* entry : job.entries) {
       entry->is_doomed = true;
       docket_.put_on(*entry);
-      if (entry->is_early) early.push_back(entry);
+      if (entry->is_early || job.is_apart) early.push_back(entry);
     }
   }
   // These were admitted on the strength of their job's bounds, which are gone now.

@@ -9,6 +9,7 @@
 // So what is admitted waits only for what was admitted before it, and in the end for the ledger.
 #pragma once
 
+#include <deque>
 #include <span>
 
 #include "contracts/pool/wallet/judge/run.h"
@@ -119,6 +120,7 @@ class Judge {
     Stage stage = unsent;
     uint64_t last_arrival = 0;  // Among its requests.
     bool is_second_try = false;
+    bool is_apart = false;
     std::optional<std::vector<Lack>> lacks{};
     std::vector<Entry*> firm_refusals{};  // These two are as in Run.
     Escrows escrows_once_kept{};
@@ -132,6 +134,9 @@ class Judge {
   Review review(JobId id, Stake stake) const;
   // What a counter will be once the jobs ahead of this one have committed.
   Cents expected_before(JobId id, Counter counter) const;
+  void note_start(const Job& job);
+  std::optional<uint64_t> waited_through() const;
+  static void set_apart(Job& job);
   void fix_lacks();
   void unfix_lacks(JobId after);
   // The gains that count as coming after the job.
@@ -163,6 +168,11 @@ class Judge {
   Docket docket_;
   std::map<JobId, Job> jobs_;
   std::vector<Withdrawal> withdrawn_;
+  struct Start {
+    uint64_t arrivals = 0;
+    size_t refusals = 0;  // For lack of room.
+  };
+  std::deque<Start> starts_;               // The last few.
   std::map<JobId, uint64_t> unconfirmed_;  // With the last arrival before each job's start.
   absl::flat_hash_map<Counter, Outlook> in_flight_;  // What the jobs add to each counter.
 };

@@ -4,6 +4,11 @@
 // things hold. The gain must have committed after all of the job's requests were entered, and all
 // of those ahead of it, so that it can count as coming after them. And the job's refusals must have
 // been true in some seal since then, less what the job itself takes.
+//
+// The jobs behind a dropped one are dropped too, which costs a busy wallet a second of all its
+// work. So while such a wallet has few refusals for lack of room, those of its clerks go *apart*:
+// in a job of their own, which holds nothing in escrow and holds up only their lanes. If it is
+// dropped, they lose their turns.
 #include <ranges>
 
 #include "contracts/pool/wallet/judge/judge.h"
@@ -50,6 +55,38 @@ bool Judge::is_too_soon(const Run& run) const {
            outlook(stake.counter).expected < sealed;
   };
   return run.is_second_try_ && std::ranges::any_of(run.stakes(), rests_on_other_jobs);
+}
+
+void Judge::note_start(const Job& job) {
+  constexpr size_t kStartsRemembered = 32;
+  if (starts_.size() == kStartsRemembered) starts_.pop_front();
+  const auto lacks_room = [](const Entry* entry) {
+    return outcome_in(entry->result) == Outcome::no_room;
+  };
+  starts_.push_back({docket_.arrivals(), size_t(std::ranges::count_if(job.entries, lacks_room))});
+}
+
+// Such a job takes a core from the others, so its refusals gather for two starts.
+std::optional<uint64_t> Judge::waited_through() const {
+  constexpr size_t kJobsOfABusyWallet = 3;
+  constexpr size_t kStartsForEachRefusal = 4;
+  if (jobs_.size() < kJobsOfABusyWallet || starts_.size() < 2 * kStartsForEachRefusal)
+    return std::nullopt;
+  size_t refusals = 0;
+  for (const Start& start : starts_) refusals += start.refusals;
+  if (refusals * kStartsForEachRefusal > starts_.size()) return std::nullopt;
+  return starts_[starts_.size() - 2].arrivals;
+}
+
+void Judge::set_apart(Job& job) {
+  job.is_apart = true;
+  for (Stake& stake : job.stakes) {
+    if (stake.counter.kind != Counter::refusal) stake.escrow = {};
+  }
+  for (Entry* entry : job.entries) {
+    ++entry->tries_apart;
+    entry->lane->apart.insert(entry->want.rank);
+  }
 }
 
 Cents Judge::expected_before(JobId id, Counter counter) const {

@@ -140,7 +140,7 @@ class Run::Pass {
   }
 
   bool is_decided(const Entry& entry, const Verdict& verdict) {
-    if (entry.want.is_blocked || !verdict.outcome) return false;
+    if (entry.want.is_blocked || !verdict.outcome || entry.follows_one_apart()) return false;
     // No loan or stop above can lift such a refusal, and its payment cannot go back before it.
     const bool is_refused_acceptance =
         entry.want.request.operation == Operation::accept && verdict.outcome != Outcome::committed;
@@ -234,6 +234,15 @@ class Run::Pass {
     return verdict.outcome != Outcome::committed && !entry.is_row &&
            entry.want.rank == entry.lane->newest &&
            std::ranges::any_of(verdict.stakes, needs_a_seal);
+  }
+
+  bool goes_apart(const Entry& entry, const Verdict& verdict) const {
+    constexpr uint8_t kMostTries = 3;
+    constexpr size_t kMostOpenOfAClerk = 8;  // A program's later requests would all have to wait.
+    return run_.sets_refusals_apart() && verdict.outcome == Outcome::no_room &&
+           entry.want.is_plain() && !entry.want.ruling && !entry.want.kept_refusal &&
+           !entry.is_row && entry.tries_apart < kMostTries &&
+           entry.lane->undecided.size() <= kMostOpenOfAClerk;
   }
 
   // Whether the refusal is true only after what its own transaction takes.
@@ -359,12 +368,15 @@ class Run::Pass {
     if (verdict.outcome == Outcome::committed && is_stamped(entry.want.request.operation))
       stamp = uint64_t(now({Counter::stamp, to}).expected);
     const size_t refusal_keys = refusal_keys_for(entry, verdict);
+    const bool is_apart = goes_apart(entry, verdict);
     const size_t window_keys = is_serial ? window_keys_for(entry, verdict) : 0;
     const Reply reply =
         planner_({&entry.want, *verdict.outcome, entry.is_row, had_better_wait(entry, verdict),
-                  is_serial, verdict.redraws, stamp, refusal_keys, window_keys});
+                  is_serial, verdict.redraws, stamp, refusal_keys, window_keys, is_apart,
+                  entry.arrival <= run_.waited_through_});
     has_stopped_ = reply == Reply::stop;
     if (reply != Reply::take) return reply;
+    run_.is_apart_ &= is_apart;
     const bool is_firm = entry.want.is_plain() && is_a_lack(*verdict.outcome) &&
                          entry.want.lane != kLostRequests && !rests_on_the_run(verdict);
     if (is_firm) run_.firm_refusals_.push_back(&entry);

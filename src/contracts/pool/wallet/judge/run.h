@@ -52,6 +52,9 @@ class Run {
     std::optional<uint64_t> stamp{};  // Its number, if the request needs a Stamp.
     size_t refusal_keys = 0;          // That its transaction must have.
     size_t window_keys = 0;           // Likewise. They then stand in for its serial.
+    // A refusal that had better not travel with other requests. See judge_gains.cpp.
+    bool goes_apart = false;
+    bool has_waited = false;  // For others that could go with it.
 
     Sums change() const { return want->change(redraws); }
     // Whether it is a pair that goes without its draw. Only a draw can carry the other outcomes.
@@ -77,6 +80,7 @@ class Run {
   std::optional<MemberId> held_up() const { return held_up_; }
   // Whether another run would get further, as through a long file's blocked rows.
   bool is_unfinished() const { return is_unfinished_; }
+  bool sets_refusals_apart() const { return waited_through_.has_value(); }
   const Stakes& stakes() const { return stakes_; }
   std::optional<Serial> serial() const { return serial_; }
   const std::vector<NumberedKey>& refusal_keys() const { return refusal_keys_; }
@@ -114,6 +118,8 @@ class Run {
   bool needs_confirming_ = false;
   bool is_second_try_ = false;  // It refuses a request that a dropped proof has delayed.
   bool is_unfinished_ = false;
+  std::optional<uint64_t> waited_through_;  // The last arrival that has, if refusals go apart.
+  bool is_apart_ = true;                    // It has taken only those.
   std::optional<MemberId> held_up_;
 };
 

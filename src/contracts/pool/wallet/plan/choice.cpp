@@ -24,6 +24,19 @@ class Packing {
     if (docket.waiting_rows() > 0) pack(true, filter);
   }
 
+  void pack(bool with_rows, Filter filter) {
+    if (take_longest_start(with_rows, filter)) return;
+    // What later requests yield may cover those that were left.
+    for (size_t before = SIZE_MAX; before != purse_.offers().size();) {
+      before = purse_.offers().size();
+      pass(run_, purse_, with_rows, filter, [this](const Run::Offer& offer) {
+        if (purse_.add_if_covered(offer, claimed_)) return on_taken(offer);
+        claim_for(offer);
+        return Reply::lacks_notes;
+      });
+    }
+  }
+
   Run& run() { return run_; }
   const Purse& purse() const { return purse_; }
   bool lacked_space() const { return lacked_space_; }
@@ -43,7 +56,8 @@ class Packing {
   // The rows that a single request is waiting for count as single ones.
   void pack_singles(Filter filter) {
     pack(false, [&](const Run::Offer& offer) {
-      return !offer.is_row && (stuck_.empty() || !offer.had_better_wait) && filter(offer);
+      return !offer.is_row && (stuck_.empty() || !offer.had_better_wait) && !offer.goes_apart &&
+             filter(offer);
     });
     if (std::ranges::count(purse_.offers(), Outcome::committed, &Run::Offer::outcome) == 0) {
       pack(false, [&](const Run::Offer& offer) { return !offer.is_row && filter(offer); });
@@ -52,19 +66,6 @@ class Packing {
     if (!urgent || scope_.docket.waiting_rows() == 0) return;
     pack(false,
          [&](const Run::Offer& row) { return row.want->request.to == urgent && filter(row); });
-  }
-
-  void pack(bool with_rows, Filter filter) {
-    if (take_longest_start(with_rows, filter)) return;
-    // What later requests yield may cover those that were left.
-    for (size_t before = SIZE_MAX; before != purse_.offers().size();) {
-      before = purse_.offers().size();
-      pass(run_, purse_, with_rows, filter, [this](const Run::Offer& offer) {
-        if (purse_.add_if_covered(offer, claimed_)) return on_taken(offer);
-        claim_for(offer);
-        return Reply::lacks_notes;
-      });
-    }
   }
 
   // Requests that the notes cover together need not be covered one by one, since they are netted.
@@ -170,9 +171,19 @@ bool is_in_a_rush(const Job& job, const Supply& supply) {
   return job.items.size() > kMaxRequestsPerTx / 2;
 }
 
+std::optional<Choice> refusals_apart(const Run& run, const Scope& scope, const Supply& supply) {
+  if (!run.sets_refusals_apart() || scope.replaces_jobs) return std::nullopt;
+  Packing packing(run, {scope.capacity, Pieces{}}, scope, supply);
+  packing.pack(false,
+               [&](const Run::Offer& offer) { return offer.goes_apart && scope.includes(offer); });
+  if (std::ranges::none_of(packing.purse().offers(), &Run::Offer::has_waited)) return std::nullopt;
+  return Choice{std::move(packing.run()), packing.purse().job()};
+}
+
 }  // namespace
 
 Choice choose(const Run& run, const Scope& scope, Supply supply) {
+  if (std::optional<Choice> apart = refusals_apart(run, scope, supply)) return std::move(*apart);
   supply.cores = scope.cores;
   const bool is_thrifty = supply.free.size() < 2 * scope.cores;
   Packing packing(run, {scope.capacity, supply.free, is_thrifty}, scope, supply);

@@ -29,6 +29,23 @@ TEST(FullLimit, NoRequestWaitsLongBesideAStreamOfGrants) {
   }
 }
 
+// The grant comes while the large draw's refusal is being proved.
+TEST(FullLimit, ARefusalThatAGrantLiftsDelaysNoColleague) {
+  Party party;
+  party.open_room(100'000, 40);
+  std::vector<Rank> small;
+  Rank large;
+  for (uint64_t request = 0; request < 300; ++request) {
+    if (request == 100) large = party.enter(Operation::draw, 150'000, {.lane = {1000}});
+    if (request == 140) party.rehearsal.receive({.room = {1'000'000}});
+    small.push_back(party.enter(Operation::draw, 10, {.lane = {request}}));
+    party.loop.run_for(20ms);
+  }
+  ASSERT_TRUE(party.settle());
+  EXPECT_EQ(party.outcomes().at(100), Outcome::committed);
+  for (const Rank rank : small) ASSERT_LT(party.wait_of(rank), 1400ms);
+}
+
 TEST(FullLimit, AQueueOfDrawsEndsSoonThoughEachGrantOfAStreamCoversOne) {
   Party party;
   party.open_room(10, 1);

@@ -55,7 +55,8 @@ struct Job {
   std::vector<Output> outputs;
   bool is_full = false;   // It had no space for another request, or a note that one needs.
   bool is_merge = false;  // Its inputs were chosen for a request that needs more than six notes.
-  std::vector<JobId> replaces;         // Their proofs are abandoned, and must never be sent.
+  bool awaits_others = false;   // It began behind a job that must commit first, and is unsent.
+  std::vector<JobId> replaces;  // Their proofs are abandoned, and must never be sent.
   std::optional<MemberId> receiver{};  // Of its note for another member.
   ledger::SealNumber anchor = 0;
   std::optional<Serial> serial{};  // With window keys, it only says whose loans the job books.

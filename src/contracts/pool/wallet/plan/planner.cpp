@@ -1,13 +1,16 @@
 #include "contracts/pool/wallet/plan/planner.h"
 
+#include <ranges>
+
 #include "base/check.h"
+#include "wallet/outbox/proving.h"
 
 namespace pledger::pool::plan {
 namespace {
 
 constexpr size_t kCallsUntilDormant = 30;  // Of `tidy`, so about a minute.
-// The jobs that take one series of keys commit in turn, and the last must do so while its root
-// lasts.
+// Jobs that rest on each other, or take one series of keys, commit in turn. The last must do so
+// while its root lasts.
 constexpr size_t kLongestChain = 40;
 
 bool commits(const Run::Offer& offer, Operation operation) {
@@ -92,7 +95,10 @@ Review Planner::judged(JobId id) {
 Review Planner::review(JobId id) {
   const Review review = judged(id);
   review == Review::wait ? void(held_back_.insert(id)) : void(held_back_.erase(id));
-  if (review == Review::send) judge_.on_sent(id);
+  if (review == Review::send) {
+    jobs_.at(id).awaits_others = false;
+    judge_.on_sent(id);
+  }
   if (review == Review::drop) forget(id);
   return review;
 }
@@ -121,7 +127,11 @@ std::optional<Job> Planner::next(const notes::Registry& registry, size_t cores,
   if (std::optional<Job> again = failed_job()) return again;
   has_stuck_ = is_unfinished_ = false;
   full_jobs_left_ = requests_stuck_ = 0;
-  if (judge_.docket().waiting() == 0) return std::nullopt;
+  const bool has_just_opened = !std::exchange(cores_, cores);
+  if (judge_.docket().waiting() == 0) {
+    std::optional<Job> job = has_just_opened ? split() : std::nullopt;
+    return job ? std::optional(start({judge_.begin(), std::move(job)})) : std::nullopt;
+  }
   judge_.prepare();
   till_.reserve(reserved_cash_);
   const Capacity capacity{registry, most_requests_, anchor_.format, listeners_};
@@ -216,7 +226,12 @@ std::optional<Choice> Planner::choose_once(const Capacity& capacity, size_t core
   if (!choice.job || judge_.is_too_soon(choice.run)) return std::nullopt;
   // Where commits are slow, more jobs in a chain would only be thinner ones.
   const size_t most_held_back = choice.job->is_full ? cores : 2;
-  if (held_back_.size() >= most_held_back && judge_.must_wait(choice.run)) return std::nullopt;
+  if (!judge_.must_wait(choice.run)) return choice;
+  choice.job->awaits_others = !choice.run.serial();  // Those have their own count.
+  const auto chain =
+      size_t(std::ranges::count(std::views::values(jobs_), true, &Job::awaits_others));
+  if (held_back_.size() >= most_held_back || (choice.job->awaits_others && chain >= kLongestChain))
+    return std::nullopt;
   return choice;
 }
 
@@ -347,6 +362,17 @@ std::optional<Choice> Planner::supersede(const Choice& choice, std::span<const J
   return std::nullopt;
 }
 
+// Provers without a limit say nothing of how busy the member can be.
+size_t Planner::notes_at_rest() const {
+  const size_t cores = cores_ < wallet::Proving::kUnlimited ? cores_.value_or(0) : 0;
+  return notes_for_a_rush(std::max<size_t>(most_busy_cores_, cores));
+}
+
+std::optional<Job> Planner::split() {
+  if (anchor_.format < ledger::Format::v3 || reserved_cash_ > Amount{}) return std::nullopt;
+  return split_for_a_rush(till_.free(), notes_at_rest());
+}
+
 std::optional<Job> Planner::tidy(uint64_t dice) {
   constexpr uint64_t kCallsForUnhurriedMerge = 10;
   // These take under 50 merges, so that thousands of wallets can hurry without loading the ledger.
@@ -364,10 +390,11 @@ std::optional<Job> Planner::tidy(uint64_t dice) {
     job = merge_for_gain(till_.free(), is_dormant && is_chosen ? 0 : kWorthwhileGain);
   } else if (is_chosen || is_merging_) {
     if (is_dormant || till_.free().size() >= kNotesKept + kInputs)
-      job = merge_surplus(till_.free(), notes_for_a_rush(most_busy_cores_));
+      job = merge_surplus(till_.free(), notes_at_rest());
     // The notes that are on their way may yet fill it.
     if (job && job->inputs.size() < kInputs && !jobs_.empty()) job.reset();
     if (job || jobs_.empty()) is_merging_ = job.has_value();
+    if (!job && jobs_.empty()) job = split();
   }
   return job ? std::optional(start({judge_.begin(), std::move(job)})) : std::nullopt;
 }

@@ -96,8 +96,8 @@ class Planner {
   double backlog() const;
   // Whether another call of `next` would get further through a long file's blocked rows.
   bool is_unfinished() const { return is_unfinished_; }
-  // A job that only merges notes, if no request is waiting for any and there are too many. Most
-  // calls pass, as the random `dice` decide.
+  // A job that only merges or splits notes, if no request is waiting for any and there are too many
+  // or too few. Most calls pass, as the random `dice` decide.
   std::optional<Job> tidy(uint64_t dice);
   // A job that only turns some of these notes into new ones, if any is free.
   std::optional<Job> renew(std::span<const Piece> pieces);
@@ -115,6 +115,8 @@ class Planner {
   bool is_mail_unread() const { return mail_ != nullptr && mail_->is_unread(); }
   Review judged(JobId id);
   std::optional<Job> failed_job();
+  size_t notes_at_rest() const;
+  std::optional<Job> split();
   size_t full_jobs_waiting() const;
   std::vector<MemberId> out_of_hints(std::span<const JobId> without) const;
   bool is_set_aside(const Piece& piece) const;
@@ -148,6 +150,7 @@ class Planner {
   std::set<JobId> held_back_;  // Proved, and waiting to be sent.
   JobId next_job_{1};
   uint32_t most_busy_cores_ = 0;
+  std::optional<size_t> cores_;     // At the last call of `next`.
   size_t full_jobs_left_ = 0;       // That were waiting when `next` last found no full one.
   size_t requests_stuck_ = 0;       // That it then left for lack of notes.
   size_t calls_until_dormant_ = 0;  // Of `tidy`. Each request puts that off.

@@ -60,6 +60,48 @@ TEST(Rush, FindsItsNotesReadyIfThereHasBeenOneBefore) {
   EXPECT_LT(longest_wait_of_a_rush(), 1400ms);
 }
 
+TEST(Rush, FindsNotesForEveryCoreThoughItIsTheWalletsFirst) {
+  Party party({.cores = 32});
+  party.open_room(100'000'000'000, 1);
+  party.loop.run_for(10s);
+  std::vector<Rank> ranks;
+  for (uint64_t count = 0; count < 3000; ++count) {
+    ranks.push_back(party.enter(Operation::draw, 100, {.lane = {count % 200}}));
+    party.loop.run_for(1ms);
+  }
+  ASSERT_TRUE(party.settle());
+  for (const Rank rank : ranks) ASSERT_LT(party.wait_of(rank), 1200ms);
+}
+
+TEST(Rush, NotesThatAreKeptForOneLeaveMostOfTheLimitInOneNote) {
+  Party party({.cores = 32});
+  party.open_room(100'000'000'000, 1);
+  party.loop.run_for(1h);
+  EXPECT_EQ(party.rehearsal.counts().transactions, 2U) << "one split, and one note too many";
+  const Rank large = party.enter(Operation::draw, 85'000'000'000);
+  ASSERT_TRUE(party.settle());
+  EXPECT_LT(party.wait_of(large), 1100ms);
+}
+
+// Each of its transactions rests on the one before, so the last is sent long after the first.
+TEST(Rush, ALongChainIsProvedNoFurtherAheadThanARootLasts) {
+  Party party({.cores = 320, .most_requests = 2, .commit = 250ms});
+  party.open_room(400, 1);
+  for (int note = 0; note < 400; ++note) party.rehearsal.open({{}, {1000}, {1000}});
+  party.enter(Operation::draw, 400);
+  size_t most_ahead = 0;
+  party.rehearsal.on_start = [&](const Job&) {
+    const Rehearsal::Counts& counts = party.rehearsal.counts();
+    most_ahead = std::max(most_ahead, counts.proofs - counts.transactions);
+  };
+  for (int count = 0; count < 200; ++count) {
+    party.enter(Operation::repay, 1000);
+    party.enter(Operation::draw, 1000);
+  }
+  ASSERT_TRUE(party.settle());
+  EXPECT_LT(most_ahead * 250ms, 16s);
+}
+
 TEST(Rush, JoinsTheRequestThatBeganItAndCutsANoteForEachCore) {
   Party party({.cores = 32});
   party.open_room(1'000'000'000, 8);

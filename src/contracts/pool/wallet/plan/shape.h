@@ -34,6 +34,9 @@ Job merge(Job job, const Sums& change = {});
 //
 // Raises what one transaction can spend of some part by more than `least_gain` of that.
 std::optional<Job> merge_for_gain(const Stock& free, double least_gain);
+// Cuts an eighth of each side that has far fewer notes than `kept` into pieces. The rest stays in
+// few notes, so that a large request still needs no merge.
+std::optional<Job> split_for_a_rush(const Stock& free, size_t kept);
 // Merges the smallest notes, if some part has more than `kept`.
 std::optional<Job> merge_surplus(const Stock& free, size_t kept);
 
