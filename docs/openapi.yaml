@@ -1629,6 +1629,25 @@ paths:
                         action: {type: string, description: "For people, so its wording may change."}
                       additionalProperties: false
         default: *error
+  /v1/security-log:
+    get:
+      operationId: listSecurityEvents
+      x-role: audit
+      summary: Sign-ins, failures, changes of rights, exports and uses of keys, the oldest first.
+      parameters:
+        - {name: after, in: query, description: The last page's `next_after`., schema: {type: integer}}
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: One page, which is empty if nothing is new.
+          content:
+            application/json:
+              schema:
+                required: [events, next_after]
+                properties:
+                  events: {type: array, items: {$ref: "#/components/schemas/SecurityEvent"}}
+                  next_after: {type: integer}
+        default: *error
   /v1/restore/requests:
     get:
       operationId: listUnconfirmed
@@ -3015,7 +3034,26 @@ components:
                        list, bid, close, pledge]}
     Date: {description: From 1970 to 2148., type: string, pattern: '^\d{4}-\d\d-\d\d$'}
     Percent: {description: Up to 100., type: string, pattern: '^\d+(\.\d{1,4})?$'}
-    Roles: {type: array, items: {enum: [view, enter, approve, administer, settle]}}
+    Roles: {type: array, items: {enum: [view, enter, approve, administer, settle, audit]}}
+    SecurityEvent:
+      description: A line of the security log. It never holds an amount or a reference.
+      required: [id, time, type, outcome, count, clerk, address, route, subject, roles, method, reason]
+      properties:
+        id: {type: integer, description: "It rises from line to line, with gaps."}
+        time: {type: string}
+        type:
+          type: string
+          description: docs/integrators/security-log.md lists them. A later release may add more.
+        outcome: {enum: [success, failure]}
+        count: {type: integer, description: How many such events the line stands for.}
+        clerk: {type: [string, "null"], description: Who acted. Null for the operator and for strangers.}
+        address: {type: [string, "null"]}
+        route: {type: [string, "null"], description: "Such as `GET /v1/loans/{id}`."}
+        subject: {type: [string, "null"], description: The clerk whom it was done to.}
+        roles: {type: [array, "null"], items: {type: string}, description: "The subject's, afterwards."}
+        method: {type: [string, "null"], description: How the caller tried to prove who it is.}
+        reason: {type: [string, "null"], description: The code of the error.}
+      additionalProperties: false
     Content:
       description: >
         A request is known by its operation and `ref`, in any case and width. All need an amount but

@@ -25,7 +25,7 @@ import { recoveryCard } from "./recovery.js";
 import { restoreCard } from "./restore.js";
 
 const settlingMs = 1000; // A click that comes sooner was aimed at where the rows had been.
-const roles = ["view", "enter", "approve", "administer", "settle"];
+const roles = ["view", "enter", "approve", "administer", "settle", "audit"];
 
 function roleBoxes(held, attributes = {}) {
   const box = (role) =>

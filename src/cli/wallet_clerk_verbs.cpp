@@ -65,7 +65,7 @@ CLI::App& add_named(CLI::App& clerks, ClerkOptions& clerk, const char* name, con
 void add_saving(CLI::App& clerks, const char* name, const char* help, bool is_new) {
   auto clerk = std::make_shared<ClerkOptions>();
   CLI::App& verb = add_named(clerks, *clerk, name, help);
-  verb.add_option("--roles", clerk->roles, "Of view, enter, approve, administer and settle")
+  verb.add_option("--roles", clerk->roles, "Of view, enter, approve, administer, settle and audit")
       ->delimiter(',');
   verb.add_option("--password-file", clerk->password_file, "Holds a password for the page");
   on_call(verb, [=](const Caller& caller) { return save(caller, *clerk, is_new); });

@@ -7,6 +7,7 @@
 #include "cli/options.h"
 #include "cli/restore_options.h"
 #include "cli/stop_signal.h"
+#include "cli/wallet_security_verb.h"
 #include "group/folder/folders.h"
 #include "group/server/server.h"
 #include "plugins/plugins.h"
@@ -162,7 +163,8 @@ Result<> end_approvals(const fs::path& file) {
       [&](const notes::Seed& seed) { return service::open_storage(config->data, seed); });
   PLEDGER_TRY(storage);
   PLEDGER_TRY(wallet::Marks::want(**storage));
-  PLEDGER_TRY(service::AuditTrail::add(**storage, service::AuditTrail::kEndedApprovals));
+  PLEDGER_TRY(service::AuditTrail::add(**storage, {service::EventType::approvals_ended},
+                                       service::AuditTrail::kEndedApprovals));
   return service::Approvals::remove_threshold(**storage);
 }
 
@@ -230,6 +232,7 @@ void add_wallet_verb(CLI::App& app, BeforeWallet before_wallet) {
   add_history_verb(wallet);
   add_members_verb(wallet);
   add_clerk_verbs(wallet);
+  add_security_log_verb(wallet);
   add_wallet_recovery_verbs(wallet);
 }
 

@@ -143,6 +143,10 @@ class ApiTest(unittest.TestCase):
         admin("revokeToken", name="third")
         self.assertEqual(clerk.refusal("showSession")["code"], "not_signed_in")
         admin("removeClerk", name="third")
+        events = admin.hire("siem", "audit")("listSecurityEvents", limit=1000)["events"]
+        self.assertLessEqual({"sign_in.succeeded", "clerk.removed", "data.exported"},
+                             {event["type"] for event in events})
+        admin("removeClerk", name="siem")
         clerks = [{"name": c["name"], "roles": c["roles"]} for c in admin("listClerks")["clerks"]]
         admin("confirmRestore", {"clerks": clerks, **admin("showPolicy")})
         self.assertEqual([c["name"] for c in admin("listClerks")["clerks"]], ["admin", "second"])

@@ -77,7 +77,8 @@ class UpgradeAfterARecovery : public ::testing::Test, public Line {
 
   // Starts the borrower on that store, as one of release 0.5 that a host has made.
   void upgrade(const std::shared_ptr<wallet::MemoryStorage>& store, uint8_t tables_version = 4) {
-    ASSERT_TRUE(AuditTrail::add(*store, "made this wallet"));
+    ASSERT_TRUE(
+        AuditTrail::add(*store, {service::EventType::administrator_reset}, "made this wallet"));
     ASSERT_TRUE(store->apply_and_sync(
         {.tables = {{"wallet_format", {{encode(uint8_t{0}), encode(tables_version)}}}}}));
     mill.storage = store;

@@ -219,7 +219,7 @@ Result<json> Joining::accept(const std::string& label, std::string_view link,
   PLEDGER_TRY(service::check_new_password(password));
   const service::Clerk administrator{
       .name = service::kFirstAdministrator,
-      .roles = {service::kAllRoles.begin(), service::kAllRoles.end()},
+      .roles = {service::kFirstRoles.begin(), service::kFirstRoles.end()},
       .password_hash = service::hash_password(password)};
   PLEDGER_TRY(roster_.add(label, notes::random_seed(), administrator));
   // A revocation that came while the password was hashed found no wallet to remove.

@@ -110,19 +110,28 @@ Result<> reset_password(Context& context, const Call::Ptr& call) {
   const std::string sheet = body.text("sheet");
   const std::string password = body.text("new_password");
   PLEDGER_TRY(body.check());
-  PLEDGER_TRY(check_sheet(context, sheet));
+  if (const Result<> is_right = check_sheet(context, sheet); !is_right) {
+    service::SecurityEvent failure = call->event(service::EventType::sign_in_failed);
+    failure.method = "recovery_sheet";
+    failure.reason = is_right.error().code;
+    context.audit_trail.intake()->note(std::move(failure));
+    return is_right;
+  }
   PLEDGER_TRY(service::check_new_password(password));
   const auto reset = [&context, call](const std::string& hash) -> Result<> {
     PLEDGER_TRY(check_caught_up(context));
     PLEDGER_TRY(context.restore.reset_administrator(
         {.administrator =
              service::Clerk{.name = service::kFirstAdministrator,
-                            .roles = {service::kAllRoles.begin(), service::kAllRoles.end()},
+                            .roles = {service::kFirstRoles.begin(), service::kFirstRoles.end()},
                             .password_hash = hash},
          .issued_at = context.wallet.follower().head()->header.end},
         "someone set a new password for you with the recovery sheet"));
-    context.audit_trail.add(service::kFirstAdministrator,
-                            "set a new password with the recovery sheet");
+    service::SecurityEvent reset =
+        call->event(service::EventType::administrator_reset, service::kFirstAdministrator);
+    reset.clerk = service::kFirstAdministrator;
+    reset.method = "recovery_sheet";
+    context.audit_trail.add(std::move(reset), "set a new password with the recovery sheet");
     context.restore.on_change_of_access();
     context.plugins.get<JoiningPlugin>().account->note_change();
     context.handover.save();

@@ -238,7 +238,8 @@ Result<bool> MemberFolder::restore_from(const fs::path& backup, const MemberSeed
     staged.set(Flag::restored);
     PLEDGER_TRY(service::open_storage(staged.data(), seed.seed).and_then([&](const auto& storage) {
       return service::AuditTrail::add(
-          *storage, "restored this wallet from the backup " + backup.filename().string());
+          *storage, {service::EventType::wallet_restored},
+          "restored this wallet from the backup " + backup.filename().string());
     }));
     PLEDGER_TRY(staged.note_last_backup(service::time_of_backup(backup.filename()).value()));
     return true;

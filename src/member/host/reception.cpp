@@ -31,7 +31,7 @@ Result<> Reception::screen(Account& account, const net::HttpRequest& head) {
   const service::Route& route = *router_.route_of(head);
   std::unique_lock lock(account.mutex);
   if (account.authenticator != nullptr) {
-    if (needs_clerk(route)) PLEDGER_TRY(account.authenticator->identify(head));
+    PLEDGER_TRY(account.authenticator->authorise(route, head));
   } else if (needs_clerk(route) && !net::find_header(head.headers, "Authorization") &&
              !net::find_header(head.headers, "Cookie")) {
     return fail("not_signed_in", "sign in, or send a valid token as `Authorization: Bearer TOKEN`");

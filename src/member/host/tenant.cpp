@@ -108,6 +108,7 @@ Result<> Tenant::open(service::Plugins plugins, wallet::Ports ports) {
 bool Tenant::is_in_use() const {
   const service::Context& context = service_->context();
   if (holders_.use_count() > 1 || !hashing_.is_idle() || !sheets_.is_idle()) return true;
+  if (context.audit_trail.intake()->has_unwritten()) return true;
   // Until a restore is confirmed, a wallet trusts no session that its store has kept, so closing
   // would sign its clerks out. A file goes on only after that call, which opens the wallet.
   if (service_->awaits_confirmation()) return context.sessions.is_anyone_signed_in();

@@ -70,7 +70,7 @@ Result<> try_to_lock(Context& context, const Call::Ptr& call) {
 Result<> lock_self(Context& context, const Call::Ptr& call) {
   PLEDGER_TRY(try_to_lock(context, call));
   if (context.wallet.follower().check_key()) {
-    context.audit_trail.add(call->clerk.name, "asked to lock the party");
+    context.audit_trail.add(call->event(EventType::key_locked), "asked to lock the party");
     context.wallet.store().when_durable([] {});
   }
   return {};

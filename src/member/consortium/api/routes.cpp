@@ -133,7 +133,7 @@ Result<> record_agreement(Context& context, const Call& call, const std::string&
     context.handover.save();
     PLEDGER_TRY(allowed);
   }
-  context.audit_trail.add(call.clerk.name, "agreed to " + what);
+  context.audit_trail.add(call.event(EventType::key_change_agreed), "agreed to " + what);
   return {};
 }
 

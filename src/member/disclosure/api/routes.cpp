@@ -83,7 +83,7 @@ auto then_or_error(Context& context, const Call::Ptr& call, Step step) {
 }
 
 Result<> give_viewing_key(Context& context, const Call::Ptr& call) {
-  context.audit_trail.add(call->clerk.name, "exported the viewing key");
+  context.audit_trail.add(call->event(EventType::key_exported), "exported the viewing key");
   context.reply_when_durable(call, {{"viewing_key", notes::export_viewing_key(own_key(context))}});
   return {};
 }

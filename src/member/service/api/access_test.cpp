@@ -33,7 +33,8 @@ TEST_F(Access, EveryRouteRefusesStrangersAndClerksWithoutItsRole) {
       {Role::enter, {"nobody", "administrator", "viewer", "approver"}},
       {Role::approve, {"nobody", "administrator", "viewer", "enterer"}},
       {Role::administer, {"nobody", "viewer", "both"}},
-      {Role::settle, {"nobody", "administrator", "viewer", "both"}}};
+      {Role::settle, {"nobody", "administrator", "viewer", "both"}},
+      {Role::audit, {"nobody", "administrator", "viewer", "both"}}};
   std::vector<std::string> open;
   for (const Route& route : routes()) {
     const std::string line = route.method + " " + route.path;

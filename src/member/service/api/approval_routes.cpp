@@ -171,8 +171,11 @@ Result<> decide_change(Context& context, const Call::Ptr& call) {
   const std::string change = body.text("change");
   PLEDGER_TRY(body.check());
   PLEDGER_TRY((context.consents.*kDecide)(call->clerk.name, administrator, change));
-  const std::string verb = kDecide == &Consents::give ? "consented" : "declined";
-  context.audit_trail.add(call->clerk.name, verb + " to let " + administrator + " " + change);
+  const bool gives = kDecide == &Consents::give;
+  const std::string verb = gives ? "consented" : "declined";
+  context.audit_trail.add(
+      call->event(gives ? EventType::consent_given : EventType::consent_declined, administrator),
+      verb + " to let " + administrator + " " + change);
   context.reply_when_durable(call, json::object());
   return {};
 }

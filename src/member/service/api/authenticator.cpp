@@ -54,10 +54,48 @@ std::string with_proof(const std::string& alias, const notes::Seed& seed) {
   return alias + "." + to_hex(crypto::hash<TokenHash>("pledger.alias.proof", seed.reveal(), alias));
 }
 
+Result<> check_may_use(const Route& route, const Clerk& clerk) {
+  if (const Role* role = std::get_if<Role>(&route.need)) {
+    if (clerk.may(*role)) return {};
+    return fail("forbidden", fmt::format("this needs the role `{}`: ask an administrator for it",
+                                         to_string(*role)));
+  }
+  // The policies and the metrics have amounts, which a SIEM must not get.
+  if (clerk.roles == std::vector{Role::audit} && !route.path.starts_with("/v1/session")) {
+    return fail("forbidden", "the role `audit` reads the security log and nothing else");
+  }
+  return {};
+}
+
 }  // namespace
 
-Authenticator::Authenticator(const Staff& staff, Sessions& sessions, const notes::Seed& seed)
-    : staff_(staff), sessions_(sessions), seed_(seed), cookie_name_(cookie_name(seed)) {}
+Authenticator::Authenticator(const Staff& staff, Sessions& sessions, EventIntake& events,
+                             const notes::Seed& seed)
+    : staff_(staff),
+      sessions_(sessions),
+      events_(events),
+      seed_(seed),
+      cookie_name_(cookie_name(seed)) {}
+
+Result<Clerk> Authenticator::authorise(const Route& route, const net::HttpRequest& request) {
+  if (std::holds_alternative<Anyone>(route.need)) return Clerk();
+  Result<Clerk> clerk = identify(request);
+  const bool has_token = net::find_header(request.headers, "Authorization").has_value();
+  const char* method = has_token ? "token" : "session";
+  if (clerk && has_token) events_.note_use_of_token(clerk->name, request.client_host, method);
+  const Result<> allowed = clerk ? check_may_use(route, *clerk) : fail(clerk.error());
+  if (allowed) return clerk;
+  // The page asks for its session before anyone has signed in.
+  if (has_token || session_secret(request)) {
+    events_.note({.type = clerk ? EventType::access_denied : EventType::credential_refused,
+                  .clerk = clerk ? clerk->name : "",
+                  .address = request.client_host,
+                  .route = route.method + " " + route.path,
+                  .method = method,
+                  .reason = allowed.error().code});
+  }
+  return fail(allowed.error());
+}
 
 Result<Clerk> Authenticator::identify(const net::HttpRequest& request) {
   constexpr const char* kBearer = "Bearer ";

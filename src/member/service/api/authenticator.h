@@ -1,9 +1,10 @@
 #pragma once
 
 #include "notes/keys.h"
-#include "service/api/call.h"
+#include "service/api/route.h"
 #include "service/clerks/sessions.h"
 #include "service/clerks/staff.h"
+#include "service/security/event_intake.h"
 
 namespace pledger::service {
 
@@ -11,9 +12,13 @@ namespace pledger::service {
 // Thread-safe.
 class Authenticator {
  public:
-  Authenticator(const Staff& staff, Sessions& sessions, const notes::Seed& seed);
+  Authenticator(const Staff& staff, Sessions& sessions, EventIntake& events,
+                const notes::Seed& seed);
 
   Result<Clerk> identify(const net::HttpRequest& request);
+  // The same, if that clerk may use the route. The security log gets each refusal, so a refusal
+  // must end the call. The clerk is nameless on a route that is open to anyone.
+  Result<Clerk> authorise(const Route& route, const net::HttpRequest& request);
 
   std::optional<std::string> session_secret(const net::HttpRequest& request) const;
   // An empty secret removes the cookie.
@@ -33,6 +38,7 @@ class Authenticator {
 
   const Staff& staff_;
   Sessions& sessions_;
+  EventIntake& events_;
   const notes::Seed& seed_;
   std::string cookie_name_;
 };

@@ -72,12 +72,19 @@ void Call::send(net::HttpReply reply) {
     for (net::SharedBytes& part : reply.body) write(std::move(part));
     return end_stream();
   }
-  if (!is_answered_.exchange(true)) channel_->send(guarded(std::move(reply)));
+  if (is_answered_.exchange(true)) return;
+  if (on_success && reply.status < 300) on_success(reply.headers);
+  channel_->send(guarded(std::move(reply)));
+}
+
+SecurityEvent Call::event(EventType type, std::string subject) const {
+  return {type, clerk.name, request.client_host, route, std::move(subject)};
 }
 
 void Call::begin_stream(net::Headers headers) {
   if (is_answered_.exchange(true)) return;
   is_streaming_ = true;
+  if (on_success) on_success(headers);
   // Otherwise nginx holds events back, and spools a long reply to its own disk.
   headers.emplace_back("X-Accel-Buffering", "no");
   channel_->begin_stream(with_guards(std::move(headers)));

@@ -3,10 +3,12 @@
 
 #include <atomic>
 #include <deque>
+#include <functional>
 #include <nlohmann/json.hpp>
 
 #include "net/http.h"
 #include "service/clerks/clerk.h"
+#include "service/security/event.h"
 
 namespace pledger::service {
 
@@ -53,13 +55,19 @@ class Call {
   // False once the caller has gone, so that long work for it can stop.
   bool is_wanted() const { return channel_->is_open(); }
 
+  // For the security log: this clerk did such a thing, by this call.
+  SecurityEvent event(EventType type, std::string subject = "") const;
+
   const net::HttpRequest request;
+  std::string route;      // Its method and its pattern, such as "GET /v1/loans/{id}".
   std::string parameter;  // What stood for the route's {placeholder}.
   Clerk clerk;            // As of the call's arrival. Nameless on a route that is open to anyone.
   uint64_t audit_entries_at_arrival = 0;
   uint64_t position_at_arrival = 0;  // The wallet had read the ledger no further than this.
   // The wallet has read all that had committed when the call arrived. Only its loop may use this.
   bool has_fresh_books = false;
+  // It gets the headers of an answer that is no error, on the thread that gives that answer.
+  std::function<void(const net::Headers&)> on_success;
 
  private:
   std::unique_ptr<Channel> channel_;

@@ -40,6 +40,13 @@ std::string describe_update(const Clerk& before, const Clerk& after) {
                      roles_text(after), has_new_password ? ", and " + password : "");
 }
 
+SecurityEvent change_of_roles(const Call& call, EventType type, const Clerk& clerk) {
+  SecurityEvent change = call.event(type, clerk.name);
+  change.roles.emplace();
+  for (const Role role : clerk.roles) change.roles->emplace_back(to_string(role));
+  return change;
+}
+
 Result<Clerk> named(const Context& context, const Call& call) {
   const Clerk* clerk = context.staff.find(normalise_clerk_name(call.parameter).value_or(""));
   if (clerk == nullptr) return fail("not_found", "no clerk has this name");
@@ -118,7 +125,7 @@ Result<> add(Context& context, const Call::Ptr& call) {
     PLEDGER_TRY(check_allowed(context, *call, {.name = *name}, clerk));
     PLEDGER_TRY(context.staff.add(clerk));
     context.reply_to_change_of_access(
-        call,
+        call, change_of_roles(*call, EventType::clerk_added, clerk),
         fmt::format("added {} with the roles ({}) and {} password", clerk.name, roles_text(clerk),
                     clerk.password_hash.empty() ? "no" : "a"),
         clerk_json(clerk), 201);
@@ -139,7 +146,14 @@ Result<> update(Context& context, const Call::Ptr& call) {
     if (clerk.password_hash != before->password_hash) {
       context.sessions.end_all_of(clerk.name, "an administrator set a new password for you");
     }
-    context.reply_to_change_of_access(call, describe_update(*before, clerk), clerk_json(clerk));
+    const bool keeps_password = clerk.password_hash == before->password_hash;
+    const bool changes_roles = keeps_password || clerk.roles != before->roles;
+    const SecurityEvent new_password = call->event(EventType::password_changed, clerk.name);
+    if (changes_roles && !keeps_password) context.audit_trail.add_to_next_entry(new_password);
+    context.reply_to_change_of_access(
+        call,
+        changes_roles ? change_of_roles(*call, EventType::clerk_changed, clerk) : new_password,
+        describe_update(*before, clerk), clerk_json(clerk));
     return {};
   });
 }
@@ -150,7 +164,8 @@ Result<> remove(Context& context, const Call::Ptr& call) {
   PLEDGER_TRY(check_allowed(context, *call, *clerk, {.name = clerk->name}));
   PLEDGER_TRY(context.staff.remove(clerk->name));
   context.sessions.end_all_of(clerk->name, "an administrator removed your access");
-  context.reply_to_change_of_access(call, std::string(AuditTrail::kRemoved) + clerk->name,
+  context.reply_to_change_of_access(call, call->event(EventType::clerk_removed, clerk->name),
+                                    std::string(AuditTrail::kRemoved) + clerk->name,
                                     json::object());
   return {};
 }
@@ -168,7 +183,8 @@ Result<> set_token(Context& context, const Call::Ptr& call, std::optional<std::s
                                                         : Result<>();
   };
   context.reply_to_change_of_access(
-      call, (token ? "issued a new token to " : "revoked the token of ") + clerk.name,
+      call, call->event(token ? EventType::token_issued : EventType::token_revoked, clerk.name),
+      (token ? "issued a new token to " : "revoked the token of ") + clerk.name,
       token ? json{{"token", *token}} : json::object(), 200, check_holds);
   return {};
 }

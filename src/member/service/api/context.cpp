@@ -73,7 +73,7 @@ Context::Context(Setup setup, Loop& loop, wallet::Wallet& wallet, wallet::Provin
       throttle(loop),
       handover(loop, wallet.store(), sessions, throttle, consents,
                wallet.store().is_replicated() || this->setup.hosting),
-      authenticator(staff, sessions, this->setup.seed),
+      authenticator(staff, sessions, *audit_trail.intake(), this->setup.seed),
       restore(wallet.store(), marks, staff, sessions, consents, this->setup.data,
               this->setup.hosting.value_or(Hosting()).in_order),
       health(loop, wallet, restore, this->setup.hosting.has_value()),
@@ -138,7 +138,15 @@ void Context::reply_when_handed_over(Call::Ptr call, nlohmann::json body, net::H
 
 void Context::reply_to_change_of_access(Call::Ptr call, std::string action, nlohmann::json body,
                                         unsigned status, std::function<Result<>()> check_holds) {
-  audit_trail.add(call->clerk.name, std::move(action));
+  SecurityEvent change = call->event(EventType::policy_changed);
+  reply_to_change_of_access(std::move(call), std::move(change), std::move(action), std::move(body),
+                            status, std::move(check_holds));
+}
+
+void Context::reply_to_change_of_access(Call::Ptr call, SecurityEvent change, std::string action,
+                                        nlohmann::json body, unsigned status,
+                                        std::function<Result<>()> check_holds) {
+  audit_trail.add(std::move(change), std::move(action));
   restore.on_change_by_clerk();
   consents.forget_lapsed();
   handover.save();

@@ -67,6 +67,11 @@ struct Context {
   // If `check_holds` fails by then, its error is the answer.
   void reply_to_change_of_access(Call::Ptr call, std::string action, nlohmann::json body,
                                  unsigned status = 200, std::function<Result<>()> check_holds = {});
+  // The security log calls that a change of policy, and tells which by the route. This is for
+  // others.
+  void reply_to_change_of_access(Call::Ptr call, SecurityEvent change, std::string action,
+                                 nlohmann::json body, unsigned status = 200,
+                                 std::function<Result<>()> check_holds = {});
   // The same answer, for a call that repeats such a change.
   void reply_when_recorded(Call::Ptr call, nlohmann::json body, unsigned status = 200,
                            std::function<Result<>()> check_holds = {});

@@ -67,7 +67,7 @@ Result<> download_backup(Context& context, const Call::Ptr& call) {
   const auto slot = context.backup_slots.take();
   PLEDGER_TRY(slot);
   const std::filesystem::path folder = context.setup.data / "backup-for-download";
-  context.audit_trail.add(call->clerk.name, "downloaded a backup");
+  context.audit_trail.add(call->event(EventType::backup_exported), "downloaded a backup");
   context.backups.make(folder, [&context, call, folder, slot = *slot](const Result<>& made) {
     if (!made) return call->send_error(made.error());
     std::ifstream file(folder / kStoreFile, std::ios::binary);

@@ -74,7 +74,8 @@ Result<> confirm_recovery(Context& context, const Call::Ptr& call) {
   }
   if (!context.wallet.losses().check_confirmed()) {
     context.wallet.confirm_losses();
-    context.audit_trail.add(call->clerk.name, "confirmed what a recovery of the ledger had lost");
+    context.audit_trail.add(call->event(EventType::recovery_confirmed),
+                            "confirmed what a recovery of the ledger had lost");
   }
   context.reply_when_durable(call, json::object());
   return {};

@@ -108,7 +108,8 @@ Result<> confirm_restore(Context& context, const Call::Ptr& call) {
       context.approvals.withdraw_rest_of(file.id, call->clerk.name);
     }
   }
-  context.reply_to_change_of_access(call, AuditTrail::kConfirmedRestore, json::object());
+  context.reply_to_change_of_access(call, call->event(EventType::restore_confirmed),
+                                    AuditTrail::kConfirmedRestore, json::object());
   return {};
 }
 

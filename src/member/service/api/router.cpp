@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include "service/api/noted_answers.h"
 #include "service/api/orders.h"
 #include "service/api/routes.h"
 #include "service/api/unless_restored.h"
@@ -29,18 +30,6 @@ size_t body_limit(const Route& route, const net::HttpRequest& head) {
   const bool is_long =
       route.max_long_body_bytes > route.max_body_bytes && head.query()["size"] == "long";
   return is_long ? route.max_long_body_bytes : route.max_body_bytes;
-}
-
-// The clerk is nameless on a route that is open to anyone.
-Result<Clerk> authorise(Authenticator& authenticator, const Route& route,
-                        const net::HttpRequest& request) {
-  if (std::holds_alternative<Anyone>(route.need)) return Clerk();
-  Result<Clerk> clerk = authenticator.identify(request);
-  if (const Role* role = std::get_if<Role>(&route.need); clerk && role && !clerk->may(*role)) {
-    return fail("forbidden", fmt::format("this needs the role `{}`: ask an administrator for it",
-                                         to_string(*role)));
-  }
-  return clerk;
 }
 
 Result<> check_query(const Route& route, const net::HttpRequest& request) {
@@ -81,8 +70,8 @@ Result<> check_can_show(Context& context, const net::HttpRequest& request) {
 // caller is still a clerk. Only its own housekeeping goes on, so that a clerk can always be
 // removed, and so that the banks can draft a recovery.
 Result<> check_knows_caller(const Context& context, const Route& route) {
-  constexpr std::array kHousekeeping{"/v1/clerks", "/v1/policy", "/v1/consents", "/v1/backups",
-                                     "/v1/audit-trail"};
+  constexpr std::array kHousekeeping{"/v1/clerks",  "/v1/policy",      "/v1/consents",
+                                     "/v1/backups", "/v1/audit-trail", "/v1/security-log"};
   const auto is_route = [&](const char* path) { return route.path.starts_with(path); };
   // A stream begins at once, and has no entry until the wallet has caught up.
   const bool may_be_read = is_route("/v1/recovery") || is_route("/v1/events");
@@ -117,9 +106,11 @@ Duration patience_with_disk(const Route& route, const Call& call) {
 }
 
 Result<> admit(Context& context, const Route& route, Call& call) {
-  auto clerk = authorise(context.authenticator, route, call.request);
+  auto clerk = context.authenticator.authorise(route, call.request);
   PLEDGER_TRY(clerk);
   call.clerk = std::move(*clerk);
+  call.route = route.method + " " + route.path;
+  note_answer(call, context.audit_trail.intake());
   call.audit_entries_at_arrival = context.audit_trail.count();
   if (const auto& tip = context.wallet.follower().tip()) call.position_at_arrival = tip->header.end;
   if (const size_t limit = body_limit(route, call.request); call.request.body.size() > limit) {
@@ -144,9 +135,9 @@ Result<> check_nothing_is_ignored(const Route& route, const net::HttpRequest& re
 
 Router::Router(const Plugins& plugins) {
   const auto add = [this](Routes more) { std::ranges::move(more, std::back_inserter(routes_)); };
-  for (const auto group :
-       {request_routes, approval_routes, clerk_routes, history_routes, member_routes,
-        operator_routes, page_routes, recovery_routes, restore_routes, session_routes}) {
+  for (const auto group : {request_routes, approval_routes, clerk_routes, history_routes,
+                           member_routes, operator_routes, page_routes, recovery_routes,
+                           restore_routes, security_routes, session_routes}) {
     add(group());
   }
   for (const auto& plugin : plugins.all()) add(plugin->routes());
@@ -188,7 +179,7 @@ std::optional<net::HttpReply> Router::screen(Authenticator& authenticator,
   if (head.method == "GET") return screen_probe(head);
   const Route* route = route_of(head);
   if (route == nullptr) return guarded(reply_to_unknown(head));
-  const Result<Clerk> clerk = authorise(authenticator, *route, head);
+  const Result<Clerk> clerk = authenticator.authorise(*route, head);
   return clerk ? std::nullopt : std::optional(guarded(error_reply(clerk.error())));
 }
 

@@ -15,6 +15,7 @@ Routes page_routes();
 Routes recovery_routes();
 Routes request_routes();
 Routes restore_routes();
+Routes security_routes();
 Routes session_routes();
 
 // For any change that gives a role or a token, or loosens the policy. A store that has not

@@ -97,11 +97,13 @@ Result<> Service::make_once(const Repair& repair) {
   if (*made_before || context_->restore.is_outdated(repair)) return {};
   if (repair.administrator) {
     PLEDGER_TRY(context_->restore.reset_administrator(repair));
-    context_->audit_trail.add("", AuditTrail::kResetAdministrator);
+    context_->audit_trail.add(
+        {.type = EventType::administrator_reset, .subject = kFirstAdministrator},
+        AuditTrail::kResetAdministrator);
   }
   if (repair.ends_approvals) {
     context_->approvals.set_threshold(std::nullopt);
-    context_->audit_trail.add("", AuditTrail::kEndedApprovals);
+    context_->audit_trail.add({EventType::approvals_ended}, AuditTrail::kEndedApprovals);
   }
   if (repair.administrator || repair.ends_approvals) context_->restore.on_change_of_access();
   wallet_->store().put(kMadeTable, encode(repair.id), encode(true));

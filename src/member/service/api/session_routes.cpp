@@ -41,6 +41,16 @@ json session_json(const Context& context, const Clerk& clerk,
           {"csrf_token", secret ? json(Sessions::csrf_token(*secret)) : json()}};
 }
 
+void note_attempt(Context& context, const Call& call, const std::string& name,
+                  const char* failure = "") {
+  SecurityEvent event =
+      call.event(*failure != 0 ? EventType::sign_in_failed : EventType::sign_in_succeeded);
+  event.clerk = context.staff.find(name) != nullptr ? name : "";
+  event.method = "password";
+  event.reason = failure;
+  context.audit_trail.intake()->note(std::move(event));
+}
+
 // Calls `then(clerk, hash of new_password)` if `password` is that clerk's.
 template <class Then>
 Result<> with_password(Context& context, const Call::Ptr& call, const std::string& name,
@@ -50,8 +60,13 @@ Result<> with_password(Context& context, const Call::Ptr& call, const std::strin
   std::string source(is_familiar ? Throttle::kFamiliar : call->request.client_host);
   if (earlier) source = context.throttle.source_of_browser(name, *earlier);
   const Slots& slots = is_familiar ? context.password_slots : context.stranger_password_slots;
-  PLEDGER_TRY(slots.take());  // An attempt that cannot be checked is not counted.
+  // An attempt that cannot be checked is not counted.
+  if (const auto slot = slots.take(); !slot) {
+    note_attempt(context, *call, name, slot.error().code.c_str());
+    return fail(slot.error());
+  }
   if (const auto pause = context.throttle.admit(name, source); pause.count() > 0) {
+    note_attempt(context, *call, name, "throttled");
     call->send_error({"throttled", fmt::format("too many attempts: wait {} s", pause.count())}, {},
                      {{"Retry-After", std::to_string(pause.count())}});
     return {};
@@ -64,11 +79,12 @@ Result<> with_password(Context& context, const Call::Ptr& call, const std::strin
   };
   return context.offload(
       context.setup.hashing, slots, call, verify,
-      [&context, name, source, hash, then](std::optional<std::string> new_hash) -> Result<> {
+      [&context, call, name, source, hash, then](std::optional<std::string> new_hash) -> Result<> {
         // The clerk may have been removed, or given another password, while it was checked.
         const Clerk* clerk = context.staff.find(name);
         if (!new_hash || !clerk || clerk->password_hash != hash) {
           context.throttle.on_failure(name, source);
+          note_attempt(context, *call, name, "bad_credentials");
           PLEDGER_TRY(context.restore.check_confirmed());
           return fail(kWrongPassword);
         }
@@ -87,9 +103,13 @@ Result<> sign_in(Context& context, const Call::Ptr& call) {
   const auto name = normalise_clerk_name(body.text("name"));
   const std::string password = body.text("password");
   PLEDGER_TRY(body.check());
-  if (!name) return fail(kWrongPassword);
+  if (!name) {
+    note_attempt(context, *call, "", "bad_credentials");
+    return fail(kWrongPassword);
+  }
   return with_password(context, call, *name, password, std::nullopt,
                        [&context, call](const Clerk& clerk, const std::string&) {
+                         note_attempt(context, *call, clerk.name);
                          const std::string secret = context.sessions.begin(clerk.name);
                          net::Headers cookies = context.authenticator.set_cookie(secret);
                          cookies.push_back(context.authenticator.mark_familiar(
@@ -110,8 +130,11 @@ Result<> show_session(Context& context, const Call::Ptr& call) {
 Result<> sign_out(Context& context, const Call::Ptr& call) {
   const Result<Clerk> caller = context.authenticator.identify(call->request);
   if (!caller && caller.error().code != "not_signed_in") return fail(caller.error());
-  if (const auto secret = context.authenticator.session_secret(call->request))
+  if (const auto secret = context.authenticator.session_secret(call->request)) {
     context.sessions.end(*secret);
+    call->clerk = caller.value_or(Clerk());
+    if (caller) context.audit_trail.intake()->note(call->event(EventType::signed_out));
+  }
   context.reply_when_handed_over(call, json::object(), context.authenticator.set_cookie(""));
   return {};
 }
@@ -128,8 +151,9 @@ Result<> change_password(Context& context, const Call::Ptr& call) {
                          clerk.password_hash = new_hash;
                          PLEDGER_TRY(context.staff.update(clerk));
                          context.sessions.end_all_of(clerk.name, "your password was changed");
-                         context.reply_to_change_of_access(call, "changed their own password",
-                                                           json::object());
+                         context.reply_to_change_of_access(
+                             call, call->event(EventType::password_changed, clerk.name),
+                             "changed their own password", json::object());
                          return {};
                        });
 }

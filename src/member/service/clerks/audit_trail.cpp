@@ -19,6 +19,7 @@ Result<uint64_t> count_in(const std::optional<Bytes>& row) {
 }  // namespace
 
 Result<> AuditTrail::load() {
+  PLEDGER_TRY(events_.load());
   for (const char* table : {kEntriesTable, kRedatedTable}) {
     const auto entries = store_.list_as<Entry>(table);
     PLEDGER_TRY(entries);
@@ -32,8 +33,9 @@ Result<> AuditTrail::load() {
   });
 }
 
-void AuditTrail::add(std::string clerk, std::string action) {
-  Entry entry{++count_, loop_.unix_time_ms(), std::move(clerk), std::move(action)};
+void AuditTrail::add(SecurityEvent change, std::string action) {
+  Entry entry{++count_, loop_.unix_time_ms(), change.clerk, std::move(action)};
+  add_to_next_entry(std::move(change));
   store_.put(kEntriesTable, wallet::ordered_key(entry.number), encode(entry));
   store_.put(kCountTable, kOnlyRow, encode(entry.number));
   store_.when_durable([] {}, wallet::Store::kLinger);  // A hosted store would wait longer.
@@ -46,6 +48,11 @@ void AuditTrail::add(std::string clerk, std::string action) {
   }
   note(entry);
   on_entry_();
+}
+
+void AuditTrail::add_to_next_entry(SecurityEvent change) {
+  intake_->write_waiting();
+  events_.add(std::move(change));
 }
 
 uint64_t AuditTrail::date_entry_by(std::string_view name) {
@@ -82,14 +89,16 @@ bool AuditTrail::was_removed_after_entry(std::string_view name, uint64_t number)
   return found != last_removal_numbers_.end() && found->second > number;
 }
 
-Result<> AuditTrail::add(wallet::Storage& storage, std::string action) {
+Result<> AuditTrail::add(wallet::Storage& storage, SecurityEvent change, std::string action) {
   const Result<uint64_t> count = storage.get(kCountTable, kOnlyRow).and_then(count_in);
   PLEDGER_TRY(count);
   const Entry entry{*count + 1, static_cast<uint64_t>(absl::ToUnixMillis(absl::Now())), "",
                     std::move(action)};
-  return storage.apply_and_sync(
-      {.tables = {{kEntriesTable, {{wallet::ordered_key(entry.number), encode(entry)}}},
-                  {kCountTable, {{kOnlyRow, encode(entry.number)}}}}});
+  auto batch = EventLog::batch_for(storage, std::move(change), entry.unix_time_ms);
+  PLEDGER_TRY(batch);
+  batch->tables[kEntriesTable][wallet::ordered_key(entry.number)] = encode(entry);
+  batch->tables[kCountTable][kOnlyRow] = encode(entry.number);
+  return storage.apply_and_sync(*batch);
 }
 
 Result<std::vector<AuditTrail::Entry>> AuditTrail::list(uint64_t before, size_t most) const {

@@ -1,9 +1,11 @@
 // Who changed the clerks or the policy, or took the viewing key, and when. Nothing is ever removed.
+// Each entry is also a line of the security log, which has its type in place of its words.
 #pragma once
 
 #include <functional>
 #include <map>
 
+#include "service/security/event_intake.h"
 #include "wallet/store/store.h"
 
 namespace pledger::service {
@@ -28,15 +30,24 @@ class AuditTrail {
   static constexpr const char* kConfirmedRestore =
       "confirmed the clerks and policy after a restore";
 
-  AuditTrail(const Loop& loop, wallet::Store& store) : loop_(loop), store_(store) {}
+  AuditTrail(Loop& loop, wallet::Store& store) : loop_(loop), store_(store) {}
+  AuditTrail(const AuditTrail&) = delete;
+  AuditTrail& operator=(const AuditTrail&) = delete;
+  ~AuditTrail() { intake_->close(); }
   Result<> load();
 
   // `action` is in words, in the past tense, and never holds a password or a token.
-  void add(std::string clerk, std::string action);
+  void add(SecurityEvent change, std::string action);
+  // For an entry that stands for two changes. Add that entry in the same task.
+  void add_to_next_entry(SecurityEvent change);
   void set_observer(std::function<void()> on_entry) { on_entry_ = std::move(on_entry); }
   // For the operator's change to a wallet that is not running. Call it first, so that a crash
   // cannot leave a change with no entry.
-  static Result<> add(wallet::Storage& storage, std::string action);
+  static Result<> add(wallet::Storage& storage, SecurityEvent change, std::string action);
+
+  const EventLog& events() const { return events_; }
+  // For the events that change nothing, and so get no entry here.
+  const std::shared_ptr<EventIntake>& intake() const { return intake_; }
 
   // Those numbered below `before`, the newest first.
   Result<std::vector<Entry>> list(uint64_t before, size_t most) const;
@@ -58,8 +69,10 @@ class AuditTrail {
  private:
   void note(const Entry& entry);
 
-  const Loop& loop_;
+  Loop& loop_;
   wallet::Store& store_;
+  EventLog events_{loop_, store_};
+  std::shared_ptr<EventIntake> intake_ = std::make_shared<EventIntake>(loop_, store_, events_);
   std::function<void()> on_entry_ = [] {};
   uint64_t count_ = 0;
   std::map<std::string, uint64_t, std::less<>> last_removed_ms_;

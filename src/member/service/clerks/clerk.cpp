@@ -11,8 +11,8 @@
 namespace pledger::service {
 namespace {
 
-constexpr std::array<std::string_view, kAllRoles.size()> kRoleNames = {"view", "enter", "approve",
-                                                                       "administer", "settle"};
+constexpr std::array<std::string_view, kAllRoles.size()> kRoleNames = {
+    "view", "enter", "approve", "administer", "settle", "audit"};
 constexpr size_t kMaxNameBytes = 64;
 
 }  // namespace
@@ -23,7 +23,7 @@ Result<Role> parse_role(std::string_view text) {
   for (const Role role : kAllRoles) {
     if (text == to_string(role)) return role;
   }
-  return fail("bad_request", "a role is one of view, enter, approve, administer and settle");
+  return fail("bad_request", "a role is one of view, enter, approve, administer, settle and audit");
 }
 
 Result<std::vector<Role>> parse_roles(const std::vector<std::string>& texts) {
@@ -48,7 +48,7 @@ TokenHash hash_token(std::string_view token) {
 
 bool Clerk::may(Role role) const {
   return std::ranges::any_of(roles, [&](Role held) {
-    return held == role || (role == Role::view && held != Role::administer);
+    return held == role || (role == Role::view && held != Role::administer && held != Role::audit);
   });
 }
 

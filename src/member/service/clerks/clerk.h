@@ -9,11 +9,12 @@
 
 namespace pledger::service {
 
-enum class Role : uint8_t { view, enter, approve, administer, settle };
-constexpr Role last_value(Role) { return Role::settle; }
-inline constexpr std::array kAllRoles = {Role::view, Role::enter, Role::approve, Role::administer,
-                                         Role::settle};
-// Those of a wallet's first administrator. Only a bank's payment hub needs to settle.
+enum class Role : uint8_t { view, enter, approve, administer, settle, audit };
+constexpr Role last_value(Role) { return Role::audit; }
+inline constexpr std::array kAllRoles = {Role::view,       Role::enter,  Role::approve,
+                                         Role::administer, Role::settle, Role::audit};
+// Those of a wallet's first administrator. Only a bank's payment hub needs to settle, and only a
+// SIEM to audit.
 inline constexpr std::array kFirstRoles = {Role::view, Role::enter, Role::approve,
                                            Role::administer};
 
@@ -41,7 +42,8 @@ struct Clerk {
   std::string password_hash;  // Empty for a program, which has only a token.
   std::optional<TokenHash> token;
 
-  // Whoever may enter, approve or settle may also view. Administering gives no other right.
+  // Whoever may enter, approve or settle may also view. Administering and auditing give no other
+  // right.
   bool may(Role role) const;
   // Whether the clerk has the role, and also a way to sign in.
   bool can_act_as(Role role) const { return may(role) && (token || !password_hash.empty()); }

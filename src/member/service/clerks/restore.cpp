@@ -211,7 +211,8 @@ Result<> Restore::reset_administrator(wallet::Storage& storage, const Repair& re
   } else if (provenance->stage != put_back && provenance->succession.step != undeclared) {
     PLEDGER_TRY(wallet::Marks::want(storage));  // Otherwise its declaration will do.
   }
-  PLEDGER_TRY(AuditTrail::add(storage, action));
+  PLEDGER_TRY(AuditTrail::add(
+      storage, {.type = EventType::administrator_reset, .subject = kFirstAdministrator}, action));
   PLEDGER_TRY(Staff::install(storage, repair.administrator.value()));
   return provenance->save(storage);  // Last, since it vouches for the credentials.
 }

@@ -59,7 +59,8 @@ Result<> write_new_store(const fs::path& from, const notes::Seed& old_seed, cons
   }));
   PLEDGER_TRY(wallet::Keyring::hand_over(storage, viewing_key(notes::spending_key(old_seed)),
                                          viewing_key(notes::spending_key(seed))));
-  return AuditTrail::add(storage, "moved to a new seed, and left the clerks and their requests");
+  return AuditTrail::add(storage, {EventType::wallet_restored},
+                         "moved to a new seed, and left the clerks and their requests");
 }
 
 Result<> carry_through(const fs::path& scratch, const OldStore& old, const fs::path& data,

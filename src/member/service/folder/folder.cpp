@@ -51,7 +51,7 @@ NewAdministrator NewAdministrator::of(const Config& config, bool has_password) {
                     .name = kFirstAdministrator,
                     .password = random_token().substr(0, has_password ? kFirstPasswordLength : 0)};
   return {{.name = login.name,
-           .roles = {kAllRoles.begin(), kAllRoles.end()},
+           .roles = {kFirstRoles.begin(), kFirstRoles.end()},
            .password_hash = has_password ? hash_password(login.password) : "",
            .token = hash_token(login.token)},
           login};

@@ -1,0 +1,1 @@
+pledger_part(service_security DEPS pledger_wallet)

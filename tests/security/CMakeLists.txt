@@ -1,0 +1,3 @@
+if(PLEDGER_TESTS)
+  pledger_python_test(security_log_test)
+endif()
