@@ -476,7 +476,7 @@ paths:
         - name: only
           in: query
           description: Those where this is above zero, or true.
-          schema: &line-measure {enum: [limit, exposure, awaiting, cut, written_off, reversing, stopped]}
+          schema: &line-measure {enum: [limit, exposure, awaiting, cut, written_off, reversing, credit, stopped]}
         - {name: order, in: query, description: "The largest first, or by name.", schema: {anyOf: [*line-measure, {enum: [name]}]}}
         - {name: limit, in: query, description: "By default, all.", schema: *count}
         - {name: after, in: query, description: "The last page's `next_after`. Each page has the lines that the first chose, in their order then, with their present figures.", schema: {type: string}}
@@ -530,7 +530,8 @@ paths:
                       properties:
                         time: *time
                         entry: {enum: [grant, release, payment, payout, return, payback, stop, resume, cut, write-off,
-                                       terms, extension, reversal, cancellation, write-back, refund, set-off, credit]}
+                                       terms, extension, reversal, cancellation, write-back, refund, set-off, credit,
+                                       repricing]}
                         ref: &text-or-null {type: [string, "null"]}
                         id: {type: [string, "null"], description: Of the payment or the payback.}
                         amount: {$ref: "#/components/schemas/Amount"}
@@ -545,6 +546,7 @@ paths:
                       interest: {$ref: "#/components/schemas/Amount"}
                       fees: {$ref: "#/components/schemas/Amount"}
                   paid: *charges
+                  waived: *charges  # If there are any. They are no part of `paid`.
                   unallotted: *charges  # The part of `paid` that is on no loan, if there is any.
                   closing: {$ref: "#/components/schemas/LineAmounts"}
             text/csv:
@@ -625,9 +627,18 @@ paths:
                         fees: {$ref: "#/components/schemas/Amount"}
                         time: *time
                         undone_at: {type: [string, "null"], description: When a correction took it off this loan.}
+                        waived: {const: true}
                   extensions:
                     type: array
                     items: {required: [due, time], properties: {due: {$ref: "#/components/schemas/Date"}, time: *time}}
+                  repricings:
+                    description: If it has any. Each replaces the earlier ones from its day on.
+                    type: array
+                    items:
+                      required: [rate, value_date, time]
+                      properties: {rate: {$ref: "#/components/schemas/Percent"}, value_date: {$ref: "#/components/schemas/Date"}, time: *time}
+                  first_rate: {$ref: "#/components/schemas/Percent", description: Only with `repricings`.}
+                  opened: {const: true, description: Another system paid it out.}
         default: *error
   /v1/unpaid-charges:
     get:
@@ -841,7 +852,7 @@ paths:
                         ref: {type: [string, "null"]}
                         amount: {$ref: "#/components/schemas/Amount"}
                         time: {type: string}
-                        details: {type: object, description: Any `interest` and `fees` that were wired beside the amount.}
+                        details: {type: object, description: "Any `interest`, `fees` and `surplus` beside the amount, and its `cause` if it is no wire."}
                         reversal: {enum: [pending, done]}
                         irreversible: {const: true, description: "It is between banks, or the wallet made it from a credit, so no clerk reverses it."}
                       additionalProperties: false
@@ -3030,7 +3041,7 @@ components:
       type: string
       pattern: '^-?\d+(\.\d\d?)?$'
     Operation: {enum: [draw, repay, grant, release, pay, accept, return, return-release, stop, resume,
-                       cut, write-off, terms, extend, reverse, cancel, write-back, refund,
+                       cut, write-off, terms, extend, reverse, cancel, write-back, refund, reprice,
                        list, bid, close, pledge]}
     Date: {description: From 1970 to 2148., type: string, pattern: '^\d{4}-\d\d-\d\d$'}
     Percent: {description: Up to 100., type: string, pattern: '^\d+(\.\d{1,4})?$'}
@@ -3057,7 +3068,7 @@ components:
     Content:
       description: >
         A request is known by its operation and `ref`, in any case and width. All need an amount but
-        `stop`, `resume`, `terms` and `extend`, which have none, and those that take their amount and
+        `stop`, `resume`, `terms`, `extend` and `reprice`, which have none, those whose details imply it, and those that take their amount and
         counterparty from what their `ref` names. That is a payment's id for `accept`, `return` and
         `cancel`, a payback's `ref` for `reverse`, and a write-off's for `write-back`.
       required: [operation, ref]
@@ -3085,12 +3096,24 @@ components:
       allOf: [{$ref: "#/components/schemas/Terms"}]
       properties:
         due: {$ref: "#/components/schemas/Date", description: "For a `pay` to a bank, or `extend`."}
-        value_date: {$ref: "#/components/schemas/Date", description: "For `accept` or a payback, the day of the wire."}
-        loan: {type: string, description: "For a payback or `extend`, the loan's id."}
+        value_date: {$ref: "#/components/schemas/Date", description: "For `accept` or a payback, the day of the wire. For `reprice`, the first day at the new rate."}
+        loan: {type: string, description: "For a payback, `extend`, `write-off` or `reprice`, the loan's id."}
         invoice: {type: string, description: "Or else its payment's `ref`. The answer has `loan`."}
+        loans: {type: array, items: {type: string}, description: "For a payback, in place of `loan`: the ids of those that it pays first, in this order."}
+        invoices: {type: array, items: {type: string}, description: "Or else their payments' `ref`s. The answer has `loans`."}
         interest: {$ref: "#/components/schemas/Amount", description: What a payback's wire paid beside its amount.}
         fees: {$ref: "#/components/schemas/Amount", description: Likewise.}
         wired: {$ref: "#/components/schemas/Amount", description: "In place of a payback's amount, interest and fees, which it gets when it commits. Until then its `amount` is this sum too, and may be restated."}
+        hold_surplus: {type: boolean, description: "With `wired`: what its loans do not take becomes the line's `credit`. If it names loans, it pays no others."}
+        surplus: {$ref: "#/components/schemas/Amount", description: "In the answer, the part of the sum that pays no loan."}
+        from_credit: {$ref: "#/components/schemas/Amount", description: "In place of `wired`: so much of the line's credit pays loans."}
+        wired_back: {$ref: "#/components/schemas/Amount", description: "In place of `wired`: so much of the line's credit has gone back to the borrower."}
+        waived: {$ref: "#/components/schemas/Amount", description: "In place of `wired`: so much of the named loans' fee, interest and principal is forgiven, in that order."}
+        waived_interest: {$ref: "#/components/schemas/Amount", description: "Likewise, but only interest."}
+        waived_fees: {$ref: "#/components/schemas/Amount", description: "Likewise, but only fees."}
+        cause: {enum: [credit, wired_back, waiver, interest_waiver, fee_waiver], description: "In the answer to one of those five, once it has its parts."}
+        new_rate: {$ref: "#/components/schemas/Percent", description: "For `reprice`, which needs `value_date` too. Without a loan it is for all that are open."}
+        opening: {type: boolean, description: "For `accept`, with `value_date`: another system paid it out, so it has no fee and nobody wires it."}
         payback: {type: string, description: "For `reverse`, the payback's id. The wallet fills it in."}
     Row:
       allOf: [{$ref: "#/components/schemas/Content"}]
@@ -3559,6 +3582,7 @@ components:
         written_off: {$ref: "#/components/schemas/Amount", description: A part of `paid_out`. Only the lender has it.}
         exposure: {$ref: "#/components/schemas/Amount", description: "`paid_out` less `written_off`, if above zero. Only the lender has it."}
         reversing: {$ref: "#/components/schemas/Amount", description: "If there is any, the cash of reversed paybacks that the borrower has yet to give back."}
+        credit: {$ref: "#/components/schemas/Amount", description: "If there is any, what the bank holds of wires that were too large."}
     Line:
       allOf: [{$ref: "#/components/schemas/LineAmounts"}]
       required: [member, stopped]
@@ -3604,7 +3628,7 @@ components:
         value_date: {$ref: "#/components/schemas/Date", description: The first day of interest.}
         due: *text-or-null
         days_overdue: *count
-        rate: *text-or-null
+        rate: *text-or-null  # The one in force on that day.
         basis: *text-or-null
         late_margin: *text-or-null
         interest: {$ref: "#/components/schemas/Amount", description: "All that accrued before `on`, paid or not."}
@@ -3613,6 +3637,9 @@ components:
         fee_paid: {$ref: "#/components/schemas/Amount"}
         owed: {$ref: "#/components/schemas/Amount", description: The wire that would settle it on that day.}
         beyond_terms: {$ref: "#/components/schemas/Amount", description: "Interest and fees that were paid beyond what it charges. They lower `owed`, unless it charges none of that kind."}
+        principal_waived: {$ref: "#/components/schemas/Amount", description: "If there is any. It is no part of `repaid`."}
+        interest_waived: {$ref: "#/components/schemas/Amount", description: "Likewise, and no part of `interest_paid`."}
+        fee_waived: {$ref: "#/components/schemas/Amount", description: "Likewise, and no part of `fee_paid`."}
     PaymentStatus:
       description: Only one that is `awaiting` can be accepted. One that is `returning` goes back unasked.
       enum: [awaiting, returning, accepted, returned]
@@ -3640,6 +3667,7 @@ components:
         reversals: {$ref: "#/components/schemas/Sum"}
         cancellations: {$ref: "#/components/schemas/Sum"}
         write_backs: {$ref: "#/components/schemas/Sum"}
+        repricings: {$ref: "#/components/schemas/Sum"}
     Import:
       type: object
       allOf: [{$ref: "#/components/schemas/Totals"}]
