@@ -304,6 +304,15 @@ bool book_in_order(const Order& one, const Order& other) {
          (one.operation == pay || other.operation == pay || is_bank(one.other));
 }
 
+// A payback that states its shares books those in any order, if it pays no loan of the other's.
+bool commute(const Event& one, const Event& other) {
+  const auto stands_alone = [](const Event& booking, const Event& beside) {
+    if (booking.deed.operation == accept) return beside.deed.operation == pay;
+    return !booking.shares.empty() && std::ranges::count(booking.shares, beside.deed.payment) == 0;
+  };
+  return stands_alone(one, other) && stands_alone(other, one);
+}
+
 // The model has no loans, so no outcome shows this order either.
 void check_order_of_bookings(const Record& record, const Step& step) {
   if (step.outcome != Outcome::committed) return;
@@ -312,7 +321,7 @@ void check_order_of_bookings(const Record& record, const Step& step) {
     if (earlier.attempts.empty() || !book_in_order(earlier.order, step.entry->order)) continue;
     const Event* ending = record.ending(earlier.attempts.front());
     require(!ending->has_committed() || ending->deed.operation != earlier.order.operation ||
-                ending->position <= step.first->position,
+                ending->position <= step.first->position || commute(*ending, *step.first),
             "order", step, "it booked its loans too soon");
   }
 }

@@ -35,7 +35,8 @@ struct Event {
   std::string ref;
   Deed deed;
   Outcome outcome{};
-  Books before;  // In the ledger's order.
+  std::vector<pool::Place> shares{};  // The loans that a payback says it pays.
+  Books before{};                     // In the ledger's order.
 
   bool has_committed() const { return outcome == Outcome::committed; }
   bool is(const Name& name) const { return sending && name_of(deed.operation, ref) == name; }

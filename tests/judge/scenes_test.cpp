@@ -787,14 +787,36 @@ TEST_F(Scene, PaymentsToTwoBanksAmongDrawsDoNotWaitForEachOther) {
   EXPECT_EQ(record.books.drawn, record.opening.drawn + Amount{16'000});
 }
 
-TEST_F(Scene, OneClerksPaybacksAndAcceptancesOnALineCommitInOrder) {
-  script.opening = 4;
-  script.longest_delay = 2s;
-  add(Verb::receive, {{pay, "OLD", {5'000}, kMill}});
-  add(Verb::receive, {{pay, "NEW", {5'000}, kMill}});
-  add(Verb::enter, {{accept, "OLD", {}, kMill}});
-  add(Verb::enter, {{pay, "BACK", {1'000}, kMill}}, 6s);
-  add(Verb::enter, {{accept, "NEW", {}, kMill}}, 200ms);
+// A payback must not go to a loan that its clerk accepts after it.
+class PaybackBeforeAnAcceptance : public Scene {
+ protected:
+  PaybackBeforeAnAcceptance() {
+    script.opening = 4;
+    script.longest_delay = 2s;
+    add(Verb::receive, {{pay, "OLD", {5'000}, kMill}});
+    add(Verb::receive, {{pay, "NEW", {5'000}, kMill}});
+    add(Verb::enter, {{accept, "OLD", {}, kMill}});
+    add(Verb::enter, {{pay, "BACK", {1'000}, kMill}}, 6s);
+    add(Verb::enter, {{accept, "NEW", {}, kMill}}, 200ms);
+  }
+};
+
+TEST_F(PaybackBeforeAnAcceptance, NamesTheOldLoanWhicheverCommitsFirst) {
+  size_t overtaken = 0;
+  for (script.seed = 0; script.seed < 12 && !HasFailure(); ++script.seed) {
+    play_it();
+    const auto is_acceptance = [](const Event& event) { return event.deed.operation == accept; };
+    ASSERT_EQ(std::ranges::count_if(record.events, is_acceptance), 2);
+    const pool::Place old = std::ranges::find_if(record.events, is_acceptance)->deed.payment;
+    EXPECT_TRUE(last(pay, "BACK").has_committed());
+    EXPECT_EQ(last(pay, "BACK").shares, std::vector{old});
+    overtaken += is_acceptance(record.events.back()) ? 0 : 1;
+  }
+  EXPECT_GT(overtaken, 0U);
+}
+
+TEST_F(PaybackBeforeAnAcceptance, CommitsFirstInFormat3) {
+  script.format = ledger::Format::v3;
   for (script.seed = 0; script.seed < 12 && !HasFailure(); ++script.seed) {
     play_it();
     EXPECT_EQ(record.events.back().deed.operation, accept);

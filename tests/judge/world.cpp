@@ -95,13 +95,17 @@ void World::read_row(const consortium::Sighting& row) {
     position = row.position;
     // The model's books know one bar to new business, and one way of being withdrawn.
     const bool is_barred = script.suspends && decision.outcome == Outcome::suspended;
+    std::vector<Place> shares;
+    const pool::Details details = pool::unpack_details(request.details).value();
+    for (const pool::Share& share : details.shares) shares.push_back(share.loan);
     add({row.position,
          at,
          {},
          sending,
          request.ref,
          deed,
-         is_barred ? Outcome::frozen : std::min(decision.outcome, Outcome::withdrawn)});
+         is_barred ? Outcome::frozen : std::min(decision.outcome, Outcome::withdrawn),
+         shares});
   }
 }
 
