@@ -11,13 +11,15 @@ from story import INVOICE, Story
 from tapped_cluster import PACKETS, TappedCluster
 
 TRANSACTION = b"\1\0"  # How a call starts that is a record, and no act.
-FETCH_OF_ROW, FETCH_OF_PATH = b"\2\0", b"\2\1"
+FETCH_OF_ROW, FETCH_OF_PATH, FETCH_OF_HEADERS = b"\2\0", b"\2\1", b"\2\2"
 
 
 def kind_of(call: bytes, reply: bytes) -> str:
     if call.startswith(FETCH_OF_ROW):
         end_of_ledger = int.from_bytes(reply[8:16], "little")
         return f"row in a tree of height {end_of_ledger.bit_length()}"
+    if call.startswith(FETCH_OF_HEADERS):
+        return "headers"
     return "path" if call.startswith(FETCH_OF_PATH) else "answer"
 
 
@@ -127,7 +129,7 @@ class PlantedTest(unittest.TestCase):
         self.assertGreaterEqual(len(sizes), 11)
         self.assertEqual(len(set(sizes)), 1)
         replies = {(kind_of(call, reply), len(reply)) for call, reply in exchanges if reply}
-        self.assertEqual(len(replies), len(dict(replies)))
+        self.assertEqual(len(replies), len(dict(replies)), replies)
         self.assertLessEqual({"answer", "path"}, dict(replies).keys())
 
     def test_packets(self) -> None:
