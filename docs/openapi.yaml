@@ -19,6 +19,9 @@ paths:
       operationId: enterRequest
       x-role: enter
       summary: Enter a request. Sending it again is safe, and gives the same request.
+      description: >
+        A `draw-and-pay` is entered as by `/v1/draw-and-pay`. Its answer is its `pay`, which has `pair`, or
+        else the `draw` that had already failed under that `ref`.
       parameters:
         - $ref: "#/components/parameters/wait"
       requestBody:
@@ -78,7 +81,7 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Request"}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/requests/many:
     post:
       operationId: enterRequests
@@ -110,9 +113,9 @@ paths:
                   body:
                     anyOf:
                       - *entered-request
-                      - $ref: "#/components/responses/Error/content/application~1json/schema"
+                      - $ref: "#/components/schemas/ErrorAnswer"
                 additionalProperties: false
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/requests/pending:
     get:
       operationId: listPending
@@ -138,7 +141,7 @@ paths:
         - $ref: "#/components/parameters/until"
       responses:
         "200": {$ref: "#/components/responses/Requests"}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/members:
     get:
       operationId: listMembers
@@ -160,7 +163,7 @@ paths:
                 properties:
                   next_after: {type: [integer, "null"]}
                   members: {type: array, items: {$ref: "#/components/schemas/Member"}}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
 
   /v1/approvals:
     get:
@@ -179,7 +182,7 @@ paths:
         - $ref: "#/components/parameters/until"
       responses:
         "200": {$ref: "#/components/responses/Requests"}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/approvals/approve:
     post:
       operationId: approve
@@ -191,7 +194,7 @@ paths:
       requestBody: {$ref: "#/components/requestBodies/Restated"}
       responses:
         "200": &done {$ref: "#/components/responses/Done"}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/approvals/reject:
     post:
       operationId: reject
@@ -217,7 +220,7 @@ paths:
         "202":
           description: They are saved, and pending until the ledger has answered.
           content: *rejected
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/approvals/withdraw:
     post:
       operationId: withdraw
@@ -243,15 +246,15 @@ paths:
                     items: &change
                       required: [administrator, change]
                       properties: {administrator: {type: string}, change: {type: string}}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
     post:
       operationId: consent
       x-role: approve
       summary: Consent to a change by restating it. The administrator may then make it once, within a day.
       requestBody: {required: true, content: {application/json: {schema: *change}}}
       responses:
-        "200": *done
-        default: *error
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/consents/decline:
     post:
       operationId: decline
@@ -259,8 +262,8 @@ paths:
       summary: Decline a change, or take back an unused consent. The administrator's next try is told so.
       requestBody: {required: true, content: {application/json: {schema: *change}}}
       responses:
-        "200": *done
-        default: *error
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/policy:
     get:
       operationId: showPolicy
@@ -275,7 +278,7 @@ paths:
                 required: [approval_above]
                 properties:
                   approval_above: {anyOf: [{$ref: "#/components/schemas/Amount"}, {type: "null"}]}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
     put:
       operationId: setPolicy
       x-role: administer
@@ -284,7 +287,7 @@ paths:
       responses:
         "200": {description: The new policy., content: *policy}
         "202": {$ref: "#/components/responses/NotRecorded"}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
 
   /v1/balances:
     get:
@@ -322,11 +325,11 @@ paths:
                     $ref: "#/components/schemas/Amount"
                     description: The cash of payments that this bank has not decided.
                   pending: &count {type: integer, minimum: 0}
-                  awaiting_approval: *count
+                  awaiting_approval: {type: integer, minimum: 0}
                   frozen: {type: boolean}
                   ledger_reachable: {type: boolean, description: A quorum of validators answers.}
                 unevaluatedProperties: false
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/balances/series:
     get:
       operationId: showSeries
@@ -351,7 +354,7 @@ paths:
                       required: [time]
                       properties:
                         time: &time {type: string, format: date-time}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/history:
     get:
       operationId: showHistory
@@ -366,7 +369,7 @@ paths:
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/until"
         - $ref: "#/components/parameters/limit"
-        - {name: before, in: query, description: The last page's `next_before`., schema: *count}
+        - {name: before, in: query, description: The last page's `next_before`., schema: {type: integer, minimum: 0}}
         - {name: after, in: query, description: Only entries after the one with this `event_id` or `sequence`., schema: {type: [string, integer]}}
         - name: by
           in: query
@@ -391,12 +394,12 @@ paths:
                         wire: {$ref: "#/components/schemas/Wire"}
                         undone: {$ref: "#/components/schemas/Undone"}
                         pair: {$ref: "#/components/schemas/Pair"}
-                        status: {description: "With `reason`, that of the draw for which a payment was withdrawn."}
-                        reason: {type: object}
+                        status: {enum: [refused, rejected], description: "With `reason`, that of the draw for which a payment was withdrawn."}
+                        reason: {$ref: "#/components/schemas/Reason"}
                         entered_at: {type: string}
                         tried_again: {const: true, description: The request has had a later attempt.}
                   next_before: {type: [integer, "null"]}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/history/last-known:
     get:
       operationId: showLastKnown
@@ -412,10 +415,10 @@ paths:
               schema:
                 required: [as_of, entries, next_before]
                 properties:
-                  as_of: {required: [seal, time], properties: {seal: *count, time: {type: string}}}
+                  as_of: {required: [seal, time], properties: {seal: {type: integer, minimum: 0}, time: {type: string}}}
                   entries: *entries
                   next_before: {type: [integer, "null"]}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/events:
     get:
       operationId: streamEvents
@@ -430,7 +433,7 @@ paths:
           content:
             text/event-stream:
               schema: {type: string}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/statement:
     get:
       operationId: showStatement
@@ -449,15 +452,15 @@ paths:
               schema:
                 required: [from, until, complete, opening, entries, closing]
                 properties:
-                  from: *time
-                  until: *time
+                  from: {type: string, format: date-time}
+                  until: {type: string, format: date-time}
                   complete: *complete
                   opening: {$ref: "#/components/schemas/Balances"}
                   entries: *entries
                   closing: {$ref: "#/components/schemas/Balances"}
             text/csv:
               schema: {type: string}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
 
   /v1/lines:
     get:
@@ -478,9 +481,9 @@ paths:
           description: Those where this is above zero, or true.
           schema: &line-measure {enum: [limit, exposure, awaiting, cut, written_off, reversing, credit, stopped]}
         - {name: order, in: query, description: "The largest first, or by name.", schema: {anyOf: [*line-measure, {enum: [name]}]}}
-        - {name: limit, in: query, description: "By default, all.", schema: *count}
+        - {name: limit, in: query, description: "By default, all.", schema: {type: integer, minimum: 0}}
         - {name: after, in: query, description: "The last page's `next_after`. Each page has the lines that the first chose, in their order then, with their present figures.", schema: {type: string}}
-        - {name: offset, in: query, description: "How many to leave out. To read page by page use `after`, since a line's place can change.", schema: *count}
+        - {name: offset, in: query, description: "How many to leave out. To read page by page use `after`, since a line's place can change.", schema: {type: integer, minimum: 0}}
       responses:
         "200":
           description: With `limit` or `order` they go by name, and otherwise by the members' admission.
@@ -498,7 +501,7 @@ paths:
                   complete: *complete
             text/csv:
               schema: {type: string}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/lines/statement:
     get:
       operationId: showLineStatement
@@ -519,8 +522,8 @@ paths:
                 required: [member, from, until, complete, opening, entries, charged, paid, closing]
                 properties:
                   member: {type: string}
-                  from: *time
-                  until: *time
+                  from: {type: string, format: date-time}
+                  until: {type: string, format: date-time}
                   complete: *complete
                   opening: {$ref: "#/components/schemas/LineAmounts"}
                   entries:
@@ -528,7 +531,7 @@ paths:
                     items:
                       required: [time, entry, ref, id, amount, details, change, line, receipt]
                       properties:
-                        time: *time
+                        time: {type: string, format: date-time}
                         entry: {enum: [grant, release, payment, payout, return, payback, stop, resume, cut, write-off,
                                        terms, extension, reversal, cancellation, write-back, refund, set-off, credit,
                                        repricing]}
@@ -551,7 +554,7 @@ paths:
                   closing: {$ref: "#/components/schemas/LineAmounts"}
             text/csv:
               schema: {type: string}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/loans:
     get:
       operationId: listLoans
@@ -591,12 +594,12 @@ paths:
                 required: [loans]
                 properties:
                   loans: {type: array, items: {$ref: "#/components/schemas/Loan"}}
-                  next_after: *text-or-null
+                  next_after: {type: [string, "null"]}
                   until: *closed-until
                   complete: *complete
             text/csv:
               schema: {type: string}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/loans/{id}:
     get:
       operationId: showLoan
@@ -625,21 +628,21 @@ paths:
                         principal: {$ref: "#/components/schemas/Amount"}
                         interest: {$ref: "#/components/schemas/Amount"}
                         fees: {$ref: "#/components/schemas/Amount"}
-                        time: *time
+                        time: {type: string, format: date-time}
                         undone_at: {type: [string, "null"], description: When a correction took it off this loan.}
                         waived: {const: true}
                   extensions:
                     type: array
-                    items: {required: [due, time], properties: {due: {$ref: "#/components/schemas/Date"}, time: *time}}
+                    items: {required: [due, time], properties: {due: {$ref: "#/components/schemas/Date"}, time: {type: string, format: date-time}}}
                   repricings:
                     description: If it has any. Each replaces the earlier ones from its day on.
                     type: array
                     items:
                       required: [rate, value_date, time]
-                      properties: {rate: {$ref: "#/components/schemas/Percent"}, value_date: {$ref: "#/components/schemas/Date"}, time: *time}
+                      properties: {rate: {$ref: "#/components/schemas/Percent"}, value_date: {$ref: "#/components/schemas/Date"}, time: {type: string, format: date-time}}
                   first_rate: {$ref: "#/components/schemas/Percent", description: Only with `repricings`.}
                   opened: {const: true, description: Another system paid it out.}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/unpaid-charges:
     get:
       operationId: listUnpaidCharges
@@ -656,7 +659,7 @@ paths:
                 properties:
                   loans: {type: array, items: {$ref: "#/components/schemas/Loan"}}
                   more: {type: boolean}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/ageing:
     get:
       operationId: showAgeing
@@ -668,7 +671,7 @@ paths:
         - *on
         - $ref: "#/components/parameters/until"
         - *as-of
-        - {name: limit, in: query, description: "The most `lines`. By default, all.", schema: *count}
+        - {name: limit, in: query, description: "The most `lines`. By default, all.", schema: {type: integer, minimum: 0}}
         - *format
       responses:
         "200":
@@ -689,7 +692,7 @@ paths:
                         propertyNames: *age
                         additionalProperties: &tally
                           required: [outstanding, count]
-                          properties: {outstanding: {$ref: "#/components/schemas/Amount"}, count: *count}
+                          properties: {outstanding: {$ref: "#/components/schemas/Amount"}, count: {type: integer, minimum: 0}}
                   count: {type: integer, description: Of the lines that have open loans.}
                   lines: {type: array, items: *aged}
                   maturities:
@@ -698,11 +701,12 @@ paths:
                     items:
                       allOf: [*tally]
                       required: [due_from, due_until]
+                      properties: {due_from: {$ref: "#/components/schemas/Date"}, due_until: {$ref: "#/components/schemas/Date"}}
                   until: *closed-until
                   complete: *complete
             text/csv:
               schema: {type: string}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/journal:
     get:
       operationId: showJournal
@@ -719,7 +723,7 @@ paths:
           content:
             text/csv:
               schema: {type: string}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/loan-policy:
     get:
       operationId: showLoanPolicy
@@ -734,7 +738,7 @@ paths:
                 required: [repay_unasked]
                 properties:
                   repay_unasked: {type: boolean}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
     put:
       operationId: setLoanPolicy
       x-role: administer
@@ -743,7 +747,7 @@ paths:
       responses:
         "200": {description: The new policy., content: *loan-policy}
         "202": {$ref: "#/components/responses/NotRecorded"}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/draw-and-pay:
     post:
       operationId: drawAndPay
@@ -784,7 +788,7 @@ paths:
                     description: Null if a draw under this `ref` had already failed.
                     anyOf: [{$ref: "#/components/schemas/Entered"}, {type: "null"}]
         "202": {description: Both are saved., content: *pair}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/payments:
     get:
       operationId: listPayments
@@ -821,7 +825,7 @@ paths:
                   next_before: {type: [string, "null"]}
             text/csv:
               schema: {type: string}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/paybacks:
     get:
       operationId: listPaybacks
@@ -852,11 +856,11 @@ paths:
                         ref: {type: [string, "null"]}
                         amount: {$ref: "#/components/schemas/Amount"}
                         time: {type: string}
-                        details: {type: object, description: "Any `interest`, `fees` and `surplus` beside the amount, and its `cause` if it is no wire."}
+                        details: {$ref: "#/components/schemas/LoanDetails", description: "Any `interest`, `fees` and `surplus` beside the amount, and its `cause` if it is no wire."}
                         reversal: {enum: [pending, done]}
                         irreversible: {const: true, description: "It is between banks, or the wallet made it from a credit, so no clerk reverses it."}
                       additionalProperties: false
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/payments/{id}:
     get:
       operationId: showPayment
@@ -870,7 +874,7 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Payment"}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/payments/accept:
     post:
       operationId: acceptPayments
@@ -904,7 +908,7 @@ paths:
                   status: *status-of-all
                   requests: {type: array, items: {$ref: "#/components/schemas/Entered"}}
         "202": {description: All are saved., content: *answers}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/payments/return:
     post:
       operationId: returnPayments
@@ -1096,7 +1100,7 @@ paths:
       summary: Take up to 1,000 orders that are ready, as a pain.001.001.09 file.
       description: >
         Send the call again until it gets 200. Another clerk's `ref` gets `conflict`. `undone` says that a
-        restore or a recovery came while the file was being made: its orders are `unknown`, so go on with a
+        restore or a recovery came while the file was being made, or that an administrator took an order back, so go on with a
         new `ref`.
       requestBody:
         required: true
@@ -1242,7 +1246,7 @@ paths:
                 required: [requires_figures]
                 properties:
                   requires_figures: {type: boolean}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
     put:
       operationId: setImportPolicy
       x-role: administer
@@ -1251,7 +1255,7 @@ paths:
       responses:
         "200": {description: The new policy., content: *import-policy}
         "202": {$ref: "#/components/responses/NotRecorded"}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/import-previews:
     post:
       operationId: previewImport
@@ -1322,7 +1326,7 @@ paths:
                            first_rows, new, new_totals, entered_before, conflicts, need_approval,
                            skipped_rows, not_requests, unit, was_confirmed, left_out, earlier, reading]
                 properties:
-                  rows: *count
+                  rows: {type: integer, minimum: 0}
                   encoding: {type: string, description: "`xlsx` for a workbook."}
                   sheet: {type: [string, "null"]}
                   ignored_columns: {type: array, items: {type: string}}
@@ -1330,7 +1334,7 @@ paths:
                   not_requests:
                     description: The totals, and the rows that an answer skips, by the reason.
                     type: array
-                    items: {required: [count, rows, reason]}
+                    items: {required: [count, rows, reason], properties: {count: {type: integer}, rows: {type: string}, reason: {type: string}}}
                   unit: {enum: [dollars, thousands, millions, cents]}
                   reading: {type: string, description: Send it with the upload to enter exactly these requests.}
                   was_confirmed: {type: boolean, description: Answers are saved for its headings.}
@@ -1339,13 +1343,14 @@ paths:
                       The columns, words and operation that were not stated, and were last used with the same
                       headings, by their parameters' names.
                     type: [object, "null"]
+                    additionalProperties: {type: string}
                   left_out:
                     type: array
-                    items: {required: [row, problem]}
-                  new: *count
+                    items: {required: [row, problem], properties: {row: {type: integer}, problem: {type: string}}}
+                  new: {type: integer, minimum: 0}
                   new_totals: {$ref: "#/components/schemas/Totals"}
-                  entered_before: *count
-                  conflicts: *count
+                  entered_before: {type: integer, minimum: 0}
+                  conflicts: {type: integer, minimum: 0}
                   ref_to_check:
                     description: >-
                       A reference that looks garbled, as if the file were not UTF-8. If there is
@@ -1353,12 +1358,12 @@ paths:
                     type: [string, "null"]
                   decimal: {enum: [point, comma]}
                   first_rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
-                  need_approval: *count
+                  need_approval: {type: integer, minimum: 0}
                   earlier:
                     description: The import that already has these rows, under the same numbers.
                     anyOf: [{$ref: "#/components/schemas/Import"}, {type: "null"}]
                 unevaluatedProperties: false
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/imports:
     post:
       operationId: beginImport
@@ -1380,7 +1385,7 @@ paths:
         "202":
           description: The file is on the wallet's disk, and every row will get its answer.
           content: *begun
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
     get:
       operationId: listImports
       x-role: view
@@ -1397,7 +1402,7 @@ paths:
                 required: [imports]
                 properties:
                   imports: {type: array, items: {$ref: "#/components/schemas/Import"}}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/imports/{id}:
     parameters: &import
       - {name: id, in: path, required: true, schema: {type: string}}
@@ -1411,7 +1416,7 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Import"}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/imports/{id}/setbacks:
     parameters: *import
     get:
@@ -1430,7 +1435,7 @@ paths:
                 required: [rows]
                 properties:
                   rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/imports/{id}/approvals:
     parameters: *import
     get:
@@ -1454,7 +1459,7 @@ paths:
             text/csv:
               schema: {type: string}
             application/vnd.openxmlformats-officedocument.spreadsheetml.sheet: {}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/imports/{id}/retry:
     parameters: *import
     post:
@@ -1473,7 +1478,7 @@ paths:
         "202":
           description: The rows are saved as an import of their own.
           content: *begun
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
 
   /v1/session:
     post:
@@ -1490,21 +1495,21 @@ paths:
               properties: {name: {type: string}, password: {type: string}}
       responses:
         "200": {$ref: "#/components/responses/Session"}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
     get:
       operationId: showSession
       x-role: any-clerk
       summary: Who is calling, and for which party.
       responses:
         "200": {$ref: "#/components/responses/Session"}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: signOut
       x-role: anyone
       summary: End the cookie's session, unless it has ended already.
       responses:
-        "200": *done
-        default: *error
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/session/password:
     put:
       operationId: changePassword
@@ -1520,9 +1525,9 @@ paths:
                 password: {type: string}
                 new_password: &password {type: [string, "null"], minLength: 12, maxLength: 256}
       responses:
-        "200": *done
+        "200": {$ref: "#/components/responses/Done"}
         "202": {$ref: "#/components/responses/NotRecorded"}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
 
   /v1/clerks:
     get:
@@ -1541,7 +1546,7 @@ paths:
                     type: boolean
                     description: Whether the ledger has a mark of every change of clerks and policy.
                   clerks: {type: array, items: {$ref: "#/components/schemas/Clerk"}}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
     post:
       operationId: addClerk
       x-role: administer
@@ -1559,7 +1564,7 @@ paths:
       responses:
         "201": {$ref: "#/components/responses/Clerk"}
         "202": {$ref: "#/components/responses/NotRecorded"}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/clerks/{name}:
     parameters: &clerk
       - {name: name, in: path, required: true, schema: {type: string}}
@@ -1578,15 +1583,15 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Clerk"}
         "202": {$ref: "#/components/responses/NotRecorded"}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: removeClerk
       x-role: administer
       summary: Remove a clerk, whose sessions and token end at once.
       responses:
-        "200": *done
+        "200": {$ref: "#/components/responses/Done"}
         "202": {$ref: "#/components/responses/NotRecorded"}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/clerks/{name}/token:
     parameters: *clerk
     post:
@@ -1602,15 +1607,15 @@ paths:
                 required: [token]
                 properties: {token: {type: string}}
         "202": {$ref: "#/components/responses/NotRecorded"}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: revokeToken
       x-role: administer
       summary: End a clerk's token.
       responses:
-        "200": *done
+        "200": {$ref: "#/components/responses/Done"}
         "202": {$ref: "#/components/responses/NotRecorded"}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
 
   /v1/audit-trail:
     get:
@@ -1639,7 +1644,7 @@ paths:
                         clerk: {type: [string, "null"], description: Null for the operator.}
                         action: {type: string, description: "For people, so its wording may change."}
                       additionalProperties: false
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/security-log:
     get:
       operationId: listSecurityEvents
@@ -1658,7 +1663,7 @@ paths:
                 properties:
                   events: {type: array, items: {$ref: "#/components/schemas/SecurityEvent"}}
                   next_after: {type: integer}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/restore/requests:
     get:
       operationId: listUnconfirmed
@@ -1676,7 +1681,7 @@ paths:
         - $ref: "#/components/parameters/until"
       responses:
         "200": {$ref: "#/components/responses/Requests"}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/restore/confirm:
     post:
       operationId: confirmRestore
@@ -1701,9 +1706,9 @@ paths:
                   type: boolean
                   description: Withdraw all that wait for this. Otherwise those that these clerks and this policy allow are carried out.
       responses:
-        "200": *done
+        "200": {$ref: "#/components/responses/Done"}
         "202": {$ref: "#/components/responses/NotRecorded"}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/recovery:
     get:
       operationId: showRecovery
@@ -1739,7 +1744,7 @@ paths:
                         operation: {type: string}
                         ref: {type: string}
                         amount: {type: string}
-                        details: {type: object}
+                        details: {$ref: "#/components/schemas/Details"}
                         counterparty: {type: [string, "null"]}
                         about: {type: [string, "null"], description: "A payment's id, or for its answer, its reference. For an act, what it did."}
                         entered_by: {type: [string, "null"]}
@@ -1748,7 +1753,7 @@ paths:
                         may_have_been_wired: {type: boolean}
                         new_receipt: {description: Only in `moved`., properties: {position: {type: integer}}}
                   moved: {type: array, items: *loss, description: "These stand, but at other positions."}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/recovery/confirm:
     post:
       operationId: confirmRecovery
@@ -1763,8 +1768,8 @@ paths:
               properties:
                 last: {type: integer, description: As the list gave it.}
       responses:
-        "200": *done
-        default: *error
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/backups:
     get:
       operationId: showBackups
@@ -1785,7 +1790,7 @@ paths:
                   age_seconds: {type: [integer, "null"]}
                   problem: {type: [string, "null"], description: Why the last try failed.}
                   shares_disk: {type: boolean, description: Whether it is on the wallet's own disk.}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
     post:
       operationId: backUp
       x-role: administer
@@ -1798,7 +1803,7 @@ paths:
               schema:
                 required: [folder]
                 properties: {folder: {type: string}}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/backups/file:
     get:
       operationId: downloadBackup
@@ -1809,7 +1814,7 @@ paths:
           description: The file `wallet.db`.
           content:
             application/octet-stream: {schema: {}}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/governance:
     get:
       operationId: showGovernance
@@ -1834,7 +1839,7 @@ paths:
                   locked: {type: array, items: {type: string}}
                   retired: {type: array, items: {type: string}}
                   contracts: {type: array, items: {type: string}}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/governance/proposals:
     post:
       operationId: propose
@@ -1856,7 +1861,7 @@ paths:
                 amount: {$ref: "#/components/schemas/Amount", description: For raise.}
                 banks: {type: array, items: {type: string}, description: Who takes a raise up.}
                 contract: {type: string, description: For deploy.}
-                add: {type: array, items: {type: object}, description: "For validators: each one's validator.json, with peer_address and client_address."}
+                add: {type: array, items: {type: object, additionalProperties: {type: string}}, description: "For validators: each one's validator.json, with peer_address and client_address."}
                 remove: {type: array, items: {type: string}, description: "For validators: their names."}
                 old_disks: {type: integer, description: For old-disks.}
                 ledger_format: {type: integer, description: For new-format.}
@@ -1871,7 +1876,7 @@ paths:
                 required: [proposal]
                 properties:
                   proposal: {$ref: "#/components/schemas/Document"}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/governance/reviews:
     post:
       operationId: review
@@ -1893,7 +1898,7 @@ paths:
             application/json:
               schema:
                 $ref: "#/components/schemas/Act"
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/governance/openings:
     post:
       operationId: takeUp
@@ -1919,7 +1924,7 @@ paths:
                 required: [opening]
                 properties:
                   opening: {$ref: "#/components/schemas/Document"}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/governance/agenda:
     get:
       operationId: showAgenda
@@ -1936,7 +1941,7 @@ paths:
                 properties:
                   proposals: {type: array, items: {$ref: "#/components/schemas/OpenProposal"}}
                   later_posts_by: {type: array, items: {type: string}, description: "The banks that have a post which only a later release can read, if any do."}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
     post:
       operationId: postProposal
       tags: [consortium]
@@ -1957,7 +1962,7 @@ paths:
             application/json:
               schema:
                 $ref: "#/components/schemas/OpenProposal"
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/governance/closed:
     get:
       operationId: listClosedProposals
@@ -1981,7 +1986,7 @@ paths:
                         fate: {enum: [enacted, voided, expired, lapsed]}
                         time: {type: string}
                         proposal: {$ref: "#/components/schemas/Document", description: Unless it was enacted.}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/governance/agenda/{id}/signature:
     parameters:
       - {name: id, in: path, required: true, schema: {type: string}, description: The proposal's hash.}
@@ -1993,7 +1998,7 @@ paths:
       responses:
         "200": *openProposal
         "201": *openProposal
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/governance/lock:
     post:
       operationId: lockSelf
@@ -2009,7 +2014,7 @@ paths:
                 required: [locked]
                 properties:
                   locked: {type: string, description: The member's name.}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/governance/consents:
     post:
       operationId: consentWithKey
@@ -2034,7 +2039,7 @@ paths:
                 required: [proposal]
                 properties:
                   proposal: {$ref: "#/components/schemas/Document"}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/governance/signatures:
     post:
       operationId: sign
@@ -2059,7 +2064,7 @@ paths:
                 required: [signature]
                 properties:
                   signature: {$ref: "#/components/schemas/Document"}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/governance/acts:
     post:
       operationId: enact
@@ -2082,7 +2087,7 @@ paths:
             application/json:
               schema:
                 $ref: "#/components/schemas/Act"
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/totals:
     get:
       operationId: listPeriods
@@ -2098,7 +2103,7 @@ paths:
                 required: [periods]
                 properties:
                   periods: {type: array, items: {$ref: "#/components/schemas/Period"}}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/totals/{seal}/share:
     parameters:
       - {name: seal, in: path, required: true, schema: {type: integer}}
@@ -2116,7 +2121,7 @@ paths:
                 required: [share]
                 properties:
                   share: {$ref: "#/components/schemas/Document"}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/totals/{seal}/open:
     parameters:
       - {name: seal, in: path, required: true, schema: {type: integer}}
@@ -2144,7 +2149,7 @@ paths:
                   change: {type: string, description: "In place of `outstanding`, if an earlier sum's shares were not given. It may be negative."}
                   since: {type: string, description: When that earlier sum was closed.}
                   outstanding: {$ref: "#/components/schemas/Amount"}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/disclosure/viewing-key:
     post:
       operationId: giveViewingKey
@@ -2160,7 +2165,7 @@ paths:
                 required: [viewing_key]
                 properties:
                   viewing_key: {type: string}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/disclosure/statements:
     post:
       operationId: makeFullStatement
@@ -2197,7 +2202,7 @@ paths:
                 properties:
                   records_read: {type: integer}
                   records: {type: integer, description: All that the ledger has.}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/disclosure/receipts:
     post:
       operationId: makeReceipt
@@ -2225,7 +2230,7 @@ paths:
                   does_not_prove: {type: string, description: A sentence for the reader.}
                   receipt: {$ref: "#/components/schemas/Document"}
         "202": *still-reading
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/disclosure/receipt-checks:
     post:
       operationId: checkReceipt
@@ -2250,7 +2255,7 @@ paths:
                   does_not_prove: {type: string, description: A sentence for the reader.}
                   receipt: {$ref: "#/components/schemas/Document"}
         "202": *still-reading
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/disclosure/extracts:
     post:
       operationId: makeExtract
@@ -2277,7 +2282,7 @@ paths:
                 properties:
                   extract: {$ref: "#/components/schemas/Document"}
         "202": *still-reading
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/disclosure/extract-checks:
     post:
       operationId: checkExtract
@@ -2296,7 +2301,7 @@ paths:
           description: Each entry is true. Others may have been left out.
           content: *extract
         "202": *still-reading
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/auctions:
     get:
       operationId: listAuctions
@@ -2312,7 +2317,7 @@ paths:
                 required: [auctions]
                 properties:
                   auctions: {type: array, items: {$ref: "#/components/schemas/Auction"}}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
     post:
       operationId: sell
       tags: [consortium]
@@ -2343,7 +2348,7 @@ paths:
         "202": &move_waits
           description: The move is pending or awaits approval. Send it again to learn its outcome.
           content: {application/json: {schema: {$ref: "#/components/schemas/Request"}}}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/auctions/{id}:
     parameters:
       - {name: id, in: path, required: true, schema: {type: string}}
@@ -2359,7 +2364,7 @@ paths:
             application/json:
               schema:
                 $ref: "#/components/schemas/Auction"
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/auctions/{id}/bids:
     parameters:
       - {name: id, in: path, required: true, schema: {type: string}}
@@ -2388,7 +2393,7 @@ paths:
               schema:
                 $ref: "#/components/schemas/Auction"
         "202": *move_waits
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/auctions/{id}/close:
     parameters:
       - {name: id, in: path, required: true, schema: {type: string}}
@@ -2417,7 +2422,7 @@ paths:
               schema:
                 $ref: "#/components/schemas/Auction"
         "202": *move_waits
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
 
   /hostz:
     get:
@@ -2436,7 +2441,7 @@ paths:
                 properties:
                   hosted: {const: true}
                 additionalProperties: false
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/invitation:
     post:
       operationId: showInvitation
@@ -2464,7 +2469,7 @@ paths:
                   host: {type: string}
                   ledger: {type: string}
                 additionalProperties: false
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/invitation/acceptance:
     post:
       operationId: acceptInvitation
@@ -2491,7 +2496,7 @@ paths:
                 properties:
                   clerk: {type: string}
                 additionalProperties: false
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/joining:
     get:
       operationId: showJoining
@@ -2511,9 +2516,9 @@ paths:
                   fingerprint: {type: string, description: From `proved` on.}
                   vote:
                     required: [signed, needed]
-                    properties: {signed: *count, needed: *count}
+                    properties: {signed: {type: integer, minimum: 0}, needed: {type: integer, minimum: 0}}
                 additionalProperties: false
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/joining/sheet:
     get:
       operationId: showRecoverySheet
@@ -2531,7 +2536,7 @@ paths:
                   seed: {type: string}
                   viewing_key: {type: string}
                 additionalProperties: false
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
     post:
       operationId: proveRecoverySheet
       tags: [hosted]
@@ -2546,8 +2551,8 @@ paths:
               properties:
                 sheet: &recovery-sheet {type: string, description: Any text that has the seed. The body may have 4 KiB.}
       responses:
-        "200": *done
-        default: *error
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/session/recovery:
     post:
       operationId: recoverPassword
@@ -2567,7 +2572,7 @@ paths:
       responses:
         "200": *clerk-to-sign-in
         "202": {$ref: "#/components/responses/NotRecorded"}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
 
   /v1/host/members:
     get:
@@ -2593,11 +2598,11 @@ paths:
                         stage: {enum: [invited, expired, opened, proved, confirmed, voting, admitted, left, null]}
                         problem: {type: [string, "null"], description: "An error's code, such as `storage` or `restored`."}
                         open: {type: boolean}
-                        calls: *count
-                        calls_limited: *count
-                        requests: *count
-                        proofs: *count
-                        store_bytes: *count
+                        calls: {type: integer, minimum: 0}
+                        calls_limited: {type: integer, minimum: 0}
+                        requests: {type: integer, minimum: 0}
+                        proofs: {type: integer, minimum: 0}
+                        store_bytes: {type: integer, minimum: 0}
                         backup: {type: [string, "null"], description: The time of its newest.}
                         changed_since_backup: {type: boolean}
                       additionalProperties: false
@@ -2606,7 +2611,7 @@ paths:
                     items: {type: string}
                     description: Labels that only old backups have, if any. Restore or remove each.
                 additionalProperties: false
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/host/trust-disk:
     post:
       operationId: trustDisk
@@ -2614,8 +2619,8 @@ paths:
       x-role: operator
       summary: Say that the host's disk is no old image, so that it serves without reading its backup folder first.
       responses:
-        "200": *done
-        default: *error
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/host/invitations:
     post:
       operationId: inviteFirms
@@ -2652,7 +2657,7 @@ paths:
                         expires: {type: string}
                       additionalProperties: false
                 additionalProperties: false
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/host/admission:
     get:
       operationId: draftAdmission
@@ -2668,10 +2673,10 @@ paths:
                 required: [proposal, firms, left_out]
                 properties:
                   proposal: {$ref: "#/components/schemas/Document"}
-                  firms: *count
+                  firms: {type: integer, minimum: 0}
                   left_out: {type: object, additionalProperties: {type: string}, description: "The reasons, by name."}
                 additionalProperties: false
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/host/members/{label}/confirm:
     parameters: &label
       - {name: label, in: path, required: true, schema: {type: string}}
@@ -2689,8 +2694,8 @@ paths:
               properties:
                 fingerprint: {type: string, description: As the firm reads it from its page.}
       responses:
-        "200": *done
-        default: *error
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/host/members/{label}/revoke:
     parameters: *label
     post:
@@ -2705,9 +2710,9 @@ paths:
             application/json:
               schema:
                 properties:
-                  recorded: {const: false}
+                  recorded: {type: boolean, const: false}
                 additionalProperties: false
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/host/members/{label}/add:
     parameters: *label
     post:
@@ -2738,7 +2743,7 @@ paths:
                   password: {type: string}
                   token: {type: string}
                 additionalProperties: false
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/host/members/{label}/reset-admin:
     parameters: *label
     post:
@@ -2748,7 +2753,7 @@ paths:
       summary: Give the member's `admin` new credentials.
       responses:
         "200": *hosted-login
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/host/members/{label}/end-approvals:
     parameters: *label
     post:
@@ -2757,8 +2762,8 @@ paths:
       x-role: operator
       summary: Remove the member's approval amount.
       responses:
-        "200": *done
-        default: *error
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/host/members/{label}/restart:
     parameters: *label
     post:
@@ -2767,8 +2772,8 @@ paths:
       x-role: operator
       summary: Close the member's wallet, and open it again.
       responses:
-        "200": *done
-        default: *error
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/host/members/{label}/restore:
     parameters: *label
     post:
@@ -2786,7 +2791,7 @@ paths:
                 properties:
                   from_backup: {type: boolean, description: "If false, it had none, and has only its seed."}
                 additionalProperties: false
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /v1/host/members/{label}/remove:
     parameters: *label
     post:
@@ -2796,7 +2801,7 @@ paths:
       summary: Stop serving the member, and set its folder and backups aside.
       responses:
         "200": *ended
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
 
   /livez:
     get:
@@ -2843,7 +2848,7 @@ paths:
                   others: {type: array, items: {type: string}}
                 additionalProperties: false
         "503": *group
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /groupz/roster:
     get:
       operationId: showRoster
@@ -2854,7 +2859,7 @@ paths:
         "200":
           description: Only a member can read it.
           content: {application/octet-stream: {}}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /groupz/extent:
     get:
       operationId: showExtent
@@ -2865,7 +2870,7 @@ paths:
         "200":
           description: Only a holder of the seed can read it, and its size is always the same.
           content: {application/octet-stream: {}}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /metrics:
     get:
       operationId: showMetrics
@@ -2873,7 +2878,7 @@ paths:
       summary: Prometheus metrics. None holds an amount, a reference or a name.
       responses:
         "200": *text
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
 
 components:
   securitySchemes:
@@ -2936,7 +2941,7 @@ components:
         the mark when it can.
       content:
         application/json:
-          schema: {required: [recorded], properties: {recorded: {const: false}}}
+          schema: {required: [recorded], properties: {recorded: {type: boolean, const: false}}}
     Done:
       description: It is done, and saved.
       content:
@@ -2949,7 +2954,7 @@ components:
           schema:
             required: [count, requests, next_after]
             properties:
-              count: *count
+              count: {type: integer, minimum: 0}
               next_after: {type: [integer, "null"]}
               requests: {type: array, items: {$ref: "#/components/schemas/Request"}}
               passwords:
@@ -2986,56 +2991,57 @@ components:
               behind:
                 type: [string, "null"]
                 description: While it is far behind the ledger, its progress and the time left, in words.
-              csrf_token: *text-or-null
+              csrf_token: {type: [string, "null"]}
             additionalProperties: false
     Error:
       description: Below status 500 the call changed nothing. Otherwise make it again.
       content:
         application/json:
-          schema:
-            required: [error]
-            properties:
-              error:
-                required: [code, message]
-                properties:
-                  code: {$ref: "#/components/schemas/ErrorCode"}
-                  message: {type: string}
-                  request:
-                    $ref: "#/components/schemas/Request"
-                    description: For `conflict` and `undone`, the request that holds the reference.
-                  rows:
-                    description: For a spreadsheet, the first 1,000 of its `bad_rows`.
-                    type: array
-                    items:
-                      required: [row, problem]
-                      properties: {row: *count, problem: {type: string}}
-                  cuts:
-                    description: For an extract that is `too_large`, the times at which to cut it into parts that fit.
-                    type: array
-                    items: {type: string}
-                  bad_rows: *count
-                  may_leave_out: {type: boolean, description: "`bad_rows=leave_out` would take the rest."}
-                  lookalikes:
-                    description: The bad rows that `different_rows` would let in, in its form.
-                    type: string
-                  headings: {type: array, items: {type: string}}
-                  unit: {type: string, description: That in which the file's amounts were read.}
-                  was_confirmed: {type: boolean, description: Saved answers or columns took part in the reading.}
-                  needs_only_unit: {type: boolean, description: A stated `unit` would leave no question.}
-                  confirm: {type: string, description: For `needs_confirmation`. Send it back to answer.}
-                  questions:
-                    type: array
-                    items:
-                      required: [text, count, rows, choices, proposal]
-                      properties:
-                        text: {type: string}
-                        count: *count
-                        rows: {type: string, description: "The first that it concerns, as in `4,7-9`."}
-                        choices: {type: array, items: {type: string}}
-                        proposal: {type: [string, "null"], description: Null if `answers` must give one.}
-                additionalProperties: false
+          schema: {$ref: "#/components/schemas/ErrorAnswer"}
 
   schemas:
+    ErrorAnswer:
+      required: [error]
+      properties:
+        error:
+          required: [code, message]
+          properties:
+            code: {$ref: "#/components/schemas/ErrorCode"}
+            message: {type: string}
+            request:
+              $ref: "#/components/schemas/Request"
+              description: For `conflict` and `undone`, the request that holds the reference.
+            rows:
+              description: For a spreadsheet, the first 1,000 of its `bad_rows`.
+              type: array
+              items:
+                required: [row, problem]
+                properties: {row: {type: integer, minimum: 0}, problem: {type: string}}
+            cuts:
+              description: For an extract that is `too_large`, the times at which to cut it into parts that fit.
+              type: array
+              items: {type: string}
+            bad_rows: {type: integer, minimum: 0}
+            may_leave_out: {type: boolean, description: "`bad_rows=leave_out` would take the rest."}
+            lookalikes:
+              description: The bad rows that `different_rows` would let in, in its form.
+              type: string
+            headings: {type: array, items: {type: string}}
+            unit: {type: string, description: That in which the file's amounts were read.}
+            was_confirmed: {type: boolean, description: Saved answers or columns took part in the reading.}
+            needs_only_unit: {type: boolean, description: A stated `unit` would leave no question.}
+            confirm: {type: string, description: For `needs_confirmation`. Send it back to answer.}
+            questions:
+              type: array
+              items:
+                required: [text, count, rows, choices, proposal]
+                properties:
+                  text: {type: string}
+                  count: {type: integer, minimum: 0}
+                  rows: {type: string, description: "The first that it concerns, as in `4,7-9`."}
+                  choices: {type: array, items: {type: string}}
+                  proposal: {type: [string, "null"], description: Null if `answers` must give one.}
+          additionalProperties: false
     Amount:
       description: Dollars, exactly. Answers always have two decimals, and only changes a sign.
       type: string
@@ -3079,9 +3085,12 @@ components:
         ref: {type: string, description: At most 64 bytes of UTF-8.}
         amount: {$ref: "#/components/schemas/Amount"}
         counterparty: {type: [string, "null"], description: "The member's name. A draw or repayment has none."}
-        details: &details
-          type: object
-          description: What else it says, which for the pool is LoanDetails. An approver restates it as it is shown.
+        details: {$ref: "#/components/schemas/Details"}
+    Details:
+      description: What else a request says. An approver restates it as it is shown. A bid has a `rate`.
+      allOf: [{$ref: "#/components/schemas/LoanDetails"}]
+      properties:
+        max_bids: {type: integer, description: For `list`.}
     Terms:
       properties:
         rate: {$ref: "#/components/schemas/Percent", description: For a year. Only this must be given.}
@@ -3119,7 +3128,7 @@ components:
       allOf: [{$ref: "#/components/schemas/Content"}]
       required: [row, amount, status, reason, receipt]
       properties:
-        row: *count
+        row: {type: integer, minimum: 0}
         status:
           description: That of its request. Only a preview has `new`.
           enum: [new, conflict, awaiting_approval, pending, committed, refused, rejected]
@@ -3137,9 +3146,9 @@ components:
       required: [amount, counterparty, status, entered_at, entered_by, approved_by, receipt, reason]
       properties:
         status: {enum: [awaiting_approval, pending, committed, refused, rejected]}
-        entered_at: *time
-        entered_by: *text-or-null
-        approved_by: *text-or-null
+        entered_at: {type: string, format: date-time}
+        entered_by: {type: [string, "null"]}
+        approved_by: {type: [string, "null"]}
         receipt: &receipt {anyOf: [{$ref: "#/components/schemas/Receipt"}, {type: "null"}]}
         reason: &reason {anyOf: [{$ref: "#/components/schemas/Reason"}, {type: "null"}]}
         payment: {$ref: "#/components/schemas/PaymentNow"}
@@ -3157,11 +3166,11 @@ components:
               try: {type: integer, minimum: 1}
               operation: {$ref: "#/components/schemas/Operation"}
               amount: {$ref: "#/components/schemas/Amount"}
-              counterparty: *text-or-null
-              details: {type: object}
+              counterparty: {type: [string, "null"]}
+              details: {$ref: "#/components/schemas/Details"}
               status: {enum: [awaiting_approval, pending, committed, refused, rejected]}
-              entered_by: *text-or-null
-              approved_by: *text-or-null
+              entered_by: {type: [string, "null"]}
+              approved_by: {type: [string, "null"]}
               receipt: *receipt
               reason: *reason
               payment: {$ref: "#/components/schemas/PaymentNow"}
@@ -3517,7 +3526,7 @@ components:
       description: The place in the ledger of the transaction, which requests may share.
       type: object
       required: [position]
-      properties: {position: *count}
+      properties: {position: {type: integer, minimum: 0}}
     Reason:
       type: object
       required: [code, message]
@@ -3543,19 +3552,19 @@ components:
       properties:
         sequence: {type: integer, description: "Rises, with gaps."}
         event_id: {type: string, description: Give it as `after` to go on from this entry. A statement leaves it out.}
-        time: *time
+        time: {type: string, format: date-time}
         reversal: {enum: [pending, done], description: Only if it was reversed.}
         operation: {anyOf: [{$ref: "#/components/schemas/Operation"}, {const: opening}]}
         received: {type: boolean, description: The counterparty sent it.}
-        ref: *text-or-null
+        ref: {type: [string, "null"]}
         amount: {$ref: "#/components/schemas/Amount"}
-        counterparty: *text-or-null
-        details: *details
+        counterparty: {type: [string, "null"]}
+        details: {$ref: "#/components/schemas/Details"}
         payment: {$ref: "#/components/schemas/PaymentNow"}
         undone: {$ref: "#/components/schemas/Undone"}
         status: {enum: [committed, refused, rejected]}
-        entered_by: *text-or-null
-        approved_by: *text-or-null
+        entered_by: {type: [string, "null"]}
+        approved_by: {type: [string, "null"]}
         receipt: *receipt
         reason: *reason
         change: {$ref: "#/components/schemas/Balances"}
@@ -3601,11 +3610,11 @@ components:
         to: {type: string}
         ref: {type: [string, "null"], description: Null if it was received before the ledger's format 2.}
         amount: {$ref: "#/components/schemas/Amount"}
-        time: *time
+        time: {type: string, format: date-time}
         status: {$ref: "#/components/schemas/PaymentStatus"}
         due: {$ref: "#/components/schemas/Date", description: "If it has one. Accepting the payment agrees to it, and an extension of its loan changes it."}
         reason: {enum: *objections, description: "Why it goes back, unless a clerk simply returned it."}
-        decided_at: *text-or-null
+        decided_at: {type: [string, "null"]}
         decided_by: {type: [string, "null"], description: "At the bank, the clerk who accepted, returned or cancelled it, if known."}
         clerk_in_doubt: {type: boolean, description: "The clerk of its acceptance was removed or is unknown, so nobody is told to wire it."}
         answer:
@@ -3617,7 +3626,7 @@ components:
                  rate, basis, late_margin, interest, interest_paid, fee, fee_paid, owed, beyond_terms]
       properties:
         id: {type: string, description: Its payment's.}
-        ref: *text-or-null
+        ref: {type: [string, "null"]}
         member: {type: string, description: The other side.}
         "on": {$ref: "#/components/schemas/Date", description: The day of these figures.}
         status: {enum: [open, overdue, written_off, repaid, cancelled], description: Only a bank knows that one is written off.}
@@ -3626,11 +3635,11 @@ components:
         repaid: {$ref: "#/components/schemas/Amount"}
         outstanding: {$ref: "#/components/schemas/Amount"}
         value_date: {$ref: "#/components/schemas/Date", description: The first day of interest.}
-        due: *text-or-null
-        days_overdue: *count
-        rate: *text-or-null  # The one in force on that day.
-        basis: *text-or-null
-        late_margin: *text-or-null
+        due: {type: [string, "null"]}
+        days_overdue: {type: integer, minimum: 0}
+        rate: {type: [string, "null"]}  # The one in force on that day.
+        basis: {type: [string, "null"]}
+        late_margin: {type: [string, "null"]}
         interest: {$ref: "#/components/schemas/Amount", description: "All that accrued before `on`, paid or not."}
         interest_paid: {$ref: "#/components/schemas/Amount"}
         fee: {$ref: "#/components/schemas/Amount"}
@@ -3645,7 +3654,7 @@ components:
       enum: [awaiting, returning, accepted, returned]
     Sum:
       required: [count, total]
-      properties: {count: *count, total: {$ref: "#/components/schemas/Amount"}}
+      properties: {count: {type: integer, minimum: 0}, total: {$ref: "#/components/schemas/Amount"}}
     Totals:
       description: All but the first two are there only if the file has such rows.
       required: [draws, repayments]
@@ -3679,29 +3688,31 @@ components:
         id: {type: string}
         name: {type: string}
         entered_by: {type: string}
-        entered_at: *time
+        entered_at: {type: string, format: date-time}
         retry: {type: boolean, description: It asks afresh for rows of another import.}
-        rows: {<<: *count, description: A draw-and-pay is one.}
+        rows: {type: integer, minimum: 0, description: A draw-and-pay is one.}
         tried_again_in: {type: string, description: The id of an unfinished retry that has some of its rows.}
-        left_out: {<<: *count, description: "Bad rows that were not entered, and are not in `rows`."}
-        awaiting_approval: *count
+        left_out: {type: integer, minimum: 0, description: "Bad rows that were not entered, and are not in `rows`."}
+        awaiting_approval: {type: integer, minimum: 0}
         awaiting_from_others:
-          <<: *count
+          type: integer
+          minimum: 0
           description: The part of `awaiting_approval` that another clerk had entered first.
-        pending: *count
-        committed: *count
-        refused: *count
-        rejected: *count
-        conflicts: *count
-        payments_awaiting: {<<: *count, description: This and the next six are parts of `committed`.}
-        payments_accepted: *count
-        payments_returned: {<<: *count, description: With those that are `returning`.}
-        releases_not_kept: *count
-        undone: {<<: *count, description: "Paybacks that were reversed, and write-offs that were undone."}
-        lines_switched_back: {<<: *count, description: "Lines that are not as its last `stop` or `resume` of them left them."}
+        pending: {type: integer, minimum: 0}
+        committed: {type: integer, minimum: 0}
+        refused: {type: integer, minimum: 0}
+        rejected: {type: integer, minimum: 0}
+        conflicts: {type: integer, minimum: 0}
+        payments_awaiting: {type: integer, minimum: 0, description: This and the next six are parts of `committed`.}
+        payments_accepted: {type: integer, minimum: 0}
+        payments_returned: {type: integer, minimum: 0, description: With those that are `returning`.}
+        releases_not_kept: {type: integer, minimum: 0}
+        undone: {type: integer, minimum: 0, description: "Paybacks that were reversed, and write-offs that were undone."}
+        lines_switched_back: {type: integer, minimum: 0, description: "Lines that are not as its last `stop` or `resume` of them left them."}
         accepted_for_hub: {type: integer, description: "Those of `accepted_by_others` that the payment hub wires, if any."}
         accepted_by_others:
-          <<: *count
+          type: integer
+          minimum: 0
           description: Acceptances that are not the caller's to wire, since `wire.by` is not `you`.
     Member:
       type: object

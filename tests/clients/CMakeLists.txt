@@ -1,0 +1,3 @@
+if(PLEDGER_TESTS)
+  pledger_python_test(clients_test)
+endif()
