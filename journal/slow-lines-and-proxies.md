@@ -30,9 +30,9 @@ The outside scripts for the first five and the last pass too. They use real TCP 
 
 **The runbook's HAProxy** limits a check's handshake to its `inter`, which was 250 ms, and so dropped members 90 ms away. It is now 1 s, which is enough for a round trip of about 300 ms. A frozen member is noticed in about 3 s in place of 1.
 
-## What is left of NET-5
+## The other half of NET-5
 
-The outbox blames a stale root on a busy machine if too long passed between a proof's start and its sending. That also counts the time for which a finished proof waited behind another transaction in an outage. It should count only until the proof's end. No fix has been tried.
+The outbox blamed a stale root on a busy machine if too long passed between a proof's start and its sending. That also counted the time for which a finished proof was held back in an outage. It now counts only until the proof's end. The test is `WalletFaults.AProofThatAnOutageHeldBack…`.
 
 ## What is left of NET-3
 

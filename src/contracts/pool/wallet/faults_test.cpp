@@ -82,6 +82,20 @@ TEST(WalletFaults, AStaleRootIsProvedAgainOnce) {
   expect_can_spend_everything(mill);
 }
 
+// NET-5. The refusal waits for a confirmed position, and its root goes stale meanwhile.
+TEST(WalletFaults, AProofThatAnOutageHeldBackIsNotBlamedOnTheMachine) {
+  TestWorld world;
+  TestParty mill(world, kMill);
+  world.set_health(Health::silent);
+  const SharedTold told = mill.enter(draw("A", 1'000'000'000));
+  world.loop.run_for(20s);
+  add_seals(world, ledger::kWindowSeals);
+  world.set_health(Health::up);
+  EXPECT_TRUE(world.loop.run_until([&] { return told->final || mill->fault(); }, 60s));
+  EXPECT_FALSE(mill->fault());
+  EXPECT_EQ(mill->counters().proofs_again, 1U);
+}
+
 TEST(WalletFaults, AProverThatTakesTenSecondsSucceedsWhileEverySealIsUsed) {
   TestWorld world(consortium::sample_consortium(), 1, 10s);
   TestParty mill(world, kMill);
