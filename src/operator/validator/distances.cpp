@@ -25,7 +25,7 @@ constexpr uint16_t kUnreported = UINT16_MAX;
 }  // namespace
 
 Duration Distances::overdue(const Peer& peer) const {
-  return peer.unanswered.empty() ? Duration{} : loop_.now() - peer.unanswered.front().at;
+  return peer.unanswered.empty() ? Duration{} : ticked_at_ - peer.unanswered.front().at;
 }
 
 std::optional<Duration> Distances::to(ValidatorId peer) const {
@@ -100,6 +100,7 @@ Ping Distances::ping(Peer& peer) {
 std::vector<std::pair<ValidatorId, Ping>> Distances::tick(std::span<const ValidatorId> reachable,
                                                           bool is_serving) {
   is_serving_ = is_serving;
+  ticked_at_ = loop_.now();
   for (ValidatorId id = 0; id < peers_.size(); ++id) {
     if (peers_[id].pinged_at && !std::ranges::binary_search(reachable, id)) peers_[id] = {};
   }
@@ -107,7 +108,7 @@ std::vector<std::pair<ValidatorId, Ping>> Distances::tick(std::span<const Valida
   std::vector<ValidatorId> due;
   for (const ValidatorId id : reachable) {
     if (!peers_[id].pinged_at) pings.emplace_back(id, ping(peers_[id]));
-    if (*peers_[id].pinged_at + gap_for(peers_[id]) <= loop_.now()) due.push_back(id);
+    if (*peers_[id].pinged_at + gap_for(peers_[id]) <= ticked_at_) due.push_back(id);
   }
   std::ranges::stable_sort(due, {}, [&](ValidatorId id) { return peers_[id].pinged_at; });
   size_t usual = 0;

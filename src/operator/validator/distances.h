@@ -10,6 +10,9 @@ namespace pledger::validator {
 
 // Pings the peers in turn. Each answer comes with that peer's own measurements, so every validator
 // knows every pair. They are hints: a false one costs time, and never a right answer.
+//
+// No figure changes but in `tick`, `receive` and `avoid`, so a caller may sort by one, or ask
+// twice.
 class Distances {
  public:
   // Nothing beyond this is waited for, and no two places are farther apart.
@@ -64,6 +67,7 @@ class Distances {
   const crypto::Key& secret_;
   uint64_t pings_ = 0;
   std::vector<Peer> peers_;
+  Instant ticked_at_;
   bool is_serving_ = false;
 };
 

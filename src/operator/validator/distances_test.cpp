@@ -65,6 +65,19 @@ TEST(Distances, ASilentPeerHasNoneUntilItAnswers) {
   EXPECT_EQ(own.distances.to(1), 20ms);
 }
 
+// A real clock runs on during a sort, which would then leave its range.
+TEST(Distances, DoNotChangeBetweenTicks) {
+  Measuring own({0ms, 20ms});
+  own.run_for(5s);
+  own.truth[1].reset();
+  own.run_for(1100ms);
+  const auto figures = [&] { return std::pair(own.distances.to(1), own.distances.expected(1)); };
+  const auto before = figures();
+  ASSERT_TRUE(before.first && before.second > 20ms);
+  own.loop.run_for(2s);
+  EXPECT_EQ(figures(), before);
+}
+
 TEST(Distances, SixtyCostOnePingInATick) {
   Measuring own(std::vector<std::optional<Duration>>(60, 100ms));
   own.run_for(10s);
