@@ -31,7 +31,8 @@ std::vector<fs::path> own_small_files(const fs::path& data) {
 Result<> take_backups_over(RegisterRows& rows, const notes::Seed& host_seed) {
   Bytes& sealed = rows.files[kEndingsFile];
   const std::optional<Bytes> content = unseal(host_seed, sealed);
-  if (!content) return fail("storage", "this host has never run, or its endings.sealed is damaged");
+  if (!content)
+    return fail("storage", "endings.sealed is missing or damaged: run this host once first");
   return decode<Endings>(*content).map([&](Endings endings) {
     endings.rebuilt_ms = std::max(endings.rebuilt_ms + 1, wall_clock_ms());
     sealed = seal(host_seed, encode(endings));
@@ -100,6 +101,7 @@ class HostKind final : public group::Kind {
     if (config->metrics_listen.host == source.config.listen.host)
       config->metrics_listen.host = changed.listen.host;
     config->common = changed;
+    config->common.backups.folder = source.config.backups.folder;  // All three write to one.
     return write_file(folder / kConfigFile, as_bytes(config::to_toml(*config)));
   }
 
