@@ -39,12 +39,12 @@ class LocalHost:
     """Make it before the cluster starts, since the relays must know of it."""
 
     def __init__(self, cluster: LocalCluster, name: str = "host", **settings: object) -> None:
-        self.cluster = cluster
+        self.cluster, self.ports = cluster, cluster.ports
         self.home = cluster.folder / "hosts" / name
         self.folder = self.home / "host"
         self.backups = self.home / "backups"
         self.backups.mkdir(parents=True)
-        self.listen, self.metrics_listen = reserve_for_host(cluster.ports)
+        self.listen, self.metrics_listen = reserve_for_host(self.ports)
         self.process: subprocess.Popen[bytes] | None = None
         pledger("certificate", "issue", self.home / "member.pem", "--name", name,
                 "--authority", cluster.folder / "office.pem")

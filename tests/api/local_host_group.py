@@ -29,7 +29,7 @@ class HostGroup:
         machine.home = host.backups.parent / name
         machine.home.mkdir()
         machine.folder = machine.home / "host"
-        machine.listen, machine.metrics_listen = reserve_for_host(host.cluster.ports)
+        machine.listen, machine.metrics_listen = reserve_for_host(host.ports)
         return machine
 
     def start(self) -> None:
