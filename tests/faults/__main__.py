@@ -48,6 +48,8 @@ def parse() -> argparse.Namespace:
                         help="parties whose wallet is a group of three, which adds their faults")
     parser.add_argument("--mixed", action="store_true",
                         help="add loans, light wallets, and a host with its faults")
+    parser.add_argument("--host-group", action="store_true",
+                        help="as --mixed, but the host is a group of three, with a group's faults")
     parser.add_argument("--archive", action="store_true", help="add an archive, with its faults")
     parser.add_argument("--replace-validators", action="store_true",
                         help="also replace validators by acts")
@@ -58,6 +60,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--storms", type=int, default=20, help="in a soak")
     parser.add_argument("--keep", type=Path, help="work in this new folder, and keep it")
     options = parser.parse_args()
+    options.mixed |= options.host_group
     if options.mixed and set(options.groups) & set(HOSTED):
         parser.error(f"with --mixed, these are hosted and cannot be groups: {', '.join(HOSTED)}")
     return options
@@ -73,7 +76,7 @@ def soak(options: argparse.Namespace) -> bool:
         storm += ["--groups", *options.groups] if options.groups else []
         storm += ["--whole-history-mib=1"] if 3 + seed % 5 == 7 else []
         storm += ["--replace-validators"] * options.replace_validators + ["--mixed"] * options.mixed
-        storm += ["--archive"] * options.archive
+        storm += ["--archive"] * options.archive + ["--host-group"] * options.host_group
         storm += [f"--regions={options.regions}"] if options.regions else []
         print("== scripts/faults", *storm, flush=True)
         if subprocess.run([sys.executable, "-B", "-m", "faults", *storm]).returncode != 0:
@@ -86,8 +89,8 @@ def occasions(options: argparse.Namespace, rig: Rig) -> set[str]:
     """Those that the run is sure to have. A storm draws its faults at random."""
     toured = schedules.faults_for(rig, options.only) if options.schedule == "tour" else []
     has = {"audits": True, "acts": True, "no-other-load": not (options.rate or options.mixed),
-           "loans": options.mixed,
-           "splits": options.schedule == "edge", "ended-tokens": options.groups,
+           "loans": options.mixed, "host-group": options.host_group,
+           "splits": options.schedule == "edge", "ended-tokens": rig.groups,
            "coded-history": options.whole_history_mib is not None and options.validators >= 7}
     return {name for name in has if has[name]} | {fault.brings for fault in toured}
 
@@ -108,7 +111,7 @@ def try_schedule(options: argparse.Namespace, folder: Path) -> bool:
     rig.start_servers()
     if options.archive:
         rig.start_archive()
-    rig.start_clients(options.groups)
+    rig.start_clients(options.groups, options.host_group)
     state_plan(rig.tape, occasions(options, rig))
     schedule = {"tour": partial(schedules.tour, rig, options.seed, options.only),
                 "storm": partial(schedules.storm, rig, options.seed, options.seconds),

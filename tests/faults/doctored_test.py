@@ -481,6 +481,11 @@ def admit_a_token_from_before_a_restore(seen: Evidence) -> None:
     last(seen, Knock, what="ended_token").status = 200
 
 
+@breaks("sessions_last")
+def sign_a_clerk_out(seen: Evidence) -> None:
+    last(seen, Knock, what="ended_token").what = "session"
+
+
 @breaks("restores_await_confirmation")
 def take_a_request_before_the_confirmation(seen: Evidence) -> None:
     last(seen, Knock, what="unconfirmed").status = 202

@@ -1,24 +1,25 @@
-"""The faults of a wallet group's members. They run only if some party has a group."""
+"""The faults of a group's members. They run only if some wallet or the host is a group."""
 
 import shutil
 import time
 from collections.abc import Callable
 from functools import partial
 from itertools import product
+from pathlib import Path
 
 from faults import harms
 from faults.disk import used_offset
 from faults.fault import Chance, fault
 from faults.harms import Lasting, killed
 from faults.rig import Rig
-from promises.groups import Group
+from promises.groups import Trio
 from promises.processes import Part
 from promises.program import PLEDGER, run
 
 LANE = "groups"
 
 
-def choose(chance: Chance) -> tuple[Group, Part, list[Part]]:
+def choose(chance: Chance) -> tuple[Trio, Part, list[Part]]:
     """A group that is whole, a victim that is mostly its leader, and the other two."""
     group = chance.dice.choice(chance.rig.groups)
     chance.rig.recorder.expect(group.is_whole, f"{group.name} to be whole")
@@ -28,13 +29,13 @@ def choose(chance: Chance) -> tuple[Group, Part, list[Part]]:
     return group, victim, [member for member in group.members if member is not victim]
 
 
-def await_leader(rig: Rig, group: Group, among: list[Part]) -> None:
+def await_leader(rig: Rig, group: Trio, among: list[Part]) -> None:
     rig.recorder.expect(lambda: group.leader() in among, f"the rest of {group.name} to go on")
 
 
 def replace(chance: Chance, victim: Part, rest: list[Part]) -> None:
     new = victim.folder / "successor"
-    run(PLEDGER, "wallet", "group", "replace", "--config", chance.dice.choice(rest).config,
+    run(PLEDGER, victim.kind, "group", "replace", "--config", chance.dice.choice(rest).config,
         "--member", victim.name.split()[-1], "--address", str(victim.place), "--into", new)
     disk = chance.rig.disks[victim]
     disk.wipe()
@@ -52,8 +53,15 @@ def roll_back(chance: Chance, victim: Part, rest: list[Part]) -> None:
         replace(chance, victim, rest)
 
 
-def delete_store(victim: Part) -> None:
-    for file in victim.data.glob("wallet.db*"):
+def a_store(chance: Chance, victim: Part) -> Path:
+    """Of a host, the register, the mail or a hosted wallet's."""
+    if victim.kind == "wallet":
+        return victim.data / "wallet.db"
+    return chance.dice.choice(sorted(victim.data.rglob("*.db")))
+
+
+def delete_store(store: Path) -> None:
+    for file in store.parent.glob(f"{store.name}*"):
         file.unlink()
 
 
@@ -130,7 +138,7 @@ def hang_a_members_disk(chance: Chance) -> Lasting:
 def ruin_a_members_sector(chance: Chance) -> Lasting:
     """The first, which every start reads, or any other of its store."""
     group, victim, _ = choose(chance)
-    store = victim.data / "wallet.db"
+    store = a_store(chance, victim)
     at = chance.dice.choice([0, used_offset(store, chance.dice)])
     with harms.bad_sectors(chance.rig, [victim], lambda _: {store: at}):
         chance.expect(group.is_whole, f"{victim.name} to be trusted")
@@ -142,7 +150,7 @@ def copy_a_store_over_a_poor_link(chance: Chance) -> Lasting:
     group, victim, _ = choose(chance)
     with harms.slow(chance.rig, [victim]), harms.distant(chance.rig, [victim], 0.05):
         with killed([victim]):
-            delete_store(victim)
+            delete_store(a_store(chance, victim))
         chance.expect(group.is_whole, f"{victim.name} to have its copy")
         yield
     chance.rig.recorder.expect(group.is_whole, f"{victim.name} to be trusted")
@@ -165,7 +173,7 @@ def roll_back_a_member(chance: Chance) -> Lasting:
 @fault(LANE)
 def empty_a_members_store_and_log(chance: Chance) -> Lasting:
     def empty(victim: Part, _: list[Part]) -> None:
-        for file in [*victim.data.glob("wallet.db*"), *victim.data.glob("group/*")]:
+        for file in [*victim.data.rglob("*.db*"), *victim.data.glob("group/*")]:
             file.unlink()
     yield from lose_disk(chance, empty)
 
@@ -173,7 +181,7 @@ def empty_a_members_store_and_log(chance: Chance) -> Lasting:
 @fault(LANE)
 def delete_a_members_store(chance: Chance) -> Lasting:
     """It keeps its log, which begins later than an empty store ends."""
-    yield from lose_disk(chance, lambda victim, _: delete_store(victim))
+    yield from lose_disk(chance, lambda victim, _: delete_store(a_store(chance, victim)))
 
 
 @fault(LANE)

@@ -66,7 +66,7 @@ def fill_the_hosts_disk(chance: Chance) -> Lasting:
 @fault(LANE, weight=2)
 def let_hosted_wallets_close(chance: Chance) -> Lasting:
     """Their clerks leave in the midst of their work, and their banks go on."""
-    hosts = chance.some(chance.rig.hosts(), 1)
+    hosts = chance.some(chance.rig.hosts(in_a_group_too=True), 1)
     with ExitStack() as absences:
         for host in hosts:
             for wallet in host.wallets:
@@ -78,9 +78,12 @@ def let_hosted_wallets_close(chance: Chance) -> Lasting:
 
 @fault(LANE)
 def restart_hosted_wallets(chance: Chance) -> Lasting:
-    for host in chance.some(chance.rig.hosts(), 1):
+    for host in chance.some(chance.rig.hosts(in_a_group_too=True), 1):
         operate(chance, host.wallets, "restart")
     yield
+
+
+OF_GROUPS_TOO = [let_hosted_wallets_close, restart_hosted_wallets]
 
 
 @fault(LANE)

@@ -14,7 +14,7 @@ from faults.network import Network
 from faults.wiretap import Wiretap
 from promises.chain import PARTS
 from promises.forge import Forged
-from promises.groups import Group
+from promises.groups import Group, Trio
 from promises.host import Host
 from promises.processes import Part, Place
 from promises.program import PATIENCE_S, PLEDGER, configure, run
@@ -55,7 +55,8 @@ class Rig:
         self.relays = self.parts("relay", places[validators:])
         self.minority = (validators - 1) // 2
         self.disks: dict[Part, Disk] = {}
-        self.groups: list[Group] = []
+        self.groups: list[Trio] = []
+        self.has_host_group = False
         self.replaces_validators = False
         self.changes = 0  # Of the validators. It rises as one begins, and again as it ends.
         self.set_version = 0  # After the last of them.
@@ -90,7 +91,7 @@ class Rig:
             relay.start()
         self.await_validators()
 
-    def start_clients(self, grouped: Sequence[str] = ()) -> None:
+    def start_clients(self, grouped: Sequence[str] = (), groups_the_host: bool = False) -> None:
         """The first wallet of each party in `grouped` becomes a group."""
         for host in self.hosts():
             self.mount(host)
@@ -104,12 +105,27 @@ class Rig:
         self.await_calm()
         for host in self.hosts():  # The seed would not bring back the rule of approval.
             self.recorder.expect(host.has_backed_all_up, "the host's backups")
+            if groups_the_host:
+                self.form_host_group(host)
         self.wiretap = Wiretap([self.network.device_of(one.place) for one in self.members()],
                                self.tape)
         self.recorder.start(MOVES_A_SECOND)
 
-    def hosts(self) -> list[Host]:
-        return [self.recorder.host] if self.recorder.host else []
+    def form_host_group(self, host: Host) -> None:
+        group = self.recorder.form_host_group(host)
+        self.groups.append(group)
+        self.has_host_group = True
+        self.disks.pop(host).unmount()
+        host.data.rmdir()
+        host.data.with_name("image").rename(host.data)
+        for member in group.members:
+            self.mount(member)
+        self.await_calm()
+
+    def hosts(self, in_a_group_too: bool = False) -> list[Host]:
+        """A host that is a group has no process of its own."""
+        host = self.recorder.host
+        return [host] if host and (in_a_group_too or not self.has_host_group) else []
 
     def members(self) -> list[Part]:
         return [member for group in self.groups for member in group.members]
@@ -160,8 +176,11 @@ class Rig:
                 wallet.stop()
                 wallet.declare_restored()
                 wallet.start()
-        hosted = [wallet for host in self.hosts() for wallet in host.wallets]
-        for wallet in [*self.wallets, *self.groups, *hosted]:
+        for group in self.groups:
+            self.recorder.expect(group.is_whole, f"{group.name} to be whole")
+        hosted = [wallet for host in self.hosts(in_a_group_too=True) for wallet in host.wallets]
+        grouped = [group for group in self.groups if isinstance(group, Group)]
+        for wallet in [*self.wallets, *grouped, *hosted]:
             self.recorder.expect(wallet.is_ready, f"{wallet.name} to be ready")
 
     def await_progress(self, during: str) -> None:
@@ -195,7 +214,7 @@ class Rig:
         self.unmount()
 
     def stop_servers(self) -> None:
-        servers = [*self.validators, *self.relays, *self.hosts(), *self.archives]
+        servers = [*self.validators, *self.relays, *self.hosts(), *self.members(), *self.archives]
         self.recorder.together(part.stop for part in servers)
 
     def unmount(self) -> None:

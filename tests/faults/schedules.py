@@ -18,7 +18,8 @@ WITHOUT_QUORUM_S = 2.5  # Longer than any validator holds a call.
 def faults_for(rig: Rig, only: Sequence[str] = ()) -> list[Fault]:
     return [fault for fault in FAULTS if (rig.groups or fault.lane != group_faults.LANE)
             and (rig.archives or fault.lane != archive_faults.LANE)
-            and (rig.hosts() or fault.lane != host_faults.LANE)
+            and (rig.hosts(fault.act in host_faults.OF_GROUPS_TOO)
+                 or fault.lane != host_faults.LANE)
             and (rig.network.regions or fault.act not in region_faults.FAULTS)
             and (rig.replaces_validators or fault.act != validator_changes.replace_a_validator)
             and (not only or fault.name in only or fault.lane in only)]

@@ -142,7 +142,7 @@ class Staged(unittest.TestCase):
             return self.network.bytes_sent_to(victim.place) - before > 3 * size
         with harms.slow(self.rig, [victim]):
             with harms.killed([victim]):
-                delete_store(victim)
+                delete_store(victim.data / "wallet.db")
             self.assertTrue(wait_until(lambda: is_flooded() or group.is_whole(), PATIENCE_S))
         self.assertFalse(is_flooded())
 

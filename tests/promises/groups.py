@@ -16,43 +16,45 @@ class AnyMember(Server):
 
     def __init__(self, members: Sequence[Server]) -> None:
         self.members = members
+        self.may_call = members[0].may_call
+        for member in members:
+            member.may_call = self.may_call
 
-    def ask(self, method: str, path: str, body: bytes | None = None, timeout_s: float = 3,
-            headers: dict[str, str] | None = None) -> tuple[int, bytes]:
-        return random.choice(self.members).ask(method, path, body, timeout_s, headers)
+    def call(self, method: str, path: str, body: bytes | None, timeout_s: float,
+             headers: dict[str, str]) -> tuple[int, bytes, str]:
+        return random.choice(self.members).call(method, path, body, timeout_s, headers)
 
     def lines(self, path: str, headers: dict[str, str], quiet_s: float) -> Iterator[bytes]:
         return random.choice(self.members).lines(path, headers, quiet_s)
 
 
-class Group(Wallet):
-    def __init__(self, wallet: Wallet, places: Sequence[Place]) -> None:
-        """Forms it from a wallet that has been running, with two more machines."""
-        super().__init__(wallet.party, wallet.folder, wallet.place, wallet.tape,
-                         bool(wallet.beside))
-        self.tokens, self.ended_tokens = wallet.tokens, wallet.ended_tokens
-        wallet.stop()
-        places = [wallet.place, *places]
-        into = wallet.folder.with_name(f"{wallet.folder.name}-group")
-        run(PLEDGER, "wallet", "group", "form", "--config", wallet.config, "--into", into,
-            "--members", ",".join(map(str, places)), "--host", "localhost")
-        folders = [wallet.folder, into / "member-1", into / "member-2"]
-        self.members = [Part("wallet", folder, place, wallet.tape)
+class Trio:
+    """The three members of a wallet's group, or of a host's."""
+    name: str
+
+    def form(self, first: Part, places: Sequence[Place], *options: str) -> None:
+        """From one that has been running, with two more machines."""
+        first.stop()
+        places = [first.place, *places]
+        into = first.folder.with_name(f"{first.folder.name}-group")
+        run(PLEDGER, first.kind, "group", "form", "--config", first.config, "--into", into,
+            "--members", ",".join(map(str, places)), *options)
+        folders = [first.folder, into / "member-1", into / "member-2"]
+        self.members = [Part(first.kind, folder, place, first.tape)
                         for folder, place in zip(folders, places)]
         for number, member in enumerate(self.members):
-            member.name, member.log = f"{self.name} member {number}", self.log
-        authority = (wallet.folder / "authority.pem").read_text()
-        self.servers = [Server(str(place), authority) for place in places]
-        self.server = AnyMember(self.servers)
+            member.name, member.log = f"{first.name} member {number}", first.log
 
     def stop(self) -> None:
         for member in self.members:
             member.stop()
 
+    def groupz(self, number: int) -> bytes:
+        raise NotImplementedError
+
     def statuses(self) -> list[dict[str, Any]]:
         """Each member's /groupz, or nothing if it is silent."""
-        return [json.loads(server.ask("GET", "/groupz", timeout_s=1)[1] or "{}")
-                for server in self.servers]
+        return [json.loads(self.groupz(number) or "{}") for number in range(len(self.members))]
 
     def leader(self) -> Part | None:
         leaders = [(status["term"], number) for number, status in enumerate(self.statuses())
@@ -62,6 +64,20 @@ class Group(Wallet):
     def is_whole(self) -> bool:
         return all(status.get("state") == "trusted" and status["may_fail"] == 1
                    for status in self.statuses())
+
+
+class Group(Trio, Wallet):
+    def __init__(self, wallet: Wallet, places: Sequence[Place]) -> None:
+        super().__init__(wallet.party, wallet.folder, wallet.place, wallet.tape,
+                         bool(wallet.beside))
+        self.tokens, self.ended_tokens = wallet.tokens, wallet.ended_tokens
+        self.form(wallet, places, "--host", "localhost")
+        authority = (wallet.folder / "authority.pem").read_text()
+        self.servers = [Server(str(member.place), authority) for member in self.members]
+        self.server = AnyMember(self.servers)
+
+    def groupz(self, number: int) -> bytes:
+        return self.servers[number].ask("GET", "/groupz", timeout_s=1)[1]
 
     def is_ready(self) -> bool:
         return self.is_whole() and super().is_ready()

@@ -3,21 +3,27 @@
 import json
 import time
 import tomllib
+from collections.abc import Sequence
+from contextlib import closing, suppress
+from http.client import HTTPConnection, HTTPException
 from pathlib import Path
 from typing import Any
 
+from promises.groups import AnyMember, Trio
 from promises.https import Server
 from promises.parties import Party
 from promises.processes import Part, Place
 from promises.program import PLEDGER, configure, run
 from promises.record import Start, Tape
-from promises.wallets import Wallet, settings_for
+from promises.wallets import IN_FORCE, Wallet, settings_for
 
 DOMAIN = "host.test"
 NAME = "check-host"
 # So short that wallets close between calls, and that a fault finds a backup under way.
 LINGER_MS = 100
 BACKUP_INTERVAL_MS = 2000
+SIGNS_IN = {"name": "at-the-page", "password": "a long enough password"}
+SESSIONS_TRIED = 3
 
 
 class Host(Part):
@@ -26,6 +32,7 @@ class Host(Part):
         super().__init__("host", folder, place, tape)
         self.name = "the host"
         self.wallets: list[HostedWallet] = []
+        self.places = [place]
         (folder / "backups").mkdir(parents=True)
         for relay in layout.glob("relays/*/relay.toml"):
             configure(relay, hosts=[NAME])
@@ -45,13 +52,13 @@ class Host(Part):
         for wallet in self.wallets:
             wallet.server.tls.load_verify_locations(cadata=self.authority)
 
-    def server_of(self, name: str) -> Server:
-        return Server(str(self.place), self.authority, f"{name}:{self.place.port}")
+    def servers_of(self, name: str) -> list[Server]:
+        return [Server(str(place), self.authority, f"{name}:{place.port}") for place in self.places]
 
     def operate(self, method: str, path: str, body: object = None) -> Any:
         """What the `pledger host` commands send. It gives None unless that was done."""
         token = tomllib.loads((self.folder / "operator.toml").read_text())["token"]
-        status, text = self.server_of(DOMAIN).ask(
+        status, text = AnyMember(self.servers_of(DOMAIN)).ask(
             method, f"/v1/host/members{path}", None if body is None else json.dumps(body).encode(),
             60, {"Authorization": f"Bearer {token}"})
         return json.loads(text) if status == 200 else None
@@ -68,15 +75,56 @@ class Host(Part):
         super().start()
 
 
+class HostGroup(Trio):
+    """The host's wallets and its operator then call any member."""
+
+    def __init__(self, host: Host, places: Sequence[Place]) -> None:
+        self.name = host.name
+        self.form(host, places)
+        host.places += places
+        for wallet in host.wallets:
+            wallet.servers = host.servers_of(f"{wallet.party.name}.{DOMAIN}")
+            wallet.server = AnyMember(wallet.servers)
+
+    def groupz(self, number: int) -> bytes:
+        place = self.members[number].place
+        with (suppress(OSError, HTTPException),
+              closing(HTTPConnection(place.host, place.port + 1, timeout=1)) as monitor):
+            monitor.request("GET", "/groupz")
+            return monitor.getresponse().read()
+        return b""
+
+    def is_whole(self) -> bool:
+        """Every member has every store, too."""
+        return super().is_whole() and not any(status.get("cannot_open_at", True)
+                                              for status in self.statuses())
+
+
 class HostedWallet(Wallet):
     """It has no process, so stopping it does nothing."""
 
     def __init__(self, party: Party, folder: Path, host: Host) -> None:
         super().__init__(party, folder, host.place, host.tape, is_a_copy=False)
         self.host, self.log = host, host.log
-        self.server = host.server_of(f"{party.name}.{DOMAIN}")
-        self.servers = [self.server]
+        self.servers = host.servers_of(f"{party.name}.{DOMAIN}")
+        self.server = self.servers[0]
+        self.cookies: list[str] = []  # Empty for a sign-in whose answer was lost.
         host.wallets.append(self)
+
+    def hire_for_the_page(self) -> None:
+        hired = self.ask("POST", "/v1/clerks", SIGNS_IN | {"roles": ["view"]}, timeout_s=60)
+        assert hired[0] in (201, *IN_FORCE), hired
+
+    def sign_in(self) -> None:
+        status, _, cookie = self.server.call("POST", "/v1/session", json.dumps(SIGNS_IN).encode(),
+                                             4, {"Content-Type": "application/json"})
+        self.cookies.append(cookie if status == 200 else "")
+
+    def try_sessions(self, server: Server) -> None:
+        """Only the newest, since a clerk's seventeenth session ends the first."""
+        for cookie in filter(None, self.cookies[-SESSIONS_TRIED:]):
+            status = server.ask("GET", "/v1/session", None, 0.5, {"Cookie": cookie})[0]
+            self.knocked("session", status)
 
     def operate(self, action: str, **body: str) -> bool:
         answer = self.host.operate("POST", f"/{self.party.name}/{action}", body)

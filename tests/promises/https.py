@@ -29,7 +29,12 @@ class Server:
 
     def ask(self, method: str, path: str, body: bytes | None = None, timeout_s: float = 3,
             headers: dict[str, str] | None = None) -> tuple[int, bytes]:
-        """Sends it once at most, so that the record holds every copy that was sent."""
+        return self.call(method, path, body, timeout_s, headers or {})[:2]
+
+    def call(self, method: str, path: str, body: bytes | None, timeout_s: float,
+             headers: dict[str, str]) -> tuple[int, bytes, str]:
+        """With the first cookie that it sets. It is sent once at most, so that the record holds
+        every copy that was sent."""
         self.may_call.wait()
         try:
             connection = self.idle.pop()
@@ -38,13 +43,14 @@ class Server:
             connection = http.client.HTTPSConnection(self.address, timeout=timeout_s,
                                                      context=self.tls)
         try:
-            connection.request(method, path, body, self.headers | (headers or {}))
+            connection.request(method, path, body, self.headers | headers)
             response = connection.getresponse()
-            answer = response.status, response.read()
+            cookie = response.getheader("Set-Cookie", "").partition(";")[0]
+            answer = response.status, response.read(), cookie
         except (OSError, http.client.HTTPException):
             connection.close()
             self.idle.clear()
-            return LOST, b""
+            return LOST, b"", ""
         if connection.sock is not None:
             self.idle.append(connection)
         return answer

@@ -10,6 +10,7 @@ from promises.report import CHECKS
 NEEDING = {
     "splits": ["minorities_refuse"],  # Of which the harness says who was cut off.
     "ended-tokens": ["ended_tokens_stay_ended"],
+    "host-group": ["sessions_last"],
     "audits": ["audits_agree", "coded_history_is_served"],
     "coded-history": ["coded_history_is_served"],
     "acts": ["acts_pass_once", "acts_need_a_majority", "overtaken_proposals_stay_void",

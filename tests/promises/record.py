@@ -234,9 +234,9 @@ class Theft:
 
 @dataclass
 class Knock:
-    """A call that the wallet must not take."""
+    """A call that tries whom the wallet lets in."""
     wallet: str
-    what: str  # `ended_token`, or `unconfirmed` for a new request after a restore.
+    what: str  # `ended_token`, `session`, or `unconfirmed` for a new request after a restore.
     done: float
     status: int
 

@@ -14,7 +14,7 @@ from promises.clerks import REF_MARK, Office
 from promises.council import Council
 from promises.crew import Crew, wait_until
 from promises.groups import Group
-from promises.host import Host, HostedWallet
+from promises.host import Host, HostedWallet, HostGroup
 from promises.lending import Lending
 from promises.new_keys import KeyChanges
 from promises.parties import (BORROWERS, HOSTED, LENDER, LIGHT, PARTIES, PLANTED_AMOUNT, Party,
@@ -134,6 +134,11 @@ class Recorder:
         self.wallets[self.wallets.index(wallet)] = office.wallets[0] = group
         return group
 
+    def form_host_group(self, host: Host) -> HostGroup:
+        """Its members are left for the caller to start."""
+        self.together(wallet.hire_for_the_page for wallet in host.wallets)
+        return HostGroup(host, [self.place_wallet(host.folder) for _ in range(2)])
+
     def start(self, moves_a_second: float) -> None:
         self.raw_client = RawClient(self.validators, self.first_seal, self.seed)
         self.raw_client.start(moves_a_second)
@@ -152,11 +157,15 @@ class Recorder:
             for clerk in office.clerks:
                 self.clerks.repeat(partial(office.work, clerk), 0)
         for wallet in self.wallets:
-            if is_group := isinstance(wallet, Group):
+            if is_group := len(wallet.servers) > 1:
                 self.clerks.repeat(wallet.hire_and_remove, 0.2)
             for server in wallet.servers:
                 self.clerks.repeat(partial(wallet.try_ended_tokens, server),
                                    0.05 if is_group else 0.3)
+            if is_group and isinstance(wallet, HostedWallet):
+                self.clerks.repeat(wallet.sign_in, 2)
+                for server in wallet.servers:
+                    self.clerks.repeat(partial(wallet.try_sessions, server), 0.2)
         if self.loan_offices:
             self.lending = Lending(self.loan_offices, self.tape, self.seed)
         # The lender has a vote. Its borrowers are left out, so that no act bars their draws.
