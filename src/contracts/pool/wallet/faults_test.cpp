@@ -82,15 +82,16 @@ TEST(WalletFaults, AStaleRootIsProvedAgainOnce) {
   expect_can_spend_everything(mill);
 }
 
-// NET-5. The refusal waits for a confirmed position, and its root goes stale meanwhile.
+// NET-5. The refusal waits for a confirmed position, and then meets a stale root.
 TEST(WalletFaults, AProofThatAnOutageHeldBackIsNotBlamedOnTheMachine) {
   TestWorld world;
   TestParty mill(world, kMill);
   world.set_health(Health::silent);
   const SharedTold told = mill.enter(draw("A", 1'000'000'000));
   world.loop.run_for(20s);
-  add_seals(world, ledger::kWindowSeals);
   world.set_health(Health::up);
+  ASSERT_TRUE(world.loop.run_until([&] { return mill->client().records_out() > 0; }, 60s));
+  add_seals(world, ledger::kWindowSeals);
   EXPECT_TRUE(world.loop.run_until([&] { return told->final || mill->fault(); }, 60s));
   EXPECT_FALSE(mill->fault());
   EXPECT_EQ(mill->counters().proofs_again, 1U);
