@@ -33,15 +33,15 @@ Error for_a_clerk(const Error& error) {
 Credits::Credits(Hub& hub) : hub_(hub), coming_(hub.context.wallet) {
   for (const wallet::SharedRecord& record : hub.context.wallet.unsealed()) {
     if (record->request().operation == to_wallet(pool::Operation::pay))
-      note_entered(record->request());
+      note_coming(record->request(), /*is_entered=*/true);
   }
 }
 
-void Credits::note_entered(const wallet::Request& payback) {
+void Credits::note_coming(const wallet::Request& payback, bool is_entered) {
   const pool::Details details = pool::unpack_details(payback.details).value();
   for (const pool::Place& loan : details.named_loans()) {
     under_way_[loan].push_back(
-        {payback.ref, details.value_date, whole_sum_of(pool::from_wallet(payback))});
+        {payback.ref, details.value_date, whole_sum_of(pool::from_wallet(payback)), is_entered});
   }
 }
 
@@ -137,6 +137,7 @@ std::vector<Credits::Payback> Credits::under_way_for(const pool::Loan& loan) con
   if (found == under_way_.end()) return {};
   std::vector<Payback> open = found->second;
   std::erase_if(open, [&](const Payback& one) {
+    if (!one.is_entered) return false;
     const wallet::RecordView record =
         hub_.context.wallet.find_unsealed(to_wallet(pool::Operation::pay), one.ref);
     return !record || service::status_of(record->state()) > service::Status::committed;

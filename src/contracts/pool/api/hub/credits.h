@@ -21,7 +21,7 @@ class Credits {
   Result<Reading> read(BankEntry& entry);
   // The file lists this entry, so no other of its entries is the same wire.
   void note_listed(const std::string& entry) { listed_.insert(entry); }
-  void note_entered(const wallet::Request& payback);
+  void note_coming(const wallet::Request& payback, bool is_entered);
 
  private:
   struct Named {
@@ -32,6 +32,7 @@ class Credits {
     std::string ref;
     std::optional<pool::Date> value_date;
     notes::Amount amount;
+    bool is_entered = true;
   };
 
   // In these, an error's code may also be a reason for a clerk.

@@ -47,6 +47,16 @@ TEST_F(Credits, ACreditPaysTheInvoiceThatItNamesOnce) {
   EXPECT_THAT(waiting(), IsEmpty());
 }
 
+TEST_F(Credits, AFileThatHasAnEntryInTwoOfItsMessagesBooksItOnce) {
+  TestEntry credit{.amount = "40", .ref = "B1", .text = "INV-7"};
+  const std::string first_message = notification(credit);
+  credit.refs = xml("AcctSvcrRef", "ONLY-IN-THE-STATEMENT");
+  const json result = read(xml("Envelope", first_message + statement(credit)));
+  EXPECT_EQ(result["booked"], 1);
+  EXPECT_EQ(result["repeated"], 1);
+  EXPECT_EQ(owed(), "60.00 100.00");
+}
+
 TEST_F(Credits, ARestoredWalletBooksNothingAgain) {
   const BankWallet::Image backup = bank.image();
   TestEntry credit{.amount = "40", .ref = "B1", .text = "INV-7"};

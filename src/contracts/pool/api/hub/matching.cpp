@@ -50,7 +50,34 @@ Result<bool> Matching::advance() {
     PLEDGER_TRY(next_ < movements ? take(file_.movements[next_])
                                   : take(file_.statuses[next_ - movements]));
   }
-  return next_ < all;
+  if (rows_read_ > 0) return true;
+  for (size_t count = 0; !planned_.empty() && count < 4 * Slicer::kRows; planned_.pop_front()) {
+    count += planned_.front().paybacks.size();
+    PLEDGER_TRY(enter(std::move(planned_.front())));
+  }
+  return !planned_.empty();
+}
+
+Result<> Matching::enter(Planned planned) {
+  BankEntry& entry = planned.entry;
+  EntryStage was = entry.stage;
+  if (entry.number != 0) {  // It was waiting, so a clerk may have booked it meanwhile.
+    const auto saved = hub_.entries.find(entry.id);
+    const auto paybacks = paybacks_of(hub_.context, entry.id);
+    PLEDGER_TRY(saved);
+    PLEDGER_TRY(paybacks);
+    if (!paybacks->all.empty()) return {};
+    was = saved->value().stage;
+  }
+  PLEDGER_TRY(enter_paybacks(hub_.context, *call_, planned.paybacks));
+  hub_.entries.put(entry, was);
+  return {};
+}
+
+Result<std::optional<BankEntry>> Matching::find_entry(const std::string& id) const {
+  const auto planned = planned_by_id_.find(id);
+  if (planned != planned_by_id_.end()) return planned_.at(planned->second).entry;
+  return hub_.entries.find(id);
 }
 
 // An entry keeps its id from a notification to a statement, and from pending to booked.
@@ -80,11 +107,12 @@ Matching::Identity Matching::identify(const Movement& movement) {
 Result<std::optional<BankEntry>> Matching::find_known(const Identity& identity,
                                                       const Movement& movement) {
   for (const std::string& id : identity.ids) {
-    auto entry = hub_.entries.find(id);
+    auto entry = find_entry(id);
     if (!entry || *entry) return entry;
     const auto alias = hub_.context.wallet.store().get_as<std::string>(kAliasesTable, encode(id));
     PLEDGER_TRY(alias);
-    if (*alias) return hub_.entries.find(**alias);
+    if (*alias) entry = find_entry(**alias);
+    if (!entry || *entry) return entry;
   }
   for (const std::string& id : movement.is_credit ? identity.ids : std::vector<std::string>()) {
     const auto paybacks = paybacks_of(hub_.context, id);
@@ -152,7 +180,7 @@ Result<> Matching::take(const Movement& movement) {
   ++(!*verdict ? (movement.is_credit ? counts_.booked : counts_.confirmed)
      : is_news ? counts_.waiting
                : counts_.repeated);
-  hub_.entries.put(entry, was);
+  if (entry.stage != EntryStage::booking) hub_.entries.put(entry, was);
   return {};
 }
 
@@ -231,9 +259,11 @@ Result<Matching::Verdict> Matching::match_credit(BankEntry& entry) {
   PLEDGER_TRY(reading);
   if (const Error* reason = std::get_if<Error>(&*reading)) return *reason;
   const auto& paybacks = std::get<std::vector<wallet::Request>>(*reading);
-  PLEDGER_TRY(enter_paybacks(hub_.context, *call_, paybacks));
-  for (const wallet::Request& payback : paybacks) credits_.note_entered(payback);
+  for (const wallet::Request& payback : paybacks)
+    credits_.note_coming(payback, /*is_entered=*/false);
   entry.stage = EntryStage::booking;
+  planned_by_id_.emplace(entry.id, planned_.size());
+  planned_.push_back({entry, paybacks});
   return std::nullopt;
 }
 

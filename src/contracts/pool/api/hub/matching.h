@@ -36,6 +36,15 @@ class Matching {
   // An error with one of these is no failure, but what a clerk must know.
   using Verdict = std::optional<Error>;
 
+  // Paybacks are entered only once all is matched, since planning their transactions would take
+  // most of the loop from then on. Each credit is saved with its own.
+  struct Planned {
+    BankEntry entry;
+    std::vector<wallet::Request> paybacks;
+  };
+
+  Result<> enter(Planned planned);
+  Result<std::optional<BankEntry>> find_entry(const std::string& id) const;
   Identity identify(const iso20022::Movement& movement);
   Result<std::optional<BankEntry>> find_known(const Identity& identity,
                                               const iso20022::Movement& movement);
@@ -57,6 +66,8 @@ class Matching {
   size_t next_ = 0;
   size_t rows_read_ = 0;  // In this slice. One item may name a whole file's orders.
   Counts counts_;
+  std::deque<Planned> planned_;
+  std::map<std::string, size_t> planned_by_id_;
   std::map<std::string, uint32_t> occurrences_;
   std::set<std::string> have_own_status_;  // So that of their batch or file is not theirs.
 };
