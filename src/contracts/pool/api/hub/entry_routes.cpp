@@ -67,9 +67,12 @@ json entry_json(const Hub& hub, const BankEntry& entry) {
   return view;
 }
 
+// Its slices are short, and follow one another with no rest. With the third of the loop that long
+// work gets, a day's statement would miss its time: see journal/wire-orders.md.
 void match_some(Hub& hub, const Call::Ptr& call, const service::Slots::Slot& slot,
                 const std::shared_ptr<Matching>& matching) {
-  hub.context.wallet.store().in_next_slice(hub.context.lifetime.guard([=, &hub] {
+  wallet::Store& store = hub.context.wallet.store();
+  Task slice = hub.context.lifetime.guard([=, &hub] {
     const Result<bool> has_more = matching->advance();
     if (!has_more) return call->send_error(has_more.error());
     if (*has_more) return match_some(hub, call, slot, matching);
@@ -84,7 +87,8 @@ void match_some(Hub& hub, const Call::Ptr& call, const service::Slots::Slot& slo
                                           {"rejected", counts.rejected},
                                           {"noted", counts.noted},
                                           {"waiting", counts.waiting}});
-  }));
+  });
+  store.is_full() ? store.in_next_slice(std::move(slice)) : hub.context.loop.post(std::move(slice));
 }
 
 // `use(file)` answers the call, or returns the error that refuses it.

@@ -46,7 +46,7 @@ Result<bool> Matching::advance() {
   if (const auto failure = hub_.context.wallet.store().failure()) return fail(*failure);
   const size_t movements = file_.movements.size();
   const size_t all = movements + file_.statuses.size();
-  for (rows_read_ = 0; next_ < all && rows_read_ < Slicer::kRows; ++next_, ++rows_read_) {
+  for (rows_read_ = 0; next_ < all && rows_read_ < Slicer::kRows / 4; ++next_, ++rows_read_) {
     PLEDGER_TRY(next_ < movements ? take(file_.movements[next_])
                                   : take(file_.statuses[next_ - movements]));
   }
