@@ -198,7 +198,7 @@ class TlsMesh final : public Mesh, MeshLink::Owner {
 
   // Each peer gets its first ones before any gets its last.
   void dial_side_lanes() {
-    const size_t slots =
+    const MeshLink::Slot slots =
         std::min<size_t>(MeshLink::kFirstBulk + options_.bulk_connections, MeshLink::kMostSlots);
     std::vector<PeerId> far;
     for (PeerId id = 0; id < options_.self; ++id) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "base/loop.h"
 
 namespace pledger::net {
