@@ -25,6 +25,7 @@ struct Options {
   int warm_up_seconds = 30;
   std::string leader;
   bool old_links = false;
+  std::string lost;
   std::string degraded;
   std::vector<ValidatorId> faithless;
   uint32_t seed = 1;
@@ -69,7 +70,11 @@ class Model {
     story_.loop.run_for(std::chrono::seconds(options_.warm_up_seconds));
     counts_.clear();
     if (!options_.degraded.empty()) degraded_ = world_.find(options_.degraded).value();
-    for (RegionId peak = 0; peak < world_.size(); ++peak) play_peak(peak);
+    if (!options_.lost.empty()) lost_ = world_.find(options_.lost).value();
+    is_cut_ = lost_.has_value();
+    for (RegionId peak = 0; peak < world_.size(); ++peak)
+      play_peak(peak, options_.seconds_of_peak * 1s);
+    if (lost_) play_return();
     const auto counts = counts_;
     story_.loop.run_for(3s);
     report(counts);
@@ -99,18 +104,38 @@ class Model {
     }
   }
 
-  void play_peak(RegionId peak) {
-    const ledger::Anchor anchor = story_.newest_anchor(0);
+  // Only what follows the return is reported.
+  void play_return() {
+    const Instant began = counted_from_ = now();
+    const double missed = std::exchange(offered_, 0);
+    counts_.clear();
+    waits_.assign(world_.size(), {});
+    is_cut_ = false;
+    const auto is_back = [&](ValidatorId id) {
+      return story_.status(id).serving &&
+             story_.status(id).seal + 2 >= story_.status(story_.leader()).seal;
+    };
+    for (RegionId peak = 0; !std::ranges::all_of(story_.cluster.all(), is_back); ++peak)
+      play_peak(peak % world_.size(), 500ms);
+    fmt::print("{} missed {} transactions, and caught up in {} s, with {:.0f} more\n",
+               options_.lost, missed, (now() - began) / 1.0s, offered_);
+  }
+
+  void play_peak(RegionId peak, Duration span) {
+    if (peak == lost_) peak = (peak + 1) % world_.size();
+    const ledger::Anchor anchor =
+        story_.newest_anchor(std::ranges::find(homes_, peak) - homes_.begin());
     std::exponential_distribution<double> gap(options_.rate / 1e6);
-    for (const Instant end = now() + options_.seconds_of_peak * 1s; now() < end; ++offered_) {
+    for (const Instant end = now() + span; now() < end; ++offered_) {
       story_.loop.run_for(Duration(std::llround(gap(random_))));
       const bool is_of_peak = std::bernoulli_distribution(kShareOfPeak)(random_);
       ValidatorId origin = 0;
       do origin = random_() % options_.validators;
-      while (world_.size() > 1 && (homes_[origin] == peak) != is_of_peak);
+      while (homes_[origin] == lost_ ||
+             (world_.size() > 2 && (homes_[origin] == peak) != is_of_peak));
       story_.cluster.call(origin, story_.transaction(anchor),
                           [this, origin, began = now()](const protocol::Reply& reply) {
-                            if (is_committed(reply))
+                            if (is_committed(reply) && began >= counted_from_)
                               waits_[homes_[origin]].push_back((now() - began) / 1.0ms);
                           });
     }
@@ -122,6 +147,7 @@ class Model {
     if (homes_[from] == homes_[to]) {
       return is_withheld(from, bytes) ? std::nullopt : std::optional(round_trip / 2);
     }
+    if (is_cut_ && (homes_[from] == lost_ || homes_[to] == lost_)) return std::nullopt;
     const bool is_degraded =
         (homes_[from] == degraded_ || homes_[to] == degraded_) && round_trip > kShortestDegraded;
     if (is_degraded) round_trip *= 2;
@@ -203,11 +229,14 @@ class Model {
   regions::World world_;
   std::vector<RegionId> homes_;
   Story story_;
+  std::optional<RegionId> lost_;
+  bool is_cut_ = false;
   std::optional<RegionId> degraded_;
   std::mt19937 random_{options_.seed};
   std::map<std::tuple<ValidatorId, ValidatorId, net::Lane>, Connection> connections_;
   std::map<std::string, Count> counts_;
   std::vector<std::vector<double>> waits_;
+  Instant counted_from_;
   double offered_ = 0;
 };
 
@@ -225,6 +254,7 @@ int main(int count, char** arguments) {
   app.add_option("--warm-up-seconds", options.warm_up_seconds);
   app.add_option("--first-leader", options.leader, "Its region");
   app.add_flag("--old-links", options.old_links, "Only release 0.6's kinds of message are sent");
+  app.add_option("--lost", options.lost, "This region is cut off for the peaks, and then returns");
   app.add_option("--degraded", options.degraded,
                  "This region's round trips of over 100 ms double, and lose 0.5%");
   app.add_option("--faithless", options.faithless, "These validators pass on no body");
