@@ -49,29 +49,41 @@ std::optional<ledger::SealNumber> SealSources::head_if_behind(ValidatorId peer) 
   return context_.now() < one.behind_until ? std::optional(one.head) : std::nullopt;
 }
 
-// The lowest id goes first among those that are about level, or two would take turns in front.
-bool SealSources::goes_first(ValidatorId peer) const {
-  const std::optional<ledger::SealNumber> head = head_if_behind(peer);
-  if (!head || is_far(peer)) return false;
-  return peer < context_.self() ? *head + kSealsOfHeadStart > head_.number
-                                : *head >= head_.number + kSealsOfHeadStart;
+// None for the root, and none while there is nothing to save or enough neighbours to go round.
+std::optional<ValidatorId> SealSources::parent() const {
+  const Duration width = width_of_region(context_);
+  std::vector<ValidatorId> before;
+  size_t behind = 0;
+  size_t current = 0;
+  bool has_far_peers = false;
+  for (const ValidatorId peer : context_.validators()->members()) {
+    if (peer == context_.self()) continue;
+    if (context_.distances.to(peer).value_or(Duration::max()) > width) {
+      has_far_peers = has_far_peers || context_.transport.reaches(peer);
+    } else if (const std::optional<ledger::SealNumber> head = head_if_behind(peer)) {
+      ++behind;
+      if (peer < context_.self() && *head + kSealsOfHeadStart > head_.number)
+        before.push_back(peer);
+    } else {
+      ++current;
+    }
+  }
+  if (!has_far_peers || before.empty() || current >= behind) return std::nullopt;
+  return before[(before.size() - 1) / 2];
 }
 
 std::vector<ValidatorId> SealSources::best_for(ledger::SealNumber seal,
                                                std::vector<ValidatorId> peers) const {
   if (context_.now() < alone_until_) return peers;
   std::vector<ValidatorId> holders = peers;
-  std::erase_if(holders, [&](ValidatorId peer) {
-    const std::optional<ledger::SealNumber> head = head_if_behind(peer);
-    return head && *head < seal;
-  });
+  std::erase_if(holders,
+                [&](ValidatorId peer) { return head_if_behind(peer).value_or(seal) < seal; });
+  if (const std::optional<ValidatorId> only = parent()) {
+    std::erase_if(holders, [&](ValidatorId peer) { return peer != only; });
+    return holders;
+  }
   // Only a peer's answer shows that nobody has more, and so ends the catching up.
-  if (holders.empty()) return peers;
-  holders = in_nearest_region(context_, std::move(holders));
-  const bool waits = is_far(holders.front()) &&
-                     std::ranges::any_of(context_.reachable_peers(),
-                                         std::bind_front(&SealSources::goes_first, this));
-  return waits ? std::vector<ValidatorId>{} : holders;
+  return holders.empty() ? peers : in_nearest_region(context_, std::move(holders));
 }
 
 }  // namespace pledger::validator

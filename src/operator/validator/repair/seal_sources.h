@@ -5,8 +5,9 @@
 namespace pledger::validator {
 
 // Chooses whom a validator that is behind asks for seals: peers of the nearest region that has
-// them. When a whole region is behind, its validators tell each other how far they have come. Only
-// the foremost goes abroad and the others copy from it, so each seal crosses once.
+// them. When most of a region is behind, its validators tell each other how far they have come, and
+// form a tree by their ids. Only its root goes abroad, so each seal crosses once, and each of the
+// others copies from its parent, so none has more than two to serve.
 //
 // Nothing rests on what they say. One that gains too little from its neighbours asks anyone.
 class SealSources {
@@ -28,7 +29,7 @@ class SealSources {
   };
 
   std::optional<ledger::SealNumber> head_if_behind(ValidatorId peer) const;
-  bool goes_first(ValidatorId peer) const;
+  std::optional<ValidatorId> parent() const;
 
   const Context& context_;
   const ledger::SealHeader& head_;

@@ -45,6 +45,19 @@ TEST_F(AReturningRegion, FetchesEachSealFromAbroadAboutOnce) {
   EXPECT_LT(crossed_bytes, 2 * missed);
 }
 
+TEST_F(AReturningRegion, HasNoValidatorServeMoreThanTwoOthers) {
+  const size_t missed = miss_seals({0, 1, 2, 3});
+  std::map<ValidatorId, size_t> served;
+  is_lost = [&](ValidatorId from, ByteView bytes) {
+    if (from < kInReturning && (is_a<SealCopies>(bytes) || is_a<Fragment>(bytes)))
+      served[from] += bytes.size();
+    return false;
+  };
+  ASSERT_TRUE(story.settle(3s));
+  EXPECT_GT(served[1], missed / 2);
+  EXPECT_LT(served[0], missed * 5 / 2);
+}
+
 TEST_F(AReturningRegion, OfOneValidatorFetchesFromItsNeighbours) {
   const size_t missed = miss_seals({2});
   ASSERT_TRUE(story.settle(3s));
