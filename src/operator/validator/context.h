@@ -59,6 +59,11 @@ struct Context {
   Metrics metrics;
   std::atomic<ledger::SealNumber> uncached_through = 0;  // The cache of rows needs none of these.
   std::optional<size_t> survivors;  // Of the recovery whose ledger it has yet to fetch.
+  // When some that it had asked for last came. Bodies and seals share its link, so while either
+  // are coming, the others may be queued behind them, and are not lost.
+  Instant bodies_came_at;
+  Instant seals_came_at;
+  bool is_link_busy() const { return now() < std::max(bodies_came_at, seals_came_at) + 500ms; }
 
  private:
   void take_keys();

@@ -14,7 +14,7 @@ constexpr Duration kRefusalGap = 200ms;
 constexpr Duration kLateReportGap = 100ms;
 constexpr size_t kMaxWaitingForCheck = 4;
 
-constexpr size_t kAsksRemembered = 16;
+constexpr size_t kAsksRemembered = 16 * kMaxIdsInMessage;
 constexpr Duration kAskRememberedFor = 10s;
 constexpr Duration kLongestSurplusGap = 150ms;
 
@@ -81,11 +81,27 @@ void BodyExchange::report_late(const BodyId& id) {
 // On a link with room an answer comes at once, and so holds up the next ask for no time.
 void BodyExchange::note_surplus(const BodyId& id) {
   const Instant now = context_.now();
-  for (const auto& [asked_at, ids] : asks_) {
-    if (now - asked_at > kAskRememberedFor || std::ranges::count(ids, id) == 0) continue;
-    surplus_until_ = std::max(surplus_until_, now + std::min(now - asked_at, kLongestSurplusGap));
-    return;
+  const auto ask = asks_.find(id);
+  if (ask == asks_.end() || ask->second.copies == 0) return;
+  --ask->second.copies;
+  context_.bodies_came_at = now;
+  const Duration waited = now - ask->second.at;
+  if (waited <= kAskRememberedFor)
+    surplus_until_ = std::max(surplus_until_, now + std::min(waited, kLongestSurplusGap));
+}
+
+// However many there are, since on a full link the answers to all of them are still on their way.
+void BodyExchange::note_ask(const BodyId& id) {
+  const Instant now = context_.now();
+  while (!asked_.empty() &&
+         (asked_.size() >= kAsksRemembered || asked_.front().first < now - kAskRememberedFor)) {
+    const auto ask = asks_.find(asked_.front().second);
+    if (ask != asks_.end() && ask->second.at == asked_.front().first) asks_.erase(ask);
+    asked_.pop_front();
   }
+  asked_.emplace_back(now, id);
+  Ask& ask = asks_[id];
+  ask = {now, ask.copies + 1};
 }
 
 void BodyExchange::serve(ValidatorId from, const BodiesWanted& wanted) {
@@ -112,8 +128,7 @@ void BodyExchange::fetch(ValidatorId holder, std::vector<BodyId> ids) {
   if (ids.empty()) return;
   ids.resize(std::min(ids.size(), kMaxIdsInMessage));
   context_.metrics.bodies_fetched.Increment(ids.size());
-  if (asks_.size() == kAsksRemembered) asks_.pop_front();
-  asks_.emplace_back(context_.now(), ids);
+  for (const BodyId& id : ids) note_ask(id);
   context_.send(holder, BodiesWanted{std::move(ids)});
 }
 
@@ -145,11 +160,8 @@ void BodyExchange::verify_and_unpack(Bringer from, const BodyCopy& copy, Instant
 // must do it too, for a body that its followers took on the origin's word and remind it of.
 void BodyExchange::take(Bringer from, const BodyCopy& copy, Instant arrived,
                         Result<PreparedBatch> records) {
-  const auto names_it = [&](const auto& ask) {
-    return std::ranges::count(ask.second, copy.id) > 0;
-  };
   if (records || records.error().code != kLacksOriginsWord ||
-      (!from.leads && std::ranges::none_of(asks_, names_it))) {
+      (!from.leads && !asks_.contains(copy.id))) {
     return finish(from, copy, arrived, std::move(records));
   }
   Result<Admitted> admitted = context_.rules.admitted_of(*copy.body);
@@ -169,6 +181,7 @@ void BodyExchange::finish(Bringer from, const BodyCopy& copy, Instant arrived,
   std::vector<Task> waiting = std::move(checking_.extract(copy.id).mapped());
   checking_bytes_ -= copy.body->batch.size();
   if (!records) return context_.refuse(from.id, records.error());
+  if (asks_.contains(copy.id)) context_.bodies_came_at = context_.now();
   store_.add(copy, std::move(*records), context_.now());
   context_.metrics.observe(Stage::unpack, context_.now() - arrived);
   for (Task& task : waiting) task();

@@ -32,6 +32,12 @@ class BodyExchange {
   bool is_receiving_surplus() const { return context_.now() < surplus_until_; }
 
  private:
+  struct Ask {
+    Instant at;           // The latest.
+    unsigned copies = 0;  // That may still come after the first, as answers or from the origin.
+  };
+
+  void note_ask(const BodyId& id);
   void note_surplus(const BodyId& id);
   void unpack(Bringer from, const BodyCopy& copy, Instant arrived);
   void verify_and_unpack(Bringer from, const BodyCopy& copy, Instant arrived);
@@ -46,7 +52,8 @@ class BodyExchange {
   size_t checking_bytes_ = 0;
   std::map<ValidatorId, Instant> refused_at_;
   std::map<ValidatorId, Instant> next_report_at_;             // By origin.
-  std::deque<std::pair<Instant, std::vector<BodyId>>> asks_;  // The latest, oldest first.
+  absl::flat_hash_map<BodyId, Ask> asks_;
+  std::deque<std::pair<Instant, BodyId>> asked_;  // Oldest first. Some were asked for again.
   Instant surplus_until_ = Instant::min();
   Lifetime lifetime_;
 };

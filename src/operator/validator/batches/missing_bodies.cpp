@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kFirstWait = 15ms;
 constexpr Duration kRetryWait = 100ms;
 constexpr Duration kLongestPostponement = 150ms;
+constexpr Duration kLongestGapInSeals = 500ms;
+constexpr Duration kLongestWaitBehindSeals = 3s;  // Any peer can go on sending fragments.
 constexpr unsigned kMaxDoublings = 2;
 // The leader surely holds a body, but a follower that lacks many should burden another first.
 constexpr size_t kFewEnoughForLeader = 32;
@@ -41,7 +43,10 @@ void MissingBodies::poll(const std::vector<BodyId>& missing, std::optional<Valid
   // A body that is only a little late comes sooner than any answer from a far leader.
   const Duration first_wait =
       std::max(kFirstWait, (leader ? context_.distances.to(*leader) : Duration{}).value_or(0s) / 4);
-  const bool leader_first = missing.size() <= kFewEnoughForLeader;
+  // If the leader is far, all of a region that has been away may be asking for as many.
+  const bool is_leader_far = leader && context_.distances.to(*leader) > width_of_region(context_);
+  const unsigned tries_before_leader =
+      missing.size() <= kFewEnoughForLeader ? 0 : (is_leader_far ? 2 : 1);
   std::map<BodyId, Wait> waits;
   std::map<ValidatorId, std::vector<BodyId>> asks;
   // These two are drawn once one is needed.
@@ -53,10 +58,12 @@ void MissingBodies::poll(const std::vector<BodyId>& missing, std::optional<Valid
     Wait wait = known != waits_.end() ? known->second
                                       : Wait{std::max(now + first_wait, coming_until_), now};
     wait.place = waits.size();
-    if (wait.until <= now && !exchange_.is_receiving_surplus()) {
-      wait.asked_leader = leader && (wait.tries == 0 ? leader_first : !wait.asked_leader);
-      // A whole region may lack it, so after the first tries any peer will do.
-      const bool stays_near = wait.tries < 2;
+    const bool is_behind_seals = wait.tries > 0 && now < context_.seals_came_at + kLongestGapInSeals &&
+                                 now < wait.missing_since + kLongestWaitBehindSeals;
+    if (wait.until <= now && !is_behind_seals && !exchange_.is_receiving_surplus()) {
+      wait.asked_leader = leader && wait.tries >= tries_before_leader && !wait.asked_leader;
+      // A whole region may lack it, so after one try there any peer will do.
+      const bool stays_near = !wait.asked_leader && !std::exchange(wait.asked_near, true);
       std::optional<ValidatorId>& other = stays_near ? near : any;
       if (!wait.asked_leader && !other) other = draw_holder(stays_near);
       const std::optional<ValidatorId> holder = wait.asked_leader ? leader : other;
@@ -75,9 +82,12 @@ void MissingBodies::poll(const std::vector<BodyId>& missing, std::optional<Valid
 }
 
 std::optional<ValidatorId> MissingBodies::draw_holder(bool is_near) const {
-  const std::vector<ValidatorId> peers = context_.reachable_peers();
+  std::vector<ValidatorId> peers = context_.reachable_peers();
   if (peers.empty()) return std::nullopt;
-  return any_of(is_near ? in_nearest_region(context_, peers) : peers);
+  if (is_near) peers = in_nearest_region(context_, std::move(peers));
+  const auto is_out = [&](ValidatorId peer) { return !context_.distances.is_serving(peer); };
+  if (is_near && !std::ranges::all_of(peers, is_out)) std::erase_if(peers, is_out);
+  return any_of(peers);
 }
 
 }  // namespace pledger::validator

@@ -26,6 +26,7 @@ class MissingBodies {
     size_t place = 0;  // Among the missing, at the last poll.
     unsigned tries = 0;
     bool asked_leader = false;  // The last time. It and the others take turns.
+    bool asked_near = false;
   };
 
   void postpone_those_behind_arrivals(const std::vector<BodyId>& missing);

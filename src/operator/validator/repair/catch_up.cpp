@@ -14,6 +14,7 @@ constexpr Duration kMostPatience = 8s;
 constexpr Duration kShunAfterNothing = 200ms;
 constexpr Duration kLeadersWordLasts = 1s;
 constexpr Duration kWaitForSnapshotsCertificate = 2s;
+constexpr ledger::SealNumber kSealsLeftToLog = 2;
 constexpr uint64_t kSealBytesForEachOfSnapshot = 20;  // Roughly, for one transaction.
 constexpr uint64_t kShareOfCacheWorthFetching = 16;
 
@@ -95,7 +96,11 @@ bool CatchUp::note_offer(ValidatorId from, const SealCopies& copies) {
 }
 
 void CatchUp::receive(ValidatorId from, SealCopies copies) {
-  if (!is_behind()) return;
+  // It may have seemed to catch up while these were on their way, by older news of the newest seal.
+  const bool is_still_needed =
+      requests_.contains(copies.first) &&
+      copies.first + copies.seals.size() > sink_.head.seal.number + 1 + kSealsLeftToLog;
+  if (!is_behind() && !is_still_needed) return;
   if (copies.last == 0 && copies.seals.empty()) return pass_over(from);
   if (!copies.seals.empty()) hearing();
   const ledger::SealHeader& head = sink_.head.seal;
@@ -130,6 +135,7 @@ void CatchUp::pass_over(ValidatorId peer) {
 }
 
 void CatchUp::hearing() {
+  context_.seals_came_at = context_.now();
   for (auto& [first, request] : requests_) {
     request.give_up_at = std::max(request.give_up_at, context_.now() + patience_);
   }
@@ -181,7 +187,7 @@ void CatchUp::tick() {
     const Request& request = entry.second;
     const bool unanswered = request.give_up_at != Instant::max();
     if (unanswered && !context_.transport.reaches(request.peer)) return true;
-    if (request.give_up_at > now) return false;
+    if (std::max(request.give_up_at, context_.bodies_came_at + patience_) > now) return false;
     shunned_until_[request.peer] = now + patience_;
     return true;
   });

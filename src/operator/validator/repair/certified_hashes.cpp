@@ -13,6 +13,7 @@ constexpr ledger::SealNumber kSealsForOneCertificate =
     kMaxHeadersInChain - store::CertificateStore::kSealsForOneKept;
 constexpr Duration kLeastPatienceForChain = 250ms;
 constexpr Duration kMostPatienceForChain = 4s;
+constexpr Duration kLongestWaitInQueue = 2s;
 
 }  // namespace
 
@@ -60,7 +61,9 @@ void CertifiedHashes::want_from(ledger::SealNumber first) {
 }
 
 void CertifiedHashes::ask(const ChainWanted& wanted) {
-  if (context_.now() < ask_at_) return;
+  // Each reply has all the headers again, so one that is only queued must not be asked for twice.
+  const bool may_be_queued = awaited_ && context_.is_link_busy();
+  if (context_.now() < ask_at_ + (may_be_queued ? kLongestWaitInQueue : 0s)) return;
   std::vector<ValidatorId> peers = context_.reachable_peers();
   if (peers.empty()) return;
   const auto is_silent = [this](ValidatorId peer) { return asked_.contains(peer); };
@@ -69,9 +72,9 @@ void CertifiedHashes::ask(const ChainWanted& wanted) {
   if (awaited_ && wanted.kind == ChainWanted::Kind::headers) {
     patience_ = std::min(2 * patience_, kMostPatienceForChain);
   }
-  ask_at_ = context_.now() + patience_;
   ++fruitless_asks_;
   asked_.insert(awaited_.emplace(any_of(peers)));
+  ask_at_ = context_.now() + patience_ + context_.distances.to(*awaited_).value_or(0s);
   context_.send(*awaited_, wanted);
 }
 
