@@ -24,6 +24,7 @@ struct Options {
   bool one_lane = false;
   unsigned bulk_connections = 8;
   bool sudden = false;
+  bool near_at_first = false;
   double votes_per_s = 170;
   double bodies_per_s = 130;
   unsigned seconds = 40;
@@ -76,9 +77,10 @@ void run(const Options& options) {
   PLEDGER_CHECK(regions::leave_the_machines_network().has_value());
   const auto networks = regions::Networks::open(2, options.congestion_control).value();
   const Duration one_way = options.round_trip_ms * 500us;
-  networks->set([&](regions::RegionId, regions::RegionId) {
+  const auto far = [&](regions::RegionId, regions::RegionId) {
     return regions::Conditions{one_way, options.loss_percent / 100};
-  });
+  };
+  if (!options.near_at_first) networks->set(far);
   auto pair = make_mesh_pair({{{networks->host_of(0), regions::kFirstValidatorPort},
                                {networks->host_of(1), regions::kFirstValidatorPort}}});
   if (!options.one_lane) pair[0].lanes_since_version = pair[1].lanes_since_version = 1;
@@ -102,6 +104,15 @@ void run(const Options& options) {
   };
   const auto receiver = net::Mesh::open(receiving, pair[1], {.on_frame = on_frame}).value();
   connected.acquire();
+  networks->set(far);
+  size_t connections = 0;
+  for (int tries = 0; !options.one_lane && connections < options.bulk_connections && tries < 600;
+       ++tries) {
+    std::this_thread::sleep_for(100ms);
+    sending.call([&] { connections = sender->connections_of(1, net::Lane::bulk); });
+  }
+  fmt::print("{} connections for bodies\n", connections);
+  if (options.seconds == 0) return;
   const Duration length = kWarmUp + options.seconds * 1s;
   sending.call([&] {
     const Instant start = sending.now();
@@ -129,6 +140,7 @@ int main(int argc, char** argv) {
   app.add_flag("--one-lane", options.one_lane);
   app.add_option("--bulk-connections", options.bulk_connections)->check(CLI::Range(1, 32));
   app.add_flag("--sudden", options.sudden, "The bodies begin with no warm-up");
+  app.add_flag("--near-at-first", options.near_at_first, "The link becomes long once they connect");
   app.add_option("--votes-per-s", options.votes_per_s)->check(CLI::NonNegativeNumber);
   app.add_option("--bodies-per-s", options.bodies_per_s)->check(CLI::NonNegativeNumber);
   app.add_option("--seconds", options.seconds);

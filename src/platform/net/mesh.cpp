@@ -20,6 +20,7 @@ constexpr Duration kLastWords = 500ms;
 constexpr size_t kSpareStrangers = 64;
 // The urgent lane shows that a peer is alive, so the others need far fewer packets to stay open.
 constexpr uint64_t kTicksForSideLanes = 20;
+constexpr uint64_t kTicksForProbes = 4;
 // A handshake takes a millisecond of the loop, and a start may need hundreds.
 constexpr Duration kSideDialGap = 20ms;
 
@@ -129,6 +130,7 @@ class TlsMesh final : public Mesh, MeshLink::Owner {
   struct Peer {
     Link link;
     std::vector<Link> sides;  // By slot, for the other lanes. They end with `link`.
+    bool is_far = false;
     Duration redial = kFirstRedial;
     std::string complaint;  // The last one logged, so that retries do not fill the log.
 
@@ -190,10 +192,31 @@ class TlsMesh final : public Mesh, MeshLink::Owner {
     peers_[peer].link->dial(peer, MeshLink::kUrgent);
   }
 
-  bool wants_side_lanes(PeerId id) const {
+  bool may_dial_side_lanes(PeerId id) const {
     return id < options_.self && is_connected(id) && !is_gone(id) &&
-           peers_[id].link->version() >= options_.lanes_since_version.value_or(UINT32_MAX) &&
-           peers_[id].link->socket().least_round_trip() >= options_.lanes_from_round_trip;
+           peers_[id].link->version() >= options_.lanes_since_version.value_or(UINT32_MAX);
+  }
+
+  bool wants_side_lanes(PeerId id) const { return may_dial_side_lanes(id) && peers_[id].is_far; }
+
+  // A route may become long after its connection was made. That connection's own times cannot tell
+  // this from a queue, so a new one is timed, and closed with nothing sent.
+  void probe_if_it_seems_far(PeerId id) {
+    if (!may_dial_side_lanes(id) || peers_[id].is_far ||
+        peers_[id].link->socket().usual_round_trip() < options_.lanes_from_round_trip) {
+      return;
+    }
+    const auto probe = std::make_shared<Socket>(loop_);
+    probe->connect(options_.peers[id].address, lifetime_->guard([this, id, probe](Result<> made) {
+      const Duration round_trip = probe->least_round_trip();  // Huge if its first packet was lost.
+      probe->close();
+      if (!made || round_trip < options_.lanes_from_round_trip || round_trip > 1min) return;
+      peers_[id].is_far = true;
+      dial_side_lanes();
+    }));
+    loop_.after(options_.silence_limit, [unanswered = std::weak_ptr(probe)] {
+      if (const auto open = unanswered.lock()) open->close();
+    });
   }
 
   // Each peer gets its first ones before any gets its last.
@@ -252,6 +275,8 @@ class TlsMesh final : public Mesh, MeshLink::Owner {
       if (!link->is_closed() && (is_for_all || link->slot() == MeshLink::kUrgent)) link->tick();
     }
     if (is_for_all) dial_side_lanes();
+    for (PeerId id = ticks_ % kTicksForProbes; id < options_.self; id += kTicksForProbes)
+      probe_if_it_seems_far(id);
   }
 
   std::optional<PeerId> peer_with_root(const Fingerprint& root) const override {
@@ -270,6 +295,7 @@ class TlsMesh final : public Mesh, MeshLink::Owner {
     peer.redial = kFirstRedial;
     peer.complaint.clear();
     spdlog::debug("{}: connected to peer {}", options_.name, id);
+    peer.is_far = link.socket().least_round_trip() >= options_.lanes_from_round_trip;
     if (wants_side_lanes(id)) dial_side_lanes();
     if (handlers_.on_connected) handlers_.on_connected(id);
   }

@@ -51,7 +51,7 @@ class BodyExchange {
   absl::flat_hash_map<BodyId, std::vector<Task>> checking_;  // With what waits for each.
   size_t checking_bytes_ = 0;
   std::map<ValidatorId, Instant> refused_at_;
-  std::map<ValidatorId, Instant> next_report_at_;             // By origin.
+  std::map<ValidatorId, Instant> next_report_at_;  // By origin.
   absl::flat_hash_map<BodyId, Ask> asks_;
   std::deque<std::pair<Instant, BodyId>> asked_;  // Oldest first. Some were asked for again.
   Instant surplus_until_ = Instant::min();

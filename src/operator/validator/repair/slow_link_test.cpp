@@ -81,6 +81,15 @@ TEST(SlowLink, BodiesThatComeTwiceDoNotMakeItAskForMore) {
   expect_to_catch_up_with_half_again_the_bandwidth(story);
 }
 
+// With these, it seems to have caught up while seals that it needs are still on their way.
+TEST(SlowLink, AnswersThatAreQueuedBehindOthersAreNotAskedForAgain) {
+  for (const int skipped : {3, 13, 18}) {
+    Story story(5, 2, Policy{});
+    for (int count = 0; count < skipped; ++count) randombytes_random();
+    expect_to_catch_up_with_half_again_the_bandwidth(story);
+  }
+}
+
 TEST(SlowLink, EachPortionOfASnapshotIsSentOnce) {
   Policy policy = coding_policy();
   policy.fragment_bytes = policy.history.spent_portion_bytes;  // All is to the link's scale.

@@ -8,6 +8,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kReviewGap = 100ms;
+// A route may change. The kernel forgets its least round trip after five minutes.
+constexpr Duration kReviewGapIfShort = 10s;
 // Below this, a loss is mended so soon that the machine's own choice does as well as any.
 constexpr Duration kLongRoundTrip = 10ms;
 // Less than the ten seconds before BBR first stops, so that a single loss does not cost that too.
@@ -22,7 +24,7 @@ bool ask_for_congestion_control(int socket, std::string_view name) {
 void CongestionChoice::choose(int socket, Instant now) {
   const TcpInfo info = tcp_info_of(socket);
   const bool is_short = Duration(info.min_rtt_us) < kLongRoundTrip;
-  review_at_ = is_short ? Instant::max() : now + kReviewGap;
+  review_at_ = now + (is_short ? kReviewGapIfShort : kReviewGap);
   if (is_short) return;
   if (std::exchange(retransmitted_, info.first.tcpi_total_retrans) != info.first.tcpi_total_retrans)
     lossy_until_ = now + kLossRemembered;

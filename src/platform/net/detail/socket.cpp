@@ -159,6 +159,11 @@ Duration Socket::least_round_trip() const {
   return Duration(socket.is_open() ? tcp_info_of(socket.native_handle()).min_rtt_us : 0);
 }
 
+Duration Socket::usual_round_trip() const {
+  TcpSocket& socket = state_->socket;
+  return Duration(socket.is_open() ? tcp_info_of(socket.native_handle()).first.tcpi_rtt : 0);
+}
+
 SendRoom Socket::send_room() const {
   if (!state_->socket.is_open()) return {};
   const TcpInfo info = tcp_info_of(state_->socket.native_handle());

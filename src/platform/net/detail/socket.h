@@ -42,6 +42,7 @@ class Socket {
   std::string remote_host() const;
   uint64_t moved_bytes() const;  // See bytes_moved_on.
   Duration least_round_trip() const;
+  Duration usual_round_trip() const;  // Lately, with queues and delayed acknowledgements.
   SendRoom send_room() const;
 
  private:

@@ -4,7 +4,9 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
-#include "base/check.h"
+#include <array>
+#include <cstddef>
+#include <cstdint>
 
 namespace pledger::net {
 
@@ -18,10 +20,11 @@ struct TcpInfo {
 };
 static_assert(sizeof(tcp_info) == 104 && offsetof(TcpInfo, peers_window_bytes) == 228);
 
+// All zeros for a socket that is not TCP.
 inline TcpInfo tcp_info_of(int socket) {
   TcpInfo info{};
   socklen_t size = sizeof info;
-  PLEDGER_CHECK(::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) == 0);
+  ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
   return info;
 }
 
