@@ -62,7 +62,8 @@ void CertifiedHashes::want_from(ledger::SealNumber first) {
 
 void CertifiedHashes::ask(const ChainWanted& wanted) {
   // Each reply has all the headers again, so one that is only queued must not be asked for twice.
-  const bool may_be_queued = awaited_ && context_.is_link_busy();
+  // Until it has a first certificate, though, it has only the leader's word, which soon lapses.
+  const bool may_be_queued = awaited_ && newest_ + 1 >= gap_ && context_.is_link_busy();
   if (context_.now() < ask_at_ + (may_be_queued ? kLongestWaitInQueue : 0s)) return;
   std::vector<ValidatorId> peers = context_.reachable_peers();
   if (peers.empty()) return;
