@@ -77,7 +77,30 @@ We rejected padding to keep windows open, which costs the bytes that we set out 
 ## A region that returns
 
 After ten minutes at peak each of its validators lacks about 2.9 GB, and each fetched all of that from random peers, mostly abroad and over cold connections.
-Validators that are behind now tell their neighbours how far they have come. The foremost, or the lowest id among those that are level, fetches from the nearest region and keeps to the same peers. The others copy from whichever neighbour has the seal.
+Validators that are behind now tell their neighbours how far they have come. They form a binary tree by their ids. Its root fetches from the nearest region and keeps to the same peers, and each of the others copies from its parent.
 One that is behind sends at six times the usual pace, since no vote waits for its link. One that gains fewer than 24 seals in three seconds asks anyone, as before.
 
+Our first design let the others copy from whichever neighbour had the seal, and we expected a tree to form by itself. Instead all asked the first at once, timed out and went abroad.
+This is `crossings_bench --lost frankfurt`, with 1,460 transactions a second going on. Virtual time has the senders' pace, but no TCP windows, and replay takes no time in it.
+
+| Validators; time away | Design | Seals that crossed, over the bytes missed | Caught up in |
+| --- | --- | --- | --- |
+| 15; 25 s | Each for itself, from the nearest region | 5.2 | 9.9 s |
+| | Any neighbour that has it | 1.3 | 7.2 s |
+| 39; 15 s | Any neighbour that has it | 11 | 8.9 s |
+| | **The tree** | **1.0** | **5.4 s** |
+
+The other regions' p99 stayed within 12 ms of their medians meanwhile. **Ten minutes away has not been run.** The last three seconds come from the log and not from seals, and each validator still fetches those bodies for itself, which was 220 MB among 39.
+
 A disk that has been away for under four million transactions no longer takes a snapshot, while peers still have those seals whole for their caches. The snapshot was hardly smaller, and was followed by the check of all history.
+
+## A follower on a full link
+
+`SlowLink` gives a follower half again the bandwidth that following needs, and expects it to catch up. It passed for its own random stream, and failed for 20 of 80 others.
+We first blamed the memory of only 16 asks for bodies, and remembering all of them mended four. A trace then showed three wastes that fed each other:
+
+- Seals that it had asked for were dropped, since it had seemed to catch up while they were on their way. It then fetched the same records as bodies.
+- A request for seals timed out while the link was busy with bodies that it had asked for, and the reverse.
+- It asked for the same headers four times a second, which took 40% of the link.
+
+Any answer now counts as a sign that the others are only queued. With that, 3 of 80 streams still failed, and we have not traced those. The rule for headers was narrowed afterwards, and the 80 were not run again.

@@ -27,8 +27,11 @@ The [run on many machines](where-the-time-goes.md) used BBR, and its followers w
 
 ## What was chosen
 
-- **Each socket chooses for itself** (`net/detail/congestion`). If its least round trip is 10 ms or more, it asks for BBR once it has retransmitted, and for CUBIC after eight seconds without. So a single loss is over before BBR's first stop. This covers relays, wallets and groups too. A near socket is looked at once.
+- **Each socket chooses for itself** (`net/detail/congestion`). If its least round trip is 10 ms or more, it asks for BBR once it has retransmitted, and for CUBIC after eight seconds without. So a single loss is over before BBR's first stop. This covers relays, wallets and groups too. A near socket is looked at every ten seconds.
 - **A far peer of the mesh gets three lanes:** for votes, for bodies, and for copies of history. Each has its own connection, and that for bodies [has several](each-body-crosses-once.md#a-sudden-load-meets-a-closed-window). Near peers keep one, since they mend a loss in a millisecond, and more connections would mean more packets. The hello could not grow, so the end that dials puts the lane in the mesh's name, and only for a peer of version 6.
+
+**Our second wrong guess was that a route keeps its length.** The benchmark connects the validators first and slows the links afterwards, so every peer passed for near, and the first timings had no lanes at all. Far followers then waited seconds for bodies.
+A connection's least round trip is stale for five minutes, and its usual one cannot tell distance from a queue. So the mesh now times a bare new connection to any near peer that seems far.
 
 Linux lets any program ask for BBR once the module `tcp_bbr` is loaded, and only root can load it. The package therefore loads it, and leaves the machine's default alone. Without the module, the lanes still protect the votes, as the table's CUBIC row shows.
 

@@ -21,6 +21,9 @@ We played 200 requests a second for 30 minutes on seven validators that coded th
 Two things do grow with what is stored, by design. The filters take about 20 bytes for each transaction, so an hour at the target's peak adds about 100 MB to a validator, until they reach their budget. A store's prints are a five-hundredth of its size.
 A relay's caches together may hold 900 MB, so the manual's 1 GiB was too little, and it now says two.
 
+A second run used the production allocator, three validators and 120 requests a second, and was stopped after 35 minutes. Validators rose from 62 to 86 MB between checkpoints, and fell back to 65 at one. The relay stayed at 74 from the fourth minute, and one follower sawed between 33 and 47.
+Two figures had not levelled off. The other follower went from 37 to 59 in the last ten minutes, and the host's process rose by about 1 MB a minute to 253, with the benchmark's records in it. That run had no profiler.
+
 ## The test
 
 `Memory.LevelsOffOnceTheCachesAreFull` measures what ending a leader and a far origin frees, after 300 seals and after 700. It would notice 60 bytes more for each seal. A relay, a host and a group have no such test, and the hour at full size has not been run.
