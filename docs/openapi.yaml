@@ -1510,6 +1510,95 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/session/provider:
+    get:
+      operationId: showSignOnOffer
+      tags: [sign-on]
+      x-role: anyone
+      security: []
+      summary: Whether clerks sign in through an identity provider.
+      responses:
+        "200":
+          description: The answer.
+          content:
+            application/json:
+              schema:
+                required: [offered]
+                properties: {offered: {type: boolean}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/session/provider/begin:
+    post:
+      operationId: beginSignOn
+      tags: [sign-on]
+      x-role: anyone
+      security: []
+      summary: Begin a sign-in at the provider. Keep `ticket` secret, and send the browser to `url`.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              required: [redirect_uri]
+              properties:
+                redirect_uri: {type: string, description: It must be registered at the provider.}
+      responses:
+        "200":
+          description: It must be finished within 10 minutes.
+          content:
+            application/json:
+              schema:
+                required: [url, ticket]
+                properties: {url: {type: string}, ticket: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/session/provider/finish:
+    post:
+      operationId: finishSignOn
+      tags: [sign-on]
+      x-role: anyone
+      security: []
+      summary: Sign in with the `state` and `code` that the provider gave to `redirect_uri`.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              required: [ticket, state, code]
+              properties: {ticket: {type: string}, state: {type: string}, code: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Session"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sign-on:
+    get:
+      operationId: showSignOn
+      tags: [sign-on]
+      x-role: administer
+      summary: The party's identity provider.
+      responses:
+        "200": {$ref: "#/components/responses/SignOn"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: setSignOn
+      tags: [sign-on]
+      x-role: administer
+      summary: Switch sign-on on, change it, or let it go on after a restore. It may need a consent.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/SignOnSettings"}
+      responses:
+        "200": {$ref: "#/components/responses/SignOn"}
+        "202": {$ref: "#/components/responses/NotRecorded"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: endSignOn
+      tags: [sign-on]
+      x-role: administer
+      summary: Switch it off, and remove its clerks. It may need a consent.
+      responses:
+        "200": {$ref: "#/components/responses/SignOn"}
+        "202": {$ref: "#/components/responses/NotRecorded"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/session/password:
     put:
       operationId: changePassword
@@ -2970,6 +3059,16 @@ components:
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Clerk"}
+    SignOn:
+      description: The settings are null while sign-on is off, and never have the secret.
+      content:
+        application/json:
+          schema:
+            required: [settings, has_secret, paused]
+            properties:
+              settings: {anyOf: [{$ref: "#/components/schemas/SignOnSettings"}, {type: "null"}]}
+              has_secret: {type: boolean}
+              paused: {type: boolean, description: "After a restore, until it is set again."}
     Session:
       description: The caller.
       content:
@@ -2984,6 +3083,7 @@ components:
                 required: [name, test]
                 properties: {name: {type: string}, test: {type: boolean}}
               release: {type: string, description: "The wallet's, such as 0.6.0."}
+              signs_on: {type: boolean, description: The identity provider vouches for this clerk.}
               restored: {type: boolean, description: A restore awaits confirmation.}
               hosted: {type: boolean, description: A host runs this wallet.}
               recovered: {type: boolean, description: The losses of a recovery await confirmation.}
@@ -3052,6 +3152,24 @@ components:
     Date: {description: From 1970 to 2148., type: string, pattern: '^\d{4}-\d\d-\d\d$'}
     Percent: {description: Up to 100., type: string, pattern: '^\d+(\.\d{1,4})?$'}
     Roles: {type: array, items: {enum: [view, enter, approve, administer, settle, audit]}}
+    SignOnSettings:
+      description: docs/integrators/sign-on.md says what each means.
+      required: [issuer, client_id, groups]
+      properties:
+        issuer: {type: string}
+        authority: {type: string}
+        client_id: {type: string}
+        client_secret: {type: string, description: "If absent, it stays unless the issuer, authority or client changes."}
+        scopes: {type: array, items: {type: string}}
+        name_claim: {type: string}
+        groups_claim: {type: string}
+        groups: {type: object, additionalProperties: {$ref: "#/components/schemas/Roles"}}
+        approvers_amr: {type: array, items: {type: string}}
+        approvers_acr: {type: array, items: {type: string}}
+        audience: {type: string}
+        token_groups_claim: {type: string}
+        keep_passwords: {type: boolean}
+      additionalProperties: false
     SecurityEvent:
       description: A line of the security log. It never holds an amount or a reference.
       required: [id, time, type, outcome, count, clerk, address, route, subject, roles, method, reason]
@@ -3730,6 +3848,7 @@ components:
         roles: {$ref: "#/components/schemas/Roles"}
         has_password: {type: boolean}
         has_token: {type: boolean}
+        signs_on: {type: boolean, description: Its roles and credentials come from the identity provider.}
       additionalProperties: false
     Document:
       description: A file that members pass on unchanged. docs/developers/formats.md lists the kinds.
@@ -3867,6 +3986,7 @@ components:
         - catching_up # 503
         - ledger_unreachable # 503
         - no_leader # 503
+        - provider_failed # 503
         - storage # 503
         - too_many_pending # 503
         # These come from the HTTP server, before or after a route.

@@ -5,6 +5,7 @@ import { count } from "./format.js";
 import { otherMembers } from "./group.js";
 import { isHosted, recoveryScreen } from "./joining.js";
 import { newPasswordFields, passwordInput } from "./passwords.js";
+import { signOnOffer } from "./sign_on.js";
 
 // `why` says what ended the last session, and `unsaved` counts what its clerk had not got saved.
 // Anyone may see this screen, so it shows nothing of those entries.
@@ -23,6 +24,7 @@ export function signInScreen(onSignedIn, why, unsaved) {
       h("img", { src: "/web/icon.svg", alt: "" }),
       h("h1", {}, "Sign in to pledger"),
       why && h("p", { class: "notice", role: "alert" }, why),
+      signOnOffer(),
       form(
         { class: "stack" },
         signIn,
@@ -52,7 +54,7 @@ export function accountScreen(session) {
     "div",
     { class: "slim" },
     card("Your roles", h("p", {}, session.roles.join(", ") || "None yet: ask an administrator.")),
-    card(
+    !session.signs_on && card(
       "Change your password",
       form(
         { class: "stack" },

@@ -18,6 +18,8 @@ import { overviewScreen } from "./overview.js";
 import { paymentsScreen } from "./payments.js";
 import { restoreHooks } from "./restore.js";
 import { retryHooks } from "./retry.js";
+import { securityLogScreen } from "./security_log.js";
+import { finishSignOn } from "./sign_on.js";
 import { statementsScreen } from "./statements.js";
 import { uploadScreen } from "./upload.js";
 
@@ -51,6 +53,7 @@ const screens = [
     dueEveryMs: 15000,
   },
   { id: "clerks", title: "Clerks", role: "administer", draw: clerksScreen },
+  { id: "security", title: "Security log", role: "audit", draw: securityLogScreen },
   { id: "account", title: "Account", draw: accountScreen },
 ];
 
@@ -255,7 +258,10 @@ retryHooks.enter = (order) => {
 hooks.onTrouble = (message) => trouble.update(session && message);
 const invitation = () => location.hash.match(/^#join=(.*)/)?.[1];
 addEventListener("hashchange", () => (invitation() ? location.reload() : showScreen()));
-if (invitation()) {
+const signingOn = finishSignOn();
+if (signingOn) {
+  signingOn.then(enter, ({ message }) => leave(sentence(message)));
+} else if (invitation()) {
   invitationScreen(invitation(), enter).then((screen) => show(document.body, screen));
 } else {
   // A browser that never had a session needs no reason.

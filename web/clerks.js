@@ -23,6 +23,7 @@ import { pagedList } from "./pages.js";
 import { newPasswordFields } from "./passwords.js";
 import { recoveryCard } from "./recovery.js";
 import { restoreCard } from "./restore.js";
+import { signOnCard } from "./sign_on.js";
 
 const settlingMs = 1000; // A click that comes sooner was aimed at where the rows had been.
 const roles = ["view", "enter", "approve", "administer", "settle", "audit"];
@@ -105,14 +106,15 @@ function staffCard(signal) {
   const remove = (clerk) =>
     confirm(`Remove ${clerk.name}?`) && change(() => call("DELETE", pathOf(clerk)));
   const actions = (clerk) => [
-    button("Set password", () =>
+    clerk.signs_on && "Signs on ",
+    !clerk.signs_on && button("Set password", () =>
       reveal(
         panel,
         passwordForm(clerk, (done) => show(panel, done)),
       ),
     ),
     // The second click of a double click would end the token that the first one made.
-    button("New API token", ({ detail: clicks }) => clicks < 2 && newToken(clerk)),
+    !clerk.signs_on && button("New API token", ({ detail: clicks }) => clicks < 2 && newToken(clerk)),
     clerk.has_token &&
       button("Revoke token", () => revokeToken(clerk), {
         "aria-label": `Revoke the token of ${clerk.name}`,
@@ -121,7 +123,7 @@ function staffCard(signal) {
   ];
   const columns = [
     { title: "Name", cell: (clerk) => clerk.name },
-    { title: "Roles", cell: (clerk) => roleBoxes(clerk.roles, { onchange: setRole(clerk) }) },
+    { title: "Roles", cell: (clerk) => roleBoxes(clerk.roles, { onchange: setRole(clerk), disabled: clerk.signs_on }) },
     { title: "Access", class: "actions", cell: actions },
   ];
   const unrecorded =
@@ -232,6 +234,7 @@ export function clerksScreen(session, signal) {
     staff.element,
     h("div", { class: "pair" }, addCard(staff.refresh), policyCard(signal)),
     importPolicyCard(signal),
+    signOnCard(),
     backupsCard(signal),
     auditTrailCard(signal),
   ];

@@ -5,6 +5,7 @@
 
 #include "base/files.h"
 #include "cli/verbs.h"
+#include "cli/wallet_changes.h"
 #include "contracts/pool/cli/verbs.h"
 #include "service/cli/wallet_calls.h"
 
@@ -29,16 +30,6 @@ struct ClerkOptions {
 void print_clerk(const json& clerk) {
   fmt::print("{:<24} {}\n", text_of(clerk, "name"),
              fmt::join(clerk["roles"].get<std::vector<std::string>>(), ", "));
-}
-
-// Prints the answer to a change of clerks or policy.
-Result<> print_change(const Caller& caller, const Result<json>& answer,
-                      const std::function<void(const json&)>& for_people) {
-  PLEDGER_TRY(caller.print(answer, for_people));
-  if (answer->value("recorded", true)) return {};
-  std::fflush(stdout);
-  fmt::print(stderr, "{}", kNotRecorded);
-  throw CLI::RuntimeError(kExitNotFinal);
 }
 
 Result<> save(const Caller& caller, const ClerkOptions& clerk, bool is_new) {
@@ -234,6 +225,15 @@ Result<> print_audit_trail(const Caller& caller) {
 }
 
 }  // namespace
+
+Result<> print_change(const Caller& caller, const Result<json>& answer,
+                      const std::function<void(const json&)>& for_people) {
+  PLEDGER_TRY(caller.print(answer, for_people));
+  if (answer->value("recorded", true)) return {};
+  std::fflush(stdout);
+  fmt::print(stderr, "{}", kNotRecorded);
+  throw CLI::RuntimeError(kExitNotFinal);
+}
 
 void add_clerk_verbs(CLI::App& wallet) {
   CLI::App& clerks = *wallet.add_subcommand("clerks", "List, add, change and remove clerks");

@@ -8,6 +8,7 @@
 #include "cli/restore_options.h"
 #include "cli/stop_signal.h"
 #include "cli/wallet_security_verb.h"
+#include "cli/wallet_sign_on_verb.h"
 #include "group/folder/folders.h"
 #include "group/server/server.h"
 #include "plugins/plugins.h"
@@ -233,6 +234,7 @@ void add_wallet_verb(CLI::App& app, BeforeWallet before_wallet) {
   add_members_verb(wallet);
   add_clerk_verbs(wallet);
   add_security_log_verb(wallet);
+  add_sign_on_verbs(wallet);
   add_wallet_recovery_verbs(wallet);
 }
 

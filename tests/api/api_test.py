@@ -39,11 +39,13 @@ class ApiTest(unittest.TestCase):
             admin(operation_id)
         admin("setLoanPolicy", admin("showLoanPolicy"))
         admin("confirmRecovery", {"last": admin("showRecovery")["last"]})
-        # tests/consortium, tests/hosting, tests/hub and wallet_group_test.py call the others.
+        # tests/consortium, tests/hosting, tests/hub, tests/security and wallet_group_test.py
+        # call the others.
         self.assertEqual(admin("showSession")["release"], pledger("--version").stdout.split()[1])
         self.assertEqual(Client.succeeded, {
             name for name, operation in OPERATIONS.items()
-            if not {"consortium", "group", "hub", *HOSTS_TAGS} & {*operation.get("tags", [])}})
+            if not {"consortium", "group", "hub", "sign-on", *HOSTS_TAGS}
+            & {*operation.get("tags", [])}})
 
     def enter_many(self, admin: Client) -> None:
         orders = [{"operation": "draw", "ref": "MANY", "amount": amount} for amount in "12"]

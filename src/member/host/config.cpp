@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/cores.h"
+#include "service/sign_on/settings.h"
 
 namespace pledger::host {
 
@@ -23,6 +24,10 @@ config::Settings settings_of(Config& config) {
       {"mail_backup_interval_ms", &config.mail_backup_interval,
        "A lost host reads the ledger again from its last backup of mail.db. Members' newest "
        "backups are checked in full as often."},
+      // There are none by default, since the host calls these addresses from its own network.
+      {"identity_providers", &config.identity_providers,
+       "The OpenID issuers that members may use for sign-on. One that ends in /* allows all that "
+       "start with it."},
       {"member_calls_per_second", &config.member_calls_per_second,
        "The most that one member may make. More get `busy`."},
       {"member_open_calls", &config.member_open_calls,
@@ -48,6 +53,11 @@ Result<> check_settings(const Config& config) {
   if (std::min({config.open_wallets, config.member_calls_per_second, config.member_open_calls,
                 config.member_pending, config.member_provers, config.member_store_mib}) == 0) {
     return fail("bad_config", "`open_wallets` and the limits on a member must be above 0");
+  }
+  for (const std::string& provider : config.identity_providers) {
+    if (service::sign_on::origin_of(provider)) continue;
+    return fail("bad_config",
+                "each of `identity_providers` must be like https://login.example.com/path");
   }
   return {};
 }

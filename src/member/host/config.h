@@ -14,6 +14,8 @@ struct Config {
   std::chrono::milliseconds linger = std::chrono::minutes(2);
   std::chrono::milliseconds mail_backup_interval = std::chrono::days(1);
 
+  std::vector<std::string> identity_providers;
+
   uint32_t member_calls_per_second = 200;
   uint32_t member_open_calls = 500;
   uint32_t member_pending = 25'000;

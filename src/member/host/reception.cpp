@@ -30,17 +30,19 @@ Result<service::Slots::Slot> take_strangers_slot(Account& account, const std::st
 Result<> Reception::screen(Account& account, const net::HttpRequest& head) {
   const service::Route& route = *router_.route_of(head);
   std::unique_lock lock(account.mutex);
+  bool may_be_clerk = needs_clerk(route);
   if (account.authenticator != nullptr) {
-    PLEDGER_TRY(account.authenticator->authorise(route, head));
+    const Result<bool> is_clerk = account.authenticator->screen(route, head);
+    PLEDGER_TRY(is_clerk);
+    may_be_clerk = *is_clerk;
   } else if (needs_clerk(route) && !net::find_header(head.headers, "Authorization") &&
              !net::find_header(head.headers, "Cookie")) {
     return fail("not_signed_in", "sign in, or send a valid token as `Authorization: Bearer TOKEN`");
   } else {
     PLEDGER_TRY(check_may_wake(account, head));
   }
-  relay::Allowance& allowance = needs_clerk(route)
-                                    ? account.calls
-                                    : account.strangers_calls.of(source_of(account, head), now());
+  relay::Allowance& allowance =
+      may_be_clerk ? account.calls : account.strangers_calls.of(source_of(account, head), now());
   if (!allowance.has_room(now())) {
     ++account.meter.calls_limited;
     return too_many_calls();
@@ -79,30 +81,36 @@ void Reception::handle(const Account::Ptr& account, net::HttpRequest request,
   if (!slot) return service::Call({}, std::move(channel)).send_error(slot.error());
   auto room = account->open_mib.take(static_cast<long>(request.body.size() >> 20));
   if (!room) return service::Call({}, std::move(channel)).send_error(room.error());
-  Tenant::visit(
-      premises_, *account,
-      [this, account, &route, source, slot = std::pair(std::move(*slot), std::move(*room)),
-       request = std::move(request),
-       channel = std::move(channel)](const Result<Tenant*>& tenant) mutable {
-        if (!tenant) return service::Call({}, std::move(channel)).send_error(tenant.error());
-        service::Service& service = (*tenant)->service();
-        const bool is_clerk =
-            needs_clerk(route) && service.context().authenticator.identify(request);
-        const bool woke_by_stranger = (*tenant)->take_first_call() && !is_clerk;
-        // The change is counted at the call's end, so that a backup which began sooner misses it.
-        const std::shared_ptr<void> until_answered(
-            nullptr,
-            [slot, changed = is_clerk && route.method != "GET" ? account : nullptr](void*) {
-              if (changed) changed->note_change();
-            });
-        auto look = [this, until_answered, woke_by_stranger, source,
-                     has_secret = route.method == "POST"](const net::HttpReply& reply) {
-          if (woke_by_stranger && !(has_secret && reply.status == 200)) on_woken_in_vain(source);
-        };
-        service.handle(std::move(request),
-                       std::make_unique<service::WatchedChannel>(
-                           std::move(channel), std::move(look), (*tenant)->hold()));
-      });
+  Tenant::visit(premises_, *account,
+                [this, account, &route, source,
+                 slot = std::pair(std::move(*slot), std::move(*room)), request = std::move(request),
+                 channel = std::move(channel)](const Result<Tenant*>& tenant) mutable {
+                  if (!tenant)
+                    return service::Call({}, std::move(channel)).send_error(tenant.error());
+                  service::Service& service = (*tenant)->service();
+                  service::Authenticator& authenticator = service.context().authenticator;
+                  const bool is_clerk = needs_clerk(route) && authenticator.identify(request);
+                  // Only the answer shows whether a token of the identity provider's is a clerk's.
+                  const bool needs_check = authenticator.needs_check(route, request);
+                  const bool woke_by_stranger = (*tenant)->take_first_call() && !is_clerk;
+                  // The change is counted at the call's end, so that a backup which began sooner
+                  // misses it.
+                  const std::shared_ptr<void> until_answered(
+                      nullptr, [slot, changed = (is_clerk || needs_check) && route.method != "GET"
+                                                    ? account
+                                                    : nullptr](void*) {
+                        if (changed) changed->note_change();
+                      });
+                  auto look = [this, until_answered, woke_by_stranger, source, needs_check,
+                               has_secret = route.method == "POST"](const net::HttpReply& reply) {
+                    const bool has_proved =
+                        needs_check ? reply.status < 300 : has_secret && reply.status == 200;
+                    if (woke_by_stranger && !has_proved) on_woken_in_vain(source);
+                  };
+                  service.handle(std::move(request),
+                                 std::make_unique<service::WatchedChannel>(
+                                     std::move(channel), std::move(look), (*tenant)->hold()));
+                });
 }
 
 }  // namespace pledger::host

@@ -82,18 +82,20 @@ Result<> Tenant::open(service::Plugins plugins, wallet::Ports ports) {
     if (account_->folder.store_bytes() >> 20 < premises_.config.member_store_mib) return {};
     return fail("not_allowed", "this wallet has used up its room at the host; ask for more");
   };
-  auto service = service::Service::open({.seed = account_->seed,
-                                         .charter = premises_.materials.charter,
-                                         .validators = premises_.validators,
-                                         .data = account_->folder.data(),
-                                         .hashing = contained_hashing_,
-                                         .workers = contained_sheets_,
-                                         .endpoints = premises_.endpoints,
-                                         .backups = std::move(backups),
-                                         .max_pending = premises_.config.member_pending,
-                                         .hosting = premises_.hosting,
-                                         .check_quota = check_quota},
-                                        std::move(plugins), std::move(ports));
+  auto service = service::Service::open(
+      {.seed = account_->seed,
+       .charter = premises_.materials.charter,
+       .validators = premises_.validators,
+       .data = account_->folder.data(),
+       .hashing = contained_hashing_,
+       .workers = contained_sheets_,
+       .endpoints = premises_.endpoints,
+       .backups = std::move(backups),
+       .max_pending = premises_.config.member_pending,
+       .hosting = premises_.hosting,
+       .check_quota = check_quota,
+       .identity_providers = service::sign_on::ProviderList{premises_.config.identity_providers}},
+      std::move(plugins), std::move(ports));
   PLEDGER_TRY(service);
   service_ = std::move(*service);
   // Even a call that only reads may leave an entry, which the backups must get.

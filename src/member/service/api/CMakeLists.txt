@@ -1,5 +1,5 @@
 pledger_part(service_api DEPS pledger_document pledger_service_approvals pledger_service_folder
-             PkgConfig::prometheus TEST_DEPS pledger_service_testing)
+             pledger_service_sign_on PkgConfig::prometheus TEST_DEPS pledger_service_testing)
 if(PLEDGER_TESTS)
   target_compile_definitions(service_api_test PRIVATE
                              PLEDGER_OPENAPI="${PROJECT_SOURCE_DIR}/docs/openapi.yaml")

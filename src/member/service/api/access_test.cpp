@@ -48,9 +48,10 @@ TEST_F(Access, EveryRouteRefusesStrangersAndClerksWithoutItsRole) {
       for (const auto& clerk : lacking.at(*role)) EXPECT_EQ(call(clerk, line).code(), "forbidden");
     }
   }
-  EXPECT_THAT(
-      open, ::testing::UnorderedElementsAre("GET /", "GET /web/{file}", "GET /livez", "GET /readyz",
-                                            "POST /v1/session", "DELETE /v1/session"));
+  EXPECT_THAT(open, ::testing::UnorderedElementsAre(
+                        "GET /", "GET /web/{file}", "GET /livez", "GET /readyz", "POST /v1/session",
+                        "DELETE /v1/session", "GET /v1/session/provider",
+                        "POST /v1/session/provider/begin", "POST /v1/session/provider/finish"));
 }
 
 TEST_F(Access, ACookieChangesNothingWithoutThePagesToken) {

@@ -9,6 +9,7 @@
 #include <algorithm>
 
 #include "crypto/hash.h"
+#include "service/sign_on/sign_on.h"
 
 namespace pledger::service {
 namespace {
@@ -54,6 +55,11 @@ std::string with_proof(const std::string& alias, const notes::Seed& seed) {
   return alias + "." + to_hex(crypto::hash<TokenHash>("pledger.alias.proof", seed.reveal(), alias));
 }
 
+bool is_short(const net::HttpRequest& head) {
+  size_t bytes = 0;
+  return absl::SimpleAtoi(header(head, "Content-Length"), &bytes) && bytes <= kMaxJsonBytes;
+}
+
 Result<> check_may_use(const Route& route, const Clerk& clerk) {
   if (const Role* role = std::get_if<Role>(&route.need)) {
     if (clerk.may(*role)) return {};
@@ -69,10 +75,18 @@ Result<> check_may_use(const Route& route, const Clerk& clerk) {
 
 }  // namespace
 
-Authenticator::Authenticator(const Staff& staff, Sessions& sessions, EventIntake& events,
-                             const notes::Seed& seed)
+std::optional<std::string> bearer_token_in(const net::HttpRequest& request) {
+  constexpr const char* kBearer = "Bearer ";
+  const std::string given = header(request, "Authorization");
+  if (!absl::StartsWithIgnoreCase(given, kBearer)) return std::nullopt;
+  return given.substr(std::strlen(kBearer));
+}
+
+Authenticator::Authenticator(const Staff& staff, Sessions& sessions, sign_on::SignOn& sign_on,
+                             EventIntake& events, const notes::Seed& seed)
     : staff_(staff),
       sessions_(sessions),
+      sign_on_(sign_on),
       events_(events),
       seed_(seed),
       cookie_name_(cookie_name(seed)) {}
@@ -81,7 +95,9 @@ Result<Clerk> Authenticator::authorise(const Route& route, const net::HttpReques
   if (std::holds_alternative<Anyone>(route.need)) return Clerk();
   Result<Clerk> clerk = identify(request);
   const bool has_token = net::find_header(request.headers, "Authorization").has_value();
-  const char* method = has_token ? "token" : "session";
+  const char* method = !has_token                   ? "session"
+                       : clerk && clerk->signs_on() ? "access_token"
+                                                    : "token";
   if (clerk && has_token) events_.note_use_of_token(clerk->name, request.client_host, method);
   const Result<> allowed = clerk ? check_may_use(route, *clerk) : fail(clerk.error());
   if (allowed) return clerk;
@@ -97,15 +113,36 @@ Result<Clerk> Authenticator::authorise(const Route& route, const net::HttpReques
   return fail(allowed.error());
 }
 
+bool Authenticator::needs_check(const Route& route, const net::HttpRequest& request) const {
+  return !std::holds_alternative<Anyone>(route.need) &&
+         sign_on_.is_unchecked(bearer_token_in(request).value_or(""));
+}
+
+Result<bool> Authenticator::screen(const Route& route, const net::HttpRequest& head) {
+  using Glance = sign_on::SignOn::Glance;
+  if (needs_check(route, head)) {
+    std::string token = bearer_token_in(head).value_or("");
+    const Glance glance = sign_on_.glance_at(token);
+    if (glance == Glance::genuine) return true;
+    if (glance == Glance::needs_keys) {
+      if (route.max_long_body_bytes <= kMaxJsonBytes || is_short(head)) return false;
+      sign_on_.fetch_keys_for(std::move(token));
+      return fail("busy",
+                  "the wallet is fetching the identity provider's keys: try again in a moment");
+    }
+  }
+  return authorise(route, head).map([](const Clerk& clerk) { return !clerk.name.empty(); });
+}
+
 Result<Clerk> Authenticator::identify(const net::HttpRequest& request) {
-  constexpr const char* kBearer = "Bearer ";
-  if (const std::string given = header(request, "Authorization");
-      absl::StartsWithIgnoreCase(given, kBearer)) {
-    const TokenHash token = hash_token(given.substr(std::strlen(kBearer)));
+  const auto as_allowed = [this](Clerk clerk) { return sign_on_.as_allowed(std::move(clerk)); };
+  if (const std::optional<std::string> given = bearer_token_in(request)) {
+    const TokenHash token = hash_token(*given);
+    if (sign_on::looks_like_jwt(*given)) return known(sign_on_.clerk_of(token));
     if (leads_to_a_new_key(request) && token == hash_token(token_of(seed_))) {
       return Clerk{kSeedsHolder, {Role::view, Role::administer}};
     }
-    return known(staff_.copy_of(token)).map_error([&](Error error) {
+    return known(staff_.copy_of(token)).map(as_allowed).map_error([&](Error error) {
       if (leads_to_a_new_key(request)) error.message += ". This command also takes --seed-file";
       return error;
     });
@@ -122,7 +159,7 @@ Result<Clerk> Authenticator::identify(const net::HttpRequest& request) {
       hash_token(header(request, "X-CSRF-Token")) != hash_token(Sessions::csrf_token(*secret))) {
     return fail("bad_csrf_token", "the page is out of date: reload it");
   }
-  return known(staff_.copy_of(*name));
+  return known(staff_.copy_of(*name)).map(as_allowed);
 }
 
 std::optional<std::string> Authenticator::session_secret(const net::HttpRequest& request) const {

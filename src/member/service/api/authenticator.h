@@ -7,18 +7,29 @@
 #include "service/security/event_intake.h"
 
 namespace pledger::service {
+namespace sign_on {
+class SignOn;
+}
+
+std::optional<std::string> bearer_token_in(const net::HttpRequest& request);
 
 // Tells which clerk a request is from: by its bearer token, or else by the page's cookie.
 // Thread-safe.
 class Authenticator {
  public:
-  Authenticator(const Staff& staff, Sessions& sessions, EventIntake& events,
-                const notes::Seed& seed);
+  Authenticator(const Staff& staff, Sessions& sessions, sign_on::SignOn& sign_on,
+                EventIntake& events, const notes::Seed& seed);
 
   Result<Clerk> identify(const net::HttpRequest& request);
   // The same, if that clerk may use the route. The security log gets each refusal, so a refusal
   // must end the call. The clerk is nameless on a route that is open to anyone.
   Result<Clerk> authorise(const Route& route, const net::HttpRequest& request);
+  // Whether the call may have a token of the identity provider's, which `authorise` knows only
+  // after `check_access_token`.
+  bool needs_check(const Route& route, const net::HttpRequest& request) const;
+  // As `authorise`, when only the header has come. It lets through what that check may yet admit,
+  // and says whether the caller has proved anything so far.
+  Result<bool> screen(const Route& route, const net::HttpRequest& head);
 
   std::optional<std::string> session_secret(const net::HttpRequest& request) const;
   // An empty secret removes the cookie.
@@ -38,6 +49,7 @@ class Authenticator {
 
   const Staff& staff_;
   Sessions& sessions_;
+  sign_on::SignOn& sign_on_;
   EventIntake& events_;
   const notes::Seed& seed_;
   std::string cookie_name_;

@@ -21,10 +21,12 @@ struct Change {
 json clerk_json(const Clerk& clerk) {
   json roles = json::array();
   for (const Role role : clerk.roles) roles.push_back(to_string(role));
-  return {{"name", clerk.name},
-          {"roles", std::move(roles)},
-          {"has_password", !clerk.password_hash.empty()},
-          {"has_token", clerk.token.has_value()}};
+  json shown = {{"name", clerk.name},
+                {"roles", std::move(roles)},
+                {"has_password", !clerk.password_hash.empty() && !clerk.signs_on()},
+                {"has_token", clerk.token.has_value()}};
+  if (clerk.signs_on()) shown["signs_on"] = true;
+  return shown;
 }
 
 std::string roles_text(const Clerk& clerk) {
@@ -60,6 +62,16 @@ bool gains_role_or_token(const Clerk& before, const Clerk& after) {
 
 Result<> check_allowed(Context& context, const Call& call, const Clerk& before,
                        const Clerk& after) {
+  if (before.signs_on() && !after.password_hash.empty()) {
+    return fail(
+        "not_allowed",
+        "this clerk signs on, so its roles and credentials come from the identity provider");
+  }
+  if (before.name == kFirstAdministrator && context.sign_on.settings() != nullptr &&
+      !after.can_act_as(Role::administer)) {
+    return fail("last_administrator",
+                "`admin` stays an administrator, for the day that the identity provider fails");
+  }
   if (gains_role_or_token(before, after)) PLEDGER_TRY(check_may_give_access(context));
   // Even a restored store may be an old image of one, and no confirmation shows a password.
   if (after.password_hash != before.password_hash && !after.password_hash.empty()) {
@@ -164,6 +176,7 @@ Result<> remove(Context& context, const Call::Ptr& call) {
   PLEDGER_TRY(check_allowed(context, *call, *clerk, {.name = clerk->name}));
   PLEDGER_TRY(context.staff.remove(clerk->name));
   context.sessions.end_all_of(clerk->name, "an administrator removed your access");
+  context.sign_on.end_tokens_of(clerk->name);
   context.reply_to_change_of_access(call, call->event(EventType::clerk_removed, clerk->name),
                                     std::string(AuditTrail::kRemoved) + clerk->name,
                                     json::object());

@@ -14,6 +14,7 @@
 #include "service/clerks/audit_trail.h"
 #include "service/clerks/handover.h"
 #include "service/clerks/repair.h"
+#include "service/sign_on/sign_on.h"
 #include "wallet/link/https_transport.h"
 #include "wallet/sync/fresh_seal.h"
 
@@ -46,6 +47,8 @@ struct Setup {
   std::optional<Hosting> hosting{};
   // While it fails, clerks add no request or file. Repeats are answered, and saved files go on.
   std::function<Result<>()> check_quota = [] { return Result<>(); };
+  // A host's list. Without one, the administrator may choose any identity provider.
+  std::optional<sign_on::ProviderList> identity_providers{};
 };
 
 // All that routes work with. Used from `loop`.
@@ -115,8 +118,9 @@ struct Context {
   Sessions sessions;
   Throttle throttle;
   Handover handover;
-  Authenticator authenticator;
   Restore restore;
+  sign_on::SignOn sign_on;
+  Authenticator authenticator;
   Health health;
   DiskWatch disk_watch;
   Backups backups;

@@ -17,7 +17,8 @@ TEST(Description, HasEveryRouteWithItsRoleAndNoOther) {
   const TestService service;
   for (const Route& route : service.routes()) served.insert(summary_of(route));
   for (const Route& route : page_routes()) served.erase("GET " + route.path + " anyone");
-  EXPECT_THAT(described_routes({"", "consortium", "hub"}), ::testing::ContainerEq(served));
+  EXPECT_THAT(described_routes({"", "consortium", "hub", "sign-on"}),
+              ::testing::ContainerEq(served));
 }
 
 TEST(Description, HasEveryErrorCodeWithItsStatus) {

@@ -75,6 +75,7 @@ const std::map<std::string, unsigned, std::less<>>& error_statuses() {
       {"catching_up", 503},
       {"ledger_unreachable", 503},
       {"no_leader", 503},
+      {"provider_failed", 503},
       {"storage", 503},
       {"too_many_pending", 503},
   };

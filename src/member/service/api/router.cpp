@@ -71,7 +71,8 @@ Result<> check_can_show(Context& context, const net::HttpRequest& request) {
 // removed, and so that the banks can draft a recovery.
 Result<> check_knows_caller(const Context& context, const Route& route) {
   constexpr std::array kHousekeeping{"/v1/clerks",  "/v1/policy",      "/v1/consents",
-                                     "/v1/backups", "/v1/audit-trail", "/v1/security-log"};
+                                     "/v1/backups", "/v1/audit-trail", "/v1/security-log",
+                                     "/v1/sign-on"};
   const auto is_route = [&](const char* path) { return route.path.starts_with(path); };
   // A stream begins at once, and has no entry until the wallet has caught up.
   const bool may_be_read = is_route("/v1/recovery") || is_route("/v1/events");
@@ -137,7 +138,7 @@ Router::Router(const Plugins& plugins) {
   const auto add = [this](Routes more) { std::ranges::move(more, std::back_inserter(routes_)); };
   for (const auto group : {request_routes, approval_routes, clerk_routes, history_routes,
                            member_routes, operator_routes, page_routes, recovery_routes,
-                           restore_routes, security_routes, session_routes}) {
+                           restore_routes, security_routes, session_routes, sign_on_routes}) {
     add(group());
   }
   for (const auto& plugin : plugins.all()) add(plugin->routes());
@@ -179,8 +180,8 @@ std::optional<net::HttpReply> Router::screen(Authenticator& authenticator,
   if (head.method == "GET") return screen_probe(head);
   const Route* route = route_of(head);
   if (route == nullptr) return guarded(reply_to_unknown(head));
-  const Result<Clerk> clerk = authenticator.authorise(*route, head);
-  return clerk ? std::nullopt : std::optional(guarded(error_reply(clerk.error())));
+  const Result<bool> passed = authenticator.screen(*route, head);
+  return passed ? std::nullopt : std::optional(guarded(error_reply(passed.error())));
 }
 
 bool Router::may_repeat(const net::HttpRequest& request) const {

@@ -1,5 +1,6 @@
 #include "service/api/service.h"
 
+#include "service/api/routes.h"
 #include "wallet/sync/ledger_clock.h"
 
 namespace pledger::service {
@@ -41,6 +42,7 @@ Result<> Service::start(Setup setup, wallet::Ports ports) {
   PLEDGER_TRY(context_->recent_calls.load());
   PLEDGER_TRY(context_->staff.load());
   PLEDGER_TRY(context_->restore.load());
+  PLEDGER_TRY(context_->sign_on.load());
   wallet_->when_ready([this] { context_->restore.on_caught_up(); });
   for (const Repair& restore : context_->setup.restores) PLEDGER_TRY(make_once(restore));
   PLEDGER_TRY(context_->handover.load(!context_->restore.is_unconfirmed()));
@@ -79,8 +81,17 @@ void Service::dispatch(net::HttpRequest request, std::unique_ptr<Channel> channe
           dispatch(std::move(request), std::move(channel));
         }));
   }
-  router_.dispatch(*context_, std::move(request), std::move(channel));
-  context_->handover.save();
+  const auto route_call = [this](net::HttpRequest admitted, std::unique_ptr<Channel> its_channel) {
+    router_.dispatch(*context_, std::move(admitted), std::move(its_channel));
+    context_->handover.save();
+  };
+  const Route* route =
+      context_->sign_on.settings() != nullptr ? router_.route_of(request) : nullptr;
+  if (route != nullptr && context_->authenticator.needs_check(*route, request)) {
+    return check_access_token(*context_, *route, std::move(request), std::move(channel),
+                              route_call);
+  }
+  route_call(std::move(request), std::move(channel));
 }
 
 void Service::repair(const Repair& repair, std::unique_ptr<Channel> channel) {

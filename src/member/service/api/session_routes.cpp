@@ -10,8 +10,6 @@ namespace {
 
 using nlohmann::json;
 
-const Error kWrongPassword{"bad_credentials", "the name or the password is wrong"};
-
 json party_json(const Context& context) {
   const notes::Member* self = context.wallet.follower().self();
   if (self == nullptr) return nullptr;
@@ -28,27 +26,35 @@ json session_json(const Context& context, const Clerk& clerk,
     if (clerk.may(role)) roles.push_back(to_string(role));
   }
   const std::optional<std::string> lag = context.health.lag();
-  return {{"name", clerk.name},
-          {"roles", std::move(roles)},
-          {"party", party_json(context)},
-          {"ledger", {{"name", context.setup.charter.name}, {"test", context.setup.charter.test}}},
-          {"release", release()},
-          {"hosted", context.setup.hosting.has_value()},
-          {"restored", context.restore.is_unconfirmed()},
-          {"recovered", !context.wallet.losses().check_confirmed()},
-          {"feed", context.wallet.follower().progress().is_light ? "light" : "full"},
-          {"behind", lag ? json(*lag) : json()},
-          {"csrf_token", secret ? json(Sessions::csrf_token(*secret)) : json()}};
+  json shown = {
+      {"name", clerk.name},
+      {"roles", std::move(roles)},
+      {"party", party_json(context)},
+      {"ledger", {{"name", context.setup.charter.name}, {"test", context.setup.charter.test}}},
+      {"release", release()},
+      {"hosted", context.setup.hosting.has_value()},
+      {"restored", context.restore.is_unconfirmed()},
+      {"recovered", !context.wallet.losses().check_confirmed()},
+      {"feed", context.wallet.follower().progress().is_light ? "light" : "full"},
+      {"behind", lag ? json(*lag) : json()},
+      {"csrf_token", secret ? json(Sessions::csrf_token(*secret)) : json()}};
+  if (clerk.signs_on()) shown["signs_on"] = true;
+  return shown;
 }
 
-void note_attempt(Context& context, const Call& call, const std::string& name,
-                  const char* failure = "") {
-  SecurityEvent event =
-      call.event(*failure != 0 ? EventType::sign_in_failed : EventType::sign_in_succeeded);
-  event.clerk = context.staff.find(name) != nullptr ? name : "";
-  event.method = "password";
-  event.reason = failure;
-  context.audit_trail.intake()->note(std::move(event));
+// Empty unless the clerk may sign in with a password.
+std::string password_hash_of(const Context& context, const std::string& name) {
+  const Clerk* clerk = context.staff.find(name);
+  return clerk != nullptr && context.sign_on.takes_password_of(*clerk) ? clerk->password_hash : "";
+}
+
+Error wrong_password(const Context& context) {
+  Error error{"bad_credentials", "the name or the password is wrong"};
+  if (const auto* settings = context.sign_on.settings(); settings && !settings->keep_passwords) {
+    error.message +=
+        ". Only `admin` has a password here, and others sign in with their company's account";
+  }
+  return error;
 }
 
 // Calls `then(clerk, hash of new_password)` if `password` is that clerk's.
@@ -62,17 +68,16 @@ Result<> with_password(Context& context, const Call::Ptr& call, const std::strin
   const Slots& slots = is_familiar ? context.password_slots : context.stranger_password_slots;
   // An attempt that cannot be checked is not counted.
   if (const auto slot = slots.take(); !slot) {
-    note_attempt(context, *call, name, slot.error().code.c_str());
+    note_sign_in(context, *call, name, "password", slot.error().code);
     return fail(slot.error());
   }
   if (const auto pause = context.throttle.admit(name, source); pause.count() > 0) {
-    note_attempt(context, *call, name, "throttled");
+    note_sign_in(context, *call, name, "password", "throttled");
     call->send_error({"throttled", fmt::format("too many attempts: wait {} s", pause.count())}, {},
                      {{"Retry-After", std::to_string(pause.count())}});
     return {};
   }
-  const Clerk* clerk = context.staff.find(name);
-  const std::string hash = clerk == nullptr ? "" : clerk->password_hash;
+  const std::string hash = password_hash_of(context, name);
   const auto verify = [=]() -> std::optional<std::string> {
     if (!password_matches(hash, password)) return std::nullopt;
     return new_password ? hash_password(*new_password) : hash;
@@ -82,11 +87,11 @@ Result<> with_password(Context& context, const Call::Ptr& call, const std::strin
       [&context, call, name, source, hash, then](std::optional<std::string> new_hash) -> Result<> {
         // The clerk may have been removed, or given another password, while it was checked.
         const Clerk* clerk = context.staff.find(name);
-        if (!new_hash || !clerk || clerk->password_hash != hash) {
+        if (!new_hash || !clerk || password_hash_of(context, name) != hash) {
           context.throttle.on_failure(name, source);
-          note_attempt(context, *call, name, "bad_credentials");
+          note_sign_in(context, *call, name, "password", "bad_credentials");
           PLEDGER_TRY(context.restore.check_confirmed());
-          return fail(kWrongPassword);
+          return fail(wrong_password(context));
         }
         context.throttle.on_success(name, source);
         return then(*clerk, *new_hash);
@@ -94,28 +99,18 @@ Result<> with_password(Context& context, const Call::Ptr& call, const std::strin
 }
 
 Result<> sign_in(Context& context, const Call::Ptr& call) {
-  // A form on another site cannot send this type, so it cannot sign a browser in.
-  const auto type = net::find_header(call->request.headers, "Content-Type");
-  if (!type || !type->starts_with("application/json")) {
-    return fail("bad_request", "send `Content-Type: application/json`");
-  }
+  PLEDGER_TRY(check_is_from_no_form(*call));
   Input body = body_of(*call);
   const auto name = normalise_clerk_name(body.text("name"));
   const std::string password = body.text("password");
   PLEDGER_TRY(body.check());
   if (!name) {
-    note_attempt(context, *call, "", "bad_credentials");
-    return fail(kWrongPassword);
+    note_sign_in(context, *call, "", "password", "bad_credentials");
+    return fail(wrong_password(context));
   }
   return with_password(context, call, *name, password, std::nullopt,
                        [&context, call](const Clerk& clerk, const std::string&) {
-                         note_attempt(context, *call, clerk.name);
-                         const std::string secret = context.sessions.begin(clerk.name);
-                         net::Headers cookies = context.authenticator.set_cookie(secret);
-                         cookies.push_back(context.authenticator.mark_familiar(
-                             clerk.name, context.throttle.number_sign_in(clerk.name)));
-                         context.reply_when_handed_over(call, session_json(context, clerk, secret),
-                                                        cookies);
+                         open_session(context, call, clerk, "password");
                          return Result<>();
                        });
 }
@@ -159,6 +154,32 @@ Result<> change_password(Context& context, const Call::Ptr& call) {
 }
 
 }  // namespace
+
+Result<> check_is_from_no_form(const Call& call) {
+  const auto type = net::find_header(call.request.headers, "Content-Type");
+  if (type && type->starts_with("application/json")) return {};
+  return fail("bad_request", "send `Content-Type: application/json`");
+}
+
+void note_sign_in(Context& context, const Call& call, const std::string& name, const char* method,
+                  const std::string& failure) {
+  SecurityEvent event =
+      call.event(failure.empty() ? EventType::sign_in_succeeded : EventType::sign_in_failed);
+  event.clerk = context.staff.find(name) != nullptr ? name : "";
+  event.method = method;
+  event.reason = failure;
+  context.audit_trail.intake()->note(std::move(event));
+}
+
+void open_session(Context& context, const Call::Ptr& call, const Clerk& clerk, const char* method) {
+  note_sign_in(context, *call, clerk.name, method);
+  const std::string secret = context.sessions.begin(clerk.name);
+  net::Headers cookies = context.authenticator.set_cookie(secret);
+  cookies.push_back(
+      context.authenticator.mark_familiar(clerk.name, context.throttle.number_sign_in(clerk.name)));
+  context.reply_when_handed_over(
+      call, session_json(context, context.sign_on.as_allowed(clerk), secret), cookies);
+}
 
 Routes session_routes() {
   return {repeatable({"POST", "/v1/session", Anyone{}, sign_in}),

@@ -36,12 +36,17 @@ inline constexpr const char* kSeedsHolder = "(seed)";
 // The clerk that a new wallet starts with, and that its operator can reset.
 inline constexpr const char* kFirstAdministrator = "admin";
 
+// In place of a password's hash, this and an id say whom the identity provider must vouch for. So
+// whatever ends with a password, such as a consent or all access in a restore, ends with that too.
+inline constexpr std::string_view kSignOnCredential = "$sign-on$";
+
 struct Clerk {
   std::string name;
   std::vector<Role> roles;
   std::string password_hash;  // Empty for a program, which has only a token.
   std::optional<TokenHash> token;
 
+  bool signs_on() const { return password_hash.starts_with(kSignOnCredential); }
   // Whoever may enter, approve or settle may also view. Administering and auditing give no other
   // right.
   bool may(Role role) const;

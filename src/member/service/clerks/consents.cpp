@@ -182,6 +182,7 @@ std::deque<Consents::Asked>::iterator Consents::find(const std::string& administ
 }
 
 bool Consents::has_approver_besides(const std::string& one, const std::string& other) const {
+  if (has_outside_approvers_()) return true;
   return std::ranges::any_of(staff_.all(), [&](const auto& named) {
     return named.first != one && named.first != other && named.second.can_act_as(Role::approve);
   });

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 
 #include "service/clerks/handover_part.h"
 #include "service/clerks/warrant.h"
@@ -28,7 +29,11 @@ class Consents final : public HandoverPart {
     bool is_open() const { return !consent && declined_by.empty(); }
   };
 
-  Consents(const Loop& loop, const Staff& staff) : loop_(loop), staff_(staff) {}
+  // An identity provider may have approvers who are not among the staff until they sign in.
+  Consents(
+      const Loop& loop, const Staff& staff,
+      std::function<bool()> has_outside_approvers = [] { return false; })
+      : loop_(loop), staff_(staff), has_outside_approvers_(std::move(has_outside_approvers)) {}
 
   // Uses up a consent, or fails with `needs_consent`. It passes if no other clerk could consent.
   Result<> require(const std::string& administrator, const std::string& change);
@@ -59,6 +64,7 @@ class Consents final : public HandoverPart {
 
   const Loop& loop_;
   const Staff& staff_;
+  std::function<bool()> has_outside_approvers_;
   std::deque<Asked> asked_;
 };
 

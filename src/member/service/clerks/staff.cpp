@@ -80,9 +80,10 @@ std::vector<std::string> Staff::suspend_all_but(std::string_view kept) {
 Result<std::vector<std::string>> Staff::awaiting_passwords() const {
   std::vector<std::string> names;
   for (const auto& [name, clerk] : clerks_) {
-    const auto suspended = store_.get(kSuspendedTable, encode(name));
+    const auto suspended = store_.get_as<std::string>(kSuspendedTable, encode(name));
     PLEDGER_TRY(suspended);
-    if (*suspended && clerk.password_hash.empty()) names.push_back(name);
+    if (*suspended && !(*suspended)->starts_with(kSignOnCredential) && clerk.password_hash.empty())
+      names.push_back(name);
   }
   return names;
 }
@@ -100,7 +101,8 @@ Result<> Staff::return_passwords() {
 
 Result<> Staff::check_another_administers(const std::string& name) const {
   const bool another = std::ranges::any_of(clerks_, [&](const auto& named) {
-    return named.first != name && named.second.can_act_as(Role::administer);
+    return named.first != name && !named.second.signs_on() &&
+           named.second.can_act_as(Role::administer);
   });
   if (another) return {};
   return fail("last_administrator", "make another clerk an administrator first");

@@ -8,7 +8,8 @@
 
 namespace pledger::service {
 
-// A wallet's clerks, kept in its store. It never lets the last administrator go.
+// A wallet's clerks, kept in its store. It never lets the last administrator go who
+// needs no identity provider.
 // Used from the wallet's loop, except for `copy_of`.
 class Staff {
  public:

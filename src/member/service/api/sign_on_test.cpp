@@ -1,0 +1,366 @@
+// Against a provider in memory, which can also lie. tests/security has a real one.
+#include <cjose/cjose.h>
+
+#include "service/testing/story.h"
+
+namespace pledger::service {
+namespace {
+
+const std::string kIssuer = "https://login.example/tenant";
+const std::string kAudience = "https://wallet.example";
+
+class SigningKey {
+ public:
+  explicit SigningKey(std::string id)
+      : id_(std::move(id)),
+        key_(cjose_jwk_create_EC_random(CJOSE_JWK_EC_P_256, nullptr), cjose_jwk_release) {}
+
+  json published() const {
+    const std::unique_ptr<char, cjose_dealloc_fn_t> text(
+        cjose_jwk_to_json(key_.get(), false, nullptr), cjose_get_dealloc());
+    json key = json::parse(text.get());
+    key["kid"] = id_;
+    return key;
+  }
+  std::string sign(const json& claims) const {
+    const std::shared_ptr<cjose_header_t> header(cjose_header_new(nullptr), cjose_header_release);
+    cjose_header_set(header.get(), "alg", "ES256", nullptr);
+    cjose_header_set(header.get(), "kid", id_.c_str(), nullptr);
+    const std::string text = claims.dump();
+    const std::shared_ptr<cjose_jws_t> signature(
+        cjose_jws_sign(key_.get(), header.get(), as_bytes(text).data(), text.size(), nullptr),
+        cjose_jws_release);
+    const char* token = nullptr;
+    cjose_jws_export(signature.get(), &token, nullptr);
+    return token;
+  }
+
+ private:
+  std::string id_;
+  std::shared_ptr<cjose_jwk_t> key_;
+};
+
+class SigningOn : public Story {
+ protected:
+  void SetUp() override {
+    call("administrator", "POST /v1/clerks",
+         {{"name", "admin"}, {"roles", {"administer"}}, {"password", password_}});
+    connect();
+  }
+
+  Result<net::HttpResponse> answer(const sign_on::Fetch& fetch) {
+    fetched_.push_back(fetch.url);
+    if (is_down_) return fail("provider_failed", "it is down");
+    json body{{"keys", {key_.published()}}};
+    if (const size_t end = fetch.url.find("/.well-known/"); end != std::string::npos) {
+      const std::string issuer = fetch.url.substr(0, end);
+      body = {{"issuer", issuer},
+              {"authorization_endpoint", issuer + "/auth"},
+              {"token_endpoint", issuer + "/token"},
+              {"jwks_uri", keys_url_}};
+    } else if (fetch.url.ends_with("/token")) {
+      body = {{"id_token", id_token_}, {"access_token", "opaque"}};
+    }
+    const std::string text = body.dump();
+    return net::HttpResponse{200, {}, {text.begin(), text.end()}};
+  }
+  sign_on::Link link() {
+    return {[this](const sign_on::Fetch& fetch) { return answer(fetch); },
+            [this](Task work) { loop.post(std::move(work)); }};
+  }
+  void connect() { ASSERT_TRUE(context().sign_on.use_link(link())); }
+  void restart() {
+    cut_power_and_restart();
+    connect();
+    wait_until_ready();
+  }
+
+  Response set(const json& changes = json::object(), const std::string& clerk = "administrator") {
+    json settings = settings_;
+    settings.update(changes);
+    return call(clerk, "PUT /v1/sign-on", settings);
+  }
+  json claims(const std::string& name, const std::string& group,
+              const json& more = json::object()) {
+    const uint64_t now_s = loop.unix_time_ms() / 1000;
+    json all{{"iss", kIssuer},   {"aud", kAudience},   {"sub", "id of " + name},
+             {"iat", now_s},     {"exp", now_s + 600}, {"preferred_username", name},
+             {"groups", {group}}};
+    all.merge_patch(more);
+    return all;
+  }
+  std::string token(const std::string& name, const std::string& group,
+                    const json& more = json::object()) {
+    return key_.sign(claims(name, group, more));
+  }
+  // Plays the browser and the provider, and gives the body that finishes the sign-in.
+  json visit_provider(const std::string& name, const std::string& group,
+                      const json& more = json::object()) {
+    const json begun =
+        call("", "POST /v1/session/provider/begin", {{"redirect_uri", kAudience + "/"}}).json();
+    auto query = net::HttpRequest{.target = begun.at("url")}.query();
+    json own{{"aud", "pledger"}, {"nonce", query.at("nonce")}};
+    own.update(more);
+    id_token_ = token(name, group, own);
+    return {{"ticket", begun.at("ticket")}, {"state", query.at("state")}, {"code", "a code"}};
+  }
+  Response finish(const json& body) { return call("", "POST /v1/session/provider/finish", body); }
+  Response sign_on_as(const std::string& name, const std::string& group,
+                      const json& more = json::object()) {
+    return finish(visit_provider(name, group, more));
+  }
+  Response session_of(const Response& signed_in) {
+    const std::string cookie(net::find_header(signed_in.headers, "Set-Cookie").value());
+    net::HttpRequest request = request_by("", "GET /v1/session");
+    request.headers.emplace_back("Cookie", cookie.substr(0, cookie.find(';')));
+    return send(std::move(request));
+  }
+  void consent_as(const std::string& approver) {
+    const json asked = call(approver, "GET /v1/consents").json().at("changes").back();
+    ASSERT_EQ(call(approver, "POST /v1/consents", asked).status, 200);
+  }
+  void remove_local_approvers() {
+    for (const std::string name : {"approver", "both", "almighty"})
+      call("administrator", "DELETE /v1/clerks/" + name);
+  }
+
+  const std::string password_ = "a long enough password";
+  const json settings_{{"issuer", kIssuer},
+                       {"client_id", "pledger"},
+                       {"audience", kAudience},
+                       {"groups", {{"clerks", {"enter"}}, {"heads", {"enter", "approve"}}}}};
+  SigningKey key_{"first"};
+  std::string keys_url_ = kIssuer + "/keys";
+  std::string id_token_;
+  bool is_down_ = false;
+  std::vector<std::string> fetched_;
+};
+
+TEST_F(SigningOn, GroupsGiveRolesAndFollowTheProvider) {
+  ASSERT_EQ(set().status, 200);
+  const Response first = sign_on_as("Ann", "heads");
+  EXPECT_EQ(session_of(first).json()["roles"], json({"view", "enter", "approve"}));
+  EXPECT_EQ(sign_on_as("ann", "clerks", {{"sub", "id of Ann"}}).json()["name"], "ann");
+  EXPECT_EQ(session_of(first).json()["roles"], json({"view", "enter"}));
+  EXPECT_EQ(sign_on_as("Ann", "leavers").code(), "forbidden");
+  EXPECT_EQ(session_of(first).code(), "not_signed_in");
+  EXPECT_EQ(sign_on_as("stranger", "others").code(), "forbidden");
+  EXPECT_EQ(context().staff.find("stranger"), nullptr);
+}
+
+TEST_F(SigningOn, NoWrongTokenPassesEitherWay) {
+  set();
+  const uint64_t now_s = loop.unix_time_ms() / 1000;
+  for (const json& wrong : std::vector<json>{{{"iss", kIssuer + "2"}},
+                                             {{"aud", "another"}},
+                                             {{"aud", nullptr}},
+                                             {{"exp", now_s - 1}},
+                                             {{"exp", nullptr}},
+                                             {{"exp", "never"}},
+                                             {{"nbf", now_s + 300}},
+                                             {{"iat", now_s + 300}},
+                                             {{"sub", nullptr}},
+                                             {{"sub", 7}}}) {
+    EXPECT_EQ(sign_on_as("ann", "clerks", wrong).code(), "bad_credentials") << wrong;
+    EXPECT_EQ(call(token("ann", "clerks", wrong), "GET /v1/session").code(), "not_signed_in")
+        << wrong;
+  }
+  EXPECT_EQ(sign_on_as("ann", "clerks", {{"nonce", "another"}}).code(), "bad_credentials");
+  EXPECT_EQ(sign_on_as("ann", "clerks", {{"aud", {"pledger", "another"}}}).code(),
+            "bad_credentials");
+
+  const std::string good = token("ann", "clerks");
+  const auto encoded = [](const json& part) {
+    return sign_on::to_base64url(as_bytes(part.dump()));
+  };
+  const std::string after_header = good.substr(good.find('.'));
+  visit_provider("ann", "clerks");
+  for (const std::string& forged :
+       {SigningKey("first").sign(claims("ann", "clerks")), id_token_, std::string(".."),
+        good.substr(0, good.rfind('.') + 1), good.substr(0, good.size() - 8),
+        encoded({{"alg", "none"}}) + "." + encoded(claims("ann", "clerks")) + ".",
+        encoded({{"alg", "HS256"}, {"kid", "first"}}) + after_header,
+        encoded(json::array()) + after_header,
+        good.substr(0, good.find('.') + 1) + encoded(claims("ann", "heads")) +
+            good.substr(good.rfind('.'))}) {
+    EXPECT_EQ(call(forged, "GET /v1/session").code(), "not_signed_in") << forged;
+  }
+  EXPECT_EQ(context().staff.find("ann"), nullptr);
+  EXPECT_EQ(call(good, "GET /v1/session").status, 200);
+}
+
+TEST_F(SigningOn, ASignInOutlastsARestartButFitsOnlyItsOwnTicketTimeAndSettings) {
+  set();
+  const json other = visit_provider("ann", "clerks");
+  json body = visit_provider("ann", "clerks");
+  restart();
+  EXPECT_EQ(finish(body).status, 200);
+  body["ticket"] = other["ticket"];
+  EXPECT_EQ(finish(body).code(), "bad_credentials");
+  body = visit_provider("ann", "clerks");
+  set({{"scopes", {"email"}}});
+  EXPECT_EQ(finish(body).code(), "bad_credentials");
+  body = visit_provider("ann", "clerks", {{"exp", 9'000'000'000}});
+  loop.run_for(11min);
+  EXPECT_EQ(finish(body).code(), "bad_credentials");
+}
+
+TEST_F(SigningOn, AProgramsTokenLastsUntilItExpiresOrItsClerkIsRemoved) {
+  set();
+  const std::string first = token("erp", "clerks");
+  EXPECT_EQ(enter(draw("a", "1"), first).json()["entered_by"], "erp");
+  loop.run_for(2s);
+  call("administrator", "DELETE /v1/clerks/erp");
+  loop.run_for(2s);
+  const std::string second = token("erp", "clerks");
+  EXPECT_EQ(call(second, "GET /v1/session").status, 200);
+  EXPECT_EQ(call(first, "GET /v1/session").code(), "not_signed_in");
+  loop.run_for(10min);
+  EXPECT_EQ(call(second, "GET /v1/session").code(), "not_signed_in");
+}
+
+TEST_F(SigningOn, NewKeysAreFetchedButNotForEveryStranger) {
+  set();
+  loop.run_for(10s);
+  key_ = SigningKey("second");
+  EXPECT_EQ(call(token("erp", "clerks"), "GET /v1/session").status, 200);
+  const size_t fetches = fetched_.size();
+  const std::string unknown = SigningKey("third").sign(claims("erp", "clerks"));
+  for (int round = 0; round < 50; ++round) EXPECT_EQ(call(unknown, "GET /v1/session").status, 401);
+  EXPECT_EQ(fetched_.size(), fetches);
+  is_down_ = true;
+  loop.run_for(20min);
+  EXPECT_EQ(call(token("erp", "clerks"), "GET /v1/session").status, 200);
+}
+
+TEST_F(SigningOn, ApproversShowASecondFactorAndOnlyAdminKeepsAPassword) {
+  call("administrator", "PATCH /v1/clerks/enterer", {{"password", password_}});
+  const Response local =
+      call("", "POST /v1/session", {{"name", "enterer"}, {"password", password_}});
+  set({{"approvers_amr", {"mfa"}}});
+  const Response weak = sign_on_as("ann", "clerks");
+  EXPECT_EQ(sign_on_as("ann", "heads", {{"amr", {"pwd"}}}).code(), "forbidden");
+  EXPECT_EQ(call(token("ann", "heads"), "GET /v1/consents").code(), "forbidden");
+  EXPECT_EQ(sign_on_as("ann", "heads", {{"amr", {"pwd", "mfa"}}}).status, 200);
+  EXPECT_EQ(session_of(weak).code(), "not_signed_in");
+  EXPECT_EQ(call("approver", "GET /v1/consents").code(), "forbidden");
+
+  is_down_ = true;
+  EXPECT_EQ(session_of(local).code(), "not_signed_in");
+  for (const std::string name : {"enterer", "ann", "admin"}) {
+    EXPECT_EQ(call("", "POST /v1/session", {{"name", name}, {"password", password_}}).status,
+              name == "admin" ? 200 : 401);
+  }
+  EXPECT_EQ(call("administrator", "DELETE /v1/clerks/admin").code(), "last_administrator");
+}
+
+TEST_F(SigningOn, NobodyTakesAnothersNameOrGetsASecondOne) {
+  set();
+  sign_on_as("ann", "heads");
+  for (const char* name : {"admin", "approver", "ann", "no spaces"}) {
+    EXPECT_EQ(sign_on_as(name, "heads", {{"sub", "another"}}).code(), "forbidden") << name;
+  }
+  call("administrator", "DELETE /v1/clerks/ann");
+  EXPECT_EQ(sign_on_as("anne", "heads", {{"sub", "id of ann"}}).json()["name"], "ann");
+  EXPECT_EQ(call("administrator", "PATCH /v1/clerks/ann", {{"password", password_}}).code(),
+            "not_allowed");
+  EXPECT_EQ(call("administrator", "POST /v1/clerks/ann/token").code(), "not_allowed");
+}
+
+TEST_F(SigningOn, NoAdministratorChangesItAlone) {
+  require_approval_above("10");
+  EXPECT_EQ(set().code(), "not_allowed");
+  const json keeping{{"keep_passwords", true}};
+  EXPECT_EQ(set(keeping).code(), "needs_consent");
+  consent_as("approver");
+  EXPECT_EQ(set({{"keep_passwords", true}, {"issuer", "https://own.example"}}).code(),
+            "needs_consent");
+  ASSERT_EQ(set(keeping).status, 200);
+  ASSERT_EQ(sign_on_as("ann", "heads").status, 200);
+
+  // With no approver left among the clerks, the provider still has some.
+  remove_local_approvers();
+  call("administrator", "DELETE /v1/clerks/ann");
+  restart();
+  for (json change : std::vector<json>{{{"issuer", "https://own.example"}},
+                                       {{"authority", "own"}},
+                                       {{"client_id", "own"}},
+                                       {{"audience", "own"}},
+                                       {{"name_claim", "nickname"}},
+                                       {{"groups_claim", "nickname"}},
+                                       {{"token_groups_claim", "scope"}},
+                                       {{"scopes", {"x"}}},
+                                       {{"approvers_acr", {"0"}}},
+                                       {{"groups", {{"clerks", {"approve"}}}}}}) {
+    change.update(keeping);
+    EXPECT_EQ(set(change).code(), "needs_consent") << change;
+  }
+  EXPECT_EQ(
+      call("administrator", "POST /v1/clerks", {{"name", "own"}, {"roles", {"approve"}}}).code(),
+      "needs_consent");
+  EXPECT_EQ(set({{"keep_passwords", true}, {"client_secret", "a new one"}}).status, 200);
+  EXPECT_EQ(call("administrator", "DELETE /v1/sign-on").code(), "needs_consent");
+  loop.run_for(2s);
+  const std::string ann = token("ann", "heads");
+  consent_as(ann);
+  EXPECT_EQ(call("administrator", "DELETE /v1/sign-on").status, 200);
+  EXPECT_EQ(call(ann, "GET /v1/session").code(), "not_signed_in");
+}
+
+TEST_F(SigningOn, AnOldStoreLetsNobodyInUntilItsSettingsAreSavedAgain) {
+  set();
+  const std::string ann = token("ann", "heads");
+  call(ann, "GET /v1/session");
+  require_approval_above("10");
+  const json begun = visit_provider("ann", "heads");
+  put_back(storage->after_power_cut());
+  connect();
+  wait_until_ready();
+  EXPECT_EQ(finish(begun).code(), "restored");
+  EXPECT_EQ(call(ann, "GET /v1/session").code(), "not_signed_in");
+  ASSERT_EQ(send(confirmation_of_restore()).status, 200);
+  EXPECT_EQ(call(ann, "GET /v1/session").code(), "not_signed_in");
+  EXPECT_EQ(set({{"client_id", "own"}}, "admin").code(), "needs_consent");
+  EXPECT_EQ(set(json::object(), "admin").json()["paused"], false);
+  EXPECT_EQ(sign_on_as("ann", "heads").status, 200);
+}
+
+TEST_F(SigningOn, AnImageThatWasPutBackEnrolsNobody) {
+  set();
+  const auto image = storage->after_power_cut();
+  call("administrator", "DELETE /v1/sign-on");
+  loop.run_for(5s);
+  storage = image;
+  cut_power_and_restart();
+  connect();
+  const std::string ann = token("ann", "heads");
+  EXPECT_NE(call(ann, "GET /v1/session").status, 200);
+  wait_until_ready();
+  EXPECT_EQ(call(ann, "GET /v1/session").code(), "not_signed_in");
+  EXPECT_EQ(context().staff.find("ann"), nullptr);
+}
+
+TEST_F(SigningOn, AHostedWalletReachesOnlyWhatIsListed) {
+  const auto discover = [&](const std::string& issuer, std::vector<std::string> listed) {
+    const auto found =
+        sign_on::Conversation({.issuer = issuer}, sign_on::ProviderList{std::move(listed)}, link())
+            .discover();
+    return found ? "" : found.error().code;
+  };
+  for (const char* issuer :
+       {"https://login.example/other", "https://login.example/tenant/../other",
+        "https://login.example.own.example/tenant", "https://login.example@own.example/tenant",
+        "https://login.example:8/tenant", "http://login.example/tenant"}) {
+    EXPECT_NE(discover(issuer, {kIssuer, kIssuer + "/*"}), "") << issuer;
+  }
+  EXPECT_EQ(discover(kIssuer, {}), "not_allowed");
+  EXPECT_TRUE(fetched_.empty());
+  EXPECT_EQ(discover(kIssuer, {"https://login.example/*"}), "");
+  keys_url_ = "https://keys.example/all";
+  EXPECT_EQ(discover(kIssuer, {kIssuer}), "not_allowed");
+  EXPECT_THAT(fetched_, ::testing::Not(::testing::Contains(keys_url_)));
+  EXPECT_EQ(discover(kIssuer, {kIssuer, "https://keys.example"}), "");
+}
+
+}  // namespace
+}  // namespace pledger::service
