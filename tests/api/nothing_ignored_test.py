@@ -7,7 +7,7 @@ import subprocess
 import unittest
 from contextlib import closing
 
-from described import HOSTS_TAGS, OPERATIONS
+from described import DESCRIPTION, HOSTS_TAGS, OPERATIONS
 from local_cluster import pledger
 from promises.program import PLEDGER
 from wallet_case import WalletCase
@@ -28,6 +28,8 @@ class NothingIgnoredTest(WalletCase):
             return response.status, response.read().decode() if response.status >= 400 else ""
 
     def test_every_route_refuses_a_name_that_it_does_not_know(self) -> None:
+        roles = DESCRIPTION["components"]["schemas"]["Roles"]["items"]["enum"]
+        self.admin("changeClerk", {"roles": roles}, name="admin")
         for name, operation in OPERATIONS.items():
             if HOSTS_TAGS & {*operation.get("tags", [])}:
                 continue  # tests/hosting tries these.
