@@ -1,6 +1,8 @@
 // Validators that are very far apart.
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "validator/testing/story.h"
 
 namespace pledger::validator::testing {
@@ -33,6 +35,20 @@ TEST(FarValidators, AnswerEveryKindOfCallOverASatellite) {
     EXPECT_TRUE(is_committed(story.call(id, story.transaction(anchor))));
     EXPECT_EQ(story.call(id, protocol::Confirm{}).answer, protocol::Answer::confirmed);
   }
+}
+
+// Only trials may move it, and they do so once.
+TEST(FarValidators, QueuesAtWhoeverLeadsAreNotTakenForDistance) {
+  Story story(5);
+  const order::Term term = story.status(story.leader()).order.term;
+  std::minstd_rand dice(1);
+  ValidatorId leader = story.leader();
+  story.cluster.set_network([&](ValidatorId from, ValidatorId, ByteView) {
+    return from == leader ? 30ms + Duration(dice() % 40000) : Duration(1ms);
+  });
+  for (int look = 0; look < 600; ++look, story.loop.run_for(100ms))
+    leader = story.cluster.newest_leader().value_or(leader);
+  EXPECT_LE(story.status(leader).order.term, term + 1);
 }
 
 enum Region : uint8_t { frankfurt, singapore, hong_kong, dubai, virginia };

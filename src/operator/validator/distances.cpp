@@ -71,6 +71,18 @@ Duration Distances::to_majority(std::span<const ValidatorId> voters) const {
   return known[std::min(voters.size() / 2, known.size() - 1)];
 }
 
+Duration Distances::jitter() const {
+  std::vector<Duration> excesses;
+  for (const Peer& peer : peers_) {
+    for (const Duration round_trip : peer.round_trips)
+      excesses.push_back(round_trip - std::ranges::min(peer.round_trips));
+  }
+  if (excesses.empty()) return {};
+  const auto middle = excesses.begin() + std::ssize(excesses) / 2;
+  std::ranges::nth_element(excesses, middle);
+  return *middle;
+}
+
 bool Distances::is_serving(ValidatorId id) const {
   return id == self_ ? is_serving_ : to(id) && peers_[id].report.is_serving;
 }

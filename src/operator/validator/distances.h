@@ -29,6 +29,9 @@ class Distances {
   std::vector<ValidatorId> nearest(std::vector<ValidatorId> peers) const;
   // To the nearest majority of `voters`, or to all that answer if those are fewer.
   Duration to_majority(std::span<const ValidatorId> voters) const;
+  // By how much a usual round trip exceeds the least. Where that is much, even the least has
+  // queues.
+  Duration jitter() const;
   // The last round trip, queues included. It is long for a peer that has not answered.
   Duration expected(ValidatorId peer) const;
   // Makes `expected` long, until that peer answers another ping.

@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 // A leader that is busy seems a little far from everyone, and so would its neighbour if it led.
 constexpr Duration kShortestMove = 30ms;
 constexpr Duration kLeastGainOfMove = 25ms;
+constexpr Duration kUsualJitter = 3ms;
 constexpr Duration kAsGood = 8ms;
 // From so many on, one validator's bad or false figures move nothing.
 constexpr size_t kEnoughToIgnoreOne = 10;
@@ -59,13 +60,15 @@ class CommitTimes {
 
 // Each move lowers the sum of the worst and the mean, so while distances stay the lead cannot come
 // back.
-std::vector<size_t> better_places(const RoundTripTable& table, size_t majority, size_t leader) {
+std::vector<size_t> better_places(const RoundTripTable& table, size_t majority, size_t leader,
+                                  Duration jitter) {
+  const Duration doubt = 4 * std::max(jitter - kUsualJitter, Duration{});
   const CommitTimes times(table, majority);
-  const Duration to_beat = times.detours_through(leader).sum() * 19 / 20 - kLeastGainOfMove;
+  const Duration to_beat = times.detours_through(leader).sum() * 19 / 20 - kLeastGainOfMove - doubt;
   std::map<size_t, Detours> better;
   Duration least_worst = Duration::max();
   for (size_t row = 0; row < table.size() && to_beat > Duration{}; ++row) {
-    if (table[leader][row] < kShortestMove) continue;
+    if (table[leader][row] < kShortestMove + doubt) continue;
     const Detours detours = times.detours_through(row);
     if (detours.sum() >= to_beat) continue;
     better[row] = detours;

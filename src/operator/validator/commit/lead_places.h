@@ -13,7 +13,9 @@ namespace pledger::validator {
 using RoundTripTable = std::vector<std::vector<Duration>>;
 
 // The rows that are far from `leader` and clearly better, and among those equal to the best. The
-// table has at least `majority` rows.
-std::vector<size_t> better_places(const RoundTripTable& table, size_t majority, size_t leader);
+// table has at least `majority` rows. The more `jitter` it was measured with, the clearer a gain
+// must be.
+std::vector<size_t> better_places(const RoundTripTable& table, size_t majority, size_t leader,
+                                  Duration jitter);
 
 }  // namespace pledger::validator

@@ -51,9 +51,10 @@ void Placement::look() {
   is_looking_ = true;
   offload(
       context_.threads.helpers, context_.threads.loop,
-      [ids, table = std::move(table), majority, own] {
+      [ids, table = std::move(table), majority, own, jitter = distances.jitter()] {
         std::vector<ValidatorId> better;
-        for (const size_t row : better_places(table, majority, own)) better.push_back(ids[row]);
+        for (const size_t row : better_places(table, majority, own, jitter))
+          better.push_back(ids[row]);
         return better;
       },
       lifetime_.guard(std::bind_front(&Placement::looked, this, term_)));
