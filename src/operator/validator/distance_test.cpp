@@ -37,18 +37,19 @@ TEST(FarValidators, AnswerEveryKindOfCallOverASatellite) {
   }
 }
 
-// Only trials may move it, and they do so once.
+// Only pings are held up, so that no trial and no late heartbeat moves the lead.
 TEST(FarValidators, QueuesAtWhoeverLeadsAreNotTakenForDistance) {
   Story story(5);
   const order::Term term = story.status(story.leader()).order.term;
   std::minstd_rand dice(1);
   ValidatorId leader = story.leader();
-  story.cluster.set_network([&](ValidatorId from, ValidatorId, ByteView) {
-    return from == leader ? 30ms + Duration(dice() % 40000) : Duration(1ms);
+  story.cluster.set_network([&](ValidatorId from, ValidatorId, ByteView bytes) {
+    const bool is_queued = from == leader && (is_a<Ping>(bytes) || is_a<Pong>(bytes));
+    return is_queued ? 30ms + Duration(dice() % 40000) : Duration(1ms);
   });
   for (int look = 0; look < 600; ++look, story.loop.run_for(100ms))
     leader = story.cluster.newest_leader().value_or(leader);
-  EXPECT_LE(story.status(leader).order.term, term + 1);
+  EXPECT_EQ(story.status(leader).order.term, term);
 }
 
 enum Region : uint8_t { frankfurt, singapore, hong_kong, dubai, virginia };
