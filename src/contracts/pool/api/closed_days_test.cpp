@@ -222,8 +222,15 @@ class ClosedDays : public ::testing::TestWithParam<uint32_t>, public LoanDesk {
     ASSERT_EQ(before.size(), after.size());
     int64_t most = 0;
     for (size_t row = 0; row < after.size(); ++row) {
-      if (before[row]["status"] != "written_off" || cents(before[row]["beyond_terms"]) > 0)
-        most += cents(after[row]["interest"]) - cents(before[row]["interest"]);
+      const json& loan = before[row];
+      const int64_t accrued = cents(after[row]["interest"]) - cents(loan["interest"]);
+      if (!loan.contains("written_off") || cents(loan["beyond_terms"]) > 0) {
+        most += accrued;
+        continue;
+      }
+      // The interest of the part that is left is rounded by itself.
+      const int64_t all = cents(loan["outstanding"]);
+      most += ((accrued + 1) * (all - cents(loan["written_off"])) + all - 1) / all;
     }
     EXPECT_LE(-journal["interest income"], most);
   }
