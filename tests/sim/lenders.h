@@ -23,6 +23,8 @@ HeldLoans loans_held_by(wallet::Wallet& wallet);
 // This holds at any time.
 void check_sums(Report& report, const HeldLoans& held);
 // Both sides of each line must have the same loans, which are those of a history with no mistakes.
-void check_agreement(Report& report, std::span<const HeldLoans> all);
+// A payback that committed out of the order of its line's keys keeps the shares that it states.
+void check_agreement(World& world, std::span<const HeldLoans> all,
+                     std::span<const ledger::Seal> seals);
 
 }  // namespace pledger::sim

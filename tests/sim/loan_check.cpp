@@ -1,6 +1,8 @@
+#include <ranges>
 #include <set>
 
 #include "sim/lenders.h"
+#include "sim/senders.h"
 #include "testing/virtual_loop.h"
 #include "wallet/store/memory_storage.h"
 
@@ -16,7 +18,38 @@ struct Dealt {
   std::string ref;
   Amount amount;
   pool::Details details;
+  bool keeps_its_shares = false;
 };
+
+using Positions = std::set<ledger::Position>;
+
+// These were planned on top of bookings that the ledger has later, or were overtaken by some.
+Positions bookings_out_of_turn(const Founding& founding, std::span<const ledger::Seal> seals) {
+  const Senders senders(founding);
+  Positions found;
+  std::map<pool::LineId, std::set<uint64_t>> taken;
+  for (const ledger::Seal& seal : seals) {
+    if (seal.header.format < ledger::Format::v4) continue;
+    for (size_t row = 0; row < seal.scan.rows.size(); ++row) {
+      if (seal.detail.rows[row].contract != pool::contract()) continue;
+      const Sender* sender = senders.of(seal.scan.rows[row]);
+      if (sender == nullptr) continue;
+      auto keys = read_own(*founding.last_pool, sender->key, sender->member, seal.scan.rows[row],
+                           seal.detail.rows[row])
+                      .value()
+                      .keys;
+      std::erase_if(keys, [](const auto& key) { return key.series != pool::Series::window; });
+      for (const pool::NumberedKey& key : keys) {
+        std::set<uint64_t>& numbers = taken[{sender->member, key.line}];
+        numbers.insert(key.number);
+        if (keys.size() == 1 &&
+            (key.number + 1 != numbers.size() || key.number != *numbers.rbegin()))
+          found.insert(seal.header.end - seal.scan.rows.size() + row);
+      }
+    }
+  }
+  return found;
+}
 
 std::vector<Dealt> dealings_with(MemberId borrower, const HeldLoans& lender) {
   std::vector<Dealt> all;
@@ -44,6 +77,21 @@ std::vector<Dealt> dealings_with(MemberId borrower, const HeldLoans& lender) {
     if (got != nullptr && got->from == borrower) add(*got);
   }
   return all;
+}
+
+// A correction books all from its mistake on again, in the ledger's order.
+void mark_kept_shares(std::vector<Dealt>& dealings, const Positions& out_of_turn) {
+  ledger::Position booked_again_from = UINT64_MAX;
+  for (Dealt& one : std::views::reverse(dealings)) {
+    const auto mistake = one.operation == pool::Operation::cancel
+                             ? std::optional(pool::parse_place(one.ref).value())
+                             : one.details.payback;
+    if (mistake && one.is_lenders)
+      booked_again_from = std::min(booked_again_from, mistake->position);
+    one.keeps_its_shares = !one.details.shares.empty() &&
+                           out_of_turn.contains(one.place.position) &&
+                           one.place.position < booked_again_from;
+  }
 }
 
 void strike_out_mistakes(std::vector<Dealt>& dealings) {
@@ -88,6 +136,12 @@ struct PlainLine {
     for (const auto& [id, amount] : outstanding)
       in_turn.emplace(id != payback.details.loan, due.at(id), id);
     Amount left = payback.amount;
+    for (const auto& [id, paid] : payback.details.shares) {
+      if (!payback.keeps_its_shares) break;
+      const Amount share = id == payback.details.shares.back().loan ? left : paid.principal;
+      outstanding[id] -= std::min(share, outstanding[id]);
+      left -= share;
+    }
     for (const bool is_left_over : {false, true}) {
       for (const auto& [is_unnamed, day, id] : in_turn) {
         const Amount passed = is_left_over ? Amount{} : passed_over(id, payback);
@@ -144,9 +198,11 @@ auto shared_view(const HeldLoans& held, const pool::LineId& id, uint64_t until_m
   return std::pair(line, standings_on(held, id, until_ms));
 }
 
-void check_like_one_with_no_mistakes(Report& report, const HeldLoans& lender, MemberId exporter) {
+void check_like_one_with_no_mistakes(Report& report, const HeldLoans& lender, MemberId exporter,
+                                     const Positions& out_of_turn) {
   std::vector<Dealt> dealings = dealings_with(exporter, lender);
   const size_t with_mistakes = dealings.size();
+  mark_kept_shares(dealings, out_of_turn);
   strike_out_mistakes(dealings);
   const pool::LineId id{lender.member, exporter};
   PlainLine plain;
@@ -227,7 +283,10 @@ void check_sums(Report& report, const HeldLoans& held) {
   }
 }
 
-void check_agreement(Report& report, std::span<const HeldLoans> all) {
+void check_agreement(World& world, std::span<const HeldLoans> all,
+                     std::span<const ledger::Seal> seals) {
+  Report& report = world.report;
+  const Positions out_of_turn = bookings_out_of_turn(world.founding, seals);
   for (const HeldLoans& one : all) {
     check_sums(report, one);
     for (const auto& [id, line] : one.lines) {
@@ -239,7 +298,7 @@ void check_agreement(Report& report, std::span<const HeldLoans> all) {
                        fmt::format("members {} and {} differ on a line", one.member, other.member));
       }
       if (id.lender == one.member && id.borrower >= kBanks)
-        check_like_one_with_no_mistakes(report, one, id.borrower);
+        check_like_one_with_no_mistakes(report, one, id.borrower, out_of_turn);
     }
   }
 }

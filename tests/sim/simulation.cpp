@@ -107,7 +107,7 @@ class Simulation {
       office.replace_storage(std::make_shared<wallet::MemoryStorage>());
       office.start();
     }
-    if (gather_loans(held)) check_agreement(report_, held);
+    if (gather_loans(held)) check_agreement(world_, held, read_ledger(world_, validators_));
     return report_;
   }
 
