@@ -70,6 +70,13 @@ TEST_F(WireOrders, AFileOfAcceptancesTellsNobodyToWire) {
   EXPECT_EQ(bank.get(path + "/setbacks")["rows"][0]["reason"]["code"], "wired_by_hub");
 }
 
+TEST_F(WireOrders, ALoanThatAnotherSystemPaidOutGetsNoOrder) {
+  const json opening{{"ids", {ask("A")}}, {"opening", true}, {"value_date", "2027-01-05"}};
+  const json answer = bank.call("enterer", "POST /v1/payments/accept?wait=30", opening).json();
+  EXPECT_EQ(answer.at("requests").at(0)["wire"]["by"], "nobody");
+  EXPECT_EQ(bank.get("wires")["orders"], json::array());
+}
+
 TEST_F(WireOrders, OneClerkCannotChangeWhereTheMoneyGoes) {
   const json other = mills_accounts("FR1420041010050500013M02606");
   ASSERT_EQ(bank.call("both", "POST /v1/accounts/propose", other).status, 200);
