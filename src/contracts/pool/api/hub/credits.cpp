@@ -104,7 +104,8 @@ Result<std::vector<Credits::Named>> Credits::loans_named(notes::MemberId borrowe
   std::vector<Named> named;
   size_t tried = 0;
   const auto add = [&](const std::vector<std::string>& names) -> Result<> {
-    if ((tried += names.size()) > kMostNamesTried || named.size() > kMostParts)
+    tried += names.size();
+    if (tried > kMostNamesTried || named.size() > kMostParts)
       return fail("ambiguous", "Its remittance is too long for the wallet to match.");
     const size_t first = named.size();
     for (const std::string& name : names) {
@@ -190,7 +191,8 @@ Result<std::vector<Part>> Credits::split(std::span<const Named> named, Amount am
     PLEDGER_TRY(check_is_no_repeat(loan, share, day));
     if (share > Amount() && most == Amount())
       return fail("settled", "It pays the invoice " + loan.ref + ", which owes nothing.");
-    if ((left -= share) < Amount()) break;
+    left -= share;
+    if (left < Amount()) break;
     if (share > Amount()) {
       parts.push_back(
           {loan.account.other, share, {{"invoice", loan.ref}, {"value_date", to_string(day)}}});

@@ -238,7 +238,8 @@ Result<> book_entry(Hub& hub, const Call::Ptr& call) {
   const notes::Amount unbooked = amount_of(entry->movement()->money).value() - before->standing;
   notes::Amount left = unbooked;
   for (const Part& part : *parts) {
-    if ((left -= part.amount) < notes::Amount())
+    left -= part.amount;
+    if (left < notes::Amount())
       return fail("bad_amount", "only " + to_string(unbooked) + " of this credit is not booked");
   }
   service::ComingLoans coming(hub.context.wallet);

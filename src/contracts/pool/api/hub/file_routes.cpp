@@ -40,7 +40,8 @@ Result<std::vector<Order>> orders_to_take(const Hub& hub) {
       const auto obstacle = hub.obstacle_to(order);
       PLEDGER_TRY(obstacle);
       if (*obstacle) continue;
-      if (taken.size() == kMostAtOnce || !in_range(total += order.amount)) return taken;
+      total += order.amount;
+      if (taken.size() == kMostAtOnce || !in_range(total)) return taken;
       taken.push_back(std::move(order));
     }
   }

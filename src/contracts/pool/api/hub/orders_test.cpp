@@ -190,6 +190,7 @@ TEST_F(WireOrders, ADebitOfAWholeBatchConfirmsItOnlyIfItAddsUp) {
   lump.amount = "200";
   read(statement(lump));
   EXPECT_EQ(bank.get("wires")["counts"]["confirmed"], 2);
+  EXPECT_EQ(order(id)["debit"], bank.get("bank-entries?status=matched")["entries"][0]["id"]);
 }
 
 TEST_F(WireOrders, NoFileLeavesBeforeItsMarkAndAnImageCannotOfferItAgain) {
