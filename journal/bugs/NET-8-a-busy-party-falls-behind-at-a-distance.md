@@ -1,6 +1,6 @@
 # NET-8: a busy party falls behind at a distance
 
-**Fixed in part.** Its test is `faults_across_regions`, which marks the check `requests_end_soon`. No answer is wrong.
+**Fixed.** Its tests are `faults_across_regions` and `RequestsOpen/TwoOnTheirWay`. No answer was wrong.
 
 In 0.6 a clerk's transactions are sent one for each commit, so that they keep their order. Proofs start every 125 ms whatever a commit takes. Between regions a commit takes 240 to 400 ms, so proved transactions queue, each with few requests.
 
@@ -10,7 +10,7 @@ In 0.6 a clerk's transactions are sent one for each commit, so that they keep th
 | `pledger bench` with `--programs 5 --exporters 100 --rate 150 --seconds 20`, and the leader in Hong Kong | Four programs with 20 requests a second together had a median of 7.9 s, and the longest wait was 23.6 s |
 | `scripts/faults tour --regions bench/regions.json --only lose_a_region split_the_regions slow_a_region` | Three requests stayed open for 30 to 37 s with no fault. We infer that the cause is the same, and did not trace them |
 
-## What is left
+## The first fix
 
 Since c2bae431, which fixed ANSWER-7, a clerk's transactions no longer wait for each other's commits. On a quiet machine that took [the p99 of all requests](../where-the-time-goes.md#after-transactions-stopped-waiting-for-each-other) from 18 to 20 s down to 2.1 to 4.8.
 These were run again at 1155ba92, once each and on a busy machine.
@@ -20,4 +20,7 @@ These were run again at 1155ba92, once each and on a busy machine.
 | The same programs | A median of 1.7 s, a p99 of 2.6 and a longest wait of 3.6. A proved transaction still waited 0.1 to 0.4 s at the median to be sent, and 0.7 to 1.2 s at the 99% |
 | The same tour | One file took 56 s with no fault. We did not trace it. Its rows may each have needed the change of the one before, which costs a certified seal |
 
-The next step is to find what a proved transaction still waits for. `Outbox::review` is where it is held, and a confirmed position is the first suspect, since it takes up to six crossings between regions.
+## The second fix
+
+A transaction that passed its clerk's earlier one waited for a confirmed position, and at a distance that came up to a second after the proof. It no longer does.
+The same tour then kept `requests_end_soon` for all 3,750 requests. With loans and regions, the simulator left requests waiting in 7 of 150 seeds before, and in none after. Other changes came between those runs too.
