@@ -193,7 +193,10 @@ void Replica::drain() {
   } else if (is_explained && !election_began_) {
     election_began_ = now;
   }
-  if (output.write) writer_.write({std::move(*output.write)});
+  if (output.write) {
+    if (std::exchange(sent_to_log_, output.write->sequence) == logged_) log_moved_at_ = now;
+    writer_.write({std::move(*output.write)});
+  }
   for (auto& [to, message] : output.messages) ports_.send(to, std::move(message));
   notice_leader();
   for (const auto& [point, payload] : output.committed) {
@@ -219,6 +222,7 @@ bool Replica::may_lead(Instant now) const {
 void Replica::on_logged(std::optional<uint64_t> sequence) {
   log_fails_ = !sequence;
   logged_ = sequence.value_or(logged_);
+  log_moved_at_ = ports_.loop.now();
   report_disk();
 }
 
@@ -239,8 +243,12 @@ void Replica::notice_damage() {
 
 std::optional<Instant> Replica::busy_since() const {
   if (was_damaged_) return Instant::min();
-  if (!wallet_due_at_) return applier_.busy_since();
-  return std::min(*wallet_due_at_, applier_.busy_since().value_or(*wallet_due_at_));
+  // One side store may be slow for long by its own fault. The log is slow only if the disk is.
+  const bool awaits_log = runs_wallet_ && logged_ < sent_to_log_;
+  const Instant since = std::min({wallet_due_at_.value_or(Instant::max()),
+                                  applier_.busy_since().value_or(Instant::max()),
+                                  awaits_log ? log_moved_at_ : Instant::max()});
+  return since < Instant::max() ? std::optional(since) : std::nullopt;
 }
 
 void Replica::note_wallet_alive() {

@@ -126,6 +126,8 @@ class Replica {
   Alarm wake_alarm_;
 
   uint64_t logged_ = 0;
+  uint64_t sent_to_log_ = 0;
+  Instant log_moved_at_;  // When the write that is under way began.
   bool log_fails_ = false;
   bool was_damaged_ = false;
   std::pair<order::Term, std::optional<NodeId>> known_leader_;

@@ -23,6 +23,7 @@ class ManyStores : public ::testing::Test {
   struct Machine {
     std::optional<MemoryDisk> disk;
     std::unique_ptr<Process> process;
+    std::unique_ptr<Process> log_thread;
     std::unique_ptr<Process> side_threads;
     std::unique_ptr<Replica> replica;
     bool leads = false;
@@ -44,9 +45,10 @@ class ManyStores : public ::testing::Test {
   void start(NodeId id) {
     Machine& machine = machines[id];
     Process& process = *(machine.process = std::make_unique<Process>(loop));
+    Process& log = *(machine.log_thread = std::make_unique<Process>(loop));
     Process& sides = *(machine.side_threads = std::make_unique<Process>(loop));
     machine.replica = Replica::open({id, {}, key, kLogBytes, 0, kStores / 2},
-                                    {process, process, process, process, *machine.disk,
+                                    {process, log, process, process, *machine.disk,
                                      std::bind_front(&ManyStores::send, this, id), &sides, &sides},
                                     {[&machine](auto) { machine.leads = true; },
                                      [&machine] { machine.leads = false; }})
@@ -56,6 +58,7 @@ class ManyStores : public ::testing::Test {
   void cut_power(NodeId id, uint64_t seed = 0) {
     Machine& machine = machines[id];
     machine.process->kill();
+    machine.log_thread->kill();
     machine.side_threads->kill();
     machine.replica.reset();
     machine.leads = false;
@@ -157,6 +160,16 @@ TEST_F(ManyStores, APowerCutOnEveryMachineLosesNoBatchAndNeedsNoCopy) {
   for (NodeId id = 0; id < kMembers; ++id) start(id);
   expect_all_equal_and_whole();
   for (Machine& machine : machines) EXPECT_EQ(machine.disk->copies_adopted(), 0U);
+}
+
+TEST_F(ManyStores, ALeaderWhoseDiskHangsMakesWayWithinSeconds) {
+  const NodeId first = leader();
+  machines[first].log_thread->pause();
+  machines[first].side_threads->pause();
+  machines[first].replica->commit(1, next_batch(1), [](const Lent&) {});
+  loop.run_for(5s);
+  ASSERT_NE(leader_within(0s).value_or(first), first);
+  EXPECT_TRUE(append(leader(), 1));
 }
 
 TEST_F(ManyStores, AnEmptyMemberCopiesEveryStoreAndLeadsOnlyThen) {
