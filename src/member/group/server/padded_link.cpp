@@ -9,6 +9,9 @@ constexpr size_t kCellsBeforeBurst = 2;
 constexpr size_t kBurstCellBytes = 12 << 10;  // What a connection that has been quiet may send.
 constexpr size_t kBytesOfEmptyPiece = 5;
 constexpr Duration kLongestGap = std::chrono::seconds(3);  // As long as the mesh bears silence.
+constexpr size_t kMostUnansweredTicks = std::chrono::seconds(1) / PaddedLink::kTick;
+constexpr size_t kNarrowCellBytes = 1 << 10;
+constexpr Duration kNarrowSpell = std::chrono::seconds(30);
 
 }  // namespace
 
@@ -20,14 +23,23 @@ PaddedLink::PaddedLink(Loop& loop, Ports ports, size_t cell_bytes)
       tick_(loop, [this] { on_tick(); }),
       burst_(loop, [this] {
         while (!waiting_.empty())
-          send_cell(waiting_bytes_ > cell_bytes_ ? kBurstCellBytes : cell_bytes_);
+          send_cell(waiting_bytes_ > cell_bytes_ ? kBurstCellBytes : this->cell_bytes());
       }) {
   tick_.ring_by(next_tick_);
 }
 
+size_t PaddedLink::cell_bytes() const {
+  return loop_.now() < narrow_until_ ? std::min(cell_bytes_, kNarrowCellBytes) : cell_bytes_;
+}
+
+void PaddedLink::reset() {
+  begin_epoch(0);
+  narrow_until_ = Instant::min();
+}
+
 void PaddedLink::send(Bytes frame) {
   waiting_bytes_ += kBytesOfEmptyPiece + waiting_.emplace_back(std::move(frame)).size();
-  if (waiting_bytes_ > kCellsBeforeBurst * cell_bytes_) burst_.ring_soon();
+  if (waiting_bytes_ > kCellsBeforeBurst * cell_bytes()) burst_.ring_soon();
 }
 
 // Ticks keep to one beat, so a late one says nothing of what the loop did before it.
@@ -40,11 +52,16 @@ void PaddedLink::on_tick() {
     begin_epoch(epoch_ + 1);
     ports_.on_broken();
   }
-  send_cell(cell_bytes_);
+  send_cell(cell_bytes());
+  unanswered_.push_back(sent_);
+  if (unanswered_.size() > kMostUnansweredTicks) {
+    unanswered_.pop_front();
+    narrow_until_ = loop_.now() + kNarrowSpell;
+  }
 }
 
 void PaddedLink::send_cell(size_t bytes) {
-  Cell cell{epoch_, ++sent_};
+  Cell cell{epoch_, ++sent_, received_};
   size_t room = bytes - encoded_size(cell);
   while (!waiting_.empty() && room > kBytesOfEmptyPiece) {
     const ByteView rest = ByteView(waiting_.front()).subspan(offset_);
@@ -66,6 +83,7 @@ void PaddedLink::receive(ByteView bytes) {
     begin_epoch(cell->epoch);
     ports_.on_broken();
   }
+  while (!unanswered_.empty() && unanswered_.front() <= cell->received) unanswered_.pop_front();
   if (early_.empty() || cell->number == received_ + 1) gap_since_ = loop_.now();
   if (cell->number > received_) early_.emplace(cell->number, std::move(cell->pieces));
   while (const auto next = early_.extract(received_ + 1)) {
@@ -80,6 +98,7 @@ void PaddedLink::receive(ByteView bytes) {
 void PaddedLink::begin_epoch(uint32_t epoch) {
   epoch_ = epoch;
   waiting_.clear();
+  unanswered_.clear();
   early_.clear();
   arriving_.clear();
   offset_ = waiting_bytes_ = sent_ = received_ = 0;

@@ -16,7 +16,8 @@ namespace pledger::group {
 //
 // Cells may take several connections, since one cannot carry a busy host's log over a long way. So
 // they are put back in order. If one is lost, the link *breaks* at both ends, as a connection does.
-// Used from one loop.
+// A link that falls a second behind gets small cells for a while, or padding could crowd all else
+// off it. Used from one loop.
 class PaddedLink {
  public:
   static constexpr Duration kTick = std::chrono::milliseconds(20);
@@ -35,7 +36,7 @@ class PaddedLink {
   size_t waiting_bytes() const { return waiting_bytes_; }
   void receive(ByteView cell);
   // For both ends, when their connections have been made anew.
-  void reset() { begin_epoch(0); }
+  void reset();
 
  private:
   struct Piece {
@@ -45,10 +46,12 @@ class PaddedLink {
   struct Cell {
     uint32_t epoch = 0;  // It rises with each break.
     uint64_t number = 0;
+    uint64_t received = 0;
     std::vector<Piece> pieces;
     Bytes padding;
   };
 
+  size_t cell_bytes() const;
   void on_tick();
   void send_cell(size_t bytes);
   void begin_epoch(uint32_t epoch);
@@ -61,6 +64,8 @@ class PaddedLink {
   size_t offset_ = 0;  // Within the first of those.
   size_t waiting_bytes_ = 0;
   uint64_t sent_ = 0;
+  std::deque<uint64_t> unanswered_;  // The numbers of ticks' cells.
+  Instant narrow_until_ = Instant::min();
   uint64_t received_ = 0;  // In order.
   std::map<uint64_t, std::vector<Piece>> early_;
   Instant gap_since_;

@@ -60,6 +60,25 @@ TEST(PaddedLink, ABusySpellWaitsForNoTick) {
   EXPECT_EQ(link.sender.waiting_bytes(), 0U);
 }
 
+TEST(PaddedLink, ANarrowLinkIsNotFilledWithPadding) {
+  testing::VirtualLoop loop;
+  WatchedLink link(loop);
+  Duration time_for_each_kb = 5ms;
+  Instant free_at = loop.now();
+  link.delay_of_cell = [&] {
+    const auto kb = static_cast<int64_t>(link.seen.back().second >> 10);
+    free_at = std::max(free_at, loop.now()) + time_for_each_kb * kb;
+    return free_at - loop.now();
+  };
+  loop.run_for(10s);
+  link.sender.send(Bytes(100, 1));
+  loop.run_for(50ms);
+  EXPECT_EQ(link.frames.size(), 1U);
+  time_for_each_kb = {};
+  loop.run_for(40s);
+  EXPECT_EQ(link.seen.back().second, kCellBytes);
+}
+
 TEST(PaddedLink, FramesArriveWholeAndInOrderThoughCellsOvertakeEachOther) {
   testing::VirtualLoop loop;
   std::mt19937 dice(1);
