@@ -90,6 +90,8 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [own-consensus-core](own-consensus-core.md) | Write our own core, which allows for disks that come back old | Yes |
 | [a-jump-of-every-clock](a-jump-of-every-clock.md) | A validator reports no jump of its calendar until that has lasted (PEER-27) | Yes |
 | [a-leader-that-commits-nothing](a-leader-that-commits-nothing.md) | Followers leave a leader that commits or seals nothing for five seconds (NET-7) | Yes |
+| [commits-in-two-crossings](commits-in-two-crossings.md) | A far origin counts acknowledgements for itself, seals keep their interval, and timeouts follow the distance (NET-3) | Yes |
+| [where-the-lead-goes](where-the-lead-goes.md) | The leader hands over to where the worst origin's detour is shortest | Yes |
 | [elections](elections.md) | Candidates take turns, and give way to a better one | Yes |
 | [slow-leader](slow-leader.md) | Followers replace a punctual leader as soon as it is late, and trials catch the rest | Yes |
 | [changing-voters](changing-voters.md) | Change the voters in two entries, since one is unsafe with old disks | Yes |
@@ -598,6 +600,8 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [NODE-64: a validator that was cut off in the middle of a snapshot lost its standing](bugs/NODE-64-half-a-snapshot-cost-the-standing.md) | Fixed |
 | [NODE-65: a validator with no descriptor to spare aborted at its first wait for a seal](bugs/NODE-65-no-descriptor-for-the-first-timer.md) | Fixed |
 | [NODE-66: after a change of validators, one with a bad checkpoint did not take a snapshot](bugs/NODE-66-no-snapshot-after-a-change.md) | Fixed |
+| [NODE-70: three races that other random numbers showed](bugs/NODE-70-races-that-other-random-numbers-showed.md) | Fixed |
+| [NODE-71: a validator crashed while it chose a co-signer](bugs/NODE-71-a-sort-by-the-clock.md) | Fixed |
 | [OPS-1: an unset variable was taken for a count of 0](bugs/OPS-1-empty-arguments.md) | Fixed |
 | [OPS-2: approvals ended long after the operator had asked](bugs/OPS-2-stale-repair.md) | Fixed |
 | [OPS-3: a group that was declared restored served old tokens at first](bugs/OPS-3-restored-group-serves-old-tokens.md) | Fixed |
@@ -775,6 +779,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [STALL-27: bad sectors in two indexes made a validator wait twice](bugs/STALL-27-two-waits-for-one-disk.md) | Fixed |
 | [STALL-28: one lost store stopped a wallet's group for good](bugs/STALL-28-the-longest-log-had-no-store.md) | Fixed |
 | [STALL-29: the only member with a store said that one member may fail](bugs/STALL-29-the-only-store-said-one-may-fail.md) | Fixed |
+| [STALL-40: two ways to elect nobody during a change of the voters](bugs/STALL-40-elections-in-a-change-of-voters.md) | Fixed |
 | [STORE-1 and CORE-12: the restart after a failed sync left a hole in a wallet's store](bugs/STORE-1-a-restart-left-a-hole-in-the-store.md) | Fixed |
 | [STORE-2, CORE-11 and CORE-16: a log that was written again in place](bugs/STORE-2-a-log-with-a-hole.md) | Fixed |
 | [STORE-3: a group's member that met damage as it started never started](bugs/STORE-3-a-damaged-member-never-started.md) | Fixed |

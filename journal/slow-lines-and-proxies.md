@@ -34,7 +34,6 @@ The outside scripts for the first five and the last pass too. They use real TCP 
 
 The outbox blamed a stale root on a busy machine if too long passed between a proof's start and its sending. That also counted the time for which a finished proof was held back in an outage. It now counts only until the proof's end. The test is `WalletFaults.AProofThatAnOutageHeldBack…`.
 
-## What is left of NET-3
+## The rest of NET-3
 
-Validators still elect nobody at a round trip of 650 ms. A pre-vote must be answered within 350 ms, and a new leader steps down after 600 ms without a quorum. Those limits should follow a measured round trip.
-Placing the leader needs the same measurement, so it was not built twice. `FarValidators.ElectALeaderOverASatellite` is expected to fail, and the same story passes at 300 ms.
+Validators elected nobody at a round trip of 650 ms. [Their timeouts now follow a measured round trip](commits-in-two-crossings.md#timeouts-net-3).
