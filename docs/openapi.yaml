@@ -534,7 +534,7 @@ paths:
                         time: {type: string, format: date-time}
                         entry: {enum: [grant, release, payment, payout, return, payback, stop, resume, cut, write-off,
                                        terms, extension, reversal, cancellation, write-back, refund, set-off, credit,
-                                       repricing]}
+                                       repricing, opening, waiver, credit applied, credit wired back]}
                         ref: &text-or-null {type: [string, "null"]}
                         id: {type: [string, "null"], description: Of the payment or the payback.}
                         amount: {$ref: "#/components/schemas/Amount"}
