@@ -41,7 +41,7 @@ constexpr const char* kSettings = R"(
   PRAGMA journal_mode = WAL;
   PRAGMA synchronous = NORMAL;
   PRAGMA temp_store = MEMORY;
-  PRAGMA cache_size = 512;
+  PRAGMA cache_size = 8192;
   PRAGMA journal_size_limit = 4194304;)";
 constexpr int kLogPagesPerCheckpoint = 500;
 // Without the defaults, a REPLACE might fail on a null. SQLite would then keep a copy of each page
