@@ -80,6 +80,7 @@ def member(cleanup: ExitStack, rows: int, entries: int) -> None:
     stage.stop(RELAY)
     stage.configure(RELAY, feed_mib_per_second=12)  # 100 Mbit/s
     stage.start(RELAY)
+    need(lambda: feed_bytes(stage.cluster) >= 0, "the relay")
     for party in (stage.bank, stage.firm):
         party.catch_up()
     time_disclosures(stage, move, since)

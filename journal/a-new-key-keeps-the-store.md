@@ -39,6 +39,11 @@ A store whose waypoint is past the act, as release 0.6 leaves it, reads from the
 
 The command cannot know that the new key directly follows the old one, since the act may be yet to come. The wallet checks that at the act, and stops if it does not.
 
+### Leaving a host
+
+A hosted store has no waypoint and none of the public state, so on a machine of its own it read from the admission too. A backup that the member downloads now gets the host's head as its waypoint, the tree's newest nodes, and the host's record of proposals and periods.
+Only the copy gets them, so the live store and the host's scheduled backups are as they were. A member that moves to another host with a new key still has that host read the ledger, since `pledger host add` cannot carry a store.
+
 ### Trust
 
 The new wallet believes the old store, which a thief or a former host may have altered. A restore from the seed believed nothing. The study proposed to check a carried store against the ledger in the background.

@@ -8,15 +8,17 @@ from stage import BANK, Party, Stage, attempt, need
 
 
 class Move:
-    def __init__(self, stage: Stage, party: str) -> None:
+    def __init__(self, stage: Stage, party: str, hosted_login: Path | None = None,
+                 seed: Path | None = None) -> None:
         self.stage, self.name, self.old = stage, party, f"wallets/{party}"
-        shown = pledger("wallet", "seed", "--config", stage.config(self.old))
-        self.seed = stage.write(shown.stdout)
+        self.logins = {party: hosted_login} if hosted_login else {}
+        self.seed = seed or stage.write(
+            pledger("wallet", "seed", "--config", stage.config(self.old)).stdout)
         self.viewing_key, self.act = stage.new_path(), stage.new_path()
         self.ask(party, "disclose", "key", "--out", self.viewing_key)
 
     def ask(self, wallet: str, *words: str | Path) -> None:
-        pledger(*words, "--login", self.stage.cluster.login_file(wallet))
+        pledger(*words, "--login", self.logins.get(wallet, self.stage.cluster.login_file(wallet)))
 
     def make_keys(self) -> Path:
         pledger("member", "keys", "--dir", keys := self.stage.new_path(), "--name", self.name,
@@ -36,9 +38,11 @@ class Move:
         self.new = self.stage.make_wallet("new", keys)
         self.stage.configure(self.new, feed=self.stage.settings(self.old)["feed"])
 
-    def carry(self, seed: Path | None = None) -> subprocess.CompletedProcess[str]:
-        return attempt("member", "carry-store", self.stage.folder / self.old / "data", "--config",
-                       self.stage.config(self.new), "--old-seed-file", seed or self.seed)
+    def carry(self, seed: Path | None = None,
+              store: Path | None = None) -> subprocess.CompletedProcess[str]:
+        return attempt("member", "carry-store", store or self.stage.folder / self.old / "data",
+                       "--config", self.stage.config(self.new),
+                       "--old-seed-file", seed or self.seed)
 
     def confirm(self) -> Party:
         """The new wallet must be running."""

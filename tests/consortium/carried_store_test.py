@@ -74,6 +74,33 @@ class CarriedStoreTest(unittest.TestCase):
     def test_a_light_wallet_has_run_on_past_the_act(self, stage: Stage) -> None:
         self.move_after_the_act(stage, "light")
 
+    @staged(*OLD_LEDGER, "--wallets=1")
+    def test_a_hosted_member_leaves_with_its_backup(self, stage: Stage) -> None:
+        host = stage.start_with_host()
+        seed = host.seed_of_founder(1)
+        hosted = Party(host.add("firm", seed).login_file)
+        hosted.commit("draw", "INV-1", "7.00")
+        for number in range(3):  # The tree grows beyond the member's last mail.
+            stage.bank.commit("draw", f"OTHER-{number}", "1.00")
+        before = feed_bytes(stage.cluster)
+        draw = {"operation": "draw", "ref": "INV-1"}
+        stage.bank("checkReceipt", hosted("makeReceipt", draw)["receipt"])
+        hosted.catch_up()
+        (backup := stage.new_path()).write_bytes(hosted("downloadBackup"))
+
+        move = Move(stage, FIRM, hosted.login_file, seed)
+        move.consent(keys := move.make_keys())
+        move.enact()
+        stage.bank.commit("grant", "AFTER", "1.00", FIRM)
+        move.new = stage.make_wallet("new", keys)
+        self.assertEqual(move.carry(store=backup).returncode, 0)
+        stage.start(move.new)
+        firm = move.confirm()
+        firm.commit("repay", "R-1", "7.00")
+        self.assertEqual(firm("showBalances")["limit"], "1000001.00")
+        stage.bank("checkReceipt", firm("makeReceipt", draw)["receipt"])
+        self.assertLess(feed_bytes(stage.cluster) - before, HISTORY_BYTES)
+
     @staged()
     def test_the_old_store_has_no_waypoint_before_the_act(self, stage: Stage) -> None:
         """As under release 0.6. Here it was made from the old seed, after the act."""

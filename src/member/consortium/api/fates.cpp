@@ -24,6 +24,10 @@ bool changes_the_agenda(const wallet::SealView& seal) {
          });
 }
 
+Bytes row_of(const Fates::Entry& entry) {
+  return encode(Saved{encode_proposal(entry.proposal), entry.fate, entry.unix_time_ms});
+}
+
 Fates::Entry expired(const Proposal& proposal) {
   return {proposal, Fate::expired, proposal.expires_unix_ms};
 }
@@ -98,6 +102,11 @@ void Fates::on_seal(const wallet::SealView& seal, std::span<const wallet::Findin
   forget_oldest();
 }
 
+void Fates::add_to(wallet::Departure& departure) const {
+  for (const auto& [hash, entry] : entries_)
+    departure.rows[std::string(kFatesTable)][encode(hash)] = row_of(entry);
+}
+
 void Fates::put(const Entry& entry) {
   constexpr size_t kManyFirms = 20;
   const Admit* admit = std::get_if<Admit>(&entry.proposal.measure);
@@ -105,8 +114,7 @@ void Fates::put(const Entry& entry) {
   const bool is_bank = self != nullptr && self->role == notes::Role::bank;
   if (!is_bank && admit != nullptr && admit->members.size() > kManyFirms) return;
   const ProposalHash hash = hash_of(entry.proposal);
-  store_->put(kFatesTable, encode(hash),
-              encode(Saved{encode_proposal(entry.proposal), entry.fate, entry.unix_time_ms}));
+  store_->put(kFatesTable, encode(hash), row_of(entry));
   entries_.insert_or_assign(hash, entry);
 }
 

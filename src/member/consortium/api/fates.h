@@ -39,6 +39,7 @@ class Fates final : public wallet::Listener {
   bool made(const ledger::ScanRow&) const override { return false; }
   void on_seal(const wallet::SealView& seal, std::span<const wallet::Finding> findings) override;
   void on_earlier_seal(const wallet::SealView& seal) override { on_seal(seal, {}); }
+  void add_to(wallet::Departure& departure) const override;
 
  private:
   void put(const Entry& entry);

@@ -26,6 +26,12 @@ Result<PeriodEnd> PeriodEnds::find(ledger::SealNumber seal) const {
   return *found;
 }
 
+void PeriodEnds::add_to(Departure& departure) const {
+  for (const PeriodEnd& end : ends_)
+    departure.rows[std::string(kPeriodEndsTable)][encode(end.act)] = encode(end);
+  if (missed_act_) departure.rows[std::string(kMissedPeriodTable)][{}] = encode(*missed_act_);
+}
+
 void PeriodEnds::on_seal(const SealView& seal, std::span<const Finding>) {
   // A wallet with a member's new key reads the ledger a second time, and skips less of it.
   if (seal.header.number == 1) {

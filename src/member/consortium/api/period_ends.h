@@ -19,6 +19,7 @@ class PeriodEnds final : public Listener {
   bool made(const ledger::ScanRow&) const override { return false; }
   void on_seal(const SealView& seal, std::span<const Finding> findings) override;
   void on_earlier_seal(const SealView& seal) override { on_seal(seal, {}); }
+  void add_to(Departure& departure) const override;
 
  private:
   Store* store_ = nullptr;

@@ -20,6 +20,21 @@ void learn_looks_of_names(const Context& context) {
     agenda_thread(context).run([members] { names_like({}, members); });
 }
 
+// It only lends the host's chronicle to a member that leaves.
+struct HostsChronicle final : wallet::Listener {
+  explicit HostsChronicle(const SharedChronicle& chronicle) : shared(chronicle) {}
+
+  bool made(const ledger::ScanRow&) const override { return false; }
+  void on_seal(const wallet::SealView&, std::span<const wallet::Finding>) override {}
+  void add_to(wallet::Departure& departure) const override {
+    const std::shared_ptr<const Chronicle> chronicle = shared();
+    chronicle->period_ends.add_to(departure);
+    chronicle->fates.add_to(departure);
+  }
+
+  const SharedChronicle& shared;
+};
+
 class Governance final : public Plugin {
  public:
   explicit Governance(SharedChronicle shared) : shared_(std::move(shared)) {}
@@ -33,7 +48,7 @@ class Governance final : public Plugin {
       const Result<Proposal> proposal = decode_proposal(act.proposal);
       return proposal ? describe(proposal->measure) : "An act with no proposal";
     };
-    if (shared_) return;
+    if (shared_) return ports.listeners.push_back(&hosts_);
     ports.listeners.push_back(&own_.period_ends);
     ports.listeners.push_back(&own_.fates);
   }
@@ -57,6 +72,7 @@ class Governance final : public Plugin {
 
  private:
   const SharedChronicle shared_;
+  HostsChronicle hosts_{shared_};
   Chronicle own_;
   mutable std::shared_ptr<const Chronicle> borrowed_;
 };

@@ -39,6 +39,11 @@ class HostedFollower final : public wallet::Follower, Window::Addressee {
     PLEDGER_TRY(cursor);
     PLEDGER_TRY(tree_.load());
     PLEDGER_TRY(keyring_.load());
+    if (keyring_.awaits_own_act()) {
+      return fail("wrong_backup",
+                  "this store was carried over to a new key, and has not read the act that gives "
+                  "that key. Run it on its own machine until it has, and back it up again");
+    }
     cursor_ = *cursor;
     if (cursor_.number > 0) {
       // It may have shown any head of the host's, and has saved only those with mail.
@@ -131,6 +136,16 @@ class HostedFollower final : public wallet::Follower, Window::Addressee {
     PLEDGER_TRY(bookmark.load(ledger_));
     PLEDGER_TRY(tree_.erase_saved());
     return bookmark.start_over().map([&] { bookmark.save(); });
+  }
+
+  // A key that has been replaced has not seen the mail of the next, which may take the store over.
+  std::optional<wallet::Departure> departure() const override {
+    if (!has_applied_head() || keyring_.is_replaced_in(*window_.head())) return std::nullopt;
+    bring_tree_to_head();
+    wallet::Departure departure{as_kept_by(keyring_.first_address(), window_.head()),
+                                tree_.unsaved_rows()};
+    for (const wallet::Listener* listener : listeners_) listener->add_to(departure);
+    return departure;
   }
 
   wallet::Progress progress() const override {

@@ -22,6 +22,14 @@ void discard(const fs::path& folder) {
   fs::remove_all(folder, ignored);
 }
 
+Result<> add_departure(const std::optional<wallet::Departure>& departure, const fs::path& folder,
+                       const notes::Seed& seed) {
+  if (!departure) return {};
+  return open_store_file(folder, seed, {}, {.is_copy = true}).and_then([&](const auto& copy) {
+    return departure->add_to(*copy);
+  });
+}
+
 }  // namespace
 
 Backups::Backups(Loop& loop, wallet::Wallet& wallet, const Restore& restore, Workers& workers,
@@ -64,7 +72,7 @@ Result<> Backups::check_may_follow(const Result<std::vector<uint64_t>>& times) c
 
 void Backups::make(const fs::path& folder, Callback<Result<>> done) {
   const auto time_ms = time_of_backup(folder.filename());
-  if (!time_ms) return copy_to(folder, std::move(done));
+  if (!time_ms) return copy_to(folder, std::move(done), wallet_.follower().departure());
   // The operator may put it among the scheduled ones.
   auto follow = [this, folder, time_ms = *time_ms,
                  done = std::move(done)](const Result<std::vector<uint64_t>>& times) mutable {
@@ -83,10 +91,14 @@ void Backups::make(const fs::path& folder, Callback<Result<>> done) {
   offload(workers_, loop_, std::move(look), lifetime_.guard(std::move(follow)));
 }
 
-void Backups::copy_to(const fs::path& folder, Callback<Result<>> done) {
-  auto finish = [this, folder, done = std::move(done)](const Result<>& copied) mutable {
-    auto mark = [seed = seed_, folder, copied] {
-      Result<> marked = copied.and_then([&] { return finish_backup(folder, seed); });
+void Backups::copy_to(const fs::path& folder, Callback<Result<>> done,
+                      std::optional<wallet::Departure> departure) {
+  auto finish = [this, folder, departure, done = std::move(done)](const Result<>& copied) mutable {
+    auto mark = [seed = seed_, folder, departure, copied] {
+      Result<> marked =
+          copied.and_then([&] { return add_departure(departure, folder, seed); }).and_then([&] {
+            return finish_backup(folder, seed);
+          });
       if (!marked) discard(folder);  // Half a backup must not pass for one.
       return marked;
     };

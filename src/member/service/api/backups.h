@@ -45,7 +45,8 @@ class Backups {
  private:
   Result<Descent> note_in_store(uint64_t time_ms);
   Result<> check_may_follow(const Result<std::vector<uint64_t>>& times) const;
-  void copy_to(const std::filesystem::path& folder, Callback<Result<>> done);
+  void copy_to(const std::filesystem::path& folder, Callback<Result<>> done,
+               std::optional<wallet::Departure> departure = {});
   void watch();
   bool is_due() const;
   void update_after(std::function<Result<>(const BackupFolder&)> work);

@@ -89,6 +89,30 @@ Result<> Bookmark::move_cursor(Store& store, const ledger::LedgerId& ledger,
   });
 }
 
+Result<> Bookmark::add_waypoint(Storage& storage, const SealView& seal, WriteBatch& batch) {
+  const auto cursor = storage.get(kCursor, {}).and_then([](const std::optional<Bytes>& row) {
+    return row ? decode<ledger::SealHeader>(*row) : ledger::SealHeader();
+  });
+  PLEDGER_TRY(cursor);
+  const auto earlier_fields = storage.keys(kFields, {}, SIZE_MAX);
+  PLEDGER_TRY(earlier_fields);
+  const auto put = [&](std::string_view table, Bytes key, std::optional<Bytes> value) {
+    batch.tables[std::string(table)][std::move(key)] = std::move(value);
+  };
+  for (const Bytes& key : *earlier_fields) put(kFields, key, std::nullopt);
+  for (const ledger::FieldChange& entry : seal.fields.entries())
+    put(kFields, encode(entry.key), encode(entry));
+  const Saved saved{.ledger = seal.ledger,
+                    .cursor = cursor->number > seal.header.number ? *cursor : seal.header,
+                    .waypoint = seal.header,
+                    .frontier = seal.tree.frontier(),
+                    .has_fields = true};
+  put(Saved::kTable, {}, encode_versioned(Saved::kVersion, saved));
+  put(kCursor, {}, encode(saved.cursor));
+  for (const std::string_view table : {kHead, kBase}) put(table, {}, std::nullopt);
+  return {};
+}
+
 Result<SharedSeal> Bookmark::load(const ledger::LedgerId& ledger) {
   const auto saved = saved_in(store_, ledger);
   PLEDGER_TRY(saved);

@@ -37,6 +37,10 @@ class Bookmark {
   static Result<> move_cursor(Store& store, const ledger::LedgerId& ledger,
                               const ledger::SealHeader& cursor);
 
+  // The writes that make this seal the waypoint of such a store, and its cursor unless that is
+  // later. The store must have all its rows up to there.
+  static Result<> add_waypoint(Storage& storage, const SealView& seal, WriteBatch& batch);
+
   // Returns the waypoint's view: null if the store is new.
   Result<SharedSeal> load(const ledger::LedgerId& ledger);
 

@@ -6,6 +6,7 @@
 #include "notes/keys.h"
 #include "wallet/link/client.h"
 #include "wallet/store/store.h"
+#include "wallet/sync/departure.h"
 #include "wallet/sync/found_row.h"
 #include "wallet/sync/seal_view.h"
 #include "wallet/sync/spool.h"
@@ -43,6 +44,8 @@ class Listener {
   // For seals up to the cursor, while a store that has never caught up by itself reads them. A host
   // may have moved the cursor past them, and it keeps what is public in no member's store.
   virtual void on_earlier_seal(const SealView&) {}
+  // At a host: the rows that it would have written on a machine of its own.
+  virtual void add_to(Departure&) const {}
 };
 
 class SealSource;
@@ -175,6 +178,9 @@ class Follower {
   virtual bool needs_waypoints() const { return true; }  // Whether a start must have one.
   // Has the next follower on this store read from the start. This one must stay stopped.
   virtual Result<> forget_all() = 0;
+
+  // Only at a host, and only while the store has all its mail.
+  virtual std::optional<Departure> departure() const { return std::nullopt; }
 
   virtual Progress progress() const = 0;
   // Why it has stopped for good: the feed contradicts a validator, a seal is not understood, or an

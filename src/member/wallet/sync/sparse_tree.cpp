@@ -138,11 +138,19 @@ ledger::TreePath SparseTree::path(ledger::Position position, const TreeStep& ste
   return path;
 }
 
-void SparseTree::save() {
-  for (const NodeId& id : std::exchange(unsaved_, {})) {
+WriteBatch::Tables SparseTree::unsaved_rows() const {
+  WriteBatch::Tables rows;
+  for (const NodeId& id : unsaved_) {
     const auto node = late_.find(id);
-    if (node != late_.end()) store_.put(kNodes, key_of(id), encode(LateNode{id, node->second}));
+    if (node != late_.end())
+      rows[std::string(kNodes)][key_of(id)] = encode(LateNode{id, node->second});
   }
+  return rows;
+}
+
+void SparseTree::save() {
+  for (const auto& [table, rows] : unsaved_rows()) store_.write_all(table, rows);
+  unsaved_.clear();
 }
 
 bool SparseTree::has_leaf_under(const NodeId& node) const {

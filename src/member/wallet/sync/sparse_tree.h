@@ -61,6 +61,7 @@ class SparseTree {
 
   // Belongs in the same loop task as the saving of the cursor.
   void save();
+  WriteBatch::Tables unsaved_rows() const;  // What that would write.
 
  private:
   const ledger::TreeHash& late_node(const NodeId& id) const;
