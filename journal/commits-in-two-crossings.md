@@ -37,7 +37,7 @@ A follower counts only trusted voters, by the starts in its own log.
 
 | Check | Result |
 | --- | --- |
-| `order_sim` with `shared`, on 3 to 15 voters, with spares, second copies and changing bounds | 29,800 seeds, in which 710,000 commits were known first to a follower. None broke a promise of safety. One [never elected a leader](bugs/STALL-40-elections-in-a-change-of-voters.md), for an older reason |
+| `order_sim` with `shared`, on 3 to 15 voters, with spares, second copies and changing bounds | 29,800 seeds, in which 760,000 commits were known first to a follower. None broke a promise of safety. One [never elected a leader](bugs/STALL-40-elections-in-a-change-of-voters.md), for an older reason |
 | The same with the read rule taken out | 32 of 1,000 seeds fail. It is the planted bug `read-past-an-early-commit` |
 | With acknowledgements shared before their sync | 132 of 1,000 fail. It is planted too |
 | With recovering voters counted | **Not caught** in 9,000 seeds. Only `EarlyCommit.CountsOnlyTheNewestTrustedStartOfAVoterUnderThisLeader` holds that rule |
@@ -78,7 +78,7 @@ The window of 64 roots is thus 16 s again, where distance had made it 24.
 | **Those whose signatures come first count the seal's entry themselves** | 95; 193 |
 | Everyone does, and signs to everyone | 95; 153. It is 14,000 messages a second, and gains under 20 ms outside Hong Kong |
 
-In the real runs, Frankfurt's validators had a certificate 16 to 21 ms after their seal, where it had been 117 to 122. From a seal's date until a wallet had read it, the median fell by 30 to 145 ms outside Frankfurt.
+In the real runs, Frankfurt's validators had a certificate 16 to 21 ms after their seal, where it had been 117 to 122. From a seal's date until a wallet had read it, the median fell by 47 to 197 ms outside Frankfurt.
 That date is the majority's clock as last heard, so it is about 50 ms before the proposal, and the phase `certificate` looks that much longer than it is.
 
 **A wrong guess:** that quicker seals cost nothing. The log is kept for twelve seals, so a split of 6 s began to need fetched seals, and a test of healing failed. The log is now kept for longer by the round trip.

@@ -28,7 +28,7 @@ The worst alone separates Frankfurt from Virginia by only 17 ms, which noise cou
 - A distance is the least of eight round trips, and a place must win four looks a second apart.
 - After four terms in ten minutes, each more doubles the looks, up to 128.
 - The heir must be 30 ms away, since a busy leader seems a little far from its own neighbours.
-- **That was not enough.** In the fault harness, on a machine with a load of 250, the lead moved four times in 32 s, once inside Frankfurt. We infer that whoever led had queues even in its least round trip. So both bars now rise by four times the jitter beyond 3 ms. In a story with such queues, that took six elections in a minute to none.
+- **That was not enough.** In the fault harness, on a machine with a load of 250, the lead moved four times in the 32 s around Frankfurt's loss and return, the last time inside Frankfurt. We infer that whoever led had queues even in its least round trip. So both bars now rise by four times the jitter beyond 3 ms. In a story with such queues, that took six elections in a minute to none.
 
 A leader that has just been appointed could be kept for a while whatever it finds, as trials do. We left that out, because a first move made on a table that was still changing would then stand for too long.
 
