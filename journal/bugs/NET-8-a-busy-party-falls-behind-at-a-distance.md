@@ -24,3 +24,5 @@ These were run again at 1155ba92, once each and on a busy machine.
 
 A transaction that passed its clerk's earlier one waited for a confirmed position, and at a distance that came up to a second after the proof. It no longer does.
 The same tour then kept `requests_end_soon` for all 3,750 requests. With loans and regions, the simulator left requests waiting in 7 of 150 seeds before, and in none after. Other changes came between those runs too.
+
+We traced one of those, `--loans --validators 8 --seeds 19` at 61c94345. It was no stall. Two copies of one bank left the storm with 237 requests pending, and committed only about four a second together. The last ended 26 s after the simulator's limit, and every answer was right.
