@@ -28,12 +28,23 @@ Eight chains with commits of 200 ms carry 40 transactions a second, which is mor
 ## What it costs
 
 A payback is split on top of those that are on their way. If one of those fails for good while a later one commits, the later one keeps its shares. It has then paid a newer loan while an older one is open. No share is wrong, since each pays only what was owed, and the next wire goes to the older loan.
+The same can follow a reversal. A correction books again only what comes after its mistake in the ledger, so a payback that was split on top of the mistake, but overtook it, stays where it is. The simulator showed that once in some 150 runs across regions. A cure would have the correction state an earlier start, which is one more field.
 A payback that was passed in this way is bound, as in [the log of outcomes](log-of-outcomes.md). If it no longer fits, it is withdrawn as `overtaken`.
 
 Two limits remain. A copy of a running wallet's *memory*, such as a cloned virtual machine, holds the pen too, until it reads the other's first booking. And a validator's false receipt can release a booking early, as it could with the serial.
+
+## What it gains
+
+`bench/service/busy_line.py` plays these on real processes, with proofs of 1 s. The first two have both parties in Hong Kong, among 15 validators in five regions.
+
+TABLE
+
+**The first row misses its target in the first two seconds.** That workload's bank has all its cash in one note. The first payback splits it, and those that come meanwhile wait for the change and then for their own proof. They are 6% of a run of 20 s, so they decide its p99. The cure is for an acceptance to split the cash that it frees, since it has outputs to spare. That is a change of the planner, and was not tried.
 
 ## Checks
 
 `window_model_test.cpp` came before the code. It has two copies that book at random, restart and are put back to old images, over a network that delays, reorders and loses. It checks that of any two committed bookings one knew of the other, and that a booking which must be alone was overtaken by none. It passes 300 seeds, and catches three planted flaws: a pen that survives a restart, a whole window that misses a chain, and a booking that awaits no receipt.
 
 `loan_sim --servicing` gives validators uneven delays, so that real wallets commit out of turn. `BusyLine.PaybacksDoNotWaitForEachOthersCommits` has commits of 500 ms.
+
+Two checks assumed the ledger's order, and had to change. The judge's model now lets one clerk's bookings commit out of order only where stated shares make them commute. The simulator's plain line reads the window's keys from the ledger, and books by its shares only a payback that was out of turn.

@@ -5,12 +5,13 @@ The fix of ANSWER-30 also needed a request key that an exporter can take with no
 
 [The manual](../docs/developers/formats.md#the-ledgers-format) says what format 4 is. This file says why.
 
-## Numbered keys and the save
+## Numbered keys
 
 A key is a series, a line, a number and a value, and the relation takes any series. The wallet gives the builder such keys on every format. Before format 4 the builder disguises a bank's three kinds as release 0.6 did, so the wallet has one way to ask for them.
 
-The save always has its room, 14 bytes with the count of keys, so that it never costs a request's place. A transaction still holds 64 draws or payments with references of 12 characters, and 42 or 41 with 36.
-It was meant to show an image that it is behind. [The log of outcomes](log-of-outcomes.md) then did that without it, so no wallet writes it. If nothing comes to need it before the release, delete it.
+The own box at first also had room for the store's last *save*, which was meant to show an image that it is behind. [The log of outcomes](log-of-outcomes.md) did that without it, and the payment hub did not need it either, so it was deleted.
+
+Later in the same release, format 4 gained [a payback's shares](stated-shares.md), [a window of keys](a-window-of-keys.md) and [attachments for exporters](attachments.md).
 
 The witness that goes to a remote prover grows only in format 4. So a prover of 0.6 works until the switch.
 

@@ -40,6 +40,14 @@ Credits and waivers are paybacks with a *cause*. So they share the payback's spl
 | A repricing is a new operation, and reaches the loans that are open at its place in the ledger | Both sides can tell those without a list. It reads each of them in one task, which is slow on a line with very many |
 | An opened loan is an acceptance of the borrower's own payment | The borrower must agree to the debt, and the pool must count it |
 
-## A bug that this caused
+The model found one more rule. If a lower rate brings a charge below what was waived of it, the rest counts against the principal, as a payment beyond the terms would. The loan first showed a negative `interest_paid` for that. It now shows that part as principal waived.
 
-BOOK-39: the export of payments read a loan's past without its filed instalments, and stopped the wallet. It was found within the hour, and was never released.
+## What went wrong
+
+- [BOOK-39](bugs/BOOK-39-the-export-of-payments-aborted-a-wallet.md): the export of payments read a loan's past without its filed instalments, and stopped the wallet.
+- The simulator compared repeats byte by byte, took a payback's shares for a difference, and reported conflicts that no client had got. It now compares as the wallet does.
+
+## Checks
+
+`servicing_test.cpp` has each kind at both sides, in the journal, with a second clerk and in a file. `tests/api/servicing_test.py` and `tests/browser/servicing_page_test.py` enter each on real processes.
+`loan_sim --servicing` holds two copies and the borrower to the model, with restarts and restores from the seed. `recovery_sim --servicing` loses the end of such a history in a recovery, and demands the same books afterwards.
