@@ -1,11 +1,20 @@
 """Credits, waivers, write-offs, new rates and opened loans, by the command line."""
 
 import json
+import random
 import unittest
+from itertools import pairwise
+
+import QuantLib as ql
 
 from lines_test import listed, wallet
-from loans_test import BANK, Line, day, pick
+from loans_test import BANK, OFFSET, Line, day, pick
 from local_cluster import running_cluster
+
+
+def coupon(principal: float, percent: float, first: int, end: int, basis: ql.DayCounter) -> float:
+    start, stop = (ql.DateParser.parseISO(day(each)) for each in (first, end))
+    return float(ql.FixedRateCoupon(stop, principal, percent / 100, basis, start, stop).amount())
 
 
 class ServicingTest(unittest.TestCase):
@@ -41,6 +50,30 @@ class ServicingTest(unittest.TestCase):
         statement = line.bank("showLineStatement", member=line.name)
         self.assertEqual(statement["waived"], {"interest": "1.50", "fees": "0.00"})
         self.assertEqual(len(line.bank("listPaybacks")["paybacks"]), 5)
+
+    def test_interest_across_repricings_is_what_quantlib_gives(self) -> None:
+        cluster, dice = self.enterContext(running_cluster(exporters=2)), random.Random(71)
+        for number, name, basis in (1, "act/360", ql.Actual360()), (2, "act/365f",
+                                                                    ql.Actual365Fixed()):
+            line, principal = Line(cluster, number), dice.randrange(10**6, 10**7) / 100
+            line.by_bank("terms", name, "--rate=6.5", "--late-margin=2", "--basis", name,
+                         f"--utc-offset={OFFSET}")
+            line.lend("LOAN", f"{principal:.2f}", 20, paid_out=-300)
+            rates, repaid = {-300: 6.5}, {}
+            for first in sorted(dice.sample(range(-299, 0), 3)):
+                rates[first], repaid[first + 1] = dice.randrange(200_000) / 10**4, 1234.56
+                line.by_bank("reprice", f"R{number}{first}", f"--new-rate={rates[first]}",
+                             "--value-date", day(first))
+                line.by_bank("pay", f"W{number}{first}", "1234.56", "--different",
+                             "--value-date", day(first + 1))
+            for on in dice.sample(range(-299, 900), 40):
+                days = sorted(each for each in {*rates, *repaid, 20, on} if each <= on)
+                interest = sum(coupon(
+                    principal - sum(sum_ for when, sum_ in repaid.items() if when <= first),
+                    rates[max(when for when in rates if when <= first)] + 2 * (first >= 20),
+                    first, end, basis) for first, end in pairwise(days))
+                (loan,) = line.bank("listLoans", member=line.name, on=day(on))["loans"]
+                self.assertEqual(loan["interest"], f"{interest:.2f}", day(on))
 
 
 if __name__ == "__main__":
