@@ -37,7 +37,16 @@ Two limits remain. A copy of a running wallet's *memory*, such as a cloned virtu
 
 `bench/service/busy_line.py` plays these on real processes, with proofs of 1 s. The first two have both parties in Hong Kong, among 15 validators in five regions.
 
-TABLE
+| Case | Release 0.6 | Target | Now |
+| --- | --- | --- | --- |
+| 30 payments and 20 paybacks a second: paybacks' p99 | 131 s | 2 s | 2.61 s, and 1.53 s in the second half |
+| Its certified acceptances' p99 | | 1.8 s | 1.76 s |
+| 200 of each a second, with a hosted borrower: paybacks' p99 | 17 s, at one site | 3.5 s | 2.72 s, and 1.55 s in the second half |
+| Its acceptances' p99 | | 3.5 s | 1.56 s |
+| A file of 4,000 wires to eight hosted borrowers, on 32 cores | 29.5 s | 8 s | 5.7 s |
+| A file of 20,000 acceptances | 52.6 s | 15 s | 13.5 s |
+
+Each is one run on a busy machine, and every answer was right. A payback's floor there is about 1.2 s, and the median was 1.25 s.
 
 **The first row misses its target in the first two seconds.** That workload's bank has all its cash in one note. The first payback splits it, and those that come meanwhile wait for the change and then for their own proof. They are 6% of a run of 20 s, so they decide its p99. The cure is for an acceptance to split the cash that it frees, since it has outputs to spare. That is a change of the planner, and was not tried.
 
