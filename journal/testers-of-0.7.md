@@ -42,7 +42,7 @@ The check of a program's order is exact for one copy, but loose for two. When we
 | `scripts/demo` | Every answer was right |
 
 The property about closed days has late wires, coming payouts, corrections and changes of offset, on formats 3 and 4. It has no line between banks, and no recovery.
-In its two failures a loan was written off in part. Its interest and the part that is income are each rounded once, so on one day the interest grew by 4 cents and the income by 5, while `interest suspended` fell by 1. All reports agreed on that. The test bounds a day's income by that day's interest, which is a cent too tight for such a loan. We left the test as it is.
+In its two failures a loan was written off in part. Its interest and the part that is income are each rounded once, so on one day the interest grew by 4 cents and the income by 5, while `interest suspended` fell by 1. All reports agreed on that. The test bounds a day's income by that day's interest, which is a cent too tight for such a loan. The test now bounds such a loan's income by its share that is not written off, rounded up.
 Our first guess was that a loan which is wholly written off earns a cent by rounding. A story showed that it does not.
 
 Of the 17 scripts that could not stage their case, eight need builds of 0.2 or 0.4, which we did not make. Six cannot work with format 4, and passed on a ledger of format 3. One adds seven validators to five, which is [now refused](bugs/PEER-4-two-old-disks-of-five-reversed-a-draw.md).
