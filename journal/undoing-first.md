@@ -12,7 +12,7 @@ A hosted store has the same log. It has no waypoints, so it tries an earlier sta
 
 `mail.db` has a log too. The host goes back once, and reads the ledger again if the histories had parted sooner.
 The first version also went back within an epoch that a second act had passed over. No certificate contradicts such a seal, so the host asked for the next one for ever. It now reads the ledger again in that case, and the trial that had shown this no longer does.
-`bug_EPOCH_5_a_host_leaves_an_epoch_*` stages the same case, but it also passed once without the fix, in 57 s where it takes 24 s. So it does not yet guard that fix.
+`bug_EPOCH_5_a_host_leaves_an_epoch_*` stages the same case. Without the fix a certificate can still contradict the host's head some seconds later, so the test demands that the act alone moves the host.
 
 | Option for the mail | Verdict |
 | --- | --- |

@@ -97,7 +97,11 @@ class Bugs(unittest.TestCase):
         firm.commit("draw", "NEW", "1")
         firm.catch_up()
         stage.kill(*stage.validators[:2])
+        logged = len(host.log())
         stage.recover(stage.validators[2:], "--epoch=2")
+        need(lambda: "has left out seals" in host.log()[logged:], "the host to leave its epoch")
+        # The act alone must move it. A certificate that contradicts its seals may never come.
+        self.assertNotRegex(host.log()[logged:], "a certificate contradicts|goes back to seal")
         confirm_recovery(firm)
         self.assertEqual(firm.outcome("draw", "NEW")["status"], "committed")
 
