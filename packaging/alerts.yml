@@ -166,7 +166,7 @@ groups:
           summary: "The clerks of {{ $labels.instance }} get no answers."
           remedy: Its /readyz and its log say why.
       - alert: PledgerGroupHasNoMargin
-        expr: pledger_wallet_group_may_fail == 0
+        expr: '{__name__=~"pledger_(wallet|host)_group_may_fail"} == 0'
         for: 5m
         labels: {severity: page}
         annotations:

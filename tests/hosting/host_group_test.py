@@ -112,6 +112,7 @@ class Failures(GroupCase):
         self.assertEqual(statement_of(client)[:len(before)], before)
         self.assertEqual(client("showBalances")["drawn"], "2.00")
         self.assertEqual(self.term(), term)
+        eventually(lambda: leader.metric("group_may_fail") == 1, "the margin that alerts watch")
 
     def test_a_store_that_every_machine_has_lost_stops_only_its_member(self) -> None:
         client = self.new_member("kiln")

@@ -94,6 +94,7 @@ def cases() -> dict[str, Case]:
                                  {"wallet": {"oldest_request_seconds": "0x35 0 15 30 45 0"}}),
         "a wallet at fault": Case({"WalletNotReady"}, {"wallet": {"ready": 0}}),
         "a group of two": Case({"GroupHasNoMargin"}, {"member": {"group_may_fail": 0}}),
+        "a host's group of two": Case({"GroupHasNoMargin"}, {"host": {"group_may_fail": 0}}),
         "a mark under way": Case(set(), {"wallet": {"access_recorded": "1x37 0 0 0"}}),
         "an unmarked change": Case({"AccessUnrecorded"}, {"wallet": {"access_recorded": 0}}),
         "no backups": Case({"BackupOld"}, {"wallet": {"backup_age_seconds": "+Inf"}}),
