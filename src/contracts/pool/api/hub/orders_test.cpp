@@ -279,6 +279,36 @@ TEST_F(WireOrders, AnOrderKeepsItsIdAndIsNotOfferedAgainAfterARecovery) {
   EXPECT_EQ(cancel(after["payment"]).code(), "conflict");
 }
 
+TEST_F(WireOrders, AnImageOffersNothingAgainThoughARecoveryHasLostTheMark) {
+  const std::string id = lend("A");
+  ASSERT_EQ(order(id)["status"], "ready");
+  alder.loop.run_for(2s);
+  const BankWallet::Image image = bank.image();
+  const ledger::SealNumber kept = alder.ledger.anchor().seal;
+  ASSERT_EQ(count_taken("F-1"), 1);
+  for (auto& relay : alder.network.relays) relay = {.refuses = true};
+  bank.start_on(image);
+  recover_ledger(alder, kept);
+  alder.loop.run_for(60s);
+  EXPECT_EQ(count_taken("F-2"), 0);
+  EXPECT_EQ(order(id)["status"], "unknown");
+}
+
+// An image from before the end would give this acceptance to the hub.
+TEST_F(WireOrders, NoClerkIsToldToWireUntilTheLedgerHasAMarkOfTheHubsEnd) {
+  const std::string id = ask("A");
+  bank.call("administrator", "DELETE /v1/hub");
+  bank.call("approver", "POST /v1/consents",
+            bank.call("approver", "GET /v1/consents").json()["changes"][0]);
+  bank.call("enterer", "POST /v1/payments/accept", {{"ids", {id}}});
+  alder.loop.run_for(900ms);
+  const auto ending = alder.begin(TestService::request_by("administrator", "DELETE /v1/hub"));
+  EXPECT_EQ(accept(id)["wire"]["by"], "unknown");
+  alder.loop.run_for(5s);
+  EXPECT_EQ(ending->status, 200);
+  EXPECT_EQ(wirer_of(id), "you");
+}
+
 TEST(Hub, AStoreThatKnewOfNoHubFindsTheSameIds) {
   HubDesk desk;
   const BankWallet::Image backup = desk.bank.image();
