@@ -103,6 +103,7 @@ A second reader then found that it excused a withdrawal as soon as a later reque
 
 `Runs.FreezesFailuresApprovalsAndRestarts…` demands that more than 500 rows meet a freeze, so that it cannot pass by trying none. Its 400 histories came to have 492, and later 452, with every outcome right.
 We guessed at the rule on feeding, and were wrong. Switching off that rule, the refusal keys, weaving or the sending ahead gave counts from 451 to 479, so no one change explains it. The test now plays 100 more histories, with the same floor.
+We later traced it to the count itself. Only about 75 of 400 histories meet a freeze, and five of those give 30 to 45% of the rows, since a freeze refuses whichever whole transactions begin during it. Eight sets of 400 seeds gave 447 to 741 rows on one build, and the test's own set was the lowest. So any change of timing moves the count by more than the floor's margin. The histories that meet a freeze numbered 67 to 84.
 
 A run of the promise check then broke `files_add_up`, since its recorder had never kept a file's count of rejected rows. It now does.
 That run had 14 overtaken requests in some 7,800 transactions, beside five freezes and two suspensions. The seven rows that we traced were all bound when their wallets restarted, two positions after a freeze. No later row had in fact committed, which a restarted wallet cannot know.
@@ -114,4 +115,4 @@ That run had 14 overtaken requests in some 7,800 transactions, beside five freez
 - **ANSWER-53** is open. A file of 200,000 draws with random references had not ended after 160 s, on a machine with three times as much work as cores, and 0.6 beside it was no quicker.
   In a profile of five seconds the judge and the planner did not show. The disk's thread had 40% of the wallet's samples, over a third of those in checkpoints. Half of the loop's time went into entering rows, mostly to read and decipher pages for `Book::find`. So look at the store's cache and its random keys next, on a quiet machine.
 - **ANSWER-8, 12, 21 and 48** are as in 0.6, and keep their tests that are expected to fail.
-- A wallet that has never been busy keeps too few notes for its first rush. That is probably most of what the program at 450 a second lacks to reach 1.5 s, but it was not traced.
+- The program at 450 a second missed 1.5 s. We blamed its notes, but [it waited for Confirms](what-a-busy-wallet-waits-for.md).

@@ -25,6 +25,14 @@
 | With one pattern | 13.2 s | 79,800 |
 
 **What is left.** The table of answers is still written in the order of the references, which for UUIDs is no order. The script has not been seen to pass, since no quiet machine was at hand. Nor did we build 0.5, so we do not know which change of 0.6 made each page dearer.
-The next things to try are a larger cache, and to write answers to that table in larger batches, since the history already holds them.
+
+**A larger cache.** A lone wallet now keeps up to 8,192 pages. These ran side by side, once each, on a machine with a load of about 40.
+
+| Seconds | 512 pages | 8,192 pages | 8,192 pages, references in one series |
+| --- | --- | --- | --- |
+| 60,000 rows, to within 5 s | 30 | 23 | 12 |
+| The whole script | Over 170 | 152, and it passed | |
+
+So random references still take twice as long. The disk's threads used little CPU. We infer that the loop waits for checkpoints, since nearly every batch now fills the log's 500 pages.
 
 **Test.** `SpellingsTest.RandomCodesShareAPattern…`.
