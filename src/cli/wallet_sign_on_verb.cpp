@@ -76,8 +76,8 @@ void add_set_sign_on(CLI::App& sign_on) {
   CLI::App& verb = *sign_on.add_subcommand(
       "set", "Switch it on or change it. With no option, go on after a restore");
   const auto add = [&](const char* flag, const char* help,
-                       std::function<void(const std::string&)> take) {
-    verb.add_option_function<std::string>(flag, std::move(take), help);
+                       const std::function<void(const std::string&)>& take) {
+    verb.add_option_function<std::string>(flag, take, help);
   };
   const auto text = [options](const char* name) {
     return [options, name](const std::string& value) { options->changes[name] = value; };

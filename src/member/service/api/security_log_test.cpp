@@ -1,4 +1,5 @@
 #include <absl/strings/str_join.h>
+#include <fmt/format.h>
 
 #include "service/api/noted_answers.h"
 #include "service/testing/story.h"

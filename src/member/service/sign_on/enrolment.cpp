@@ -67,7 +67,7 @@ Result<Clerk> Enrolment::admit(const Settings& settings, const Identity& identit
     PLEDGER_TRY(save(stated, may_gain, std::move(occasion)));
     store_.put(kPersonsTable, key, encode(Person{*name, identity.issued_ms}));
   }
-  const Clerk clerk = narrowed(staff_.copy_of(*name).value_or(Clerk()), identity.roles);
+  Clerk clerk = narrowed(staff_.copy_of(*name).value_or(Clerk()), identity.roles);
   if (!clerk.roles.empty()) return clerk;
   return fail("forbidden", fmt::format("none of the groups in the provider's claim `{}` has a role "
                                        "here: ask an administrator",

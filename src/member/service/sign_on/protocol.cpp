@@ -56,7 +56,7 @@ Result<Attempt> Attempt::resume(const notes::Seed& seed, const Settings& setting
                                 const std::string& ticket, const std::string& state,
                                 uint64_t now_ms) {
   const Result<Ticket> given = decode<Ticket>(from_hex(ticket).value_or(Bytes()));
-  const Attempt attempt = attempt_of(seed, settings, given.value_or(Ticket()));
+  Attempt attempt = attempt_of(seed, settings, given.value_or(Ticket()));
   // Hashes are compared, so that the time taken tells nothing about the right state.
   if (!given || hash_token(state) != hash_token(attempt.state)) {
     return fail("bad_credentials",

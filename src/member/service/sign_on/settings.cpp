@@ -111,7 +111,7 @@ std::string in_words(const Settings& settings) {
   }
   std::string words;
   for (const auto& field : shown.items()) {
-    if (field.value().empty() || field.value() == "" || field.value() == false) continue;
+    if (field.value() == Json(field.value().type())) continue;  // It is empty, or false.
     words += fmt::format("{}{} {}", words.empty() ? "" : ", ", field.key(),
                          field.value().dump(-1, ' ', /*ensure_ascii=*/true));
   }
