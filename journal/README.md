@@ -189,6 +189,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [guarding-the-store](guarding-the-store.md) | Put a guard under SQLite, which remembers failed syncs and checks pages, and read its log first | Yes |
 | [prints-of-pages](prints-of-pages.md) | Check the state of every page that is read, against a sum in the store's first page | Yes |
 | [what-one-disk-cannot-know](what-one-disk-cannot-know.md) | Proofs that COPY-3, READ-1 and the rest of COPY-1 have no fix | Yes |
+| [typed-clients](typed-clients.md) | The API's description suits three generators as it is | Yes |
 | [wire-orders](wire-orders.md) | A payment goes to the hub once, behind a mark, and a statement books each wire once | Yes |
 | [towards-a-replicated-host](towards-a-replicated-host.md) | Skip a group's needless confirmation, save a host's tag keys, and give hosts remote provers | Yes |
 | [a-damaged-disk-is-one-crash](a-damaged-disk-is-one-crash.md) | A damaged inode stops its node until `fsck`, and a sync's read-back is never off in silence | Yes |

@@ -59,3 +59,49 @@ We first matched an invoice's number whoever had paid. But numbers are unique on
 Only a debit confirms an order, and a rejection never sends one again by itself. One sample that we tried rejects a transfer with "Instruction ID already exist", which means that the first was paid. For the same reason an order keeps its `InstrId` and UETR until the bank has rejected or returned it, so that the bank's own check for duplicates stays a last defence.
 
 ## Tests
+
+`hub/model_test.cpp` plays random histories of a bank's real service on virtual time: acceptances, a hub that loses answers, crashes, images that nobody announces, a clone that runs beside the wallet, restores, recoveries, and the hub going on and off.
+It counts how often each invoice is given out. Its administrator knows the truth, and with the hub on throughout, every accepted payment must also have gone once in the end. CI plays 12 histories, and `PLEDGER_ROUND` names further dozens.
+
+In the first sweep some histories never wired a payment. A store took an acceptance that a clone, or the store that it replaced, had made for another copy's, and made no order. Such a one now gets an `unknown` order. After that, 1,320 histories passed.
+
+Each rule was then taken out in turn. The table has the first round of twelve histories that failed, from round 0.
+
+| Without | The model | A story in `orders_test.cpp` fails |
+| --- | --- | --- |
+| The mark before a file leaves | Round 1 | Yes |
+| The salts of marks | Round 11 | Yes |
+| Doubt after a restore | Round 4 | Yes |
+| Doubt after a recovery | Round 3 | Yes |
+| Doubt about an acceptance from before a restore | Round 1 | Yes |
+| Orders for what a clone accepted | Round 3 | Yes |
+| Withholding a file whose order is taken back | Round 4 | Yes |
+| The mark of the hub's end | Not in 15 rounds | Yes |
+
+So CI's twelve histories alone would find none of these, and the stories are what guards them.
+
+`tests/hub/quarter_test.py` plays 13 weeks on real processes, with a group whose leader is killed, whose members are all killed, and whose disks are all put back. It found that a debit which gives only the `EndToEndId` did not confirm an order's second attempt.
+The promise check and the simulator do not play a hub yet.
+
+Debian has no schema of pain.001.001.09, and the copy that we had may not be committed. So CI validates each file against version 5, after dropping the UETR and unwrapping the date, and reads it back with lxml. With `PLEDGER_ISO20022` the same tests use the real schema, and passed with it.
+They also read nine files from Goldman Sachs, ABN AMRO, Cross River and iso20022.js, and Tryton's four notifications, with the sums and statuses that lxml finds. libFuzzer ran the reader 8.4 million times, without sanitizers, and found nothing.
+
+## A statement of 20,000 entries
+
+The target is 10 s. `bench/hub/statements.py` has a bank with 10,000 loans, and its first statement is half debits and half credits. These are single runs on a shared machine of 32 cores, so the CPU seconds of the wallet's loop and disk threads say more than the clock.
+
+| Step | CPU seconds | Seconds | The machine's load |
+| --- | --- | --- | --- |
+| As first built | | Over 120 | 150 |
+| A wire file is stored in rows of 800 bytes | 14.4 | 26 | 200 |
+| That, and no rest between slices. Undone | 22.3 | 38 | 180 |
+| Paybacks are entered only once all is matched | 6.5 | 17 | 140 |
+| That, and no rest between slices | 5.9 | 7.1 | 45 |
+
+We had expected the parser or the searches for invoices to matter. Neither did.
+
+- **Long rows.** All tables share one B-tree with no row ids, and SQLite reads the whole of each row whose key it compares. A file's 700 KB was one row, so a look-up in the neighbouring table decrypted it each time. No table should hold a row of more than about a page.
+- **The planner.** With thousands of open wires it took half of the loop, looking up the payment of each named loan again and again. Taking the rests away first only gave it more turns. It still makes the paybacks of a long statement slow to commit.
+- **What is left** is half the disk thread, since ids are hashes and each row dirties a page of its own, and half the reads of the same pages.
+
+The first listing of entries after 20,000 credits takes about 11 s, since it is what follows their paybacks to their outcomes.
