@@ -60,19 +60,24 @@ The tests run against MinIO on the loopback interface, over TLS and without. No 
 
 ## Measurements
 
-These are from one machine of 32 cores that other work kept at a load of 70 to 100, on a folder. They show that it works, and are no benchmark.
+`bench/ten_years.py` makes these, on a folder. Each is one run on a quiet machine of 32 cores, which also ran the validators and the load.
 
 | What | Result |
 | --- | --- |
-| `lag_seconds` under 40 s of the benchmark's traffic on five validators, sampled 349 times | Median 0.14 s, worst 0.47 s. The workload asked for 2,000 requests a second, but the crowded machine sealed only 34 MB, which is about 260 transactions a second, and the benchmark never ended. So **the lag at the peak is not measured** |
-| A new archive on an aged ledger of 500,000 notes and 160 MB, from seven validators' shards | 4.6 and 4.8 s |
-| `pledger archive check` of it | 0.33 s, from the page cache |
-| All seven disks erased: the draft, the signatures and seven installations | 6.9 and 7.1 s |
-| From the erasure until the cluster could commit | 42 and 43 s |
-| Until every validator had its shards | 48 and 53 s |
+| `lag_seconds` at 2,000 requests a second, which were 1,330 transactions, sampled 150 times in 15 s | Median 0.31 s, worst 0.67 s |
+| Catching up after 15 s without its storage, of which the load went on for the first 15 | 22 s |
+| A new archive on an aged ledger of 5 million notes and 1.6 GB, beside two wallets that read it too | 24 s |
+| All seven disks erased at that size: the draft, the signatures and seven installations | 27 s |
+| From the start that follows until a quorum serves | Over 65 s, when the run was ended |
 
-Most of that time went on six blank validators that all wanted the drafter's snapshot. The one whose log we read gave up on it after nine seconds, and got it from another 20 s later. By the code, three seconds of silence end such a fetch, and the giver's readers have the lowest priority, so the load is the likely cause. A giver that has failed is then shunned for four times as long as the fetch had run, even if it is the only one. That would cost hours on a large ledger, and should be looked at with the run below.
-In proportion, 50 million notes would take about 70 minutes (extrapolated), against the two hours that payment systems are allowed. That has yet to be run.
+On a machine at a load of 55 to 90, with 600,000 notes and eight clerks drawing at the erasure, that last step took 44 to 76 s in four runs, and every answered draw stood afterwards.
+
+Two of these are too slow, and the code shows why.
+
+- **The catching up** made about 1,800 transactions a second, so an hour's outage at the peak would take hours more. The archive waits for each seal's proofs before it takes the next seal, and checks them in lots of 32, which take 64 ms each. So a seal uses a few cores, however many there are.
+- **The start** used hardly any CPU. A validator sends old seals at 16 MB/s in all, to leave its link to votes and clients, and keeps to that pace when it is the drafter and nothing can commit without those seals. 50 million notes are 16 GB, of which a majority of seven needs three copies at least: 50 to 100 minutes (extrapolated), beside five for the draft. That is barely within the two hours that payment systems are allowed, and has not been run.
+
+With coded history, the others fetch a snapshot instead. In an earlier run on a busy machine, one gave up on the drafter's after nine seconds, since three seconds of silence end such a fetch. A giver that has failed is then shunned for four times as long as the fetch had run, even if it is the only one. That would cost hours on a large ledger.
 
 ## Tests
 
