@@ -51,10 +51,11 @@ In `crossings_bench`, which runs 60 validators in virtual time at 1,460 transact
 | --- | --- | --- | --- | --- | --- |
 | The floor | 95 | 168 | 196 | 120 | 95 |
 | The least through a leader in Frankfurt | 95 | 168 | 200 | 184 | 95 |
-| Median | 106 | 181 | 212 | 197 | 108 |
-| 99% | 112 | 191 | 239 | 206 | 118 |
+| Median and 99%, with nothing shared | 106, 112 | 273, 282 | 301, 311 | 226, 236 | 200, 209 |
+| **With shared acknowledgements, and no other change** | **106, 112** | **181, 189** | **211, 221** | **197, 206** | **108, 116** |
 
-Dubai's nearest majority lies away from the leader, so no one leader gives it its floor. The shared acknowledgements add 0.45 kB between regions to each transaction, of 17.6 in all.
+Dubai's nearest majority lies away from the leader, so no one leader gives it its floor. Earlier runs had a 99% of up to 210 in Singapore and 246 in Hong Kong, all in the first 40 ms of a peak. We did not find why.
+Sharing takes the bytes between regions from 17.4 to 17.8 kB for each transaction, and the messages among all validators from 69 to 78. **What that costs in CPU among 60 has not been measured.** Among 15 it is in the table below.
 
 On real processes, 5267a85c and 1a1d7660 alternated three times with 15 validators at 2,000 requests a second. These are the medians of the phase `origin`, in ms. The later commit also has the seals and the placement, and began two of its runs with the lead in Hong Kong.
 
