@@ -71,8 +71,25 @@ This is `far_link_bench --sudden` at 196 ms for 12 s, as how late bodies were at
 | 110, as an origin among 60 at its region's peak | 1 / 306 / 361 | 0 / 2 / 131 | 0 / 6 / 144 |
 | 600, as one among 15 | 323 / 795 / 888 | 0 / 191 / 273 | 0 / 47 / 179 |
 
-The last two columns are the worse of two runs. We guessed that the few frames which are still late had met the receiver's window, and now count that too, but it changed nothing.
+The last two columns are the worse of two runs. We guessed that the few frames which are still late had met the receiver's window, and now count that too, but it changed nothing. A trace of each write then showed the cause: the socket's send buffer was full before its window.
 We rejected padding to keep windows open, which costs the bytes that we set out to save, and `initcwnd` on the routes, which every operator would have to set.
+
+## On real processes
+
+These are 15 validators and 3,040 parties on one quiet machine of 32 cores, for 30 s, with the peak moving every 6 s. Each row is one run on a fresh seed, and they did not alternate. Every answer was right.
+The first two rows are of 07fa3bae, in which [no peer got its lanes](lossy-links.md#what-was-chosen), and the rest of c078bd28, which has other changes too. They give the p99 of the whole wait, in seconds.
+
+| Requests a second | Frankfurt | Singapore | Hong Kong | Dubai | Virginia | kB among validators |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1,000, with one connection to each peer | 1.42 | 1.68 | 1.65 | 1.99 | 1.42 | |
+| 2,000, likewise | 2.27 | 2.12 | 2.24 | 2.19 | 1.71 | |
+| 1,000 | 1.29 | 1.38 | 1.50 | 1.46 | 1.28 | 17.8 |
+| 2,000 | 1.41 | 1.44 | 1.55 | 1.53 | 1.40 | 18.1 |
+| 1,000, with Frankfurt's links degraded from the first second | 1.73 | 1.85 | 1.88 | 1.71 | 1.35 | 19.4 |
+| 2,000, likewise | 1.79 | 2.17 | 2.05 | 1.76 | 1.49 | 20.1 |
+
+A batch's check took 3 or 4 ms at the median in every region of the sound runs, with Hong Kong and Dubai at two validators each.
+**The degraded runs miss their target of 1.75 s.** They include the six seconds before the lead moved to Virginia, which are a fifth of the run. We did not separate those from the rest.
 
 ## A region that returns
 
