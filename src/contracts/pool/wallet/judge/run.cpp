@@ -254,6 +254,21 @@ class Run::Pass {
     });
   }
 
+  // Whether it holds whatever the requests before it in its transaction get, should that fail. One
+  // that a freeze refuses may then commit, and add what this one lacks.
+  bool is_a_firm_refusal(const Entry& entry, const Verdict& verdict) {
+    const auto holds = [this](const Stake& stake) {
+      const Stake* in_run = run_.stakes_.find(stake.counter);
+      if (in_run == nullptr) return true;
+      const auto rest = run_.escrows_once_kept_.find(stake.counter);
+      const Escrow& escrow = rest != run_.escrows_once_kept_.end() ? rest->second : in_run->escrow;
+      return passed(stake.counter).before.expected + std::max(escrow.gives, in_run->given) <
+             stake.bounds.ceiling;
+    };
+    return entry.want.is_plain() && is_a_lack(*verdict.outcome) &&
+           entry.want.lane != kLostRequests && std::ranges::all_of(verdict.stakes, holds);
+  }
+
   // Another copy may be refusing a request for lack of just what this run gives. No order would
   // explain both if either refusal rests on its own transaction, as a second try's may come to. So
   // such a transaction takes a key of every chain, and any other with a refusal takes one. Of two
@@ -377,8 +392,7 @@ class Run::Pass {
     has_stopped_ = reply == Reply::stop;
     if (reply != Reply::take) return reply;
     run_.is_apart_ &= is_apart;
-    const bool is_firm = entry.want.is_plain() && is_a_lack(*verdict.outcome) &&
-                         entry.want.lane != kLostRequests && !rests_on_the_run(verdict);
+    const bool is_firm = is_a_firm_refusal(entry, verdict);
     if (is_firm) run_.firm_refusals_.push_back(&entry);
     for (Stake& stake : verdict.stakes) {
       // If a colleague overtook it and spoiled its passing, a restart would recall it on its way.

@@ -84,6 +84,23 @@ TEST_F(Choosing, ALaterRepaymentInFlightDoesNotRescueARefusal) {
   EXPECT_EQ(planner.review(repayment.id), Review::send);
 }
 
+TEST_F(Choosing, ARepaymentIsNotKeptRefusedForLackOfADrawThatAThawLetsThrough) {
+  open({{100}});
+  set_frozen(true);
+  const Rank drawn = enter(draw, 60, {{1}});
+  const Rank repaid = enter(repay, 60, {{1}});
+  const Job refusals = next().value();
+  ASSERT_EQ(refusals.items, (Items{{drawn, Outcome::frozen}, {repaid, Outcome::no_debt}}));
+  const Job later = planner.stand_in();
+  judge.on_confirmed(later.id);
+  judge.on_confirmed(refusals.id);
+  ASSERT_EQ(planner.review(refusals.id), Review::send);
+  set_frozen(false);
+  planner.fail(refusals.id);
+  EXPECT_EQ(next().value().items,
+            (Items{{drawn, Outcome::committed}, {repaid, Outcome::committed}}));
+}
+
 TEST_F(Choosing, ARefusalTravelsWithTheRequestsAroundIt) {
   open({{100}, {500}, {500}});
   const Items expected{{enter(draw, 60, kFile), Outcome::committed},
