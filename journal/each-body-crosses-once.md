@@ -90,6 +90,7 @@ The first two rows are of 07fa3bae, in which [no peer got its lanes](lossy-links
 
 A batch's check took 3 or 4 ms at the median in every region of the sound runs, with Hong Kong and Dubai at two validators each.
 **The degraded runs miss their target of 1.75 s.** They include the six seconds before the lead moved to Virginia, which are a fifth of the run. We did not separate those from the rest.
+Batches there waited over 100 ms at the p99, since the cadence takes a late commit for overload. Discounting two round trips from that changed no p99 in virtual time, and was dropped.
 
 ## A region that returns
 
@@ -120,4 +121,7 @@ We first blamed the memory of only 16 asks for bodies, and remembering all of th
 - A request for seals timed out while the link was busy with bodies that it had asked for, and the reverse.
 - It asked for the same headers four times a second, which took 40% of the link.
 
-Any answer now counts as a sign that the others are only queued. With that, 3 of 80 streams still failed, and we have not traced those. The rule for headers was narrowed afterwards, and the 80 were not run again.
+Any answer now counts as a sign that the others are only queued. **With that, 3 of 80 streams still fail** (7, 8 and 27 in place of the test's 65).
+In those, a request for seals times out behind new bodies that nobody asked for, or the follower asks for a long run of bodies and then for the seals that hold them.
+We tried holding back the first ask for a long run while seals arrive, counting late bodies as answers, and asking for a certificate of seals that came after it seemed to catch up. Together they left 4 of 160, on other streams, and were dropped.
+The cure is probably one window for all that a validator fetches, in place of three timers.
