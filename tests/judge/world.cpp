@@ -97,6 +97,7 @@ void World::read_row(const consortium::Sighting& row) {
     const bool is_barred = script.suspends && decision.outcome == Outcome::suspended;
     std::vector<Place> shares;
     const pool::Details details = pool::unpack_details(request.details).value();
+    shares.reserve(details.shares.size());
     for (const pool::Share& share : details.shares) shares.push_back(share.loan);
     add({row.position,
          at,

@@ -83,9 +83,8 @@ std::vector<Dealt> dealings_with(MemberId borrower, const HeldLoans& lender) {
 void mark_kept_shares(std::vector<Dealt>& dealings, const Positions& out_of_turn) {
   ledger::Position booked_again_from = UINT64_MAX;
   for (Dealt& one : std::views::reverse(dealings)) {
-    const auto mistake = one.operation == pool::Operation::cancel
-                             ? std::optional(pool::parse_place(one.ref).value())
-                             : one.details.payback;
+    const auto mistake =
+        one.operation == pool::Operation::cancel ? pool::parse_place(one.ref) : one.details.payback;
     if (mistake && one.is_lenders)
       booked_again_from = std::min(booked_again_from, mistake->position);
     one.keeps_its_shares = !one.details.shares.empty() &&

@@ -1,6 +1,7 @@
 // How relays reach the validators' machines.
 #pragma once
 
+#include "protocol/routes.h"
 #include "relay/upstream.h"
 #include "sim/call_check.h"
 #include "sim/validators.h"

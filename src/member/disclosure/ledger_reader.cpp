@@ -74,7 +74,7 @@ Result<Reached> LedgerReader::read(const Search& search,
       return true;
     });
   }
-  const Result<> saved = end();
+  Result<> saved = end();
   return going.and_then([&] { return saved; }).map([&] { return reached; });
 }
 

@@ -113,7 +113,7 @@ std::vector<std::pair<ValidatorId, Ping>> Distances::tick(std::span<const Valida
                                                           bool is_serving) {
   is_serving_ = is_serving;
   ticked_at_ = loop_.now();
-  for (ValidatorId id = 0; id < peers_.size(); ++id) {
+  for (ValidatorId id = 0; id < static_cast<ValidatorId>(peers_.size()); ++id) {
     if (peers_[id].pinged_at && !std::ranges::binary_search(reachable, id)) peers_[id] = {};
   }
   std::vector<std::pair<ValidatorId, Ping>> pings;
@@ -134,7 +134,7 @@ std::vector<std::pair<ValidatorId, Ping>> Distances::tick(std::span<const Valida
 
 DistanceReport Distances::report() const {
   DistanceReport report{.is_serving = is_serving_};
-  for (ValidatorId id = 0; id < peers_.size(); ++id) {
+  for (ValidatorId id = 0; id < static_cast<ValidatorId>(peers_.size()); ++id) {
     if (const auto round_trip = to(id)) {
       report.round_trips.resize(id, kUnreported);
       report.round_trips.push_back(*round_trip / kReportUnit);

@@ -12,7 +12,7 @@ using namespace std::chrono_literals;
 // Validator 0, whose peers answer after these times, or never.
 struct Measuring {
   explicit Measuring(std::vector<std::optional<Duration>> given) : truth(std::move(given)) {
-    for (ValidatorId id = 1; id < truth.size(); ++id) peers.push_back(id);
+    for (ValidatorId id = 1; id < static_cast<ValidatorId>(truth.size()); ++id) peers.push_back(id);
   }
 
   void run_for(Duration span) {

@@ -49,7 +49,7 @@ struct Servicing : ::testing::Test, LoanDesk {
       const auto cents = [&](auto side) {
         return notes::parse_amount(row[side]).value_or(Amount{});
       };
-      if (row["reference"] == ref) sums[row["account"]] += cents("debit") - cents("credit");
+      if (ref == row["reference"].c_str()) sums[row["account"]] += cents("debit") - cents("credit");
     }
     std::map<std::string, std::string> texts;
     for (const auto& [account, balance] : sums) {

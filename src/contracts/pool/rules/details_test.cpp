@@ -15,7 +15,7 @@ using ::testing::HasSubstr;
 
 Result<Details> read(const char* text) {
   document::Reader in(document::Json::parse(text));
-  const Details details = details_in(in);
+  Details details = details_in(in);
   return in.check().map([&] { return details; });
 }
 

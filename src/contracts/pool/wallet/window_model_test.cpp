@@ -89,6 +89,7 @@ class Model {
   void plan(Copy& copy) {
     Booking next{planned_++, copy.run, roll(12) == 0};
     std::vector<WindowKey> keys;
+    keys.reserve(kWindowChains);
     for (uint64_t chain = 0; chain < kWindowChains; ++chain)
       keys.push_back({0, chain, copy.windows->next_turn(0, chain)});
     for (const Booking& old : std::span(ledger_).first(copy.read)) next.rests_on.set(old.id);

@@ -8,14 +8,16 @@
 
 namespace pledger::wallet {
 
+// A row's leaf under the root of a seal, which is its own or, in a light wallet, a later one.
+struct RootedLeaf {
+  ledger::SealNumber seal = 0;
+  KeptLeaf leaf;
+};
+
 struct KeptRow {
   static constexpr std::string_view kTable = "own_rows.2";  // By position.
 
-  // Its leaf under the root of a seal, which is its own or, in a light wallet, a later one.
-  struct Rooted {
-    ledger::SealNumber seal = 0;
-    KeptLeaf leaf;
-  };
+  using Rooted = RootedLeaf;
 
   ledger::Position position = 0;
   ledger::SealNumber seal = 0;  // Zero if a release before 0.7 kept it.

@@ -213,7 +213,8 @@ class Database final : public Storage {
     size_t bytes = 0;
     Result<> taken;
     const auto count = [&](size_t more) {
-      if ((bytes += more) < most_bytes) return true;
+      bytes += more;
+      if (bytes < most_bytes) return true;
       bytes = 0;
       taken = take(std::exchange(batch, {}));
       return taken.has_value();

@@ -102,8 +102,8 @@ std::optional<Details> LoanBook::shortest_form(Posting payback, Passing least, c
 LoanBook::Completion LoanBook::complete(Posting payback, uint64_t now_ms, const Draft& draft,
                                         bool has_committed_before) const {
   const Details asked = unpack_details(payback.details).value();
-  const Completion as_asked{{}, payback.amount, asked};
-  const Completion too_much{Misfit::too_much};
+  Completion as_asked{{}, payback.amount, asked};
+  Completion too_much{Misfit::too_much};
   if (credit_spent_by(payback)) return has_its_credit(payback, draft) ? as_asked : too_much;
   const bool is_wire = asked.wired != Amount{};
   if (asked.cause == Cause::wired_back) {
