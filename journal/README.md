@@ -193,6 +193,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [typed-clients](typed-clients.md) | The API's description suits three generators as it is | Yes |
 | [wire-orders](wire-orders.md) | A payment goes to the hub once, behind a mark, and a statement books each wire once | Yes |
 | [towards-a-replicated-host](towards-a-replicated-host.md) | Skip a group's needless confirmation, save a host's tag keys, and give hosts remote provers | Yes |
+| [a-replicated-host](a-replicated-host.md) | One log keeps all of a host's stores on three machines. With 10,000 members a takeover misses its target | Yes |
 | [a-damaged-disk-is-one-crash](a-damaged-disk-is-one-crash.md) | A damaged inode stops its node until `fsck`, and a sync's read-back is never off in silence | Yes |
 | [declared-succession](declared-succession.md) | A restored store declares whose place it takes, and the ledger dates the operator's credentials | Yes |
 | [which-copy-replaces-which](which-copy-replaces-which.md) | Six lines say when a store is outdated, and a model checks them. A restarted wallet catches up first | Yes |

@@ -56,7 +56,4 @@ When workers die, all their proofs fall on the host's own cores at once, and may
 
 `test_a_hosts_members_share_its_workers_and_outlast_them` runs two workers and kills both while they prove. We did not measure the rate that workers give a host, since the machine had no free cores to give them.
 
-## What is left
-
-The register of members, many stores in one log, a leader that runs a host, the operator's verbs, and the links between regions. None is begun.
-The register must take over the files that a host now changes outside any store: `endings.sealed` and `invitations.sealed` with their witnesses, the flags in each member's folder, and the folders that a restore swaps.
+[A host on three machines](a-replicated-host.md) has the rest.
