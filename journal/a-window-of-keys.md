@@ -48,7 +48,7 @@ Two limits remain. A copy of a running wallet's *memory*, such as a cloned virtu
 
 Each is one run on a busy machine, and every answer was right. A payback's floor there is about 1.2 s, and the median was 1.25 s.
 
-**The first row misses its target in the first two seconds.** That workload's bank has all its cash in one note. The first payback splits it, and those that come meanwhile wait for the change and then for their own proof. They are 6% of a run of 20 s, so they decide its p99. The cure is for an acceptance to split the cash that it frees, since it has outputs to spare. That is a change of the planner, and was not tried.
+**The first row misses its target in the first two seconds.** That workload's bank has all its cash in one note. The first payback splits it, and those that come meanwhile wait for the change and then for their own proof. They are 6% of a run of 20 s, so they decide its p99. An idle wallet now splits a large note, but on a random timer, and this bank has had its cash for only two seconds. An acceptance could split the cash that it frees, since it has outputs to spare. That was not tried.
 
 ## Checks
 

@@ -51,3 +51,6 @@ The model found one more rule. If a lower rate brings a charge below what was wa
 
 `servicing_test.cpp` has each kind at both sides, in the journal, with a second clerk and in a file. `tests/api/servicing_test.py` and `tests/browser/servicing_page_test.py` enter each on real processes.
 `loan_sim --servicing` holds two copies and the borrower to the model, with restarts and restores from the seed. `recovery_sim --servicing` loses the end of such a history in a recovery, and demands the same books afterwards.
+
+The fixture `open-wires/0.6` is a loan book that release 0.6 wrote, with wires that are pending or await approval. It also has the figures that 0.6 gets when it finishes them and reverses an old wire. This release gets the same, with the switch to format 4 in between.
+Interest across repricings, instalments and a late margin agrees with QuantLib 1.29 to the cent, on 80 days of two loans.
