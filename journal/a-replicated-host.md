@@ -57,7 +57,8 @@ The stores were young, and each was first opened by its first request. The host 
 
 **The lone host's run also failed its check of answers.** One member's wallet closed with "the wallet's store could not be synced". The logs were not kept, so we do not know whether that came before or after the kill, or why.
 
-Where the takeover's time goes was not measured. The group's first start took 15.4 s, so it is probably work for each member rather than the backlog.
+A takeover ends when the mail is level with the ledger, and where its time goes was not measured. The lone host was slow too, so the cause is probably in a host's start and not in the group.
+Two things are suspect: two million saved keys are read through the mail's one connection, and every wallet that was open is woken at once. If it is the keys, standbys must keep their search in memory.
 
 ## Tests
 
