@@ -151,6 +151,7 @@ void Judge::start(JobId id, Run run, const Sums& inputs) {
   job.is_second_try = run.is_second_try_;
   job.firm_refusals = std::move(run.firm_refusals_);
   job.escrows_once_kept = std::move(run.escrows_once_kept_);
+  job.needs_of_firm_refusals = std::move(run.needs_of_firm_refusals_);
   unconfirmed_[id] = docket_.arrivals();
   bind(run, id);
   fix_lacks();
@@ -242,12 +243,12 @@ Review Judge::review(JobId id) const {
 }
 
 void Judge::on_sent(JobId id) {
+  keep_refusals(id);
   Job& job = jobs_.at(id);
   set_stage(job, Job::sent);
   for (Entry* entry : job.entries) {
     if (entry->is_early) docket_.mark_as_early(*entry, /*was_sent=*/true);
   }
-  keep_refusals(id);
 }
 
 void Judge::on_failed(JobId id) {

@@ -122,8 +122,9 @@ class Judge {
     bool is_second_try = false;
     bool is_apart = false;
     std::optional<std::vector<Lack>> lacks{};
-    std::vector<Entry*> firm_refusals{};  // These two are as in Run.
+    std::vector<Entry*> firm_refusals{};  // These three are as in Run.
     Escrows escrows_once_kept{};
+    Stakes needs_of_firm_refusals{};
     bool are_refusals_saved = false;
 
     const Escrow& escrow_once_kept(const Stake& stake) const;

@@ -81,11 +81,17 @@ void Judge::bind(const Run& run, JobId id) {
   for (Entry* entry : in_other_jobs) bind_if_followed(*entry);
 }
 
-// That takes a sync, which is spared unless a later job is there to gain from it.
+// The job is about to leave. That takes a sync, which is spared unless a later job is there to gain
+// from it.
 void Judge::keep_refusals(JobId id) {
   Job& job = jobs_.at(id);
   job.are_refusals_saved = false;
-  if (id == jobs_.rbegin()->first) return;
+  // A gain since its start, or a job that is still on its way, may have left them less than firm.
+  const auto holds = [&](const Stake& need) { return review(id, need) == Review::send; };
+  if (id == jobs_.rbegin()->first || job.lacks ||
+      !std::ranges::all_of(job.needs_of_firm_refusals, holds)) {
+    return;
+  }
   const auto is_in_a_later_job = [id](const Entry* entry) { return entry->job > id; };
   for (Entry* entry : job.firm_refusals) {
     if (entry->want.ruling) continue;

@@ -254,19 +254,20 @@ class Run::Pass {
     });
   }
 
-  // Whether it holds whatever the requests before it in its transaction get, should that fail. One
-  // that a freeze refuses may then commit, and add what this one lacks.
-  bool is_a_firm_refusal(const Entry& entry, const Verdict& verdict) {
-    const auto holds = [this](const Stake& stake) {
-      const Stake* in_run = run_.stakes_.find(stake.counter);
-      if (in_run == nullptr) return true;
-      const auto rest = run_.escrows_once_kept_.find(stake.counter);
-      const Escrow& escrow = rest != run_.escrows_once_kept_.end() ? rest->second : in_run->escrow;
-      return passed(stake.counter).before.expected + std::max(escrow.gives, in_run->given) <
-             stake.bounds.ceiling;
-    };
-    return entry.want.is_plain() && is_a_lack(*verdict.outcome) &&
-           entry.want.lane != kLostRequests && std::ranges::all_of(verdict.stakes, holds);
+  // A refusal is firm if it holds whatever the requests before it in its transaction get, should
+  // that fail. One that a freeze refuses may then commit, and add what this one lacks.
+  bool note_if_firm(Entry& entry, const Verdict& verdict) {
+    if (!entry.want.is_plain() || !is_a_lack(*verdict.outcome) || entry.want.lane == kLostRequests)
+      return false;
+    Stakes needs = run_.needs_of_firm_refusals_;
+    for (const Stake& stake : verdict.stakes) {
+      const Bounds bounds = stake.ahead_of(run_.escrow_once_kept(stake.counter));
+      if (!bounds.hold(passed(stake.counter).before.expected)) return false;
+      needs[stake.counter].append({.counter = stake.counter, .bounds = bounds});
+    }
+    run_.needs_of_firm_refusals_ = std::move(needs);
+    run_.firm_refusals_.push_back(&entry);
+    return true;
   }
 
   // Another copy may be refusing a request for lack of just what this run gives. No order would
@@ -392,8 +393,7 @@ class Run::Pass {
     has_stopped_ = reply == Reply::stop;
     if (reply != Reply::take) return reply;
     run_.is_apart_ &= is_apart;
-    const bool is_firm = is_a_firm_refusal(entry, verdict);
-    if (is_firm) run_.firm_refusals_.push_back(&entry);
+    const bool is_firm = note_if_firm(entry, verdict);
     for (Stake& stake : verdict.stakes) {
       // If a colleague overtook it and spoiled its passing, a restart would recall it on its way.
       if (has_passed(entry) || with_parked_.contains(entry.lane))
@@ -524,6 +524,13 @@ void Run::offer(bool with_rows, Planner planner) {
   pass.over_admitted();
   pass.over_singles();
   if (with_rows) pass.over_rows();
+}
+
+Escrow Run::escrow_once_kept(Counter counter) const {
+  if (const auto rest = escrows_once_kept_.find(counter); rest != escrows_once_kept_.end())
+    return rest->second;
+  const Stake* all = stakes_.find(counter);
+  return all != nullptr ? all->escrow : Escrow{};
 }
 
 void Run::add(const Stake& stake, bool is_firm_refusal) {

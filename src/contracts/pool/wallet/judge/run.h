@@ -96,6 +96,7 @@ class Run {
     std::optional<uint8_t> result{};  // None if no pass has got as far.
   };
   bool has_taken(const Entry& entry) const;
+  Escrow escrow_once_kept(Counter counter) const;
   void add(const Stake& stake, bool is_firm_refusal);
 
   Docket* docket_;
@@ -110,6 +111,7 @@ class Run {
   // that those concern have in escrow without them.
   std::vector<Entry*> firm_refusals_;
   Escrows escrows_once_kept_;
+  Stakes needs_of_firm_refusals_;  // Only bounds, within which they stay firm.
   std::optional<Serial> serial_;
   std::vector<NumberedKey> refusal_keys_;
   std::vector<NumberedKey> window_keys_;
