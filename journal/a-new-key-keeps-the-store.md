@@ -49,6 +49,11 @@ Only the copy gets them, so the live store and the host's scheduled backups are 
 The new wallet believes the old store, which a thief or a former host may have altered. A restore from the seed believed nothing. The study proposed to check a carried store against the ledger in the background.
 That is the 23 TB again, for every member that moves, so it is the member's choice: the check of its own statement does it, and [resumes](disclosures-that-do-not-age.md#readings-that-resume). It covers the history and its balances, and not the tables of loans.
 
+## Measurements
+
+With 3,000 entries on a ledger of 100,000 rows, on a machine at a load of 250, the store was carried in 0.4 s. The first answer under the new key came 13 s after the act, with 10 MB of feed. That includes making the wallet and confirming it.
+`bench/ten_years.py member 20000000 100000` is the case that matters, and **has not been run to its end**.
+
 ## Tests
 
 `carried_store_*` have real processes: a full and a light wallet that ran on past the act while a bank sent 52 grants, a store with no waypoint before the act, a new wallet that starts before the act, and a key that the act did not give.

@@ -68,6 +68,18 @@ A wallet stores about 0.7 kB more for each of its transactions. It now also stor
 
 The relation for an extract used to make a channel to every member for each transaction, which is 1.5 s of CPU at a bank among 30,000. It now makes only the one that the claim names. An extract's proofs run on half the machine's cores.
 
+## Measurements
+
+`bench/ten_years.py member ROWS ENTRIES` times the commands, with the feed held to 100 Mbit/s. Over 100,000 rows, on a machine at a load of 250, three runs of each gave:
+
+| | To make | To check | Feed read |
+| --- | --- | --- | --- |
+| A receipt | 1.3 to 1.8 s | 0.28 to 0.29 s | Under 0.1 MB |
+| An extract of one transaction | 1.4 to 1.7 s | 0.27 to 0.32 s | Under 0.1 MB |
+
+The mock proof is 1 s of the making, and the reply's fixed delay 0.2 s of the check, which also fetches 28 kB for each block. An extract takes one proof for each of its transactions, so a long one is not made in 2 s.
+Nothing that these commands read grows with the ledger, but **they have not been timed at 20 million rows**. That ledger takes 19 GB, and its wallets over four minutes to read it first.
+
 ## Tests
 
 `old_ledger_disclosure_test` has real processes, with a light wallet, a full one and a bank. It bounds the bytes of feed, alters documents, restarts the reader's wallet in the middle of a check, damages the reading's store, and crosses the switch.
