@@ -9,7 +9,7 @@ namespace {
 using consortium::kMill;
 
 // Every transaction that has this request alone carries the same keys.
-ledger::RequestKey key_of(TestWorld& world, MemberId member, const LedgerRequest& request) {
+ledger::RequestKey ledger_key_of(TestWorld& world, MemberId member, const LedgerRequest& request) {
   return world.ledger.prove(member, world.ledger.plan(member, {{request}}))->statement.keys.front();
 }
 
@@ -65,7 +65,7 @@ TEST(RequestKeys, AChanceMatchOnlyDelaysARequestEvenOnAnIdleLedger) {
   TestParty mill(world, kMill);
   ledger::Transaction stranger =
       world.ledger.prove(consortium::kPress, world.ledger.plan(consortium::kPress, {})).value();
-  stranger.statement.keys.front() = key_of(world, kMill, {Operation::draw, "A", {400}});
+  stranger.statement.keys.front() = ledger_key_of(world, kMill, {Operation::draw, "A", {400}});
   std::ranges::sort(stranger.statement.keys);
   ASSERT_EQ(world.ledger.apply(stranger)->verdict, ledger::Verdict::committed);
 
