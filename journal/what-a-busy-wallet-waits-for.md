@@ -21,7 +21,7 @@ A program with 6% refusals fell behind for ever, a wallet's first rush lacked no
 | --- | --- |
 | **Passing needs no Confirm,** if what is passed has left, and either side has only draws, repayments and grants | Such a request does the same in either order, and it is bound. Beside a known copy the Confirm stays. A freeze or an unknown copy that the feed has not shown a second after the entry can now end a request as `overtaken`, where it was refused |
 | **A far wallet asks sooner.** Its silence shrinks to 250 ms as its verdicts take longer, and calls may be 250 ms apart and overlap | The time depends only on the link, so it shows no refusal. A young proof can be replaced for 250 ms in place of 450, and a busy far wallet sends up to twice the Confirms |
-| **A refusal is kept once it has left,** if it is true without what its own transaction takes | It was true of the ledger, so it can be given again. It is saved before anything passes it, which takes one more sync |
+| **A refusal is kept once it has left,** if it holds whatever the open requests before it come to | It was true of the ledger, so it can be given again. It is saved before anything passes it, which takes one more sync |
 | **A quiet wallet starts after 20 ms,** in place of its even gap | It is quiet while its recent requests could not fill its cores. A proof that starts early and must wait is held for a whole gap, so that a relay cannot see it leave with another's verdict |
 | **A wallet with more than 12 cores cuts an eighth of its balance into pieces,** at its start and on the timer for merges | A request for more than seven eighths takes two turnarounds. The transaction shows a relay that the wallet had few notes. Balances that would give pieces under 5,000.00 are left whole |
 | **A busy wallet's rare refusals go apart,** in a transaction that nothing else waits for | It takes a core, and the refusal waits two more starts. That costs the case `limit` 0.06 s |
@@ -47,6 +47,20 @@ These are p99 waits in seconds from `planning_bench`, on virtual time, in one ru
 The 32 s is from the program as it was before, without the idle time. With all changes the dependent stream has 1.50 at one site, and a far file of 10,000 draws ends in 7.4 s.
 Quiet starts gain nothing at the p99, which belongs to parties that need all their cores. They take 5 to 9 ms from the median, and the gap from the tail of the parties that send under two requests a second.
 
+## On real processes
+
+These had 15 validators in five regions, the leader in Frankfurt, the exporter in Hong Kong and the `delay` prover. Each is one run on a busy machine, with under 0.1% of packets over 5 ms late, and every answer was right. No older program ran beside them.
+
+| Case | Median | p99 | Longest | `turn`'s p99 |
+| --- | --- | --- | --- | --- |
+| `far-refusals`, 20 s | 1.25 | 1.33 | 1.36 | 0.04 |
+| `far-rollover`, 20 s | 1.44 | 1.91 | 2.06 | 0.49 |
+| `far-program`, 40 s, with Frankfurt lost from 8 to 36 s | 1.29 | 2.03 | 2.31 | 0.36 |
+
+In the last, the p99 was 1.30 to 1.35 s before the loss, and under 1.34 s again from two seconds after it.
+`world` ran on a quiet machine with only the first four changes, and before the commit was shortened. A timeout cut four of its six runs. In the two that gave figures, commits stalled for up to a second in every region, so they say nothing of these changes.
+`one-wallet`, `near-limit`, `light`, `far-programs` and `far-file` have not been timed on real processes since.
+
 ## The bounds
 
 **The gap of 125 ms is physical** for a party with eight cores and more than eight requests a second. Its proofs take a second each, and a request can join only one that has not begun. Even spacing is then the best, and a request waits for 124 ms at the p99.
@@ -62,6 +76,8 @@ In `world` the model's bound is therefore 1.36 s, which it reaches if every part
 | --- | --- |
 | Binding a refusal when a later request was taken up, as a success is, and ending it as `overtaken` if it no longer held | A mere stale root then changed an outcome, and `ClerksOrder.FreezesFailures…` failed. The refusal must be saved after its Confirm, and then it can simply be kept |
 | One saved state for "kept" and "passed" | Another copy's request made a refusal `overtaken` that nothing had passed (seed 2972 of `--refusals`) |
+| Calling a refusal firm if it was true without what its own transaction takes | A repayment was kept refused for lack of a draw that a freeze refused beside it, and a thaw then let the draw commit. Other rounds of `ClerksOrder.FreezesFailures…` showed it (seed 20318), which we had not played before it was merged |
+| Judging that once, at the proof's start, and only by its own transaction | Such draws in two transactions added up (seed 330663), and a refusal's reason rested on a draw that was overtaken (seed 20454). It must now hold whatever all of those come to, and is tested again as it leaves |
 | [Leaving out a refusal for a turnaround](what-a-busy-wallet-waits-for-deferring.patch) if grants like the latest would lift it | `near-limit` went only from 2.27 to 2.20. The grants that lift one are the rare large ones |
 | Refusals apart only while grants have been coming | 1.70 to 1.80, since a party with a grant every few seconds is caught by the first |
 | Refusals apart always | 1.62, but `limit` rose to 1.55 and a full limit's longest wait to 13 s |
@@ -73,6 +89,17 @@ We first blamed notes for the tail near a limit, and then the seals that a refus
 ## How it was checked
 
 Each change but the two of the pacer has a test in `plan/` that fails when only that change is switched off. `judge_sim --refusals` writes histories in which transactions pass refusals, and a planted fault that judges a kept refusal afresh fails 2 of its first 500.
+
+`judge_sim` played 64,500 histories of ten kinds from seed 20000001, before the last two repairs in the table above. These failed:
+
+| Seeds | What it was |
+| --- | --- |
+| 20053331, of `--refusals` | It passes since those repairs |
+| 20042926 and 20048273 | [ANSWER-54](bugs/ANSWER-54-a-passed-refusal-rested-on-overtaken-rows.md), which is open, and a needless withdrawal |
+| 20037794, with tiny limits | An acceptance passed a stop whose upload had yet to enter that row, as [ANSWER-48](bugs/ANSWER-48-a-stop-waits-behind-a-parked-acceptance.md) describes |
+| 24 of 3,000 with `--overtakes --format-3`, which had not been played together before | In format 3 only the store knows that a withdrawal was `overtaken`, and the model wants to see that said. The five that we looked at had an image put back, which forgets it |
+
+With all these changes switched off, `ClerksOrder.FreezesFailures…` fails for seed 180391, one of 24,000. We have not traced it.
 
 ## What is left
 
