@@ -21,6 +21,7 @@
 #include "wallet/store/file_layer.h"
 #include "wallet/store/growth_check.h"
 #include "wallet/store/leftover_log.h"
+#include "wallet/store/page_prints.h"
 #include "wallet/store/pages.h"
 #include "wallet/store/sql.h"
 
@@ -565,6 +566,23 @@ TEST_P(AnyDatabaseFaults, AMomentWithNoDescriptorToSpareFailsNoSync) {
   shortage.join();
   EXPECT_TRUE(synced);
   EXPECT_TRUE(save(*database));
+}
+
+// A new page replaces no print, so its label ends in the two low bytes of the sum and six zeros.
+TEST(GrowthCheck, TakesANewPageWhoseLabelEndsInZerosButNotOneThatLostASector) {
+  const TempDir folder;
+  const std::filesystem::path file = folder.path() / "store";
+  ASSERT_TRUE(write_file(file, {}));
+  GrowthCheck check;
+  ASSERT_TRUE(check.watch(file, false));
+  Bytes page = PagePrints().labelled(Bytes(kPageBytes, 1), 2);
+  const auto read = [&](std::span<uint8_t> out, int64_t) {
+    std::ranges::copy(page, out.begin());
+    return true;
+  };
+  EXPECT_TRUE(check.are_on_disk({kPageBytes}, read));
+  std::ranges::fill(std::span(page).last(512), 0);
+  EXPECT_FALSE(check.are_on_disk({kPageBytes}, read));
 }
 
 TEST(GrowthCheck, SeesADroppedBlockThatHoldsOnlyTheLastBytesOfAPage) {

@@ -16,6 +16,8 @@ constexpr int64_t kLargestFolioBytes = 2 << 20;
 // Each read waits for the disk. SQLite takes none of 128 KiB.
 constexpr int64_t kMostReadAtOnce = 96 << 10;
 constexpr size_t kEdgeBytes = 8;  // The least that a page of the log has in either of its blocks.
+// A page of the main file ends with a sector, and its last bytes are a label that may be zeros.
+constexpr size_t kSectorBytes = 512;
 
 bool is_zeros(ByteView bytes) {
   return std::ranges::all_of(bytes, [](uint8_t byte) { return byte == 0; });
@@ -69,7 +71,8 @@ bool GrowthCheck::are_on_disk(std::vector<int64_t> pages, const Read& read) {
     // A page of the log lies across two blocks.
     const auto is_whole = [&](int64_t offset) {
       const ByteView page = ByteView(run).subspan(offset - *first, kPageBytes);
-      return !is_zeros(page.first(kEdgeBytes)) && !is_zeros(page.last(kEdgeBytes));
+      const size_t tail = offset % int64_t{kPageBytes} == 0 ? kSectorBytes : kEdgeBytes;
+      return !is_zeros(page.first(kEdgeBytes)) && !is_zeros(page.last(tail));
     };
     if (!read(run, *first) || !std::all_of(first, end, is_whole)) return false;
     first = end;
