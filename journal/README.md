@@ -442,6 +442,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [DISK-4: read errors on the nullifiers that lasted over two minutes ended a coded ledger](bugs/DISK-4-long-read-errors-on-nullifiers.md) | Fixed |
 | [DISK-5: read errors that lasted over two minutes emptied the newest index everywhere](bugs/DISK-5-long-read-errors-on-an-index.md) | Fixed |
 | [DISK-6: the warnings of a wallet's store missed its log](bugs/DISK-6-the-stores-warnings-missed-the-log.md) | Fixed |
+| [DISK-7: a page's label passed for a dropped write](bugs/DISK-7-a-label-passed-for-a-dropped-write.md) | Fixed |
 | [EPOCH-1: a stale act halted a working ledger and dropped certified seals](bugs/EPOCH-1-a-stale-act-dropped-certified-seals.md) | Fixed |
 | [EPOCH-2: lost requests were asked again as a heap](bugs/EPOCH-2-lost-requests-came-back-as-a-heap.md) | Fixed |
 | [EPOCH-3: a clerk was told twice to wire, and a refused draw committed](bugs/EPOCH-3-wired-twice-and-refusals-that-committed.md) | Fixed |
