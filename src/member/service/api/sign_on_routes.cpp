@@ -109,6 +109,7 @@ Result<> show_offer(Context& context, const Call::Ptr& call) {
 
 // The provider sends a code only to an address that was registered with it.
 Result<> begin_sign_on(Context& context, const Call::Ptr& call) {
+  PLEDGER_TRY(context.restore.check_confirmed());
   Input body = body_of(*call);
   const std::string redirect_uri = body.text("redirect_uri");
   PLEDGER_TRY(body.check());
@@ -154,6 +155,10 @@ void on_redeemed(Context& context, const Call::Ptr& call,
 }
 
 Result<> finish_sign_on(Context& context, const Call::Ptr& call) {
+  if (const Result<> confirmed = context.restore.check_confirmed(); !confirmed) {
+    refuse_sign_on(context, *call, confirmed.error());
+    return {};
+  }
   PLEDGER_TRY(check_is_from_no_form(*call));
   Input body = body_of(*call);
   const std::string ticket = body.text("ticket");
