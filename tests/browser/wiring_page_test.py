@@ -68,7 +68,8 @@ class WiringPageTest(ClerkCase):
 
     def expect_own(self, ref: str) -> None:
         self.page.expect(rf"(?s){ref}.*Committed.*you wire 100\.00", "#outcomes")
-        self.page.expect(ref, "#accepted")
+        # This list is read on a timer, and its last reading may be from the end of an outage.
+        self.page.expect(rf"(?s){ref}.*you wire 100\.00", "#accepted")
         self.assertEqual(self.page.text("#outcomes").count(ref), 1)
         self.assertNotRegex(self.page.text("main"), "Do not wire|Pending|Already entered")
 
