@@ -51,7 +51,7 @@ That is the 23 TB again, for every member that moves, so it is the member's choi
 
 ## Measurements
 
-With 3,000 entries on a ledger of 100,000 rows, on a machine at a load of 250, the store was carried in 0.4 s. The first answer under the new key came 13 s after the act, with 10 MB of feed. That includes making the wallet and confirming it.
+With 100,000 entries on a ledger of 2 million rows, in one run on four shared cores, the store was carried in 3.1 s. The first answer under the new key came 10.3 s after the act, with 0.7 MB of feed at 100 Mbit/s. That includes making the wallet and confirming it.
 `bench/ten_years.py member 20000000 100000` is the case that matters, and **has not been run to its end**.
 
 ## Tests

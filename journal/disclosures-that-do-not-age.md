@@ -70,13 +70,14 @@ The relation for an extract used to make a channel to every member for each tran
 
 ## Measurements
 
-`bench/ten_years.py member ROWS ENTRIES` times the commands, with the feed held to 100 Mbit/s. Over 100,000 rows, on a machine at a load of 250, three runs of each gave:
+`bench/ten_years.py member ROWS ENTRIES` times the commands, with the feed held to 100 Mbit/s. Over 2 million rows, with 100,000 entries in the wallet, and on four shared cores, three runs of each gave:
 
 | | To make | To check | Feed read |
 | --- | --- | --- | --- |
-| A receipt | 1.3 to 1.8 s | 0.28 to 0.29 s | Under 0.1 MB |
-| An extract of one transaction | 1.4 to 1.7 s | 0.27 to 0.32 s | Under 0.1 MB |
+| A receipt | 1.37 to 1.45 s | 0.30 to 0.34 s | Under 0.1 MB |
+| An extract of one transaction | 1.40 to 1.65 s | 0.31 to 0.33 s | Under 0.1 MB |
 
+Over 100,000 rows, on a busier machine, they took 1.3 to 1.8 s and 0.27 to 0.32 s.
 The mock proof is 1 s of the making, and the reply's fixed delay 0.2 s of the check, which also fetches 28 kB for each block. An extract takes one proof for each of its transactions, so a long one is not made in 2 s.
 Nothing that these commands read grows with the ledger, but **they have not been timed at 20 million rows**. That ledger takes 19 GB, and its wallets over four minutes to read it first.
 
