@@ -98,6 +98,9 @@ The target is 10 s. `bench/hub/statements.py` has a bank with 10,000 loans, and 
 | Paybacks are entered only once all is matched | 6.5 | 17 | 140 |
 | That, and no rest between slices | 5.9 | 7.1 | 45 |
 
+On a virtual machine of 32 cores that ran nothing else, the second row's code (f3eecee3) took 25.6, 26.1 and 26.6 s, and the last row's (d34b3ad1) **9.2, 9.8 and 13.8 s**. The runs alternated, and the host took CPU time from the two slower ones.
+So the target is met only narrowly, and was missed once. Proofs took 100 ms there. The same statement again takes under a second.
+
 We had expected the parser or the searches for invoices to matter. Neither did.
 
 - **Long rows.** All tables share one B-tree with no row ids, and SQLite reads the whole of each row whose key it compares. A file's 700 KB was one row, so a look-up in the neighbouring table decrypted it each time. No table should hold a row of more than about a page.
