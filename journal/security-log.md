@@ -27,6 +27,14 @@ A clerk with no role at all can read the policies and the metrics, and the appro
 Anyone can cause a failure, and refusals are made on the network's threads before a body is read. There, an event costs one mutex and a search of at most 47 tallies. Only 30 events of a kind in each 10 s reach the wallet's loop, and then at most 20 tallies and one more for each type.
 So failures write at most 53 lines in 10 s whatever their rate, and they share syncs that no call waits for. `AFloodIsCountedInFewLines` makes 5,000 refusals from 997 addresses and finds each counted.
 
+On real processes, three clients sent bad tokens to one wallet as fast as they could, while a fourth drew one request at a time with 20 ms proofs. Each round took 6 s, and they alternated.
+All 61,132 refusals were counted, in 93 lines. The machine was busy with other work, so the times show only that there is no large effect. A flood of wrong passwords was not timed.
+
+| Refusals a second | 0 | 2,965 | 0 | 3,571 | 0 | 3,652 |
+| --- | --- | --- | --- | --- | --- | --- |
+| A draw's median, in ms | 98 | 81 | 75 | 79 | 72 | 72 |
+| The slowest | 304 | 184 | 176 | 178 | 256 | 123 |
+
 One ring for all lines would let a stranger push the evidence out by waiting. So failures and clerks' activity have a ring each, and changes have none. A constant flood turns the ring of failures over in about an hour, which a SIEM that polls never notices.
 
 A host makes a backup after each entry of the trail. Lines of the intake do not count for that, or a stranger could cause backups.
