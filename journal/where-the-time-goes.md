@@ -152,3 +152,33 @@ Main's first run had a worse median than 0.6's. Its cores waited 277 s for their
 
 In main's other two runs, `turn` had a p99 of 0.5 to 1.0 s, and 63 to 84% of the slowest hundredth still lost most there. They now belong to many parties. We have not found what those transactions wait for. Rows 2, 3, 7 and 9 of the list, and the 41 kB among 15 validators, are as they were.
 Main has not been run at full size.
+
+## After the first changes to coordination
+
+07fa3bae has near origins, commits in two crossings, couriers, and transactions that do not wait for a Confirm. This is one run of it on 32 quiet cores, with 15 validators and 3,040 parties at 2,000 requests a second for 30 s. The peak moved every 6 s, which is far harsher than the target's six minutes. Every answer was right. Times are in ms, as median / 90% / 99%.
+
+| | Frankfurt | Singapore | Hong Kong | Dubai | Virginia |
+| --- | --- | --- | --- | --- | --- |
+| **The limit** | **1095** | **1168** | **1196** | **1120** | **1095** |
+| **Entry to answer** | **1266 / 1705 / 2267** | **1257 / 1370 / 2116** | **1292 / 1455 / 2243** | **1302 / 1616 / 2185** | **1191 / 1301 / 1714** |
+| Waiting for a core and for notes | 8 / 120 / 439 | 29 / 140 / 228 | 33 / 193 / 288 | 46 / 160 / 697 | 34 / 114 / 266 |
+| Waiting for its turn to be sent | 1 / 8 / 420 | 0 / 2 / 27 | 0 / 3 / 22 | 0 / 3 / 303 | 0 / 3 / 16 |
+| At the origin | 196 / 587 / 675 | 193 / 248 / 885 | 221 / 297 / 940 | 210 / 492 / 648 | 115 / 180 / 441 |
+| A validator's wait for bodies | 0 / 2 / 6 | 2 / 220 / 3687 | 1 / 5 / 3340 | 6 / 663 / 3060 | 1 / 116 / over 4000 |
+| Requests whose origin was abroad | 3% | 2% | 5% | 15% | 14% |
+
+The bottleneck had moved to bodies, in the seconds after each move of the peak. Links that became long after they had connected were still treated as short, which fe6938c6 mended. One run of c078bd28 then had p99s of **1.41, 1.44, 1.55, 1.53 and 1.40 s**, and 18 kB between regions for each transaction. All five targets are still missed.
+
+What stands in the way now, worst first:
+
+1. **Waiting for a core and for notes,** which is 230 to 700 ms at the 99%. The targets leave only 165 to 230 for everything.
+2. **A sudden load on a long link,** which still makes bodies one round trip late after each move of the peak.
+3. **Dubai's commit,** which cannot take under 184 ms while Frankfurt leads, against a floor of 120.
+
+At 1,000 requests a second we also played three faults on 07fa3bae, once each.
+
+| Fault | What happened |
+| --- | --- |
+| Frankfurt was cut off for 30 s | Singapore led after 0.9 s. Elsewhere the longest wait was 3.9 s, and the p99 was 1.3 to 1.5 s between moves of the peak and about 2 s after each. Frankfurt's return raised it to 3.0 s for five seconds. The lead went back after 15 s |
+| Frankfurt's links to Asia and Dubai degraded | The lead moved to Virginia after 6.6 s, and stayed. Asia's p99 was 5 to 8 s at first, and 2.1 s at the end |
+| Hong Kong led first | The lead was in Frankfurt before the first request |
