@@ -26,3 +26,7 @@ A transaction that passed its clerk's earlier one waited for a confirmed positio
 The same tour then kept `requests_end_soon` for all 3,750 requests. With loans and regions, the simulator left requests waiting in 7 of 150 seeds before, and in none after. Other changes came between those runs too.
 
 We traced one of those, `--loans --validators 8 --seeds 19` at 61c94345. It was no stall. Two copies of one bank left the storm with 237 requests pending, and committed only about four a second together. The last ended 26 s after the simulator's limit, and every answer was right.
+
+## It was closed too soon
+
+At ed83136d `faults_across_regions` broke `requests_end_soon` again. Two payments of one exporter, of 3,529 requests, waited 32 and 40 s, long after the region had returned. The cause is not traced, so the test has its mark again.
