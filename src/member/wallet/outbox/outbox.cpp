@@ -308,7 +308,6 @@ void Outbox::begin(Contract& contract, Draft& draft, const SealView& head, Provi
 }
 
 void Outbox::prove(Attempt& attempt, Built built, Proving::Core core) {
-  attempt.stage = Stage::proving;
   attempt.transaction.statement = built.statement;
   attempt.leaf = ledger::leaf_of(built.statement);
   PLEDGER_CHECK(by_leaf_.emplace(attempt.leaf, attempt.id).second);
@@ -373,7 +372,7 @@ void Outbox::review(Attempt& attempt) {
 bool Outbox::follows_one_under_way(const Attempt& attempt) const {
   return std::any_of(attempts_.begin(), attempts_.find(attempt.id), [](const auto& earlier) {
     const Stage stage = earlier.second.stage;
-    return stage == Stage::building || stage == Stage::proving || stage == Stage::sent;
+    return stage == Stage::proving || stage == Stage::sent;
   });
 }
 
@@ -425,7 +424,7 @@ void Outbox::on_path(Attempt& attempt, ledger::Position position,
 }
 
 void Outbox::on_reply(Attempt& attempt, const protocol::Reply& reply) {
-  PLEDGER_CHECK(attempt.stage >= Stage::sent && attempt.stage != Stage::failed);
+  PLEDGER_CHECK(has_left(attempt.stage));
   attempt.call.reset();
   if (ahead_.contains(attempt.id)) return;  // A certified seal has it, whatever this says.
   wake();

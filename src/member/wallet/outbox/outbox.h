@@ -9,6 +9,7 @@
 #include "wallet/outbox/pacer.h"
 #include "wallet/outbox/stand_ins.h"
 #include "wallet/requests/book.h"
+#include "wallet/stage.h"
 #include "wallet/wallet.h"
 
 namespace pledger::wallet {
@@ -70,23 +71,13 @@ class Outbox {
 
  private:
   using Id = uint64_t;
-  enum class Stage : uint8_t {
-    parked,  // Its anchor has no counter left for it, so the next seal drops it.
-    building,
-    proving,
-    proved,  // It waits for the store's sync, and for its contract's review.
-    sent,
-    claimed,    // One validator says that it committed, which is too little for a clerk to act on.
-    committed,  // It waits for its seal.
-    failed,     // It cannot commit, and waits for the wallet to read why.
-  };
   struct Attempt {
     Id id = 0;
     Contract* contract = nullptr;
     Draft::Id draft = 0;
     std::vector<std::pair<SharedRecord, Outcome>> items;
     std::map<const RequestRecord*, Request> completed{};  // As in Draft::Item.
-    Stage stage = Stage::building;
+    Stage stage = Stage::proving;
     ledger::Transaction transaction;  // Its statement once it is built, and then its proof.
     std::optional<Client::CallId> call;
     // Set once its outcomes have been given. Until the seal, that rests on one validator's word.

@@ -41,7 +41,7 @@ void Judge::on_cash_returned(Rank repayment) {
 void Judge::doom_unsent_from(const Lane& lane, Rank first) {
   const auto is_later = [&](const Entry* entry) { return entry->is_from(lane, first); };
   for (const auto& [id, job] : jobs_) {
-    if (job.stage == Job::unsent && std::ranges::any_of(job.entries, is_later)) doom(id);
+    if (job.is_unsent() && std::ranges::any_of(job.entries, is_later)) doom(id);
   }
 }
 
@@ -71,7 +71,7 @@ void Judge::amend(Rank rank, LedgerRequest request, PayKind kind) {
 bool Judge::may_replace(std::span<const JobId> jobs) const {
   const auto is_loose = [this](JobId id) {
     const auto found = jobs_.find(id);
-    return found != jobs_.end() && found->second.stage == Job::unsent &&
+    return found != jobs_.end() && found->second.is_unsent() &&
            std::ranges::none_of(found->second.entries, &Entry::is_early);
   };
   return std::ranges::all_of(jobs, is_loose) && followers_of(jobs).empty();
@@ -206,8 +206,9 @@ Review Judge::review(JobId id, Stake stake) const {
   Escrow open;
   for (const auto& [other_id, other] : jobs_) {
     const Stake* theirs = other.stakes.find(stake.counter);
-    if (theirs == nullptr || (other_id >= id && other.stage == Job::unsent)) continue;
-    if (other.stage == Job::committed || (other.is_claimed && stake.counter.only_orders_keys())) {
+    if (theirs == nullptr || (other_id >= id && other.is_unsent())) continue;
+    if (other.stage == Stage::committed ||
+        (other.stage == Stage::claimed && stake.counter.only_orders_keys())) {
       sure += theirs->change();
       unsealed_takes += std::max<Cents>(0, -theirs->change());
       // A receipt gives the outcomes, and only a seal shows what a line took.
@@ -227,9 +228,9 @@ Review Judge::review(JobId id, Stake stake) const {
 
 Review Judge::review(JobId id) const {
   const auto found = jobs_.find(id);
-  if (found == jobs_.end() || found->second.stage == Job::doomed) return Review::drop;
+  if (found == jobs_.end() || found->second.is_doomed) return Review::drop;
   const Job& job = found->second;
-  PLEDGER_CHECK(job.stage == Job::unsent);
+  PLEDGER_CHECK(job.is_unsent());
   const auto is_overruled = [](const Entry* entry) {
     return entry->want.ruling && entry->want.ruling != outcome_in(entry->result);
   };
@@ -242,43 +243,33 @@ Review Judge::review(JobId id) const {
   return worst == Review::send && passes ? review_in_lanes(id) : worst;
 }
 
-void Judge::on_sent(JobId id) {
-  keep_refusals(id);
+// A job that had committed fails if its receipt was false.
+void Judge::set_stage(JobId id, Stage stage) {
+  if (stage == Stage::sent) keep_refusals(id);
   Job& job = jobs_.at(id);
-  set_stage(job, Job::sent);
+  const Stage before = std::exchange(job.stage, stage);
+  PLEDGER_CHECK(has_left(before) || stage == Stage::sent || !has_left(stage));
+  if (before == stage || (!has_left(before) && !has_left(stage))) return;
   for (Entry* entry : job.entries) {
-    if (entry->is_early) docket_.mark_as_early(*entry, /*was_sent=*/true);
-  }
-}
-
-void Judge::on_failed(JobId id) {
-  const auto found = jobs_.find(id);
-  if (found == jobs_.end() || !found->second.has_left()) return;
-  set_stage(found->second, Job::unsent);
-  found->second.is_claimed = false;
-}
-
-void Judge::on_committed(JobId id) {
-  Job& job = jobs_.at(id);
-  PLEDGER_CHECK(job.has_left());
-  if (job.stage == Job::sent) set_stage(job, Job::committed);
-}
-
-// A job that had committed is unsent again if its receipt was false.
-void Judge::set_stage(Job& job, Job::Stage stage) {
-  const Job::Stage before = std::exchange(job.stage, stage);
-  for (const Entry* entry : job.entries) {
     Lane& lane = *entry->lane;
     const Rank rank = entry->want.rank;
-    if (before == Job::committed) lane.undecided.emplace(rank, entry);
-    if (stage == Job::committed) lane.undecided.erase(rank);
-    if (job.is_apart)
-      stage >= Job::committed ? void(lane.apart.erase(rank)) : void(lane.apart.insert(rank));
+    if (stage == Stage::sent && entry->is_early) docket_.mark_as_early(*entry, /*was_sent=*/true);
+    if (before == Stage::committed) lane.undecided.emplace(rank, entry);
+    if (stage == Stage::committed) lane.undecided.erase(rank);
+    if (job.is_apart) job.is_open() ? void(lane.apart.insert(rank)) : void(lane.apart.erase(rank));
     if (outcome_in(entry->result) != Outcome::committed) continue;
-    if (before == Job::sent) lane.on_their_way.erase(rank);
-    if (stage == Job::committed) lane.last_committed = std::max(lane.last_committed, rank);
-    if (stage == Job::sent) lane.on_their_way.insert(rank);
+    if (stage == Stage::committed) lane.last_committed = std::max(lane.last_committed, rank);
+    is_on_its_way(stage) ? void(lane.on_their_way.insert(rank))
+                         : void(lane.on_their_way.erase(rank));
   }
+}
+
+std::vector<JobId> Judge::jobs_at(Stage stage) const {
+  std::vector<JobId> ids;
+  for (const auto& [id, job] : jobs_) {
+    if (job.stage == stage) ids.push_back(id);
+  }
+  return ids;
 }
 
 void Judge::on_sealed(JobId id) {
@@ -302,7 +293,7 @@ std::vector<JobId> Judge::followers_of(std::span<const JobId> jobs) const {
       return shaken.contains(stake.counter) && review(id, stake) != Review::send;
     };
     if (std::ranges::count(jobs, id) == 0) {
-      if (job.stage != Job::unsent) continue;
+      if (!job.is_unsent()) continue;
       const auto follows = [&, &job = job](const Entry* first) { return must_follow(job, first); };
       if (std::ranges::none_of(job.stakes, waits) && std::ranges::none_of(lost, follows)) continue;
       followers.push_back(id);
@@ -329,15 +320,16 @@ void Judge::forget(JobId id, bool is_replaced) {
 }
 
 void Judge::doom(JobId id) {
-  if (jobs_.at(id).stage == Job::doomed) return;
+  if (jobs_.at(id).is_doomed) return;
   std::vector<JobId> lost = followers_of({&id, 1});
   lost.push_back(id);
   unfix_lacks(id);
   std::vector<const Entry*> early;
   for (const JobId each : lost) {
     Job& job = jobs_.at(each);
-    PLEDGER_CHECK(job.stage < Job::committed);
-    set_stage(job, Job::doomed);
+    PLEDGER_CHECK(job.is_open());
+    if (has_left(job.stage)) set_stage(each, Stage::failed);
+    job.is_doomed = true;
     count(job, -1);
     // The later jobs are now ahead of its requests, as if they had passed those on the docket.
     for (auto& [later_id, later] : std::ranges::subrange(jobs_.upper_bound(each), jobs_.end())) {
@@ -350,6 +342,7 @@ void Judge::doom(JobId id) {
     job.amounts = 0;
     for (Entry* entry : job.entries) {
       entry->is_doomed = true;
+      entry->lane->apart.erase(entry->want.rank);
       docket_.put_on(*entry);
       if (entry->is_early || job.is_apart) early.push_back(entry);
     }
@@ -369,8 +362,8 @@ void Judge::send_back(const Entry& first) {
   for (Entry* entry : all_admitted()) {
     const std::optional<MemberId> line = line_switched_by(entry->want.request);
     const bool is_later = entry->is_from(*first.lane, first.want.rank);
-    if (entry->job && jobs_.at(*entry->job).has_left()) {
-      if (is_later && jobs_.at(*entry->job).stage == Job::sent) docket_.mark_as_early(*entry);
+    if (entry->job && has_left(jobs_.at(*entry->job).stage)) {
+      if (is_later && is_on_its_way(jobs_.at(*entry->job).stage)) docket_.mark_as_early(*entry);
     } else if (is_later && (first.is_resumed || !entry->is_resumed)) {
       own.emplace(entry->want.rank, entry);
       if (line) switched.emplace(*line, entry->turn());

@@ -14,10 +14,12 @@
 
 #include "contracts/pool/wallet/judge/run.h"
 #include "wallet/review.h"
+#include "wallet/stage.h"
 
 namespace pledger::pool::judging {
 
 using wallet::Review;
+using wallet::Stage;
 
 class Judge {
  public:
@@ -70,15 +72,16 @@ class Judge {
   void confirm_if_known(JobId id);
   // Whether a job that has been proved may be sent.
   Review review(JobId id) const;
-  void on_sent(JobId id);
+  // A job that has failed keeps its place. One that is claimed has a receipt that only a seal can
+  // confirm, and the next numbered key need not wait for that.
+  void set_stage(JobId id, Stage stage);
+  std::vector<JobId> jobs_at(Stage stage) const;
   // Whether the sending has kept refusals that later jobs wait for. If so, save those, and
   // say when they are on disk.
   bool has_kept_refusals(JobId id) const;
   void on_refusals_saved(JobId id);
-  void on_failed(JobId id);  // It keeps its place, and is unsent again.
-  // It has a receipt that only a seal can confirm. The next numbered key need not wait for that.
-  void on_claimed(JobId id) { jobs_.at(id).is_claimed = true; }
-  void on_committed(JobId id);
+  void on_claimed(JobId id) { set_stage(id, Stage::claimed); }
+  void on_committed(JobId id) { set_stage(id, Stage::committed); }
   // The wallet has read a transaction of its member's that is no job's.
   void on_surprise() { unfix_lacks({}); }
   void on_other_copys_requests();  // That transaction has some, and another store made it.
@@ -109,15 +112,13 @@ class Judge {
   };
 
   struct Job {
-    enum Stage : uint8_t { unsent, sent, committed, doomed };
-
     std::vector<Entry*> entries;
     Stakes stakes;
     Cents amounts = 0;
     bool needs_confirming = false;
     bool is_confirmed = false;
-    bool is_claimed = false;  // Since it was last sent.
-    Stage stage = unsent;
+    Stage stage = Stage::proving;
+    bool is_doomed = false;     // It will be dropped, and its requests are on the docket again.
     uint64_t last_arrival = 0;  // Among its requests.
     bool is_second_try = false;
     bool is_apart = false;
@@ -128,7 +129,8 @@ class Judge {
     bool are_refusals_saved = false;
 
     const Escrow& escrow_once_kept(const Stake& stake) const;
-    bool has_left() const { return stage == sent || stage == committed; }
+    bool is_unsent() const { return !is_doomed && !has_left(stage); }
+    bool is_open() const { return !is_doomed && stage != Stage::committed; }
   };
 
   // Of one stake of the job that has or will get this id.
@@ -159,7 +161,6 @@ class Judge {
   void keep_refusals(JobId id);
   void overtake_those_fed_by(std::span<Entry* const> commits);
   void overtake(Entry& entry);
-  void set_stage(Job& job, Job::Stage stage);
   void doom(JobId id);
   void doom_unsent_from(const Lane& lane, Rank first);
   void send_back(const Entry& first);

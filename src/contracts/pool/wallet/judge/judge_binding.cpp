@@ -43,7 +43,7 @@ void Judge::bind(const Run& run, JobId id) {
   const bool is_barred = sealed_({Counter::standing}) < standing_under(std::nullopt);
   std::vector<Entry*> in_other_jobs;  // That are to succeed, and have no receipt.
   for (const auto& [other_id, other] : jobs_) {
-    if (other_id == id || other.stage >= Job::committed) continue;
+    if (other_id == id || !other.is_open()) continue;
     for (Entry* entry : other.entries) {
       if (entry->want.ruling) continue;
       const Outcome outcome = outcome_in(entry->result);

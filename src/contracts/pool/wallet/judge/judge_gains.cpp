@@ -93,16 +93,16 @@ Cents Judge::expected_before(JobId id, Counter counter) const {
   Cents value = sealed_(counter);
   for (const auto& [other_id, other] : jobs_) {
     const Stake* stake = other.stakes.find(counter);
-    if (stake != nullptr && (other_id < id || other.has_left())) value += stake->change();
+    if (stake != nullptr && (other_id < id || has_left(other.stage))) value += stake->change();
   }
   return value;
 }
 
 void Judge::fix_lacks() {
   for (auto& [id, job] : jobs_) {
-    if (job.stage == Job::doomed) continue;
+    if (job.is_doomed) continue;
     if (job.last_arrival > docket_.known_through()) return;
-    if (!job.is_second_try || job.lacks || job.stage != Job::unsent) continue;
+    if (!job.is_second_try || job.lacks || !job.is_unsent()) continue;
     job.lacks.emplace();
     const bool shows_lacks = needs_as_much(job.stakes, sealed_);
     for (const Stake& stake : job.stakes | std::views::filter(may_lack_a_gain)) {

@@ -32,7 +32,7 @@ bool Judge::passes_safely(const Job& job) const {
     last[entry->lane] = std::max(last[entry->lane], entry->want.rank);
   const auto is_safe = [&](const Entry* passed) {
     return passed->job == job.entries.front()->job ||
-           (passed->job && jobs_.at(*passed->job).stage == Job::sent &&
+           (passed->job && is_on_its_way(jobs_.at(*passed->job).stage) &&
             (is_plain || passed->want.is_plain()));
   };
   return std::ranges::all_of(last, [&](const auto& lane_and_end) {
@@ -67,7 +67,7 @@ std::vector<Entry*> Judge::all_admitted() const {
   const auto waiting = std::views::values(docket_.admitted());
   std::vector all(waiting.begin(), waiting.end());
   for (const auto& [id, job] : jobs_) {
-    if (job.stage != Job::doomed) all.insert(all.end(), job.entries.begin(), job.entries.end());
+    if (!job.is_doomed) all.insert(all.end(), job.entries.begin(), job.entries.end());
   }
   return all;
 }
@@ -105,8 +105,7 @@ Review Judge::review_in_lanes(JobId id) const {
                            job.stakes.find({Counter::pen, *to}) != nullptr);
   };
   for (const auto& [other_id, other] : std::ranges::subrange(jobs_.begin(), jobs_.find(id))) {
-    if (other.stage < Job::committed && std::ranges::any_of(other.entries, is_followed))
-      return Review::wait;
+    if (other.is_open() && std::ranges::any_of(other.entries, is_followed)) return Review::wait;
   }
   const auto is_wrongly_passed = [&](const Entry* first) {
     return first->job != id && is_followed(first);

@@ -72,16 +72,13 @@ void Planner::forget(JobId id, bool is_replaced) {
   const auto job = jobs_.extract(id);
   if (!job) return;
   judge_.forget(id, is_replaced);
-  held_back_.erase(id);
   for (const Piece& input : job.mapped().inputs) {
     if (!is_set_aside(input)) till_.put_back(input);
   }
 }
 
 void Planner::fail(JobId id) {
-  judge_.on_failed(id);
-  held_back_.erase(id);
-  if (jobs_.contains(id)) failed_.insert(id);
+  if (jobs_.contains(id)) judge_.set_stage(id, Stage::failed);
 }
 
 Review Planner::judged(JobId id) {
@@ -94,30 +91,27 @@ Review Planner::judged(JobId id) {
 
 Review Planner::review(JobId id) {
   const Review review = judged(id);
-  review == Review::wait ? void(held_back_.insert(id)) : void(held_back_.erase(id));
-  if (review == Review::send) {
-    jobs_.at(id).awaits_others = false;
-    judge_.on_sent(id);
+  if (review == Review::drop) {
+    forget(id);
+    return review;
   }
-  if (review == Review::drop) forget(id);
+  jobs_.at(id).awaits_others &= review == Review::wait;
+  judge_.set_stage(id, review == Review::send ? Stage::sent : Stage::proved);
   return review;
 }
 
-// While mail is unread, a proof that had to wait would only be dropped again.
+// The first goes first, since the others may wait for it. While mail is unread, a proof that had to
+// wait would only be dropped again.
 std::optional<Job> Planner::failed_job() {
-  for (auto next = failed_.begin(); next != failed_.end();) {
-    const JobId id = *next;
-    if (is_mail_unread() && judged(id) == Review::wait) {
-      ++next;
+  for (const JobId id : judge_.jobs_at(Stage::failed)) {
+    if (is_mail_unread() && judged(id) == Review::wait) continue;
+    if (judge_.review(id) == Review::drop) {
+      forget(id);
       continue;
     }
-    failed_.erase(next);
-    if (judge_.review(id) != Review::drop) {
-      jobs_.at(id).anchor = anchor_.seal;
-      return jobs_.at(id);
-    }
-    forget(id);
-    next = failed_.begin();  // Those that waited for it are lost too.
+    judge_.set_stage(id, Stage::proving);
+    jobs_.at(id).anchor = anchor_.seal;
+    return jobs_.at(id);
   }
   return std::nullopt;
 }
@@ -230,7 +224,8 @@ std::optional<Choice> Planner::choose_once(const Capacity& capacity, size_t core
   choice.job->awaits_others = !choice.run.serial();  // Those have their own count.
   const auto chain =
       size_t(std::ranges::count(std::views::values(jobs_), true, &Job::awaits_others));
-  if (held_back_.size() >= most_held_back || (choice.job->awaits_others && chain >= kLongestChain))
+  if (judge_.jobs_at(Stage::proved).size() >= most_held_back ||
+      (choice.job->awaits_others && chain >= kLongestChain))
     return std::nullopt;
   return choice;
 }

@@ -22,6 +22,7 @@
 namespace pledger::pool::plan {
 
 using wallet::Review;
+using wallet::Stage;
 
 // The mean pause between calls of Planner::tidy. Draw each at random, whatever else happens, so
 // that a merge does not show when its notes came.
@@ -146,8 +147,6 @@ class Planner {
   std::map<ledger::Position, Piece> set_aside_;  // These are never free.
   Jobs jobs_;
   Jobs ahead_;
-  std::set<JobId> failed_;     // The first goes first, since the others may wait for it.
-  std::set<JobId> held_back_;  // Proved, and waiting to be sent.
   JobId next_job_{1};
   uint32_t most_busy_cores_ = 0;
   std::optional<size_t> cores_;     // At the last call of `next`.
