@@ -195,6 +195,20 @@ TEST(ClerksOrder, FreezesFailuresApprovalsAndRestartsChangeNoOtherOutcome) {
       Rank rank{};
       Operation operation{};
       Amount amount;
+      Instant entered;
+    };
+    std::vector<Instant> restarts;
+    std::vector<std::pair<Instant, Instant>> freezes;
+    const auto restart = [&] {
+      restarts.push_back(party.loop.now());
+      party.rehearsal.restart();
+    };
+    const auto set_frozen = [&](bool is_frozen) {
+      const Instant now = party.loop.now();
+      // The wallet learns of a thaw with the next seal.
+      if (!freezes.empty()) freezes.back().second = std::min(freezes.back().second, now + 300ms);
+      if (is_frozen) freezes.emplace_back(now, Instant::max());
+      party.rehearsal.set_frozen(is_frozen);
     };
     std::vector<Asked> in_order;
     std::vector<Asked> held;
@@ -209,27 +223,46 @@ TEST(ClerksOrder, FreezesFailuresApprovalsAndRestartsChangeNoOtherOutcome) {
     const int64_t requests_to_a_pause = 1 + dice.below(dice.one_in(3) ? 100 : 5);
     const size_t count = 1 + dice.below(dice.one_in(3) ? 200 : 30);
     for (size_t index = 0; index < count; ++index) {
-      Asked asked{index, {}, dice.operation(), {dice.cents()}};
+      Asked asked{index, {}, dice.operation(), {dice.cents()}, party.loop.now()};
       const bool is_held = has_approvals && dice.one_in(8);
       asked.rank = party.enter(asked.operation, asked.amount.cents, {.is_blocked = is_held});
       (is_held ? held : in_order).push_back(asked);
       if (!held.empty() && dice.one_in(10)) approve_one();
       if (!dice.one_in(requests_to_a_pause)) continue;
       party.loop.run_for(dice.below(1500) * 1ms);
-      if (has_freezes && dice.one_in(4)) party.rehearsal.set_frozen(dice.one_in(2));
-      if (dice.one_in(6)) party.rehearsal.restart();
+      if (has_freezes && dice.one_in(4)) set_frozen(dice.one_in(2));
+      if (dice.one_in(6)) restart();
     }
-    party.rehearsal.set_frozen(false);
-    for (int restarts = 0; restarts < 3 || !held.empty(); ++restarts) {
+    set_frozen(false);
+    for (int rounds = 0; rounds < 3 || !held.empty(); ++rounds) {
       if (!held.empty()) approve_one();
       party.loop.run_for(dice.below(3000) * 1ms);
-      if (dice.one_in(3)) party.rehearsal.restart();
+      if (dice.one_in(3)) restart();
     }
     ASSERT_TRUE(party.settle());
     const std::vector<Outcome> outcomes = party.outcomes();
-    for (const auto& [index, rank, operation, amount] : in_order) {
-      if (outcomes[index] == Outcome::frozen) continue;
-      if (outcomes[index] == Outcome::withdrawn && has_freezes) continue;
+    const auto has_committed = [&](const Asked& one) {
+      return outcomes[one.index] == Outcome::committed;
+    };
+    Instant last_loss = Instant::min();  // The answer to an earlier request that a freeze ended.
+    for (auto asked = in_order.begin(); asked != in_order.end(); ++asked) {
+      const auto [index, rank, operation, amount, entered] = *asked;
+      const Instant began = entered;
+      const Instant ended = entered + party.wait_of(rank);
+      // It must have lost its outcome to a freeze, and a later one may have gone ahead.
+      const bool has_cause =
+          last_loss >= began || std::ranges::any_of(freezes, [&](const auto& freeze) {
+            return freeze.first <= ended && freeze.second >= began;
+          });
+      const bool was_passed =
+          std::any_of(asked + 1, in_order.end(), has_committed) ||
+          (asked + 1 != in_order.end() &&
+           std::ranges::any_of(restarts, [&](Instant at) { return began <= at && at <= ended; }));
+      if (outcomes[index] == Outcome::frozen ||
+          (outcomes[index] == Outcome::withdrawn && has_cause && was_passed)) {
+        last_loss = std::max(last_loss, ended);
+        continue;
+      }
       const auto refusal = shortfall(balances, operation, amount);
       ASSERT_EQ(outcomes[index], refusal.value_or(Outcome::committed)) << "request " << index;
       refusal ? void(++refused) : void(balances += change_for_sender(operation, amount));
