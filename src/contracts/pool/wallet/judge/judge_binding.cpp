@@ -130,6 +130,13 @@ void Judge::on_other_copys_requests() {
 void Judge::overtake(Entry& entry) {
   rule(entry, Outcome::withdrawn);
   withdrawn_.push_back({entry.want.rank, /*is_overtaken=*/true});
+  // The others that were passed may have lacked only what this one was to take.
+  const Lane& lane = *entry.lane;
+  for (auto later = lane.undecided.upper_bound(entry.want.rank);
+       later != lane.undecided.end() && later->first < lane.last_committed; ++later) {
+    if (later->second->job == entry.job && entry.job) continue;  // It has been judged without it.
+    suspect_passing(later->first);
+  }
 }
 
 // A request's turn is saved before it is sent. So if one has none, this store is an image from
@@ -179,6 +186,7 @@ void Judge::overtake_those_fed_by(std::span<Entry* const> commits) {
                });
   };
   absl::flat_hash_map<std::pair<const Lane*, Counter>, Cents> changes;  // By the earlier ones.
+  std::vector<Entry*> fed;
   for (const auto& [rank, bound] : docket_.bound()) {
     Entry& entry = *bound;
     const auto end = last.find(entry.lane);
@@ -192,12 +200,13 @@ void Judge::overtake_those_fed_by(std::span<Entry* const> commits) {
     if (is_open && verdict.outcome && !succeeds(verdict.result()) &&
         !entry.want.is_completed_in_turn() &&
         std::ranges::any_of(verdict.stakes, std::bind_front(is_fed, std::cref(entry)))) {
-      overtake(entry);
+      fed.push_back(&entry);
       continue;
     }
     for (const Stake& stake : verdict.stakes)
       changes[{entry.lane, stake.counter}] += stake.change();
   }
+  for (Entry* entry : fed) overtake(*entry);  // That binds others, so not inside the loop.
 }
 
 }  // namespace pledger::pool::judging

@@ -121,6 +121,14 @@ class Run::Pass {
     return value + passed(counter).change;
   }
 
+  // A request that was passed while it lacked something is not bound. But it may have lacked only
+  // what an earlier one was to take, and if that is overtaken, so is its refusal.
+  bool has_lost_its_ground(const Entry& entry) const {
+    const auto first = with_overtaken_.find(entry.lane);
+    return first != with_overtaken_.end() && first->second < entry.want.rank &&
+           entry.want.rank < entry.lane->last_committed && !entry.want.is_blocked;
+  }
+
   Verdict judge(const Entry& entry) {
     const Want& want = entry.want;
     if (want.ruling && !(want.is_bound && want.ruling == Outcome::withdrawn))
@@ -130,10 +138,12 @@ class Run::Pass {
         verdict_on(want.request, want.kind, [this](Counter each) { return in_turn(each); });
     if (want.ruling) return as_withdrawn(verdict);
     // Only completing a payback shows that its loans do not take it, so it was never to commit.
-    if (!want.is_bound || !verdict.outcome || succeeds(verdict.result()) ||
+    const bool is_bound = want.is_bound || has_lost_its_ground(entry);
+    if (!is_bound || !verdict.outcome || succeeds(verdict.result()) ||
         (want.kind == PayKind::unfit && !entry.has_fitted && !entry.came_bound)) {
       return verdict;
     }
+    if (entry.is_overtaken()) with_overtaken_.try_emplace(entry.lane, want.rank);
     if (entry.is_overtaken()) return as_withdrawn(verdict);
     if (entry.may_be_overtaken()) verdict.outcome.reset();
     return verdict;
@@ -507,6 +517,7 @@ class Run::Pass {
   absl::flat_hash_map<Counter, Passed> passed_;  // The admitted requests that do not go.
   absl::flat_hash_map<std::pair<const Lane*, Counter>, Behind> behind_;
   absl::flat_hash_set<const Lane*> with_parked_;
+  absl::flat_hash_map<const Lane*, Rank> with_overtaken_;  // And the first that is.
   absl::flat_hash_map<std::pair<const Lane*, MemberId>, Bookings> bookings_left_;
   bool has_seen_all_singles_ = false;
   bool has_stopped_ = false;
