@@ -129,7 +129,8 @@ class Engine final : public wallet::Contract {
   std::optional<Effects> effects_of(const wallet::SealView& seal, const wallet::Finding& finding);
   struct Sent {
     wallet::Origin origin;
-    std::vector<wallet::Rank> commits{};  // Only if this store sent it before a restart.
+    std::vector<wallet::Rank> commits{};   // Only if this store sent it before a restart.
+    std::vector<wallet::Rank> refusals{};  // Likewise.
   };
   Sent how_sent(const wallet::SealView& seal, const wallet::Finding& finding,
                 const Effects& effects) const;

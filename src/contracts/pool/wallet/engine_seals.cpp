@@ -48,7 +48,7 @@ std::optional<std::vector<wallet::HistoryLine>> Engine::read(
   const std::optional<Effects> effects = effects_of(seal, finding);
   if (!effects) return std::nullopt;
   if (finding.sender == self) giving_way_->on_read(*effects, draft.has_value());
-  const auto [origin, earlier_commits] =
+  const auto [origin, earlier_commits, earlier_refusals] =
       draft ? Sent{{wallet::Authorship::own}} : how_sent(seal, finding, *effects);
   if (draft) {
     planner_.finish({*draft});
@@ -56,7 +56,7 @@ std::optional<std::vector<wallet::HistoryLine>> Engine::read(
     judge_.on_surprise();
     if (origin.authorship != wallet::Authorship::own && !effects->decisions.empty())
       judge_.on_other_copys_requests();
-    judge_.on_earlier_commits(earlier_commits);
+    judge_.on_earlier_commits(earlier_commits, earlier_refusals);
   }
   open_->save_admissions();
   heed_other_store(origin, *effects, seal.header.unix_time_ms);
@@ -118,22 +118,23 @@ bool Engine::on_ahead(wallet::Draft::Id draft, const wallet::Finding& finding) {
 Engine::Sent Engine::how_sent(const wallet::SealView& seal, const wallet::Finding& finding,
                               const Effects& effects) const {
   std::vector<wallet::RecordView> records;
-  std::vector<wallet::Rank> ranks;
+  std::vector<wallet::Rank> commits;
+  std::vector<wallet::Rank> refusals;
   for (const Decision& decision : effects.decisions) {
     // Not by its content, since the ledger does not hold an acceptance's amount.
     const wallet::Request request = to_wallet(decision.request);
     wallet::RecordView& record =
         records.emplace_back(host_->find_unsealed(request.operation, request.ref));
     if (record && record->request().round != request.round) record = nullptr;
-    if (record && record->saved.rank && decision.outcome == Outcome::committed)
-      ranks.push_back(*record->saved.rank);
+    if (record && record->saved.rank)
+      (decision.outcome == Outcome::committed ? commits : refusals).push_back(*record->saved.rank);
   }
   if (records.empty()) return {{wallet::Authorship::unstated}};
   const wallet::Origin origin =
       wallet::origin_of(host_->key(), host_->store_id(), host_->restored_ms(),
                         finding.scan->delivery.salt, seal.header.number, records);
-  if (origin.authorship != wallet::Authorship::own) ranks.clear();
-  return {origin, std::move(ranks)};
+  if (origin.authorship != wallet::Authorship::own) return {origin};
+  return {origin, std::move(commits), std::move(refusals)};
 }
 
 // A wallet that reads the ledger again, as after a recovery, has the answers already.

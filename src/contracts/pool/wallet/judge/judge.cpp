@@ -277,7 +277,7 @@ void Judge::on_sealed(JobId id) {
   const Job job = std::move(jobs_.extract(id).mapped());
   std::vector commits = job.entries;
   std::erase_if(commits, [](auto* one) { return outcome_in(one->result) != Outcome::committed; });
-  overtake_those_fed_by(commits);
+  overtake_those_fed_by(commits, docket_.bound());
   count(job, -1);
   for (Entry* entry : job.entries) docket_.erase(*entry);
   docket_.on_change();

@@ -87,7 +87,7 @@ class Judge {
   void on_other_copys_requests();  // That transaction has some, and another store made it.
   // This store made it before a restart, and it commits these requests. Call it, as `on_sealed`,
   // just before the transaction is applied to the books.
-  void on_earlier_commits(std::span<const Rank> ranks);
+  void on_earlier_commits(std::span<const Rank> ranks, std::span<const Rank> refusals);
   // The store is an image, and may have forgotten that a later request has passed this one.
   void suspect_passing(Rank rank);
   // The cash of its reference has come back, which it was judged without.
@@ -159,7 +159,8 @@ class Judge {
   void rule(Entry& entry, Outcome outcome);
   void bind(const Run& run, JobId id);
   void keep_refusals(JobId id);
-  void overtake_those_fed_by(std::span<Entry* const> commits);
+  void overtake_those_fed_by(std::span<Entry* const> commits,
+                             const absl::btree_map<Rank, Entry*>& passed);
   void overtake(Entry& entry);
   void doom(JobId id);
   void doom_unsent_from(const Lane& lane, Rank first);

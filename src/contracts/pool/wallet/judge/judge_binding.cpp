@@ -141,7 +141,7 @@ void Judge::overtake(Entry& entry) {
 
 // A request's turn is saved before it is sent. So if one has none, this store is an image from
 // before that, and lacks the bindings too.
-void Judge::on_earlier_commits(std::span<const Rank> ranks) {
+void Judge::on_earlier_commits(std::span<const Rank> ranks, std::span<const Rank> refusals) {
   std::vector<Entry*> commits;
   absl::flat_hash_map<const Lane*, Rank> unforeseen;
   for (const Rank rank : ranks) {
@@ -158,7 +158,16 @@ void Judge::on_earlier_commits(std::span<const Rank> ranks) {
       suspect_passing(rank);
     }
   }
-  overtake_those_fed_by(commits);
+  // An image can have a refusal's turn, and lack that it was kept and then passed.
+  absl::btree_map<Rank, Entry*> passed = docket_.bound();
+  for (Entry* entry : all_admitted()) {
+    const Want& want = entry->want;
+    if (want.is_plain() && !want.is_blocked && !std::ranges::count(ranks, want.rank) &&
+        !std::ranges::count(refusals, want.rank)) {
+      passed.emplace(want.rank, entry);
+    }
+  }
+  overtake_those_fed_by(commits, passed);
 }
 
 void Judge::suspect_passing(Rank rank) {
@@ -170,7 +179,8 @@ void Judge::suspect_passing(Rank rank) {
 
 // If a cut or another copy has taken what a bound request was to take, that one would now succeed
 // on what later ones of its lane add. Once those are in the books, nothing shows that any more.
-void Judge::overtake_those_fed_by(std::span<Entry* const> commits) {
+void Judge::overtake_those_fed_by(std::span<Entry* const> commits,
+                                  const absl::btree_map<Rank, Entry*>& passed) {
   absl::flat_hash_map<const Lane*, Rank> last;
   for (const Entry* entry : commits)
     last[entry->lane] = std::max(last[entry->lane], entry->want.rank);
@@ -187,8 +197,8 @@ void Judge::overtake_those_fed_by(std::span<Entry* const> commits) {
   };
   absl::flat_hash_map<std::pair<const Lane*, Counter>, Cents> changes;  // By the earlier ones.
   std::vector<Entry*> fed;
-  for (const auto& [rank, bound] : docket_.bound()) {
-    Entry& entry = *bound;
+  for (const auto& [rank, each] : passed) {
+    Entry& entry = *each;
     const auto end = last.find(entry.lane);
     if (end == last.end() || rank >= end->second || entry.want.ruling) continue;
     if (entry.want.kept_refusal) continue;

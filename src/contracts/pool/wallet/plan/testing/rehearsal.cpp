@@ -322,10 +322,11 @@ Balances Rehearsal::check(const Job& job) const {
 
 void Rehearsal::seal(const Job& job, uint32_t life) {
   std::vector<Rank> commits;
+  std::vector<Rank> refusals;
   for (const Job::Item& item : job.items) {
-    if (item.outcome == Outcome::committed) commits.push_back(item.rank);
+    (item.outcome == Outcome::committed ? commits : refusals).push_back(item.rank);
   }
-  life == life_ ? planner_->finish(job.id) : judge_->on_earlier_commits(commits);
+  life == life_ ? planner_->finish(job.id) : judge_->on_earlier_commits(commits, refusals);
   for (const NumberedKey& key : job.refusal_keys) next_refusal_keys_.at(key.line) = key.number + 1;
   for (const Piece& input : job.inputs) {
     planner_->remove(input);
