@@ -2,6 +2,8 @@
 #include <fmt/format.h>
 
 #include "contracts/pool/api/test_loan_desk.h"
+#include "contracts/pool/wallet/codes.h"
+#include "testing/known_bug.h"
 
 namespace pledger::service::wires_test {
 namespace {
@@ -348,6 +350,27 @@ TEST_F(WiresAtTwoCopies, AWaitingOneGetsAConflictWhetherThePaybackCommitsOrIsRef
     EXPECT_EQ(call("viewer", "GET " + file).json().at("conflicts"), 1) << amount;
     EXPECT_EQ(enter(order).code(), "conflict") << amount;
   }
+}
+
+class WiresBesideAnOldCopy : public Wires {
+ protected:
+  WiresBesideAnOldCopy() : Wires(kAlder, ledger::Format::v3) {}
+};
+
+TEST_F(WiresBesideAnOldCopy, OneThatWasWaitingIsNoRepeatOfItsPaybackOfPrincipal) {
+  lend("A", 20);
+  hold_above("5");
+  const std::string file = upload("W,pay-wired,9,mill," + to_string(day(-1)) + "\n", ",value date");
+  loop.run_for(5s);
+  // As the API of release 0.6 enters it, with no sign that it is no wire.
+  const wallet::Request principal{
+      pool::to_wallet(pay), "W", {900}, kMill, 0, pack(pool::Details{.value_date = day(-1)})};
+  ASSERT_TRUE(neighbour->context().wallet.enter(wallet::order_of(principal, "enterer"), {}));
+  loop.run_for(10s);
+  ASSERT_EQ(split_of("W"), "0.00 0.00 9.00");
+  const json committed = call("viewer", "GET " + file).json().at("committed");
+  const testing::KnownBug mark("BOOK-12");
+  EXPECT_EQ(committed, 0);
 }
 
 TEST_F(Wires, APaybackForAnInvoiceThatIsSettledByItsTurnPaysNoOtherLoan) {
