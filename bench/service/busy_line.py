@@ -33,7 +33,6 @@ from local_cluster import eventually, pledger, reserve_address
 from promises.program import PLEDGER
 
 BANK = "bank-01"
-START_S = 5.0
 Row = dict[str, Any]
 
 
@@ -53,10 +52,10 @@ def members(borrowers: list[str], **more: str) -> list[Row]:
                "drawn": f"{share / 2:.2f}"} for name in borrowers)]
 
 
-def arrivals(dice: random.Random, rate: float, seconds: float, word: str, clerks: int,
-             **parties: str) -> Iterator[Row]:
-    at, count = START_S, 0
-    while rate > 0 and (at := at + dice.expovariate(rate)) < START_S + seconds:
+def arrivals(dice: random.Random, rate: float, options: argparse.Namespace, word: str,
+             clerks: int, **parties: str) -> Iterator[Row]:
+    at, count = options.start, 0
+    while rate > 0 and (at := at + dice.expovariate(rate)) < options.start + options.seconds:
         count += 1
         yield {"at": round(at, 3), "op": "pay", "clerk": f"c{dice.randint(1, clerks)}",
                "ref": f"{word}-{count:010d}", "amount": any_amount(dice), **parties}
@@ -74,8 +73,8 @@ def stream(options: argparse.Namespace, more: list[str], scratch: Path) -> None:
     rows += [{"at": 0.0, "op": "pay", "party": borrower, "clerk": "c1", "to": BANK,
               "ref": f"OLD-{number}", "amount": "50000000.00"} for number in range(8)]
     timed = [
-        *arrivals(dice, options.payments, options.seconds, "LOAN", 16, party=borrower, to=BANK),
-        *arrivals(dice, options.paybacks, options.seconds, "WIRE", 8, party=BANK, to=borrower)]
+        *arrivals(dice, options.payments, options, "LOAN", 16, party=borrower, to=BANK),
+        *arrivals(dice, options.paybacks, options, "WIRE", 8, party=BANK, to=borrower)]
     write_rows(scratch / "workload", rows + sorted(timed, key=itemgetter("at")))
     if options.region:
         regions = Path(__file__).parents[1] / "regions.json"
@@ -95,7 +94,7 @@ def stream(options: argparse.Namespace, more: list[str], scratch: Path) -> None:
         own = [one for one in answers if one.get("ref", "").startswith(word)]
         assert all(one["outcome"] == "committed" for one in own)
         waits = [(entered[one["ref"]], one["answered"] - entered[one["ref"]]) for one in own]
-        late = [wait for at, wait in waits if at >= START_S + options.seconds / 2]
+        late = [wait for at, wait in waits if at >= options.start + options.seconds / 2]
         if late:
             print(f"{what} {in_words([wait for _, wait in waits])} s, second half {in_words(late)}")
     for line in re.findall(r"^(?:.*accept.*p99|proofs |check ).*", report, re.MULTILINE):
@@ -165,6 +164,8 @@ def main() -> None:
     parser.add_argument("--payments", type=float, default=30, help="a second")
     parser.add_argument("--paybacks", type=float, default=20, help="a second")
     parser.add_argument("--seconds", type=float, default=20)
+    parser.add_argument("--start", type=float, default=5,
+                        help="until then the bank rests, and may split the note of its old loans")
     parser.add_argument("--hosted", action="store_true", help="the borrower reads attachments")
     parser.add_argument("--region", help="of both, in bench/regions.json")
     parser.add_argument("--report", action="store_true", help="print all of the benchmark's")
