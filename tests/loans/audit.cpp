@@ -8,6 +8,7 @@ namespace pledger::loan_sim {
 namespace {
 
 int64_t cents(const std::string& text) {
+  if (text.starts_with('-')) return -cents(text.substr(1));
   return text.empty() ? 0 : notes::parse_amount(text).value().cents;
 }
 
@@ -55,7 +56,7 @@ Payback as_booked(const History& history, const json& entry) {
 }
 
 // The ledger has taken these out of the order of their keys. In that order they must be split as
-// if each were booked alone, unless one between them has failed and left its key to a later one.
+// if each were booked alone, unless one before them has failed, and so never took its key.
 class OutOfTurn {
  public:
   void add(uint64_t key, const json& entry, const LineModel& line) {
@@ -68,16 +69,15 @@ class OutOfTurn {
         before_.book(history.payments.at(entry["ref"]));
         continue;
       }
-      const Payback booked = as_booked(history, entry);
-      if (!std::ranges::all_of(booked.stated,
-                               [&](auto& one) { return before_.was_lent(one.first); })) {
+      if (history.is_beside_a_failure(entry["ref"])) {
         ++counts["paybacks out of turn beside a failure"];
-        return;
+        continue;
       }
+      const Payback booked = as_booked(history, entry);
       Shares shares = before_.split(history.paybacks.at(entry["ref"])).shares;
       std::erase_if(shares, [](const auto& share) { return share.second == Parts{}; });
-      ++counts[shares == booked.stated ? "paybacks out of turn"
-                                       : "paybacks out of turn beside a failure"];
+      insist(shares == booked.stated, "a payback out of turn is split in the order of keys", entry);
+      ++counts["paybacks out of turn"];
       before_.book(booked);
     }
   }
@@ -263,9 +263,12 @@ void audit(History& history, Counts& counts) {
   OutOfTurn out_of_turn;
   for (const json& entry : entries) {
     if (entry["received"] != false) continue;
-    const bool books = entry["status"] == "committed" &&
-                       (entry["operation"] == "pay" || entry["operation"] == "accept");
-    const auto key = books ? history.key_out_of_turn(entry["ref"]) : std::nullopt;
+    const std::string operation = entry["operation"];
+    const bool books =
+        entry["status"] == "committed" && operation != "terms" && !operation.starts_with("write-");
+    const auto key = books && (operation == "pay" || operation == "accept")
+                         ? history.key_out_of_turn(entry["ref"])
+                         : std::nullopt;
     if (key) out_of_turn.add(*key, entry, line);
     if (books && !key) out_of_turn.audit(history, counts);
     audit_entry(history, entry, line, counts);

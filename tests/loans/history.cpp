@@ -90,21 +90,27 @@ bool History::goes_by_value_dates() const {
 void History::read_ledger() const {
   if (!stated_.empty()) return;
   std::set<uint64_t> taken;
+  std::vector<std::string> past_a_gap;  // In the keys, which the booking that has it may yet fill.
+  const auto has_no_gap = [&] { return taken.empty() || *taken.rbegin() + 1 == taken.size(); };
   for (const pool::Effects& effects : bank.ledger.restore(consortium::kAlder).history) {
     std::vector<uint64_t> keys;
     for (const pool::NumberedKey& key : effects.keys) {
       if (key.series == pool::Series::window) keys.push_back(key.number);
     }
-    const bool has_no_gap = taken.empty() || *taken.rbegin() + 1 == taken.size();
-    const bool is_in_turn = keys.size() != 1 || (has_no_gap && keys.front() == taken.size());
+    const bool is_in_turn = keys.size() != 1 || (has_no_gap() && keys.front() == taken.size());
+    if (keys.size() > 1) beside_a_failure_.insert(past_a_gap.begin(), past_a_gap.end());
     taken.insert(keys.begin(), keys.end());
     for (const auto& [request, outcome] : effects.decisions) {
       if (outcome != pool::Outcome::committed) continue;
       if (request.operation == pool::Operation::pay)
         stated_[request.ref] = pool::unpack_details(request.details).value();
-      if (!is_in_turn) out_of_turn_[request.ref] = keys.front();
+      if (is_in_turn) continue;
+      out_of_turn_[request.ref] = keys.front();
+      past_a_gap.push_back(request.ref);
     }
+    if (keys.size() > 1 || has_no_gap()) past_a_gap.clear();
   }
+  beside_a_failure_.insert(past_a_gap.begin(), past_a_gap.end());
 }
 
 pool::Details History::details_of_payback(const std::string& ref) const {
