@@ -55,36 +55,48 @@ Payback as_booked(const History& history, const json& entry) {
   return booked;
 }
 
-// The ledger has taken these out of the order of their keys. In that order they must be split as
-// if each were booked alone, unless one before them has failed, and so never took its key.
+// The ledger has taken these out of the order of their keys. They must be split as if each were
+// booked alone in that order, or else in the ledger's, since a transaction that is planned again
+// takes the key that has come free. Only a booking that failed among them excuses that.
 class OutOfTurn {
  public:
   void add(uint64_t key, const json& entry, const LineModel& line) {
     if (entries_.empty()) before_ = line;
-    entries_.emplace(key, entry);
+    entries_.emplace_back(key, entry);
   }
   void audit(const History& history, Counts& counts) {
-    for (const auto& [key, entry] : std::exchange(entries_, {})) {
-      if (entry["operation"] == "accept") {
-        before_.book(history.payments.at(entry["ref"]));
-        continue;
-      }
-      if (history.is_beside_a_failure(entry["ref"])) {
-        ++counts["paybacks out of turn beside a failure"];
-        continue;
-      }
-      const Payback booked = as_booked(history, entry);
-      Shares shares = before_.split(history.paybacks.at(entry["ref"])).shares;
-      std::erase_if(shares, [](const auto& share) { return share.second == Parts{}; });
-      insist(shares == booked.stated, "a payback out of turn is split in the order of keys", entry);
-      ++counts["paybacks out of turn"];
-      before_.book(booked);
-    }
+    if (entries_.empty()) return;
+    const bool is_in_the_ledgers_order = is_as_if_alone(history);
+    std::ranges::stable_sort(entries_, {}, &Entry::first);
+    const bool is_right = is_in_the_ledgers_order || is_as_if_alone(history);
+    const json& last = entries_.back().second;
+    insist(is_right || history.is_beside_a_failure(last["ref"]),
+           "paybacks out of turn are split as if each were booked alone", last);
+    ++counts[is_right ? "runs out of turn" : "runs out of turn beside a failure"];
+    entries_.clear();
   }
 
  private:
+  using Entry = std::pair<uint64_t, json>;
+
+  bool is_as_if_alone(const History& history) const {
+    LineModel line = before_;
+    for (const auto& [key, entry] : entries_) {
+      if (entry["operation"] == "accept") {
+        line.book(history.payments.at(entry["ref"]));
+        continue;
+      }
+      const Payback booked = as_booked(history, entry);
+      Shares shares = line.split(history.paybacks.at(entry["ref"])).shares;
+      std::erase_if(shares, [](const auto& share) { return share.second == Parts{}; });
+      if (shares != booked.stated) return false;
+      line.book(booked);
+    }
+    return true;
+  }
+
   LineModel before_;
-  std::multimap<uint64_t, json> entries_;
+  std::vector<Entry> entries_;
 };
 
 void audit_out_of_turn(const History& history, const json& entry, LineModel& line) {
