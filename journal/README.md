@@ -381,7 +381,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [BOOK-37: an extension between two pages hid loans](bugs/BOOK-37-a-cursor-moved-with-its-loan.md) | Fixed |
 | [BOOK-38: repaid and written-off loans misled a bank](bugs/BOOK-38-closed-loans-misled-a-bank.md) | Fixed |
 | [BOOK-39: the export of payments aborted a wallet](bugs/BOOK-39-the-export-of-payments-aborted-a-wallet.md) | Fixed |
-| [BOOK-40: a refund overtakes its draw, and a later payback is not repaid](bugs/BOOK-40-a-refund-overtakes-its-draw.md) | Open |
+| [BOOK-40: a refund overtakes its draw, and a later payback is not repaid](bugs/BOOK-40-a-refund-overtakes-its-draw.md) | Fixed, but beside a second copy |
 | [BUILD-1: a program that had linked could not load](bugs/BUILD-1-a-linked-program-could-not-load.md) | Fixed |
 | [CELL-1: a saved answer outranked the file](bugs/CELL-1-saved-answers-outranked-the-file.md) | Fixed |
 | [CELL-2: loan columns had a second, laxer reader](bugs/CELL-2-loan-columns-had-a-laxer-reader.md) | Fixed |

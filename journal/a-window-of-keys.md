@@ -57,3 +57,6 @@ Each is one run on a busy machine, and every answer was right. A payback's floor
 `loan_sim --servicing` gives validators uneven delays, so that real wallets commit out of turn. `BusyLine.PaybacksDoNotWaitForEachOthersCommits` has commits of 500 ms.
 
 Two checks assumed the ledger's order, and had to change. The judge's model now lets one clerk's bookings commit out of order only where stated shares make them commute. The simulator's plain line reads the window's keys from the ledger, and books by its shares only a payback that was out of turn.
+
+`loan_sim --servicing` has played 11,800 fresh histories, of the 20,000 that we wanted. At first it only counted a payback out of turn whose split differed from the model's, which a second reader rightly refused. About half of the histories ran with a check that insists. Six failed, and five of those were the check's own faults, which are mended.
+Seed 5108623 still fails. Its figures fit this story, which was not confirmed: a transaction was dropped after two later ones had been split on top of it, and was split again after them under the key that had come free. No share pays anything twice, but no order of the three gives those splits, and the ledger shows no failure that would excuse them.

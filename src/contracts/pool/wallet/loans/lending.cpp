@@ -398,12 +398,17 @@ void Lending::add_refund(const LineBook::Reversal& reversal, std::vector<wallet:
   if (lacking > Amount{} && !can_draw(lacking)) return;
   for (const auto& [one, share] : shares) earmarked[one] += share;
   if (!is_closed) return;
+  unsigned attempt = 1;  // A clerk may have spent what an earlier one drew.
+  while (is_sealed_as_committed(Operation::draw, ref_of_redraw(payback, attempt))) ++attempt;
+  // A refund that passed its draw would count as spending a newer payback, which nobody then
+  // repays.
   if (lacking > Amount{}) {
-    unsigned attempt = 1;  // A clerk may have spent what an earlier one drew.
-    while (is_sealed_as_committed(Operation::draw, ref_of_redraw(payback, attempt))) ++attempt;
     requests.push_back({to_wallet(Operation::draw), ref_of_redraw(payback, attempt), lacking});
-    free += change_for_sender(Operation::draw, lacking);
+    free.room -= lacking;
+    free.cash -= amount - lacking;
+    return;
   }
+  if (host_.find_unsealed(to_wallet(Operation::draw), ref_of_redraw(payback, attempt))) return;
   requests.push_back({to_wallet(Operation::refund), to_string(payback), amount, id.lender});
   free += change_for_sender(Operation::refund, amount);
 }

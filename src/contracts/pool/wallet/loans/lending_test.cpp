@@ -136,6 +136,26 @@ TEST_F(Loans, AReversalDrawsAgainJustWhatWasRepaidWithThatCash) {
   }
 }
 
+// BOOK-40. The refund could pass it with other cash, and would then count as the next payback's.
+TEST_F(Loans, ARefundAwaitsItsDrawThoughAnotherPaybackComesMeanwhile) {
+  lend("INV", 9'000);
+  lending_of(mill).set_repays_unasked(true);
+  const Place mistake = commit(alder, send(pay, "MISTAKE", 1'000, kMill));
+  rest();
+  const auto is_open = [&](Operation operation) {
+    return std::ranges::any_of(mill->pending(), [&](const auto& open) {
+      return open.second->request().operation == to_wallet(operation);
+    });
+  };
+  world.ledger.commit(kAlder, {reverse, "MISTAKE", {1'000}, kMill, 0, pack({.payback = mistake})});
+  ASSERT_TRUE(world.loop.run_until([&] { return is_open(Operation::draw); }, 15s));
+  world.ledger.commit(kAlder, {pay, "WIRE", {2'000}, kMill});
+  const auto are_both_open = [&] { return is_open(Operation::draw) && is_open(refund); };
+  EXPECT_FALSE(world.loop.run_until(are_both_open, 60s));
+  EXPECT_EQ(mill.on_ledger().drawn, Amount{37'000});
+  EXPECT_EQ(book_of(mill).borrowed_from(kAlder).reversing, Amount{});
+}
+
 TEST_F(Loans, AReversalOnAClosedLineIsRefundedWithThePaybackThatReplacesIt) {
   TestParty press(world, kPress);
   lend_to(press, 20'000);
