@@ -84,7 +84,7 @@ void run(const Options& options) {
   auto pair = make_mesh_pair({{{networks->host_of(0), regions::kFirstValidatorPort},
                                {networks->host_of(1), regions::kFirstValidatorPort}}});
   if (!options.one_lane) pair[0].lanes_since_version = pair[1].lanes_since_version = 1;
-  pair[1].bulk_connections = options.bulk_connections;
+  pair[0].bulk_connections = pair[1].bulk_connections = options.bulk_connections;
   Stream votes{"votes", net::Lane::urgent, kVoteBytes, options.votes_per_s};
   Stream bodies{"bodies", net::Lane::bulk, kBodyBytes, options.bodies_per_s};
   net::EventLoop sending("sender");

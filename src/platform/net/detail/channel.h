@@ -42,6 +42,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   void end_sending() { socket_.end_sending(); }
   void put_on(std::shared_ptr<Line> line) { socket_.put_on(std::move(line)); }
   void limit_rate(uint32_t bytes_per_s) { socket_.limit_rate(bytes_per_s); }
+  void set_send_buffer(int bytes) { socket_.set_send_buffer(bytes); }
   // Offers the unused bytes again now. Not from inside `on_data`.
   void offer_unused();
 

@@ -11,6 +11,7 @@ constexpr uint8_t kHelloVersion = 2;
 constexpr size_t kMaxHelloBytes = 1024;
 constexpr size_t kMaxIntroductionBytes = 2 << 20;
 constexpr size_t kLongFrameBytes = 4 << 10;
+constexpr int kBulkSendBufferBytes = 1 << 20;
 constexpr size_t kReadBytes = 16 << 10;  // A validator may have 500 links.
 
 // Every later release must still send and read this, or it could not agree on anything else.
@@ -146,6 +147,9 @@ void MeshLink::receive_hello(ByteView frame) {
     return flush();
   }
   if (*peer_ > options_.self) slot_ = *agreed;
+  // Linux enlarges a send buffer only after a write has found it full, which then waits for an
+  // acknowledgement. A lane of one connection may need more than a program can ask for.
+  if (slot_ >= kFirstBulk && options_.bulk_connections > 1) set_send_buffer(kBulkSendBufferBytes);
   version_ = std::min(hello->version, options_.version);
   greeted_ = true;
   owner_.on_greeted(*this);

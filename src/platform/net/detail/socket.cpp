@@ -1,6 +1,7 @@
 #include "net/detail/socket.h"
 
 #include <fmt/format.h>
+#include <linux/sock_diag.h>
 
 #include "net/detail/congestion.h"
 #include "net/detail/dial.h"
@@ -176,7 +177,19 @@ SendRoom Socket::send_room() const {
   if (info.peers_window_bytes > 0)
     room.packets = std::min<int64_t>(room.packets, info.peers_window_bytes / room.packet_bytes);
   room.packets -= tcp.tcpi_unacked + room.packets_for(info.notsent_bytes);
+  // What is not acknowledged stays in the send buffer, where it takes up to twice its size.
+  std::array<uint32_t, SK_MEMINFO_VARS> memory{};
+  socklen_t size = sizeof memory;
+  if (::getsockopt(state_->socket.native_handle(), SOL_SOCKET, SO_MEMINFO, memory.data(), &size) ==
+      0) {
+    const int64_t free = int64_t{memory[SK_MEMINFO_SNDBUF]} - memory[SK_MEMINFO_WMEM_QUEUED];
+    room.packets = std::min(room.packets, free / 2 / room.packet_bytes);
+  }
   return room;
+}
+
+void Socket::set_send_buffer(int bytes) {
+  ::setsockopt(state_->socket.native_handle(), SOL_SOCKET, SO_SNDBUF, &bytes, sizeof bytes);
 }
 
 void Socket::end_sending() {

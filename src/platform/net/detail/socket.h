@@ -33,6 +33,8 @@ class Socket {
   size_t read_now(std::span<uint8_t> into);
   size_t write_now(ByteView bytes);
   void limit_rate(uint32_t bytes_per_s);  // Of sending. 0 lifts the limit.
+  // As large as the kernel allows, up to this. The buffer then no longer grows by itself.
+  void set_send_buffer(int bytes);
   void end_sending();
   void close();
   // Gives up the connection, so that another loop can adopt it. Nothing may be under way.
