@@ -104,7 +104,9 @@ void pledger::pool::add_verbs(CLI::App& app) {
   add_pay(wallet);
   add_line_verbs(wallet);
   add_loan_verbs(wallet);
-  add_hub_verbs(wallet);
+  add_account_verbs(wallet);
+  add_wire_verbs(wallet);
+  add_bank_file_verbs(wallet);
   add_balances(wallet);
   add_statement(wallet);
   add_import_verb(app);

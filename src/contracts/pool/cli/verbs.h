@@ -5,7 +5,9 @@
 
 namespace pledger::cli {
 
-void add_hub_verbs(CLI::App& wallet);
+void add_account_verbs(CLI::App& wallet);
+void add_bank_file_verbs(CLI::App& wallet);
+void add_wire_verbs(CLI::App& wallet);
 void add_import_verb(CLI::App& app);
 void add_line_verbs(CLI::App& wallet);
 void add_loan_verbs(CLI::App& wallet);

@@ -31,11 +31,13 @@ class HubPlugin final : public service::Plugin {
     return service::HubShare::load(context.wallet.store()).map(&service::HubShare::is_on);
   }
 
+  // If this fails, the next listing of the entries does the same.
   void on_outcome(const wallet::RequestState& state) override {
-    if (state.request.operation != to_wallet(pool::Operation::reverse)) return;
-    // If the store fails, the entry's view still shows the reversal.
-    if (const auto id = entry_of_payback(state.request.ref))
-      (void)hub().and_then([&](Hub* loaded) { return look_again_at(*loaded, *id); });
+    const bool is_reversal = state.request.operation == to_wallet(pool::Operation::reverse);
+    if (!is_reversal && state.request.operation != to_wallet(pool::Operation::pay)) return;
+    const std::optional<std::string> id = entry_of_payback(state.request.ref);
+    if (id)
+      (void)hub().and_then([&](Hub* loaded) { return look_again_at(*loaded, *id, is_reversal); });
   }
 
   Result<Hub*> hub() {

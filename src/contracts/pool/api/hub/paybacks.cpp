@@ -59,11 +59,20 @@ void follow_paybacks(Hub& hub, BankEntry& entry, const Paybacks& paybacks) {
   hub.entries.put(entry, std::exchange(entry.stage, stage));
 }
 
-Result<> look_again_at(Hub& hub, const std::string& entry) {
-  return hub.entries.find(entry).map([&](std::optional<BankEntry>&& found) {
-    if (found && found->stage == EntryStage::booked)
-      hub.entries.put(*found, std::exchange(found->stage, EntryStage::booking));
-  });
+Result<> look_again_at(Hub& hub, const std::string& id, bool is_for_later) {
+  auto found = hub.entries.find(id);
+  PLEDGER_TRY(found);
+  if (!*found || (*found)->stage == EntryStage::dismissed) return {};
+  BankEntry& entry = **found;
+  if (const iso20022::Movement* credit = entry.movement(); !credit || !credit->is_credit) return {};
+  const auto paybacks = paybacks_of(hub.context, id);
+  if (paybacks && paybacks->all.empty()) return {};  // A clerk chose a reference like theirs.
+  if (paybacks && !is_for_later) {
+    follow_paybacks(hub, entry, *paybacks);
+  } else if (entry.stage == EntryStage::booked) {
+    hub.entries.put(entry, std::exchange(entry.stage, EntryStage::booking));
+  }
+  return {};
 }
 
 Result<std::vector<wallet::Request>> requests_for(const Context& context, const std::string& entry,

@@ -26,8 +26,10 @@ Result<Paybacks> paybacks_of(const Context& context, const std::string& entry);
 
 // Gives an entry that has paybacks the stage that they call for, and saves it if that is another.
 void follow_paybacks(Hub& hub, BankEntry& entry, const Paybacks& paybacks);
-// Has that done when the entries are next listed.
-Result<> look_again_at(Hub& hub, const std::string& entry);
+// For when one of them has got its outcome, perhaps a second time after a recovery. A reversal
+// shows only once its seal is read, so the entry is then `booking` until the entries are next
+// listed.
+Result<> look_again_at(Hub& hub, const std::string& id, bool is_for_later);
 
 // What a credit pays on one loan.
 struct Part {
