@@ -107,4 +107,4 @@ We had expected the parser or the searches for invoices to matter. Neither did.
 - **The planner.** With thousands of open wires it took half of the loop, looking up the payment of each named loan again and again. Taking the rests away first only gave it more turns. It still makes the paybacks of a long statement slow to commit.
 - **What is left** is half the disk thread, since ids are hashes and each row dirties a page of its own, and half the reads of the same pages.
 
-The first listing of entries after 20,000 credits takes about 11 s, since it is what follows their paybacks to their outcomes.
+The first listing of entries after 20,000 credits took about 11 s, since it was what followed their paybacks to their outcomes. Each outcome now does that. The gain was not measured.

@@ -181,11 +181,18 @@ class HubHistory : HubDesk {
     may_lose_answers_ = false;
     for (int round = 0; round < 3; ++round) {
       mend();
+      if (round == 0) {  // So that no history passes for want of a payment.
+        borrow();
+        alder.loop.run_for(10s);
+        accept_all(bank);
+        alder.loop.run_for(10s);
+      }
       poll(bank);
       alder.loop.run_for(30s);
       collect();
     }
     wire_as_told(bank);
+    EXPECT_FALSE(wired_.empty()) << story_;
     if (may_switch_) return;
     const json page = bank.get("payments?status=accepted&limit=1000");
     for (const json& payment : page.at("payments"))
