@@ -225,6 +225,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [long-work](long-work.md) | Run a wallet's long jobs in slices from one queue, and stream long replies as fast as they are read | Yes |
 | [security-log](security-log.md) | Give each entry of the audit trail a typed line with no free text, and count floods | Yes |
 | [sign-on](sign-on.md) | Those whom the provider vouches for are ordinary clerks, and every change of the provider needs a consent | Yes |
+| [wrapped-keys](wrapped-keys.md) | A command supplies the passphrase, and a change of it also reaches the backups | Yes |
 | [alerts](alerts.md) | Ship tested rules that start from `up` and from what clerks wait for | Yes |
 | [files-by-profile](files-by-profile.md) | Ask once about whatever a file cannot account for, and keep the answers by layout | Yes |
 | [odd-rows](odd-rows.md) | Ask about rows that differ from their neighbours, by structure and not by words | Yes |

@@ -48,7 +48,9 @@ Result<> form(const fs::path& file, const GroupOptions& options) {
   for (const auto& [address, folder] : group.others) {
     fmt::print("Move {} to {}.\n", folder.string(), address.host);
   }
-  fmt::print("If the passphrase is kept outside the folder, put it at the same path there.\n");
+  fmt::print(
+      "If the passphrase is kept outside the folder, put it or its command at the same path "
+      "there.\n");
   if (&options.kind == &host::hosts()) {
     fmt::print(
         "Those two then fetch the members' stores. Keep this one running until /groupz says that\n"

@@ -287,6 +287,9 @@ void add_host_verb(CLI::App& app, BeforeWallet before_wallet) {
                      [](const auto& folder, const host::Config& config) {
                        return service::renew_certificate(folder, config.common);
                      });
+  add_change_of_seeds_passphrase(host, [](const std::filesystem::path& file) {
+    return config::load<host::Config>(file).map([](const host::Config& all) { return all.common; });
+  });
   hosting::add_errands(host);
   add_host_group_verbs(host);
 }

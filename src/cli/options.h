@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <filesystem>
 
+#include "cli/passphrase_verbs.h"
 #include "cli/verbs.h"
 #include "net/address.h"
 #include "service/folder/config.h"
@@ -32,9 +33,9 @@ inline CLI::Option* add_path(CLI::App& verb, const char* name, std::filesystem::
 
 // What a new wallet and a new host both need.
 inline void add_ways_to_ledger(CLI::App& verb, service::Config& config) {
-  add_path(verb, "--passphrase-file", config.passphrase_file,
-           "Holds the passphrase that encrypts the seed; a random one is written if it is absent")
-      ->required();
+  add_passphrase_options(verb, "", config.passphrase_file, config.passphrase_command,
+                         "It encrypts the seed. A file that is absent gets a random one")
+      .require_option(1);
   add_path(verb, "--charter", config.charter, "The ledger's charter")->required();
   add_addresses(verb, "--relay", config.relays, "Each relay");
   add_path(verb, "--relay-authority", config.relay_authority, "Vouches for the relays");

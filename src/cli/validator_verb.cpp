@@ -54,14 +54,18 @@ void add_keys(CLI::App& parent) {
     std::filesystem::path folder;
     std::string name;
     std::string operator_name;
+    passphrase::Source passphrase;
   };
   auto options = std::make_shared<Options>();
   CLI::App* verb = parent.add_subcommand("keys", "Make a validator's keys and its public file");
   verb->add_option("--dir", options->folder, "A new folder for them")->required();
   verb->add_option("--name", options->name, "The validator's name")->required();
   verb->add_option("--operator", options->operator_name, "Who runs it")->required();
+  add_passphrase_options(*verb, "", options->passphrase.file, options->passphrase.command,
+                         "It encrypts the keys, if you give one");
   on_run(*verb, [options] {
-    return validator::make_keys(options->folder, options->name, options->operator_name)
+    return validator::make_keys(options->folder, options->name, options->operator_name,
+                                options->passphrase)
         .map([&](const ledger::ValidatorInfo& info) {
           fmt::print("Publish {}, and keep the other files secret.\n",
                      (options->folder / validator::kPublicFile).string());
@@ -77,6 +81,7 @@ void add_validator_verb(CLI::App& app) {
   CLI::App* verb = app.add_subcommand("validator", "Set up and run one validator");
   verb->require_subcommand(1);
   add_keys(*verb);
+  add_change_of_validators_passphrase(*verb);
   add_with_config(*verb, "check", "Check the configuration, the keys and the genesis",
                   check_validator);
   add_with_config(*verb, "init", "Make the first disk of a new ledger; never for a replacement",

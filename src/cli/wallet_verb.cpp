@@ -225,6 +225,7 @@ void add_wallet_verb(CLI::App& app, BeforeWallet before_wallet) {
       wallet, "end-approvals",
       "While it is stopped, or on a running member of a group, remove the approval amount",
       end_approvals);
+  add_change_of_seeds_passphrase(wallet, config::load<Config>);
   add_configured(wallet, "renew", "Renew the certificate that clerks see", renew);
   on_call(*wallet.add_subcommand("backup", "Copy the running wallet's data, and print where to"),
           back_up);

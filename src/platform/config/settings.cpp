@@ -66,6 +66,8 @@ struct Assign {
     return (*this)(&text).map([&] { *value = resolve(folder, text); });
   }
 
+  Result<> operator()(Command* value) const { return (*this)(&value->line); }
+
   Result<> operator()(net::Address* value) const {
     std::string text;
     PLEDGER_TRY((*this)(&text));
@@ -89,6 +91,7 @@ struct Format {
   std::string operator()(const milliseconds* value) const { return fmt::to_string(value->count()); }
   std::string operator()(const path* value) const { return quote(value->string()); }
   std::string operator()(const std::string* value) const { return quote(*value); }
+  std::string operator()(const Command* value) const { return quote(value->line); }
   std::string operator()(const net::Address* value) const { return quote(to_string(*value)); }
 
   template <class Item>
@@ -172,6 +175,8 @@ Result<> read_settings(const path& file, const Settings& settings) {
   const path folder = std::filesystem::absolute(file).parent_path();
   for (const Setting& setting : settings) {
     if (path* const* given = std::get_if<path*>(&setting.value)) **given = resolve(folder, **given);
+    if (Command* const* given = std::get_if<Command*>(&setting.value))
+      (*given)->named_in = std::filesystem::absolute(file);
   }
   std::vector<std::string> problems;
   for (const auto& [key, node] : *table) {

@@ -20,13 +20,19 @@ namespace pledger::config {
 inline constexpr bool kRequired = true;
 inline constexpr uint64_t kMostThreads = 1024;
 
+// A line for the shell.
+struct Command {
+  std::string line;
+  std::filesystem::path named_in{};  // The file that it was read from, if any.
+};
+
 struct Setting {
   std::string_view key;
   // A relative path, a default too, is taken from the file's folder. Milliseconds are a whole
   // number.
   std::variant<bool*, uint32_t*, uint64_t*, std::chrono::milliseconds*, std::string*,
                std::filesystem::path*, net::Address*, std::vector<std::string>*,
-               std::vector<net::Address>*>
+               std::vector<net::Address>*, Command*>
       value;
   std::string_view help;
   bool required = false;       // Otherwise the value stays as it was when the key is absent.

@@ -10,7 +10,7 @@
 namespace pledger::service {
 namespace {
 
-// A stored hash names its own costs. Key files do not: changing these needs a new file version.
+// A stored hash names its own costs.
 constexpr unsigned kPasses = 3;
 constexpr size_t kMemoryBytes = 32 << 20;
 
@@ -39,14 +39,6 @@ bool password_matches(const std::string& hash, std::string_view password) {
     return false;
   }
   return crypto_pwhash_argon2id_str_verify(hash.c_str(), password.data(), password.size()) == 0;
-}
-
-crypto::Key key_from_passphrase(std::string_view passphrase, const Salt& salt) {
-  crypto::KeyBytes key;
-  PLEDGER_CHECK(crypto_pwhash(key.bytes.data(), key.bytes.size(), passphrase.data(),
-                              passphrase.size(), salt.bytes.data(), kPasses, kMemoryBytes,
-                              crypto_pwhash_ALG_ARGON2ID13) == 0);
-  return crypto::Key(key);
 }
 
 }  // namespace pledger::service

@@ -1,8 +1,9 @@
 // Argon2id. Each call that hashes takes tens of milliseconds, so none belongs on a loop.
 #pragma once
 
+#include <string>
+
 #include "base/result.h"
-#include "crypto/cipher.h"
 
 namespace pledger::service {
 
@@ -12,9 +13,5 @@ std::string hash_password(std::string_view password);
 
 // An empty `hash` matches nothing and takes as long, so that timing does not tell who exists.
 bool password_matches(const std::string& hash, std::string_view password);
-
-using Salt = Blob<16, struct PassphraseSaltTag>;
-
-crypto::Key key_from_passphrase(std::string_view passphrase, const Salt& salt);
 
 }  // namespace pledger::service

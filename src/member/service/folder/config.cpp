@@ -13,8 +13,12 @@ config::Settings settings_of(Config& config) {
       {"data", &config.data, "The folder for the seed and the store, both encrypted, and backups.",
        kRequired},
       {"passphrase_file", &config.passphrase_file,
-       "Holds the passphrase that decrypts the seed. Keep it apart from the data and its backups.",
-       kRequired},
+       "Holds the passphrase that decrypts the seed. Keep it apart from the data and its backups."},
+      // It keeps the passphrase off the disk. It is off by default, since it needs a KMS or an HSM.
+      // Use it wherever there is one. See journal/wrapped-keys.md.
+      {"passphrase_command", &config.passphrase_command,
+       "In place of that file: a line for the shell that prints the passphrase, as from a KMS or "
+       "an HSM."},
       // Backups keep the clerks, approvals and unanswered requests, which the seed cannot restore.
       // They are off by default, since no folder on this disk would outlive it. Set one for every
       // wallet in real use. See journal/scheduled-backups.md.

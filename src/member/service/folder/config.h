@@ -17,6 +17,7 @@ struct Config {
   std::filesystem::path certificate = "server.pem";
   std::filesystem::path data = "data";
   std::filesystem::path passphrase_file;
+  config::Command passphrase_command;
   BackupSchedule backups;
 
   std::filesystem::path charter;

@@ -97,6 +97,7 @@ Result<> Certificates::write(const fs::path& folder, const Config& config) const
 }
 
 Result<> make_passphrase_if_absent(const Config& config) {
+  if (config.passphrase_file.empty()) return {};
   if (std::error_code unknown; fs::exists(config.passphrase_file, unknown) || unknown) return {};
   return write_file(config.passphrase_file, as_bytes(random_token()), Access::owner_only);
 }
@@ -104,7 +105,7 @@ Result<> make_passphrase_if_absent(const Config& config) {
 Result<> create_folder(const fs::path& folder, const NewWallet& wallet) {
   Config config = wallet.config;
   config.data = folder / config.data;
-  config.passphrase_file = folder / config.passphrase_file;
+  if (!config.passphrase_file.empty()) config.passphrase_file = folder / config.passphrase_file;
   const fs::path draft = unfinished(folder / kConfigFile);
   const bool has_seed = is_there(config.data / kSeedFile);
   const auto taken =

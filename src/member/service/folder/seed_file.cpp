@@ -9,70 +9,56 @@
 #include "base/codec.h"
 #include "base/files.h"
 #include "crypto/random.h"
-#include "service/clerks/password.h"
 
 namespace pledger::service {
 namespace {
 
 constexpr uint8_t kVersion = 1;
-constexpr uint64_t kNonce = 0;  // A fresh salt gives each encryption a key of its own.
-
-struct EncryptedSeed {
-  Salt salt;
-  Bytes ciphertext;
-};
-
-Result<std::string> read_passphrase(const Config& config) {
-  const auto content = read_text_file(config.passphrase_file);
-  PLEDGER_TRY(content);
-  std::string passphrase(absl::StripAsciiWhitespace(*content));
-  if (!check_new_password(passphrase)) {
-    return fail("weak_password",
-                config.passphrase_file.string() + " must hold 12 to 256 characters");
-  }
-  return passphrase;
-}
 
 Result<OpenedSeed> decrypt_seed(const Config& config, const Bytes& sealed) {
-  const auto file = decode_versioned<EncryptedSeed>(kVersion, sealed);
+  const auto file = decode_versioned<passphrase::Sealed>(kVersion, sealed);
   PLEDGER_TRY(file);
-  const Result<std::string> passphrase = read_passphrase(config);
+  const Result<std::string> given = passphrase::read(passphrase_of(config));
   // Up to release 0.4 a seed was sealed with the file's bytes, with any byte-order mark among them.
   std::vector<std::string> spellings;
-  if (passphrase) spellings = {*passphrase, std::string(kUtf8Mark) + *passphrase};
+  if (given) spellings = {*given, std::string(kUtf8Mark) + *given};
   // A pipe can be read only once.
-  if (std::error_code error; std::filesystem::is_regular_file(config.passphrase_file, error)) {
+  if (std::error_code error; config.passphrase_command.line.empty() &&
+                             std::filesystem::is_regular_file(config.passphrase_file, error)) {
     const std::string bytes(as_text(read_file(config.passphrase_file).value_or(Bytes())));
     const std::string raw(absl::StripAsciiWhitespace(bytes));
     if (std::ranges::count(spellings, raw) == 0) spellings.push_back(raw);
   }
   for (const std::string& spelling : spellings) {
-    auto text =
-        crypto::decrypt(key_from_passphrase(spelling, file->salt), kNonce, file->ciphertext);
+    auto text = passphrase::unseal(spelling, *file);
     if (!text) continue;
     return notes::import_seed(as_text(*text)).map([&](const notes::Seed& seed) {
       return OpenedSeed{seed, sealed, spelling};
     });
   }
-  PLEDGER_TRY(passphrase);
-  return fail("wrong_passphrase", "the passphrase in " + config.passphrase_file.string() +
-                                      " does not decrypt " + (config.data / kSeedFile).string());
+  PLEDGER_TRY(given);
+  return fail("wrong_passphrase", passphrase_of(config).description() + " does not decrypt " +
+                                      (config.data / kSeedFile).string());
 }
 
 }  // namespace
 
+Bytes seal_seed(const notes::Seed& seed, std::string_view passphrase,
+                const passphrase::Salt& salt) {
+  return encode_versioned(kVersion,
+                          passphrase::seal(passphrase, salt, as_bytes(notes::export_seed(seed))));
+}
+
 Result<> save_seed(const Config& config, const notes::Seed& seed) {
-  const auto passphrase = read_passphrase(config);
-  PLEDGER_TRY(passphrase);
-  return seal_afresh(config, {seed, {}, *passphrase});
+  const auto given = passphrase::read_to_seal(passphrase_of(config));
+  PLEDGER_TRY(given);
+  return seal_afresh(config, {seed, {}, *given});
 }
 
 Result<> seal_afresh(const Config& config, const OpenedSeed& opened) {
-  const auto salt = crypto::random<Salt>();
-  const crypto::Key key = key_from_passphrase(opened.passphrase, salt);
-  const EncryptedSeed file{salt,
-                           crypto::encrypt(key, kNonce, as_bytes(notes::export_seed(opened.seed)))};
-  return write_file(config.data / kSeedFile, encode_versioned(kVersion, file), Access::owner_only);
+  const Bytes sealed =
+      seal_seed(opened.seed, opened.passphrase, crypto::random<passphrase::Salt>());
+  return write_file(config.data / kSeedFile, sealed, Access::owner_only);
 }
 
 Result<notes::Seed> load_seed(const Config& config) {

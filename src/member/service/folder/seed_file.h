@@ -3,6 +3,7 @@
 #pragma once
 
 #include "notes/keys.h"
+#include "passphrase/passphrase.h"
 #include "service/folder/config.h"
 
 namespace pledger::service {
@@ -16,6 +17,12 @@ struct OpenedSeed {
   std::string passphrase;
 };
 
+inline passphrase::Source passphrase_of(const Config& config) {
+  return {config.passphrase_file, config.passphrase_command};
+}
+
+// The bytes of its file.
+Bytes seal_seed(const notes::Seed& seed, std::string_view passphrase, const passphrase::Salt& salt);
 Result<> save_seed(const Config& config, const notes::Seed& seed);
 // Fails with `wrong_passphrase`, among others.
 Result<notes::Seed> load_seed(const Config& config);

@@ -6,7 +6,6 @@
 #include "base/files.h"
 #include "base/temp_dir.h"
 #include "crypto/random.h"
-#include "service/clerks/password.h"
 
 namespace pledger::service {
 namespace {
@@ -15,10 +14,9 @@ TEST(SeedFile, OneThatWasSealedWithAByteOrderMarkOpensWithOrWithoutIt) {
   const TempDir folder;
   const Config config{.data = folder.path(), .passphrase_file = folder.path() / "passphrase"};
   const std::string seed = notes::export_seed(notes::random_seed());
-  const auto salt = crypto::random<Salt>();
-  const Bytes sealed = encode(
-      uint8_t{1}, salt,
-      crypto::encrypt(key_from_passphrase("\uFEFFa long passphrase", salt), 0, as_bytes(seed)));
+  const auto salt = crypto::random<passphrase::Salt>();
+  const Bytes sealed =
+      encode(uint8_t{1}, passphrase::seal("\uFEFFa long passphrase", salt, as_bytes(seed)));
   ASSERT_TRUE(write_file(config.data / kSeedFile, sealed));
 
   for (const std::string_view typed : {"\uFEFFa long passphrase\r\n", "a long passphrase\n"}) {

@@ -1,1 +1,2 @@
-pledger_part(validator_server ALONE wire.cpp DEPS pledger_discovery pledger_config pledger_validator)
+pledger_part(validator_server ALONE wire.cpp DEPS pledger_discovery pledger_config
+             pledger_passphrase pledger_validator)

@@ -6,6 +6,14 @@ config::Settings settings_of(Config& config) {
   return {
       {"genesis", &config.genesis, "The ledger's genesis file, which lists its validators."},
       {"keys", &config.keys, "The folder that `pledger validator keys` made."},
+      // With one, a copy of the folder cannot sign or read envelopes. There is none by default,
+      // since a file on the same machine adds little. Use a KMS or an HSM. See
+      // journal/wrapped-keys.md.
+      {"passphrase_file", &config.passphrase.file,
+       "Holds the passphrase of those keys, if they have one."},
+      {"passphrase_command", &config.passphrase.command,
+       "In place of that file: a line for the shell that prints the passphrase, as from a KMS or "
+       "an HSM."},
       {"data", &config.data, "The folder for the ledger."},
       {"peer_listen", &config.peer_listen, "Where other validators connect."},
       {"client_listen", &config.client_listen, "HTTPS for relays, feed readers and monitoring."},

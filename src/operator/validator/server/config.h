@@ -1,6 +1,7 @@
 #pragma once
 
 #include "config/settings.h"
+#include "passphrase/passphrase.h"
 #include "store/coded/history_sizes.h"
 #include "store/nullifier_store.h"
 
@@ -10,6 +11,7 @@ namespace pledger::validator {
 struct Config {
   std::filesystem::path genesis = "genesis";
   std::filesystem::path keys = "keys";
+  passphrase::Source passphrase;
   std::filesystem::path data = "data";
   net::Address peer_listen{"0.0.0.0", 7400};
   net::Address client_listen{"0.0.0.0", 7443};

@@ -118,7 +118,7 @@ Result<Member> load_member(const Config& config, ledger::SharedSet validators) {
 Result<Member> load_past_member(const Config& config, ledger::SharedSet validators) {
   auto genesis = read_genesis(config.genesis);
   PLEDGER_TRY(genesis);
-  const auto keys = read_keys(config.keys);
+  const auto keys = read_keys(config.keys, config.passphrase);
   PLEDGER_TRY(keys);
   for (const std::filesystem::path& file : set_files(config)) {
     ledger::SharedSet saved = discovery::load_set(genesis->charter, file);

@@ -1,0 +1,1 @@
+pledger_part(passphrase DEPS pledger_config pledger_crypto absl::strings PkgConfig::sodium)
