@@ -16,6 +16,7 @@ This list came before the code. `sign_on_test.cpp` plays each row.
 | Have the secret sent to an own server | It is kept only while the issuer, the authority and the client stay |
 | Make a harmless change that empties the list of approvers, and then the real one. No consent is asked while there is no other approver | A change removes no clerk. Once an approver has signed on, approvers count as existing for as long as a group has the role |
 | Remove the provider's approvers one by one, or wait until the provider demotes the last | The same flag |
+| Keep a standing vote of an approver whose group has lost the role | A change ends all roles that the provider gave, until each clerk next signs in. The first design kept them, to have approvers in the list, which the flag made needless |
 | Switch sign-on off | It needs a consent, which says so if no approver would be left |
 | Give a provider's approver a password or a token | Refused |
 | Enter a request, take another name at the provider, and approve it | A subject keeps its first name for good, even after a removal |
@@ -47,4 +48,3 @@ A token's signature is checked once, and later calls find its hash in a map, so 
 
 - Logout and revocation that the provider sends, and tokens that are not JWTs.
 - Signing a person in from the command line. It takes an access token that another tool has got.
-- A standing vote on a proposal outlasts a change of the mapping until its approver next signs in or is removed, since the wallet does not keep each clerk's groups.

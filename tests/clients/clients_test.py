@@ -33,8 +33,8 @@ class ClientsTest(unittest.TestCase):
 
     @classmethod
     def setUpClass(cls) -> None:
-        tools = subprocess.run([SOURCE / "scripts/install-generators"], check=True, text=True,
-                               stdout=subprocess.PIPE).stdout.strip()
+        tools = subprocess.run([SOURCE / "scripts/install-npm", "tests/clients"], check=True,
+                               text=True, stdout=subprocess.PIPE).stdout.strip()
         if not tools:
             raise unittest.SkipTest("the generators could not be installed")
         cls.folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))

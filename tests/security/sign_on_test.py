@@ -4,7 +4,6 @@ import json
 import os
 import re
 import signal
-import subprocess
 import tempfile
 import unittest
 from contextlib import closing
@@ -14,7 +13,7 @@ from browser import Browser
 from described import OPERATIONS, Client
 from local_cluster import SOURCE, LocalCluster, eventually, group_status, running_cluster
 from local_host import LocalHost, call, order
-from promises.program import PATIENCE_S, PLEDGER
+from manual_pages import play_beside
 from security.identity_provider import SECRET, IdentityProvider
 
 EXPORTER = "exporter-0001"
@@ -28,17 +27,11 @@ class SignOnTest(unittest.TestCase):
         cluster = self.enterContext(running_cluster(exporters=1))
         self.provider.start(cluster.login(EXPORTER)["wallet"])
         here = cluster.folder.parent
-        (here / "run").symlink_to(cluster.folder)
         (here / "client-secret").write_text(SECRET + "\n")
         (here / "provider.pem").write_text(self.provider.authority.read_text())
         page = (SOURCE / "docs/integrators/sign-on.md").read_text()
         page = page.replace("https://login.bank.example", self.provider.issuer)
-        blocks = re.findall(r"(?s)```sh\n(.*?)```\n\n?((?:    [^\n]*\n)*)", page)
-        path = f"{Path(PLEDGER).resolve().parent}:{os.environ['PATH']}"
-        printed = subprocess.run(["bash", "-ec", "".join(code for code, _ in blocks)], cwd=here,
-                                 env={**os.environ, "PATH": path}, text=True, check=True,
-                                 timeout=PATIENCE_S, stdout=subprocess.PIPE).stdout
-        said = re.sub(r"(?m)^    ", "", "".join(output for _, output in blocks))
+        printed, said = play_beside(cluster, page)
         self.assertEqual(*(re.sub(r"receipt \d+", "", text) for text in (printed, said)))
 
     def test_a_party_sets_it_up_and_works_in_a_browser(self) -> None:

@@ -1,8 +1,6 @@
 """Passphrases that come from a command, and changes of them, on real processes."""
 
 import os
-import re
-import subprocess
 import unittest
 from contextlib import closing
 from pathlib import Path
@@ -10,7 +8,8 @@ from pathlib import Path
 from described import Client
 from local_cluster import SOURCE, LocalCluster, eventually, group_status, pledger, running_cluster
 from local_host import LocalHost, order
-from promises.program import PATIENCE_S, PLEDGER, configure
+from manual_pages import play_beside
+from promises.program import configure
 
 EXPORTER = "exporter-0001"
 COMMAND = "echo the passphrase from a KMS"
@@ -33,14 +32,8 @@ class WrappedKeysTest(unittest.TestCase):
 
     def test_the_manuals_commands_print_what_it_says(self) -> None:
         cluster = self.enterContext(running_cluster(exporters=1))
-        (cluster.folder.parent / "run").symlink_to(cluster.folder)
         page = (SOURCE / "docs/integrators/wrapped-keys.md").read_text()
-        blocks = re.findall(r"(?s)```sh\n(.*?)```\n\n?((?:    [^\n]*\n)*)", page)
-        path = f"{Path(PLEDGER).resolve().parent}:{os.environ['PATH']}"
-        printed = subprocess.run(["bash", "-ec", "".join(code for code, _ in blocks)], text=True,
-                                 cwd=cluster.folder.parent, env={**os.environ, "PATH": path},
-                                 check=True, timeout=PATIENCE_S, stdout=subprocess.PIPE).stdout
-        self.assertEqual(printed, re.sub(r"(?m)^    ", "", "".join(said for _, said in blocks)))
+        self.assertEqual(*play_beside(cluster, page))
 
     def test_a_wallet_its_backups_and_a_validator_go_on_under_a_new_passphrase(self) -> None:
         cluster = self.enterContext(closing(LocalCluster(1, validators=1)))

@@ -10,6 +10,7 @@ constexpr auto kNotedRoutes = std::to_array<NotedRoute>({
     {"POST /v1/disclosure/statements", EventType::data_exported},
     {"POST /v1/disclosure/receipts", EventType::data_exported},
     {"POST /v1/disclosure/extracts", EventType::data_exported},
+    {"POST /v1/wire-files", EventType::data_exported},
     {"POST /v1/governance/agenda/{id}/signature", EventType::key_used},
     {"POST /v1/governance/signatures", EventType::key_used},
     {"POST /v1/governance/openings", EventType::key_used},

@@ -307,6 +307,17 @@ TEST_F(SigningOn, NoAdministratorChangesItAlone) {
   EXPECT_EQ(call(ann, "GET /v1/session").code(), "not_signed_in");
 }
 
+TEST_F(SigningOn, NoApproversWordOutlastsTheMappingThatAllowedIt) {
+  set();
+  sign_on_as("ann", "heads");
+  const Warrant vote = Warrant::of(*context().staff.find("ann"), Role::approve);
+  set({{"client_secret", "a new one"}});
+  EXPECT_TRUE(vote.holds(context().staff));
+  set({{"groups", {{"heads", {"view"}}, {"board", {"approve"}}}}});
+  EXPECT_FALSE(vote.holds(context().staff));
+  EXPECT_EQ(sign_on_as("ann", "heads").json()["roles"], json({"view"}));
+}
+
 TEST_F(SigningOn, AnOldStoreLetsNobodyInUntilItsSettingsAreSavedAgain) {
   set();
   const std::string ann = token("ann", "heads");

@@ -91,6 +91,19 @@ Result<> Enrolment::save(const Clerk& clerk, const Result<>& may_gain, SecurityE
   return {};
 }
 
+Result<> Enrolment::end_all_roles(SecurityEvent occasion) {
+  occasion.type = EventType::clerk_changed;
+  occasion.roles.emplace();
+  for (auto [name, clerk] : Staff::ByName(staff_.all())) {
+    if (!clerk.signs_on() || clerk.roles.empty()) continue;
+    clerk.roles.clear();
+    PLEDGER_TRY(staff_.update(clerk));
+    occasion.subject = name;
+    trail_.add(occasion, "ended the roles that the earlier sign-on had given to " + name);
+  }
+  return {};
+}
+
 Result<> Enrolment::remove_all(SecurityEvent occasion) {
   occasion.type = EventType::clerk_removed;
   for (const auto& [name, clerk] : Staff::ByName(staff_.all())) {

@@ -26,7 +26,9 @@ class Enrolment {
   // `may_gain` is the error if that would give it a role. `occasion` says where the call came from.
   Result<Clerk> admit(const Settings& settings, const Identity& identity, const Result<>& may_gain,
                       SecurityEvent occasion);
-  // `occasion` names the administrator.
+  // In these two, `occasion` names the administrator. Roles come back at the next sign-in, as the
+  // settings then give them.
+  Result<> end_all_roles(SecurityEvent occasion);
   Result<> remove_all(SecurityEvent occasion);
 
  private:

@@ -66,29 +66,30 @@ bool SignOn::takes_password_of(const Clerk& clerk) const {
   return !provider_ || settings()->keep_passwords || clerk.name == kFirstAdministrator;
 }
 
-void SignOn::change(Settings settings, std::function<Result<>()> allow, Callback<Result<>> done) {
+void SignOn::change(Settings settings, SecurityEvent occasion, std::function<Result<>()> allow, Callback<Result<>> done) {
   if (candidate_)
     return done(fail("busy", "another change of the sign-on is being checked: try again"));
   candidate_ = provider_for(std::move(settings));
-  candidate_->with_metadata("", [this, allow = std::move(allow), done = std::move(done)](
+  candidate_->with_metadata("", [this, occasion = std::move(occasion), allow = std::move(allow), done = std::move(done)](
                                     const Result<Provider::Published>& published) mutable {
     std::unique_ptr<Provider> candidate = std::move(candidate_);
     const Result<> allowed = published ? allow() : fail(published.error());
-    if (allowed) put_in_force(std::move(candidate));
-    done(allowed);
+    done(allowed.and_then([&] { return put_in_force(std::move(candidate), occasion); }));
   });
 }
 
-void SignOn::put_in_force(std::unique_ptr<Provider> provider) {
+Result<> SignOn::put_in_force(std::unique_ptr<Provider> provider, const SecurityEvent& occasion) {
   const bool changes_access = !provider_ || in_words(*settings()) != in_words(provider->settings);
   install(std::move(provider));
   saved_ms_ = trail_.date_entry_by("");
   has_had_approver_ &= settings()->maps_to(Role::approve);
   save();
-  if (!changes_access) return;
+  if (!changes_access) return {};
   for (const auto& [name, clerk] : staff_.all()) {
     if (!takes_password_of(clerk)) sessions_.end_all_of(name, "the sign-on was changed");
   }
+  // Otherwise a standing vote would outlast the mapping that had let its clerk give it.
+  return enrolment_.end_all_roles(occasion);
 }
 
 Result<> SignOn::switch_off(const SecurityEvent& occasion) {

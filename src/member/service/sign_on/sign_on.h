@@ -38,7 +38,7 @@ class SignOn {
   bool takes_password_of(const Clerk& clerk) const;
 
   // Asks the provider for its keys, and then puts the settings in force if `allow` agrees.
-  void change(Settings settings, std::function<Result<>()> allow, Callback<Result<>> done);
+  void change(Settings settings, SecurityEvent occasion, std::function<Result<>()> allow, Callback<Result<>> done);
   // It removes the provider's clerks.
   Result<> switch_off(const SecurityEvent& occasion);
 
@@ -72,7 +72,7 @@ class SignOn {
 
   std::unique_ptr<Provider> provider_for(Settings settings) const;
   void install(std::unique_ptr<Provider> provider);
-  void put_in_force(std::unique_ptr<Provider> provider);
+  Result<> put_in_force(std::unique_ptr<Provider> provider, const SecurityEvent& occasion);
   void save();
 
   Loop& loop_;

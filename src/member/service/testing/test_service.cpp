@@ -153,6 +153,12 @@ void TestService::open() {
                     make_plugins(),
                     {loop, loop, loop, proving_, network, storage, {}, {}, nullptr, {}, reopen})
           .value();
+  // Whatever issuer a test or a fuzzer names, no call leaves the process.
+  const auto reach_nothing = [](const sign_on::Fetch&) -> Result<net::HttpResponse> {
+    return fail("provider_failed", "there is no provider");
+  };
+  const auto run = [this](Task work) { loop.post(std::move(work)); };
+  PLEDGER_CHECK(context().sign_on.use_link({reach_nothing, run}).has_value());
 }
 
 }  // namespace pledger::service
