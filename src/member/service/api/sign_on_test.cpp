@@ -280,8 +280,10 @@ TEST_F(SigningOn, NoAdministratorChangesItAlone) {
 
   // With no approver left among the clerks, the provider still has some.
   remove_local_approvers();
-  call("administrator", "DELETE /v1/clerks/ann");
+  ASSERT_EQ(sign_on_as("ann", "clerks").json()["roles"], json({"view", "enter"}));
+  loop.run_for(2s);  // A sign-in does not wait for the disk.
   restart();
+  for (const auto& [name, clerk] : context().staff.all()) ASSERT_FALSE(clerk.may(Role::approve));
   for (json change : std::vector<json>{{{"issuer", "https://own.example"}},
                                        {{"authority", "own"}},
                                        {{"client_id", "own"}},
