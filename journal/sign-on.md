@@ -48,3 +48,8 @@ A token's signature is checked once, and later calls find its hash in a map, so 
 
 - Logout and revocation that the provider sends, and tokens that are not JWTs.
 - Signing a person in from the command line. It takes an access token that another tool has got.
+
+## Whether the tests can fail
+
+Nine faults were planted by hand, one in each of nine guards, and eight made their test fail. The one that forgot the provider's approvers did not: the test's removal of the last approver had itself been refused, and after a first repair its power cut undid the demotion.
+The test now checks that no clerk can approve before it tries the changes, and finds that fault too.
