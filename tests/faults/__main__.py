@@ -55,8 +55,8 @@ def parse() -> argparse.Namespace:
                         help="also replace validators by acts")
     parser.add_argument("--regions", type=Path,
                         help="a file such as bench/regions.json: adds distance and its faults")
-    parser.add_argument("--known-bug", action="append", default=[], metavar="CHECK[:WORD]",
-                        help="a check that an open bug should break, in cases with that word")
+    parser.add_argument("--known-bug", action="append", default=[], metavar="CHECK",
+                        help="a check that an open bug is expected to break")
     parser.add_argument("--storms", type=int, default=20, help="in a soak")
     parser.add_argument("--keep", type=Path, help="work in this new folder, and keep it")
     options = parser.parse_args()

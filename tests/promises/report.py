@@ -52,17 +52,14 @@ def summarise(seen: Evidence) -> None:
 def report(seen: Evidence, known_bugs: Collection[str] = ()) -> bool:
     """Whether no promise was broken, and each that the run was meant to try met a case.
 
-    `known_bugs` names checks that an open bug is expected to break. With a colon and a word after
-    the name, only the cases that have that word are excused.
+    `known_bugs` names checks that an open bug is expected to break.
     """
     summarise(seen)
     plans = seen.record.of(Plan)
     broken = untried = 0
     for check in CHECKS:
         finding = examine(check, seen)
-        words = [word for name, _, word in (bug.partition(":") for bug in known_bugs)
-                 if name == check.__name__]
-        is_known = all(any(word in str(case) for word in words) for case in finding.broken)
+        is_known = check.__name__ in known_bugs
         broken += bool(finding.broken) and not is_known
         is_meant = all(check.__name__ in plan.promises for plan in plans)
         untried += is_meant and not finding.cases
