@@ -1,6 +1,6 @@
 # NODE-70: three races that other random numbers showed
 
-**Fixed.** The validators' stories draw from one seeded stream, so anything new that draws from it replays them all differently. Pings with random serials did, and these failed. Each is the test of its fix only under that stream, which no longer exists, so **no test holds them now**.
+**Fixed.** The validators' stories draw from one seeded stream, so anything new that draws from it replays them all differently. Pings with random serials did, and these failed. Each is the test of its fix only under that stream, which no longer exists, so **no test holds the first two now**. `Stuck.ANodeThatCannotWriteStillHearsThatItMustFetchSeals` holds the third.
 
 | Story | Cause | Fix |
 | --- | --- | --- |

@@ -1,5 +1,6 @@
 // Disks that hang and hosts that cannot apply commits, neither of which reports an error.
 #include "order/testing/fixture.h"
+#include "order/testing/solo.h"
 
 namespace pledger::order::testing {
 namespace {
@@ -156,6 +157,17 @@ TEST(StuckHost, WhereEveryHostIsStuckEachLeaderStaysLongerThanBefore) {
   cluster.run_for(20s);
   EXPECT_LE(cluster.status(0).term, term + 1);
   EXPECT_TRUE(cluster.commits_on(cluster.all(), 10s));
+}
+
+TEST(Stuck, ANodeThatCannotWriteStillHearsThatItMustFetchSeals) {
+  Solo follower(3);
+  follower.core.write_failed();
+  const Point base{40, 2};
+  follower.core.receive(1, {.term = 2, .body = Append{.previous = base, .base = base}},
+                        follower.now);
+  const Output output = follower.core.drain(follower.now);
+  EXPECT_EQ(output.fetch_seals, base);
+  EXPECT_THAT(output.messages, ::testing::IsEmpty());
 }
 
 }  // namespace
