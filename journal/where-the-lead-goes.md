@@ -51,4 +51,4 @@ An appointed successor now outranks other candidates. Far followers miss the old
 A pair's distance is the longer of what its two ends report, so a liar can only seem farther. From ten validators on, the single worst detour is left out. At one site it can move nothing, since only the liar itself would seem far enough away.
 
 Across regions, a validator that falls silent or claims to be far can change the best place, just as a true fault would. The liar's simulator required that no follower end a sound leader's term, and 6 of 601 seeds with regions broke that, all among seven validators. We traced one, in which the leader handed over.
-With regions, that check now accepts a term that its sound leader ended with a signed appointment. The doubling bounds how often a liar can cause one.
+That check now accepts a term that its sound leader ended by handing over, but only to a place that is better by the true distances, with the liar or without it. It held for 500 seeds on 5 to 9 validators. No trick of the liar aims at distances yet. The doubling bounds how often a liar can cause one.

@@ -23,7 +23,7 @@ void Stage::intercept(ValidatorId from, ValidatorId to, validator::SharedBytes b
     return liar_->send(to, std::move(message));
   }
   if (const auto* append = body_in<order::Append>(message); append && append->appointment)
-    heirs_[std::get<order::Message>(message).term] = to;
+    hand_overs_[std::get<order::Message>(message).term] = {from, to};
   // The set of nullifiers is small here, so a portion is held to the policy's size.
   const size_t most_bytes = std::holds_alternative<validator::SpentCopy>(message)
                                 ? 32 * validators.policy().history.spent_portion_bytes

@@ -6,6 +6,11 @@
 
 namespace pledger::sim {
 
+struct HandOver {
+  ValidatorId from = 0;
+  ValidatorId to = 0;
+};
+
 class Stage {
  public:
   Stage(const Founding& founding, uint64_t seed, bool is_traced);
@@ -14,8 +19,8 @@ class Stage {
   void stop_liar();
   ValidatorId liar() const { return liar_id_.value(); }
   bool has_liar_led() const { return has_liar_led_; }
-  // The terms that a sound leader has ended itself, by handing over, and to whom.
-  const std::map<order::Term, ValidatorId>& heirs() const { return heirs_; }
+  // By the terms that a sound leader has ended itself.
+  const std::map<order::Term, HandOver>& hand_overs() const { return hand_overs_; }
   ValidatorIds sound() const;  // Those that are up.
 
   void pass(Duration span);
@@ -41,7 +46,7 @@ class Stage {
   std::optional<ValidatorId> liar_id_;
   std::optional<Liar> liar_;
   bool has_liar_led_ = false;
-  std::map<order::Term, ValidatorId> heirs_;
+  std::map<order::Term, HandOver> hand_overs_;
   std::optional<ledger::Act> removal_;
   ValidatorIds voters_after_removal_;
 };

@@ -72,6 +72,39 @@ class Trial {
     }
   }
 
+  // By the true distances, with the liar or without it, since it may pass for dead.
+  bool is_truly_better(const HandOver& move) const {
+    const auto way = [&](ValidatorId from, ValidatorId to) {
+      const Distances& distances = world_.distances;
+      return distances.between(distances.of_validator(from), distances.of_validator(to));
+    };
+    const auto worst_and_mean_detour = [&](ValidatorId leader, const ValidatorIds& ids) {
+      Duration worst{};
+      Duration sum{};
+      for (const ValidatorId origin : ids) {
+        std::vector<Duration> direct;
+        std::vector<Duration> by_leader;
+        for (const ValidatorId voter : ids) {
+          direct.push_back(2 * way(origin, voter));
+          by_leader.push_back(way(origin, leader) + way(leader, voter) + way(voter, origin));
+        }
+        std::ranges::sort(direct);
+        std::ranges::sort(by_leader);
+        const Duration detour =
+            std::max(by_leader[size_ / 2], 2 * way(origin, leader)) - direct[size_ / 2];
+        worst = std::max(worst, detour);
+        sum += detour;
+      }
+      return worst + sum / std::ssize(ids);
+    };
+    const ValidatorIds all = order::Membership::of_founders(size_).voters;
+    ValidatorIds others = all;
+    std::erase(others, stage_.liar());
+    return std::ranges::any_of(std::array{all, others}, [&](const ValidatorIds& ids) {
+      return worst_and_mean_detour(move.to, ids) < worst_and_mean_detour(move.from, ids);
+    });
+  }
+
   void require_service(order::Term term) {
     ValidatorIds founders = stage_.sound();
     std::erase(founders, size_);
@@ -79,8 +112,9 @@ class Trial {
     // Across regions, a sound leader hands over to one that is better placed, which may be the
     // liar.
     const order::Term first = term;
-    while (world_.distances.has_regions() && stage_.heirs().contains(term)) {
-      if (stage_.heirs().at(term++) == stage_.liar()) return;
+    const auto& hand_overs = stage_.hand_overs();
+    while (hand_overs.contains(term) && is_truly_better(hand_overs.at(term))) {
+      if (hand_overs.at(term++).to == stage_.liar()) return;
     }
     stage_.require(goes_on, Promise::majority_serves, "a follower holds the others up");
     for (const ValidatorId id : founders) {
