@@ -207,10 +207,13 @@ bool Oracle::is_allowed(const ledger::FieldChange& change, const ledger::Seal& s
   if (field == ledger::kCodedField) {
     return std::ranges::any_of(allowed_voters_, ledger::is_coded_among, &ValidatorIds::size);
   }
+  if (field == ledger::kSealIndexField) {
+    return seal.header.format >= ledger::Format::v4 &&
+           ledger::SealBlock::of(seal.header.number).first() == seal.header.number;
+  }
   if (field == ledger::kGovernorsField || field == ledger::kFormatField) return false;
   return field == ledger::kStartsField || field == ledger::kEpochField ||
-         field == ledger::kStateSealField || field == ledger::kSealIndexField ||
-         !seal.scan.acts.empty();
+         field == ledger::kStateSealField || !seal.scan.acts.empty();
 }
 
 std::optional<std::string> Oracle::flaw_in(const ledger::Seal& seal) const {
