@@ -7,7 +7,8 @@
 namespace pledger::audit {
 namespace {
 
-constexpr size_t kLotSize = 32;  // Long enough that starting a thread costs little.
+// Long enough that starting a thread costs little. An archive waits for each seal's last lot.
+constexpr size_t kLotSize = 4;
 
 }  // namespace
 
