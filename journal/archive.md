@@ -65,17 +65,27 @@ The tests run against MinIO on the loopback interface, over TLS and without. No 
 | What | Result |
 | --- | --- |
 | `lag_seconds` at 2,000 requests a second, which were 1,330 transactions, sampled 150 times in 15 s | Median 0.31 s, worst 0.67 s |
-| Catching up after 15 s without its storage, of which the load went on for the first 15 | 22 s |
+| Catching up after 15 s without its storage, while the load went on for 15 s more | 22 s |
 | A new archive on an aged ledger of 5 million notes and 1.6 GB, beside two wallets that read it too | 24 s |
 | All seven disks erased at that size: the draft, the signatures and seven installations | 27 s |
 | From the start that follows until a quorum serves | Over 65 s, when the run was ended |
 
 On a machine at a load of 55 to 90, with 600,000 notes and eight clerks drawing at the erasure, that last step took 44 to 76 s in four runs, and every answered draw stood afterwards.
 
-Two of these are too slow, and the code shows why.
+Two of these were too slow. Neither cure has been timed on real processes yet.
 
-- **The catching up** made about 1,800 transactions a second, so an hour's outage at the peak would take hours more. The archive waits for each seal's proofs before it takes the next seal, and checks them in lots of 32, which take 64 ms each. So a seal uses a few cores, however many there are.
-- **The start** used hardly any CPU. A validator sends old seals at 16 MB/s in all, to leave its link to votes and clients, and keeps to that pace when it is the drafter and nothing can commit without those seals. 50 million notes are 16 GB, of which a majority of seven needs three copies at least: 50 to 100 minutes (extrapolated), beside five for the draft. That is barely within the two hours that payment systems are allowed, and has not been run.
+- **The catching up** made about 1,800 transactions a second, so an hour's outage at the peak would have taken hours more. The archive waits for each seal's proofs before it takes the next seal, and checked them in lots of 32, which take 64 ms each. Lots now have 4, so that one seal can use every core.
+- **The start** used hardly any CPU. A validator sends old seals at 16 MB/s in all, to leave its link to votes and clients, and the drafter kept to that pace although nothing could commit without those seals. At 50 million notes, which are 16 GB, that would have taken 50 to 100 minutes (extrapolated), beside five for the draft. Until its epoch has a third seal, a validator now sends as fast as the links' queues drain.
+
+| Seven validators in virtual time, from the installation until all are ready | 19 MB | 144 MB |
+| --- | --- | --- |
+| Before | 8.7 s | |
+| With no pace | 1.2 s | 2.2 s |
+| With the pace, but asking the leader at once when only it has a seal | 3.7 s | |
+| Both | 1.2 s | |
+
+We first blamed the rule that spares the leader, which the drafter is. That change gains nothing once the pace is gone, and was dropped. `ARecovery.DoesNotHoldTheDrafterToItsUsualPace` has the first column.
+The drafter's link is now the limit: six copies of 16 GB take 13 minutes at 1 Gbit/s (calculated). 50 million notes have not been run.
 
 With coded history, the others fetch a snapshot instead. In an earlier run on a busy machine, one gave up on the drafter's after nine seconds, since three seconds of silence end such a fetch. A giver that has failed is then shunned for four times as long as the fetch had run, even if it is the only one. That would cost hours on a large ledger.
 

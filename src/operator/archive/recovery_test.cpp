@@ -71,6 +71,20 @@ TEST(ARecovery, BringsTheLedgerBackFromAnArchiveAloneAndThenOnceMore) {
   }
 }
 
+// The drafter alone has the history, and leads.
+TEST(ARecovery, DoesNotHoldTheDrafterToItsUsualPace) {
+  Story story(7, 2, validator::Policy{});
+  ASSERT_TRUE(story.restart_aged(60'000) && story.settle());  // 19 MB
+  Rig rig(story);
+  name_archive(rig);
+  ASSERT_TRUE(rig.grow(0, 1, 1));
+  const auto act = draft_after_losing(story);
+  ASSERT_TRUE(act) << act.error().message;
+  const Instant began = story.loop.now();
+  ASSERT_TRUE(install_and_start(story, *act));
+  EXPECT_LT((story.loop.now() - began) / 1ms, 3000);
+}
+
 TEST(ARecovery, AddsTheEndOfASurvivingLogToTheArchivesChain) {
   Story story(5, 2, {});
   Rig rig(story);

@@ -38,7 +38,10 @@ void FragmentSender::send_next() {
   });
   Duration pause = kStalledPause;
   if (stream != streams_.end()) {
-    pause = time_for(send_fragment(*stream), link_is_free_ ? 1 : context_.size() - 1);
+    const size_t senders = link_ == Link::awaited ? 0
+                           : link_ == Link::free  ? 1
+                                                  : context_.size() - 1;
+    pause = time_for(send_fragment(*stream), senders);
     if (stream->sent == stream->message->size()) streams_.erase(stream);
   }
   // A late timer is made up for, but only by one fragment.

@@ -15,8 +15,14 @@ class FragmentSender {
       : context_(context), alarm_(context.threads.loop, [this] { send_next(); }) {}
 
   void send(ValidatorId to, SharedBytes message);
-  // While this validator is behind, no vote or client waits for its link.
-  void set_link_is_free(bool is_free) { link_is_free_ = is_free; }
+  enum class Link : uint8_t {
+    shared,  // With votes and clients.
+    free,    // This validator is behind, so none waits for it. The receiver's link may be in use.
+    // Nothing commits until a majority has what it sends, as after a recovery. Only the links'
+    // queues set the pace.
+    awaited,
+  };
+  void set_link(Link link) { link_ = link; }
   size_t waiting() const { return streams_.size(); }
   size_t waiting_for(ValidatorId peer) const;
 
@@ -33,7 +39,7 @@ class FragmentSender {
 
   Context& context_;
   std::list<Stream> streams_;
-  bool link_is_free_ = false;
+  Link link_ = Link::shared;
   Instant next_;
   Alarm alarm_;
 };

@@ -99,7 +99,14 @@ void RepairJobs::look_at_own_disk() {
 void RepairJobs::tick() {
   look_at_own_disk();
   catch_up_.tick();
-  fragment_sender_.set_link_is_free(catch_up_.is_behind());
+  using Link = FragmentSender::Link;
+  // A recovery's epoch begins with two seals, and can close no third without a majority.
+  const ledger::SignedUpdate* link = context_.validators()->last_recovery();
+  const bool is_at_start = link != nullptr && commits_.replay.head().seal.number <=
+                                                  link->recovery->terms.kept.number + 2;
+  fragment_sender_.set_link(is_at_start             ? Link::awaited
+                            : catch_up_.is_behind() ? Link::free
+                                                    : Link::shared);
   take_snapshot_if_offered();
   report_lost_oldest_seals();
   seal_repair_.tick();
