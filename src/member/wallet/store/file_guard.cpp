@@ -1,5 +1,7 @@
 #include "wallet/store/file_guard.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -203,12 +205,19 @@ bool FileGuard::sync_alone(File file, int flags) {
   const auto read = [&](std::span<uint8_t> out, int64_t offset) {
     return read_back(file, out, offset) == SQLITE_OK;
   };
-  if (!has_failed_sync_ &&
-      (FileLayer::sync(file, flags) != SQLITE_OK || !growth.are_on_disk(new_pages, read) ||
-       (file.kind == Kind::main && !has_kept_the_checkpoint()))) {
+  const auto failed = [&](std::string_view step) {
+    spdlog::error("{} failed for a store's {}. The last system error was {}", step,
+                  file.kind == Kind::main ? "main file" : "log", errno);
     has_failed_sync_ = true;
-  }
-  return !has_failed_sync_;
+    return false;
+  };
+  if (has_failed_sync_) return false;
+  errno = 0;
+  if (FileLayer::sync(file, flags) != SQLITE_OK) return failed("a sync");
+  if (!growth.are_on_disk(new_pages, read)) return failed("reading new pages back");
+  if (file.kind == Kind::main && !has_kept_the_checkpoint())
+    return failed("reading a checkpoint back");
+  return true;
 }
 
 }  // namespace pledger::wallet
