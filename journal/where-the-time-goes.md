@@ -182,3 +182,18 @@ At 1,000 requests a second we also played three faults on 07fa3bae, once each.
 | Frankfurt was cut off for 30 s | Singapore led after 0.9 s. Elsewhere the longest wait was 3.9 s, and the p99 was 1.3 to 1.5 s between moves of the peak and about 2 s after each. Frankfurt's return raised it to 3.0 s for five seconds. The lead went back after 15 s |
 | Frankfurt's links to Asia and Dubai degraded | The lead moved to Virginia after 6.6 s, and stayed. Asia's p99 was 5 to 8 s at first, and 2.1 s at the end |
 | Hong Kong led first | The lead was in Frankfurt before the first request |
+
+### Before and after, alternating
+
+61c94345 and ed83136d alternated on 32 quiet cores, with `world` for 25 s and `roomy` for 10 s. These are all the runs, and the figures are p99s in seconds.
+
+| Seed | Build | Frankfurt | Singapore | Hong Kong | Dubai | Virginia | Acceptances | kB among validators | `roomy` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 940 | Before | 3.61 | 2.42 | 2.39 | 2.30 | 2.17 | 2.82 to 3.96 | 43 | Not reached |
+| | After | 1.39 | 1.43 | 1.53 | 1.53 | 1.38 | 1.55 to 1.88 | 18 | 1.19 |
+| 941 | Before | Failed | | | | | | | 1.20 |
+| | After | 1.45 | 1.52 | 1.62 | 1.57 | 1.44 | 1.56 to 1.88 | 19 | 1.22 |
+| 942 | Before | 2.31 | 2.35 | 2.85 | 2.25 | 2.37 | 2.77 to 3.94 | 41 | 1.18 |
+| | After | 1.37 | 1.50 | 1.63 | 1.59 | 1.38 | 1.62 to 1.95 | 18 | 1.19 |
+
+Every answer of ed83136d was right, and in `roomy` no kind of part took over 2% more CPU. Two of 61c94345's runs of `world` failed. The second stopped with the message of [DISK-7](bugs/DISK-7-a-label-passed-for-a-dropped-write.md). The first failed its check of answers and ran out of time. Its report was cut off before the reason, so we only suspect the same cause.
