@@ -95,7 +95,7 @@ Each change but the two of the pacer has a test in `plan/` that fails when only 
 | Seeds | What it was |
 | --- | --- |
 | 20053331, of `--refusals` | It passes since those repairs |
-| 20042926 and 20048273 | [ANSWER-54](bugs/ANSWER-54-a-passed-refusal-rested-on-overtaken-rows.md), which is open, and a needless withdrawal |
+| 20042926 and 20048273 | [ANSWER-54](bugs/ANSWER-54-a-passed-refusal-rested-on-overtaken-rows.md), since fixed, and a needless withdrawal |
 | 20037794, with tiny limits | An acceptance passed a stop whose upload had yet to enter that row, as [ANSWER-48](bugs/ANSWER-48-a-stop-waits-behind-a-parked-acceptance.md) describes |
 | 24 of 3,000 with `--overtakes --format-3`, which had not been played together before | In format 3 only the store knows that a withdrawal was `overtaken`, and the model wants to see that said. The five that we looked at had an image put back, which forgets it |
 
@@ -106,4 +106,4 @@ With all these changes switched off, `ClerksOrder.FreezesFailures…` fails for 
 - `FullLimit.NoRequestWaitsLong…` passes in the three rounds that CI plays, and misses its 10 s by up to 0.5 s in two of five others. No refusal goes apart there. We did not run those rounds on the earlier code.
 - Pieces arrive a turnaround after a wallet's start, so a rush that begins sooner still lacks notes.
 - A wallet with eight cores could space its starts by its notes in the first two seconds of a far rush.
-- The write path is not yet one state machine.
+- The write path is not yet one state machine. The outbox, the judge and the planner now share one list of seven stages (`wallet/stage.h`), and the planner keeps none of its own. But the outbox and the judge still have a table each, and the planner's rehearsal copies the outbox's pacing.
