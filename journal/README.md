@@ -19,6 +19,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [ANSWER-53: a file of 200,000 draws had not ended after 160 s](bugs/ANSWER-53-a-long-file-of-uuids.md) | Fixed in part |
 | [ANSWER-54: a passed refusal rested on overtaken rows](bugs/ANSWER-54-a-passed-refusal-rested-on-overtaken-rows.md) | Fixed |
 | [ANSWER-55: an image forgets a refusal that later rows have passed](bugs/ANSWER-55-an-image-forgets-a-passed-refusal.md) | Fixed |
+| [ANSWER-56: a colleague takes what a passed payback needed](bugs/ANSWER-56-a-colleague-takes-what-a-passed-payback-needed.md) | Open |
 | [BOOK-35: a wire repays a loan that is not paid out yet](bugs/BOOK-35-a-wire-repays-a-loan-that-is-not-paid-out.md) | Fixed from format 4 |
 | [CELL-5: rows whose remark said "already paid" were financed with no question](bugs/CELL-5-remarks-were-ignored-unasked.md) | Fixed in part |
 | [COPY-4: sound copies ended each other's tokens](bugs/COPY-4-sound-copies-ended-each-others-tokens.md) | Fixed in part |
