@@ -1,6 +1,6 @@
 # NET-8: a busy party falls behind at a distance
 
-**Fixed.** Its tests are `faults_across_regions` and `RequestsOpen/TwoOnTheirWay`. No answer was wrong.
+**Fixed.** Its tests are `faults_across_regions`, `RequestsOpen/TwoOnTheirWay` and `TwoCopies.AStreamOfSmallDraws…`. No answer was wrong.
 
 In 0.6 a clerk's transactions are sent one for each commit, so that they keep their order. Proofs start every 125 ms whatever a commit takes. Between regions a commit takes 240 to 400 ms, so proved transactions queue, each with few requests.
 
@@ -29,4 +29,10 @@ We traced one of those, `--loans --validators 8 --seeds 19` at 61c94345. It was 
 
 ## It was closed too soon
 
-At ed83136d `faults_across_regions` broke `requests_end_soon` again. Two payments of one exporter, of 3,529 requests, waited 32 and 40 s, long after the region had returned. The cause is not traced, so the test has its mark again.
+At ed83136d `faults_across_regions` broke `requests_end_soon` again. Two payments of one exporter, of 3,529 requests, waited 32 and 40 s, long after the region had returned.
+
+**The cause was another one: a copy starved.** That exporter has two copies. The record shows that about 50 requests of one copy stood still for 40 s, while the other copy committed about three transactions a second. We first suspected a proof that waited until its root was stale, since 40 s is about two windows of roots.
+The first transaction of the queue had a release and payments, so beside a known copy it needed a confirmed position, which takes a second at that distance. We infer that the other copy spent one of its notes in that second, nearly every time. [A knock](BOOK-3-a-busy-copy-starves-another.md) cures that, but only a transaction with a numbered key could cause one, and this had none.
+
+From format 4 on, any transaction that keeps losing its notes now knocks. Its turn lasts until all the requests that were then in transactions have ended, or each of those would have to lose for three seconds too.
+`TwoCopies.AStreamOfSmallDraws…` stages this on virtual time. Without the fix its large draw waited 37.5 s, which was until the other copy's stream ended. The fault test has lost its mark.

@@ -15,9 +15,8 @@ if(PLEDGER_TESTS)
                      --only kill_a_member pause_a_member cut_off_a_member roll_back_a_member
                      empty_a_members_store_and_log delete_a_members_store kill_a_whole_group)
   pledger_fault_test(faults_of_an_archive faults tour --archive --only archive --validators 3)
-  # The mark is for "NET-8": at a distance, a busy party's requests can wait for over 30 s.
   pledger_fault_test(faults_across_regions faults tour --only lose_a_region
-                     --regions ${PROJECT_SOURCE_DIR}/bench/regions.json --known-bug requests_end_soon)
+                     --regions ${PROJECT_SOURCE_DIR}/bench/regions.json)
   pledger_fault_test(staged_faults faults.staged_test -v)
   pledger_fault_test(each_promise_check_can_fail faults.doctored_test)
   pledger_fault_test(faults_of_a_host_with_loans faults.doctored_test --mixed)

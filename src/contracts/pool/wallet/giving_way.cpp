@@ -25,8 +25,11 @@ void GivingWay::on_read(const Effects& effects, bool is_own) {
   if (!host_.ready()) return;
   if (effects.knock) return on_knock(*effects.knock, is_own);
   if (is_own || is_in_force()) return;
+  // Before format 4 a knock poses as a bank's request on one of its lines.
+  const bool may_always_knock = has_numbered_keys(host_.follower().head()->anchor().format);
   for (const auto& [id, job] : in_flight_) {
-    if (job.competes() && !job.items.empty() && defeats(effects, job)) return on_beaten(job);
+    if ((may_always_knock || job.competes()) && !job.items.empty() && defeats(effects, job))
+      return on_beaten(job);
   }
 }
 
@@ -43,12 +46,17 @@ void GivingWay::on_knock(const Knock& knock, bool is_own) {
 void GivingWay::on_beaten(const plan::Job& job) {
   const Instant now = host_.loop().now();
   const MemberId borrower = job.serial ? job.serial->borrower : job.receiver.value_or(0);
-  if (!loser_) loser_ = Loser{job.items.front().rank, borrower, now + kPatience};
+  if (!loser_) loser_ = Loser{{job.items.front().rank}, borrower, now + kPatience};
   loser_->is_to_knock = now >= loser_->patient_until;
+  if (!loser_->is_to_knock) return;
+  // Those behind it would otherwise each have to lose for as long.
+  for (const auto& [id, other] : in_flight_) {
+    for (const plan::Job::Item& item : other.items) loser_->ranks.insert(item.rank);
+  }
 }
 
 void GivingWay::on_settled(wallet::Rank rank) {
-  if (loser_ && loser_->rank == rank) loser_.reset();
+  if (loser_ && loser_->ranks.erase(rank) > 0 && loser_->ranks.empty()) loser_.reset();
 }
 
 std::optional<Knock> GivingWay::take_knock() {

@@ -40,7 +40,7 @@ class GivingWay {
     Instant until;
   };
   struct Loser {
-    wallet::Rank rank;
+    std::set<wallet::Rank> ranks;  // The first request that lost, and all in jobs when it knocked.
     MemberId borrower = 0;
     Instant patient_until;
     uint8_t seconds = kFirstSeconds;
@@ -54,7 +54,7 @@ class GivingWay {
   wallet::Host& host_;
   const plan::Jobs& in_flight_;
   std::optional<Heard> last_;
-  std::optional<Loser> loser_;  // The first request that lost, until it has an outcome.
+  std::optional<Loser> loser_;  // Until its requests have outcomes.
   Lifetime lifetime_;
 };
 
