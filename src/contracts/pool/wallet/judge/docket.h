@@ -97,8 +97,8 @@ struct Entry {
 using Escrows = absl::flat_hash_map<Counter, Escrow>;
 
 struct Lane {
-  absl::btree_map<Rank, Entry*> rows;             // Those that are not admitted.
-  absl::btree_map<Rank, const Entry*> undecided;  // All that have no receipt.
+  absl::btree_map<Rank, Entry*> rows;       // Those that are not admitted.
+  absl::btree_map<Rank, Entry*> undecided;  // All that have no receipt.
   size_t entries = 0;
   size_t waiting_singles = 0;  // In no job.
   Rank newest;

@@ -104,7 +104,7 @@ Run Judge::begin(std::span<const JobId> without) {
 
 bool Judge::must_wait(const Run& run) const {
   const auto waits = [this](const Stake& stake) { return review(kNextJob, stake) != Review::send; };
-  return std::ranges::any_of(run.stakes(), waits);
+  return std::ranges::any_of(run.stakes(), waits) || follows_a_barred_one(run);
 }
 
 // A row is admitted only once it or a later one goes, so that single requests stay ahead of it.
@@ -134,13 +134,7 @@ void Judge::start(JobId id, Run run, const Sums& inputs) {
     for (Entry* rival : docket_.rivals_of(*entry, Precedence::withdraws_it))
       withdraw(rival->want.rank);
   }
-  // It may pass refusals for a freeze or a suspension, which would not outlast that. Nor would its
-  // proof, so this costs none.
-  if (const Cents standing = sealed_({Counter::standing});
-      standing < standing_under(std::nullopt) && passes_in_a_lane(job)) {
-    Cents& ceiling = job.stakes[{Counter::standing}].bounds.ceiling;
-    ceiling = std::min(ceiling, standing + 1);
-  }
+  admit_those_passed(job);
   job.needs_confirming = job.needs_confirming || nets_in_a_lane(job, inputs);
   note_start(job);
   if (run.is_apart_ && !job.entries.empty()) set_apart(job);

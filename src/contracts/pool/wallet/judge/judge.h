@@ -152,6 +152,9 @@ class Judge {
   bool passes_safely(const Job& job) const;
   // Whether one of its requests may be covered by a later one of its lane, and not by notes.
   static bool nets_in_a_lane(const Job& job, Sums inputs);
+  void admit_those_passed(const Job& job);
+  // Whether it has a request of a lane in which an open job has one that is_barred.
+  bool follows_a_barred_one(const Run& run) const;
   bool must_follow(const Job& job, const Entry* first, bool is_in_the_window = false) const;
   Review review_in_lanes(JobId id) const;
   // Those on the docket, in turn, and then those of the jobs that may commit.

@@ -39,22 +39,17 @@ void Judge::bind(const Run& run, JobId id) {
     Rank& rank = entry->job == id ? last[entry->lane].in_the_job : last[entry->lane].outside;
     rank = std::max(rank, entry->want.rank);
   }
-  // A refusal for a freeze or a suspension that has ended can no longer commit.
-  const bool is_barred = sealed_({Counter::standing}) < standing_under(std::nullopt);
   std::vector<Entry*> in_other_jobs;  // That are to succeed, and have no receipt.
   for (const auto& [other_id, other] : jobs_) {
     if (other_id == id || !other.is_open()) continue;
     for (Entry* entry : other.entries) {
       if (entry->want.ruling) continue;
-      const Outcome outcome = outcome_in(entry->result);
-      if (outcome == Outcome::committed) {
+      if (outcome_in(entry->result) == Outcome::committed) {
         Last& ranks = last[entry->lane];
         ranks.in_another = std::max(ranks.in_another, entry->want.rank);
         ranks.outside = std::max(ranks.outside, entry->want.rank);
       }
-      const bool was_barred = outcome == Outcome::frozen || outcome == Outcome::suspended;
-      if (succeeds(entry->result) || entry->want.kept_refusal || (was_barred && !is_barred))
-        in_other_jobs.push_back(entry);
+      if (succeeds(entry->result) || entry->want.kept_refusal) in_other_jobs.push_back(entry);
     }
   }
   const auto bind_if_followed = [&](Entry& entry) {

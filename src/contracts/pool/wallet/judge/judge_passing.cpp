@@ -6,9 +6,8 @@
 namespace pledger::pool::judging {
 namespace {
 
-bool commits_after(const Entry& later, const Entry& first) {
-  return later.is_from(*first.lane, first.want.rank) && later.turn() > first.turn() &&
-         outcome_in(later.result) == Outcome::committed;
+bool comes_after(const Entry& later, const Entry& first) {
+  return later.is_from(*first.lane, first.want.rank) && later.turn() > first.turn();
 }
 
 }  // namespace
@@ -77,18 +76,61 @@ void Judge::set_has_other_copies(bool has) {
   docket_.set_has_other_copies(has);
 }
 
-// Whether the job has a later request of that lane which must not commit before `first`: one that
-// adds to a balance that `first` could lose to another copy, or one that books the same line's
-// loans. If `first` is in an earlier job, the line's window of keys sees to the latter.
+// Once the job has committed, a colleague's new request comes after all that the job has passed. So
+// those get their turns now, though some have no outcome yet. One that waits for a person, for its
+// draw or for a rival cannot hold money, and those behind it could not keep their order with it.
+void Judge::admit_those_passed(const Job& job) {
+  absl::flat_hash_map<const Lane*, Rank> last;
+  for (const Entry* entry : job.entries) {
+    if (entry->is_early) last[entry->lane] = std::max(last[entry->lane], entry->want.rank);
+  }
+  for (const Entry* entry : job.entries) {
+    const auto end = last.extract(entry->lane);
+    if (end.empty()) continue;
+    for (const auto& [rank, passed] : entry->lane->undecided) {
+      if (passed->want.admission && rank < end.mapped()) continue;
+      if (rank >= end.mapped() || passed->want.is_blocked ||
+          line_switched_by(passed->want.request) ||
+          !docket_.rivals_of(*passed, Precedence::waits).empty()) {
+        break;
+      }
+      passed->result = Verdict{.outcome = std::nullopt}.result();
+      docket_.admit(*passed);
+    }
+  }
+}
+
+bool Judge::follows_a_barred_one(const Run& run) const {
+  if (sealed_({Counter::standing}) == standing_under(std::nullopt)) return false;
+  absl::flat_hash_set<const Lane*> lanes;
+  for (const auto& [entry, is_early, result] : run.admitted_) {
+    if (run.has_taken(*entry)) lanes.insert(entry->lane);
+  }
+  const auto holds_up = [&](const Entry* entry) {
+    return is_barred(entry->result) && lanes.contains(entry->lane);
+  };
+  return std::ranges::any_of(std::views::values(jobs_), [&](const Job& job) {
+    return job.is_open() && std::ranges::any_of(job.entries, holds_up);
+  });
+}
+
+// Whether the job has a later request of that lane which must not commit before `first`: any if
+// `first` is barred, one that adds to a balance that `first` could lose to another copy, or one
+// that books the same line's loans. If `first` is in an earlier job, the line's window of keys sees
+// to the last.
 bool Judge::must_follow(const Job& job, const Entry* first, bool is_in_the_window) const {
   const Want& want = first->want;
+  const bool holds_all = !want.ruling && is_barred(first->result);
   const bool bars_gifts = want.bars_later_gifts(sealed_);
   const bool books = !is_in_the_window && !want.ruling && books_loans(want.request, sealed_);
-  if ((!bars_gifts && !books) || !first->lane->undecided.contains(want.rank)) return false;
+  if ((!holds_all && !bars_gifts && !books) || !first->lane->undecided.contains(want.rank))
+    return false;
   const bool opens = only_opens_a_loan(want.request, sealed_);
   return std::ranges::any_of(job.entries, [&](const Entry* entry) {
     const Want& later = entry->want;
-    return commits_after(*entry, *first) &&
+    if (!comes_after(*entry, *first)) return false;
+    if (holds_all) return true;
+    return outcome_in(entry->result) == Outcome::committed &&
            ((bars_gifts && entry->change().gains().min(first->change().losses()) != Sums{}) ||
             (books && later.request.to == want.request.to && books_loans(later.request, sealed_) &&
              !(opens && only_opens_a_loan(later.request, sealed_))));

@@ -158,6 +158,7 @@ class Run::Pass {
         (run_.overruled_.contains(&entry) || awaits_a_rival(entry)))
       return false;
     if (with_parked_.empty()) return true;
+    if (behind(entry, {Counter::standing}).parked.is_ordered) return false;
     const std::optional<Stake> booking = is_refused_acceptance ? std::nullopt : booking_of(entry);
     if (booking && !booking->ahead_of(behind(entry, booking->counter).parked).hold(0)) return false;
     return std::ranges::all_of(verdict.stakes,
@@ -475,10 +476,13 @@ class Run::Pass {
   // be bound to, so no later one may take what it needs, unless its wait is for a person.
   Stakes park(const Entry& entry, const Verdict& verdict, bool is_decided) {
     Stakes held = verdict.stakes;
-    if (!is_decided && !run_.docket_->is_behind_a_person(entry)) {
+    const bool ends_soon = is_decided || !run_.docket_->is_behind_a_person(entry);
+    if (ends_soon && !is_decided) {
       for (Stake& stake : held)
         stake.escrow.is_ordered |= is_spendable(stake.counter) && stake.escrow.takes > 0;
     }
+    if (ends_soon && is_barred(verdict.result()))
+      held[{Counter::standing}].escrow.is_ordered = true;
     if (const std::optional<Stake> booking = booking_of(entry)) held[booking->counter] = *booking;
     for (const Stake& stake : held) {
       with_parked_.insert(entry.lane);

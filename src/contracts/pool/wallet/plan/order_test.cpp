@@ -80,6 +80,42 @@ TEST_P(TwoOnTheirWay, TheEarlierKeepsItsOutcomeThroughAStaleRoot) {
 
 INSTANTIATE_TEST_SUITE_P(RequestsOpen, TwoOnTheirWay, ::testing::Values(65, 4'096, 4'097));
 
+// ANSWER-57. Were the thaw to come between the two, the draw would commit after its lane had moved
+// on.
+TEST(ClerksOrder, NothingPassesARefusalForAFreeze) {
+  for (const Operation later : {repay, draw}) {
+    ByHand wallet(/*most_requests=*/1);
+    for (int note = 0; note < 4; ++note) wallet.open({{1'000}, {1'000}, {1'000}});
+    wallet.set_frozen(true);
+    wallet.enter(draw, 1, {{1}});
+    wallet.enter(later, 1, {{1}});
+    wallet.enter(repay, 1, {{2}});
+    std::vector<JobId> jobs;
+    for (int count = 0; count < 3; ++count)
+      wallet.judge.on_confirmed(jobs.emplace_back(wallet.next().value().id));
+    EXPECT_EQ(wallet.planner.review(jobs[0]), Review::send);
+    EXPECT_EQ(wallet.planner.review(jobs[1]), Review::wait);
+    EXPECT_EQ(wallet.planner.review(jobs[2]), Review::send) << "that is a colleague's";
+    wallet.judge.on_committed(jobs[0]);
+    EXPECT_EQ(wallet.planner.review(jobs[1]), Review::send);
+  }
+}
+
+// The repayment was proved while the draw was still to commit.
+TEST(ClerksOrder, AProofDoesNotPassARequestThatAFreezeHasRefusedMeanwhile) {
+  ByHand wallet(/*most_requests=*/1);
+  for (int note = 0; note < 4; ++note) wallet.open({{1'000}, {1'000}, {1'000}});
+  const Rank drawn = wallet.enter(draw, 1, {{1}});
+  wallet.enter(repay, 1, {{1}});
+  const Job first = wallet.next().value();
+  const Job repayment = wallet.next().value();
+  wallet.judge.on_confirmed(repayment.id);
+  wallet.set_frozen(true);
+  ASSERT_EQ(wallet.planner.review(first.id), Review::drop);
+  ASSERT_EQ(wallet.next().value().items, (Items{{drawn, Outcome::frozen}}));
+  EXPECT_EQ(wallet.planner.review(repayment.id), Review::drop);
+}
+
 // On old books the two might not both fit the line, and the ledger's order would decide which does.
 TEST(ClerksOrder, APaymentPassesAnotherOnlyOnConfirmedBooks) {
   ByHand wallet;
