@@ -19,7 +19,8 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [ANSWER-53: a file of 200,000 draws had not ended after 160 s](bugs/ANSWER-53-a-long-file-of-uuids.md) | Fixed in part |
 | [ANSWER-54: a passed refusal rested on overtaken rows](bugs/ANSWER-54-a-passed-refusal-rested-on-overtaken-rows.md) | Fixed |
 | [ANSWER-55: an image forgets a refusal that later rows have passed](bugs/ANSWER-55-an-image-forgets-a-passed-refusal.md) | Fixed |
-| [ANSWER-56: a colleague takes what a passed payback needed](bugs/ANSWER-56-a-colleague-takes-what-a-passed-payback-needed.md) | Open |
+| [ANSWER-56: a colleague takes what a passed payback needed](bugs/ANSWER-56-a-colleague-takes-what-a-passed-payback-needed.md) | Fixed |
+| [ANSWER-57: a repayment passed a refusal for a freeze](bugs/ANSWER-57-a-repayment-passed-a-refusal-for-a-freeze.md) | Fixed |
 | [BOOK-35: a wire repays a loan that is not paid out yet](bugs/BOOK-35-a-wire-repays-a-loan-that-is-not-paid-out.md) | Fixed from format 4 |
 | [CELL-5: rows whose remark said "already paid" were financed with no question](bugs/CELL-5-remarks-were-ignored-unasked.md) | Fixed in part |
 | [COPY-4: sound copies ended each other's tokens](bugs/COPY-4-sound-copies-ended-each-others-tokens.md) | Fixed in part |
@@ -27,7 +28,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [GUARD-6: a replaced key showed later bids and pledges](bugs/GUARD-6-what-a-replaced-key-shows.md) | Fixed under `pledge/2` |
 | [LAG-3: a light wallet threw its proofs away, and requests starved behind mail](bugs/LAG-3-requests-starved-behind-mail.md) | Fixed in part |
 | [LAG-17: a lender's flood silences its borrower's light wallet](bugs/LAG-17-a-flood-silences-a-light-wallet.md) | Fixed in part |
-| [NET-8: a busy party falls behind at a distance](bugs/NET-8-a-busy-party-falls-behind-at-a-distance.md) | Fixed in part |
+| [NET-8: a busy party falls behind at a distance](bugs/NET-8-a-busy-party-falls-behind-at-a-distance.md) | Fixed |
 | [POOL-14: returns starved a bank's clerks, a later file an earlier one, and small repayments a large one](bugs/POOL-14-starvation.md) | Fixed, but for requests that need thousands of notes |
 | [REC-52: draw-and-pays overshot a line that had shrunk](bugs/REC-52-pairs-overshot-a-line-that-had-shrunk.md) | Fixed, but for a race with what has been sent |
 | [TEST-4: checks that could fail for the wrong reason](bugs/TEST-4-fragile-checks.md) | Fixed in part |
