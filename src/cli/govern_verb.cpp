@@ -136,7 +136,7 @@ void add_agenda(CLI::App& govern) {
 
 void print_standing(const json& standing) {
   for (const auto& [name, value] : standing.items()) {
-    fmt::print("{:<11}{}\n", name,
+    fmt::print("{:<15}{}\n", name,
                value.is_array()
                    ? fmt::format("{}", fmt::join(value.get<std::vector<std::string>>(), ", "))
                    : text_of(standing, name.c_str()));

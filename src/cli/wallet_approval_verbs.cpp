@@ -61,7 +61,12 @@ void add_decision(CLI::App& wallet, const std::string& decision, const char* hel
     if (order->is_different) restated["different"] = true;
     const auto done = caller.api.call("POST", "/v1/approvals/" + decision,
                                       {{"requests", json::array({restated})}});
-    PLEDGER_TRY(caller.print(done, [](const json&) {}));
+    PLEDGER_TRY(caller.print(done, [&](const json& answer) {
+      if (decision == "approve")
+        fmt::print("Approved. `pledger wallet show` gives its outcome.\n");
+      else if (answer.value("final", true))
+        fmt::print("Rejected.\n");
+    }));
     if (done->value("final", true)) return {};
     fmt::print(stderr, "saved, but not final until the ledger has answered: see `wallet show`\n");
     throw CLI::RuntimeError(kExitNotFinal);
