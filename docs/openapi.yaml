@@ -3,7 +3,8 @@ info:
   title: pledger wallet
   version: "1"
   description: |
-    One party's wallet, as its clerks and programs see it. docs/integrators/api.md is the guide.
+    One party's wallet, as its clerks and programs see it. docs/integrators/api.md is the guide,
+    and docs/errors.md has each error's remedy.
     `x-role` is the role that an operation needs: `anyone` needs no credentials, and `any-clerk`
     needs no role. `enter`, `approve` and `settle` include `view`.
     Operations with the tag `hosted` exist only at a hosted member's address. Those with `host` are at
@@ -28,6 +29,16 @@ paths:
         required: true
         content:
           application/json:
+            examples:
+              SetTerms: {$ref: "#/components/examples/SetTerms"}
+              Grant: {$ref: "#/components/examples/Grant"}
+              Payback: {$ref: "#/components/examples/Payback"}
+              Repay: {$ref: "#/components/examples/Repay"}
+              RepayTooMuch: {$ref: "#/components/examples/RepayTooMuch"}
+              Draw: {$ref: "#/components/examples/Draw"}
+              DrawAnotherAmount: {$ref: "#/components/examples/DrawAnotherAmount"}
+              Pay: {$ref: "#/components/examples/Pay"}
+              LargeDraw: {$ref: "#/components/examples/LargeDraw"}
             schema: &entry-of-a-request
               allOf: [{$ref: "#/components/schemas/Content"}]
               properties:
@@ -53,6 +64,15 @@ paths:
           description: The request is final.
           content: &entered
             application/json:
+              examples:
+                SetTermsReply: {$ref: "#/components/examples/SetTermsReply"}
+                GrantReply: {$ref: "#/components/examples/GrantReply"}
+                PaybackReply: {$ref: "#/components/examples/PaybackReply"}
+                RepayReply: {$ref: "#/components/examples/RepayReply"}
+                RepayTooMuchReply: {$ref: "#/components/examples/RepayTooMuchReply"}
+                DrawReply: {$ref: "#/components/examples/DrawReply"}
+                PayReply: {$ref: "#/components/examples/PayReply"}
+                LargeDrawReply: {$ref: "#/components/examples/LargeDrawReply"}
               schema: &entered-request
                 allOf: [{$ref: "#/components/schemas/Request"}]
                 required: [repeat]
@@ -80,6 +100,9 @@ paths:
           description: The request as it stands.
           content:
             application/json:
+              examples:
+                LookUp: {$ref: "#/components/examples/LookUp"}
+                LookUpAfterAReturn: {$ref: "#/components/examples/LookUpAfterAReturn"}
               schema: {$ref: "#/components/schemas/Request"}
         default: {$ref: "#/components/responses/Error"}
   /v1/requests/many:
@@ -274,6 +297,9 @@ paths:
           description: The policy.
           content: &policy
             application/json:
+              examples:
+                SetPolicy: {$ref: "#/components/examples/SetPolicy"}
+                SetPolicyReply: {$ref: "#/components/examples/SetPolicyReply"}
               schema:
                 required: [approval_above]
                 properties:
@@ -301,6 +327,8 @@ paths:
           description: They include every answer given so far. Past ones have only the limit, drawn and cash.
           content:
             application/json:
+              examples:
+                PresentBalances: {$ref: "#/components/examples/PresentBalances"}
               schema:
                 allOf: [{$ref: "#/components/schemas/Balances"}]
                 oneOf:
@@ -383,6 +411,8 @@ paths:
           description: One page.
           content:
             application/json:
+              examples:
+                LatestDraw: {$ref: "#/components/examples/LatestDraw"}
               schema:
                 required: [entries, for_you, next_before]
                 properties:
@@ -489,6 +519,8 @@ paths:
           description: With `limit` or `order` they go by name, and otherwise by the members' admission.
           content:
             application/json:
+              examples:
+                BorrowersLines: {$ref: "#/components/examples/BorrowersLines"}
               schema:
                 required: [lines, totals, borrowed]
                 properties:
@@ -590,6 +622,8 @@ paths:
             page, in their order then. One that no longer passes is left out, so a page may be short though more follow.
           content:
             application/json:
+              examples:
+                OpenLoans: {$ref: "#/components/examples/OpenLoans"}
               schema:
                 required: [loans]
                 properties:
@@ -614,6 +648,8 @@ paths:
           description: The loan as it stands.
           content:
             application/json:
+              examples:
+                LoanWithAnInstalment: {$ref: "#/components/examples/LoanWithAnInstalment"}
               schema:
                 allOf: [{$ref: "#/components/schemas/Loan"}]
                 required: [instalments, extensions]
@@ -764,6 +800,8 @@ paths:
         required: true
         content:
           application/json:
+            examples:
+              DrawAndPay: {$ref: "#/components/examples/DrawAndPay"}
             schema:
               required: [ref, amount, counterparty]
               properties:
@@ -779,6 +817,8 @@ paths:
           description: Both are final.
           content: &pair
             application/json:
+              examples:
+                DrawAndPayReply: {$ref: "#/components/examples/DrawAndPayReply"}
               schema:
                 required: [status, draw, pay]
                 properties:
@@ -814,6 +854,8 @@ paths:
           description: One page, which with `search` may be short though more follow. CSV has every page, and takes no `search`. Without `status` it ends with the paybacks and the set-offs. All of it is as of its start.
           content:
             application/json:
+              examples:
+                AwaitingPayments: {$ref: "#/components/examples/AwaitingPayments"}
               schema:
                 required: [payments, awaiting, decided_by, next_before]
                 properties:
@@ -873,6 +915,9 @@ paths:
           description: The payment as it stands.
           content:
             application/json:
+              examples:
+                AcceptedPayment: {$ref: "#/components/examples/AcceptedPayment"}
+                AwaitingPayment: {$ref: "#/components/examples/AwaitingPayment"}
               schema: {$ref: "#/components/schemas/Payment"}
         default: {$ref: "#/components/responses/Error"}
   /v1/payments/accept:
@@ -890,6 +935,9 @@ paths:
         required: true
         content:
           application/json:
+            examples:
+              Accept: {$ref: "#/components/examples/Accept"}
+              Return: {$ref: "#/components/examples/Return"}
             schema:
               required: [ids]
               properties:
@@ -902,6 +950,9 @@ paths:
           description: All are final.
           content: &answers
             application/json:
+              examples:
+                AcceptReply: {$ref: "#/components/examples/AcceptReply"}
+                ReturnReply: {$ref: "#/components/examples/ReturnReply"}
               schema:
                 required: [status, requests]
                 properties:
@@ -1644,6 +1695,8 @@ paths:
         required: true
         content:
           application/json:
+            examples:
+              AddApprover: {$ref: "#/components/examples/AddApprover"}
             schema:
               required: [name]
               properties:
@@ -1692,6 +1745,8 @@ paths:
           description: The token is shown only this once.
           content:
             application/json:
+              examples:
+                NewToken: {$ref: "#/components/examples/NewToken"}
               schema:
                 required: [token]
                 properties: {token: {type: string}}
@@ -2995,6 +3050,8 @@ components:
       required: true
       content:
         application/json:
+          examples:
+            Approve: {$ref: "#/components/examples/Approve"}
           schema:
             required: [requests]
             properties:
@@ -3035,11 +3092,15 @@ components:
       description: It is done, and saved.
       content:
         application/json:
+          examples:
+            ApproveReply: {$ref: "#/components/examples/ApproveReply"}
           schema: {type: object, maxProperties: 0}
     Requests:
       description: One page. `count` is of all that wait, whatever the search.
       content:
         application/json:
+          examples:
+            AwaitingApproval: {$ref: "#/components/examples/AwaitingApproval"}
           schema:
             required: [count, requests, next_after]
             properties:
@@ -3058,6 +3119,8 @@ components:
       description: The clerk.
       content:
         application/json:
+          examples:
+            AddApproverReply: {$ref: "#/components/examples/AddApproverReply"}
           schema: {$ref: "#/components/schemas/Clerk"}
     SignOn:
       description: The settings are null while sign-on is off, and never have the secret.
@@ -3097,7 +3160,521 @@ components:
       description: Below status 500 the call changed nothing. Otherwise make it again.
       content:
         application/json:
+          examples:
+            DrawAnotherAmountReply: {$ref: "#/components/examples/DrawAnotherAmountReply"}
           schema: {$ref: "#/components/schemas/ErrorAnswer"}
+
+  # These follow one invoice, in order. The `x-call` of each reply says who made the call, with which
+  # parameters, and which example was its body. tests/api/api_examples.py makes the same calls.
+  examples:
+    SetTerms:
+      summary: A bank sets a line's rate
+      value: {"operation": "terms", "ref": "T-1", "counterparty": "exporter-0001", "details": {"rate": "6.5"}}
+    SetTermsReply:
+      summary: The terms are set
+      x-call: {by: bank-01, operation: enterRequest, parameters: {wait: 60}, body: SetTerms}
+      value:
+        operation: "terms"
+        ref: "T-1"
+        amount: "0.00"
+        counterparty: "exporter-0001"
+        details: {"basis": "act/360", "fee": "0", "late_margin": "0", "rate": "6.5", "utc_offset": "+00:00"}
+        status: "committed"
+        approved_by: null
+        entered_at: "2027-01-10T11:27:54.860Z"
+        entered_by: "admin"
+        reason: null
+        receipt: {"position": 9}
+        repeat: false
+    Grant:
+      summary: A bank raises a borrower's limit
+      value: {"operation": "grant", "ref": "G-1", "amount": "50000.00", "counterparty": "exporter-0001"}
+    GrantReply:
+      summary: The grant has committed
+      x-call: {by: bank-01, operation: enterRequest, parameters: {wait: 60}, body: Grant}
+      value:
+        operation: "grant"
+        ref: "G-1"
+        amount: "50000.00"
+        counterparty: "exporter-0001"
+        status: "committed"
+        approved_by: null
+        entered_at: "2027-01-10T11:27:54.956Z"
+        entered_by: "admin"
+        reason: null
+        receipt: {"position": 10}
+        repeat: false
+    BorrowersLines:
+      summary: A borrower's one line
+      x-call: {by: exporter-0001, operation: listLines}
+      value:
+        borrowed:
+          - available: "1050000.00"
+            awaiting: "0.00"
+            cut: "0.00"
+            expired: false
+            limit: "1050000.00"
+            member: "bank-01"
+            opening_limit: "1000000.00"
+            paid_out: "0.00"
+            set_off: "0.00"
+            stopped: false
+            terms: {"basis": "act/360", "fee": "0", "late_margin": "0", "rate": "6.5", "utc_offset": "+00:00"}
+        lines: []
+        totals:
+          available: "0.00"
+          awaiting: "0.00"
+          cut: "0.00"
+          exposure: "0.00"
+          limit: "0.00"
+          opening_limit: "0.00"
+          paid_out: "0.00"
+          set_off: "0.00"
+          written_off: "0.00"
+    DrawAndPay:
+      summary: A borrower asks for money against an invoice
+      value: {"ref": "INV-7", "amount": "10000.00", "counterparty": "bank-01", "details": {"due": "2027-03-11"}}
+    DrawAndPayReply:
+      summary: Both halves have committed, and the payment awaits the bank
+      x-call: {by: exporter-0001, operation: drawAndPay, parameters: {wait: 60}, body: DrawAndPay}
+      value:
+        status: "final"
+        draw:
+          operation: "draw"
+          ref: "INV-7"
+          amount: "10000.00"
+          counterparty: null
+          status: "committed"
+          approved_by: null
+          conflict: false
+          entered_at: "2027-01-10T11:27:56.554Z"
+          entered_by: "admin"
+          pair: {"counterparty": "bank-01", "details": {"due": "2027-03-11"}, "attempt": 0, "drawn": true}
+          reason: null
+          receipt: {"position": 11}
+          repeat: false
+        pay:
+          operation: "pay"
+          ref: "INV-7"
+          amount: "10000.00"
+          counterparty: "bank-01"
+          details: {"due": "2027-03-11"}
+          status: "committed"
+          approved_by: null
+          conflict: false
+          entered_at: "2027-01-10T11:27:56.554Z"
+          entered_by: "admin"
+          pair: {"counterparty": "bank-01", "details": {"due": "2027-03-11"}, "attempt": 0, "drawn": true}
+          payment: {"ref": "INV-7", "id": "P11-0", "status": "awaiting", "reason": null}
+          reason: null
+          receipt: {"position": 11}
+          repeat: false
+    AwaitingPayments:
+      summary: The payments that await a bank
+      x-call: {by: bank-01, operation: listPayments, parameters: {status: awaiting}}
+      value:
+        payments:
+          - ref: "INV-7"
+            id: "P11-0"
+            amount: "10000.00"
+            status: "awaiting"
+            answer: null
+            clerk_in_doubt: false
+            decided_at: null
+            decided_by: null
+            due: "2027-03-11"
+            from: "exporter-0001"
+            from_role: "exporter"
+            reason: null
+            time: "2027-01-10T11:27:56.592Z"
+            to: "bank-01"
+        awaiting: 1
+        decided_by: {}
+        next_before: null
+    Accept:
+      summary: A bank accepts a payment
+      value: {"ids": ["P11-0"], "value_date": "2026-12-11"}
+    AcceptReply:
+      summary: It is accepted, and the caller is to wire it
+      x-call: {by: bank-01, operation: acceptPayments, parameters: {wait: 60}, body: Accept}
+      value:
+        status: "final"
+        requests:
+          - operation: "accept"
+            ref: "P11-0"
+            amount: "10000.00"
+            counterparty: "exporter-0001"
+            details: {"value_date": "2026-12-11"}
+            status: "committed"
+            approved_by: null
+            conflict: false
+            entered_at: "2027-01-10T11:27:58.133Z"
+            entered_by: "admin"
+            reason: null
+            receipt: {"position": 12}
+            repeat: false
+            wire: {"message": "You accepted it, so you wire 10000.00 to exporter-0001, once.", "by": "you"}
+    AcceptedPayment:
+      summary: A payment that its bank has accepted
+      x-call: {by: exporter-0001, operation: showPayment, parameters: {id: P11-0}}
+      value:
+        ref: "INV-7"
+        id: "P11-0"
+        amount: "10000.00"
+        status: "accepted"
+        answer: null
+        clerk_in_doubt: false
+        decided_at: "2027-01-10T11:27:58.176Z"
+        decided_by: null
+        due: "2027-03-11"
+        from: "exporter-0001"
+        from_role: "exporter"
+        reason: null
+        time: "2027-01-10T11:27:56.592Z"
+        to: "bank-01"
+    LookUp:
+      summary: A payment, asked after by its reference
+      x-call: {by: exporter-0001, operation: showRequest, parameters: {operation: pay, ref: INV-7}}
+      value:
+        operation: "pay"
+        ref: "INV-7"
+        amount: "10000.00"
+        counterparty: "bank-01"
+        details: {"due": "2027-03-11"}
+        status: "committed"
+        approved_by: null
+        entered_at: "2027-01-10T11:27:56.554Z"
+        entered_by: "admin"
+        pair: {"counterparty": "bank-01", "details": {"due": "2027-03-11"}, "attempt": 0, "drawn": true}
+        payment: {"ref": "INV-7", "id": "P11-0", "status": "accepted", "reason": null}
+        reason: null
+        receipt: {"position": 11}
+    Payback:
+      summary: A bank books a borrower's wire
+      value:
+        operation: "pay"
+        ref: "WIRE-88"
+        counterparty: "exporter-0001"
+        details: {"invoice": "INV-7", "wired": "4054.17"}
+    PaybackReply:
+      summary: The wire has paid the interest, and 4,000.00 of principal
+      x-call: {by: bank-01, operation: enterRequest, parameters: {wait: 60}, body: Payback}
+      value:
+        operation: "pay"
+        ref: "WIRE-88"
+        amount: "4000.00"
+        counterparty: "exporter-0001"
+        details: {"interest": "54.17", "loan": "P11-0", "value_date": "2027-01-10"}
+        status: "committed"
+        approved_by: null
+        entered_at: "2027-01-10T11:28:01.222Z"
+        entered_by: "admin"
+        reason: null
+        receipt: {"position": 13}
+        repeat: false
+    LoanWithAnInstalment:
+      summary: A loan after one instalment
+      x-call: {by: exporter-0001, operation: showLoan, parameters: {id: P11-0}}
+      value:
+        ref: "INV-7"
+        id: "P11-0"
+        status: "open"
+        basis: "act/360"
+        beyond_terms: "0.00"
+        days_overdue: 0
+        due: "2027-03-11"
+        extensions: []
+        fee: "0.00"
+        fee_paid: "0.00"
+        instalments:
+          - ref: "WIRE-88"
+            fees: "0.00"
+            interest: "54.17"
+            principal: "4000.00"
+            time: "2027-01-10T11:28:01.265Z"
+            undone_at: null
+            value_date: "2027-01-10"
+        interest: "54.17"
+        interest_paid: "54.17"
+        late_margin: "0"
+        member: "bank-01"
+        "on": "2027-01-10"
+        outstanding: "6000.00"
+        owed: "6000.00"
+        principal: "10000.00"
+        rate: "6.5"
+        repaid: "4000.00"
+        value_date: "2026-12-11"
+    OpenLoans:
+      summary: A bank's open loans
+      x-call: {by: bank-01, operation: listLoans, parameters: {status: open}}
+      value:
+        loans:
+          - ref: "INV-7"
+            id: "P11-0"
+            status: "open"
+            member: "exporter-0001"
+            "on": "2027-01-10"
+            principal: "10000.00"
+            repaid: "4000.00"
+            outstanding: "6000.00"
+            value_date: "2026-12-11"
+            due: "2027-03-11"
+            days_overdue: 0
+            rate: "6.5"
+            basis: "act/360"
+            late_margin: "0"
+            interest: "54.17"
+            interest_paid: "54.17"
+            fee: "0.00"
+            fee_paid: "0.00"
+            owed: "6000.00"
+            beyond_terms: "0.00"
+    Repay:
+      summary: A borrower repays with the cash of a payback
+      value: {"operation": "repay", "ref": "INV-7/1", "amount": "4000.00"}
+    RepayReply:
+      summary: The repayment has committed
+      x-call: {by: exporter-0001, operation: enterRequest, parameters: {wait: 60}, body: Repay}
+      value:
+        operation: "repay"
+        ref: "INV-7/1"
+        amount: "4000.00"
+        counterparty: null
+        status: "committed"
+        approved_by: null
+        entered_at: "2027-01-10T11:28:04.299Z"
+        entered_by: "admin"
+        reason: null
+        receipt: {"position": 14}
+        repeat: false
+    RepayTooMuch:
+      summary: A borrower repays before the bank has booked its wire
+      value: {"operation": "repay", "ref": "INV-7/2", "amount": "6000.00"}
+    RepayTooMuchReply:
+      summary: A refusal, which is final too
+      x-call: {by: exporter-0001, operation: enterRequest, parameters: {wait: 60}, body: RepayTooMuch}
+      value:
+        operation: "repay"
+        ref: "INV-7/2"
+        amount: "6000.00"
+        counterparty: null
+        status: "refused"
+        approved_by: null
+        entered_at: "2027-01-10T11:28:04.363Z"
+        entered_by: "admin"
+        reason: {"code": "no_cash", "message": "The amount is more than the cash held in the pool."}
+        receipt: {"position": 15}
+        repeat: false
+    Draw:
+      summary: A borrower draws
+      value: {"operation": "draw", "ref": "INV-8", "amount": "900.00"}
+    DrawReply:
+      summary: The draw has committed
+      x-call: {by: exporter-0001, operation: enterRequest, parameters: {wait: 60}, body: Draw}
+      value:
+        operation: "draw"
+        ref: "INV-8"
+        amount: "900.00"
+        counterparty: null
+        status: "committed"
+        approved_by: null
+        entered_at: "2027-01-10T11:28:04.594Z"
+        entered_by: "admin"
+        reason: null
+        receipt: {"position": 16}
+        repeat: false
+    DrawAnotherAmount:
+      summary: The same reference with another amount, which is an error
+      value: {"operation": "draw", "ref": "INV-8", "amount": "950.00"}
+    DrawAnotherAmountReply:
+      summary: The reference is taken, and the error has the request that holds it
+      x-call: {by: exporter-0001, operation: enterRequest, parameters: {wait: 60}, body: DrawAnotherAmount}
+      value:
+        error:
+          code: "conflict"
+          message: "this reference was already used for another amount or counterparty, or other details"
+          request:
+            operation: "draw"
+            ref: "INV-8"
+            amount: "900.00"
+            counterparty: null
+            status: "committed"
+            approved_by: null
+            entered_at: "2027-01-10T11:28:04.594Z"
+            entered_by: "admin"
+            reason: null
+            receipt: {"position": 16}
+    Pay:
+      summary: A borrower pays drawn cash to its bank
+      value: {"operation": "pay", "ref": "INV-8", "amount": "900.00", "counterparty": "bank-01"}
+    PayReply:
+      summary: The payment awaits the bank
+      x-call: {by: exporter-0001, operation: enterRequest, parameters: {wait: 60}, body: Pay}
+      value:
+        operation: "pay"
+        ref: "INV-8"
+        amount: "900.00"
+        counterparty: "bank-01"
+        status: "committed"
+        approved_by: null
+        entered_at: "2027-01-10T11:28:04.675Z"
+        entered_by: "admin"
+        payment: {"ref": "INV-8", "id": "P17-0", "status": "awaiting", "reason": null}
+        reason: null
+        receipt: {"position": 17}
+        repeat: false
+    AwaitingPayment:
+      summary: A payment that awaits its bank
+      x-call: {by: bank-01, operation: showPayment, parameters: {id: P17-0}}
+      value:
+        ref: "INV-8"
+        id: "P17-0"
+        amount: "900.00"
+        status: "awaiting"
+        answer: null
+        clerk_in_doubt: false
+        decided_at: null
+        decided_by: null
+        from: "exporter-0001"
+        from_role: "exporter"
+        reason: null
+        time: "2027-01-10T11:28:05.106Z"
+        to: "bank-01"
+    Return:
+      summary: A bank returns a payment
+      value: {"ids": ["P17-0"]}
+    ReturnReply:
+      summary: It is returned
+      x-call: {by: bank-01, operation: returnPayments, parameters: {wait: 60}, body: Return}
+      value:
+        status: "final"
+        requests:
+          - operation: "return"
+            ref: "P17-0"
+            amount: "900.00"
+            counterparty: "exporter-0001"
+            status: "committed"
+            approved_by: null
+            conflict: false
+            entered_at: "2027-01-10T11:28:06.654Z"
+            entered_by: "admin"
+            reason: null
+            receipt: {"position": 18}
+            repeat: false
+    LookUpAfterAReturn:
+      summary: A payment that committed, and was then returned
+      x-call: {by: exporter-0001, operation: showRequest, parameters: {operation: pay, ref: INV-8}}
+      value:
+        operation: "pay"
+        ref: "INV-8"
+        amount: "900.00"
+        counterparty: "bank-01"
+        status: "committed"
+        approved_by: null
+        entered_at: "2027-01-10T11:28:04.675Z"
+        entered_by: "admin"
+        payment: {"ref": "INV-8", "id": "P17-0", "status": "returned", "reason": null}
+        reason: null
+        receipt: {"position": 17}
+        undone: {"code": "returned", "message": "The bank returned this payment.", "may_try_again": true}
+    PresentBalances:
+      summary: A borrower's balances
+      x-call: {by: exporter-0001, operation: showBalances}
+      value:
+        available: "1043100.00"
+        awaiting_approval: 0
+        cash: "900.00"
+        drawn: "6900.00"
+        frozen: false
+        in_flight: "0.00"
+        ledger_reachable: true
+        limit: "1050000.00"
+        pending: 0
+        reserved_cash: "0.00"
+        reserved_room: "0.00"
+    LatestDraw:
+      summary: The latest draw, whose entry has the same form as an event
+      x-call: {by: exporter-0001, operation: showHistory, parameters: {operation: draw, limit: 1}}
+      value:
+        entries:
+          - operation: "draw"
+            ref: "INV-8"
+            amount: "900.00"
+            counterparty: null
+            status: "committed"
+            approved_by: null
+            balances: {"cash": "900.00", "drawn": "6900.00", "limit": "1050000.00"}
+            change: {"cash": "900.00", "drawn": "900.00", "limit": "0.00"}
+            entered_by: "admin"
+            event_id: "4096-d60d37a713f500f6"
+            reason: null
+            receipt: {"position": 16}
+            received: false
+            sequence: 4096
+            time: "2027-01-10T11:28:04.857Z"
+        for_you: {}
+        next_before: 4096
+    AddApprover:
+      summary: An administrator adds an approver
+      value: {"name": "ben", "roles": ["approve"]}
+    AddApproverReply:
+      summary: The new clerk
+      x-call: {by: exporter-0001, operation: addClerk, body: AddApprover}
+      value: {"has_password": false, "has_token": false, "name": "ben", "roles": ["approve"]}
+    NewToken:
+      summary: A new token
+      x-call: {by: exporter-0001, operation: issueToken, parameters: {name: ben}}
+      value: {"token": "3bbfbd0c73eacd2ac42b5001e9772812a321146d8d7de5dda2eb3e7afaccb48a"}
+    SetPolicy:
+      summary: Requests above 10,000.00 need a second clerk
+      value: {"approval_above": "10000.00"}
+    SetPolicyReply:
+      summary: The new policy
+      x-call: {by: exporter-0001, operation: setPolicy, body: SetPolicy}
+      value: {"approval_above": "10000.00"}
+    LargeDraw:
+      summary: A draw above the approval amount
+      value: {"operation": "draw", "ref": "INV-9", "amount": "25000.00"}
+    LargeDrawReply:
+      summary: It awaits a second clerk, and the status is 202
+      x-call: {by: exporter-0001, operation: enterRequest, body: LargeDraw}
+      value:
+        operation: "draw"
+        ref: "INV-9"
+        amount: "25000.00"
+        counterparty: null
+        status: "awaiting_approval"
+        approved_by: null
+        entered_at: "2027-01-10T11:28:11.836Z"
+        entered_by: "admin"
+        reason: null
+        receipt: null
+        repeat: false
+    AwaitingApproval:
+      summary: One request awaits approval
+      x-call: {by: ben, operation: listApprovals}
+      value:
+        requests:
+          - operation: "draw"
+            ref: "INV-9"
+            amount: "25000.00"
+            counterparty: null
+            status: "awaiting_approval"
+            approved_by: null
+            entered_at: "2027-01-10T11:28:11.836Z"
+            entered_by: "admin"
+            reason: null
+            receipt: null
+        count: 1
+        next_after: null
+    Approve:
+      summary: An approver restates a request
+      value: {"requests": [{"operation": "draw", "ref": "INV-9", "amount": "25000.00"}]}
+    ApproveReply:
+      summary: It is done
+      x-call: {by: ben, operation: approve, body: Approve}
+      value: {}
 
   schemas:
     ErrorAnswer:

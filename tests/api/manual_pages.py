@@ -14,6 +14,12 @@ DAY_S = 86_400
 PATIENCE_S = 180
 
 
+def keep_clear_of_midnight() -> None:
+    """A page's interest and value dates are right only if all its steps are on one day."""
+    if (left_s := DAY_S - time.time() % DAY_S) < PATIENCE_S:
+        time.sleep(left_s)
+
+
 def play_beside(cluster: LocalCluster, text: str) -> tuple[str, str]:
     """Gives what the commands printed, and what the text says that they do."""
     blocks = re.findall(r"(?s)```sh\n(.*?)```\n\n?((?:    [^\n]*\n)*)", text)
@@ -29,9 +35,6 @@ def play_beside(cluster: LocalCluster, text: str) -> tuple[str, str]:
 def play(page: str) -> Iterator[tuple[str, str, Path]]:
     """The same for a page that starts its own cluster. It also gives where the commands ran."""
     text = re.sub(r"(?m)^.*pledger cluster .*$", ":", (SOURCE / page).read_text())
-    # A page's interest and value dates are right only if all its steps are on one day.
-    if (left_s := DAY_S - time.time() % DAY_S) < PATIENCE_S:
-        time.sleep(left_s)
-
+    keep_clear_of_midnight()
     with running_cluster(exporters=1) as cluster:
         yield *play_beside(cluster, text), cluster.folder.parent

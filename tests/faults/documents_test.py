@@ -7,6 +7,8 @@ from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
+import yaml
+
 from faults.schedules import FAULTS
 from promises.plan import NEEDING
 from promises.report import CHECKS
@@ -88,6 +90,13 @@ class Documents(unittest.TestCase):
             listed = {(SOURCE / index).parent / link for link in links_of(SOURCE / index)}
             pages = set(SOURCE.glob(f"{folder}/*.md")) - {SOURCE / index}
             self.assertEqual(pages - listed, set())
+
+    def test_every_code_of_the_api_has_its_remedy(self) -> None:
+        description = yaml.safe_load((SOURCE / "docs/openapi.yaml").read_text())
+        schemas = description["components"]["schemas"]
+        codes = {*schemas["ErrorCode"]["enum"], *schemas["Reason"]["properties"]["code"]["enum"]}
+        explained = re.findall(r"`(\w+)`", (SOURCE / "docs/errors.md").read_text())
+        self.assertEqual(codes - set(explained), set(), "docs/errors.md lacks these")
 
 
 if __name__ == "__main__":
