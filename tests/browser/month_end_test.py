@@ -19,7 +19,6 @@ from promises.processes import wrong_clock
 PARTY = "exporter-0001"
 ZONE_NAME, ZONE = "Asia/Tokyo", timezone(timedelta(hours=9))
 DAY, MOMENT = timedelta(days=1), timedelta(minutes=5)
-# It lies ahead, since libfaketime stalls Asio's timers if it puts a clock back.
 MONTH_END = datetime(*(date.today() + 35 * DAY).timetuple()[:2], 1, tzinfo=ZONE)
 DRAWS = {"EVE": (MONTH_END - DAY - MOMENT, "1"), "LAST-DAY": (MONTH_END - DAY, "20"),
          "LAST-MINUTES": (MONTH_END - MOMENT, "300"), "NEW-MONTH": (MONTH_END, "4000")}

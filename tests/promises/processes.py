@@ -1,10 +1,13 @@
 """Running the parts of a cluster."""
 
+import atexit
 import os
 import signal
 import socket
 import subprocess
+import tempfile
 from dataclasses import dataclass
+from functools import cache
 from pathlib import Path
 
 from promises.program import serve
@@ -19,11 +22,21 @@ def preloading(*libraries: Path) -> list[str]:
             f"ASAN_OPTIONS={os.environ.get('ASAN_OPTIONS', '')}:verify_asan_link_order=0"]
 
 
+@cache
+def true_timers() -> Path:
+    folder = tempfile.TemporaryDirectory(prefix="pledger-")
+    atexit.register(folder.cleanup)
+    library = Path(folder.name) / "true_timers.so"
+    subprocess.run(["cc", "-Wall", "-shared", "-fPIC", "-o", library,
+                    Path(__file__).with_name("true_timers.c")], check=True)
+    return library
+
+
 def wrong_clock(offset_s: int, *libraries: Path) -> list[str]:
     """A command that runs another with a wrong calendar. Its timers stay right."""
     library, = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
-    return [*preloading(library, *libraries), f"FAKETIME={offset_s:+}", "DONT_FAKE_MONOTONIC=1",
-            "FAKETIME_FORCE_MONOTONIC_FIX=0", "NO_FAKE_STAT=1"]
+    return [*preloading(true_timers(), library, *libraries), f"FAKETIME={offset_s:+}",
+            "DONT_FAKE_MONOTONIC=1", "FAKETIME_FORCE_MONOTONIC_FIX=0", "NO_FAKE_STAT=1"]
 
 
 @dataclass(frozen=True)
