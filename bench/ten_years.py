@@ -4,9 +4,10 @@
     /usr/bin/python3 bench/ten_years.py member ROWS ENTRIES   disclosures, and then a new key
     /usr/bin/python3 bench/ten_years.py lag RATE SECONDS      an archive at that many requests a
                                                               second, and as long an outage
-    /usr/bin/python3 bench/ten_years.py disaster NOTES        seven disks erased under load
+    /usr/bin/python3 bench/ten_years.py disaster NOTES N      all N validators' disks erased under
+                                                              load
 
-The clusters go in TMPDIR. A row takes about 1 kB there, and a note of a disaster 2.5 kB.
+The clusters go in TMPDIR. A row takes about 1 kB there, and a note of a disaster up to 2.5 kB.
 """
 
 import json
@@ -144,9 +145,9 @@ def lag(cleanup: ExitStack, rate: int, seconds: int) -> None:
           pledger("archive", "check", "--config", run / ARCHIVE / "archive.toml").stdout, sep="")
 
 
-def disaster(cleanup: ExitStack, notes: int) -> None:
+def archived_ledger(cleanup: ExitStack, notes: int, validators: int) -> Stage:
     with timed(f"lay out {notes} notes"):
-        stage = Stage(cleanup, ["--archives=1", f"--history-notes={notes}"], validators=7)
+        stage = Stage(cleanup, ["--archives=1", f"--history-notes={notes}"], validators)
     for part in stage.validators:
         stage.configure(part, cores=4)
     stage.configure(RELAY, feed_mib_per_second=10_000)
@@ -157,6 +158,11 @@ def disaster(cleanup: ExitStack, notes: int) -> None:
         stage.firm.commit("draw", "FIRST", "1.00")
         need(lambda: metric(metrics, "seal") >= stage.status_of(stage.validators[0])["certified"],
              "the archive", LONG_S)
+    return stage
+
+
+def disaster(cleanup: ExitStack, notes: int, validators: int) -> None:
+    stage = archived_ledger(cleanup, notes, validators)
     answered, stop = ["FIRST"], Event()
 
     def work(clerk: int) -> None:
@@ -177,10 +183,10 @@ def disaster(cleanup: ExitStack, notes: int) -> None:
     with timed("from the erasure until every answer stands again"):
         with timed("  the draft, the signatures and the installations"):
             stage.install_a_recovery(stage.validators, "--accept-loss")
-        with timed("  the start, until a quorum serves"):
+        with timed("  the start, until the new epoch has a certified seal"):
             stage.start(*stage.validators)
-            need(lambda: sum(bool(stage.status_of(part).get("ready"))
-                             for part in stage.validators) > 3, "a quorum", LONG_S)
+            need(lambda: stage.firm("showRecovery")["epoch"] == 1
+                 and not stage.firm("showRecovery")["checking"], "the new epoch", LONG_S)
 
         def goes_on() -> object:
             if stage.firm("showRecovery")["stopped"]:
@@ -190,10 +196,13 @@ def disaster(cleanup: ExitStack, notes: int) -> None:
         need(goes_on, "the wallet", LONG_S)
     for ref in answered:
         assert stage.firm("showRequest", operation="draw", ref=ref)["status"] == "committed"
-    print(f"all {len(answered)} answered draws stand")
+    print(f"all {len(answered)} answered draws stand", flush=True)
+    with timed("and then until every validator has its shards"):
+        need(lambda: all(stage.status_of(part).get("ready") for part in stage.validators),
+             "the shards", LONG_S)
 
 
 if __name__ == "__main__":
     with ExitStack() as stack:
         cases = {"member": member, "lag": lag, "disaster": disaster}
-        cases[sys.argv[1]](stack, *map(int, sys.argv[2:]))  # type: ignore[operator]
+        cases[sys.argv[1]](stack, *map(int, sys.argv[2:]))
