@@ -3,94 +3,22 @@
 
 #include "testing/seeded_random.h"
 #include "wallet/link/client.h"
-#include "wallet/testing/fake_network.h"
+#include "wallet/testing/view_from_home.h"
 
 namespace pledger::wallet {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr uint32_t kRegions = 5;
-constexpr uint32_t kHome = 2;
-constexpr std::array<std::array<int, kRegions>, kRegions> kRoundTripMs{{{2, 168, 196, 120, 95},
-                                                                        {168, 2, 37, 80, 236},
-                                                                        {196, 37, 2, 108, 212},
-                                                                        {120, 80, 108, 2, 184},
-                                                                        {95, 236, 212, 184, 2}}};
+constexpr uint32_t kRegions = ViewFromHome::kRegions;
+constexpr uint32_t kHome = ViewFromHome::kHome;
 constexpr Duration kProofTime = 1s;
-
-Duration round_trip(uint32_t from, uint32_t to) { return 1ms * kRoundTripMs.at(from).at(to); }
-
-// The network as a wallet at home meets it. The first ping to a relay pays for a handshake.
-class ViewFromHome final : public Transport {
- public:
-  ViewFromHome(Loop& loop, FakeNetwork& network) : loop_(loop), network_(network) {}
-
-  uint32_t routes() const override { return network_.routes(); }
-  uint32_t sources() const override { return network_.sources(); }
-  bool has_feed_relays() const override { return network_.has_feed_relays(); }
-
-  void post(uint32_t route, uint32_t validator, Bytes envelope, Duration timeout,
-            Callback<Response> done) override {
-    join(route);
-    last_route = route;
-    network_.validators[validator].extra_delay =
-        round_trip(region_of_relay(route), region_of_validator[validator]);
-    network_.post(route, validator, std::move(envelope), timeout, told(route, std::move(done)));
-  }
-  void ping(uint32_t route, Duration timeout, Callback<Response> done) override {
-    join(route);
-    network_.ping(route, timeout, told(route, std::move(done)));
-  }
-  void measure(uint32_t source, Duration, Callback<Duration> done) override {
-    const Duration way = round_trip(kHome, region_of_relay(source));
-    if (!network_.relays[source].silent) loop_.after(way, std::bind_front(std::move(done), way));
-  }
-  void get(uint32_t, const protocol::FeedRange&, Duration, const net::SharedControl&,
-           Callback<Response>) override {}
-  void get_updates(uint32_t, uint64_t, Duration, Callback<Response>) override {}
-
-  static uint32_t region_of_relay(uint32_t source) { return source % kRegions; }
-
-  std::vector<uint32_t> region_of_validator;
-  std::set<uint32_t> joined;
-  uint32_t last_route = 0;
-
- private:
-  void join(uint32_t route) {
-    const Duration way = round_trip(kHome, region_of_relay(route));
-    network_.relays[route].extra_delay = way;
-    if (joined.insert(route).second) network_.relays[route].connected_at = loop_.now() + 2 * way;
-  }
-
-  Callback<Response> told(uint32_t route, Callback<Response> done) const {
-    std::vector<std::optional<Duration>> round_trips;
-    round_trips.reserve(region_of_validator.size());
-    for (const uint32_t region : region_of_validator)
-      round_trips.emplace_back(round_trip(region_of_relay(route), region));
-    return [word = protocol::write_detours(round_trips),
-            done = std::move(done)](Response response) mutable {
-      response.detours = word;
-      done(std::move(response));
-    };
-  }
-
-  Loop& loop_;
-  FakeNetwork& network_;
-};
 
 class FarRegions : public ::testing::Test {
  protected:
   FarRegions() {
     network.commit_time = 196ms;
     network.confirm_time = 291ms;
-    place_validators({20, 12, 10, 6, 12});
-  }
-
-  void place_validators(const std::array<size_t, kRegions>& counts) {
-    view.region_of_validator.clear();
-    for (uint32_t region = 0; region < kRegions; ++region)
-      view.region_of_validator.resize(view.region_of_validator.size() + counts[region], region);
   }
 
   void start_wallet() {
@@ -194,9 +122,50 @@ TEST_F(FarRegions, WhenTheValidatorsAtHomeRefuseARecordGoesToTheNextRegion) {
   }
 }
 
+// The commit is everybody's, so an origin abroad would have been just as slow.
+TEST_F(FarRegions, AShortStallOfTheWholeLedgerSendsNoLaterRecordAbroad) {
+  view.place_validators({30, 12, 2, 4, 12});
+  for (int wallet = 0; wallet < 20; ++wallet) {
+    SCOPED_TRACE(wallet);
+    start_wallet();
+    for (int request = 0; request < 5; ++request) enter_request();
+    network.commit_time = 380ms;
+    for (int record = 0; record < 8; ++record) client->submit(draw, [](const auto&) {});
+    loop.run_for(400ms);
+    network.commit_time = 196ms;
+    for (int request = 0; request < 5; ++request) {
+      enter_request();
+      ASSERT_EQ(view.region_of_validator[origin], kHome);
+    }
+  }
+}
+
+TEST_F(FarRegions, AMomentInWhichHomeIsBusySendsNoLaterRecordAbroad) {
+  view.place_validators({30, 12, 2, 4, 12});
+  start_wallet();
+  enter_request();
+  for (const auto health : {FakeNetwork::Health::busy, FakeNetwork::Health::up}) {
+    for (const uint32_t id : {42, 43}) network.validators[id].health = health;
+    enter_request();
+  }
+  EXPECT_EQ(view.region_of_validator[origin], kHome);
+}
+
+TEST_F(FarRegions, AQuietWalletsBurstStaysAtHome) {
+  view.place_validators({30, 12, 2, 4, 12});
+  start_wallet();
+  enter_request();
+  loop.run_for(30s);
+  network.called.clear();
+  for (int record = 0; record < 6; ++record, loop.run_for(10ms))
+    client->submit(draw, [](const auto&) {});
+  ASSERT_EQ(network.called.size(), 6);
+  for (const uint32_t id : network.called) EXPECT_EQ(view.region_of_validator[id], kHome);
+}
+
 // It could otherwise answer all of that region's Confirms, and hold up all its records.
 TEST_F(FarRegions, ARegionsOnlyValidatorGivesWayWhenItIsSlowAndGetsFewConfirms) {
-  place_validators({29, 12, 1, 6, 12});
+  view.place_validators({29, 12, 1, 6, 12});
   const uint32_t only = 41;
   start_wallet();
   enter_request();

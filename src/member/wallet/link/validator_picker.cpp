@@ -19,8 +19,10 @@ constexpr uint32_t kFairShare = 4;
 // After this many tries in vain, being quick or near no longer counts. A whole site may be at
 // fault.
 constexpr uint32_t kTriesNearby = 3;
+// Trouble that lasts this long is no election, burst or lost packet.
+constexpr Duration kLastingTrouble = 2 * kStall;
 
-enum class Rank : uint8_t { quick, other, far, avoided, tried, taken };
+enum class Rank : uint8_t { quick, other, being_probed, far, avoided, tried, taken };
 
 // The time orders a rank: the quick that have just answered come first, since the rest may be in a
 // site that has been lost. So do the nearest of the far, and the avoided whose time is up first.
@@ -105,7 +107,7 @@ uint32_t ValidatorPicker::choose(Instant now, const protocol::Detours& detours,
     if (now < standing.avoided_until) return {Rank::avoided, standing.avoided_until};
     if (!standing.answered_within(kShortMemory, now)) {
       // It may be dead, so one copy at a time is enough to find out.
-      return standing.copies_out > 0 ? Place{Rank::avoided, now} : Place{Rank::other, {}};
+      return {standing.copies_out > 0 ? Rank::being_probed : Rank::other, {}};
     }
     if (is_slow(standing) || standing.copies_out >= kFairShare || tried.size() >= kTriesNearby)
       return {Rank::other, {}};
@@ -118,12 +120,17 @@ uint32_t ValidatorPicker::choose(Instant now, const protocol::Detours& detours,
     return std::ranges::count_if(taken, is_beside) + std::ranges::count_if(tried, is_beside) >=
            kTriesNearby;
   };
+  const auto has_long_been_slow = [&](const Standing& standing) {
+    return now < standing.left_until ||
+           (is_slow(standing) && std::min(standing.least_wait, standing.least_wait_before) > slow);
+  };
   // A call goes only as far as the nearest validator that has not let this wallet down.
   Duration near = Duration::max();
   for (const uint32_t validator : choices_) {
     const Standing& standing = standings_[validator];
-    if (detours.of(validator) < near && place_of(validator).first <= Rank::other &&
-        !is_slow(standing) && now >= standing.overdue_until && !is_in_faulty_site(validator)) {
+    if (detours.of(validator) < near && place_of(validator).first < Rank::far &&
+        !has_long_been_slow(standing) && now >= standing.overdue_until &&
+        !is_in_faulty_site(validator)) {
       near = detours.of(validator);
     }
   }
@@ -179,6 +186,11 @@ void ValidatorPicker::on_answer(uint32_t validator, Instant now, Duration expect
   standing.expected_wait = standing.answered_within(kFresh, now)
                                ? (standing.expected_wait + expected_wait) / 2
                                : expected_wait;
+  if (now >= standing.spell_began + kLastingTrouble) {
+    standing.spell_began = now;
+    standing.least_wait_before = std::exchange(standing.least_wait, expected_wait);
+  }
+  standing.least_wait = std::min(standing.least_wait, expected_wait);
   standing.way = way;
   standing.answered_at = now;
   standing.avoided_until = standing.overdue_until = Instant::min();
@@ -194,7 +206,11 @@ void ValidatorPicker::on_declined(uint32_t validator, Instant now) {
 }
 
 void ValidatorPicker::on_passed_over(uint32_t validator, Instant now) {
-  standings_[validator].slow_until = now + kShortMemory;
+  Standing& standing = standings_[validator];
+  if (now >= standing.slow_until) standing.passed_over_since = now;
+  standing.slow_until = now + kShortMemory;
+  if (now >= standing.passed_over_since + kLastingTrouble)
+    standing.left_until = standing.slow_until;
 }
 
 void ValidatorPicker::on_failed(uint32_t validator, Instant now) {

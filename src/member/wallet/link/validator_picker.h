@@ -15,8 +15,9 @@ namespace pledger::wallet {
 // depends on what is sent. All that are about as quick share a rank, so a validator gains little by
 // claiming to be the quickest. Being quick counts only while it gets a call somewhere: a call goes
 // back to no validator until all have had their turn.
-// The first two ranks hold only those that are nearest to the call's relay, unless all of those are
-// slow. A detour gains nothing, since they reach a far validator as quickly as the relay does.
+// The first two ranks hold only those that are nearest to the call's relay, unless all of those
+// have been slow for some seconds. A detour gains nothing, since they reach a far validator as
+// quickly as the relay does, and a short stall is most likely the whole ledger's.
 class ValidatorPicker {
  public:
   explicit ValidatorPicker(size_t validators);  // All are chosen among, at first.
@@ -58,8 +59,14 @@ class ValidatorPicker {
     std::optional<Instant> answered_at;
     Duration expected_wait{};
     Duration way = Duration::max();
+    // The least expected waits of two spells, each of which began with an answer.
+    Instant spell_began = Instant::min();
+    Duration least_wait{};
+    Duration least_wait_before{};
     Instant avoided_until = Instant::min();
     Instant slow_until = Instant::min();  // However quickly it answers.
+    Instant passed_over_since;
+    Instant left_until = Instant::min();  // It has been passed over for long.
     Instant overdue_until = Instant::min();
     uint32_t copies_out = 0;
 
