@@ -37,6 +37,22 @@ TEST(FarValidators, AnswerEveryKindOfCallOverASatellite) {
   }
 }
 
+// More are under way than at one site, and none of them is in a queue.
+TEST(FarValidators, AnOriginTakesASuddenStreamThatItWouldTakeAtOneSite) {
+  Story story(9);
+  story.cluster.set_network(
+      [](ValidatorId from, ValidatorId to, ByteView) { return from / 3 == to / 3 ? 1ms : 150ms; });
+  story.loop.run_for(10s);
+  const ValidatorId origin = story.follower(3);
+  size_t committed = 0;
+  for (int sent = 0; sent < 400; ++sent, story.loop.run_for(500us)) {
+    story.cluster.call(origin, story.transaction(),
+                       [&](const protocol::Reply& reply) { committed += is_committed(reply); });
+  }
+  story.loop.run_for(2s);
+  EXPECT_EQ(committed, 400);
+}
+
 // Only pings are held up, so that no trial and no late heartbeat moves the lead.
 TEST(FarValidators, QueuesAtWhoeverLeadsAreNotTakenForDistance) {
   Story story(5);

@@ -14,6 +14,8 @@ constexpr size_t kMaxCallersOfOneRecord = 16;
 constexpr size_t kMaxPendingBytes = 32 << 20;
 
 // By Little's law, holding as many records as were settled in this time keeps waits near it.
+// Across regions a record is also on its way for up to two round trips, and both limits grow by
+// that.
 constexpr Duration kTargetWait = 500ms;
 // The least that may be pending, so that a burst after a quiet spell is taken.
 constexpr size_t kBurstForCluster = 2048;
@@ -29,6 +31,13 @@ ledger::SealNumber anchor_of(const ledger::Record& record) {
 void Intake::Pending::answer(const Outcome& outcome) {
   for (Respond& respond : std::exchange(callers, {})) respond(outcome);
 }
+
+Intake::Intake(Context& context, std::function<Conditions()> conditions,
+               Callback<Submission> pass_on)
+    : context_(context),
+      conditions_(std::move(conditions)),
+      pass_on_(std::move(pass_on)),
+      target_wait_(kTargetWait) {}
 
 void Intake::submit(Submission submission, Respond respond) {
   consider(std::move(submission), std::move(respond), context_.now() + kWaitForSeal);
@@ -62,8 +71,8 @@ void Intake::hold(Pending& pending, Respond respond) const {
 }
 
 bool Intake::is_full() const {
-  const size_t limit =
-      std::max({kBurstForValidator, kBurstForCluster / context_.size(), settled_lately_.size()});
+  const size_t burst = std::max(kBurstForValidator, kBurstForCluster / context_.size());
+  const size_t limit = std::max<size_t>(burst * target_wait_ / kTargetWait, settled_lately_.size());
   return pending_cost_ >= limit || pending_bytes_ >= kMaxPendingBytes;
 }
 
@@ -95,7 +104,8 @@ void Intake::tick() {
   for (auto& [key, pending] : pending_) {
     if (!ready || now >= pending.answer_by) pending.answer({Answer::unknown});
   }
-  while (!settled_lately_.empty() && settled_lately_.front() < now - kTargetWait) {
+  target_wait_ = kTargetWait + 2 * context_.round_trip();
+  while (!settled_lately_.empty() && settled_lately_.front() < now - target_wait_) {
     settled_lately_.pop_front();
   }
   if (!early_.empty() && early_.front().give_up_at <= now) seal_reached();

@@ -18,8 +18,7 @@ class Intake {
     ledger::SealNumber seal = 0;
   };
 
-  Intake(Context& context, std::function<Conditions()> conditions, Callback<Submission> pass_on)
-      : context_(context), conditions_(std::move(conditions)), pass_on_(std::move(pass_on)) {}
+  Intake(Context& context, std::function<Conditions()> conditions, Callback<Submission> pass_on);
 
   void submit(Submission submission, Respond respond);
   // Ends a record that was passed on.
@@ -53,6 +52,7 @@ class Intake {
   Context& context_;
   std::function<Conditions()> conditions_;
   Callback<Submission> pass_on_;
+  Duration target_wait_;
   std::map<SubmissionKey, Pending> pending_;
   size_t pending_bytes_ = 0;
   size_t pending_cost_ = 0;
