@@ -597,6 +597,17 @@ TEST_F(RelayCoreTest, TheFeedGoesOnWhenTheNearestValidatorsAreCutOff) {
   EXPECT_EQ(fetch({.target = "/readyz"}).status, 503);
 }
 
+TEST_F(RelayCoreTest, OnTheSmallerSideOfASplitItSaysSoAsSoonAsItsValidatorsDo) {
+  start();
+  validators[2] = validators[3] = validators[4] = {.delay = 1h};
+  loop.run_for(1s);
+  EXPECT_EQ(fetch({.target = "/readyz"}).status, 200);
+  validators[0].is_cut_off = validators[1].is_cut_off = true;
+  loop.run_for(400ms);
+  EXPECT_EQ(fetch({.target = "/readyz"}).status, 503);
+  EXPECT_EQ(fetch({2}).status, 503);
+}
+
 TEST_F(RelayCoreTest, ItSkipsToTheNewestSealsAfterAnOutage) {
   start();
   validators.fill({.delay = 1h});

@@ -81,7 +81,11 @@ Roster::Counts Roster::counts() const {
 
 bool Roster::reaches_quorum(Instant now) const {
   const std::scoped_lock lock(mutex_);
-  return ready_at_ && now - *ready_at_ < kLongestElection;
+  if (!ready_at_ || now - *ready_at_ >= kLongestElection) return false;
+  const ledger::ValidatorIds& voters = validators_->voters();
+  const auto is_lost = [&](ValidatorId id) { return standings_[id].is_lost; };
+  return std::ranges::any_of(standings_, &Standing::is_ready) ||
+         std::ranges::count_if(voters, is_lost) * 2 < std::ssize(voters);
 }
 
 std::optional<ledger::SealNumber> Roster::newest_seal() const {

@@ -34,7 +34,8 @@ class Roster {
   void add_detours(net::HttpReply& reply) const;
 
   Counts counts() const;
-  // Whether some validator has been in a quorum lately. That outlasts an election.
+  // Whether some validator has been in a quorum lately. That outlasts an election, unless too few
+  // are in reach to hold one.
   bool reaches_quorum(Instant now) const;
   // The newest seal that enough validators name, so that one operator cannot inflate it.
   std::optional<ledger::SealNumber> newest_seal() const;
