@@ -7,3 +7,37 @@ One machine cannot hold 60 validators with 30,200 wallets and 50 million notes. 
 
 **Does this release work at full size at all, and what is its bottleneck there?** The answer decides what is still changed before the hour's run, which can be afforded only once.
 The smallest cluster that answers it is the target's own, since the number of validators in a region decides couriers and co-signers. The run is the case `world`, of six minutes.
+
+## The first run
+
+This is one run of 99b7d66f, with seed 8101, on the same 110 machines as the run of 0.6. They were held for 172 core-hours. The peak went round the regions twice, for 72 s in each. In the second round Frankfurt was cut off from 445 to 555 s.
+Every step worked at the first try, and **all 1,438,705 answers were right**. The first leader was in Dubai, and the lead moved to Frankfurt by itself after 7 s.
+
+**Every target was missed, and in three regions the cause was the benchmark's own machines.** These figures are from the first six minutes, in ms.
+
+| | Frankfurt | Singapore | Hong Kong | Dubai | Virginia |
+| --- | --- | --- | --- | --- | --- |
+| The floor | 1095 | 1168 | 1196 | 1120 | 1095 |
+| The target | 1260 | 1340 | 1380 | 1350 | 1260 |
+| Median and p99 | 1149, 1292 | 1266, 2346 | 1257, 1402 | 1340, 10633 | 1305, 10437 |
+| The same for 0.6 | 1168, 1534 | 1406, 2256 | 1399, 2036 | 1386, 21904 | 1309, 3639 |
+| *At the region's own peak, as median / 90% / 99%* | | | | | |
+| Entry, which only shows how late the wallet's thread is | 0 / 6 / 30 | 0 / 41 / 212 | 0 / 10 / 34 | 7 / 265 / 684 | 12 / 230 / 582 |
+| Waiting for a core and for notes | 1 / 97 / 125 | 11 / 108 / 191 | 3 / 98 / 125 | 33 / 146 / 3887 | 32 / 144 / 2379 |
+| Waiting for its turn | 0 / 8 / 37 | 0 / 114 / 406 | 0 / 14 / 45 | 18 / 653 / 3422 | 31 / 642 / 5551 |
+| To the origin and back | 11 / 27 / 64 | 12 / 137 / 488 | 10 / 30 / 65 | 25 / 842 / 2977 | 75 / 774 / 2357 |
+| At the origin | 118 / 130 / 148 | 205 / 228 / 278 | 223 / 235 / 257 | 210 / 231 / 2375 | 125 / 141 / 2060 |
+| Origins abroad | 0.0% | 2.1% | 0.0% | 12% | 12% |
+| Exporters' machines, of four cores | 7 | 5 | 5 | 3 | 3 |
+| Idle cores on the busiest of those that we looked at | 1.4 | 0.2 | 1.4 | 0.4 | 0.2 |
+
+Validators sent 179 Mbit/s between regions, which is 16 kB for each transaction against a target of 25. In 0.6 it was 295. Their disks grew by 1.9 GB in six minutes, and their median memory from 2.25 GB at 144 s to 2.43 at 720 s.
+
+### What it showed
+
+1. **The benchmark gave Dubai and Virginia too few machines.** We had spread the exporters' machines by each region's share of the members. But every region's peak is as high, so each has about 2,000 exporters that are busy enough for a wallet of their own. Over 600 firms then shared four cores. Before its peak such a machine already spent 1.3 to 1.7 cores on their feeds. In Singapore, one machine lost 1.9 of its cores to another tenant.
+   Each region now gets four machines of eight cores. That changes no party's cores for proofs, which the `delay` prover counts by itself. The run of 0.6 had the smaller machines too.
+2. **A wallet that is short of CPU makes things worse.** It took its own lateness for a bad path, and moved to origins abroad. Over the whole run 10,939 proofs were made again, and one party's backlog reached 90 s.
+3. **Where the machines kept up, the misses were 32 and 22 ms.** A request that waits 125 ms for a core, spends 23 ms more than the round trip at its origin, and 11 on its way there, has used up Frankfurt's target.
+4. **The loss of Frankfurt cost the others little at first.** Their longest wait at the cut was 3.5 s. Their p99 was then 1.40 to 1.49 s, until the lead moved a second time at 528 s, which raised it to 1.9 s with a longest wait of 4.5. Frankfurt's return raised it to between 1.65 and 2.2 s for 24 s, where the target is that it slows nobody.
+5. **A bank drained its backlog slowly.** Frankfurt's small firms had their answers within about 30 s of its return, but some banks' grants took 120 s more.
