@@ -139,6 +139,7 @@ std::optional<Job> Planner::next(const notes::Registry& registry, size_t cores,
     has_just_given_back_ = choice.has_value();
   }
   if (!choice && is_turn_of_returns) choice = choose_job(capacity, cores, young);
+  if (choice) split_cash_beside_acceptances(*choice->job);
   // Jobs that start together and are sent in turn would show a relay that they depend on each
   // other.
   const bool may_hurry = choice && choice->job->is_full && !judge_.must_wait(choice->run);
@@ -215,6 +216,11 @@ std::optional<Choice> Planner::choose_once(const Capacity& capacity, size_t core
   Choice choice = compose(capacity, cores);
   has_stuck_ = !choice.stuck.empty();
   is_unfinished_ = choice.run.is_unfinished();
+  if (choice.job && parts_lost_releases(*choice.job)) {
+    if (!jobs_.empty()) return std::nullopt;
+    if (auto merge = merge_for_gain(till_.free(), 0))
+      return Choice{judge_.begin(), std::move(merge)};
+  }
   if (auto both = supersede(choice, young, capacity, cores)) return both;
   if (!choice.job && choice.lacks_cash) choice.job = till_.merge_of_reserve();
   if (!choice.job || judge_.is_too_soon(choice.run)) return std::nullopt;
@@ -228,6 +234,15 @@ std::optional<Choice> Planner::choose_once(const Capacity& capacity, size_t core
       (choice.job->awaits_others && chain >= kLongestChain))
     return std::nullopt;
   return choice;
+}
+
+// Those that a recovery has lost with one transaction come back in one, once the notes allow.
+bool Planner::parts_lost_releases(const Job& job) const {
+  const auto taken = size_t(std::ranges::count_if(job.items, [this](const Job::Item& item) {
+    const Want& want = judge_.entry_of(item.rank).want;
+    return want.lane == judging::kLostRequests && want.request.operation == Operation::release;
+  }));
+  return taken > 0 && taken < judge_.docket().waiting(Operation::release);
 }
 
 // Returns of payments spend reserved cash, so they share a transaction only with their like. The
@@ -366,6 +381,24 @@ size_t Planner::notes_at_rest() const {
 std::optional<Job> Planner::split() {
   if (anchor_.format < ledger::Format::v3 || reserved_cash_ > Amount{}) return std::nullopt;
   return split_for_a_rush(till_.free(), notes_at_rest());
+}
+
+// The cash that they free is there for paybacks, and the first of a stream would keep the rest
+// waiting for its change. Acceptances need no notes themselves. Their outputs are the newest cash,
+// so they keep the reserve whole.
+void Planner::split_cash_beside_acceptances(Job& job) const {
+  const auto accepts = [this](const Job::Item& item) {
+    return judge_.entry_of(item.rank).want.request.operation == Operation::accept;
+  };
+  const auto has_notes = [](const Job& other) { return !other.inputs.empty(); };
+  if (!job.serial || has_notes(job) || has_stuck_ || !std::ranges::all_of(job.items, accepts) ||
+      std::ranges::any_of(std::views::values(jobs_), has_notes)) {
+    return;
+  }
+  std::optional<Job> split = split_cash_for_a_rush(till_.free(), notes_at_rest());
+  if (!split) return;
+  job.inputs = std::move(split->inputs);
+  job.outputs = std::move(split->outputs);
 }
 
 std::optional<Job> Planner::tidy(uint64_t dice) {

@@ -118,6 +118,7 @@ class Planner {
   std::optional<Job> failed_job();
   size_t notes_at_rest() const;
   std::optional<Job> split();
+  void split_cash_beside_acceptances(Job& job) const;
   size_t full_jobs_waiting() const;
   std::vector<MemberId> out_of_hints(std::span<const JobId> without) const;
   bool is_set_aside(const Piece& piece) const;
@@ -126,6 +127,7 @@ class Planner {
                                    std::span<const JobId> young);
   std::optional<Choice> choose_once(const Capacity& capacity, size_t cores,
                                     std::span<const JobId> young);
+  bool parts_lost_releases(const Job& job) const;
   std::optional<Choice> give_back(const Capacity& capacity, size_t cores);
   std::optional<Choice> spend_note_set_aside();
   Supply supply_of(const Stock& stock, std::span<const JobId> without = {}) const;

@@ -90,6 +90,35 @@ Pieces next_largest(const Stock& free, size_t part, size_t most, const Pieces& t
   return free.largest(part, most, taken, kInputs - 1);
 }
 
+std::optional<Job> split_sides(const Stock& free, size_t kept, bool splits_room) {
+  constexpr int64_t kShare = 8;
+  // Smaller ones could carry no full transactions, and their member is better off with few notes.
+  constexpr int64_t kSmallestPiece = 5'000'00;
+  Job job;
+  Sums rest;
+  const auto split = [&](size_t part, Sums (Sums::*side_of)() const) {
+    const Pieces largest = free.largest(part, 1);
+    if (largest.empty() || kept <= kInputs || 2 * free.count(part) > kept) return;
+    const Sums side = (Sums::of(largest.front().balances).*side_of)();
+    const auto pieces = uint16_t(std::bit_floor(kept + 1 - free.count(part)));
+    Sums cut = side;
+    for (size_t each = 0; each < Sums::kParts; ++each)
+      cut.parts.at(each) = std::min(side[each], free.total()[each] / kShare);
+    if (cut[part] / pieces < kSmallestPiece) return;
+    if (std::ranges::count(job.inputs, largest.front()) == 0) {
+      job.inputs.push_back(largest.front());
+      rest += Sums::of(largest.front().balances);
+    }
+    job.outputs.push_back({cut.balances(), pieces});
+    rest -= cut;
+  };
+  if (splits_room) split(0, &Sums::room);
+  split(2, &Sums::money);
+  if (job.inputs.empty()) return std::nullopt;
+  if (rest != Sums{}) job.outputs.push_back({rest.balances()});
+  return job;
+}
+
 }  // namespace
 
 size_t notes_for_a_rush(size_t cores) {
@@ -168,32 +197,11 @@ std::optional<Job> merge_for_gain(const Stock& free, double least_gain) {
 }
 
 std::optional<Job> split_for_a_rush(const Stock& free, size_t kept) {
-  constexpr int64_t kShare = 8;
-  // Smaller ones could carry no full transactions, and their member is better off with few notes.
-  constexpr int64_t kSmallestPiece = 5'000'00;
-  Job job;
-  Sums rest;
-  const auto split = [&](size_t part, Sums (Sums::*side_of)() const) {
-    const Pieces largest = free.largest(part, 1);
-    if (largest.empty() || kept <= kInputs || 2 * free.count(part) > kept) return;
-    const Sums side = (Sums::of(largest.front().balances).*side_of)();
-    const auto pieces = uint16_t(std::bit_floor(kept + 1 - free.count(part)));
-    Sums cut = side;
-    for (size_t each = 0; each < Sums::kParts; ++each)
-      cut.parts.at(each) = std::min(side[each], free.total()[each] / kShare);
-    if (cut[part] / pieces < kSmallestPiece) return;
-    if (std::ranges::count(job.inputs, largest.front()) == 0) {
-      job.inputs.push_back(largest.front());
-      rest += Sums::of(largest.front().balances);
-    }
-    job.outputs.push_back({cut.balances(), pieces});
-    rest -= cut;
-  };
-  split(0, &Sums::room);
-  split(2, &Sums::money);
-  if (job.inputs.empty()) return std::nullopt;
-  if (rest != Sums{}) job.outputs.push_back({rest.balances()});
-  return job;
+  return split_sides(free, kept, /*splits_room=*/true);
+}
+
+std::optional<Job> split_cash_for_a_rush(const Stock& free, size_t kept) {
+  return split_sides(free, kept, /*splits_room=*/false);
 }
 
 std::optional<Job> merge_surplus(const Stock& free, size_t kept) {

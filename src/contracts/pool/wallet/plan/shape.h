@@ -37,6 +37,8 @@ std::optional<Job> merge_for_gain(const Stock& free, double least_gain);
 // Cuts an eighth of each side that has far fewer notes than `kept` into pieces. The rest stays in
 // few notes, so that a large request still needs no merge.
 std::optional<Job> split_for_a_rush(const Stock& free, size_t kept);
+// The same for cash alone, which takes at most two outputs.
+std::optional<Job> split_cash_for_a_rush(const Stock& free, size_t kept);
 // Merges the smallest notes, if some part has more than `kept`.
 std::optional<Job> merge_surplus(const Stock& free, size_t kept);
 

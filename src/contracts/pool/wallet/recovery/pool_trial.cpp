@@ -33,7 +33,7 @@ class PoolReplay::PoolTrial final : public wallet::Trial {
         (verdict.comes_back != judging::Share::none && may_get_more_line(*restated.to, past))) {
       return false;
     }
-    if (want.request.operation == Operation::release) releases_[*restated.to] = past.position;
+    if (want.request.operation == Operation::release) releases_were_at_ = past.position;
     for (const Stake& stake : verdict.stakes) changes_[stake.counter] += stake.change();
     if (past.position < wallet::Past::kUnknown)
       may_have_dipped_ |= dips_but_for_later_cash(
@@ -54,9 +54,10 @@ class PoolReplay::PoolTrial final : public wallet::Trial {
       return changes_.contains({Counter::uncut, *request.to}) ||
              changes_.contains({Counter::unused, *request.to});
     }
-    // A bank returns in one request what one transaction has released beyond the line.
+    // A bank returns in one request what one transaction has released beyond the line. So its
+    // releases begin a wave, and the planner keeps those of a wave together.
     if (request.operation == to_wallet(Operation::release))
-      return releases_.contains(*request.to) && releases_.at(*request.to) != past.position;
+      return releases_were_at_ != past.position;
     return spends_a_credit(from_wallet(request)) &&
            changes_.contains({Counter::paid_out, *request.to});
   }
@@ -89,7 +90,7 @@ class PoolReplay::PoolTrial final : public wallet::Trial {
     if (const std::optional<Place> payback = payback_behind(request))
       paybacks_held_.insert(payback);
     holds_a_spender_ |= request.operation == to_wallet(Operation::repay)
-                            ? !payback_of_repayment(request.ref)
+                            ? !payback_behind(request)
                             : request.operation == to_wallet(Operation::pay) && !effect.loans_of;
     if (effect.loans_of)
       only_opens_loans_.try_emplace(*effect.loans_of, true).first->second &=
@@ -269,8 +270,8 @@ class PoolReplay::PoolTrial final : public wallet::Trial {
   std::optional<wallet::LostTransfers::Turn> first_room_awaited_;
   // Set if a held duty awaits its payback, which will bring all the cash that it needs.
   std::optional<Cents> cash_without_paybacks_;
-  std::set<std::optional<Place>> paybacks_held_;   // The duties for each keep their order.
-  std::map<MemberId, ledger::Position> releases_;  // Where the last to each bank had been.
+  std::set<std::optional<Place>> paybacks_held_;  // The duties for each keep their order.
+  std::optional<ledger::Position> releases_were_at_;
   // Of the requests that wait and had committed: their lines, and whether any takes room or cash.
   std::set<MemberId> lines_on_record_;
   bool has_funds_on_record_ = false;
