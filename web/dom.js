@@ -30,11 +30,30 @@ export function reveal(element, ...children) {
   element.scrollIntoView({ block: "nearest" });
 }
 
+// A click is lost if its button is replaced or moved between the press and the release. So redraws
+// wait for the release, and for the click that follows it.
+const heldBack = new Map();
+let isPressed = false;
+
+function release() {
+  if (!isPressed) return;
+  isPressed = false;
+  setTimeout(() => [...heldBack].forEach(([update, data]) => update(data)));
+}
+
+addEventListener("pointerdown", ({ button, target }) => {
+  isPressed = button === 0 && target.closest("a, button, summary, label:not(.field), [type=checkbox]") !== null;
+});
+addEventListener("pointermove", ({ buttons }) => buttons === 0 && release());
+for (const end of ["pointerup", "pointercancel", "blur"]) addEventListener(end, release);
+
 // An element that is redrawn only when its data changes, so that polling disturbs no one's focus.
 export function live(draw, attributes = {}) {
   const element = h("div", attributes);
   let shown;
   const update = (data) => {
+    if (isPressed) return void heldBack.set(update, data);
+    heldBack.delete(update);
     const text = JSON.stringify(data);
     if (text === shown) return;
     const { scrollLeft = 0, scrollTop = 0 } = element.querySelector(".scrolls") ?? {};

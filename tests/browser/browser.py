@@ -3,7 +3,8 @@
 import os
 import re
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -17,6 +18,22 @@ from local_cluster import eventually
 # Firefox takes these characters as text.
 KEYS = str.maketrans({"\n": Keys.ENTER, "\t": Keys.TAB})
 JARGON = re.compile(r"\b(note|root|nullifier)s?\b", re.IGNORECASE)
+# An element is absent, is being redrawn, or cannot be reached just now.
+PASSING = (exceptions.NoSuchElementException, exceptions.StaleElementReferenceException,
+           exceptions.ElementClickInterceptedException, exceptions.ElementNotInteractableException)
+# A driver finds where an element is, and then clicks there. If the page shifts in between, this
+# keeps the click from whatever has moved under the pointer, and notes that it missed.
+AIM = """
+    const [wanted] = arguments;
+    window.aim?.abort();
+    const aim = (window.aim = new AbortController());
+    addEventListener("click", (event) => {
+        if (!event.isTrusted) return;
+        if (wanted.contains(event.target)) return aim.abort();
+        event.preventDefault();
+        event.stopImmediatePropagation();
+    }, { capture: true, signal: aim.signal })"""
+HAS_HIT = "const has = window.aim?.signal.aborted ?? true; window.aim?.abort(); return has"
 
 
 class Browser:
@@ -32,7 +49,7 @@ class Browser:
         def once() -> object:
             try:
                 return attempt()
-            except (exceptions.NoSuchElementException, exceptions.StaleElementReferenceException):
+            except PASSING:
                 return False
         try:
             eventually(once, what)
@@ -43,19 +60,36 @@ class Browser:
         return self.driver.find_element("css selector", selector)
 
     def text(self, within: str = "body") -> str:
-        return str(self.find(within).text)
+        while True:
+            with suppress(exceptions.StaleElementReferenceException):  # It was just redrawn.
+                return str(self.find(within).text)
 
     def expect(self, pattern: str, within: str = "body") -> None:
         self.persist(lambda: re.search(pattern, self.text(within)), f"{pattern!r} in {within}")
 
+    def hits(self, element: Any) -> bool:
+        """Clicks with the mouse, and says whether the element got the click."""
+        if element.tag_name == "option":  # A driver chooses these without the mouse.
+            element.click()
+            return True
+        self.driver.execute_script(AIM, element)
+        try:
+            element.click()
+        except PASSING:
+            self.driver.execute_script(HAS_HIT)
+            raise
+        with suppress(exceptions.NoAlertPresentException):  # A script would dismiss it.
+            return bool(self.driver.switch_to.alert)
+        return bool(self.driver.execute_script(HAS_HIT))
+
+    def press(self, selector: str) -> None:
+        self.persist(lambda: self.hits(self.find(selector)), f"{selector} to take a click")
+
     def click(self, words: str, within: str = "body") -> None:
         path = ("(.//a | .//button | .//label | .//summary | .//input)"
                 f"[starts-with(normalize-space(), '{words}') or @aria-label='{words}']")
-
-        def attempt() -> bool:
-            self.find(within).find_element("xpath", path).click()
-            return True
-        self.persist(attempt, f"something to click that says {words!r}")
+        self.persist(lambda: self.hits(self.find(within).find_element("xpath", path)),
+                     f"something to click that says {words!r}")
 
     def fill(self, within: str, **values: str) -> None:
         def attempt() -> bool:
@@ -70,18 +104,17 @@ class Browser:
 
     def pick(self, **values: str) -> None:
         """For dates and lists, whose keys differ from one browser to another."""
-        for name, value in values.items():
-            self.driver.execute_script("""
+        def attempt(name: str) -> bool:
+            return bool(self.driver.execute_script("""
                 arguments[0].value = arguments[1];
-                arguments[0].dispatchEvent(new Event("input", { bubbles: true }))
-                """, self.find(f":is(main, dialog) [name={name}]"), value)
+                arguments[0].dispatchEvent(new Event("input", { bubbles: true }));
+                return true""", self.find(f":is(main, dialog) [name={name}]"), values[name]))
+        for name in values:
+            self.persist(partial(attempt, name), f"the field {name}")
 
     def choose(self, name: str, value: str) -> None:
         """Picks from a list with the mouse."""
-        def attempt() -> bool:
-            self.find(f"[name='{name}'] [value='{value}']").click()
-            return True
-        self.persist(attempt, f"the choice {value!r}")
+        self.press(f"[name='{name}'] [value='{value}']")
 
     def type(self, keys: str) -> None:
         """Types without looking, wherever the focus is."""
@@ -92,7 +125,7 @@ class Browser:
         """Agrees in the page's dialog, and returns what it asked."""
         self.expect(".", "dialog h2")
         question = self.text("dialog h2")
-        self.find("dialog .primary").click()
+        self.press("dialog .primary")
         return question
 
     def confirm(self) -> str:
@@ -107,7 +140,7 @@ class Browser:
         self.expect(screen, "h1")
 
     def choose_file(self, path: Path) -> None:
-        self.find("[type=file]").send_keys(str(path))
+        self.persist(lambda: self.find("[type=file]").send_keys(str(path)) or True, "a file's field")
 
     @contextmanager
     def as_phone(self) -> Iterator[None]:

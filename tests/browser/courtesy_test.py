@@ -8,6 +8,30 @@ from clerk_case import ClerkCase
 class CourtesyTest(ClerkCase):
     exporters = 3
 
+    def draw_restless_buttons(self, on_event: str, script: str) -> None:
+        """Two buttons in a list, `script` at the first such event, and clicks in the title."""
+        self.visit("exporter-0001")
+        self.page.expect("pledger|Overview", "h1")
+        self.page.driver.execute_script(f"""
+            const {{ button, h, live, show }} = await import("/web/dom.js");
+            const row = (name) => h("p", {{}}, button(name, () => (document.title += name)));
+            const list = live((names) => names.map(row));
+            list.update(["One", "Two"]);
+            show(document.body, list.element);
+            document.title = "";
+            addEventListener("{on_event}", () => {{ {script} }}, {{ once: true }})""")
+
+    def test_a_click_outlasts_a_refresh_of_its_list(self) -> None:
+        self.draw_restless_buttons("mousedown", 'list.update(["New", "One", "Two"])')
+        self.page.find("button").click()
+        self.assertEqual(self.page.driver.title, "One")
+        self.page.expect("New")
+
+    def test_these_tests_click_nothing_that_has_moved_under_the_pointer(self) -> None:
+        self.draw_restless_buttons("mousemove", 'list.update(["New", "One", "Two"])')
+        self.page.click("Two")
+        self.assertEqual(self.page.driver.title, "Two")
+
     def test_a_withdrawal_shows_before_the_ledger_has_answered(self) -> None:
         page = self.page
         self.start_as("exporter-0001")

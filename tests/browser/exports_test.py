@@ -72,21 +72,21 @@ class ExportsTest(ClerkCase):
         page.go("Upload")
         page.choose_file(self.write("may.csv", top + "101,Invoice,50\n701,<b>Payment</b>,20\n"))
         page.expect('"<b>Payment</b>".* Row 3', "#questions")
-        page.find("#questions [name='1'] [value=draw]").click()
+        page.press("#questions [name='1'] [value=draw]")
         page.click("Confirm and preview")
         page.expect("still need answers: 2", "#questions")
         with page.as_phone():
             self.assertEqual(page.off_to_the_side(), [])
             page.look("questions-phone")
-        page.find("#questions [name='2'] [value=repay]").click()
+        page.press("#questions [name='2'] [value=repay]")
         page.click("Confirm and preview")
         page.click("Enter 2 requests")
         page.expect("is entered", "#preview")
         page.choose_file(self.write("june.csv", top + "102,Invoice,7\n702,<b>Payment</b>,3\n"))
         page.click("Change the saved answers")
         page.expect("Payment", "#questions")
-        page.find("#questions [name='1'] [value=draw]").click()
-        page.find("#questions [name='2'] [value=skip]").click()
+        page.press("#questions [name='1'] [value=draw]")
+        page.press("#questions [name='2'] [value=skip]")
         page.click("Confirm and preview")
         page.expect("Skipped row 3", "#preview")
         page.click("Enter 1 request")
@@ -100,7 +100,7 @@ class ExportsTest(ClerkCase):
         self.page.go("Upload")
         self.page.choose_file(file)
         self.page.expect("Which operation", "#questions")
-        self.page.find("#questions [value=repay]").click()
+        self.page.press("#questions [value=repay]")
 
     def confirmation(self, *words: str | Path) -> list[str]:
         return self.refusal("import", *words).split("again with ")[1].split()[:2]
@@ -161,7 +161,7 @@ class ExportsTest(ClerkCase):
         self.choose_as_repayments(self.write("may.csv", "Num,Type,Total\n101,Invoice,50.25\n"))
         page.fill("#expected", expect_rows="1\t")
         page.click("How to read the file")
-        page.find("[name=decimal] [value=point]").click()
+        page.press("[name=decimal] [value=point]")
         page.click("Confirm and preview")
         page.expect("1 repayment", "#preview")
 

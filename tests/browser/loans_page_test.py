@@ -89,8 +89,7 @@ class LoansPageTest(ClerkCase):
         self.page.expect(r"\$1,000.00\s+2 loans", "#overdue")
         self.page.look("loans")
         for bar, ref in (("age=over-90", "OLD"), ("age=61-90", "LATE"), ("due_from", "SOON")):
-            link = f".bars a[href*='{bar}'][title='1 loan']"
-            self.page.persist(lambda: self.page.find(link).click() or True, "the bar")
+            self.page.press(f".bars a[href*='{bar}'][title='1 loan']")
             self.page.expect(rf"(?s)Action\s+{ref}\b((?!Details).)*Details$", "#loans")
         self.page.pick(day=day(15))
         self.page.expect(r"Overdue\s*by 5 days", "#loans")

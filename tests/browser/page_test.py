@@ -187,7 +187,7 @@ class PageTest(ClerkCase):
         page.go("Approvals")
         page.expect("Choose all")
         for ref in "AB":
-            page.find(f"[aria-label='Choose {ref}']").click()
+            page.press(f"[aria-label='Choose {ref}']")
         page.click("Approve the 2 chosen")
         self.assertEqual(page.agree(), "Approve: 1 × draw for $20.00, 1 × repay for $500.00?")
         page.expect("(?s)Refused.*more than what is drawn.*Committed", "#outcomes")

@@ -90,7 +90,7 @@ class PaybacksTest(ClerkCase):
         self.page.expect(r"Paid out\s+\$0.00", "#paid-out")
         self.page.expect(rf"(?si)Set off.*{LENDER}.*\$600.00", "#lines")
         self.page.look("bank-that-borrows")
-        self.page.find("#borrowed a").click()
+        self.page.press("#borrowed a")
         self.page.expect("(?s)LOAN-1.*Accepted", "#payments")
         self.page.expect("BACK-1", "#paybacks")
         totals = self.api(BORROWING_BANK)("listLines")["totals"]

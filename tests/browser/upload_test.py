@@ -26,7 +26,7 @@ class UploadTest(ClerkCase):
         for english in ("english.csv", "export.csv"):
             page.choose_file(self.write("export.csv", "Ref;Type;Amount\nA;draw;1.250\n"))
             page.expect("state the number format", "#preview")
-            page.find("[name=decimal] [value=comma]").click()
+            page.press("[name=decimal] [value=comma]")
             page.expect(r"\$1,250.00", "#preview")
             page.click("How to read the file")
             page.choose_file(self.write(english, 'Ref,Type,Amount\nB,draw,"1,250"\n'))
@@ -212,7 +212,7 @@ class UploadTest(ClerkCase):
 
         page.choose_file(self.write("limits.csv", "Ref,Borrower,Limit\nL-1,exporter-0002,70\n"))
         page.expect("list of limits", "#preview")
-        page.find("[name=operation] [value=grant]").click()
+        page.press("[name=operation] [value=grant]")
         page.expect(r"Grant to exporter-0002 L-1 \$70.00", "#preview")
 
 

@@ -151,7 +151,7 @@ class ClerksTest(ClerkCase):
         page.expect("is entered", "#preview")
         self.choose("june.csv", "Num,Total\nJUNE-1,6.00\n")
         page.expect("1 draw", "#preview")
-        page.find("[name=operation] [value='']").click()
+        page.press("[name=operation] [value='']")
         page.expect("Please confirm how to read|operation", "#preview")
 
     def test_a_row_in_conflict_with_a_commit_offers_no_retry(self) -> None:
