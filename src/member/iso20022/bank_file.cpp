@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
 #include <fmt/format.h>
+#include <re2/re2.h>
 
 #include "iso20022/entries.h"
 
@@ -17,37 +18,51 @@ std::string_view kind_named(std::string_view name) {
   return "";
 }
 
-void add_status(const Element& element, Status::Scope scope, SendersIds ids, std::string_view code,
-                std::vector<Status>& out) {
-  Status status{scope, std::move(ids), element.text_at({code})};
-  if (status.code.empty()) return;
+// It begins as that of the batch or the message around it, whose reasons hold unless it has its
+// own.
+Status status_in(const Element& element, Status::Scope scope, std::string_view code,
+                 Status status) {
+  constexpr size_t kMostReasons = 10;  // Each transfer may get a copy.
+  constexpr size_t kMaxReasonBytes = 1000;
+  status.scope = scope;
+  status.code = element.text_at({code});
+  if (status.ids.batch.empty()) status.ids.batch = id_at(element, {"OrgnlPmtInfId"});
+  std::vector<std::string> reasons;
   for (const char* path : {"StsRsnInf/Rsn/Cd", "StsRsnInf/Rsn/Prtry", "StsRsnInf/StsRsn/Cd"})
-    std::ranges::move(element.texts_at(path), std::back_inserter(status.reasons));
-  status.note = absl::StrJoin(element.texts_at("StsRsnInf/AddtlInf"), " ");
-  out.push_back(std::move(status));
-}
-
-void add_transfer_status(const Element& transfer, SendersIds ids, std::vector<Status>& out) {
-  if (ids.batch.empty()) ids.batch = id_at(transfer, {"OrgnlPmtInfId"});
-  ids.instruction = id_at(transfer, {"OrgnlInstrId"});
-  ids.end_to_end = id_at(transfer, {"OrgnlEndToEndId"});
-  ids.uetr = absl::AsciiStrToLower(id_at(transfer, {"OrgnlUETR"}));
-  add_status(transfer, Status::Scope::transfer, std::move(ids), "TxSts", out);
+    std::ranges::move(element.texts_at(path), std::back_inserter(reasons));
+  const std::string note = absl::StrJoin(element.texts_at("StsRsnInf/AddtlInf"), " ");
+  if (reasons.empty() && note.empty()) return status;
+  reasons.resize(std::min(reasons.size(), kMostReasons));
+  for (std::string& reason : reasons) reason = cut_to(kMaxReasonBytes / kMostReasons, reason);
+  status.reasons = std::move(reasons);
+  status.note = cut_to(kMaxReasonBytes, note);
+  return status;
 }
 
 Result<> read_report(const Element& report, std::vector<Status>& out) {
   const Element* group = report.find("OrgnlGrpInfAndSts");
   if (group == nullptr) return fault_in(report, "has no OrgnlGrpInfAndSts");
-  const SendersIds of_message{id_at(*group, {"OrgnlMsgId"})};
-  for (const Element* transfer : report.all("TxInfAndSts"))
-    add_transfer_status(*transfer, of_message, out);
+  const auto add = [&](Status status) {
+    if (!status.code.empty() && out.size() <= kMaxItems) out.push_back(std::move(status));
+  };
+  const auto add_transfers = [&](const Element& parent, const Status& around) {
+    for (const Element* transfer : parent.all("TxInfAndSts")) {
+      Status status = status_in(*transfer, Status::Scope::transfer, "TxSts", around);
+      status.ids.instruction = id_at(*transfer, {"OrgnlInstrId"});
+      status.ids.end_to_end = id_at(*transfer, {"OrgnlEndToEndId"});
+      status.ids.uetr = absl::AsciiStrToLower(id_at(*transfer, {"OrgnlUETR"}));
+      add(std::move(status));
+    }
+  };
+  const Status of_message = status_in(*group, Status::Scope::message, "GrpSts",
+                                      {{}, {id_at(*group, {"OrgnlMsgId"})}, ""});
+  add_transfers(report, of_message);
   for (const Element* batch : report.all("OrgnlPmtInfAndSts")) {
-    const SendersIds of_batch{of_message.message, id_at(*batch, {"OrgnlPmtInfId"})};
-    for (const Element* transfer : batch->all("TxInfAndSts"))
-      add_transfer_status(*transfer, of_batch, out);
-    add_status(*batch, Status::Scope::batch, of_batch, "PmtInfSts", out);
+    const Status of_batch = status_in(*batch, Status::Scope::batch, "PmtInfSts", of_message);
+    add_transfers(*batch, of_batch);
+    add(of_batch);
   }
-  add_status(*group, Status::Scope::message, of_message, "GrpSts", out);
+  add(of_message);
   return {};
 }
 
@@ -72,7 +87,10 @@ Error too_many_items() {
 
 bool Status::is_about_a_duplicate() const {
   constexpr std::array kCodes{"AM05", "DUPL", "DU01", "DU02", "DU03", "DU04", "DU05", "RF01"};
-  return std::ranges::find_first_of(reasons, kCodes) != reasons.end();
+  // Many banks say so only in words, or in codes of their own.
+  static const RE2 kWords("(?i)dupli|doppel|doublon|already");
+  return std::ranges::find_first_of(reasons, kCodes) != reasons.end() ||
+         RE2::PartialMatch(absl::StrJoin(reasons, " ") + " " + note, kWords);
 }
 
 Result<BankFile> read_bank_file(ByteView file) {

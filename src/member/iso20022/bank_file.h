@@ -33,6 +33,15 @@ struct Invoice {
   bool operator==(const Invoice&) const = default;
 };
 
+// An entry that has several transactions.
+struct Sum {
+  std::string bank_ref;
+  Money money;
+  bool is_credit = false;
+  bool is_reversal = false;
+  bool operator==(const Sum&) const = default;
+};
+
 // One movement of money: an entry, or one transaction of an entry that has several.
 struct Movement {
   std::string account;    // Whose statement it is on.
@@ -44,6 +53,7 @@ struct Movement {
   // It is an entry of several transactions, which the file does not list, or whose amounts do not
   // add up to it.
   bool is_lump = false;
+  std::optional<Sum> sum{};           // That it is a part of, if that has a reference.
   std::string instructed_currency{};  // If the sender gave another.
   std::string date{};                 // Its value date, or else its booking date, or nothing.
   // The bank's own references, the most exact first. A notification and a statement may each give
@@ -68,7 +78,7 @@ struct Status {
   Scope scope{};
   SendersIds ids;
   std::string code;                    // Such as ACCP or RJCT.
-  std::vector<std::string> reasons{};  // Their codes.
+  std::vector<std::string> reasons{};  // Their codes, or else those of its batch or message.
   std::string note{};
   bool operator==(const Status&) const = default;
 

@@ -141,14 +141,17 @@ Result<std::vector<Movement>> split(const Movement& whole, const std::string& en
     part.is_credit = *is_credit;
     add_transaction(*details, part);
     std::erase(part.bank_refs, entrys_ref);
-    if (!entrys_ref.empty()) add_bank_ref(entrys_ref + " #" + std::to_string(parts.size()), part);
+    if (!entrys_ref.empty()) {
+      add_bank_ref(entrys_ref + " #" + std::to_string(parts.size()), part);
+      part.sum = {entrys_ref, whole.money, whole.is_credit, whole.is_reversal};
+    }
     left -= (*is_credit == whole.is_credit ? 1 : -1) * smallest_units_of(*money);
   }
   return left == 0 ? parts : std::vector<Movement>();
 }
 
 Result<Movement> whole_of(const Element& entry, const Element& statement) {
-  constexpr size_t kMaxNoteBytes = 1000;
+  constexpr size_t kMaxNoteBytes = 1000;  // Each of its transactions gets a copy.
   constexpr size_t kMostHeadings = 1000;  // They are searched for each entry.
   if (statement.children.size() > kMostHeadings)
     return fault_in(statement, "has over 1,000 elements beside its entries");
@@ -157,14 +160,9 @@ Result<Movement> whole_of(const Element& entry, const Element& statement) {
   const std::string id = statement.text_at({"Id"});
   const std::string status = entry.text_at({"Sts", "Sts/Cd", "Sts/Prtry"});
   const Element* amount = entry.find("Amt");
-  std::string note = entry.text_at({"AddtlNtryInf"});
   if (account.empty()) return fault_in(statement, "names no account before its entries");
   if (std::max(account.size(), id.size()) > kMaxIdBytes)
     return fault_in(statement, "has an id or an account that is far too long");
-  // Each of its transactions gets a copy. The cut falls between two characters.
-  size_t kept = std::min(note.size(), kMaxNoteBytes);
-  while ((note[kept] & 0xc0) == 0x80) --kept;
-  note.resize(kept);
   if (amount == nullptr) return fault_in(entry, "has no Amt");
   if (status.empty()) return fault_in(entry, "has no Sts, which says whether it is booked");
   const Result<Money> money = money_in(*amount, statement.text_at({"Acct/Ccy"}));
@@ -180,7 +178,7 @@ Result<Movement> whole_of(const Element& entry, const Element& statement) {
                  .is_booked = status == "BOOK",
                  .is_reversal = says_it_is_returned(entry),
                  .date = *date,
-                 .note = std::move(note)};
+                 .note = cut_to(kMaxNoteBytes, entry.text_at({"AddtlNtryInf"}))};
   note_instructed_currency(entry, whole);
   return whole;
 }
@@ -192,6 +190,12 @@ bool counts_several(const Element& entry) {
 }
 
 }  // namespace
+
+std::string cut_to(size_t most_bytes, const std::string& text) {
+  size_t kept = std::min(text.size(), most_bytes);
+  while ((text[kept] & 0xc0) == 0x80) --kept;
+  return text.substr(0, kept);
+}
 
 std::string id_at(const Element& element, std::initializer_list<std::string_view> paths) {
   constexpr std::array kNone{"NOTPROVIDED", "NONREF", "NOREF", "NONE", "N/A", "NULL", "UNKNOWN"};
@@ -218,6 +222,8 @@ Result<> read_entry(const Element& entry, const Element& statement, std::vector<
   if (transactions.size() == 1) add_transaction(*transactions.front(), *whole);
   if (whole->ids.batch.empty())
     whole->ids.batch = id_at(entry, {"NtryDtls/Btch/PmtInfId", "Btch/PmtInfId"});
+  if (whole->ids.message.empty())
+    whole->ids.message = id_at(entry, {"NtryDtls/Btch/MsgId", "Btch/MsgId"});
   add_bank_ref(ref, *whole);
   out.push_back(std::move(*whole));
   return {};

@@ -10,6 +10,9 @@ Result<> read_entry(const Element& entry, const Element& statement, std::vector<
 
 Error too_many_items();
 
+// The cut falls between two characters.
+std::string cut_to(size_t most_bytes, const std::string& text);
+
 // The text of an id, or nothing for the words that banks write in place of one.
 std::string id_at(const Element& element, std::initializer_list<std::string_view> paths);
 

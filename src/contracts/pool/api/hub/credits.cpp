@@ -79,6 +79,8 @@ Result<std::vector<wallet::Request>> Credits::paybacks_for(BankEntry& entry) {
   if (named.empty()) return fail("unknown_invoice", "It names no invoice of its payer's.");
   const Result<pool::Date> day = pool::parse_date(credit.date);
   if (!day) return fail("no_date", "The statement gives it no value date that a loan can have.");
+  if (named.size() == 1 && !named.front().paid)
+    named.front().rival = ref_like(named.front().loan.ref, credit.remittance);
   return split(named, amount_of(credit.money).value(), *day).and_then([&](const auto& parts) {
     return requests_for(hub_.context, entry.id, parts, 0, coming_);
   });
@@ -128,7 +130,12 @@ Result<std::vector<Credits::Named>> Credits::loans_named(notes::MemberId borrowe
       return fail("ambiguous", "It names an invoice twice, or two in one place.");
     if (invoice.paid) named.back().paid = amount_of(*invoice.paid);
   }
-  if (named.empty()) PLEDGER_TRY(add(possible_refs(credit.remittance)));
+  if (named.empty() || !named.front().paid) {  // Otherwise the amounts say all.
+    PLEDGER_TRY(add(possible_refs(credit.remittance)));
+    const auto is_listed = [&](const Named& one) { return listed.contains(one.loan.id); };
+    named.erase(std::remove_if(named.begin() + std::ssize(listed), named.end(), is_listed),
+                named.end());
+  }
   if (named.empty() && credit.remittance.empty()) PLEDGER_TRY(add({credit.ids.end_to_end}));
   return named;
 }
@@ -176,7 +183,7 @@ Result<std::vector<Part>> Credits::split(std::span<const Named> named, Amount am
       std::ranges::all_of(named, [](const Named& one) { return one.paid.has_value(); });
   std::vector<Part> parts;
   Amount left = amount;
-  for (const auto& [loan, paid] : named) {
+  for (const auto& [loan, paid, rival] : named) {
     const auto standing = standing_of(loan, {.on = day});
     if (!standing)
       return fail("too_early", "It is dated before the invoice " + loan.ref + " was paid out.");
@@ -187,7 +194,13 @@ Result<std::vector<Part>> Credits::split(std::span<const Named> named, Amount am
         owed = owed.less(pool::Charge::of(one.paid.principal));
     }
     const Amount most = owed.up_to(notes::kMaxAmount);
-    const Amount share = named.size() == 1 ? amount : are_stated ? *paid : most;
+    // Less than was stated may arrive, since banks on the way take their charges.
+    const Amount share = named.size() == 1 ? std::min(amount, paid.value_or(amount))
+                         : are_stated      ? *paid
+                                           : most;
+    if (rival && share != most)
+      return fail("unknown_invoice",
+                  "It also names " + *rival + ", which is no invoice of its payer's.");
     PLEDGER_TRY(check_is_no_repeat(loan, share, day));
     if (share > Amount() && most == Amount())
       return fail("settled", "It pays the invoice " + loan.ref + ", which owes nothing.");

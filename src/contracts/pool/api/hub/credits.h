@@ -27,6 +27,7 @@ class Credits {
   struct Named {
     pool::Loan loan;
     std::optional<notes::Amount> paid{};
+    std::optional<std::string> rival{};  // An unknown invoice that the text names beside it.
   };
   struct Payback {
     std::string ref;

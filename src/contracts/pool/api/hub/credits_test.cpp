@@ -155,6 +155,102 @@ TEST_F(Credits, WhatMayBeTheSameWireWaitsAndWhatOneFileListsTwiceDoesNot) {
   EXPECT_EQ(owed(), "75.00 100.00");
 }
 
+TEST_F(Credits, AnotherWireWithTheSameReferenceAndAmountIsNotLost) {
+  const TestEntry one{.amount = "10", .ref = "B", .text = "INV-7"};
+  const TestEntry other{.amount = "10", .ref = "B", .text = "2027/8"};
+  read(notification(one));
+  EXPECT_EQ(read(notification(other, "N2"))["waiting"], 1);
+  EXPECT_EQ(read(statement(std::string(other) + std::string(one)))["repeated"], 2);
+
+  std::string shared;
+  for (const char* own : {"T1", "T2"})
+    shared +=
+        TestEntry{.amount = "5", .ref = "C", .text = "INV-7", .refs = xml("AcctSvcrRef", own)};
+  EXPECT_EQ(read(statement(shared, "S2"))["waiting"], 1);
+  EXPECT_EQ(read(statement(shared, "S2"))["repeated"], 2);
+  EXPECT_THAT(waiting(), ElementsAre("maybe_a_repeat", "maybe_a_repeat"));
+  EXPECT_EQ(owed(), "85.00 100.00");
+}
+
+TEST_F(Credits, AStatementMayShortenOrDressUpWhatItsNotificationSaid) {
+  TestEntry credit{.amount = "10", .ref = "B", .text = "INV-7 with thanks"};
+  read(notification(credit));
+  for (const char* text : {"INV-7 WITH", "/REMI/INV-7 with thanks/", ""}) {
+    credit.text = text;
+    EXPECT_EQ(read(statement(credit))["repeated"], 1) << text;
+  }
+}
+
+TEST_F(Credits, DetailsThatComeLaterAreUsed) {
+  read(statement(TestEntry{.amount = "10", .ref = "B", .payer = ""}));
+  EXPECT_THAT(waiting(), ElementsAre("unknown_payer"));
+  EXPECT_EQ(read(notification(TestEntry{.amount = "10", .ref = "B", .text = "INV-7"}))["booked"],
+            1);
+  EXPECT_THAT(waiting(), IsEmpty());
+}
+
+class Lumps : public Credits {
+ protected:
+  static std::string part(const char* amount, const char* text) {
+    return xml("TxDtls", iso20022::money("Amt", amount) +
+                             xml("RltdPties/DbtrAcct/Id/IBAN", iso20022::kMillsIban) +
+                             xml("RmtInf/Ustrd", text));
+  }
+  const std::string sum =
+      statement(TestEntry{.amount = "30", .ref = "B", .details = xml("Btch/NbOfTxs", "2")});
+  const std::string parts = notification(
+      TestEntry{.amount = "30", .ref = "B", .details = part("10", "INV-7") + part("20", "2027/8")});
+};
+
+TEST_F(Lumps, ASumWhosePartsAreBookedIsARepeat) {
+  EXPECT_EQ(read(parts)["booked"], 2);
+  EXPECT_EQ(read(sum)["repeated"], 1);
+  EXPECT_THAT(waiting(), IsEmpty());
+}
+
+TEST_F(Lumps, NoClerkCanBookASumOnceItsPartsHaveCome) {
+  read(sum);
+  const json lump = newest();
+  EXPECT_EQ(read(parts)["booked"], 2);
+  EXPECT_THAT(waiting(), IsEmpty());
+  EXPECT_EQ(book(lump, "30", "INV-7").code(), "conflict");
+  EXPECT_EQ(owed(), "90.00 80.00");
+}
+
+TEST_F(Lumps, ThePartsOfASumThatAClerkHasBookedWait) {
+  read(sum);
+  ASSERT_EQ(book(newest(), "30", "INV-7").status, 200);
+  read(parts);
+  EXPECT_THAT(waiting(), ElementsAre("maybe_a_repeat", "maybe_a_repeat"));
+  EXPECT_EQ(owed(), "70.00 100.00");
+}
+
+TEST_F(Credits, ACreditThatItsOwnFileTakesBackIsNotBooked) {
+  const TestEntry credit{
+      .amount = "10", .ref = "B1", .text = "INV-7", .refs = xml("EndToEndId", "E-1")};
+  TestEntry back = credit;
+  back.ref = "B2";
+  back.way = "DBIT";
+  back.beside = xml("RvslInd", "true");
+  read(statement(std::string(credit) + std::string(back)));
+  EXPECT_THAT(waiting(), ElementsAre("reversal", "reversal"));
+  EXPECT_EQ(owed(), "100.00 100.00");
+}
+
+TEST_F(Credits, MoneyThatMayBeMeantForAnotherInvoiceIsNotPutOnTheOneThatIsFound) {
+  read(statement(TestEntry{.amount = "50", .ref = "B1", .text = "INV-7 and INV-12"}));
+  read(statement(TestEntry{.amount = "51", .ref = "B2", .structured = invoice("INV-7", "30")}));
+  read(statement(
+      TestEntry{.amount = "52", .ref = "B3", .text = "2027/8", .structured = invoice("INV-7")}));
+  EXPECT_THAT(waiting(), ElementsAre("unknown_invoice", "ambiguous", "ambiguous"));
+  EXPECT_EQ(owed(), "100.00 100.00");
+
+  // A bank on the way has taken its charges.
+  read(statement(TestEntry{.amount = "25", .ref = "B4", .structured = invoice("INV-7", "30")}));
+  read(statement(TestEntry{.amount = "100", .ref = "B5", .text = "2027/8, replaces 2027/6"}));
+  EXPECT_EQ(owed(), "75.00 0.00");
+}
+
 TEST_F(Credits, AClerkBooksEachPartOnceAndNoMoreThanCame) {
   read(statement(TestEntry{.amount = "50", .ref = "B1", .text = "no idea"}));
   const json entry = newest();

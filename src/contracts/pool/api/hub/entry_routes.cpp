@@ -202,6 +202,8 @@ Result<> check_may_be_booked(const BankEntry& entry) {
   const iso20022::Movement* credit = entry.movement();
   if (credit == nullptr || !credit->is_credit) return fail("conflict", "only a credit is booked");
   if (!credit->is_booked) return fail("conflict", "the bank has not booked this credit yet");
+  if (entry.stage == EntryStage::matched)
+    return fail("conflict", "this credit is the sum of other entries: book those");
   if (!amount_of(credit->money))
     return fail("conflict", "only a credit in whole cents of USD can be booked");
   return {};

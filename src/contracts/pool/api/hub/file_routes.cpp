@@ -58,7 +58,7 @@ pool::Date day_to_wire(const Hub& hub, const Order& order) {
 }
 
 void put_in_file(Hub& hub, std::vector<Order> orders, WireFile& file) {
-  file.message_id = short_id("PF", crypto::random<Digest<struct FileTag>>().bytes);
+  file.message_id = short_id(kMessagePrefix, crypto::random<Digest<struct FileTag>>().bytes);
   file.count = orders.size();
   std::map<pool::Date, iso20022::Batch> batches;
   std::vector<std::string> ids;
@@ -67,6 +67,7 @@ void put_in_file(Hub& hub, std::vector<Order> orders, WireFile& file) {
     iso20022::Batch& batch = batches[day];
     if (batch.id.empty())
       batch = {fmt::format("{}-{}", file.message_id, batches.size()), to_string(day), {}};
+    order.tenure = hub.state().tenures;
     order.file = file.id;
     order.batch = batch.id;
     order.account = *hub.accounts.payee_of(order.borrower);

@@ -139,17 +139,21 @@ Result<> Hub::heed_tenure() {
   if (is_restored) accounts.doubt_all();
   state_.next_sequences = {};  // Entries may have moved, and another store's may now be in doubt.
   state_.tenure = now;
+  ++state_.tenures;
   save_state();
   return {};
 }
 
 Result<> Hub::doubt_orders(const std::string& cause) {
   const std::string why = cause + ", so it cannot tell whether the hub was given this order.";
-  auto doubtful = orders.table().oldest(OrderStage::ready, 0, UINT32_MAX);
-  auto unmarked = files.oldest(WireFile::Stage::unmarked, 0, UINT32_MAX);
-  PLEDGER_TRY(doubtful);
+  // Another store may have sent a rejected order again.
+  for (const OrderStage stage : {OrderStage::ready, OrderStage::rejected}) {
+    auto doubtful = orders.table().oldest(stage, 0, UINT32_MAX);
+    PLEDGER_TRY(doubtful);
+    for (Order& order : *doubtful) orders.move(order, OrderStage::unknown, why);
+  }
+  const auto unmarked = files.oldest(WireFile::Stage::unmarked, 0, UINT32_MAX);
   PLEDGER_TRY(unmarked);
-  for (Order& order : *doubtful) orders.move(order, OrderStage::unknown, why);
   for (const WireFile& file : *unmarked) PLEDGER_TRY(withhold(file.id, why));
   return {};
 }

@@ -29,6 +29,7 @@ class Hub {
   struct State {
     std::vector<Account> own_accounts;  // Wires go out from the first.
     Tenure tenure;
+    uint32_t tenures = 0;                   // How many there have been.
     uint64_t doubts_since_ms = UINT64_MAX;  // See `switch_on`.
     // In the history, for acceptances and for cancellations.
     std::array<uint64_t, 2> next_sequences{};

@@ -54,7 +54,32 @@ void add_refs_in(const std::string& text, std::set<std::string>& refs) {
   }
 }
 
+// A bare number is like only those of its own length, or every year and amount would be like it.
+std::string shape_of(const std::string& ref) {
+  const bool is_number = std::ranges::all_of(ref, absl::ascii_isdigit);
+  std::string shape;
+  for (const char c : ref) {
+    if (!absl::ascii_isdigit(c)) {
+      shape += c;
+    } else if (is_number || !shape.ends_with('0')) {
+      shape += '0';
+    }
+  }
+  return shape;
+}
+
 }  // namespace
+
+std::optional<std::string> ref_like(const std::string& ref, const std::vector<std::string>& lines) {
+  const std::string shape = shape_of(ref);
+  for (const std::string& line : lines) {
+    for (const std::string& other : possible_refs({line})) {
+      const bool is_a_piece = lines.size() > 1 && ref.find(other) != ref.npos;
+      if (other != ref && !is_a_piece && shape_of(other) == shape) return other;
+    }
+  }
+  return std::nullopt;
+}
 
 // Networks cut long text into lines, even within a word.
 std::vector<std::string> possible_refs(const std::vector<std::string>& lines) {

@@ -3,20 +3,12 @@
 #include <fmt/format.h>
 
 #include "contracts/pool/api/plugin.h"
-#include "crypto/hash.h"
 #include "iso20022/credit_transfer.h"
 
 namespace pledger::hub {
 namespace {
 
 using iso20022::Movement;
-
-constexpr std::string_view kAliasesTable = "hub_entry_aliases.1";
-
-std::string entry_id(const auto&... values) {
-  return short_id(kEntryPrefix,
-                  crypto::hash<std::array<uint8_t, 32>>("pledger.hub.entry", values...));
-}
 
 // What keeps any movement from being matched.
 std::optional<Error> fault_of(const Movement& movement, std::span<const Account> own) {
@@ -35,6 +27,29 @@ std::optional<Error> fault_in_amount(const Movement& movement) {
   if (amount_of(movement.money).value_or(notes::Amount()) == notes::Amount())
     return Error{"not_bookable", "Its amount is zero, too large, or not in whole cents."};
   return std::nullopt;
+}
+
+bool says_who_pays_what(const Movement& credit) {
+  return !credit.party_account.empty() && !(credit.remittance.empty() && credit.invoices.empty());
+}
+
+// The orders or the hub's accounts may have changed since it began to wait, and a notification may
+// say what a statement did not. Any other credit is a clerk's by now.
+bool may_match_now(const BankEntry& entry, const Movement& movement) {
+  if (entry.stage != EntryStage::waiting || !movement.is_booked) return false;
+  const std::string& reason = entry.reason.code;
+  if (reason == "other_account") return true;
+  if (!movement.is_credit) return entry.order.empty();
+  return (reason == "unknown_payer" || reason == "unknown_invoice") &&
+         !says_who_pays_what(*entry.movement()) && says_who_pays_what(movement);
+}
+
+// A bank debits a batch without the transfers that it has rejected.
+void drop_rejected(std::vector<Order>& batch, const Movement& debit) {
+  const auto is_rejected = [](const Order& order) { return order.setback == Setback::rejected; };
+  notes::Amount rest;
+  for (const Order& order : batch) rest += is_rejected(order) ? notes::Amount() : order.amount;
+  if (rest > notes::Amount() && rest == amount_of(debit.money)) std::erase_if(batch, is_rejected);
 }
 
 }  // namespace
@@ -74,85 +89,16 @@ Result<> Matching::enter(Planned planned) {
   return {};
 }
 
-Result<std::optional<BankEntry>> Matching::find_entry(const std::string& id) const {
-  const auto planned = planned_by_id_.find(id);
-  if (planned != planned_by_id_.end()) return planned_.at(planned->second).entry;
-  return hub_.entries.find(id);
-}
-
-// An entry keeps its id from a notification to a statement, and from pending to booked.
-Matching::Identity Matching::identify(const Movement& movement) {
-  const std::string kind =
-      entry_id(movement.account, movement.is_credit, movement.is_reversal, movement.money);
-  Identity identity;
-  for (const std::string& ref : movement.bank_refs) identity.ids.push_back(entry_id(kind, ref));
-  if (!movement.ids.uetr.empty()) identity.ids.push_back(entry_id(kind, movement.ids.uetr));
-  if (identity.ids.empty()) {
-    identity = {{entry_id(kind, movement.statement, movement.date, movement.ids.end_to_end,
-                          movement.party_account, movement.remittance)},
-                Error{"no_reference",
-                      "The bank gives it no reference, so the wallet cannot tell it "
-                      "from a repeat."}};
-  }
-  const uint32_t earlier =
-      occurrences_[entry_id(identity.ids.front(), movement.statement, movement.is_booked)]++;
-  if (earlier == 0) return identity;
-  for (std::string& id : identity.ids) id = entry_id(id, earlier);
-  if (!identity.doubt)
-    identity.doubt = {"maybe_a_repeat", "Its statement has another entry with the same reference."};
-  return identity;
-}
-
-// A restored store may lack the entry, and then has only its paybacks from the ledger.
-Result<std::optional<BankEntry>> Matching::find_known(const Identity& identity,
-                                                      const Movement& movement) {
-  for (const std::string& id : identity.ids) {
-    auto entry = find_entry(id);
-    if (!entry || *entry) return entry;
-    const auto alias = hub_.context.wallet.store().get_as<std::string>(kAliasesTable, encode(id));
-    PLEDGER_TRY(alias);
-    if (*alias) entry = find_entry(**alias);
-    if (!entry || *entry) return entry;
-  }
-  for (const std::string& id : movement.is_credit ? identity.ids : std::vector<std::string>()) {
-    const auto paybacks = paybacks_of(hub_.context, id);
-    PLEDGER_TRY(paybacks);
-    if (paybacks->all.empty()) continue;
-    const wallet::Request& first = paybacks->all.front().request;
-    Movement as_booked = movement;
-    if (const auto day = pool::unpack_details(first.details).value().value_date)
-      as_booked.date = to_string(*day);
-    BankEntry entry{.id = id,
-                    .what = std::move(as_booked),
-                    .read_ms = hub_.context.loop.unix_time_ms(),
-                    .borrower = service::engine_of(hub_.context).name_of(first.to.value())};
-    follow_paybacks(hub_, entry, *paybacks);
-    return entry;
-  }
-  return std::nullopt;
-}
-
 Result<> Matching::take(const Movement& movement) {
-  Identity identity = identify(movement);
-  auto known = find_known(identity, movement);
-  PLEDGER_TRY(known);
-  // Some banks' references are unique only within a day.
-  if (const Movement* before = *known ? (*known)->movement() : nullptr;
-      before && before->is_booked && movement.is_booked && before->date != movement.date) {
-    for (std::string& id : identity.ids) id = entry_id(id, movement.date);
-    identity.doubt = {
-        "maybe_a_repeat",
-        "The bank gave the same reference and amount to an entry of " + before->date + "."};
-    known = find_known(identity, movement);
-    PLEDGER_TRY(known);
+  auto found = recognition_.recognise(movement);
+  PLEDGER_TRY(found);
+  if (!*found) {
+    ++counts_.repeated;
+    return {};
   }
-  BankEntry entry = known->value_or(BankEntry{.id = identity.ids.front()});
+  auto& [entry, is_known, doubt] = **found;
   credits_.note_listed(entry.id);
-  for (const std::string& id : identity.ids) {
-    if (id != entry.id)
-      hub_.context.wallet.store().put(kAliasesTable, encode(id), encode(entry.id));
-  }
-  if (*known && entry.stage == EntryStage::waiting && movement.is_credit) {
+  if (is_known && entry.stage == EntryStage::waiting && movement.is_credit) {
     // Another store may have booked it since.
     const auto paybacks = paybacks_of(hub_.context, entry.id);
     PLEDGER_TRY(paybacks);
@@ -163,18 +109,14 @@ Result<> Matching::take(const Movement& movement) {
       return {};
     }
   }
-  // The orders or the hub's accounts may have changed since. Any other credit is a clerk's by now.
-  const bool may_match_now =
-      entry.stage == EntryStage::waiting &&
-      (entry.reason.code == "other_account" || (!movement.is_credit && entry.order.empty()));
-  const bool is_news = !*known || (movement.is_booked && !entry.movement()->is_booked);
-  if (!is_news && !(may_match_now && movement.is_booked)) {
+  const bool is_news = !is_known || (movement.is_booked && !entry.movement()->is_booked);
+  if (!is_news && !may_match_now(entry, movement)) {
     ++counts_.repeated;
     return {};
   }
   const EntryStage was = entry.stage;
   entry = {entry.id, EntryStage::waiting, entry.number, movement, hub_.context.loop.unix_time_ms()};
-  const Result<Verdict> verdict = match(entry, identity.doubt);
+  const Result<Verdict> verdict = match(entry, doubt);
   PLEDGER_TRY(verdict);
   entry.reason = verdict->value_or(Error());
   ++(!*verdict ? (movement.is_credit ? counts_.booked : counts_.confirmed)
@@ -187,7 +129,7 @@ Result<> Matching::take(const Movement& movement) {
 Result<Matching::Verdict> Matching::match(BankEntry& entry, const Verdict& doubt) {
   const Movement& movement = *entry.movement();
   if (auto fault = fault_of(movement, hub_.state().own_accounts)) return fault;
-  auto orders = orders_named(movement.ids, /*is_whole_file=*/false);
+  auto orders = orders_named(movement.ids);
   PLEDGER_TRY(orders);
   if (orders->size() == 1) entry.order = orders->front().id;
   // A borrower may quote an order's id when it pays back, so only the bank's word makes a return.
@@ -204,6 +146,8 @@ Result<Matching::Verdict> Matching::match(BankEntry& entry, const Verdict& doubt
   if (!orders->empty())
     return Error{"returned", "It has the id of a wire order, so it may be that wire coming back."};
   if (movement.is_lump) return Error{"lump", "It is the sum of several transfers."};
+  if (recognition_.is_taken_back(movement))
+    return Error{"reversal", "Its file also has a debit that takes it back."};
   return doubt ? doubt : match_credit(entry);
 }
 
@@ -222,6 +166,7 @@ Result<Matching::Verdict> Matching::match_return(BankEntry& entry, Order& order)
 Result<Matching::Verdict> Matching::match_debit(BankEntry& entry, std::vector<Order> orders) {
   const Movement& debit = *entry.movement();
   if (orders.empty()) return Error{"unknown_order", "It names no wire order of this wallet."};
+  drop_rejected(orders, debit);
   notes::Amount sum;
   Verdict verdict = fault_in_amount(debit);
   for (const Order& order : orders) {
@@ -229,7 +174,7 @@ Result<Matching::Verdict> Matching::match_debit(BankEntry& entry, std::vector<Or
     if (order.stage == OrderStage::cancelled)
       verdict = {"called_off",
                  "The acceptance of " + order.id + " was cancelled: recall the money."};
-    if (!order.debit.empty() && order.debit != entry.id) {
+    if (!order.debit.empty() && order.debit != entry.id && order.debit != id_of_its_sum(debit)) {
       verdict = {"second_debit", fmt::format("The entry {} has already confirmed {}. Ask the bank "
                                              "whether it went twice.",
                                              order.debit, order.id)};
@@ -262,13 +207,12 @@ Result<Matching::Verdict> Matching::match_credit(BankEntry& entry) {
   for (const wallet::Request& payback : paybacks)
     credits_.note_coming(payback, /*is_entered=*/false);
   entry.stage = EntryStage::booking;
-  planned_by_id_.emplace(entry.id, planned_.size());
   planned_.push_back({entry, paybacks});
+  recognition_.note_unsaved(planned_.back().entry);
   return std::nullopt;
 }
 
-Result<std::vector<Order>> Matching::orders_named(const iso20022::SendersIds& ids,
-                                                  bool is_whole_file) {
+Result<std::vector<Order>> Matching::orders_named(const iso20022::SendersIds& ids) {
   std::vector<Order> orders;
   if (!ids.end_to_end.empty() || !ids.instruction.empty() || !ids.uetr.empty()) {
     return hub_.orders.find_transfer(ids.end_to_end, ids.instruction).map([&](auto&& found) {
@@ -276,6 +220,7 @@ Result<std::vector<Order>> Matching::orders_named(const iso20022::SendersIds& id
       return orders;
     });
   }
+  const bool is_whole_file = ids.batch.empty();
   const std::string message =
       is_whole_file ? ids.message : ids.batch.substr(0, ids.batch.rfind('-'));
   const auto file = message.empty() ? std::nullopt : hub_.file_of_message(message);

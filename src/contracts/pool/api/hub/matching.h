@@ -4,6 +4,7 @@
 #pragma once
 
 #include "contracts/pool/api/hub/credits.h"
+#include "contracts/pool/api/hub/recognition.h"
 
 namespace pledger::hub {
 
@@ -20,7 +21,11 @@ class Matching {
   };
 
   Matching(Hub& hub, Call::Ptr call, iso20022::BankFile file)
-      : hub_(hub), call_(std::move(call)), file_(std::move(file)), credits_(hub) {}
+      : hub_(hub),
+        call_(std::move(call)),
+        file_(std::move(file)),
+        credits_(hub),
+        recognition_(hub, file_.movements) {}
 
   // Does a slice of the work, and gives whether any is left.
   Result<bool> advance();
@@ -29,10 +34,6 @@ class Matching {
   const Counts& counts() const { return counts_; }
 
  private:
-  struct Identity {
-    std::vector<std::string> ids;  // The first is its own, unless it is known by another.
-    std::optional<Error> doubt{};  // It may be an entry that the wallet has under another.
-  };
   // An error with one of these is no failure, but what a clerk must know.
   using Verdict = std::optional<Error>;
 
@@ -44,16 +45,12 @@ class Matching {
   };
 
   Result<> enter(Planned planned);
-  Result<std::optional<BankEntry>> find_entry(const std::string& id) const;
-  Identity identify(const iso20022::Movement& movement);
-  Result<std::optional<BankEntry>> find_known(const Identity& identity,
-                                              const iso20022::Movement& movement);
   Result<> take(const iso20022::Movement& movement);
   Result<Verdict> match(BankEntry& entry, const Verdict& doubt);
   Result<Verdict> match_return(BankEntry& entry, Order& order);
   Result<Verdict> match_debit(BankEntry& entry, std::vector<Order> orders);
   Result<Verdict> match_credit(BankEntry& entry);
-  Result<std::vector<Order>> orders_named(const iso20022::SendersIds& ids, bool is_whole_file);
+  Result<std::vector<Order>> orders_named(const iso20022::SendersIds& ids);
 
   // These are in statuses.cpp.
   Result<> take(const iso20022::Status& status);
@@ -63,12 +60,11 @@ class Matching {
   const Call::Ptr call_;
   const iso20022::BankFile file_;
   Credits credits_;
+  Recognition recognition_;
   size_t next_ = 0;
   size_t rows_read_ = 0;  // In this slice. One item may name a whole file's orders.
   Counts counts_;
   std::deque<Planned> planned_;
-  std::map<std::string, size_t> planned_by_id_;
-  std::map<std::string, uint32_t> occurrences_;
   std::set<std::string> have_own_status_;  // So that of their batch or file is not theirs.
 };
 

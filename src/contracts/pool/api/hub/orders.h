@@ -39,6 +39,7 @@ struct Order {
   Setback setback{};
   std::string why{};  // It is in this stage, as a sentence.
   // Of the last file that it was put in.
+  uint32_t tenure = 0;  // See Hub::State.
   std::string file{};
   std::string batch{};
   std::optional<iso20022::Account> account{};

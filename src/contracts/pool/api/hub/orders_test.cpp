@@ -193,6 +193,72 @@ TEST_F(WireOrders, ADebitOfAWholeBatchConfirmsItOnlyIfItAddsUp) {
   EXPECT_EQ(order(id)["debit"], bank.get("bank-entries?status=matched")["entries"][0]["id"]);
 }
 
+TEST_F(WireOrders, ABatchsDebitLacksWhatTheBankHasRejected) {
+  const std::string paid = lend("A");
+  const std::string rejected = lend("B", "70");
+  const std::string message = bank.take("F").json()["message_id"];
+  read(status_report(message, "PART", transfer_status(order(rejected)["id"], "RJCT", "AC04")));
+  const TestEntry lump{
+      .amount = "100", .ref = "B1", .way = "DBIT", .details = iso20022::xml("Btch/MsgId", message)};
+  EXPECT_EQ(read(statement(lump))["confirmed"], 1);
+  EXPECT_EQ(order(paid)["status"], "confirmed");
+  EXPECT_EQ(order(rejected)["status"], "rejected");
+}
+
+TEST_F(WireOrders, DebitsThatShareAReferenceAndAnAmountEachConfirmTheirOwn) {
+  const std::array ids{lend("A"), lend("B")};
+  bank.take("F");
+  for (const std::string& id : ids)
+    EXPECT_EQ(read(iso20022::notification(debit_of(order(id), "BATCH"), id))["confirmed"], 1);
+}
+
+TEST_F(WireOrders, ADuplicateIsKnownWhereverAndHoweverTheBankSaysSo) {
+  using iso20022::xml;
+  const std::array ids{lend("A"), lend("B"), lend("C")};
+  const std::string message = bank.take("F").json()["message_id"];
+  const auto report = [&](const std::string& id, const std::string& above, const std::string& own) {
+    const std::string transfer = xml("OrgnlEndToEndId", order(id)["id"]) + xml("TxSts", "RJCT");
+    read(xml("Document/CstmrPmtStsRpt",
+             xml("OrgnlGrpInfAndSts", xml("OrgnlMsgId", message) + xml("StsRsnInf", above)) +
+                 xml("OrgnlPmtInfAndSts/TxInfAndSts", transfer + xml("StsRsnInf", own))));
+    return order(id)["status"];
+  };
+  EXPECT_EQ(report(ids[0], xml("Rsn/Cd", "DU01"), ""), "unknown");
+  EXPECT_EQ(report(ids[1], "", xml("Rsn/Cd", "NARR") + xml("AddtlInf", "Duplicate payment")),
+            "unknown");
+  read(status_report(message, "", transfer_status(order(ids[2])["id"], "ACSC")));
+  EXPECT_EQ(report(ids[2], "", xml("Rsn/Cd", "MS03")), "unknown");
+}
+
+TEST_F(WireOrders, ARejectionOfAnEarlierFileSaysNothingOfALaterOne) {
+  const std::string id = lend("A");
+  const std::string earlier = bank.take("F-1").json()["message_id"];
+  ASSERT_EQ(bank.resolve(order(id), "send").status, 200);
+  ASSERT_EQ(count_taken("F-2"), 1);
+  read(status_report(earlier, "RJCT", transfer_status(order(id)["id"], "RJCT", "FF01")));
+  EXPECT_EQ(order(id)["status"], "sent");
+}
+
+TEST_F(WireOrders, ARestoredWalletTakesNoRejectionForTheLastWord) {
+  const std::array ids{lend("A"), lend("B")};
+  const std::string message = bank.take("F-1").json()["message_id"];
+  const auto reject = [&](const std::string& id) {
+    read(status_report(message, "", transfer_status(order(id)["id"], "RJCT", "AC04")));
+  };
+  reject(ids[0]);
+  const BankWallet::Image backup = bank.image();
+  reject(ids[1]);
+  for (const std::string& id : ids) ASSERT_EQ(bank.resolve(order(id), "send").status, 200);
+  ASSERT_EQ(count_taken("F-2"), 2);
+
+  bank.restore(backup);
+  reject(ids[1]);
+  for (const std::string& id : ids) {
+    EXPECT_EQ(order(id)["status"], "unknown");
+    EXPECT_EQ(cancel(id).code(), "conflict");
+  }
+}
+
 TEST_F(WireOrders, NoFileLeavesBeforeItsMarkAndAnImageCannotOfferItAgain) {
   const std::string id = lend("A");
   ASSERT_EQ(order(id)["status"], "ready");

@@ -1,5 +1,6 @@
 // What a status report does to orders. It can only reject one: a debit is what confirms it.
 #include <absl/strings/str_join.h>
+#include <fmt/format.h>
 
 #include "contracts/pool/api/hub/matching.h"
 #include "crypto/hash.h"
@@ -8,12 +9,27 @@ namespace pledger::hub {
 
 using iso20022::Status;
 
+namespace {
+
+bool says_it_is_paid(const std::string& code) { return code == "ACSC" || code == "ACCC"; }
+
+// An administrator may have had it put in another file under the same ids.
+bool is_of_another_file(const Status& status, const Order& order) {
+  return is_short_id(kMessagePrefix, status.ids.message) && !order.batch.empty() &&
+         !order.batch.starts_with(status.ids.message);
+}
+
+}  // namespace
+
 // Gives whether it has rejected the order.
 bool Matching::apply(const Status& status, Order& order) {
+  if (!is_present_attempt(order, status.ids) || is_of_another_file(status, order)) return false;
+  if (order.stage == OrderStage::rejected && says_it_is_paid(status.code))
+    hub_.orders.move(order, OrderStage::unknown, "The bank has also reported it as paid.");
   const bool is_open = order.stage == OrderStage::sent || order.stage == OrderStage::unknown;
-  if (!is_open || !is_present_attempt(order, status.ids) || order.bank_status == status.code)
-    return false;
-  order.bank_status = status.code;
+  if (!is_open || order.bank_status == status.code) return false;
+  const bool was_paid = says_it_is_paid(order.bank_status);
+  if (!was_paid || status.is_rejection()) order.bank_status = status.code;
   if (!status.is_rejection()) {
     hub_.orders.save(order);
     return false;
@@ -21,27 +37,34 @@ bool Matching::apply(const Status& status, Order& order) {
   std::vector<std::string> words = status.reasons;
   if (!status.note.empty()) words.push_back(status.note);
   const std::string why = words.empty() ? "no reason given" : absl::StrJoin(words, ", ");
-  if (status.is_about_a_duplicate()) {
+  if (was_paid || status.is_about_a_duplicate()) {
     hub_.orders.move(
         order, OrderStage::unknown,
-        "The bank rejected it as a duplicate, so it may have gone before (" + why + ").");
+        fmt::format("The bank rejected it {}, so it may have gone before ({}).",
+                    was_paid ? "after it had reported it as paid" : "as a duplicate", why));
     return true;
   }
   if (order.setback == Setback::none) order.setback = Setback::rejected;
-  // A store that this one has lost may have sent it again since.
-  order.stage == OrderStage::sent
-      ? hub_.orders.move(order, OrderStage::rejected, "The bank rejected it (" + why + ").")
-      : hub_.orders.move(order, order.stage,
-                         order.why + " The bank rejected it once (" + why + ").");
+  if (order.stage == OrderStage::unknown) {
+    hub_.orders.move(order, order.stage, order.why + " The bank rejected it once (" + why + ").");
+  } else if (order.tenure != hub_.state().tenures) {
+    hub_.orders.move(order, OrderStage::unknown,
+                     "The bank rejected it (" + why +
+                         "), but it may have been sent again before a "
+                         "restore or a recovery.");
+  } else {
+    hub_.orders.move(order, OrderStage::rejected, "The bank rejected it (" + why + ").");
+  }
   return true;
 }
 
 Result<> Matching::take(const Status& status) {
   const bool is_of_transfer = status.scope == Status::Scope::transfer;
   const bool names_one = !status.ids.end_to_end.empty() || !status.ids.instruction.empty();
-  auto orders = is_of_transfer && !names_one
-                    ? std::vector<Order>()
-                    : orders_named(status.ids, status.scope == Status::Scope::message);
+  const bool lacks_its_id = is_of_transfer
+                                ? !names_one
+                                : status.scope == Status::Scope::batch && status.ids.batch.empty();
+  auto orders = lacks_its_id ? std::vector<Order>() : orders_named(status.ids);
   PLEDGER_TRY(orders);
   bool has_rejected = false;
   bool is_gainsaid = false;

@@ -7,6 +7,8 @@
 
 namespace pledger::hub {
 
+inline constexpr std::string_view kMessagePrefix = "PF";  // Of a file's MsgId.
+
 struct WireFile {
   enum class Stage : uint8_t {
     unmarked,  // Nobody has seen it, since the ledger has no mark of it yet.
