@@ -527,6 +527,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [HOST-25: the backups of a member that was removed with an unreadable seed stay in use](bugs/HOST-25-backups-of-an-unreadable-removed-member.md) | Fixed |
 | [HOST-26: a revoke that is half backed up leaves the wallet as `confirmed`](bugs/HOST-26-a-revoke-that-is-half-backed-up.md) | Fixed |
 | [HOST-27: a row that draws and pays an exporter aborted a bank's wallet](bugs/HOST-27-a-draw-and-pay-to-an-exporter-aborted-a-bank.md) | Fixed |
+| [HUB-1 to HUB-9: what a second reader found in the payment hub](bugs/HUB-1-what-banks-do-differently.md) | Fixed |
 | [LAG-5: a crowd that fell behind as the ledger turned busy never caught up](bugs/LAG-5-a-crowd-behind-never-caught-up.md) | Fixed |
 | [LAG-10: the feed stops at a change of voters after many removals](bugs/LAG-10-the-feed-stops-after-many-removals.md) | Fixed |
 | [LAG-1: steady mail kept a light wallet from locking itself](bugs/LAG-1-mail-kept-a-light-wallet-from-locking.md) | Fixed |
@@ -672,6 +673,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [PAGE-13: the reports of one closed day disagreed](bugs/PAGE-13-reports-of-a-closed-day-disagreed.md) | Fixed |
 | [PAGE-14: the page said or did something else than the clerk meant](bugs/PAGE-14-the-page-said-or-did-something-else.md) | Fixed |
 | [PAGE-15: smaller faults of the page](bugs/PAGE-15-smaller-faults-of-the-page.md) | Fixed |
+| [PAGE-16: a click was lost to a refresh, or landed on its neighbour](bugs/PAGE-16-a-click-was-lost-to-a-refresh.md) | Fixed |
 | [PEER-1: one operator's false snapshot got a second spend certified](bugs/PEER-1-a-false-snapshot-certified-a-second-spend.md) | Fixed |
 | [PEER-2: one request from a follower aborted every other validator](bugs/PEER-2-one-request-aborted-every-peer.md) | Fixed |
 | [PEER-3: one holder's false shards made sound validators serve false seals](bugs/PEER-3-false-shards-were-served.md) | Fixed |

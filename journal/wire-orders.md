@@ -15,7 +15,7 @@ The ledger commits one acceptance for a payment, or one in each epoch if a recov
 2. **Which copy.** Only the store that made an acceptance gives it an order that is `ready`. A transaction's salt already said which that is. If the store cannot tell, the order is `unknown`.
 3. **Which file.** An order leaves `ready` in the same write that saves its file, under the hub's own reference. So a retry, a restart or a group's next leader finds that file.
 4. **Which image.** After that write the wallet sends a mark, and the hub sees the file only once the mark is in a certified seal. The marks of one store spend one nullifier in turn, so each has a place in one chain. A store that lacks the file meets that mark before its own can commit, and then counts as restored.
-5. **Tenure.** What a store knows of its orders is whole only while its store id and the ledger's epoch stay the same. When either changes, each order that is `ready`, or in a file that nobody has seen, becomes `unknown`. So does the order of any payment from before the epoch, whenever it is accepted.
+5. **Tenure.** What a store knows of its orders is whole only while its store id and the ledger's epoch stay the same. When either changes, each order that is `ready` or `rejected`, or in a file that nobody has seen, becomes `unknown`. One that was `sent` does when the bank rejects it. So does the order of any payment from before the epoch, whenever it is accepted.
 6. **An administrator's word.** An order that is taken back from a file of which the bank has said nothing has that file withheld. The hub may still be asking for it, and the first version would then have given it both files.
 
 The fifth rule covers a recovery that loses the mark of a file but keeps its acceptance. An image would then find no sign of the file, but it does see the recovery.
