@@ -42,7 +42,8 @@ function release() {
 }
 
 addEventListener("pointerdown", ({ button, target }) => {
-  isPressed = button === 0 && target.closest("a, button, summary, label:not(.field), [type=checkbox]") !== null;
+  const clickable = "a, button, summary, label:not(.field), [type=checkbox]";
+  isPressed = button === 0 && target instanceof Element && target.closest(clickable) !== null;
 });
 addEventListener("pointermove", ({ buttons }) => buttons === 0 && release());
 for (const end of ["pointerup", "pointercancel", "blur"]) addEventListener(end, release);

@@ -140,7 +140,7 @@ class Browser:
         self.expect(screen, "h1")
 
     def choose_file(self, path: Path) -> None:
-        self.persist(lambda: self.find("[type=file]").send_keys(str(path)) or True, "a file's field")
+        self.persist(lambda: self.find("[type=file]").send_keys(str(path)) or True, "the field")
 
     @contextmanager
     def as_phone(self) -> Iterator[None]:
