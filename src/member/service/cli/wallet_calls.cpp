@@ -35,8 +35,15 @@ Result<Caller> CallerOptions::connect() const {
 void on_call(CLI::App& verb, std::function<Result<>(const Caller&)> action) {
   auto options = std::make_shared<CallerOptions>();
   options->add_to(verb);
-  on_run(verb,
-         [options, action = std::move(action)] { return options->connect().and_then(action); });
+  on_run(verb, [options, action = std::move(action)]() -> Result<> {
+    const Result<> done = options->connect().and_then(action);
+    if (done) return {};
+    std::string message = done.error().message;
+    if (done.error().code == "lookalike") message += " (--different)";
+    if (options->wants_json)
+      message += " [" + done.error().code + "]";  // As docs/errors.md has it.
+    return fail(done.error().code, message);
+  });
 }
 
 std::string text_of(const json& object, const char* name) {
