@@ -24,6 +24,13 @@ if(PLEDGER_SANITIZE)
   add_compile_options(-O1 -fsanitize=${PLEDGER_SANITIZE} -fno-sanitize-recover=all
                       -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${PLEDGER_SANITIZE})
+  if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU" AND PLEDGER_SANITIZE MATCHES address)
+    # GCC takes each of UBSan's million records for a global variable, which every start of a program
+    # must relocate and fence. So the standard library checks indexes in place of those fences, and
+    # programs have a fixed address. See journal/the-cost-of-a-sanitized-start.md.
+    add_compile_options(--param=asan-globals=0 -D_GLIBCXX_ASSERTIONS)
+    string(APPEND CMAKE_EXE_LINKER_FLAGS " -no-pie")
+  endif()
 else()
   # NDEBUG is for the libraries. PLEDGER_CHECK stays on.
   add_compile_options(-O2 -DNDEBUG)
