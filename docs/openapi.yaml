@@ -1884,7 +1884,7 @@ paths:
                       required: [number, kind, operation, ref, amount, counterparty, about, entered_by, was, receipt, may_have_been_wired]
                       properties:
                         number: {type: integer}
-                        kind: {enum: [answer, doubt, transfer, dropped, act, lock], description: See sync.md.}
+                        kind: {enum: [answer, doubt, transfer, dropped, act, lock], description: docs/integrators/wallet-service.md explains each.}
                         operation: {type: string}
                         ref: {type: string}
                         amount: {type: string}
