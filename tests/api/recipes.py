@@ -21,7 +21,8 @@ PROGRESS = (r"(?m)^(still pending: |.*committed, .*\d+ pending|Read \d+ of the l
             r"|pledger: a change of clerks or policy is in force.*\n.*\n).*\n")
 # What one member did reaches another a moment later, so the reader may have to look again.
 # A program, too, repeats its calls.
-LOOKS = r"\S+( \S+ \S+)? (balances|lines|payments|loans|show|agenda|members|list)\b|api "
+LOOKS = (r"\S+( \S+ \S+)? (balances|lines|payments|loans|show|agenda|members|list)\b"
+         r"|api |pledger cluster status")
 
 
 def steps_of(page: str) -> Iterator[tuple[str, str]]:

@@ -15,12 +15,14 @@ SIDE_BY_SIDE = ["recipes/book-loans.md", "recipes/finance-invoices.md", "recipes
                 "recipes/second-clerk.md", "clerks/spreadsheets.md", "integrators/api.md"]
 # These need the test ledger's two banks, and the auction needs the act of the page before it.
 IN_TURN = ["recipes/show-an-auditor.md", "recipes/admit-a-member.md", "clerks/auction.md"]
+WITH_FAILURES = "recipes/rehearse-failures.md"
 
 
 class RecipesTest(unittest.TestCase):
-    def start(self, pairs: int) -> LocalCluster:
-        cluster = self.enterContext(closing(
-            LocalCluster(exporters=pairs, banks=pairs, options=[f"--wallets={2 * pairs}"])))
+    def start(self, pairs: int, validators: int = 3) -> LocalCluster:
+        cluster = self.enterContext(closing(LocalCluster(
+            exporters=pairs, banks=pairs, validators=validators,
+            options=[f"--wallets={2 * pairs}"])))
         cluster.run("start")
         keep_clear_of_midnight()
         return cluster
@@ -37,14 +39,15 @@ class RecipesTest(unittest.TestCase):
                 reading.result()
 
     def test_the_recipes_of_a_consortium(self) -> None:
-        cluster = self.start(2)
+        cluster = self.start(2, validators=5)
         for page in IN_TURN:
             Reader(cluster).follow(DOCS / page)
+        Reader(cluster, pair=2).follow(DOCS / WITH_FAILURES)
 
     def test_no_recipe_is_left_out(self) -> None:
         with_commands = {str(page.relative_to(DOCS)) for page in DOCS.glob("recipes/*.md")
                          if "```console" in page.read_text()}
-        self.assertLessEqual(with_commands, {*SIDE_BY_SIDE, *IN_TURN})
+        self.assertLessEqual(with_commands, {*SIDE_BY_SIDE, *IN_TURN, WITH_FAILURES})
 
 
 if __name__ == "__main__":
