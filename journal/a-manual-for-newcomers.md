@@ -27,7 +27,7 @@ The test passed with proofs of a full second on two cores, in 82 s. A cent chang
 
 ## What writing it found
 
-- A first draft of the loans' recipe booked a wire right after a reversal, and got `no_cash` in three runs of five. The bank lacks the cash until the borrower's refund, which takes some seconds. That is as designed, and the recipe now waits for the refund.
+- A first draft of the loans' recipe booked a wire right after a reversal, and got `no_cash` in three runs of four. The bank lacks the cash until the borrower's refund, which takes some seconds. That is as designed, and the recipe now waits for the refund.
 - `pledger wallet approve` and `reject` printed nothing. `pledger govern show` printed `ledger_format4`. No command showed an error's code, even with `--json`, so a list of remedies by code would have been of no use. The error for a lookalike did not name `--different`. All four are mended.
 - What an administrator needs after a recovery or a disk's failure was only on a developers' page.
 
