@@ -1,6 +1,7 @@
 // A recovery has lost old history too, so a wallet cannot read the ledger again.
 #include "consortium/total.h"
 #include "recoveries/line.h"
+#include "testing/captured_log.h"
 
 namespace pledger::service::recoveries {
 namespace {
@@ -69,6 +70,80 @@ TEST_F(Replaying, AWalletThatGoesBackKeepsNoActOfARivalSeal) {
   loop.run_for(200s);
   mill.confirm();
   EXPECT_EQ(mill.get("/v1/governance/closed")["proposals"], json::array());
+}
+
+// A second act passes over the first one's epoch, and keeps a longer history of the founders. Their
+// certificates no longer count, so nothing tells a wallet that its own seals are the false ones.
+// The parameter says whether the borrower's wallet is light.
+class PassedOver : public ::testing::TestWithParam<bool>, public Line {
+ protected:
+  PassedOver() {
+    if (GetParam()) mill.feed = wallet::FeedMode::light;
+    mill.cut_power_and_restart();
+    mill.enter("draw", "KEPT", {{"amount", "1"}});
+  }
+
+  void work_in_an_epoch_that_is_passed_over(ledger::SealNumber common,
+                                            const wallet::FakeNetwork::Relay& afterwards = {}) {
+    mill.enter("draw", "LOST", {{"amount", "1"}});
+    add_empty_seals(2 * wallet::Bookmark::kMostSealsBetweenWaypoints);
+    const ledger::SealNumber read = now();
+    for (auto& relay : bank.network.relays) relay = {.refuses = true};
+    loop.run_for(5s);
+    bank.ledger.go_back_to(common);
+    add_empty_seals(read);
+    bank.network.keeps_certificate = [](ledger::SealNumber) { return false; };
+    bank.network.recover(bank.ledger.anchor().seal);
+    for (auto& relay : bank.network.relays) relay = afterwards;
+    loop.run_for(20s);
+  }
+
+  void expect_it_to_be_back() {
+    ASSERT_EQ(mill.call("", "GET /readyz").text, "recovered\n");
+    EXPECT_EQ(mill.get("/v1/recovery")["epoch"], 2);
+    mill.confirm();
+    EXPECT_EQ(mill.enter("draw", "LOST", {{"amount", "1"}})["status"], "committed");
+    EXPECT_EQ(mill.get("/v1/balances")["cash"], to_string(mill.on_ledger().cash));
+  }
+
+ private:
+  void add_empty_seals(ledger::SealNumber count) {
+    while (count-- > 0) bank.ledger.seal(/*even_if_empty=*/true);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Recovered, PassedOver, ::testing::Bool());
+
+TEST_P(PassedOver, AWalletGoesBackToBeforeThatEpoch) {
+  const ledger::SealNumber common = now();
+  recover(common);
+  const testing::CapturedLog log;
+  work_in_an_epoch_that_is_passed_over(common);
+  expect_it_to_be_back();
+  EXPECT_EQ(log.count("reads the ledger again"), 0U);
+}
+
+// Its undo log began again in that epoch.
+TEST_P(PassedOver, OneThatHadGoneBackAlreadyReadsTheLedgerAtOnce) {
+  const ledger::SealNumber common = now();
+  mill.enter("draw", "FIRST-LOSS", {{"amount", "1"}});
+  now();
+  recover(common);
+  mill.confirm();
+  work_in_an_epoch_that_is_passed_over(common);
+  expect_it_to_be_back();
+}
+
+// The feed that had followed the lost seals must not keep it from the relays meanwhile.
+TEST_P(PassedOver, OneThatReadsForLongBlamesNoSoundRelay) {
+  const ledger::SealNumber common = now();
+  recover(common);
+  bank.network.max_reply_bytes = 1;
+  work_in_an_epoch_that_is_passed_over(common, {.feed_delay = 500ms});
+  ASSERT_EQ(mill.call("", "GET /readyz").text, "catching_up\n");
+  const testing::CapturedLog log;
+  loop.run_for(200s);
+  expect_it_to_be_back();
+  EXPECT_EQ(log.count("from another source"), 0U);
 }
 
 class UpgradeAfterARecovery : public ::testing::Test, public Line {

@@ -1,6 +1,7 @@
 #include "wallet/recovery/rollback.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/check.h"
 #include "wallet/chronicle_tables.h"
@@ -51,10 +52,28 @@ std::optional<DryStart> Rollback::next_start(const ledger::Recovery& act) {
   if (std::exchange(point_, std::nullopt) || store_.is_writing()) return std::nullopt;
   const ledger::SealNumber agreed = std::min(act.kept.number, act.certificate.seal.number);
   std::optional<DryStart> start =
-      find_start(agreed - std::min(agreed, further_back_), /*may_step_back=*/true)
-          .value_or(std::nullopt);
+      find_start_before(agreed - std::min(agreed, further_back_), act.kept.end);
   further_back_ = start ? 2 * further_back_ + 1 : 0;
   return start;
+}
+
+// A state that had read beyond the kept records is of an epoch that the act passes over, however
+// low its seal's number. No certificate would contradict it, so a dry run would wait in vain.
+std::optional<DryStart> Rollback::find_start_before(ledger::SealNumber last, ledger::Position end) {
+  const auto start_at = [this](ledger::SealNumber seal) {
+    point_.reset();
+    return find_start(seal, /*may_step_back=*/true).value_or(std::nullopt);
+  };
+  const auto is_early_enough = [end](const std::optional<DryStart>& start) {
+    return !start || start->cursor.end <= end;
+  };
+  if (auto start = start_at(last); is_early_enough(start)) return start;
+  ledger::SealNumber early = 0;
+  for (ledger::SealNumber late = last; early + 1 < late;) {
+    const ledger::SealNumber middle = std::midpoint(early, late);
+    (is_early_enough(start_at(middle)) ? early : late) = middle;
+  }
+  return start_at(early);
 }
 
 Result<std::optional<DryStart>> Rollback::find_start(ledger::SealNumber last, bool may_step_back) {

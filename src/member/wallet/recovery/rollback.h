@@ -27,6 +27,7 @@ class Rollback {
   Result<> go(const Follower& follower, Marks* marks, absl::FunctionRef<Result<>()> forget);
 
  private:
+  std::optional<DryStart> find_start_before(ledger::SealNumber last, ledger::Position end);
   Result<std::optional<DryStart>> find_start(ledger::SealNumber last, bool may_step_back);
 
   Loop& loop_;

@@ -33,6 +33,8 @@ class Feed {
   void certify_ahead();
   // The receiver is done with a seal. The feed stays only a little ahead of this.
   void acknowledge(const SealView& seal);
+  // It takes no further seal, and so blames no source for one.
+  void halt() { chain_.reset(); }
 
  private:
   using Reading = std::shared_ptr<std::optional<Result<FetchedSeal>>>;

@@ -30,7 +30,10 @@ class ScanSource final : public SealSource {
   void start() override {
     feed_ ? turn_back_after({}, [] {}) : read_from_waypoint();
   }
-  void stop() override { mode_ = Mode::stopped; }
+  void stop() override {
+    mode_ = Mode::stopped;
+    if (feed_) feed_->halt();
+  }
 
   void on_first_confirmed() override {
     details_.on_confirmed(parts_.first_confirmed->seal);

@@ -30,6 +30,9 @@ class SummaryFeed {
   const SealView& certified() const { return *certified_.seal; }
   const HintSearch& search() const { return certified_.search; }
 
+  // It takes no further summary, and so blames no source for one.
+  void halt() { is_stopped_ = true; }
+
  private:
   struct Place {
     SharedSeal seal;

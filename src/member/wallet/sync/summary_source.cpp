@@ -50,6 +50,11 @@ void SummarySource::start() {
   ports.loop.post(lifetime_.guard([this] { use_placed(); }));
 }
 
+void SummarySource::stop() {
+  is_stopped_ = true;
+  if (feed_) feed_->halt();
+}
+
 void SummarySource::on_summary(HintSearch::Searched searched, bool is_certified) {
   parts_.ports.client.follow_validators();  // So an update is saved no later than its seal.
   if (is_stopped_) return;

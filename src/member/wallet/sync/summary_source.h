@@ -14,7 +14,7 @@ class SummarySource final : public SealSource {
   explicit SummarySource(const SourceParts& parts);
 
   void start() override;
-  void stop() override { is_stopped_ = true; }
+  void stop() override;
   void need_mail_before(ledger::Position end) override { slots_.need_before(end); }
   void on_placed(const FoundRow& row) override;
   bool may_name_tip() const override { return unsettled_.may_name_tip(); }

@@ -101,9 +101,14 @@ void FakeNetwork::get_updates(uint32_t source, uint64_t first, Duration timeout,
 }
 
 void FakeNetwork::recover(ledger::SealNumber kept) {
+  // If the ledger has been taken back to its first epoch, the act passes over the later ones.
+  const ledger::Epoch epoch = set_->epoch() + 1;
+  if (ledger::epoch_start_of(ledger_.fields()).epoch == 0) set_ = set_->as_of(0);
   ledger::SignedUpdate link = ledger::sample::recovery(
       *set_, signers_, ledger_.seals().at(kept - 1).header, set_->voters());
   ledger::Recovery& terms = link.recovery->terms;
+  terms.epoch = epoch;
+  terms.first_position = ledger::first_position_after(terms.kept.end, 0, epoch - set_->epoch());
   terms.governors = ledger::governor_keys(ledger_.fields());
   terms.certificate.seal.governors = ledger::governors_hash(terms.governors);
   for (auto& [signer, signature] : terms.certificate.signatures) {
