@@ -13,6 +13,7 @@ A line has eight chains of keys. A run of the wallet *holds the pen* of a line w
 - The pen is never saved. A restart, a restore and an old image all begin without it.
 - A booking that does not commute takes all eight too. Those are corrections, repricings, and paybacks that could not state their shares.
 - A payback that pays a loan whose acceptance is still on its way awaits that receipt.
+- Paybacks leave in the order in which they were split.
 
 Stops, resumptions and terms take stamps and no window keys, so they never wait for paybacks.
 
@@ -28,7 +29,7 @@ Eight chains with commits of 200 ms carry 40 transactions a second, which is mor
 ## What it costs
 
 A payback is split on top of those that are on their way. If one of those fails for good while a later one commits, the later one keeps its shares. It has then paid a newer loan while an older one is open. No share is wrong, since each pays only what was owed, and the next wire goes to the older loan.
-The same can follow a reversal. A correction books again only what comes after its mistake in the ledger, so a payback that was split on top of the mistake, but overtook it, stays where it is. The simulator showed that once in some 150 runs across regions. A cure would have the correction state an earlier start, which is one more field.
+A reversal does move such a payback, since it [says how far to turn back](bugs/BOOK-43-a-reversal-missed-a-payback-that-overtook.md).
 A payback that was passed in this way is bound, as in [the log of outcomes](log-of-outcomes.md). If it no longer fits, it is withdrawn as `overtaken`.
 
 Two limits remain. A copy of a running wallet's *memory*, such as a cloned virtual machine, holds the pen too, until it reads the other's first booking. And a validator's false receipt can release a booking early, as it could with the serial.
@@ -59,4 +60,4 @@ Each is one run on a busy machine, and every answer was right. A payback's floor
 Two checks assumed the ledger's order, and had to change. The judge's model now lets one clerk's bookings commit out of order only where stated shares make them commute. The simulator's plain line reads the window's keys from the ledger, and books by its shares only a payback that was out of turn.
 
 `loan_sim --servicing` has played 11,800 fresh histories, of the 20,000 that we wanted. At first it only counted a payback out of turn whose split differed from the model's, which a second reader rightly refused. About half of the histories ran with a check that insists. Six failed, and five of those were the check's own faults, which are mended.
-Seed 5108623 still fails. Its figures fit this story, which was not confirmed: a transaction was dropped after two later ones had been split on top of it, and was split again after them under the key that had come free. No share pays anything twice, but no order of the three gives those splits, and the ledger shows no failure that would excuse them.
+The sixth was [BOOK-41](bugs/BOOK-41-a-payback-was-split-again-after-later-ones.md).

@@ -23,7 +23,8 @@ A cure would put the serial's bit into the wallet's own form of the payback, whe
 
 **The last fix, in 0.7.** A dated payback of principal now says so itself. From its entry it states that it passes over newer loans, which it does anyway and which no wire states. So the plain comparison of two requests tells them apart, whether the payback is open, committed or refused, at every copy and in every file.
 That is the mark which was not chosen above, and only 0.5 stood in its way. It costs such a payback two bytes, unless it names a loan. The triage proposed asking `StatedPrincipal` wherever requests are compared, which would have put the store behind a dozen pure functions.
-The serial's bit stays for the paybacks of 0.6. So a wire that is waiting at a copy on 0.7 can still take the answer of a payback that a copy on 0.6 books meanwhile, until that copy is upgraded. `WiresBesideAnOldCopy.*` enters a payback as 0.6 does, and is expected to fail.
+The serial's bit stays for the paybacks of 0.6. A wallet that reads such a bit gives the same mark to its own *answer* for that payback, and leaves the history as the ledger has it. So a wire that was already waiting gets `conflict` too. Only a receipt took its content from the answer, and it now takes it from the transaction.
+`WiresBesideAnOldCopy.*` enters a payback as 0.6 does, and has lost its mark.
 `WiresAtTwoCopies.NorIsOneThatWasAlreadyWaiting…` lost its mark, and `AWaitingOneGetsAConflict…` adds a single wire and a refused payback.
 
 **Tests.** `bug_BOOK_12_*`, `Wires.OneIsNoRepeatOfAPaybackOfPrincipal`, which lost its mark, and `WiresAtTwoCopies.*`.

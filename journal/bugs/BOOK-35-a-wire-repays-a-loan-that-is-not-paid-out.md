@@ -24,6 +24,18 @@ On format 3 the payback names the loan that it pays. If it pays several and a co
 
 A bank now states `Passing` to every borrower, since none is older than 0.6. That deleted its table of greetings, and the forms that were only the nearest that 0.5 could read.
 
+**After the switch.** We had written that the switch ends this. It did not: a correction of format 4 still booked each older payback again by its old rule. Both sides run 0.7 by then, so such a correction now keeps every payback from the loans that were not out on its day (`ValueDatesAfterTheSwitch.*`).
+
+**Why format 3 has no fix.** A borrower may run 0.6 for as long as the ledger has format 3, and the bank cannot tell. That borrower works its loans out from the bank's messages by a function that we cannot change. So a fix must be some messages that make this function give the right books.
+
+- The function books a payback again from its own bytes, and from the loans and extensions that came *before* it in the ledger. No later message changes those, except one that undoes the payback or cancels a loan.
+- Cancelling the coming loan, or reversing the payback, changes an answer that a clerk has had, and the payback needs a new reference. No wallet may do that unasked.
+- Every payback could name a loan from the start. But what its named loan does not take goes on by the same function, and the correction may cancel just that loan. The paybacks that 0.6 wrote name none anyway.
+- The bank could book the right result by itself. It would then differ from its borrower for good, which is worse.
+- The bank could refuse the correction. The books would then keep a loan that was never wired, which is further from the truth than a payback on the wrong loan.
+
+So the result on format 3 is that of 0.6, on both sides. A clerk mends it by reversing that payback and entering it again.
+
 **A wrong guess.** I expected only future value dates to matter. The model showed at once that "today" in UTC is tomorrow for a loan at -12:00, so two of its first 100 histories had been paying coming loans all along.
 
 **Tests.** `Formats/ValueDates.*` on both formats compare the bank's instalments with the borrower's. `loan_sim` now pays out in the coming week too, plays odd seeds on format 3, and books what the ledger states in place of guessing it. It passed 3,000 fresh histories. In the half on format 3, a name steered 1,050 paybacks and 334 were refused for want of one. That is far more than a real book would have, since its due dates are random.

@@ -26,12 +26,14 @@ The list of losses is kept for good, so it gives each request's first position, 
 
 ## EPOCH-43: one returned release comes back as two
 
-**Open.** One of 10,000 fresh histories had it: `recovery_sim 4005227`, built at 61c94345.
+**Fixed.** One of 10,000 fresh histories had it: `recovery_sim 4005227`, built at 61c94345.
 
 A borrower had released 5.00 twice in one transaction, beyond its line, and the bank had returned 10.00 in one request. The replay gave both releases to the planner in one wave, just after a restart, and the planner sent them in two transactions. The bank's lost return no longer fitted, so it returned 5.00 twice. Every balance was as before.
 
-A wave can keep requests apart, but cannot make the planner keep them together. That would need a new kind of job, as a draw-and-pay has, and we did not build one for a difference that moves no money.
-It has no marked test. It depends on the planner's choice of notes, so a pinned seed would stop showing it at the next change there, and we found no story that shows it every time.
+A wave can keep requests apart, but could not make the planner keep them together. We first thought that this needed a new kind of job, as a draw-and-pay has. Two small rules are enough.
+The releases of one lost transaction now begin a wave, so nothing takes their space. And the planner starts no job that has only some of a wave's releases, while notes are on their way or a merge would raise what one transaction can spend.
+
+**Test.** `Replaying.TheReleasesOfOneTransactionAreReturnedAsOne` loses the merges that had let one transaction cover both.
 
 ## EPOCH-44: a later try of an invoice passed a repayment
 

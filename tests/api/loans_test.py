@@ -125,7 +125,7 @@ class LoansTest(unittest.TestCase):
         self.assertEqual(line.loans("--on", day(60))["INV-1"]["interest"], "119.17")
         self.assertEqual(line.loans("--on", day(-1))["INV-1"]["outstanding"], "10000.00")
 
-        self.assertIn("cannot exceed", line.by_bank("pay", "W-4", "--wired", "6000", exits=2))
+        self.assertIn("do not owe", line.by_bank("pay", "W-4", "--wired", "6000", exits=2))
         line.by_bank("pay", "W-4", "--wired", "5999.99", "--loan", loan, "--try-again")
         self.assertEqual(pick(line.loans()["INV-1"], "status", "owed"), ["repaid", "0.00"])
         self.assertEqual(line.bank("enterRequest", first), {**answer, "repeat": True})

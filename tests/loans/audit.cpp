@@ -174,7 +174,12 @@ void audit_entry(const History& history, const json& entry, LineModel& line, Cou
   if (operation == "accept") line.book(history.payments.at(entry["ref"]));
   if (operation == "reverse" || operation == "cancel") {
     const std::string mistake = operation == "cancel" ? entry["ref"] : entry["details"]["payback"];
-    line.undo(entry["ref"], pool::parse_place(mistake).value().position);
+    uint64_t position = pool::parse_place(mistake).value().position;
+    if (const std::string first = history.first_on_top_of(entry["ref"]); first != entry["ref"]) {
+      position = line.position_of(first);
+      ++counts["reversals of paybacks that were overtaken"];
+    }
+    line.undo(entry["ref"], position);
     insist(line.credit() >= 0, "no surplus is reversed once it is spent", entry);
   }
   if (operation == "reprice") {
@@ -182,6 +187,8 @@ void audit_entry(const History& history, const json& entry, LineModel& line, Cou
     line.book(Repricing{details.value("loan", ""), history.day_of(details["value_date"]),
                         std::stoi(details["new_rate"].get<std::string>())});
   }
+  if (operation == "write-off")
+    line.book(WriteOff{entry["details"]["loan"], cents(entry["amount"])});
   if (operation == "extend")
     line.book(Extension{entry["details"]["loan"], history.day_of(entry["details"]["due"])});
 }
@@ -190,7 +197,7 @@ void audit_reports(TestService& office, bool is_lender, const LineModel& line) {
   const auto get = [&](const std::string& target) {
     return office.call("viewer", "GET /v1/" + target);
   };
-  audit_loans(office, line);
+  audit_loans(office, line, is_lender);
   int64_t lent = 0;
   int64_t opened = 0;
   for (const Loan& loan : line.loans()) {
@@ -246,7 +253,7 @@ int64_t balance_of(const std::string& account, const std::string& journal) {
   return sum;
 }
 
-int64_t audit_loans(TestService& office, const LineModel& line) {
+int64_t audit_loans(TestService& office, const LineModel& line, bool is_lender) {
   int64_t outstanding = 0;
   for (const Loan& loan : line.loans()) {
     const json shown = office.call("viewer", "GET /v1/loans/" + loan.id).json();
@@ -261,7 +268,8 @@ int64_t audit_loans(TestService& office, const LineModel& line) {
                waived.interest == std::min(loan.waived.interest, loan.paid().interest) &&
                cents(shown["outstanding"]) == loan.unpaid(0).principal &&
                cents(shown["interest"]) == loan.interest_before(loan.terms.today) &&
-               cents(shown["owed"]) == loan.owed(),
+               cents(shown["owed"]) == loan.owed() &&
+               cents(shown.value("written_off", "")) == (is_lender ? loan.written_off : 0),
            "a loan stands as in the model", shown);
     outstanding += cents(shown["outstanding"]);
   }

@@ -11,7 +11,7 @@ void audit(History& history, Counts& counts);
 
 void insist(bool holds, std::string_view promise, const json& shown);
 // Returns what is outstanding.
-int64_t audit_loans(TestService& office, const LineModel& line);
+int64_t audit_loans(TestService& office, const LineModel& line, bool is_lender = false);
 // Its debits less its credits.
 int64_t balance_of(const std::string& account, const std::string& journal);
 

@@ -91,6 +91,7 @@ void History::read_ledger() const {
   if (!stated_.empty()) return;
   std::set<uint64_t> taken;
   std::vector<std::string> past_a_gap;  // In the keys, which the booking that has it may yet fill.
+  std::vector<std::pair<uint64_t, std::string>> since_a_whole_window;  // Paybacks, with their keys.
   const auto has_no_gap = [&] { return taken.empty() || *taken.rbegin() + 1 == taken.size(); };
   for (const pool::Effects& effects : bank.ledger.restore(consortium::kAlder).history) {
     std::vector<uint64_t> keys;
@@ -99,11 +100,17 @@ void History::read_ledger() const {
     }
     const bool is_in_turn = keys.size() != 1 || (has_no_gap() && keys.front() == taken.size());
     if (keys.size() > 1) beside_a_failure_.insert(past_a_gap.begin(), past_a_gap.end());
+    if (keys.size() > 1) since_a_whole_window.clear();
     taken.insert(keys.begin(), keys.end());
     for (const auto& [request, outcome] : effects.decisions) {
       if (outcome != pool::Outcome::committed) continue;
       if (request.operation == pool::Operation::pay)
         stated_[request.ref] = pool::unpack_details(request.details).value();
+      if (request.operation == pool::Operation::pay && keys.size() == 1) {
+        since_a_whole_window.emplace_back(keys.front(), request.ref);
+        const auto is_on_top = [&](const auto& one) { return one.first >= keys.front(); };
+        first_on_top_[request.ref] = std::ranges::find_if(since_a_whole_window, is_on_top)->second;
+      }
       if (is_in_turn) continue;
       out_of_turn_[request.ref] = keys.front();
       past_a_gap.push_back(request.ref);
@@ -116,6 +123,11 @@ void History::read_ledger() const {
 pool::Details History::details_of_payback(const std::string& ref) const {
   read_ledger();
   return stated_.at(ref);
+}
+
+std::string History::first_on_top_of(const std::string& ref) const {
+  read_ledger();
+  return first_on_top_.contains(ref) ? first_on_top_.at(ref) : ref;
 }
 
 std::optional<uint64_t> History::key_out_of_turn(const std::string& ref) const {

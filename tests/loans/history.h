@@ -29,6 +29,8 @@ class History {
   // For a committed acceptance or payback whose transaction took one key of the line's window, the
   // number of that key, if the ledger has it out of the keys' order.
   std::optional<uint64_t> key_out_of_turn(const std::string& ref) const;
+  // Of this payback and those that took later keys while it was on its way, the ledger's first.
+  std::string first_on_top_of(const std::string& ref) const;
   // Of such a one: whether an earlier key was left to a whole window, or never taken.
   bool is_beside_a_failure(const std::string& ref) const { return beside_a_failure_.contains(ref); }
 
@@ -65,6 +67,7 @@ class History {
   std::map<std::string, json> orders_;
   mutable std::map<std::string, pool::Details> stated_;
   mutable std::map<std::string, uint64_t> out_of_turn_;
+  mutable std::map<std::string, std::string> first_on_top_;
   mutable std::set<std::string> beside_a_failure_;
   std::vector<std::pair<TestService*, std::string>> files_;
 };

@@ -45,6 +45,7 @@ Parts owed_on(const Loan& loan, int day, const Payback& payback) {
 
 void pay(Loan& loan, const Payback& payback, int day, const Parts& parts) {
   loan.instalments.emplace_back(day, parts);
+  loan.written_off = std::min(loan.written_off, loan.amount - loan.paid().principal);
   if (payback.source >= Source::waiver) loan.waived = loan.waived + parts;
 }
 
@@ -134,7 +135,17 @@ void LineModel::apply(Event& event) {
     }
     return;
   }
-  if (const auto* payback = std::get_if<Payback>(&event)) return allot(*payback);
+  if (const auto* payback = std::get_if<Payback>(&event)) {
+    positions_[payback->ref] = payback->position;
+    return allot(*payback);
+  }
+  if (const auto* write_off = std::get_if<WriteOff>(&event)) {
+    for (Loan& loan : loans_) {
+      if (loan.id == write_off->loan && loan.written_off == 0)
+        loan.written_off = std::min(write_off->amount, loan.amount - loan.paid().principal);
+    }
+    return;
+  }
   if (auto* change = std::get_if<Repricing>(&event)) {
     for (Loan& loan : loans_) {
       if (change->loan.empty() ? loan.paid().principal < loan.amount : loan.id == change->loan)

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -42,6 +43,7 @@ struct Loan {
   std::vector<std::pair<int, int64_t>> rates{};      // Each with its first day. The last decides.
   Parts waived{};
   bool is_opened = false;
+  int64_t written_off = 0;
 
   Parts paid(int through_day = INT32_MAX) const;
   int64_t interest_before(int day) const;
@@ -87,9 +89,14 @@ struct Extension {
   int due = 0;
 };
 
+struct WriteOff {
+  std::string loan;
+  int64_t amount = 0;
+};
+
 class LineModel {
  public:
-  using Event = std::variant<Loan, Payback, Extension, Repricing>;
+  using Event = std::variant<Loan, Payback, Extension, Repricing, WriteOff>;
 
   // Between banks, what is set off against a payment is no part of its loan.
   explicit LineModel(bool is_between_banks = false) : is_between_banks_(is_between_banks) {}
@@ -109,6 +116,7 @@ class LineModel {
 
   const std::vector<Loan>& loans() const { return loans_; }
   bool was_lent(const std::string& id) const { return ever_lent_.contains(id); }
+  uint64_t position_of(const std::string& payback) const { return positions_.at(payback); }
   const Loan& loan(const std::string& id) const;
   Parts received() const;
   Parts waived() const;  // A part of that.
@@ -125,8 +133,9 @@ class LineModel {
   bool is_between_banks_;
   std::vector<Event> events_;
   std::vector<Loan> loans_;
-  std::set<std::string> ever_lent_;  // Cancelled ones too.
-  int64_t surplus_ = 0;              // Principal that has found no loan, until the next one.
+  std::set<std::string> ever_lent_;            // Cancelled ones too.
+  std::map<std::string, uint64_t> positions_;  // Of paybacks, and reversed ones too.
+  int64_t surplus_ = 0;  // Principal that has found no loan, until the next one.
 };
 
 }  // namespace pledger::loan_sim

@@ -530,6 +530,24 @@ TEST_F(Replaying, AnUnaskedRepaymentThatAwaitsItsPaybackKeepsNoOtherCash) {
   EXPECT_EQ(mill.on_ledger().cash, notes::Amount{});
 }
 
+// EPOCH-43. The merges are lost too, and six of the notes that are left cover only one release.
+TEST_F(Replaying, TheReleasesOfOneTransactionAreReturnedAsOne) {
+  leave_room(0);
+  for (int number = 0; number < 10; ++number) to_mill("grant", std::to_string(number), "1");
+  const ledger::SealNumber kept = now();
+  loop.run_for(300s);
+  std::string file = "ref,type,amount,to\nA,release,5,birch\nB,release,5,birch\n";
+  ASSERT_LT(mill.send(TestService::request_by("enterer", "POST /v1/imports", file)).status, 300);
+  Party birch{consortium::kBirch, bank};
+  loop.run_for(60s);
+  ASSERT_TRUE(birch.deeds().contains("return-release ID \"10.00\" committed"));
+  const std::multiset<std::string> before = birch.deeds();
+  recover(kept);
+  for (Party* party : {&mill, &birch}) party->confirm();
+  loop.run_for(120s);
+  expect_same(before, birch.deeds());
+}
+
 TEST_F(Replaying, ALostReleaseKeepsItsRoomFromANewDraw) {
   leave_room(200);
   const ledger::SealNumber kept = now();

@@ -28,6 +28,7 @@ void add_marks(Json& view, const pool::Details& details) {
     view["passes"] = kPassings.at(size_t(details.passing));
   if (details.is_asked_again) view["asked_again"] = true;
   if (!details.shares.empty()) view["shares"] = shares_json(details.shares);
+  if (details.overtaken_by != 0) view["overtaken_by"] = details.overtaken_by;
 }
 
 }  // namespace
@@ -67,6 +68,7 @@ Bytes details_of_entry(Reader& in) {
   if (stated.has("passes")) unpacked.passing = stated.parsed("passes", parse_passing);
   unpacked.is_asked_again = stated.flag("asked_again");
   unpacked.shares = pool::shares_in(stated, "shares");
+  if (stated.has("overtaken_by")) unpacked.overtaken_by = stated.integer("overtaken_by", INT64_MAX);
   const Bytes details = pack(unpacked);
   const Result<> is_sound = stated.check().and_then([&]() -> Result<> {
     // Both marks share their bits, so the ledger would vouch for only one.

@@ -2,9 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include "consortium/testing/test_ledger.h"
 #include "contracts/pool/rules/earlier/disguises.h"
 #include "contracts/pool/wallet/codes.h"
 #include "disclosure/entries.h"
+#include "disclosure/receipt.h"
 
 namespace pledger::disclosure {
 namespace {
@@ -27,6 +29,30 @@ TEST(DisclosedEntry, KeepsWhatAPaybackPassesOver) {
     document::Reader in(entry, "bad_document");
     EXPECT_EQ(details_of_entry(in), details);
   }
+}
+
+TEST(DisclosedEntry, KeepsHowFarAReversalTurnsBack) {
+  const Bytes details = pack(pool::Details{.payback = pool::Place{7, 1}, .overtaken_by = 3});
+  Json entry;
+  add_details(entry, details);
+  document::Reader in(entry, "bad_document");
+  EXPECT_EQ(details_of_entry(in), details);
+}
+
+TEST(DisclosedEntry, OfAPaybackOfRelease06LacksTheMarkOfItsAnswer) {
+  using namespace consortium;
+  TestLedger ledger(ledger::Format::v3);
+  ledger.commit(kAlder, {pool::Operation::draw, "CASH", {9}});
+  pool::Details details{.value_date = pool::Date{20'000}};
+  pool::LedgerRequest payback{pool::Operation::pay, "W", {9}, kMill, 0, pack(details)};
+  ledger.commit(kAlder, payback);
+  const ledger::Seal& seal = ledger.seals().back();
+  details.passing = pool::Passing::newer_loans;
+  payback.details = pack(details);
+  const auto receipt =
+      make_receipt({.rows = {seal.scan.rows[0], seal.detail.rows[0]}, .pool = ledger.state()},
+                   ledger.prover(), viewing_key(ledger.key(kAlder)), {payback});
+  EXPECT_FALSE(receipt.value().at("details").contains("passes"));
 }
 
 TEST(DisclosedEntry, FromRelease05HasWhatAPaybackPassesOverInItsLoansId) {

@@ -1,5 +1,6 @@
 #include "disclosure/receipt.h"
 
+#include "contracts/pool/rules/wire.h"
 #include "disclosure/entries.h"
 #include "document/times.h"
 
@@ -64,6 +65,18 @@ bool was_refused_with_its_draw(const Located& found, const notes::ViewingKey& ke
   return effects && std::ranges::count(effects->decisions, claim.decision) == 0;
 }
 
+// The wallet's answer may also say how the request was entered.
+pool::Decision as_in_its_box(const Located& found, const notes::ViewingKey& key,
+                             notes::MemberId member, const pool::Decision& answer) {
+  const auto effects = read_own(*found.pool, key, member, found.rows.scan, found.rows.detail);
+  if (!effects) return answer;
+  const auto written = std::ranges::find_if(effects->decisions, [&](const pool::Decision& one) {
+    return one.outcome == answer.outcome && one.request.identity() == answer.request.identity() &&
+           may_be_completed_as(one.request, answer.request);
+  });
+  return written != effects->decisions.end() ? *written : answer;
+}
+
 const char* kind_of_receipt(const Json& document) {
   for (const char* kind : {kPaymentWithIdKind, kPaymentKind}) {
     if (check_kind(document, kind)) return kind;
@@ -77,7 +90,7 @@ Result<Json> make_receipt(const Located& found, const proof::Prover& prover,
                           const notes::ViewingKey& key, const pool::Decision& decision) {
   const notes::Member* member = found.pool->registry().find(address_of(key));
   if (member == nullptr) return fail("not_a_member", "a receipt is of a member's request");
-  pool::Claim claim{member->id, decision};
+  pool::Claim claim{member->id, as_in_its_box(found, key, member->id, decision)};
   if (was_refused_with_its_draw(found, key, claim)) {
     return fail("not_found", "this payment was refused with its draw: ask for the draw's receipt");
   }

@@ -52,9 +52,14 @@ void Reader::record(const SealView& seal, const Finding& finding, std::vector<Hi
     parts_.observers.on_forgotten(finding.position);
   for (HistoryLine& line : lines) {
     source.is_overtaken = line.is_overtaken;
+    const std::optional<Bytes> details = std::move(line.details_as_entered);
     HistoryEntry& entry = history_.add(seal.header, finding.position, std::move(line));
     parts_.recovery.on_entry(entry);
-    if (const auto* decision = std::get_if<Decision>(&entry.what)) settle(*decision, source, entry);
+    const auto* decision = std::get_if<Decision>(&entry.what);
+    if (decision == nullptr) continue;
+    Decision answer = *decision;
+    if (details) answer.request.details = *details;
+    settle(answer, source, entry);
   }
 }
 

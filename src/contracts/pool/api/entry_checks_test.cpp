@@ -352,7 +352,7 @@ TEST(EarlierRows, ASecondWireForAnInvoiceThatTheFirstSettlesPaysNoOther) {
   EXPECT_EQ(bank.counts_of(begun), json({1, 1}));
   const json reason = bank.ending_of("pay", "W-2")["reason"];
   EXPECT_EQ(reason["code"], "no_debt");
-  EXPECT_THAT(reason.value("message", ""), ::testing::HasSubstr("invoice must not be settled"));
+  EXPECT_THAT(reason.value("message", ""), ::testing::HasSubstr("loan is settled"));
 }
 
 TEST(EarlierRows, AFileMayReverseItsOwnPayback) {

@@ -393,7 +393,7 @@ TEST(Paybacks, ARefusalNamesWhatIsLeftToPayBack) {
   const json reason =
       bank.call("enterer", "POST /v1/requests?wait=30", payback).json().at("reason");
   EXPECT_EQ(reason.at("code"), "no_debt");
-  EXPECT_THAT(std::string(reason.at("message")), ::testing::EndsWith("That is now 5.00."));
+  EXPECT_THAT(std::string(reason.at("message")), ::testing::EndsWith("paid back is now 5.00."));
 }
 
 void lend_at_another_copy(TestService& bank) {

@@ -197,6 +197,92 @@ TEST_F(Servicing, AWriteOffStaysWithTheLoanThatItNames) {
   EXPECT_THAT(written_off(), ElementsAre("30.00", "0.00", "30.00"));
 }
 
+// BOOK-42. It went by the shares that paybacks stated, which these lack or have lost.
+TEST_F(Servicing, AWriteOffFallsJustAsItsLoanIsRepaid) {
+  const std::string first = lend(0, 1);
+  const std::string bad = lend(0, 20);
+  const std::string last = lend(0, 30);
+  const auto written_off = [&] {
+    return std::vector<std::string>{
+        loan(first).value("written_off", "0.00"), loan(bad).value("written_off", "0.00"),
+        loan(last).value("written_off", "0.00"), get("lines")["totals"]["written_off"]};
+  };
+  commit(order("write-off", "", {{"loan", bad}}));
+  const json mistake = wire("100");
+  commit(mistake);
+  commit(wire("30"));
+  EXPECT_THAT(written_off(), ElementsAre("0.00", "70.00", "0.00", "70.00"));
+  commit(reversal_of(mistake));
+  EXPECT_THAT(written_off(), ElementsAre("0.00", "100.00", "0.00", "100.00"));
+  commit(wire("100.01", {{"loan", bad}, {"hold_surplus", true}}));
+  EXPECT_THAT(written_off(), ElementsAre("0.00", "0.00", "0.00", "0.00"));
+}
+
+TEST_F(Servicing, AWriteOffThatAPaybackHasPassedTakesOnlyWhatIsLeftOfItsLoan) {
+  const std::string sound = lend(0, 1);
+  const std::string bad = lend(0, 20);
+  commit(wire("30", {{"loan", bad}}));
+  bank.ledger.commit(consortium::kAlder, {pool::Operation::write_off,
+                                          "OFF",
+                                          {10'000},
+                                          consortium::kMill,
+                                          0,
+                                          pack(pool::Details{.loan = pool::parse_place(bad)})});
+  bank.loop.run_for(3s);
+  EXPECT_FALSE(loan(sound).contains("written_off"));
+  EXPECT_EQ(get("lines")["totals"]["written_off"], "70.00");
+}
+
+// Its bank holds the pen, and has its cash in several notes.
+struct BusyServicing : Servicing {
+  BusyServicing() { commit(wire("1", {{"loan", lend(0, 90)}})); }
+
+  void hand_in(const json& request, const char* clerk) {
+    ASSERT_EQ(bank.call(clerk, "POST /v1/requests?wait=0", request).status, 202);
+  }
+  void delay_calls(Duration delay) {
+    for (auto& validator : bank.network.validators) validator.extra_delay = delay;
+  }
+  uint64_t position_of(const json& request) { return commit(request)["receipt"]["position"]; }
+};
+
+// BOOK-43
+TEST_F(BusyServicing, AReversalMovesAPaybackThatOvertookItsMistake) {
+  const std::string first = lend(0, 1);
+  const std::string second = lend(0, 20);
+  const json mistake = wire("100");
+  const json later = wire("30");
+  hand_in(mistake, "enterer");
+  bank.loop.run_for(100ms);
+  hand_in(later, "both");
+  bank.loop.run_for(850ms);
+  delay_calls(300ms);  // Only for the moment in which the first one's proof ends.
+  bank.loop.run_for(100ms);
+  delay_calls({});
+  ASSERT_LT(position_of(later), position_of(mistake));
+  ASSERT_EQ(loan(second)["outstanding"], "70.00");
+
+  commit(reversal_of(mistake));
+  EXPECT_EQ(loan(first)["outstanding"], "70.00");
+  EXPECT_EQ(loan(second)["outstanding"], "100.00");
+  EXPECT_EQ(commit(reversal_of(mistake))["repeat"], true);
+}
+
+// BOOK-41. The first waits for the acceptance of a loan that it names, and the second need not.
+TEST_F(BusyServicing, APaybackIsNotSplitAgainAfterThoseThatCountedOnIt) {
+  const std::string old = lend(-10, 1);
+  const std::string coming = ask(30);
+  bank.network.commit_time = 900ms;
+  hand_in(acceptance(coming, on(3)), "almighty");
+  bank.loop.run_for(200ms);
+  const json first = wire("5", {{"loan", coming}});
+  hand_in(first, "enterer");
+  bank.loop.run_for(200ms);
+  hand_in(wire("50", on(-5)), "both");
+  bank.loop.run_for(15s);
+  EXPECT_EQ(commit(first)["details"]["interest"], "1.00");
+}
+
 TEST_F(Servicing, ANewRateReachesOpenLoansFromItsDay) {
   const std::string repaid = lend(-10, 1);
   const std::string open = lend(-10, 20);

@@ -83,6 +83,19 @@ TEST_P(ValueDates, ACorrectionMovesNoPaybackToAComingLoan) {
   EXPECT_EQ(left, "100.00");
 }
 
+TEST(ValueDatesAfterTheSwitch, NorDoesACorrectionMoveOneOfFormat3) {
+  LoanDesk desk(ledger::Format::v3);
+  const std::string mistake = desk.lend(-10, 5);
+  const std::string out = desk.lend(-10, 90);
+  const std::string coming = desk.lend(6, 36);
+  desk.commit(desk.order("pay", "50.00"));
+  desk.bank.ledger.switch_format();
+  desk.bank.loop.run_for(5s);
+  desk.commit({{"operation", "cancel"}, {"ref", mistake}});
+  EXPECT_EQ(desk.outstanding(coming), "100.00");
+  EXPECT_EQ(desk.outstanding(out), "50.00");
+}
+
 TEST_P(ValueDates, APaybackMayNotBeDatedAheadOfItsLineOrOfItsLoan) {
   set_terms("-12:00");
   const std::string id = lend(-30, 60);

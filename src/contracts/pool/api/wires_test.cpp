@@ -3,7 +3,6 @@
 
 #include "contracts/pool/api/test_loan_desk.h"
 #include "contracts/pool/wallet/codes.h"
-#include "testing/known_bug.h"
 
 namespace pledger::service::wires_test {
 namespace {
@@ -368,9 +367,9 @@ TEST_F(WiresBesideAnOldCopy, OneThatWasWaitingIsNoRepeatOfItsPaybackOfPrincipal)
   ASSERT_TRUE(neighbour->context().wallet.enter(wallet::order_of(principal, "enterer"), {}));
   loop.run_for(10s);
   ASSERT_EQ(split_of("W"), "0.00 0.00 9.00");
-  const json committed = call("viewer", "GET " + file).json().at("committed");
-  const testing::KnownBug mark("BOOK-12");
-  EXPECT_EQ(committed, 0);
+  const json progress = call("viewer", "GET " + file).json();
+  EXPECT_EQ(progress.at("committed"), 0);
+  EXPECT_EQ(progress.at("conflicts"), 1);
 }
 
 TEST_F(Wires, APaybackForAnInvoiceThatIsSettledByItsTurnPaysNoOtherLoan) {

@@ -99,6 +99,9 @@ constexpr std::array kBodyFields{
     BodyField{22, 1,
               [](const Details& d) { return unless_zero(d.is_opening ? 1 : 0); },
               [](Details& d, uint64_t n) { d.is_opening = n == 1; }},
+    BodyField{23, kPositions - 1,
+              [](const Details& d) { return unless_zero(d.overtaken_by); },
+              [](Details& d, uint64_t n) { d.overtaken_by = n; }},
 };
 // clang-format on
 constexpr uint8_t kFirstTagOfFormat4 = 16;

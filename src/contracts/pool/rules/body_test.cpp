@@ -35,6 +35,7 @@ TEST(Body, KeepsItsBytes) {
       {kTerms, "12e8fb03140116a09c0118011a001c88a4011e9c04"},
       {{.terms = LineTerms{}}, "1200"},
       {kServiced, "06838904200122012405270280012906000102038001"},
+      {{.payback = Place{1, 255}, .overtaken_by = 3}, "08ff032e03"},
       {{.due = Date{1}, .payback = Place{1, 255}, .is_asked_again = true}, "020108ff031001"}};
   for (const auto& [details, hex] : vectors) {
     EXPECT_EQ(to_hex(pack_body(details)), hex);

@@ -91,7 +91,7 @@ unsigned Details::fields() const {
          flag(fees.cents != 0, has_fees) | flag(terms.has_value(), has_terms) |
          flag(wired.cents != 0 || is_by_invoice, has_wired) | flag(is_serviced, has_servicing) |
          flag(surplus.cents != 0, has_surplus) | flag(new_rate.has_value(), has_new_rate) |
-         flag(is_opening, has_opening);
+         flag(is_opening, has_opening) | flag(overtaken_by != 0, has_overtaken_by);
 }
 
 Bytes pack(const Details& details) {

@@ -99,6 +99,9 @@ struct Details {
   notes::Amount surplus;         // The part of a payback's sum that pays no loan.
   std::optional<Rate> new_rate;  // Of a repricing, from its value date on.
   bool is_opening = false;       // Another system paid the loan out, so nobody wires it.
+  // Of a reversal. So many positions before its payback, the ledger has the first of the paybacks
+  // that were split on top of that one. The bank's wallet sets it.
+  uint64_t overtaken_by = 0;
   bool operator==(const Details&) const = default;
 
   bool names(const Place& id) const {
@@ -119,6 +122,7 @@ struct Details {
     has_surplus = 512,
     has_new_rate = 1'024,
     has_opening = 2'048,
+    has_overtaken_by = 4'096,
   };
   unsigned fields() const;
   bool needs_format4() const { return fields() >= has_servicing; }

@@ -71,7 +71,8 @@ Fields fields_of(Operation operation, bool is_to_bank) {
     case Operation::extend:
       return {has_loan | has_due, 0, "an extension takes a loan and its new due date"};
     case Operation::reverse:
-      return {has_payback, has_surplus, "a reversal takes only the id of its payback"};
+      return {has_payback, has_surplus | has_overtaken_by,
+              "a reversal takes only the id of its payback"};
     default:
       return {};
   }
@@ -218,6 +219,7 @@ Bytes details_in_body(Operation operation, bool is_to_bank, ByteView body) {
   keep(Details::has_surplus, &Details::surplus);
   keep_or_zero(Details::has_new_rate, &Details::new_rate);
   keep(Details::has_opening, &Details::is_opening);
+  keep(Details::has_overtaken_by, &Details::overtaken_by);
   if (operation == Operation::pay) {
     kept.passing = all.passing;
     kept.is_asked_again = all.is_asked_again;

@@ -132,7 +132,19 @@ bool is_completed_as(const LedgerRequest& asked, const LedgerRequest& held) {
 
 }  // namespace
 
+LedgerRequest as_overtaken_by(uint64_t positions, LedgerRequest reversal) {
+  std::optional<Details> details = unpack_details(reversal.details);
+  if (details && std::exchange(details->overtaken_by, positions) != positions)
+    reversal.details = pack(*details);
+  return reversal;
+}
+
 bool may_be_completed_as(const LedgerRequest& asked, const LedgerRequest& held) {
+  if (asked.operation == Operation::reverse) {
+    return held.operation == asked.operation && held.to == asked.to &&
+           held.amount == asked.amount &&
+           as_overtaken_by(0, held).details == as_overtaken_by(0, asked).details;
+  }
   return is_completed_as(without_shares(asked), without_shares(held));
 }
 

@@ -33,6 +33,9 @@ LedgerRequest longest_form_of(LedgerRequest payback);
 Decision as_on_the_ledger(Decision decision);
 Decision as_entered(Decision decision);
 
+// A reversal, with that value as its Details::overtaken_by.
+LedgerRequest as_overtaken_by(uint64_t positions, LedgerRequest reversal);
+
 // Whether `held` has all that `asked` states, and beyond that only what completing it may add, or
 // the value date that an acceptance or a payback gets when it is asked again after a recovery.
 // Principal alone that states Passing::newer_loans is never what a wire was completed as.

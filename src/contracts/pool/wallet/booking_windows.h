@@ -8,7 +8,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
-#include "contracts/pool/rules/serial.h"
+#include "contracts/pool/rules/reader.h"
 #include "wallet/store/store.h"
 
 namespace pledger::pool {
@@ -17,32 +17,37 @@ class BookingWindows {
  public:
   explicit BookingWindows(wallet::Store& store) : store_(store) {}
 
-  Result<> load() {
-    return store_.list_as<WindowKey>(kTable).map([this](const auto& saved) {
-      for (const auto& [borrower, chain, turn] : saved) next_[{borrower, chain}] = turn + 1;
-    });
-  }
-  Result<> erase_saved() { return store_.clear({kTable}); }
+  Result<> load();
+  Result<> erase_saved() { return store_.clear({kTable, kOvertakenTable}); }
 
-  void on_taken(const NumberedKey& taken, bool is_by_this_run) {
-    if (taken.series != Series::window) return;
-    const WindowKey key = window_key_of(taken);
-    is_by_this_run ? void(pens_.insert(key.borrower)) : void(pens_.erase(key.borrower));
-    if (key.turn < next_turn(key.borrower, key.chain)) return;
-    next_[{key.borrower, key.chain}] = key.turn + 1;
-    store_.put(kTable, encode(key.borrower, key.chain), encode(key));
-  }
+  // For each of the member's own transactions.
+  void on_read(const Effects& effects, ledger::Position position, bool is_by_this_run);
+
   uint64_t next_turn(MemberId borrower, uint64_t chain) const {
-    const auto found = next_.find({borrower, chain});
-    return found != next_.end() ? found->second : 0;
+    const auto found = windows_.find(borrower);
+    return found != windows_.end() ? found->second.chains.at(chain).next_turn : 0;
   }
   bool holds_the_pen(MemberId borrower) const { return pens_.contains(borrower); }
+  // Details::overtaken_by for the reversal of a payback at this position.
+  uint64_t overtaken_by(ledger::Position position) const;
 
  private:
-  static constexpr std::string_view kTable = "booking_windows.1";  // By borrower and chain.
+  static constexpr std::string_view kTable = "booking_windows.2";              // By borrower.
+  static constexpr std::string_view kOvertakenTable = "overtaken_paybacks.1";  // By position.
+
+  struct Chain {
+    uint64_t next_turn = 0;
+    std::optional<ledger::Position> passed_at;  // By the first paybacks with a later key.
+  };
+  struct Window {
+    MemberId borrower = 0;
+    std::array<Chain, kWindowChains> chains{};
+  };
+
+  void note_passing(Window& window, const WindowKey& key, ledger::Position position);
 
   wallet::Store& store_;
-  absl::flat_hash_map<std::pair<MemberId, uint64_t>, uint64_t> next_;
+  absl::flat_hash_map<MemberId, Window> windows_;
   absl::flat_hash_set<MemberId> pens_;  // They are never saved, since a store may be put back.
 };
 

@@ -101,6 +101,27 @@ TEST_F(BusyLine, PaybacksDoNotWaitForEachOthersCommits) {
   expect_both_sides_to_agree();
 }
 
+TEST(LargeLoan, ItsFirstPaybacksDoNotWaitForEachOthersChange) {
+  constexpr int64_t kLoan = 50'000'000'00;
+  consortium::TestConsortium members = consortium::sample_consortium();
+  members.members.at(kAlder).share = {2 * kLoan};
+  members.limits.at(0) = {"mill", "alder", {2 * kLoan}, {kLoan}};
+  TestWorld world(members, /*slots=*/32);
+  TestParty bank(world, kAlder);
+  world.ledger.commit(kMill, {Operation::pay, "LOAN", {kLoan}, kAlder});
+  world.loop.run_for(1s);
+  bank.ask(answer(Operation::accept, book_of(bank).payments().open().begin()->second));
+  world.loop.run_for(1s);
+  std::vector<SharedTold> told;
+  for (int number = 0; number < 30; ++number, world.loop.run_for(100ms))
+    told.push_back(bank.enter(send(Operation::pay, std::to_string(number), 1'000'00, kMill)));
+  bank.settle();
+  for (const SharedTold& one : told) {
+    EXPECT_EQ(one->outcome(), Outcome::committed);
+    EXPECT_LT(one->wait, 1'500ms);
+  }
+}
+
 TEST_F(BusyLine, ALightWalletGetsAttachmentsOnceItsLineIsBusy) {
   borrow(40);
   EXPECT_EQ(accept_all(), 1U);

@@ -54,10 +54,7 @@ wallet::Vocabulary make_vocabulary() {
              "The amount is more than is left of the line's limit.");
   for (const Operation operation : {Operation::extend, Operation::reprice})
     refusal_of(operation, Outcome::no_debt, "The payment is no loan, since it was not accepted.");
-  refusal_of(Operation::pay, Outcome::no_debt,
-             "A loan that it names must have been accepted, and an invoice must not be settled. "
-             "A payback cannot exceed what is owed on the loans that were out on its day, less the "
-             "paybacks under way.");
+  refusal_of(Operation::pay, Outcome::no_debt, "The loans that it can pay do not owe that much.");
   refusal_of(Operation::pay, Outcome::no_room,
              "The amount is more than the unused limit, or than the bank's line would take. "
              "A line takes nothing beyond its tenor or its expiry.");

@@ -28,8 +28,33 @@ bool Completing::amend(const Job& job, const plan::Jobs& in_flight) {
 
 Review Completing::review(const Job& job, const plan::Jobs& in_flight) {
   if (!job.serial) return Review::send;
+  // It is being proved again. Later ones have left on top of it, so it must keep its split.
+  plan::JobId& last_sent = last_sent_[job.serial->borrower];
+  if (job.id < last_sent && pays_back(job)) return Review::send;
+  if (pays_back(job) && awaits_earlier_paybacks(job, in_flight)) return Review::wait;
   if (!work_out(job, ahead_of(job, in_flight)).empty()) return Review::drop;
-  return awaits_a_loan(job) ? Review::wait : Review::send;
+  if (awaits_a_loan(job)) return Review::wait;
+  if (pays_back(job) && job.window_keys.size() == 1) last_sent = job.id;
+  return Review::send;
+}
+
+bool Completing::pays_back(const Job& job) const {
+  return std::ranges::any_of(job.items, [&](const Job::Item& item) {
+    return item.outcome == Outcome::committed && is_payback(job, want_of(item).request) &&
+           !judge_.entry_of(item.rank).is_doomed;
+  });
+}
+
+bool Completing::awaits_earlier_paybacks(const Job& job, const plan::Jobs& in_flight) const {
+  const auto is_earlier = [&](plan::JobId id) {
+    const auto other = in_flight.find(id);
+    return id < job.id && other != in_flight.end() && other->second.serial &&
+           other->second.serial->borrower == job.serial->borrower && pays_back(other->second);
+  };
+  using enum wallet::Stage;
+  return std::ranges::any_of(std::array{proving, proved, failed}, [&](wallet::Stage stage) {
+    return std::ranges::any_of(judge_.jobs_at(stage), is_earlier);
+  });
 }
 
 // A share must follow the acceptance of its loan in the ledger.
@@ -50,7 +75,9 @@ bool Completing::awaits_a_loan(const Job& job) const {
 
 LedgerRequest Completing::request_of(const Job& job, const Job::Item& item) const {
   LedgerRequest asked = from_wallet(open_.at(item.rank)->request());
-  if (!needs_completing(asked) && !(job.serial && is_payback(job, asked))) return asked;
+  const bool may_be_amended =
+      job.serial && (is_payback(job, asked) || asked.operation == Operation::reverse);
+  if (!needs_completing(asked) && !may_be_amended) return asked;
   if (item.outcome == Outcome::committed) return want_of(item).request;
   return as_on_the_ledger({std::move(asked), item.outcome}).request;
 }
@@ -75,12 +102,19 @@ std::vector<Completing::Amendment> Completing::work_out(const Job& job, const It
     return is_payback(job, want_of(item).request) && !want_of(item).ruling &&
            open_.at(item.rank)->request().operation == to_wallet(Operation::pay);
   };
-  if (std::ranges::none_of(job.items, is_in_turn)) return {};
+  std::vector<Amendment> amendments;
+  for (const Job::Item& item : job.items) {
+    const judging::Want& want = want_of(item);
+    if (want.request.operation != Operation::reverse) continue;
+    const Place mistake = unpack_details(want.request.details).value().payback.value();
+    LedgerRequest right = as_overtaken_by(windows_.overtaken_by(mistake.position), want.request);
+    if (right != want.request) amendments.push_back({item.rank, std::move(right), want.kind});
+  }
+  if (std::ranges::none_of(job.items, is_in_turn)) return amendments;
   LoanBook::Draft draft;
   for (const Job::Item& item : ahead) {
     if (item.outcome == Outcome::committed) lending_.expect(want_of(item).request, draft);
   }
-  std::vector<Amendment> amendments;
   for (const Job::Item& item : job.items) {
     const judging::Want& want = want_of(item);
     Amendment right{item.rank, want.request, want.kind};

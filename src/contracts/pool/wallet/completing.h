@@ -6,9 +6,12 @@
 // paybacks are worked out from the sealed loans and the jobs in flight. If one comes out otherwise,
 // the judge gets that form, and the planner chooses again. They are worked out once more before the
 // job is sent. From then on its keys keep other copies from booking first. In format 4 the wallet's
-// own later paybacks may come first, which changes nothing, since each states its shares.
+// own later paybacks may commit first, which changes nothing, since each states its shares. But
+// they leave in their turn, or a job that is dropped would be split again after those that counted
+// on it.
 #pragma once
 
+#include "contracts/pool/wallet/booking_windows.h"
 #include "contracts/pool/wallet/loans/lending.h"
 #include "contracts/pool/wallet/open_requests.h"
 
@@ -16,8 +19,9 @@ namespace pledger::pool {
 
 class Completing final : public plan::Completer {
  public:
-  Completing(judging::Judge& judge, const OpenRequests& open, const Lending& lending)
-      : judge_(judge), open_(open), lending_(lending) {}
+  Completing(judging::Judge& judge, const OpenRequests& open, const Lending& lending,
+             const BookingWindows& windows)
+      : judge_(judge), open_(open), lending_(lending), windows_(windows) {}
 
   bool amend(const plan::Job& job, const plan::Jobs& in_flight) override;
   wallet::Review review(const plan::Job& job, const plan::Jobs& in_flight) override;
@@ -40,10 +44,14 @@ class Completing final : public plan::Completer {
   Items ahead_of(const plan::Job& job, const plan::Jobs& in_flight) const;
   std::vector<Amendment> work_out(const plan::Job& job, const Items& ahead);
   bool awaits_a_loan(const plan::Job& job) const;
+  bool pays_back(const plan::Job& job) const;
+  bool awaits_earlier_paybacks(const plan::Job& job, const plan::Jobs& in_flight) const;
 
   judging::Judge& judge_;
   const OpenRequests& open_;
   const Lending& lending_;
+  const BookingWindows& windows_;
+  absl::flat_hash_map<MemberId, plan::JobId> last_sent_;  // With paybacks, on each line.
 };
 
 }  // namespace pledger::pool

@@ -2,18 +2,16 @@
 
 namespace pledger::pool {
 
-void CreditLine::pay_back(Amount amount, std::span<const Share> shares) {
+void CreditLine::keep_write_off_within(const Place& loan, Amount outstanding) {
+  for (NamedWriteOff& one : named_write_offs.value) {
+    if (one.loan == loan && one.amount > outstanding)
+      written_off -= std::exchange(one.amount, outstanding) - outstanding;
+  }
+}
+
+void CreditLine::pay_back(Amount amount) {
   std::vector<NamedWriteOff>& named = named_write_offs.value;
   paid_out -= amount;
-  for (const Share& share : shares) {
-    const Amount paid = &share == &shares.back() ? amount : std::min(amount, share.paid.principal);
-    amount -= paid;
-    const auto found = std::ranges::find(named, share.loan, &NamedWriteOff::loan);
-    if (found == named.end()) continue;
-    const Amount recovered = std::min(paid, found->amount);
-    found->amount -= recovered;
-    written_off -= recovered;
-  }
   written_off = std::min(written_off, std::max(Amount{}, paid_out));
   Amount left = written_off;
   for (NamedWriteOff& one : named) left -= one.amount = std::min(one.amount, left);

@@ -67,9 +67,10 @@ struct CreditLine {
   std::optional<LineTerms> terms;
   bool operator==(const CreditLine&) const = default;
 
-  // What comes in beyond the exposure recovers a write-off. So does a share of a loan that one
-  // names.
-  void pay_back(Amount amount, std::span<const Share> shares = {});
+  // What comes in beyond the exposure recovers a write-off.
+  void pay_back(Amount amount);
+  // So does what is repaid of a loan that a write-off names. Only the loan book knows that.
+  void keep_write_off_within(const Place& loan, Amount outstanding);
   // The bounds stop no honest bank.
   void add_credit(Amount change) {
     credit = {std::clamp(credit.value + change, -notes::kMaxAmount, notes::kMaxAmount)};

@@ -151,6 +151,9 @@ wallet::Draft Engine::draft_of(const Job& job, const wallet::SealView& head) {
 Review Engine::review(wallet::Draft::Id draft) {
   const Review review = planner_.review({draft});
   if (review != Review::send) return review;
+  // Later paybacks, whose proofs ended sooner, may be waiting for it to leave.
+  if (planner_.in_flight().at({draft}).serial && !judge_.jobs_at(wallet::Stage::proved).empty())
+    host_->wake();
   if (open_->save_admissions()) host_->store().when_durable([] {});
   if (!judge_.has_kept_refusals({draft})) return review;
   host_->store().when_durable(lifetime_.guard([this, draft] {

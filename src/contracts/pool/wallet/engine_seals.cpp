@@ -1,5 +1,6 @@
 // What the member's rows in a seal do to its notes and books.
 #include "contracts/pool/rules/pair.h"
+#include "contracts/pool/rules/wire.h"
 #include "contracts/pool/wallet/engine.h"
 #include "contracts/pool/wallet/state_of.h"
 #include "wallet/requests/authorship.h"
@@ -62,14 +63,18 @@ std::optional<std::vector<wallet::HistoryLine>> Engine::read(
   heed_other_store(origin, *effects, seal.header.unix_time_ms);
   remember_pairs(effects->decisions);
   for (const auto& [index, stamp] : effects->stamps) stamps_->on_taken(stamp);
-  for (const NumberedKey& key : effects->keys) {
-    refusal_keys_->on_taken(key);
-    windows_->on_taken(key, /*is_by_this_run=*/draft.has_value());
-  }
+  for (const NumberedKey& key : effects->keys) refusal_keys_->on_taken(key);
+  windows_->on_read(*effects, finding.position, /*is_by_this_run=*/draft.has_value());
   if (effects->serial) lending_->on_taken(*effects->serial, effects->decisions);
 
   std::vector<wallet::HistoryLine> lines = lines_of(*effects);
   mark_overtaken(lines, effects->decisions);
+  if (effects->serial) {
+    lending_->stated_principal().mark_answers(lines, [this](const wallet::Request& failed) {
+      const wallet::RecordView open = host_->find_unsealed(failed.operation, failed.ref);
+      return open && is_wire(from_wallet(open->request()));
+    });
+  }
   LineBook& book = current_book();
   for (const OpeningLine& opening : effects->opened_lines) book.open(opening);
   const LineBook::Occasion occasion{seal.registry(), finding.scan->format, finding.position,

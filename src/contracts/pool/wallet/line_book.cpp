@@ -118,8 +118,8 @@ void LineBook::open(const OpeningLine& opening) {
   });
 }
 
-std::vector<Posting> LineBook::apply(const Occasion& occasion,
-                                     std::span<wallet::HistoryLine> lines) {
+void LineBook::apply(const Occasion& occasion, std::span<wallet::HistoryLine> lines,
+                     const OnPosted& on_posted) {
   const MemberId self = self_.value();
   Place place{occasion.position};
   Place step = place;
@@ -132,6 +132,11 @@ std::vector<Posting> LineBook::apply(const Occasion& occasion,
       if (!has_committed) return;
       apply(dealing);
       ++step.index;
+      for (Posting& posting : std::exchange(posted_, {})) {
+        const LineId lent{self, posting.account.other};
+        if (const auto right = on_posted ? on_posted(std::move(posting)) : std::nullopt)
+          change(lent, [&](CreditLine& shown) { shown = *right; });
+      }
     };
     const auto* got = std::get_if<wallet::Transfer>(&line.what);
     const auto* own = std::get_if<wallet::Decision>(&line.what);
@@ -142,7 +147,6 @@ std::vector<Posting> LineBook::apply(const Occasion& occasion,
       ++place.index;
   }
   log_.add(occasion.position, lines_, std::exchange(changed_, {}));
-  return std::exchange(posted_, {});
 }
 
 void LineBook::describe(const Dealing& dealing, wallet::HistoryLine& line) const {
@@ -342,7 +346,7 @@ void LineBook::pay_out(const Dealing& dealing, const Payment& payment) {
 void LineBook::pay_back(const Dealing& dealing, const LineId& id, Posting payback) {
   payback.kind = Posting::payback;
   change(id, [&](CreditLine& line) {
-    line.pay_back(payback.amount, unpack_details(payback.details).value().shares);
+    line.pay_back(payback.amount);
     line.add_credit(payback.change_of_credit());
   });
   post(dealing, id, std::move(payback));

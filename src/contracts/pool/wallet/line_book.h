@@ -53,11 +53,15 @@ class LineBook {
   void begin(MemberId self);
   bool has_begun() const { return self_.has_value(); }
 
+  // It gets each posting once that is saved. If the loans leave the line with other write-offs than
+  // the posting has, it gives the line with those.
+  using OnPosted = std::function<std::optional<CreditLine>(Posting)>;
+
   void open(const OpeningLine& opening);
   // Applies a transaction's lines of history. It adds to each what only the book knows: the id of a
-  // payment, and the amount and reference of the payment that an answer is to. It returns the
-  // postings that it has saved.
-  std::vector<Posting> apply(const Occasion& occasion, std::span<wallet::HistoryLine> lines);
+  // payment, and the amount and reference of the payment that an answer is to.
+  void apply(const Occasion& occasion, std::span<wallet::HistoryLine> lines,
+             const OnPosted& on_posted = {});
 
   const std::map<LineId, CreditLine>& lines() const { return lines_; }
   CreditLine line(const LineId& id) const;
@@ -140,8 +144,8 @@ class LineBook {
   LineLog log_;
   std::map<ledger::Position, Excess> excesses_;
   std::map<Place, Reversal> reversals_;
-  std::vector<Posting> posted_;  // By the transaction at hand.
-  std::vector<LineId> changed_;  // Likewise.
+  std::vector<Posting> posted_;  // By the request at hand.
+  std::vector<LineId> changed_;  // By its transaction.
 
   // These follow from the above.
   std::map<LineId, absl::btree_map<Place, Amount>> awaiting_;

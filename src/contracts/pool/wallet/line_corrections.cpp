@@ -17,7 +17,9 @@ void LineBook::reverse(const Dealing& dealing) {
   put(Reversal{place, id, dealing.ref, dealing.amount, dealing.occasion.unix_time_ms,
                dealing.amount == Amount{}});
   change(id, [&](CreditLine& line) { line.reversing += dealing.amount; });
-  undo_payback(dealing, id, {.ref = dealing.ref, .id = place, .details = payback->details});
+  Details details = unpack_details(payback->details).value();
+  details.overtaken_by = std::min(dealing.unpacked().overtaken_by, place.position);
+  undo_payback(dealing, id, {.ref = dealing.ref, .id = place, .details = pack(details)});
 }
 
 void LineBook::undo_payback(const Dealing& dealing, const LineId& id, Posting reversal) {

@@ -49,12 +49,8 @@ Amount value_in(const LineBook& book, judging::Counter counter) {
     const bool awaits = found != open.end() && found->second.status == PaymentStatus::awaiting;
     return awaits ? found->second.amount : Amount{};
   }
-  if (counter.kind == Counter::is_loan) {
-    // If the store cannot say, the check at the request's entry stands.
-    const auto payment =
-        book.payments().find(judging::place_numbered(counter.of)).value_or(std::nullopt);
-    return {!payment || payment->before(0).status == PaymentStatus::accepted ? 1 : 0};
-  }
+  if (counter.kind == Counter::is_loan)
+    return {book.payments().was_accepted(judging::place_numbered(counter.of)) ? 1 : 0};
   const auto other = MemberId(counter.of);
   const CreditLine line =
       counter.kind <= Counter::available ? book.borrowed_from(other) : book.lent_to(other);

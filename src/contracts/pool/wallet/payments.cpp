@@ -159,6 +159,17 @@ Result<std::optional<Payment>> Payments::find(const Place& place) const {
   return store_.get_as<Payment>(kDecidedTable, key_of(place));
 }
 
+bool Payments::was_accepted(const Place& place) const {
+  constexpr size_t kMostKnown = 16'384;
+  if (known_as_accepted_.contains({place.position, place.index})) return true;
+  const std::optional<Payment> payment = find(place).value_or(std::nullopt);
+  if (!payment) return true;
+  if (payment->before(0).status != PaymentStatus::accepted) return false;
+  if (known_as_accepted_.size() == kMostKnown) known_as_accepted_.clear();
+  known_as_accepted_.emplace(place.position, place.index);
+  return true;
+}
+
 Result<std::optional<Payment>> Payments::find(ledger::Position position,
                                               const std::string& ref) const {
   if (searched_.next.position != position) searched_ = {.next = {position}};

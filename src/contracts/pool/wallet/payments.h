@@ -2,6 +2,8 @@
 // memory, and the rest only in the store.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <map>
 
 #include "contracts/pool/wallet/credit_line.h"
@@ -73,6 +75,9 @@ class Payments {
 
   const std::map<Place, Payment>& open() const { return open_; }
   Result<std::optional<Payment>> find(const Place& place) const;
+  // Even if it has been cancelled since. The judge asks that of each open wire's loans in each
+  // pass. If the store cannot say, the check at the request's entry stands.
+  bool was_accepted(const Place& place) const;
   // The one with this reference, among those that the transaction at `position` made.
   Result<std::optional<Payment>> find(ledger::Position position, const std::string& ref) const;
   // The newest first. Unless it asks for an open status, it may miss changes that the store has not
@@ -108,6 +113,7 @@ class Payments {
 
   wallet::Store& store_;
   mutable Searched searched_;
+  mutable absl::flat_hash_set<std::pair<ledger::Position, uint8_t>> known_as_accepted_;
   std::map<Place, Payment> open_;
   std::deque<Rewriting> rewriting_;
   Lifetime lifetime_;

@@ -38,6 +38,10 @@ Amount Posting::change_of_credit() const {
   return kind == payback ? change : -change;
 }
 
+ledger::Position Posting::first_position_booked_again() const {
+  return id.value().position - unpack_details(details).value().overtaken_by;
+}
+
 Amount Posting::change_of_loans() const {
   const Amount change = change_of_paid_out();
   if (!is_between_banks) return change;
@@ -106,36 +110,40 @@ Result<std::vector<Account>> Postings::with_write_offs() const {
 
 // A payback may have recovered a write-off, so a correction of either changes what came after it.
 // This goes back to the earliest mistake that matters, and then forward without the mistakes.
-CreditLine Postings::with_write_offs_after(const Posting& last) const {
+CreditLine Postings::with_write_offs_after(const Posting& last,
+                                           const Outstanding& outstanding) const {
   const std::optional<ledger::Position> first = first_write_off(*store_, last.account);
   if (!first) return last.after;
   struct Effect {
     Amount written_off;
     Amount paid_out;
-    Details details;
+    Place step;
+    std::vector<Place> loans;  // That it pays, or else names.
   };
   std::vector<Effect> newest_first;
   std::set<Place> undone;
+  ledger::Position booked_again_from = UINT64_MAX;
   std::set<std::string> written_back;
   CreditLine line{.paid_out = last.after.paid_out};
   const auto goes_on_past = [&](const Posting& posting) {
     if (posting.step != last.step && written_back.empty() &&
-        (undone.empty() || posting.step.position < undone.begin()->position)) {
+        posting.step.position < booked_again_from) {
       line.written_off = posting.after.written_off;
       line.named_write_offs = posting.after.named_write_offs;
       return false;
     }
-    const Details details = unpack_details(posting.details).value();
     if (posting.is_correction()) {
       undone.insert(posting.id.value());
+      booked_again_from = std::min(booked_again_from, posting.first_position_booked_again());
     } else if (posting.kind == Posting::write_back) {
       written_back.insert(posting.ref);
     } else if (posting.kind == Posting::write_off) {
       const bool has_lost_its_loan = posting.id && undone.contains(*posting.id);
-      if (written_back.erase(posting.ref) == 0 && !has_lost_its_loan)
-        newest_first.push_back({posting.amount, {}, details});
+      if (written_back.erase(posting.ref) > 0 || has_lost_its_loan) return true;
+      newest_first.push_back({posting.amount, {}, posting.step});
+      if (posting.id) newest_first.back().loans = {*posting.id};
     } else if (!posting.id || !undone.contains(*posting.id)) {
-      newest_first.push_back({{}, posting.change_of_paid_out(), details});
+      newest_first.push_back({{}, posting.change_of_paid_out(), posting.step, posting.loans});
       line.paid_out -= posting.change_of_paid_out();
     }
     return true;
@@ -148,8 +156,13 @@ CreditLine Postings::with_write_offs_after(const Posting& last) const {
     rest.pass(key(last.account, page->back().step));
   }
   for (const Effect& effect : newest_first | std::views::reverse) {
-    line.write_off(effect.written_off, effect.details.loan);
-    line.pay_back(-effect.paid_out, effect.details.shares);
+    line.write_off(effect.written_off,
+                   effect.loans.empty() ? std::nullopt : std::optional(effect.loans.front()));
+    for (const Place& loan : effect.loans) {
+      if (outstanding && line.has_written_off(loan))
+        line.keep_write_off_within(loan, outstanding(loan, effect.step));
+    }
+    line.pay_back(-effect.paid_out);
   }
   CreditLine after = last.after;
   after.written_off = line.written_off;

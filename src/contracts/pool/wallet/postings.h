@@ -66,6 +66,7 @@ struct Posting {
   Amount change_of_loans() const;
   bool moves_money() const { return kind == payout || kind == payback || is_correction(); }
   bool is_correction() const { return kind == reversal || kind == cancellation; }  // Of loans.
+  ledger::Position first_position_booked_again() const;                            // By such a one.
 };
 inline bool read_custom(Decoder& in, Posting& row) { return read_as_far_as_stored(in, row); }
 std::string_view to_string(Posting::Kind kind);
@@ -93,9 +94,11 @@ class Postings {
 
   // The lines on which anything has ever been written off.
   Result<std::vector<Account>> with_write_offs() const;
-  // The line with what is written off once this correction is made. After a read that fails the
-  // store saves nothing more, so this need not report one.
-  CreditLine with_write_offs_after(const Posting& last) const;
+  // The line with what is written off once this posting is made. After a read that fails the store
+  // saves nothing more, so this need not report one. `outstanding` is what is left of a loan after
+  // a step. Without it, the write-offs that name loans may be too high.
+  using Outstanding = std::function<Amount(const Place& loan, const Place& step)>;
+  CreditLine with_write_offs_after(const Posting& last, const Outstanding& outstanding = {}) const;
 
  private:
   wallet::Store* store_;

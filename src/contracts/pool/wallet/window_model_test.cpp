@@ -83,7 +83,9 @@ class Model {
   }
 
   static void take(Copy& copy, const Booking& booking, bool is_own) {
-    for (const WindowKey& key : booking.keys) copy.windows->on_taken(key_of(key), is_own);
+    Effects effects;
+    for (const WindowKey& key : booking.keys) effects.keys.push_back(key_of(key));
+    copy.windows->on_read(effects, /*position=*/0, is_own);
   }
 
   void plan(Copy& copy) {

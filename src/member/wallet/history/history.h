@@ -33,6 +33,8 @@ struct HistoryLine {
   notes::Values change{};  // To the member's balances. Zero in a contract that moves no money.
   std::string about{};  // Another request's reference, or an id, that a search should find it by.
   bool is_overtaken = false;  // The ledger gives that reason for a withdrawal. See kOvertaken.
+  // For the request's answer, if the transaction says more of it than its message does.
+  std::optional<Bytes> details_as_entered{};
 };
 
 // All but the clerks' names comes from the ledger, so a restored wallet has the same entries.

@@ -58,13 +58,13 @@ void Lending::apply(const LineBook::Occasion& occasion, std::span<wallet::Histor
   if (!upgrade_.is_done() && std::ranges::any_of(lines, holds_correction)) {
     upgrade_.finish_postings();
   }
-  for (Posting& posting : lines_.apply(occasion, lines)) {
+  lines_.apply(occasion, lines, [this](Posting posting) {
     if (posting.kind == Posting::payback && !posting.account.is_lent && posting.id) {
       payback_cash_.add(*posting.id, posting.account.other, posting.amount);
     }
     rely_on_the_date_if(posting.after);
-    if (upgrade_.has_reached(posting)) loans_.apply(std::move(posting));
-  }
+    return upgrade_.has_reached(posting) ? loans_.apply(std::move(posting)) : std::nullopt;
+  });
 }
 
 // A borrower's wallet refuses a draw-and-pay that is beyond the line's tenor or its expiry.
@@ -251,7 +251,7 @@ std::string Lending::advice_on(const LedgerRequest& payback, Amount under_way) c
   const Amount credit = lines_.lent_to(*payback.to).credit.value;
   if (spends_the_lines_credit(stated.cause) &&
       (whole_sum_of(payback) > credit || stated.cause == Cause::wired_back)) {
-    return fmt::format(" Nor can it take more than the line's credit, which is now {}.",
+    return fmt::format(" It cannot take more than the line's credit, which is now {}.",
                        to_string(credit));
   }
   const Amount most = loans_.most_for(posting);
@@ -276,8 +276,7 @@ std::string Lending::advice_on(const LedgerRequest& payback, Amount under_way) c
   return fmt::format("{} {} now {}.",
                      is_settled ? " This one's loan is settled, so name none." : "",
                      is_wire(payback) ? "The most that a wire can pay is"
-                     : is_settled     ? "The most principal that can be paid back is"
-                                      : "That is",
+                                      : "The most principal that can be paid back is",
                      to_string(std::max(Amount{}, most - under_way)));
 }
 
@@ -303,6 +302,16 @@ void Lending::add_unasked(std::vector<wallet::Request>& requests, Balances free,
   }
   if (!repays_from_) return;
   const auto& unspent = payback_cash_.unspent();
+  // Another copy's refund has spent a newer payback while this draw was on its way.
+  for (const auto& [payback, reversal] : lines_.reversals()) {
+    const auto left = reversal.is_refunded ? unspent.find(payback) : unspent.end();
+    if (left == unspent.end() || earmarked.contains(payback)) continue;
+    const Amount amount = std::min(left->second.amount, free.drawn);
+    if (requests.size() >= most || amount == Amount{} || amount > free.cash) continue;
+    free += change_for_sender(Operation::repay, amount);
+    requests.push_back(
+        {to_wallet(Operation::repay), next_ref_of_redraw(Operation::repay, payback), amount});
+  }
   for (const auto& [payback, left] :
        std::ranges::subrange(unspent.lower_bound({*repays_from_}), unspent.end())) {
     const Amount amount = std::min(left.amount, free.drawn);
@@ -370,7 +379,18 @@ bool Lending::close_repayment(const LineBook::Reversal& reversal,
 
 bool Lending::is_to_be_withdrawn(const wallet::Request& unasked) const {
   if (unasked.operation != to_wallet(Operation::repay)) return false;
-  return lines_.reversals().contains(payback_of_repayment(unasked.ref).value());
+  const std::optional<Place> payback = payback_of_repayment(unasked.ref);
+  return payback && lines_.reversals().contains(*payback);
+}
+
+// Whether a payback's cash is for its own refund, or for a repayment that is open.
+bool Lending::is_spoken_for(const Place& payback) const {
+  const auto reversal = lines_.reversals().find(payback);
+  const bool is_reversed = reversal != lines_.reversals().end();
+  if (is_reversed && !reversal->second.is_refunded) return true;
+  const std::string ref =
+      is_reversed ? next_ref_of_redraw(Operation::repay, payback) : ref_of_repayment(payback);
+  return host_.find_unsealed(to_wallet(Operation::repay), ref) != nullptr;
 }
 
 // It spends what is left of that bank's paybacks, and draws the rest. It draws only within that
@@ -380,11 +400,7 @@ void Lending::add_refund(const LineBook::Reversal& reversal, std::vector<wallet:
   const auto& [payback, id, ref, amount, unix_time_ms, is_refunded] = reversal;
   const bool is_closed = close_repayment(reversal, requests);
   const PaybackCash::Shares shares = payback_cash_.shares_for(reversal, [&](const Place& one) {
-    const bool is_for_another = one != reversal.payback && lines_.reversals().contains(one) &&
-                                !lines_.reversals().at(one).is_refunded;
-    if (is_for_another || (one != reversal.payback &&
-                           host_.find_unsealed(to_wallet(Operation::repay), ref_of_repayment(one))))
-      return notes::kMaxAmount;
+    if (one != reversal.payback && is_spoken_for(one)) return notes::kMaxAmount;
     return earmarked.contains(one) ? earmarked.at(one) : Amount{};
   });
   Amount unspent;
@@ -398,19 +414,24 @@ void Lending::add_refund(const LineBook::Reversal& reversal, std::vector<wallet:
   if (lacking > Amount{} && !can_draw(lacking)) return;
   for (const auto& [one, share] : shares) earmarked[one] += share;
   if (!is_closed) return;
-  unsigned attempt = 1;  // A clerk may have spent what an earlier one drew.
-  while (is_sealed_as_committed(Operation::draw, ref_of_redraw(payback, attempt))) ++attempt;
-  // A refund that passed its draw would count as spending a newer payback, which nobody then
-  // repays.
+  const std::string redraw = next_ref_of_redraw(Operation::draw, payback);
+  // A refund that passed its draw would spend a newer payback, and the draw would be for nothing.
   if (lacking > Amount{}) {
-    requests.push_back({to_wallet(Operation::draw), ref_of_redraw(payback, attempt), lacking});
+    requests.push_back({to_wallet(Operation::draw), redraw, lacking});
     free.room -= lacking;
     free.cash -= amount - lacking;
     return;
   }
-  if (host_.find_unsealed(to_wallet(Operation::draw), ref_of_redraw(payback, attempt))) return;
+  if (host_.find_unsealed(to_wallet(Operation::draw), redraw)) return;
   requests.push_back({to_wallet(Operation::refund), to_string(payback), amount, id.lender});
   free += change_for_sender(Operation::refund, amount);
+}
+
+// A clerk may have spent what an earlier one drew.
+std::string Lending::next_ref_of_redraw(Operation operation, const Place& payback) const {
+  unsigned attempt = 1;
+  while (is_sealed_as_committed(operation, ref_of_redraw(payback, attempt))) ++attempt;
+  return ref_of_redraw(payback, attempt);
 }
 
 bool Lending::is_sealed_as_committed(Operation operation, const std::string& ref) const {

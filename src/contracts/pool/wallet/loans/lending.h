@@ -82,8 +82,10 @@ class Lending {
   const Payment* payment_of(const LedgerRequest& acceptance) const;
   bool close_repayment(const LineBook::Reversal& reversal,
                        std::vector<wallet::Request>& requests) const;
+  bool is_spoken_for(const Place& payback) const;
   void add_refund(const LineBook::Reversal& reversal, std::vector<wallet::Request>& requests,
                   Balances& free, PaybackCash::Shares& earmarked) const;
+  std::string next_ref_of_redraw(Operation operation, const Place& payback) const;
   Result<std::optional<MemberId>> bank_of(const Place& payback) const;
   bool is_sealed_as_committed(Operation operation, const std::string& ref) const;
 

@@ -156,6 +156,23 @@ TEST_F(Loans, ARefundAwaitsItsDrawThoughAnotherPaybackComesMeanwhile) {
   EXPECT_EQ(book_of(mill).borrowed_from(kAlder).reversing, Amount{});
 }
 
+// BOOK-40. Another copy had read the new payback, so its refund needed no draw.
+TEST_F(Loans, ADrawThatCommitsAfterItsRefundIsRepaid) {
+  lend("INV", 9'000);
+  lending_of(mill).set_repays_unasked(true);
+  const Place mistake = commit(alder, send(pay, "MISTAKE", 1'000, kMill));
+  rest();
+  mill.cut_power();
+  world.ledger.commit(kAlder, {reverse, "MISTAKE", {1'000}, kMill, 0, pack({.payback = mistake})});
+  world.ledger.commit(kAlder, {pay, "WIRE", {2'000}, kMill});
+  world.ledger.commit(kMill, {refund, to_string(mistake), {1'000}, kAlder});
+  world.ledger.commit(kMill, {Operation::draw, ref_of_redraw(mistake, 1), {1'000}});
+  mill.cut_power_and_restart();
+  rest();
+  EXPECT_EQ(mill.on_ledger().drawn, Amount{37'000});
+  EXPECT_THAT(lending_of(mill).payback_cash().unspent(), ::testing::IsEmpty());
+}
+
 TEST_F(Loans, AReversalOnAClosedLineIsRefundedWithThePaybackThatReplacesIt) {
   TestParty press(world, kPress);
   lend_to(press, 20'000);

@@ -73,7 +73,8 @@ Result<> LoanBook::erase_saved() {
   backlogs_.clear();
   PLEDGER_TRY(open_.erase_saved());
   return store_.clear({kTable, kChargedTable, kIndexTable, kBacklogsTable, DueCredits::kTable,
-                       WriteOffs::kTable, kWriteOffsSpreadTable, kFiledTable});
+                       WriteOffs::kTable, WriteOffs::kNamedTable, kWriteOffsSpreadTable,
+                       kFiledTable});
 }
 
 Result<std::optional<Loan>> LoanBook::find(const Account& account, const Place& id) const {
@@ -125,7 +126,8 @@ Result<std::vector<LoanTurn>> LoanBook::owing_only_charges(const wallet::KeyRang
 }
 
 // What a line is below zero is set off against its next loans.
-void LoanBook::book(Posting posting, Amount paid_out_before, uint64_t now_ms, bool is_again) {
+void LoanBook::book(Posting& posting, Amount paid_out_before, const Mending* mending) {
+  const uint64_t now_ms = mending != nullptr ? mending->now_ms : posting.unix_time_ms;
   const Booking at{posting.step, now_ms};
   if (posting.kind == Posting::payout && paid_out_before < Amount{}) {
     const Parts set_off{.principal = std::min(-paid_out_before, posting.amount)};
@@ -136,14 +138,14 @@ void LoanBook::book(Posting posting, Amount paid_out_before, uint64_t now_ms, bo
     revise(posting.account, posting.id.value(), at, step_after(at.step),
            [&](Loan& loan) { add_extension(loan, posting); });
   } else if (posting.kind == Posting::repricing) {
-    reprice(std::move(posting), now_ms);
+    reprice(posting, now_ms);
   } else if (posting.kind == Posting::payback) {
-    Draft draft;
+    Draft draft{.goes_by_value_dates = mending != nullptr && mending->goes_by_value_dates};
     const std::optional<CreditKind> credit = credit_spent_by(posting);
     if (credit && posting.account.is_lent && !has_its_credit(posting, draft))
       credits_.put(
           {posting.id.value(), posting.account.other, {*credit, posting.amount}, posting.ref});
-    if (is_again || !add_shares(posting, now_ms, draft)) allot(posting, now_ms, draft);
+    if (mending != nullptr || !add_shares(posting, now_ms, draft)) allot(posting, now_ms, draft);
     posting.loans.clear();
     for (const auto& [id, change] : draft.changes) {
       unlist(change.before, at);
@@ -155,7 +157,7 @@ void LoanBook::book(Posting posting, Amount paid_out_before, uint64_t now_ms, bo
 }
 
 // After a correction it also reaches the loans that turn out to have been open at its step.
-void LoanBook::reprice(Posting posting, uint64_t now_ms) {
+void LoanBook::reprice(Posting& posting, uint64_t now_ms) {
   const Details details = unpack_details(posting.details).value();
   const Repricing added{
       posting.step, {details.value_date.value(), details.new_rate.value()}, now_ms};
@@ -233,7 +235,26 @@ void LoanBook::pay_out(const Posting& payout) {
   label(loan, label_of(loan.ref));
 }
 
-void LoanBook::spread_write_offs(const Posting& posting) {
+void LoanBook::follow_named_write_offs(Posting& posting) {
+  if (!write_offs_.may_change_a_named_one(posting)) return;
+  std::map<Place, Loan> named;
+  const auto outstanding = [&](const Place& id, const Place& step) {
+    const auto [found, is_new] = named.try_emplace(id);
+    Loan& loan = found->second;
+    if (const auto row = is_new ? stored(posting.account, id) : std::nullopt)
+      loan = with_all_instalments(*row, store_).value_or(*row);
+    Amount left = loan.cancelled_ms ? Amount{} : loan.amount;
+    for (const Instalment& one : loan.instalments) {
+      if (!one.undone_ms && one.step <= step) left -= one.paid.principal;
+    }
+    return left;
+  };
+  posting.after = postings_.with_write_offs_after(posting, outstanding);
+  postings_.put(posting);
+}
+
+void LoanBook::spread_write_offs(Posting& posting) {
+  follow_named_write_offs(posting);
   for (const auto& [id, amount] : write_offs_.changes_for(posting, open_)) {
     std::optional<Loan> loan = stored(posting.account, id);
     if (!loan) return;

@@ -20,9 +20,12 @@ struct Mending {
   Amount paid_out;              // Before the backlog's next posting, but for the mistakes.
   std::vector<Place> mistakes;  // Its own first, and then those of the corrections that it passed.
   bool is_turning_back = true;
+  uint64_t overtaken_by = 0;  // As in Details: it turns back so much further.
+  bool goes_by_value_dates = false;
 
   bool passes_over(const Posting& posting) const;
 };
+inline bool read_custom(Decoder& in, Mending& row) { return read_as_far_as_stored(in, row); }
 
 class LoanBook {
  public:
@@ -50,6 +53,8 @@ class LoanBook {
     std::set<LoanTurn> new_loans;
     std::set<Place> passed_over{};  // Paybacks go as if these loans were not there.
     std::set<Place> settled{};      // Some of the changed loans on which nothing is unpaid.
+    // A correction of format 4 keeps the paybacks of any format from loans that were not yet out.
+    bool goes_by_value_dates = false;
   };
 
   // A slice of a correction does as much as reading `effort_at_once` postings.
@@ -67,8 +72,9 @@ class LoanBook {
   // Likewise. It works out, once, which loans the write-offs in a book of release 0.6 are for.
   Result<> upgrade_write_offs(Loop& loop, bool has_loans);
   Result<> erase_saved();
-  // Takes each account's postings in their order, once they have been put in the store.
-  void apply(Posting posting);
+  // Takes each account's postings in their order, once they have been put in the store. It returns
+  // what LineBook::OnPosted does.
+  std::optional<CreditLine> apply(Posting posting);
   // A long correction goes on in slices, and its line's later postings wait for it. Until they are
   // done, only what was booked before the correction may be read of that line.
   bool is_mending() const { return !backlogs_.empty(); }
@@ -133,6 +139,8 @@ class LoanBook {
 
   // These, and `apply`, are in loan_mending.cpp.
   Result<> load_backlogs();
+  void take_up(Posting posting);
+  Result<> finish_backlog(const Account& account);
   void put_off(const Backlog& backlog);
   Result<bool> work_on(Backlog& backlog);  // It says whether all is done.
   void turn_back(Backlog& backlog, const Posting& posting);
@@ -140,8 +148,8 @@ class LoanBook {
 
   void pay_out(const Posting& payout);
   // All that a correction may have to do again.
-  void book(Posting posting, Amount paid_out_before, uint64_t now_ms, bool is_again);
-  void reprice(Posting posting, uint64_t now_ms);
+  void book(Posting& posting, Amount paid_out_before, const Mending* mending = nullptr);
+  void reprice(Posting& posting, uint64_t now_ms);
   // Books the shares that a payback states, unless it states none or they do not fit its loans.
   bool add_shares(const Posting& payback, uint64_t now_ms, Draft& draft) const;
   void pay(const Loan& loan, Instalment instalment, Cause cause, Draft& draft) const;
@@ -163,14 +171,14 @@ class LoanBook {
   std::optional<Details> shortest_form(Posting payback, Passing least, const Shares& shares,
                                        const Draft& draft) const;
   // These, and the two upgrades, are in upgrade/loan_book_upgrade.cpp.
-  Result<> finish_backlog(const Account& account);
   Result<> copy_write_offs(Loop& loop, const Account& account);
   Result<> book_again(const Account& account, ledger::Position first);
 
   std::optional<Loan> stored(const Account& account, const Place& id) const;
   std::optional<Loan> drafted(const Account& account, const Place& id, const Draft& draft) const;
   // Makes the write-offs of the line's loans add up to what the posting leaves written off.
-  void spread_write_offs(const Posting& posting);
+  void spread_write_offs(Posting& posting);
+  void follow_named_write_offs(Posting& posting);
   // The loan is listed as it stood at `at`, and will be as it stands at `next`.
   void revise(const Account& account, const Place& id, const Booking& at, const Place& next,
               absl::FunctionRef<void(Loan&)> edit);

@@ -30,11 +30,8 @@ struct Side {
   void read(ledger::Position position, wallet::Event event) {
     static const consortium::TestLedger kLedger;
     wallet::HistoryLine line{std::move(event)};
-    for (Posting& posting :
-         lines.apply({kLedger.state()->registry(), ledger::Format::v3, position, position * kDayMs},
-                     {&line, 1})) {
-      loans->apply(std::move(posting));
-    }
+    lines.apply({kLedger.state()->registry(), ledger::Format::v3, position, position * kDayMs},
+                {&line, 1}, [this](Posting posting) { return loans->apply(std::move(posting)); });
     if (position % 5 == 0 && !is_slow) rest();
   }
   void rest() { loop.run_for(2 * wallet::Store::kLinger); }

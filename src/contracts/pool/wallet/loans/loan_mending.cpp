@@ -23,7 +23,28 @@ Result<> LoanBook::load_backlogs() {
   });
 }
 
-void LoanBook::apply(Posting posting) {
+Result<> LoanBook::finish_backlog(const Account& account) {
+  for (auto earlier = backlogs_.extract(account); earlier;) {
+    const Result<bool> is_done = work_on(earlier.mapped());
+    PLEDGER_TRY(is_done);
+    if (*is_done) break;
+  }
+  store_.erase(kBacklogsTable, prefix_of(account));
+  return {};
+}
+
+// What is written off on such a line follows from its loans, so those may never be behind it.
+std::optional<CreditLine> LoanBook::apply(Posting posting) {
+  write_offs_.note_if_named(posting);
+  const Account account = posting.account;
+  const Bytes its_key = Postings::key(account, posting.step);
+  take_up(std::move(posting));
+  if (!write_offs_.has_named_any(account) || !finish_backlog(account)) return std::nullopt;
+  const auto booked = store_.get_as<Posting>(Postings::kTable, its_key).value_or(std::nullopt);
+  return booked ? std::optional(booked->after) : std::nullopt;
+}
+
+void LoanBook::take_up(Posting posting) {
   if (const auto found = backlogs_.find(posting.account); found != backlogs_.end()) {
     found->second.end = step_after(posting.step);
     return store_.put(kBacklogsTable, prefix_of(posting.account), encode(found->second));
@@ -56,7 +77,8 @@ Result<bool> LoanBook::work_on(Backlog& backlog) {
   while (backlog.mending || backlog.next != backlog.end) {
     if (effort >= effort_at_once_) return false;
     const wallet::KeyRange keys =
-        is_turning_back() ? wallet::KeyRange{key_of({backlog.mending->mistakes.front().position}),
+        is_turning_back() ? wallet::KeyRange{key_of({backlog.mending->mistakes.front().position -
+                                                     backlog.mending->overtaken_by}),
                                              key_of(backlog.next), true}
                           : wallet::KeyRange{key_of(backlog.next), key_of(backlog.end)};
     auto postings = postings_.read(keys, Slicer::kRows);
@@ -107,18 +129,17 @@ void LoanBook::go_forward(Backlog& backlog, Posting posting) {
                               posting.amount,
                               posting.after.paid_out,
                               {posting.id.value()}};
+    backlog.mending->overtaken_by = unpack_details(posting.details).value().overtaken_by;
+    backlog.mending->goes_by_value_dates = posting.goes_by_value_dates;
   } else if (!backlog.mending) {
     if (posting.kind == Posting::payout) pay_out(posting);
-    const Amount paid_out_before = posting.after.paid_out - change;
-    const uint64_t now_ms = posting.unix_time_ms;
-    book(posting, paid_out_before, now_ms, /*is_again=*/false);
+    book(posting, posting.after.paid_out - change);
     spread_write_offs(posting);
   } else if (Mending& mending = *backlog.mending; posting.step == mending.correction) {
     backlog.mending.reset();
     spread_write_offs(posting);
   } else if (!mending.passes_over(posting)) {
-    book(std::move(posting), std::exchange(mending.paid_out, mending.paid_out + change),
-         mending.now_ms, /*is_again=*/true);
+    book(posting, std::exchange(mending.paid_out, mending.paid_out + change), &mending);
   }
   // That of `book_again` has no posting of its own.
   if (backlog.mending && backlog.mending->mistakes.front().index == UINT8_MAX &&

@@ -145,6 +145,8 @@ void PaybackCash::spend(const wallet::Request& repayment, IsLater is_later, IsKe
     ++like;
   if (const auto named = payback_of_repayment(repayment.ref)) {
     take(*named, left);
+  } else if (const auto redrawn = payback_of_redraw(repayment.ref)) {
+    take(*redrawn, left);
   } else if (like != by_amount_.end() && like->first == left) {
     take(like->second, left);
   } else if (!unspent_.empty() && !has_own_cash(repayment)) {

@@ -13,6 +13,7 @@ namespace pledger::pool {
 std::string ref_of_repayment(const Place& payback);
 std::string ref_of_redraw(const Place& payback, unsigned attempt);
 std::optional<Place> payback_of_repayment(std::string_view ref);
+// A repayment with such a reference gives back a draw that its refund did not need.
 std::optional<Place> payback_of_redraw(std::string_view ref);
 
 // Cash has no name. A repayment is taken to spend the payback that its reference names, or else the

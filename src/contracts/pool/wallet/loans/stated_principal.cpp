@@ -63,6 +63,21 @@ void StatedPrincipal::on_read(const Serial& serial, std::span<const Decision> de
   });
 }
 
+void StatedPrincipal::mark_answers(std::span<wallet::HistoryLine> lines,
+                                   absl::FunctionRef<bool(const wallet::Request&)> is_wired) const {
+  for (wallet::HistoryLine& line : lines) {
+    const auto* own = std::get_if<wallet::Decision>(&line.what);
+    if (own == nullptr || own->request.details.empty()) continue;
+    const LedgerRequest booked = from_wallet(own->request);
+    Details details = unpack_details(booked.details).value();
+    if (!is_principal_alone(booked) || !details.value_date || details.passing != Passing::nothing)
+      continue;
+    details.passing = Passing::newer_loans;
+    if (own->outcome == wallet::Outcome::committed ? is_noted(booked) : is_wired(own->request))
+      line.details_as_entered = pack(details);
+  }
+}
+
 // Another copy's payback that failed has no bit, but a wire would have failed as a whole sum.
 bool StatedPrincipal::contains(const wallet::RequestState& payback) const {
   const LedgerRequest request = from_wallet(payback.request);

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "contracts/pool/rules/serial.h"
+#include "wallet/history/history.h"
 #include "wallet/requests/record.h"
 #include "wallet/store/store.h"
 
@@ -19,6 +20,12 @@ class StatedPrincipal {
   void mark(Serial& serial, std::span<const Decision> decisions,
             std::span<const wallet::RecordView> records);
   void on_read(const Serial& serial, std::span<const Decision> decisions);
+
+  // Gives the mark of a newer one to the answer of each such payback in a transaction of format 3,
+  // so that no wire which is already waiting takes that answer. `is_wired` is asked of one that
+  // failed, since only those that commit have a bit.
+  void mark_answers(std::span<wallet::HistoryLine> lines,
+                    absl::FunctionRef<bool(const wallet::Request&)> is_wired) const;
 
   bool contains(const wallet::RequestState& payback) const;
 

@@ -26,7 +26,8 @@ void LoanBook::allot(const Posting& payback, uint64_t now_ms, Draft& draft) cons
   };
   go_through(first, /*is_left_over=*/false);
   for (const Passing passing : {Passing::newer_loans, Passing::nothing}) {
-    if (first != Passing::nothing && left != Parts{}) go_through(passing, /*is_left_over=*/true);
+    if ((first != Passing::nothing || draft.goes_by_value_dates) && left != Parts{})
+      go_through(passing, /*is_left_over=*/true);
   }
 }
 
@@ -36,9 +37,12 @@ void LoanBook::allot(const Posting& payback, uint64_t now_ms, Draft& draft) cons
 LoanBook::Allotment LoanBook::allot_once(const Posting& payback, Passing passing, bool is_left_over,
                                          Parts& left, uint64_t now_ms, const Draft& draft) const {
   Allotment shares;
+  const std::optional<CreditKind> credit = credit_spent_by(payback);
+  const bool passes_coming_loans = !credit && (!is_left_over || passing != Passing::nothing);
   const auto take = [&](Loan loan, const LoanStanding& owed) {
     const std::optional<Payable> due = payable_on(loan, owed, payback.step, passing, is_left_over);
-    if (!due) return true;
+    if (!due || (draft.goes_by_value_dates && passes_coming_loans && loan.value_date > owed.day))
+      return true;
     const bool is_past_principal =
         payback.amount > Amount{} && left.principal == Amount{} && due->principal != Charge{};
     const Parts paid{take_from(left.fees, due->fee), take_from(left.interest, due->interest),
@@ -50,7 +54,6 @@ LoanBook::Allotment LoanBook::allot_once(const Posting& payback, Passing passing
     return left != Parts{} && !is_past_principal;
   };
   in_turn(payback, left.fees + left.interest > Amount{}, draft, take);
-  const std::optional<CreditKind> credit = credit_spent_by(payback);
   const bool is_to_be_reversed = credit && !has_its_credit(payback, draft);
   for (auto& [loan, instalment] : shares) {
     instalment.paid.fees += std::exchange(left.fees, {});

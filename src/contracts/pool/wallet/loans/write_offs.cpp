@@ -1,7 +1,6 @@
 #include "contracts/pool/wallet/loans/write_offs.h"
 
 #include <ranges>
-#include <set>
 
 namespace pledger::pool {
 namespace {
@@ -14,7 +13,25 @@ struct WrittenOffLoan {
 
 }  // namespace
 
+void WriteOffs::note_if_named(const Posting& posting) {
+  if (posting.kind != Posting::write_off || !posting.id) return;
+  named_[posting.account].insert(*posting.id);
+  store_.put(kNamedTable, encode(posting.account, *posting.id),
+             encode(WrittenOffLoan{posting.account, *posting.id, posting.amount}));
+}
+
+bool WriteOffs::may_change_a_named_one(const Posting& booked) const {
+  const auto line = named_.find(booked.account);
+  if (line == named_.end()) return false;
+  const auto is_named = [&](const Place& loan) { return line->second.contains(loan); };
+  return booked.is_correction() || booked.kind == Posting::write_off ||
+         booked.kind == Posting::write_back || std::ranges::any_of(booked.loans, is_named);
+}
+
 Result<> WriteOffs::load() {
+  const auto named = store_.list_as<WrittenOffLoan>(kNamedTable);
+  PLEDGER_TRY(named);
+  for (const WrittenOffLoan& one : *named) named_[one.account].insert(one.id);
   return store_.list_as<WrittenOffLoan>(kTable).map([this](const auto& saved) {
     for (const auto& [account, id, amount] : saved) keep(account, id, amount);
   });

@@ -21,7 +21,8 @@ bool is_named_as_a_duty(const wallet::Request& request) {
       return true;
     case Operation::repay: {
       const std::optional<Place> payback = payback_of_repayment(request.ref);
-      return payback && request.ref == ref_of_repayment(*payback);
+      return payback ? request.ref == ref_of_repayment(*payback)
+                     : payback_of_redraw(request.ref).has_value();
     }
     case Operation::draw:
       return payback_of_redraw(request.ref).has_value();
@@ -38,7 +39,8 @@ bool is_named_as_a_duty(const wallet::Request& request) {
 std::optional<Place> payback_behind(const wallet::Request& request) {
   switch (from_wallet(request.operation)) {
     case Operation::repay:
-      return payback_of_repayment(request.ref);
+      if (const auto payback = payback_of_repayment(request.ref)) return payback;
+      [[fallthrough]];
     case Operation::draw:
       return payback_of_redraw(request.ref);
     case Operation::refund:

@@ -90,7 +90,9 @@ Result<wallet::Request> PoolReplay::restate(const wallet::RequestState& state,
   }
   for (Place& loan : details.more_loans)
     PLEDGER_TRY(new_id_of(loan, transfers).map([&](const Place& id) { loan = id; }));
-  details.shares.clear();  // They have the old ids, and are worked out again in its turn.
+  // These go by the old positions, and are worked out again in its turn.
+  details.shares.clear();
+  details.overtaken_by = 0;
   if (details.payback) {
     const auto own = parts_.host.find_record(to_wallet(Operation::pay), asked.ref);
     PLEDGER_TRY(own);

@@ -83,16 +83,6 @@ Result<> LoanBook::copy_write_offs(Loop& loop, const Account& account) {
   });
 }
 
-Result<> LoanBook::finish_backlog(const Account& account) {
-  for (auto earlier = backlogs_.extract(account); earlier;) {
-    const Result<bool> is_done = work_on(earlier.mapped());
-    PLEDGER_TRY(is_done);
-    if (*is_done) break;
-  }
-  store_.erase(kBacklogsTable, prefix_of(account));
-  return {};
-}
-
 // It is a correction that comes after the line's last posting, of a mistake that no posting is.
 Result<> LoanBook::book_again(const Account& account, ledger::Position first) {
   PLEDGER_TRY(finish_backlog(account));
