@@ -18,11 +18,15 @@ class Lenders {
     today_ = pool::date_at(engine.lending().now_ms(), {});
     if (dice_.one_in(10)) engine.lending().set_repays_unasked(dice_.one_in(2));
     if (held.member >= kBanks || dice_.one_in(8)) return borrow(wallet, held.member);
+    const bool has_servicing = engine.lending().states_shares();
     for (const auto& [place, payment] : std::map(engine.book().payments().open())) {
       if (!payment.is_received || payment.objection) continue;
-      enter(wallet, answer_to(payment, Operation::accept), {.value_date = some_day(-60)});
+      const bool opens = has_servicing && payment.line.borrower >= kBanks && dice_.one_in(6);
+      enter(wallet, answer_to(payment, Operation::accept),
+            {.value_date = opens ? today_ + -500 : some_day(-60), .is_opening = opens});
     }
     lend(wallet, (held.member + 1 + dice_.below(kMembers - 1)) % kMembers);
+    if (has_servicing) service(wallet, kBanks + dice_.below(kMembers - kBanks));
   }
 
  private:
@@ -66,7 +70,7 @@ class Lenders {
             details);
     };
     if (earlier.kind == pool::Posting::payback)
-      return undo(Operation::reverse, {.payback = earlier.id});
+      return undo(Operation::reverse, {.payback = earlier.id, .surplus = surplus_held_by(earlier)});
     if (earlier.kind == pool::Posting::write_off) return undo(Operation::write_back);
     if (dice_.one_in(6)) return undo(Operation::cancel);
     if (dice_.one_in(6)) return enter(wallet, fresh(Operation::write_off, borrower), {});
@@ -78,6 +82,45 @@ class Lenders {
     pool::Details details{.loan = dice_.one_in(2) ? earlier.id : std::nullopt};
     if (borrower >= kBanks && dice_.one_in(2)) details.wired = payback.amount;
     enter(wallet, payback, details);
+  }
+
+  // Many of these are refused, since there is no such credit or charge.
+  void service(wallet::Wallet& wallet, MemberId borrower) {
+    using enum pool::Cause;
+    const auto& book = wallet.contract<pool::Engine>().book();
+    auto loans = book.postings().read(pool::keys_of(true, borrower), SIZE_MAX).value();
+    std::erase_if(loans, [](const auto& one) { return one.kind != pool::Posting::payout; });
+    if (loans.empty() || dice_.one_in(2)) return;
+    const pool::Posting& loan = dice_.pick(loans);
+    const auto maybe_named = dice_.one_in(2) ? loan.id : std::nullopt;
+    const auto pay = [&](int64_t most_cents, pool::Details details) {
+      wallet::Request payback = fresh(Operation::pay, borrower);
+      details.wired = payback.amount = {int64_t(1 + dice_.below(most_cents))};
+      const pool::Place other = dice_.pick(loans).id.value();
+      if (details.loan && details.loan != other && dice_.one_in(2)) details.more_loans = {other};
+      enter(wallet, payback, details);
+    };
+    const std::vector<std::function<void()>> acts{
+        [&] { pay(4 * kUnit, {.loan = maybe_named, .holds_surplus = true}); },
+        [&] { pay(kUnit / 2, {.loan = maybe_named, .cause = credit}); },
+        [&] { pay(kUnit / 2, {.cause = wired_back}); },
+        [&] { pay(kUnit / 4, {.loan = loan.id, .cause = waiver}); },
+        [&] {
+          pay(kUnit / 1'000,
+              {.loan = loan.id, .cause = dice_.one_in(2) ? interest_waiver : fee_waiver});
+        },
+        [&] {
+          wallet::Request write_off = fresh(Operation::write_off, borrower);
+          write_off.amount = loan.amount;
+          enter(wallet, write_off, {.loan = loan.id});
+        },
+        [&] {
+          enter(wallet, fresh(Operation::reprice, borrower),
+                {.value_date = today_ + (3 - int(dice_.below(40))),
+                 .loan = maybe_named,
+                 .new_rate = pool::Rate{uint32_t(dice_.below(200'000))}});
+        }};
+    dice_.pick(acts)();
   }
 
   void enter(wallet::Wallet& wallet, const wallet::Request& request, const pool::Details& details,

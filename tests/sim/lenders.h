@@ -1,4 +1,5 @@
-// Clerks who borrow, lend, make mistakes and correct them, and the check of the loans that result.
+// Clerks who borrow, lend, service, make mistakes and correct them, and the check of the loans that
+// result.
 #pragma once
 
 #include "sim/office.h"

@@ -86,7 +86,7 @@ void mark_kept_shares(std::vector<Dealt>& dealings, const Positions& out_of_turn
     const auto mistake =
         one.operation == pool::Operation::cancel ? pool::parse_place(one.ref) : one.details.payback;
     if (mistake && one.is_lenders)
-      booked_again_from = std::min(booked_again_from, mistake->position);
+      booked_again_from = std::min(booked_again_from, mistake->position - one.details.overtaken_by);
     one.keeps_its_shares = !one.details.shares.empty() &&
                            out_of_turn.contains(one.place.position) &&
                            one.place.position < booked_again_from;
@@ -106,13 +106,15 @@ void strike_out_mistakes(std::vector<Dealt>& dealings) {
   });
 }
 
-// An exporter's line by docs/clerks/loans.md, with arithmetic of its own. It knows no corrections.
+// An exporter's line by the manual, with arithmetic of its own. It knows no corrections.
 struct PlainLine {
   std::map<pool::Place, Amount> outstanding;
   std::map<pool::Place, pool::Date> due;
   std::optional<uint16_t> tenor_days;
   Amount paid_out;
   Amount written_off;
+  std::vector<pool::NamedWriteOff> named;
+  Amount credit;
   std::set<std::string> paybacks{""};  // So far. What is set off has no reference.
   std::span<const pool::Loan>
       booked;  // It knows no charges, so it asks these what a credit covers.
@@ -131,9 +133,10 @@ struct PlainLine {
   }
 
   void pay_back(const Dealt& payback) {
-    std::set<std::tuple<bool, pool::Date, pool::Place>> in_turn;
+    const std::vector<pool::Place> names = payback.details.named_loans();
+    std::set<std::tuple<ptrdiff_t, pool::Date, pool::Place>> in_turn;
     for (const auto& [id, amount] : outstanding)
-      in_turn.emplace(id != payback.details.loan, due.at(id), id);
+      in_turn.emplace(std::ranges::find(names, id) - names.begin(), due.at(id), id);
     Amount left = payback.amount;
     for (const auto& [id, paid] : payback.details.shares) {
       if (!payback.keeps_its_shares) break;
@@ -142,7 +145,7 @@ struct PlainLine {
       left -= share;
     }
     for (const bool is_left_over : {false, true}) {
-      for (const auto& [is_unnamed, day, id] : in_turn) {
+      for (const auto& [place_among_names, day, id] : in_turn) {
         const Amount passed = is_left_over ? Amount{} : passed_over(id, payback);
         const Amount share = std::min(left, outstanding[id] - passed);
         outstanding[id] -= share;
@@ -150,13 +153,39 @@ struct PlainLine {
       }
     }
     paybacks.insert(payback.ref);
+
+    const pool::Details& parts = payback.details;
+    if (parts.cause == pool::Cause::wire) credit += parts.surplus;
+    if (parts.cause == pool::Cause::credit || parts.cause == pool::Cause::wired_back)
+      credit -= payback.amount + parts.interest + parts.fees + parts.surplus;
+  }
+
+  void add_write_off(const Dealt& one) {
+    const std::optional<pool::Place> loan = one.details.loan;
+    if (loan && (!outstanding.contains(*loan) ||
+                 std::ranges::count(named, *loan, &pool::NamedWriteOff::loan) > 0))
+      return;
+    const Amount amount = std::clamp(paid_out - written_off, {}, one.amount);
+    written_off += amount;
+    if (loan) named.push_back({*loan, amount});
+  }
+
+  // A named one falls with its loan, and the rest with the whole line.
+  void recover_write_offs() {
+    for (auto& [loan, amount] : named) {
+      const Amount recovered = std::max(amount - outstanding.at(loan), {});
+      amount -= recovered;
+      written_off -= recovered;
+    }
+    std::erase_if(named, [](const auto& one) { return one.amount == Amount{}; });
+    written_off = std::min(written_off, std::max(paid_out, {}));
   }
 
   void apply(const Dealt& one) {
     using enum pool::Operation;
     if (one.operation == terms) tenor_days = one.details.terms->tenor_days;
     if (one.operation == extend) due.at(*one.details.loan) = *one.details.due;
-    if (one.operation == write_off) written_off += one.amount;
+    if (one.operation == write_off) add_write_off(one);
     if (one.operation == accept) {
       outstanding[pool::parse_place(one.ref).value()] =
           std::clamp(paid_out + one.amount, {}, one.amount);
@@ -168,7 +197,7 @@ struct PlainLine {
       due[one.place] = one.details.due.value_or(pool::date_at(one.unix_time_ms, {}) +
                                                 tenor_days.value_or(UINT16_MAX));
     }
-    written_off = std::min(written_off, std::max(paid_out, {}));
+    recover_write_offs();
   }
 };
 
@@ -194,6 +223,7 @@ auto shared_view(const HeldLoans& held, const pool::LineId& id, uint64_t until_m
     posting.unix_time_ms < until_ms ? before = posting.after : line = before;
   }
   line.written_off = {};
+  line.named_write_offs = {};
   return std::pair(line, standings_on(held, id, until_ms));
 }
 
@@ -214,11 +244,18 @@ void check_like_one_with_no_mistakes(Report& report, const HeldLoans& lender, Me
   }
   report.require(outstanding == plain.outstanding &&
                      lender.lines.at(id).paid_out == plain.paid_out &&
-                     lender.lines.at(id).written_off == plain.written_off,
+                     lender.lines.at(id).written_off == plain.written_off &&
+                     lender.lines.at(id).named_write_offs.value == plain.named &&
+                     lender.lines.at(id).credit.value == plain.credit,
                  Promise::loans_agree,
                  "a line is not as it would be with neither its mistakes nor their corrections");
   report[Count::loans_checked] += outstanding.size();
   report[Count::corrections_checked] += with_mistakes - dealings.size();
+  report[Count::servicing_checked] += std::ranges::count_if(dealings, [](Dealt one) {
+    one.details.shares.clear();
+    return one.details.needs_format4() ||
+           (one.operation == pool::Operation::write_off && one.details.loan);
+  });
 }
 
 std::vector<pool::Loan> loans_in(const wallet::Store& store) {
