@@ -688,6 +688,24 @@ def leave_out_a_line(seen: Evidence) -> None:
     loan_books(seen, "loan-exporter-2").lines.clear()
 
 
+@breaks("servicing_adds_up")
+def hold_a_cent_too_much(seen: Evidence) -> None:
+    wire = next(one["details"] for one in loan_books(seen).history
+                if one.get("details", {}).get("hold_surplus"))
+    wire["interest"] = to_text(to_cents(wire["interest"]) - 1)
+
+
+@breaks("servicing_adds_up")
+def show_a_borrower_another_credit(seen: Evidence) -> None:
+    for line in loan_books(seen, "loan-exporter-2").lines:
+        line["credit"] = "0.07"
+
+
+@breaks("loans_follow_the_manual")
+def lose_a_repricing(seen: Evidence) -> None:
+    loan_books(seen).history.remove(loan_entry(seen, "reprice"))
+
+
 @breaks("both_sides_have_one_story")
 def hide_a_row_from_a_light_wallet(seen: Evidence) -> None:
     last(seen, LoanBooks, wallet="wallet loan-exporter-2-0").history.pop(1)

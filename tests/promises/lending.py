@@ -1,4 +1,4 @@
-"""A lender and its borrowers, whose clerks make loans, book paybacks and correct mistakes.
+"""A lender and its borrowers, whose clerks make loans, service them and correct mistakes.
 
 They stay far from every limit, so each of their requests must commit.
 """
@@ -20,8 +20,9 @@ from promises.record import LoanBooks, LoanCall, LoanReport, Tape
 from promises.wallets import Wallet
 
 Body = dict[str, Any]
-# A copy of a wallet that is behind does not yet know a payment, a loan or a payback.
-ASK_AGAIN = ["lost", "pending", "not_signed_in", "restored", "not_found"]
+# A copy of a wallet that is behind does not yet know a payment, a loan or a payback. Servicing
+# waits for the switch of a ledger that was founded in format 3.
+ASK_AGAIN = ["lost", "pending", "not_signed_in", "restored", "not_found", "old_format"]
 REPORTS = ["loans", "ageing", "lines", "balances"]
 LASTING_LOAN = 10**8  # It takes whatever other loans leave of a payback, and is never repaid.
 LASTING_DAYS = 100
@@ -108,10 +109,10 @@ class Lending:
             "terms", borrower, rate=f"{dice.uniform(1, 12):.4f}", fee=dice.choice(["0", "0.125"]),
             basis=dice.choice(["act/360", "act/365f"]), late_margin=dice.choice(["0", "2.5"])))
 
-    def lend(self, borrower: Office, amount: int, due: str) -> Body:
+    def lend(self, borrower: Office, amount: int, due: str, **how: object) -> Body:
         """Gives the acceptance."""
         paid = self.settle(borrower, self.order("pay", self.bank, amount, due=due))
-        accept = self.order("accept", borrower, amount, value_date=self.day(-60, -30))
+        accept = self.order("accept", borrower, amount, **{"value_date": self.day(-60, -30), **how})
         self.settle(self.bank, accept := accept | {"ref": paid["payment"]["id"]})
         return accept
 
@@ -147,6 +148,32 @@ class Lending:
         if self.dice.random() < 0.7:
             self.undo("write-back", order)
 
+    def service(self, lasting_loan: str, borrower: Office) -> None:
+        """Two loans go through each kind of servicing, and end with a wire that is too large."""
+        def enter(operation: str, **details: object) -> Any:
+            return self.settle(self.bank, self.order(operation, borrower, **details))
+
+        def pay(**details: object) -> Any:
+            return enter("pay", value_date=self.day(0, 0), **details)
+
+        def any_rate() -> str:
+            return f"{self.dice.uniform(1, 12):.4f}"
+        amount, due = self.dice.randint(100_000, 900_000), self.day(LASTING_DAYS + 1, 200)
+        opened = self.lend(borrower, amount, due, opening=True, value_date=self.day(-500, -400))
+        old, new = opened["ref"], self.lend(borrower, amount, due)["ref"]
+        enter("reprice", loan=old, new_rate=any_rate(), value_date=self.day(-300, -10))
+        enter("reprice", new_rate=any_rate(), value_date=self.day(1, 6))
+        enter("write-off", loan=new)
+        waivers = [pay(waived_interest="0.05", loan=new),
+                   pay(waived=to_text(amount // 3), loan=old)]
+        if self.dice.random() < 0.5:
+            self.undo("reverse", self.dice.choice(waivers))
+        wire = pay(wired=to_text(3 * amount), loans=[old, new], hold_surplus=True)
+        uses = [pay(from_credit="70.00", loan=lasting_loan), pay(wired_back="0.01")]
+        if self.dice.random() < 0.5:
+            for mistake in [*uses, wire]:
+                self.undo("reverse", mistake)
+
     def deal_with(self, borrower: Office) -> None:
         def keep_on(*deals: Callable[[Office], None]) -> None:
             for deal in itertools.cycle(deals):
@@ -154,11 +181,12 @@ class Lending:
                 if self.crew.stopping.wait(self.dice.expovariate(1)):
                     return
         self.set_terms(borrower)
-        self.lend(borrower, LASTING_LOAN, self.day(LASTING_DAYS, LASTING_DAYS))
+        lasting = self.lend(borrower, LASTING_LOAN, self.day(LASTING_DAYS, LASTING_DAYS))["ref"]
         first = self.order("pay", borrower, 1000, value_date=self.day(-1, 0))
         self.undo("reverse", self.settle(self.bank, first))  # Even the shortest run has one.
         second = Crew(self.tape)
         second.start(partial(keep_on, self.lend_and_name_the_loan, self.write_off_and_back))
+        second.start(partial(keep_on, partial(self.service, lasting)))
         keep_on(self.lend_and_name_none, self.set_terms)
         second.finish()
 

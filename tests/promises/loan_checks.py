@@ -6,14 +6,17 @@ from decimal import Decimal
 from promises.clerks import REF_MARK
 from promises.evidence import Cases, Evidence, group
 from promises.lending import ASK_AGAIN
-from promises.loans import View, day_of, loans_of, without_mistakes
+from promises.loans import (View, credit_of, day_of, loans_named, loans_of, whole_sum,
+                            without_mistakes)
 from promises.parties import BORROWERS, LENDER, after, balances_in, to_cents
 from promises.record import LoanBooks, LoanCall, LoanReport
 from promises.recorder import RESTORED
 from promises.service_checks import lasting_part
 
 UNTOLD = ["write-off", "write-back"]  # The borrower does not hear of these.
-NUMBERS = ["rate", "late_margin", "fee", "interest", "fees"]
+NUMBERS = ["rate", "late_margin", "fee", "interest", "fees", "new_rate"]
+CAUSES = {"wired": None, "from_credit": "credit", "wired_back": "wired_back", "waived": "waiver",
+          "waived_interest": "interest_waiver"}  # By the name of the sum that a clerk enters.
 
 
 def committed(seen: Evidence, party: str) -> list[View]:
@@ -32,9 +35,8 @@ def is_as_entered(entry: View, order: View) -> bool:
     details = entry.get("details") or {}
 
     def has(name: str, value: str) -> bool:
-        if name == "wired":
-            parts = [entry["amount"], details.get("interest", "0"), details.get("fees", "0")]
-            return sum(map(to_cents, parts)) == to_cents(value)
+        if name in CAUSES:
+            return whole_sum(entry) == to_cents(value) and details.get("cause") == CAUSES[name]
         return bool(Decimal(details.get(name) or 0) == Decimal(value) if name in NUMBERS
                     else details.get(name) == value)
     return (all(entry[name] == order[name] for name in order.keys() & {"amount", "counterparty"})
@@ -59,6 +61,7 @@ def one_copy_says_to_wire(seen: Evidence) -> Cases:
     for calls in group(told, lambda call: str(call.order["ref"])).values():
         yield {(one.wallet, one.order["operation"], one.status) for one in calls} == {
             (calls[0].wallet, "accept", "committed")}, calls
+        yield "opening" not in calls[0].order["details"], calls
 
 
 def loans_follow_the_manual(seen: Evidence) -> Cases:
@@ -67,8 +70,9 @@ def loans_follow_the_manual(seen: Evidence) -> Cases:
         entries = on_line(seen, borrower.name)
         loans = loans_of(entries)
         totals = {"paid_out": sum(loan.outstanding() for loan in loans.values()),
-                  "written_off": sum(to_cents(one["amount"]) for one in without_mistakes(entries)
-                                     if one["operation"] == "write-off")}
+                  "written_off": sum(loan.written_off for loan in loans.values()) + sum(
+                      to_cents(one["amount"]) for one in without_mistakes(entries)
+                      if one["operation"] == "write-off" and not loans_named(one))}
         for books in seen.record.of(LoanBooks):
             other = {LENDER.name: borrower.name, borrower.name: LENDER.name}.get(books.party)
             for day, listed in books.loans.items() if other else []:
@@ -86,6 +90,37 @@ def loans_follow_the_manual(seen: Evidence) -> Cases:
                 lines = [[to_cents(line[name]) for name in told]
                          for line in books.lines if line["member"] == other]
                 yield lines == [[totals[name] for name in told]], (books.wallet, lines, totals)
+
+
+def servicing_adds_up(seen: Evidence) -> Cases:
+    for borrower in BORROWERS:
+        entries = on_line(seen, borrower.name)
+        for index, wire in enumerate(entries):
+            if not wire.get("details", {}).get("hold_surplus"):
+                continue
+            named, before = loans_named(wire), without_mistakes(entries[:index])
+            figures = [loans_of(before)[name].figures(day_of(wire["details"]["value_date"]))
+                       for name in named]
+            charged = sum(to_cents(one[part])
+                          for one in figures for part in ["principal", "interest", "fee"])
+            paid = sum(whole_sum(one) for one in [*before, wire]
+                       if one["operation"] == "pay" and set(loans_named(one)) & set(named))
+            yield to_cents(wire["details"].get("surplus", "0")) == paid - charged, (wire, figures)
+
+        loans, credit = loans_of(entries), credit_of(entries)
+        written_off = {name for one in entries if one["operation"] == "write-off"
+                       for name in loans_named(one)}
+        for books in seen.record.of(LoanBooks):
+            other = {LENDER.name: borrower.name, borrower.name: LENDER.name}.get(books.party)
+            for line in (line for line in books.lines if line["member"] == other):
+                yield to_cents(line.get("credit", "0")) == credit, (books.wallet, line, credit)
+            for shown in (one for one in books.loans[max(books.loans)] if one["id"] in loans):
+                loan = loans[shown["id"]]
+                right = {"principal_waived": loan.principal_waived}
+                if shown["id"] in written_off:
+                    right["written_off"] = loan.written_off * (books.party == LENDER.name)
+                yield ({name: to_cents(shown.get(name, "0")) for name in right} == right
+                       ), (books.wallet, shown, right)
 
 
 def both_sides_have_one_story(seen: Evidence) -> Cases:
@@ -141,5 +176,5 @@ def closed_reports_never_change(seen: Evidence) -> Cases:
 
 
 CHECKS = [loan_requests_commit_once, one_copy_says_to_wire, loans_follow_the_manual,
-          both_sides_have_one_story, reversals_are_refunded_once, paybacks_are_repaid_once,
-          closed_reports_never_change]
+          servicing_adds_up, both_sides_have_one_story, reversals_are_refunded_once,
+          paybacks_are_repaid_once, closed_reports_never_change]

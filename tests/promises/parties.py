@@ -11,7 +11,7 @@ SENDER = {"draw": (-1, 1, 1), "repay": (1, -1, -1), "grant": (-1, 0, 0), "releas
           "pay": (0, 0, -1), "return": (0, 0, -1), "return-release": (-1, 0, 0),
           "cancel": (0, 0, -1), "refund": (0, 0, -1),
           **dict.fromkeys(["accept", "stop", "resume", "cut", "write-off", "terms", "extend",
-                           "reverse", "write-back"], (0, 0, 0))}
+                           "reverse", "write-back", "reprice"], (0, 0, 0))}
 # A bank's answers, and what each answers.
 ANSWERS = {"accept": "pay", "return": "pay", "return-release": "release"}
 SWITCHES = ["stop", "resume"]
