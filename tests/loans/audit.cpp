@@ -175,7 +175,8 @@ void audit_entry(const History& history, const json& entry, LineModel& line, Cou
   if (operation == "reverse" || operation == "cancel") {
     const std::string mistake = operation == "cancel" ? entry["ref"] : entry["details"]["payback"];
     uint64_t position = pool::parse_place(mistake).value().position;
-    if (const std::string first = history.first_on_top_of(entry["ref"]); first != entry["ref"]) {
+    const std::string ref = entry["ref"];
+    if (const std::string first = history.first_on_top_of(ref); first != ref) {
       position = line.position_of(first);
       ++counts["reversals of paybacks that were overtaken"];
     }

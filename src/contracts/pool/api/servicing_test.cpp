@@ -270,7 +270,7 @@ TEST_F(BusyServicing, AReversalMovesAPaybackThatOvertookItsMistake) {
 
 // BOOK-41. The first waits for the acceptance of a loan that it names, and the second need not.
 TEST_F(BusyServicing, APaybackIsNotSplitAgainAfterThoseThatCountedOnIt) {
-  const std::string old = lend(-10, 1);
+  lend(-10, 1);
   const std::string coming = ask(30);
   bank.network.commit_time = 900ms;
   hand_in(acceptance(coming, on(3)), "almighty");

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "ledger/format.h"
+
 namespace pledger::pool {
 namespace {
 
