@@ -109,10 +109,11 @@ class Lending:
             "terms", borrower, rate=f"{dice.uniform(1, 12):.4f}", fee=dice.choice(["0", "0.125"]),
             basis=dice.choice(["act/360", "act/365f"]), late_margin=dice.choice(["0", "2.5"])))
 
-    def lend(self, borrower: Office, amount: int, due: str, **how: object) -> Body:
+    def lend(self, borrower: Office, amount: int, due: str, **how: Any) -> Body:
         """Gives the acceptance."""
         paid = self.settle(borrower, self.order("pay", self.bank, amount, due=due))
-        accept = self.order("accept", borrower, amount, **{"value_date": self.day(-60, -30), **how})
+        how.setdefault("value_date", self.day(-60, -30))
+        accept = self.order("accept", borrower, amount, **how)
         self.settle(self.bank, accept := accept | {"ref": paid["payment"]["id"]})
         return accept
 
@@ -150,7 +151,7 @@ class Lending:
 
     def service(self, lasting_loan: str, borrower: Office) -> None:
         """Two loans go through each kind of servicing, and end with a wire that is too large."""
-        def enter(operation: str, **details: object) -> Any:
+        def enter(operation: str, **details: Any) -> Any:
             return self.settle(self.bank, self.order(operation, borrower, **details))
 
         def pay(**details: object) -> Any:
