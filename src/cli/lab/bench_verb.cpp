@@ -67,6 +67,9 @@ Result<> report(const Options& options, const bench::Workload& workload,
                                     traces_of(workload, played.results, played.measures), workload,
                                     options.regional->placement));
   }
+  for (const auto& struck_s : {options.local.kill_host_at_s, options.local.pause_host_at_s}) {
+    if (struck_s) bench::print_hosts_outage(workload, played.results, played.measures, *struck_s);
+  }
   return bench::report(workload, played.results, played.measures, options.step_s, options.regional);
 }
 

@@ -251,6 +251,39 @@ std::string describe_spread(std::vector<double> values, double scale, std::strin
       at(0.5), at(0.99), at(1), values.size(), at(0.999), after_count);
 }
 
+void print_hosts_outage(const Workload& workload, const Results& results, const Measures& measures,
+                        double struck_s) {
+  constexpr double kLastAnswersS = 0.3;  // They may have left the host just before.
+  std::set<MemberId> hosted;
+  for (const PartyUse& use : measures.parties) {
+    if (use.mode == Mode::hosted) hosted.insert(use.party);
+  }
+  std::vector<std::pair<double, double>> spans;  // From each request's time to its answer.
+  std::vector<double> before;
+  double back_s = INFINITY;
+  for (size_t index = 0; index < workload.requests.size(); ++index) {
+    const Request& request = workload.requests[index];
+    const auto& answer = results.answers[index];
+    if (!answer || !hosted.contains(request.party)) continue;
+    spans.emplace_back(request.at_s, answer->answered_s);
+    if (answer->answered_s < struck_s) before.push_back(answer->answered_s - request.at_s);
+    if (answer->answered_s > struck_s + kLastAnswersS)
+      back_s = std::min(back_s, answer->answered_s);
+  }
+  double all_final_s = back_s;
+  std::vector<double> after;
+  for (const auto& [at_s, answered_s] : spans) {
+    if (at_s < back_s) all_final_s = std::max(all_final_s, answered_s);
+    if (answered_s >= struck_s) after.push_back(answered_s - at_s);
+  }
+  fmt::print(
+      "the host's outage     the first final answer came after {:.2f} s, and all that had been "
+      "entered by then were final after {:.2f} s\n",
+      back_s - struck_s, all_final_s - struck_s);
+  fmt::print("  waits before it     {}\n", describe_spread(before, 1, "s"));
+  fmt::print("  waits from then on  {}\n", describe_spread(after, 1, "s"));
+}
+
 Result<> report(const Workload& workload, const Results& results, const Measures& measures,
                 double step_s, const std::optional<Regional>& regional) {
   if (const size_t requests = workload.requests.size(); requests > 0) {

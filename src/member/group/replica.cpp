@@ -184,6 +184,7 @@ void Replica::drain() {
   core_.set_may_lead(may_lead(now));
   core_.set_shuns_lead(shuns_lead_ || applier_.sides().lacked_alone() > kMostLackedByLeader);
   order::Output output = core_.drain(now);
+  if (output.why_lead_ended) spdlog::info("gave up the lead, since {}", *output.why_lead_ended);
   wake_at_ = output.wake_at;
   wake_alarm_.ring_by(wake_at_);
   // A term begins only if a majority wants it, and a silence proves nothing to one that slept.

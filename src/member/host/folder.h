@@ -110,8 +110,9 @@ class MemberFolder {
   std::optional<uint64_t> last_backup_ms() const;
   Result<> note_last_backup(uint64_t time_ms) const;
 
-  // Empty files. They are not synced, but the store's first sync makes `awake` durable.
-  enum class Flag : uint8_t { awake, changed, restored };
+  // Empty files. They are not synced, but the store's first sync makes `awake` durable. `busy` only
+  // says which of those that were awake a start should open first.
+  enum class Flag : uint8_t { awake, changed, restored, busy };
   void set(Flag flag) const;
   void clear(Flag flag) const;
   bool is_set(Flag flag) const;  // Or may be.

@@ -20,7 +20,7 @@ constexpr const char* kLastBackupFile = "backed-up";
 constexpr const char* kInDoubtFile = "in-doubt";
 constexpr const char* kSuccessorEnding = ".next";  // Of a whole folder that is to take a place.
 
-constexpr std::array kFlagFiles{"awake", "changed", "restored"};
+constexpr std::array kFlagFiles{"awake", "changed", "restored", "busy"};
 constexpr size_t kImportedAtOnce = 1 << 20;
 
 // It has a dot, and so is no label.

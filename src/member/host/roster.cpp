@@ -79,9 +79,11 @@ Result<> Roster::load() {
     const std::string& label = (*labels)[index];
     all[index] = {label, read_account(label), folder_of(label).last_write()};
   });
-  // Wallets wake in this order. Thousands may have been open, and those with work wrote last.
+  // Wallets wake in this order. One that has work and no flag to say so was among the last to
+  // write.
   std::ranges::stable_sort(all, std::greater(), &Found::last_write);
   for (const Found& found : all) (void)seat(found.label, found.account);
+  is_loaded_ = true;
   return {};
 }
 
@@ -131,9 +133,10 @@ Account::Ptr Roster::seat_claimed(const Account::Ptr& account) {
   const bool was_awake = folder.is_set(Flag::awake);
   if (was_awake || folder.is_set(Flag::changed)) account->note_change();
   Host& host = *premises_.host;
-  account->seat =
-      host.add(Tenant::member_for(premises_, account, make_plugins_), seated_++ % host.lanes());
-  if (was_awake) host.wake(account->seat);
+  Member member = Tenant::member_for(premises_, account, make_plugins_);
+  const bool is_urgent = is_loaded_ || member.was_busy;
+  account->seat = host.add(std::move(member), seated_++ % host.lanes());
+  if (was_awake) is_urgent ? host.wake(account->seat) : host.wake_at_leisure(account->seat);
   const std::scoped_lock lock(mutex_);
   unreadable_.erase(account->label);
   return accounts_[account->label] = account;

@@ -66,6 +66,7 @@ class Roster {
   std::map<std::string, Error> unreadable_;
   std::set<notes::Address> addresses_;
   std::atomic<size_t> seated_ = 0;
+  bool is_loaded_ = false;
   Latest<InDoubt> in_doubt_{InDoubt()};
 };
 

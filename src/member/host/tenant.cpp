@@ -32,7 +32,8 @@ Member Tenant::member_for(Premises& premises, const Account::Ptr& account,
     note_problem(*account, Error{"storage", cause.message}, true);
     return kStoreDoesNotOpen;
   };
-  return {account->key, [=] { return account->folder.open_store(account->seed).map_error(hide); },
+  return {account->key,
+          [=] { return account->folder.open_store(account->seed).map_error(hide); },
           [=, &premises](wallet::Ports ports) -> Result<std::unique_ptr<Guest>> {
             auto tenant = std::make_unique<Tenant>(premises, account, ports.loop);
             PLEDGER_TRY(tenant->open(make_plugins(account), std::move(ports)).map_error(hide));
@@ -45,7 +46,14 @@ Member Tenant::member_for(Premises& premises, const Account::Ptr& account,
           [account] {
             note_problem(*account, Error{"internal", "its wallet made a mistake, and starts again"},
                          true);
-          }};
+          },
+          [&premises, account](bool is_busy) {
+            premises.in_order.run([account, is_busy] {
+              is_busy ? account->folder.set(MemberFolder::Flag::busy)
+                      : account->folder.clear(MemberFolder::Flag::busy);
+            });
+          },
+          account->folder.is_set(MemberFolder::Flag::busy)};
 }
 
 void Tenant::visit(Premises& premises, const Account& account, Callback<Result<Tenant*>> visit) {

@@ -21,10 +21,14 @@ struct Member {
   // Opens the wallet on these ports, and on the host's known validators.
   std::function<Result<std::unique_ptr<Guest>>(wallet::Ports)> open;
   // Runs on a disk worker, once a wallet that was at rest has closed. If the host stops between
-  // `open_storage` and this, the next must `wake` the member.
+  // `open_storage` and this, the next must `wake` the member, or `wake_at_leisure`.
   std::function<void()> on_rest = [] {};
   // Runs on the lane, once a wallet that made a mistake has been destroyed. See Bulkhead.
   std::function<void()> on_mistake = [] {};
+  // Runs on the lane, when the wallet has come to have pending requests, or no longer has any. It
+  // tells the next host whom to wake at once, and may be lost.
+  std::function<void(bool)> on_busy = [](bool) {};
+  bool was_busy = false;  // As the last host left that.
 };
 
 }  // namespace pledger::host

@@ -48,6 +48,9 @@ class Host {
   void visit(Seat seat, Visit visit);
   // Opens the wallet when there is room, and keeps it open until it is at rest.
   void wake(Seat seat);
+  // For a wallet that the last host left open, and that probably has nothing to do. Thousands may
+  // be, so they open at a pace that no clerk notices. Call it before `start`.
+  void wake_at_leisure(Seat seat);
   // Closes the wallet as a crash would, and then runs `done` on its lane. Visits fail with `why`
   // until `let_in`. Its mail is still kept.
   void shut(Seat seat, Error why, Task done);

@@ -53,7 +53,7 @@ class TestHost {
 
   host::Host* operator->() { return &*host_; }
 
-  void cut_power_and_restart() {
+  void cut_power_and_restart(Duration running = 1s) {
     auto& loop = world_.loop;
     host_.reset();
     Workers& workers = workers_.emplace(loop);
@@ -68,9 +68,12 @@ class TestHost {
                               {workers, world_.ledger.prover(), provers, 8, proof_time}},
                   host::Options{.linger = 5s});
     for (auto& [member, store] : stores) add(member, store->after_power_cut());
+    for (const MemberId member : awake_) {
+      busy.contains(member) ? host_->wake(seats_.at(member))
+                            : host_->wake_at_leisure(seats_.at(member));
+    }
     EXPECT_TRUE(host_->start());
-    for (const MemberId member : awake_) host_->wake(seats_.at(member));
-    loop.run_for(1s);
+    loop.run_for(running);
   }
 
   void add(MemberId member,
@@ -106,8 +109,15 @@ class TestHost {
             return std::make_unique<PoolGuest>(std::move(wallet));
           });
     };
-    seats_[member] = host_->add({viewing_key(world_.ledger.key(member)), open_storage, open,
-                                 [=, this] { awake_.erase(member); }},
+    const auto on_busy = [=, this](bool is_busy) {
+      is_busy ? void(busy.insert(member)) : void(busy.erase(member));
+    };
+    seats_[member] = host_->add({.key = viewing_key(world_.ledger.key(member)),
+                                 .open_storage = open_storage,
+                                 .open = open,
+                                 .on_rest = [=, this] { awake_.erase(member); },
+                                 .on_busy = on_busy,
+                                 .was_busy = busy.contains(member)},
                                 member % 2);
   }
 
@@ -168,6 +178,7 @@ class TestHost {
   host::Seat seat_of(MemberId member) const { return seats_.at(member); }
 
   Bug bug = [] {};
+  std::set<MemberId> busy;
   size_t provers = 2;
   Duration proof_time = 1s;
   std::shared_ptr<MemoryStorage> mail = std::make_shared<MemoryStorage>();
@@ -237,6 +248,33 @@ TEST_F(Hosting, ASavedRequestCommitsAfterACrashWithNoClerkThere) {
   ASSERT_TRUE(host.wallet_of(kPress).enter(draw("INV-1", 700),
                                            {.saved = [&](const Answer&) { is_saved = true; }}));
   ASSERT_TRUE(loop.run_until([&] { return is_saved; }, 1s));
+  host.cut_power_and_restart();
+  host.wait_until_all_sleep();
+  EXPECT_EQ(ledger.restore(kPress).balances.room, Amount{49300});
+}
+
+TEST_F(Hosting, AStartOpensAtOnceOnlyThoseWithPendingRequests) {
+  TestHost host(*this);
+  EXPECT_EQ(host.ask(kMill, draw("DONE", 1)), Outcome::committed);
+  loop.run_for(2s);
+  ASSERT_TRUE(host.wallet_of(kPress).enter(draw("OPEN", 700), {}));
+  loop.run_for(600ms);
+  ASSERT_EQ(host->tally().open, 2U);
+  EXPECT_THAT(host.busy, ::testing::ElementsAre(kPress));
+
+  host.cut_power_and_restart(50ms);
+  EXPECT_EQ(host->tally().openings, 1U);
+  host.wait_until_all_sleep();
+  EXPECT_EQ(host->tally().openings, 2U);
+  EXPECT_THAT(host.busy, ::testing::IsEmpty());
+  EXPECT_EQ(ledger.restore(kPress).balances.room, Amount{49300});
+}
+
+TEST_F(Hosting, ASavedRequestCommitsThoughACrashHasLostItsFlag) {
+  TestHost host(*this);
+  ASSERT_TRUE(host.wallet_of(kPress).enter(draw("INV-1", 700), {.saved = [](const Answer&) {}}));
+  loop.run_for(600ms);
+  host.busy.clear();
   host.cut_power_and_restart();
   host.wait_until_all_sleep();
   EXPECT_EQ(ledger.restore(kPress).balances.room, Amount{49300});

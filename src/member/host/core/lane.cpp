@@ -18,6 +18,8 @@ constexpr Duration kCostlyVisit = 2ms;
 constexpr Duration kMostBetweenTriesUnasked = 5min;
 // Clerks then find the disk's workers free, however many wallets have mail.
 constexpr size_t kMostOpeningUnasked = 2;
+// Sixteen lanes then take a minute over 10,000 wallets.
+constexpr Duration kBetweenLeftOver = 100ms;
 // Closing takes several syncs, and wallets that opened together would all close together.
 constexpr size_t kMostClosedAtLeisure = 16;
 
@@ -29,8 +31,12 @@ void Lane::add(Seat seat, Member member) {
           .second);
 }
 
+// The first post names all who have had mail since they last closed. Those that were open read it.
 void Lane::take(Post post) {
-  for (const Seat seat : window_.take(std::move(post))) wake(seat);
+  const bool is_first = !std::exchange(has_had_post_, true);
+  for (const Seat seat : window_.take(std::move(post))) {
+    if (!is_first || !rooms_.at(seat).is_left_over) wake(seat);
+  }
   open_wanted();
 }
 
@@ -64,6 +70,25 @@ void Lane::wake(Seat seat) {
   wanted_.push_back(seat);
   ++parts_.tally.awaiting_room;
   open_wanted();
+}
+
+void Lane::wake_at_leisure(Seat seat) {
+  rooms_.at(seat).is_left_over = true;
+  left_over_.push_back(seat);
+  if (left_over_.size() == 1)
+    parts_.loop.after(kBetweenLeftOver, lifetime_.guard([this] { wake_one_left_over(); }));
+}
+
+void Lane::wake_one_left_over() {
+  while (window_.head() && wanted_.empty() && !left_over_.empty()) {
+    const Seat seat = left_over_.front();
+    left_over_.pop_front();
+    if (!rooms_.at(seat).is_left_over) continue;
+    wake(seat);
+    break;
+  }
+  if (!left_over_.empty())
+    parts_.loop.after(kBetweenLeftOver, lifetime_.guard([this] { wake_one_left_over(); }));
 }
 
 void Lane::shut(Seat seat, Error why, Task done) {
@@ -153,7 +178,7 @@ Result<> Lane::open_guest(Seat seat) {
                             open_hosted_follower, Lodging{window_, seat, room.was_at_rest})});
   PLEDGER_TRY(guest);
   room.guest = std::move(*guest);
-  room.is_wanted = false;
+  room.is_wanted = room.is_left_over = false;
   room.until_next_try = {};
   room.guest->wallet().when_ready([this, &room] { receive(room); });
   room.patience = room.loop.start_timer(kPatienceForReady, [this, &room] { receive(room); });
@@ -187,6 +212,7 @@ void Lane::serve_visits(Room& room) {
     Visit visit = std::move(room.visits.front());
     room.visits.pop_front();
     visit(room.guest.get());
+    note_work(room);
     const Duration took = parts_.loop.now() - began;
     if (took > kCostlyVisit) room.next_turn_at = began + 2 * took;
   }
@@ -224,6 +250,16 @@ void Lane::set_failing(Room& room, bool is_failing) {
   is_failing ? ++parts_.tally.failing : --parts_.tally.failing;
 }
 
+// Until a wallet is ready, its pending requests may be ones whose mail it has yet to read again.
+void Lane::note_work(Room& room) {
+  const wallet::Wallet& wallet = room.guest->wallet();
+  if (wallet.ready()) set_busy(room, !wallet.pending().empty());
+}
+
+void Lane::set_busy(Room& room, bool is_busy) {
+  if (std::exchange(room.is_busy, is_busy) != is_busy) room.member.on_busy(is_busy);
+}
+
 // Over four fifths full, it also closes those whose clerks have been away longest.
 void Lane::sweep() {
   std::vector<std::pair<Instant, Seat>> open;
@@ -231,7 +267,10 @@ void Lane::sweep() {
     Room& room = rooms_.at(seat);
     if (room.stage != Stage::open) continue;
     std::optional<Error> fault;
-    room.loop.contain([&] { fault = room.guest->wallet().fault(); });
+    room.loop.contain([&] {
+      fault = room.guest->wallet().fault();
+      note_work(room);
+    });
     set_failing(room, fault && fault->code != "locked");
     if (fault && fault->code == "storage" &&
         room.lacks_before_opening != wallet::long_lacks_of_descriptors) {
@@ -273,6 +312,7 @@ void Lane::close(Seat seat, bool is_at_rest) {
   Room& room = rooms_.at(seat);
   room.stage = Stage::closing;
   room.was_at_rest = is_at_rest;
+  if (is_at_rest) set_busy(room, false);
   room.receives = false;
   room.patience.reset();
   room.awaits_turn.reset();

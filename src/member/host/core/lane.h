@@ -52,6 +52,7 @@ class Lane {
   // These do what Host's do.
   void visit(Seat seat, Visit visit);
   void wake(Seat seat);
+  void wake_at_leisure(Seat seat);
   void shut(Seat seat, Error why, Task done);
   void let_in(Seat seat);
   std::vector<std::shared_ptr<wallet::Storage>> stores() const;  // Those that are open.
@@ -75,6 +76,8 @@ class Lane {
     Stage stage = Stage::closed;
     bool is_wanted = false;  // It must open, or open again, with no visit.
     bool is_queued = false;
+    bool is_left_over = false;  // It has not opened since `wake_at_leisure`.
+    bool is_busy = member.was_busy;
     bool was_at_rest = true;
     bool is_failing = false;
     std::optional<Error> refusal;  // What visits get, until `refuses_until`.
@@ -95,6 +98,7 @@ class Lane {
 
   bool refuses(const Room& room) const;
   void open_wanted();
+  void wake_one_left_over();
   void open(Seat seat);
   void on_storage(Seat seat, Result<std::shared_ptr<wallet::Storage>> storage);
   Result<> open_guest(Seat seat);
@@ -105,6 +109,8 @@ class Lane {
   void on_breach(Seat seat);
   void turn_away(Room& room, const Error& error);
   void set_failing(Room& room, bool is_failing);
+  static void note_work(Room& room);
+  static void set_busy(Room& room, bool is_busy);
   void sweep();
   static Rest rest_of(Room& room);
   void close(Seat seat, bool is_at_rest);
@@ -117,7 +123,9 @@ class Lane {
   std::map<Seat, Room> rooms_;
   std::set<Seat> occupied_;  // All that are not closed.
   std::deque<Seat> wanted_;
+  std::deque<Seat> left_over_;
   size_t opening_ = 0;
+  bool has_had_post_ = false;
   bool will_sweep_ = false;
   Lifetime lifetime_;
 };
