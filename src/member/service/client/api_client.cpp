@@ -82,7 +82,7 @@ Result<ApiClient> ApiClient::open(const std::filesystem::path& login_file) {
   return ApiClient(*login, *tls);
 }
 
-Result<net::HttpResponse> ApiClient::send(net::HttpRequest request) const {
+Result<net::HttpResponse> ApiClient::send(net::HttpRequest request, Try kind) const {
   net::EventLoop loop("call");
   FailoverClient client(loop, login_, {.tls = tls_, .max_body_bytes = kMaxAnswerBytes});
   const auto exchange = [&](net::HttpRequest one) {
@@ -90,9 +90,10 @@ Result<net::HttpResponse> ApiClient::send(net::HttpRequest request) const {
     auto outcome = std::make_shared<std::promise<Result<net::HttpResponse>>>();
     loop.call([&] {
       const Duration timeout = kTimeout + net::time_for_upload(one.body.size());
-      client.request(std::move(one), timeout, [outcome](Result<net::HttpResponse> response) {
+      const auto done = [outcome](Result<net::HttpResponse> response) {
         outcome->set_value(std::move(response));
-      });
+      };
+      client.request(std::move(one), timeout, done, nullptr, kind);
     });
     return outcome->get_future().get();
   };
@@ -127,7 +128,7 @@ Result<Bytes> ApiClient::call_for_text(const std::string& method, const std::str
 }
 
 Result<net::HttpResponse> ApiClient::send_json(const std::string& method, const std::string& target,
-                                               const json& body) const {
+                                               const json& body, Try kind) const {
   net::HttpRequest request{.method = method, .target = target};
   if (!body.is_null()) {
     request.headers.emplace_back("Content-Type", "application/json");
@@ -137,7 +138,7 @@ Result<net::HttpResponse> ApiClient::send_json(const std::string& method, const 
       return fail("bad_request", "the text given is not UTF-8");
     }
   }
-  return send(std::move(request));
+  return send(std::move(request), kind);
 }
 
 // The history has every answer that the wallet has given, so any later one has a later receipt.
@@ -158,7 +159,7 @@ Result<net::HttpResponse> ApiClient::send_patiently(const net::HttpRequest& requ
                                                     const MayResend& may_resend) const {
   const auto give_up_at = std::chrono::steady_clock::now() + kPatienceToConnect;
   for (auto pause = kPause;; pause = std::min(2 * pause, kLongestPause)) {
-    Result<net::HttpResponse> response = send(request);
+    Result<net::HttpResponse> response = send(request, Try::one_of_many);
     if (response && response->status < 400) return response;
     const Error error = response.and_then(read_response).error();
     // Room among the pending may take an approver, and so days.
@@ -193,9 +194,10 @@ Result<json> ApiClient::enter(const json& order, const OnDelay& on_delay,
   Begun begun;
   const auto give_up_at = std::chrono::steady_clock::now() + kPatienceToConnect;
   for (bool reached = false;;) {
-    auto answer = bind_retry(sent)
-                      .and_then([&] { return send_json("POST", path + "?wait=5", sent); })
-                      .and_then(read_answer);
+    auto answer =
+        bind_retry(sent)
+            .and_then([&] { return send_json("POST", path + "?wait=5", sent, Try::one_of_many); })
+            .and_then(read_answer);
     if (answer) unmark_own_repeats(begun, *answer);
     if (answer && answer->value("status", "") != "pending") return answer;
     if (!answer && !is_passing(answer.error())) {

@@ -4,8 +4,7 @@
 #include <functional>
 #include <nlohmann/json.hpp>
 
-#include "net/http_client.h"
-#include "service/client/login.h"
+#include "service/client/failover.h"
 
 namespace pledger::service {
 
@@ -28,7 +27,8 @@ class ApiClient {
                               const nlohmann::json& body) const;
   // For bodies that are not JSON. Any status is a response. Like every call, it fails with
   // `old_wallet` if the wallet's release is too old to run beside this one.
-  Result<net::HttpResponse> send(net::HttpRequest request) const;
+  using Try = FailoverClient::Try;
+  Result<net::HttpResponse> send(net::HttpRequest request, Try kind = Try::only) const;
   // For a request that does nothing twice. It is sent again through a restart or a takeover, but
   // only for some seconds if the wallet has never been reached. Any other request needs
   // `may_resend`, which is asked after each passing error.
@@ -55,7 +55,7 @@ class ApiClient {
  private:
   ApiClient(Login login, net::Tls tls) : login_(std::move(login)), tls_(std::move(tls)) {}
   Result<net::HttpResponse> send_json(const std::string& method, const std::string& target,
-                                      const nlohmann::json& body) const;
+                                      const nlohmann::json& body, Try kind = Try::only) const;
   // Gives an order with `try_again` its `after_receipt`, unless it has one.
   Result<> bind_retry(nlohmann::json& order) const;
 

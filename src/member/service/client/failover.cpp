@@ -38,11 +38,12 @@ FailoverClient::FailoverClient(net::EventLoop& loop, const Login& login,
 }
 
 void FailoverClient::request(net::HttpRequest request, Duration timeout, net::HttpDone done,
-                             net::SharedControl control) {
+                             net::SharedControl control, Try kind) {
   if (members_.size() == 1)
     return members_[0].calls->request(request, timeout, std::move(done), control);
+  const bool is_only_try = kind == Try::only && request.method != "GET";
   calls_[waiting_.emplace_back(next_id_++)] = {std::move(request), timeout, std::move(done),
-                                               std::move(control)};
+                                               std::move(control), is_only_try};
   send_waiting();
 }
 
@@ -134,9 +135,14 @@ void FailoverClient::on_silence(size_t member, const Error& error) {
     if (call.sent_to == member) lost.push_back(id);
   }
   for (const uint64_t id : lost) {
-    on_response(id, fail("connection_lost",
-                         "a member of the wallet's group stopped answering, so the call may or may "
-                         "not have taken effect"));
+    const auto give_up = [this, id] {
+      on_response(id, fail("connection_lost",
+                           "a member of the wallet's group stopped answering, so the call may or "
+                           "may not have taken effect"));
+    };
+    const auto call = calls_.find(id);
+    const bool is_patient = call != calls_.end() && call->second.is_only_try;
+    is_patient ? loop_.after(kLongestPatience, lifetime_.guard(give_up)) : give_up();
   }
   if (++silent_in_a_row_ % members_.size() != 0) return;
   if (error.code == "timeout") patience_ = std::min(2 * patience_, kLongestPatience);

@@ -20,9 +20,11 @@ class FailoverClient {
   FailoverClient(net::EventLoop& loop, const Login& login, net::HttpClientOptions options);
 
   // A call goes on to the next member if it only reads, or surely had no effect. Otherwise it fails
-  // as an HttpClient's does, and the caller's next call goes to the next member.
+  // as an HttpClient's does, and the caller's next call goes to the next member. A caller that will
+  // not send it again gains nothing by haste, so an `only` try bears a much longer silence.
+  enum class Try : uint8_t { one_of_many, only };
   void request(net::HttpRequest request, Duration timeout, net::HttpDone done,
-               net::SharedControl control = nullptr);
+               net::SharedControl control = nullptr, Try kind = Try::one_of_many);
 
  private:
   struct Member {
@@ -34,6 +36,7 @@ class FailoverClient {
     Duration timeout;
     net::HttpDone done;
     net::SharedControl control;
+    bool is_only_try = false;
     size_t tries = 0;
     std::optional<size_t> sent_to;
   };

@@ -69,6 +69,42 @@ TEST_F(CrowdedLine, ACallThatHasStoppedDoesNot) {
   EXPECT_EQ(call_that_moves(2).error().code, "connection_lost");
 }
 
+// The member falls silent once it has the call, and answers when the next member has been tried.
+TEST(AStalledMember, KeepsACallThatNobodyWillSendAgain) {
+  net::EventLoop loop("failover");
+  const net::Identity authority = net::make_authority("office");
+  const net::Tls identity = net::Tls::make({issue(authority, {.name = "wallet"}).value()}).value();
+  std::vector<net::Responder> held;
+  std::vector<net::Responder> spare;
+  const auto stall = [&](const net::HttpRequest& request, const net::Responder& responder) {
+    loop.post([&, responder, is_probe = request.path() == "/groupz"] {
+      is_probe&& held.empty() ? responder.send({}) : held.push_back(responder);
+    });
+  };
+  const auto release = [&](const net::HttpRequest&, const net::Responder& responder) {
+    loop.post([&, responder] {
+      spare.push_back(responder);
+      if (!held.empty()) held.front().send({});
+    });
+  };
+  auto first = net::HttpServer::open({.listen = {"127.0.0.1", 0}, .tls = identity}, stall).value();
+  auto next = net::HttpServer::open({.listen = {"127.0.0.1", 0}, .tls = identity}, release).value();
+  FailoverClient client(
+      loop, {.wallet = {"127.0.0.1", first->port()}, .others = {{"127.0.0.1", next->port()}}},
+      {.tls = net::Tls::make({.roots_pem = {authority.certificate_pem}}).value()});
+  std::promise<bool> is_answered;
+  loop.call([&] {
+    client.request(
+        {"POST", "/call"}, 60s,
+        [&](const auto& answer) { is_answered.set_value(answer.has_value()); }, nullptr,
+        FailoverClient::Try::only);
+  });
+  EXPECT_TRUE(is_answered.get_future().get());
+  loop.stop();
+  first.reset();
+  next.reset();
+}
+
 // Each takes longer over a connection's first answer than a caller waits for one, as a far member
 // does.
 TEST(FarMembers, OneThatAnswersOnlyOnceTheNextIsBeingTriedGetsTheCall) {
