@@ -35,13 +35,21 @@ order::Config config_of(NodeId self, bool has_side_stores) {
   // A member that is cut off keeps its clerks waiting for `quorum_timeout`, so that only just
   // covers an election. Each store proposes one batch at a time, so their entries need no other
   // bound. A new leader makes the proofs under way again, so a late one is given time.
-  return {.self = self,
-          .voters = kMembers,
-          .punctual_after = std::nullopt,
-          .holds_trials = !has_side_stores,  // A host's takeover costs more than a trial can gain.
-          .quorum_timeout = std::chrono::milliseconds(700),
-          .max_in_flight = has_side_stores ? 4096U : 64U,
-          .max_uncommitted = SIZE_MAX};
+  order::Config config{.self = self,
+                       .voters = kMembers,
+                       .punctual_after = std::nullopt,
+                       .quorum_timeout = std::chrono::milliseconds(700),
+                       .max_in_flight = has_side_stores ? 4096U : 64U,
+                       .max_uncommitted = SIZE_MAX};
+  if (!has_side_stores) return config;
+  // A host's takeover costs all its members seconds, which neither a trial nor a short stall is
+  // worth.
+  config.holds_trials = false;
+  for (Duration* timeout :
+       {&config.election_timeout, &config.step_down_timeout, &config.quorum_timeout}) {
+    *timeout *= 2;
+  }
+  return config;
 }
 
 }  // namespace
@@ -161,6 +169,7 @@ void Replica::confirm(Task done) {
 }
 
 void Replica::resign() {
+  spdlog::info("gave up the lead, since it cannot serve");
   tell().write_failed();
   report_disk();
 }

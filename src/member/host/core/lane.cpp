@@ -9,8 +9,10 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kBetweenSweeps = 500ms;
-// A wallet that is not ready by then says so itself.
+// A wallet that is not ready by then says so itself. With no trouble in sight it gets several times
+// as long, since a busy host is no reason to turn a clerk away.
 constexpr Duration kPatienceForReady = 1s;
+constexpr int kMostSpellsOfPatience = 8;
 constexpr Duration kPauseAfterFailure = 10s;
 constexpr Duration kPauseAfterMistake = 1s;
 // The limit on a member's calls keeps cheaper ones from filling a lane.
@@ -181,8 +183,15 @@ Result<> Lane::open_guest(Seat seat) {
   room.is_wanted = room.is_left_over = false;
   room.until_next_try = {};
   room.guest->wallet().when_ready([this, &room] { receive(room); });
-  room.patience = room.loop.start_timer(kPatienceForReady, [this, &room] { receive(room); });
+  await_ready(room, kMostSpellsOfPatience);
   return {};
+}
+
+void Lane::await_ready(Room& room, int spells) {
+  room.patience = room.loop.start_timer(kPatienceForReady, [this, &room, spells] {
+    const bool has_trouble = window_.is_in_outage() || room.guest->wallet().fault();
+    spells == 1 || has_trouble ? receive(room) : await_ready(room, spells - 1);
+  });
 }
 
 void Lane::reopen(Seat seat) {

@@ -102,6 +102,7 @@ class Lane {
   void open(Seat seat);
   void on_storage(Seat seat, Result<std::shared_ptr<wallet::Storage>> storage);
   Result<> open_guest(Seat seat);
+  void await_ready(Room& room, int spells);
   void reopen(Seat seat);
   void receive(Room& room);
   void serve_visits(Room& room);
