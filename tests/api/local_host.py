@@ -137,8 +137,8 @@ def call(client: Client, method: str, path: str, body: object = None,
         return response.status, answer
 
 
-def stranger_at(host: LocalHost, label: str) -> Client:
-    client = Client(host.folder / "operator.toml")
+def stranger_at(host: LocalHost, label: str, kind: type[Client] = Client) -> Client:
+    client = kind(host.folder / "operator.toml")
     client.address = f"{label}.{client.address}"
     del client.headers["Authorization"]
     return client

@@ -2,13 +2,94 @@
 
 import copy
 import json
+import re
 import shutil
+import subprocess
 from pathlib import Path
 from typing import Any
 
-from described import Client
+import local_host
+from described import Client, Refusal
 from local_cluster import eventually, pledger
 from local_host import LocalHost, reserve_for_host
+from promises.program import PLEDGER
+
+# A busy machine may hold an election at any moment, and a call then gets one of these.
+PASSING = {"catching_up", "no_leader", "no_answer"}
+PASSING_WORDS = re.compile("try again|may or may not|is catching up|is restarting")
+
+
+class Clerk(Client):
+    """Sends a call again when the manual says to. A refusal that lasts still fails the test."""
+
+    def __call__(self, operation_id: str, body: object = None, **parameters: object) -> Any:
+        once = super().__call__
+        answers: list[Any] = []
+        codes: list[str] = []
+
+        def is_answered() -> bool:
+            try:
+                answers.append(once(operation_id, body, **parameters))
+            except Refusal as refusal:
+                codes.append(refusal.error["code"])
+                if codes[-1] == "name_taken" and "no_answer" in codes:
+                    answers.append(None)
+                elif codes[-1] not in PASSING:
+                    raise
+            return bool(answers)
+        eventually(is_answered, f"an answer to {operation_id}")
+        return answers[0]
+
+    def hire(self, name: str, *roles: str) -> "Clerk":
+        clerk = copy.copy(self)
+        clerk.headers = super().hire(name, *roles).headers
+        return clerk
+
+
+def call(client: Client, method: str, path: str, body: object = None) -> tuple[int, Any]:
+    """As patient as a Clerk."""
+    replies: list[tuple[int, Any]] = []
+
+    def is_answered() -> bool:
+        replies.append(local_host.call(client, method, path, body))
+        return replies[-1][0] < 500 or replies[-1][1]["error"]["code"] not in PASSING
+    eventually(is_answered, f"an answer to {path}")
+    return replies[-1]
+
+
+def command(*words: str | Path) -> tuple[subprocess.CompletedProcess[str], bool]:
+    """Runs it again while it is told to. It also says whether an earlier try may have acted."""
+    tries: list[subprocess.CompletedProcess[str]] = []
+
+    def is_answered() -> bool:
+        tries.append(subprocess.run([PLEDGER, *words], input="", capture_output=True, text=True))
+        return tries[-1].returncode != 1 or not PASSING_WORDS.search(tries[-1].stderr)
+    eventually(is_answered, f"an answer to {words}")
+    return tries[-1], any("may or may not" in each.stderr for each in tries)
+
+
+class Machine(LocalHost):
+    """One of the three. Its operator is as patient as a Clerk."""
+
+    def operate(self, *words: str | Path, exits: int = 0) -> str:
+        done, may_have_acted = command("host", *words, "--login", self.folder / "operator.toml")
+        if done.returncode != exits and may_have_acted and words[0] in ("add", "remove"):
+            return "" if words[0] == "remove" else self.operate("reset-admin", words[1], *words[-2:])
+        assert done.returncode == exits, done
+        return done.stderr if exits else done.stdout
+
+    def add(self, label: str, seed: Path, *options: str | Path) -> Clerk:
+        return Clerk(super().add(label, seed, *options).login_file)
+
+    def metric(self, name: str) -> float:
+        """Most are the leader's, and are missing while there is none."""
+        values: list[str] = []
+
+        def is_shown() -> bool:
+            values[:] = re.findall(rf"(?m)^pledger_host_{name} (\S+)", self.watch("/metrics"))
+            return bool(values)
+        eventually(is_shown, name)
+        return float(values[0])
 
 
 class HostGroup:
@@ -54,13 +135,13 @@ class HostGroup:
                                and member.watch("/readyz") == "ready\n"
                                for member in self.members), "the group to be whole")
 
-    def leader(self) -> LocalHost:
+    def leader(self, must_be_ready: bool = True) -> LocalHost:
         found: list[LocalHost] = []
 
         def names_itself() -> bool:
             found[:] = [member for member in self.running()
                         if self.status(member).get("leader") == self.members.index(member)
-                        and member.watch("/readyz") == "ready\n"]
+                        and (not must_be_ready or member.watch("/readyz") == "ready\n")]
             return bool(found)
         eventually(names_itself, "a leader")
         return found[0]

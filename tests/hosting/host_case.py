@@ -25,6 +25,7 @@ def statement_of(client: Client) -> list[dict[str, Any]]:
 
 class HostCase(unittest.TestCase):
     settings: dict[str, int | str] = {}
+    kind = LocalHost
     cluster: LocalCluster
     host: LocalHost
     other_host: LocalHost  # It is not started.
@@ -34,7 +35,7 @@ class HostCase(unittest.TestCase):
     @classmethod
     def setUpClass(cls) -> None:
         cls.cluster = cls.enterClassContext(closing(LocalCluster(30, options=["--wallets=2"])))
-        cls.host = cls.enterClassContext(closing(LocalHost(cls.cluster, "host", **cls.settings)))
+        cls.host = cls.enterClassContext(closing(cls.kind(cls.cluster, "host", **cls.settings)))
         cls.other_host = cls.enterClassContext(closing(LocalHost(cls.cluster, "other")))
         cls.cluster.run("start")
         cls.host.start()

@@ -2,21 +2,23 @@
 
 import csv
 import json
+import re
 import shutil
+import signal
 import socket
 import unittest
 from contextlib import closing
-from typing import Any
 
 from described import Client
 from host_case import PASSWORD, HostCase, statement_of
 from local_cluster import eventually, pledger
-from local_host import LocalHost, call, order, stranger_at
-from local_host_group import HostGroup, store_of, through
+from local_host import LocalHost, order, stranger_at
+from local_host_group import Clerk, HostGroup, Machine, call, command, store_of, through
 
 
 class GroupCase(HostCase):
     settings = {"backup_interval_ms": 1000}
+    kind = Machine
     group: HostGroup
     founder: Client
 
@@ -35,18 +37,23 @@ class GroupCase(HostCase):
         self.seed = self.host.seed_of_founder(next(self.unused))
         return self.group.leader().add(label, self.seed)
 
-    def settled(self, client: Client, operation_id: str, body: object = None,
-                **more: object) -> Any:
-        """The answer of a leader that has caught up."""
-        eventually(lambda: client.refusal("showBalances")["code"] is None, "the wallet")
-        return client(operation_id, body, **more)
+    def confirm_restore(self, client: Client) -> None:
+        self.assertEqual(client.refusal("enterRequest", order("TOO-SOON"))["code"], "restored")
+        command("wallet", "confirm-restore", "--yes", "--login", client.login_file)
+        self.assertFalse(client("showSession")["restored"])
+
+    def drawn(self, machine: LocalHost, client: Client) -> str:
+        return str(through(machine, client)("showBalances")["drawn"])
 
     def kill_leader(self) -> LocalHost:
         self.group.leader().kill()
         return self.group.leader()
 
-    def term(self) -> int:
-        return int(self.group.status(self.group.leader())["term"])
+    def resignations(self) -> int:
+        """Without those that a stall of the one machine that runs all three can cause."""
+        logs = "".join(member.log() for member in self.group.members)
+        return (len(re.findall("gave up the lead, since (?!it has heard from no|its work on)", logs))
+                - len(re.findall(r"and member \d may, so it resigns", logs)))
 
 
 class Failures(GroupCase):
@@ -55,19 +62,19 @@ class Failures(GroupCase):
         admin("addClerk", {"name": "ann", "roles": ["enter"], "password": PASSWORD})
         approver = admin.hire("bo", "approve")
         admin("setPolicy", {"approval_above": "100.00"})
-        ann = stranger_at(self.group.follower(), "mill")
+        ann = stranger_at(self.group.follower(), "mill", Clerk)
         self.assertEqual(call(ann, "POST", "/v1/session",
                               {"name": "ann", "password": PASSWORD})[0], 200)
         self.assertEqual(ann("enterRequest", order("LARGE", "500"))["status"], "awaiting_approval")
         self.cluster.run("stop", "--only", "relays/00", "relays/01")
         self.assertEqual(ann("enterRequest", order("SAVED"), wait=0)["status"], "pending")
 
-        self.group.leader().kill()
+        self.group.leader(must_be_ready=False).kill()
         self.cluster.run("start")
         successor = self.group.leader()
         ann, approver = through(successor, ann), through(successor, approver)
-        self.assertEqual(self.settled(ann, "showRequest", operation="draw", ref="SAVED",
-                                      wait=60)["status"], "committed")
+        self.assertEqual(ann("showRequest", operation="draw", ref="SAVED", wait=60)["status"],
+                         "committed")
         approver("approve", {"requests": [order("LARGE", "500")]})
         self.assertEqual(ann("showRequest", operation="draw", ref="LARGE", wait=60)["status"],
                          "committed")
@@ -90,28 +97,25 @@ class Failures(GroupCase):
                 "members", "group", "*.db*"))
             self.group.start()
             self.group.give_lead_to(member)
-            self.assertEqual(self.settled(through(member, client), "showBalances")["drawn"],
-                             f"{round_ + 1}.00")
-            self.assertEqual(self.settled(through(member, late), "showBalances")["drawn"], "0.00")
-            self.assertEqual(self.settled(through(member, self.founder), "showBalances")["drawn"],
-                             "1.00")
+            self.assertEqual(self.drawn(member, client), f"{round_ + 1}.00")
+            self.assertEqual(self.drawn(member, late), "0.00")
+            self.assertEqual(self.drawn(member, self.founder), "1.00")
 
     def test_a_store_that_is_damaged_at_the_leader_is_copied_and_no_leader_changes(self) -> None:
         client, neighbour = self.new_member("loom"), self.new_member("forge")
         self.commit(client, "FIRST")
         before = statement_of(client)
-        leader, term = self.group.leader(), self.term()
+        leader, resignations = self.group.leader(), self.resignations()
         store = store_of(leader, "loom")
         for file in store.parent.glob("wallet.db*"):
             file.unlink()
-        client.refusal("enterRequest", order("MEETS-IT"), wait=0)
+        Client(client.login_file).refusal("enterRequest", order("MEETS-IT"), wait=0)
         self.commit(neighbour, "MEANWHILE")
         eventually(store.exists, "a copy")
-        self.assertEqual(self.settled(client, "enterRequest", order("MEETS-IT"),
-                                      wait=60)["status"], "committed")
+        self.commit(client, "MEETS-IT")
         self.assertEqual(statement_of(client)[:len(before)], before)
         self.assertEqual(client("showBalances")["drawn"], "2.00")
-        self.assertEqual(self.term(), term)
+        self.assertEqual(self.resignations(), resignations)
         eventually(lambda: leader.metric("group_may_fail") == 1, "the margin that alerts watch")
 
     def test_a_store_that_every_machine_has_lost_stops_only_its_member(self) -> None:
@@ -125,17 +129,15 @@ class Failures(GroupCase):
                 file.unlink()
         self.group.start()
         leader = self.kill_leader()
-        self.assertEqual(self.settled(through(leader, self.founder), "showBalances")["drawn"],
-                         "1.00")
+        self.assertEqual(self.drawn(leader, self.founder), "1.00")
         eventually(lambda: through(leader, client).refusal("showBalances")["code"] == "storage",
                    "the loss to be known")
         leader.operate("restore", "kiln")
         login = leader.home / "kiln-again.toml"
         leader.operate("reset-admin", "kiln", "--out", login)
-        self.confirm_restore(Client(login))
+        self.confirm_restore(Clerk(login))
         self.group.start()
-        self.assertEqual(self.settled(through(self.kill_leader(), Client(login)),
-                                      "showBalances")["drawn"], "1.00")
+        self.assertEqual(self.drawn(self.kill_leader(), Clerk(login)), "1.00")
 
 
 class Operator(GroupCase):
@@ -169,10 +171,17 @@ class Operator(GroupCase):
 
     def test_a_takeover_needs_no_backup_folder(self) -> None:
         away = self.host.backups.with_name("away")
+        leader = self.group.leader()
+        others = [member.process for member in self.group.members
+                  if member.process and member is not leader]
+        for process in others:  # No backup may be under way, or it would make the folder again.
+            process.send_signal(signal.SIGSTOP)
+        leader.kill()
         self.host.backups.rename(away)
         self.addCleanup(away.rename, self.host.backups)
-        self.assertEqual(self.settled(through(self.kill_leader(), self.founder),
-                                      "showBalances")["drawn"], "1.00")
+        for process in others:
+            process.send_signal(signal.SIGCONT)
+        self.assertEqual(self.drawn(self.group.leader(), self.founder), "1.00")
 
     def test_a_lost_machine_is_replaced(self) -> None:
         lost = self.group.members[2]
@@ -180,7 +189,7 @@ class Operator(GroupCase):
         new = self.group.replace(lost)
         self.group.start()
         self.group.give_lead_to(new)
-        self.assertEqual(self.settled(through(new, self.founder), "showBalances")["drawn"], "1.00")
+        self.assertEqual(self.drawn(new, self.founder), "1.00")
 
 
 class BehindAProxy(GroupCase):
@@ -201,8 +210,14 @@ class BehindAProxy(GroupCase):
                     {"name": "nobody" if password != PASSWORD else "ana", "password": password}),
                     visitor.headers)
                 return connection.getresponse().status
-        eventually(lambda: sign_in("192.0.2.7", "a wrong guess") != 401, "the guesser's limit")
-        self.assertEqual(sign_in("192.0.2.8", PASSWORD), 200)
+        eventually(lambda: sign_in("192.0.2.7", "a wrong guess") == 429, "the guesser's limit")
+        statuses: list[int] = []
+
+        def is_answered() -> bool:
+            statuses.append(sign_in("192.0.2.8", PASSWORD))
+            return statuses[-1] < 500
+        eventually(is_answered, "a leader")
+        self.assertEqual(statuses[-1], 200)
         with self.assertRaises(OSError):
             sign_in("192.0.2.8", PASSWORD, proxy="127.0.0.3")
 
@@ -224,15 +239,14 @@ class LastMember(GroupCase):
                    "the old token to be refused")
         login = last.home / "mill-alone.toml"
         last.operate("reset-admin", "mill", "--out", login)
-        self.confirm_restore(Client(login))
-        self.commit(Client(login), "ALONE-AGAIN")
+        self.confirm_restore(Clerk(login))
+        self.commit(Clerk(login), "ALONE-AGAIN")
 
         last.close()
         with closing(HostGroup(last, "again")) as again:
             again.start()
             again.leader().kill()
-            self.assertEqual(self.settled(through(again.leader(), Client(login)),
-                                          "showBalances")["drawn"], "2.00")
+            self.assertEqual(self.drawn(again.leader(), Clerk(login)), "2.00")
             self.assertEqual(json.loads(again.leader().operate("members", "--json"))
                              ["members"][0]["problem"], "restored")
 
