@@ -339,6 +339,11 @@ void add_plan_options(CLI::App& verb, Options& options) {
   verb.add_flag("--wallet-group", options.is_group, "The same, as a group of three processes");
   verb.add_flag("--real-host", options.has_real_host,
                 "Those of --hosted share one pledger host process, called over HTTPS");
+  verb.add_option("--hosted-store-kib", options.plan.hosted_store_kib,
+                  "Age each of that host's stores with so much ballast")
+      ->check(CLI::Range(0, 100'000));
+  verb.add_flag("--copied-stores", options.plan.hands_out_stores,
+                "A host's group starts with all its stores, and need not fetch them");
   verb.add_flag("--host-group", options.plan.is_host_in_group,
                 "The same, as a group of three processes");
   verb.add_flag("--fast-senders", options.plan.has_fast_senders,

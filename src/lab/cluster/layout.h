@@ -60,6 +60,8 @@ struct Plan {
   std::vector<std::string> groups;   // Those of them whose wallet is a group of three.
   std::vector<std::string> hosted;   // The exporters that share a `pledger host`.
   bool is_host_in_group = false;
+  bool hands_out_stores = false;  // To that group's other machines, which otherwise fetch them.
+  uint32_t hosted_store_kib = 0;  // Of ballast in each hosted store.
   std::vector<net::Address> host_machines;  // As `relay_hosts`.
   uint32_t host_threads = 0;
   bool has_light_exporters = false;  // Whether the exporters among them read the light feed.
