@@ -89,6 +89,12 @@ bool is_one_file(const std::filesystem::path& file) {
          !exists(mark_of(file), error) && !error;
 }
 
+// The last process left the log as it is between two syncs, so another can go on from there.
+bool is_just_as_marked(const LogVerdict& verdict) {
+  return !verdict.has_lost_writes && verdict.mark && verdict.frames > 0 &&
+         verdict.mark->stage == LogMark::Stage::written && verdict.mark->frames == verdict.frames;
+}
+
 // So that the wallet's loop does not wait for each page of a small store. It ends any lock.
 void read_ahead(const std::filesystem::path& file) {
   const Descriptor opened(::open(file.c_str(), O_RDONLY | O_CLOEXEC));
@@ -169,13 +175,17 @@ class Database final : public Storage {
     if (verdict->has_lost_writes || lacks_mark || lacks_both) PLEDGER_TRY(check_pages());
     // On a full disk the first write tries again.
     if (log_pages_ > 0 || says_in_use_) (void)mark_.make_room();
-    if (!is_settled || log_pages_ > 0) {
+    // A new log costs about eight syncs, and after a crash a host opens thousands of stores at
+    // once.
+    const bool keeps_log = keeping_.is_one_of_many && !lacks_mark && is_just_as_marked(*verdict);
+    if (!keeps_log && (!is_settled || log_pages_ > 0)) {
       PLEDGER_TRY(sync());
       PLEDGER_TRY(sync_folder_of(file));
     } else {
       unsynced_folder_ = std::filesystem::absolute(file).parent_path();
     }
-    return begin_new_log();
+    PLEDGER_TRY(load_stamp());
+    return keeps_log ? guard_.check_can_write() : begin_new_log();
   }
 
   // Only reads may follow.
@@ -430,12 +440,15 @@ class Database final : public Storage {
     return mark_.sync();
   }
 
+  Result<> load_stamp() {
+    return connection_.number("PRAGMA application_id").map([this](const auto& stamp) {
+      stamp_ = static_cast<uint32_t>(*stamp);
+    });
+  }
+
   // An empty log has no torn frames from before. On a full disk the old one goes on.
   Result<> begin_new_log() {
     constexpr const char* kEmptyLog = "PRAGMA wal_checkpoint(TRUNCATE)";
-    const auto stamp = connection_.number("PRAGMA application_id");
-    PLEDGER_TRY(stamp);
-    stamp_ = static_cast<uint32_t>(**stamp);
     // Every store of an earlier release has the stamp 0, so no requests go in the log after it.
     if (checkpoint(kEmptyLog) && stamp_ == 0 && apply({})) (void)checkpoint(kEmptyLog);
     return guard_.check_can_write();

@@ -354,6 +354,25 @@ TEST_P(AnyDatabaseFaults, ARewrittenPageThatTheDiskDropsInSilenceLosesNothingTha
   EXPECT_GT(writes_before, 3);
 }
 
+TEST_F(DatabaseFaults, AHostsStoreGoesOnWithItsLogAfterAKillAndStillMissesItsEnd) {
+  keeping = {.is_one_of_many = true};
+  auto database = open(file);
+  for (int round = 0; round < 12; ++round) {
+    ASSERT_TRUE(save(*database, round % 4 == 3 ? 2'100'000 : 100));  // That fills the log.
+    ASSERT_TRUE(save(*database));
+    const Bytes before = read_file(file).value();
+    restart(database);
+    EXPECT_EQ(read_file(file).value(), before);
+    EXPECT_EQ(rows_in(*database), tried);
+    EXPECT_FALSE(has_lost_writes);
+  }
+  ASSERT_TRUE(save(*database));
+  const fs::path cut = killed();
+  fs::resize_file(log_of(cut), kLogHeaderBytes + kFrameBytes);
+  EXPECT_LT(rows_in(*open(cut)), tried);
+  EXPECT_TRUE(has_lost_writes);
+}
+
 TEST_F(DatabaseFaults, APageThatGoesBackToAnEarlierStateIsNoticed) {
   const auto put = [&](uint8_t value) {
     EXPECT_TRUE(open(file)->apply_and_sync({.tables = {{"table", {{Bytes{1}, Bytes{value}}}}}}));
