@@ -45,8 +45,8 @@ struct Premises {
   std::deque<net::EventLoop> lanes;
   net::WorkerPool searching{"search", threads};
   net::WorkerPool building{"build", threads};
-  net::WorkerPool disk{"disk", 16 * threads};  // They mostly wait for syncs.
-  net::WorkerPool opening{"open", 2 * threads};
+  net::WorkerPool disk{"disk", 16 * threads};    // They mostly wait for syncs.
+  net::WorkerPool opening{"open", 8 * threads};  // These too.
   net::YieldingPool provers{"prover", prover_count};
   net::WorkerPool hashing{"password", 1 + threads / 4};
   net::WorkerPool sheets{"sheets", 2 + threads / 4};

@@ -79,10 +79,11 @@ Result<> Roster::load() {
     const std::string& label = (*labels)[index];
     all[index] = {label, read_account(label), folder_of(label).last_write()};
   });
-  // Wallets wake in this order. One that has work and no flag to say so was among the last to
+  // Wallets wake in about this order. One that has work and no flag was among the last to
   // write.
   std::ranges::stable_sort(all, std::greater(), &Found::last_write);
-  for (const Found& found : all) (void)seat(found.label, found.account);
+  for_each_index(all.size(), premises_.threads,
+                 [&](size_t index) { (void)seat(all[index].label, all[index].account); });
   is_loaded_ = true;
   return {};
 }

@@ -19,7 +19,7 @@ constexpr Duration kPauseAfterMistake = 1s;
 constexpr Duration kCostlyVisit = 2ms;
 constexpr Duration kMostBetweenTriesUnasked = 5min;
 // Clerks then find the disk's workers free, however many wallets have mail.
-constexpr size_t kMostOpeningUnasked = 2;
+constexpr size_t kMostOpeningUnasked = 4;
 // Sixteen lanes then take a minute over 10,000 wallets.
 constexpr Duration kBetweenLeftOver = 100ms;
 // Closing takes several syncs, and wallets that opened together would all close together.

@@ -81,8 +81,8 @@ Result<std::optional<ledger::Position>> Mailroom::start_for(const Member& member
   if (!is_kept_after(member, 0)) return at_cursor;
   // A wallet that has had no row has no leaf. No bridge need lead on from its stop, since a
   // Backfill may have skipped from there to its admission.
-  return shelves_.parcels(member.enrolment.address, 0, 1).map([&](const auto& first) {
-    const bool had_rows = !first.empty() && first.front().header.number <= cursor.number;
+  return shelves_.seals_with_mail(member.enrolment.address, 0, 1).map([&](const auto& first) {
+    const bool had_rows = !first.empty() && first.front() <= cursor.number;
     return had_rows ? at_cursor : std::optional<ledger::Position>(0);
   });
 }

@@ -11,12 +11,12 @@ class Search::Share {
  public:
   explicit Share(std::shared_ptr<wallet::Storage> saved) : saved_(std::move(saved)) {}
 
-  Searched find(const Keys& new_keys, const SealView& seal) {
+  Searched find(const Keys& new_keys, const SealView& seal, const Rows& all_tag_keys) {
     const bool has_new_members = std::exchange(met_, seal.members) != seal.members;
     if (has_new_members) meet_banks();
     const size_t first_to_meet = has_new_members ? 0 : readers_.size();
     for (const auto& [seat, key] : new_keys) readers_.push_back({seat, key, address_of(key)});
-    for (size_t index = first_to_meet; index < readers_.size(); ++index) meet(index);
+    for (size_t index = first_to_meet; index < readers_.size(); ++index) meet(index, all_tag_keys);
     // A key has rows only while it is the member's, which includes the seal that replaces it.
     const bool may_replace = notes::Registry::is_outdated_by(seal.changes);
     // The own rows that hints miss come with an act, or lock their sender.
@@ -58,7 +58,7 @@ class Search::Share {
     }
   }
 
-  void meet(size_t index) {
+  void meet(size_t index, const Rows& all_tag_keys) {
     Reader& reader = readers_[index];
     const notes::Member* member = met_->find(reader.address);
     if (member == nullptr || member->role == notes::Role::bank) return;
@@ -66,7 +66,7 @@ class Search::Share {
     Generation& generation = generations_[number];
     TagKeys tag_keys(reader.key, member->id);
     if (!std::exchange(reader.is_member, true)) {
-      if (saved_) tag_keys.load(*saved_);
+      if (saved_) all_tag_keys ? tag_keys.load(*all_tag_keys) : tag_keys.load(*saved_);
       generation.readers[member->id].push_back(index);
       generation.search.add({member->id, member->id}, notes::Channel::own(reader.key).tag_key());
     }
@@ -105,12 +105,23 @@ void Search::find(SharedSeal seal, Callback<std::vector<Hit>> done) {
 }
 
 void Search::begin_job() {
+  if (std::exchange(has_begun_, true) || store_ == nullptr) return search_shares(nullptr);
+  offload(
+      workers_, loop_,
+      [storage = store_->storage()]() -> Rows {
+        return std::make_shared<const std::vector<wallet::Row>>(TagKeys::all_rows_in(*storage));
+      },
+      lifetime_.guard(std::bind_front(&Search::search_shares, this)));
+}
+
+void Search::search_shares(const Rows& all_tag_keys) {
   shares_left_ = std::clamp<size_t>(keys_added_, 1, shares_.size());
   for (size_t index = 0; index < shares_left_; ++index) {
     offload(
         workers_, loop_,
         [share = shares_[index], keys = std::exchange(new_keys_[index], {}),
-         seal = jobs_.front().seal] { return share->find(keys, *seal); },
+         seal = jobs_.front().seal,
+         all_tag_keys] { return share->find(keys, *seal, all_tag_keys); },
         lifetime_.guard(std::bind_front(&Search::on_share_searched, this)));
   }
 }

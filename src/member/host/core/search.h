@@ -36,6 +36,7 @@ class Search {
  private:
   class Share;
   using Keys = std::vector<std::pair<Seat, notes::ViewingKey>>;
+  using Rows = std::shared_ptr<const std::vector<wallet::Row>>;
   struct Searched {
     std::vector<Hit> hits;
     std::vector<std::pair<notes::Address, wallet::Row>> tag_keys;
@@ -47,6 +48,7 @@ class Search {
   };
 
   void begin_job();
+  void search_shares(const Rows& all_tag_keys);
   void on_share_searched(Searched searched);
 
   Loop& loop_;
@@ -58,6 +60,7 @@ class Search {
   size_t keys_added_ = 0;
   std::deque<Job> jobs_;  // Only the first is under way.
   size_t shares_left_ = 0;
+  bool has_begun_ = false;
   Lifetime lifetime_;
 };
 

@@ -12,10 +12,27 @@ BankKey::BankKey(notes::MemberId bank, const notes::PublicKeys& keys) : bank(ban
 
 Bytes TagKeys::prefix() const { return encode(address_of(key_), member_); }
 
+// It takes a few at a time, since the mailroom reads the same storage meanwhile.
+std::vector<wallet::Row> TagKeys::all_rows_in(wallet::Storage& storage) {
+  constexpr size_t kRowsAtOnce = 256;
+  std::vector<wallet::Row> all;
+  for (wallet::KeyRange left{{}, Bytes(sizeof(notes::Address) + 1, 0xff)};;) {
+    auto rows = storage.range(kTagKeysTable, left, kRowsAtOnce);
+    if (!rows || rows->empty()) return all;
+    left.pass(rows->back().key);
+    std::ranges::move(*rows, std::back_inserter(all));
+  }
+}
+
 void TagKeys::load(wallet::Storage& storage) {
-  for (const wallet::Row& row :
-       storage.list(kTagKeysTable, prefix()).value_or(std::vector<wallet::Row>())) {
-    if (const auto entries = decode<std::vector<Entry>>(row.value))
+  load(storage.list(kTagKeysTable, prefix()).value_or(std::vector<wallet::Row>()));
+}
+
+void TagKeys::load(std::span<const wallet::Row> rows) {
+  const Bytes own = prefix();
+  for (auto row = std::ranges::lower_bound(rows, own, {}, &wallet::Row::key);
+       row != rows.end() && wallet::has_prefix(row->key, own); ++row) {
+    if (const auto entries = decode<std::vector<Entry>>(row->value))
       saved_.insert(saved_.end(), entries->begin(), entries->end());
   }
 }

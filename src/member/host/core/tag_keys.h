@@ -26,7 +26,10 @@ class TagKeys {
  public:
   TagKeys(const notes::ViewingKey& key, notes::MemberId member) : key_(key), member_(member) {}
 
+  // Every member's rows. Reading them in order is many times quicker than asking for each member's.
+  static std::vector<wallet::Row> all_rows_in(wallet::Storage& storage);
   void load(wallet::Storage& storage);
+  void load(std::span<const wallet::Row> rows);  // From among those.
   // None if the bank's key is a weak point.
   std::optional<notes::TagKey> from(const BankKey& bank);
   // The row of kTagKeysTable for those that `from` has had to make, if any.
