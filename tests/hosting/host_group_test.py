@@ -149,7 +149,7 @@ class Operator(GroupCase):
         (row,) = csv.DictReader((leader.home / "links.csv").read_text().splitlines())
         link = row["Link"].partition("#join=")[2]
         leader.operate("remove", "gone")
-        follower = self.group.follower()
+        follower = next(member for member in self.group.members if member is not leader)
         pledger("host", "reset-operator", "--config", follower.folder / "host.toml")
         self.assertIn("whose token is in operator.toml", leader.operate("members", exits=1))
 

@@ -67,19 +67,17 @@ Result<> report(const Options& options, const bench::Workload& workload,
                                     traces_of(workload, played.results, played.measures), workload,
                                     options.regional->placement));
   }
-  for (const auto& struck_s : {options.local.kill_host_at_s, options.local.pause_host_at_s}) {
-    if (struck_s) bench::print_hosts_outage(workload, played.results, played.measures, *struck_s);
-  }
   return bench::report(workload, played.results, played.measures, options.step_s, options.regional);
 }
 
 Result<> plan_real_host(Options& options, const bench::Workload& workload,
                         const bench::Roster& roster) {
   cluster::Plan& plan = options.plan;
-  const bool is_struck = options.local.kill_host_at_s || options.local.pause_host_at_s;
+  const bool is_struck =
+      options.local.kill_host_at_s.size() + options.local.pause_host_at_s.size() > 0;
   plan.is_host_in_group |= is_struck && !options.has_real_host;
   if (!options.has_real_host && !plan.is_host_in_group) return {};
-  if (options.local.pause_host_at_s && !plan.is_host_in_group)
+  if (!options.local.pause_host_at_s.empty() && !plan.is_host_in_group)
     return fail("bad_option", "--pause-host-at needs --host-group, or nobody would answer again");
   for (notes::MemberId party = 0; party < roster.modes.size(); ++party) {
     if (roster.modes[party] != bench::Mode::hosted) continue;
@@ -375,10 +373,13 @@ void add_bench_verb(CLI::App& app) {
   verb->add_option("--kill-wallet-at", options->local.kill_wallet_at_s,
                    "The busiest party runs as a group, whose leader is killed at this second");
   verb->add_option("--pause-wallet-at", options->local.pause_wallet_at_s, "The same, with a pause");
-  verb->add_option("--kill-host-at", options->local.kill_host_at_s,
-                   "The host runs as a group, whose leader is killed at this second. With only "
-                   "--real-host, that is killed and started again");
-  verb->add_option("--pause-host-at", options->local.pause_host_at_s, "The same, with a pause");
+  verb->add_option(
+          "--kill-host-at", options->local.kill_host_at_s,
+          "The host runs as a group, whose leader is killed at each of these seconds. With only "
+          "--real-host, that is killed and started again")
+      ->delimiter(',');
+  verb->add_option("--pause-host-at", options->local.pause_host_at_s, "The same, with a pause")
+      ->delimiter(',');
   add_report_options(*verb, *options);
   add_distance_options(*verb, options->across);
   add_plan_options(*verb, *options);

@@ -13,9 +13,10 @@ struct LocalOptions {
   // These two strike the leader of the plan's first group.
   std::optional<double> kill_wallet_at_s;
   std::optional<double> pause_wallet_at_s;
-  // These two strike the host's leader. A host on one machine is started again at once.
-  std::optional<double> kill_host_at_s;
-  std::optional<double> pause_host_at_s;
+  // These two strike the host's leader. A host on one machine is started again at once. A group's
+  // machine comes back before the next strike, which waits until the group is whole.
+  std::vector<double> kill_host_at_s;
+  std::vector<double> pause_host_at_s;
   uint32_t delay_provers = 0;  // As in cluster::RunOptions.
   std::optional<double> kill_relay_at_s;
   uint32_t killed_relays = 1;                 // Those that feed the most wallets.

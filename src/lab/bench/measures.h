@@ -107,6 +107,7 @@ struct Measures {
   // Known only if they ran on this machine.
   std::optional<CpuUse> relays;
   std::optional<CpuUse> validators;
+  std::vector<uint32_t> host_strikes_ms;
 
   void add(const Measures& other);
 };

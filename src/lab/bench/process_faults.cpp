@@ -21,6 +21,7 @@ PlayObservers ProcessFaults::observers() {
 
 Result<> ProcessFaults::add_to(Measures& measures) {
   for (auto& fault : faults_) PLEDGER_TRY(fault.get());
+  measures.host_strikes_ms = host_strikes_ms_;
   measures.relays = measures.validators = CpuUse{};
   for (const auto& [part, use] : used_)
     (part.kind == Kind::relay ? measures.relays : measures.validators)->add(use);
@@ -47,9 +48,7 @@ void ProcessFaults::on_start(Instant start, const PlayObservers::FeedSources& fe
   schedule(options_.pause_leader_at_s, validator, &Cluster::pause);
   schedule(options_.kill_wallet_at_s, wallet, &Cluster::kill);
   schedule(options_.pause_wallet_at_s, wallet, &Cluster::pause);
-  const auto host = [=, this] { return cluster_.host_leader().map(alone); };
-  schedule(options_.kill_host_at_s, host, &Cluster::kill);
-  schedule(options_.pause_host_at_s, host, &Cluster::pause);
+  faults_.push_back(std::async(std::launch::async, &ProcessFaults::strike_host, this, start));
   schedule(options_.kill_relay_at_s, relay, &Cluster::kill);
 }
 
@@ -79,8 +78,32 @@ Result<> ProcessFaults::strike(const Find& find, Fault fault, Instant due) {
     spdlog::info("{}, {}, is down", victim.kind == Kind::relay ? "a busy relay" : "the leader",
                  cluster_.layout().name_of(victim));
   });
-  if (victims->front().kind == Kind::host && !plan_.is_host_in_group)
-    return cluster_.start(victims->front());
+  return {};
+}
+
+Result<> ProcessFaults::strike_host(Instant start) {
+  constexpr std::chrono::seconds kAbsence{10};
+  std::map<double, Fault> strikes;
+  for (const double at_s : options_.kill_host_at_s) strikes[at_s] = &Cluster::kill;
+  for (const double at_s : options_.pause_host_at_s) strikes[at_s] = &Cluster::pause;
+  for (const auto& [at_s, fault] : strikes) {
+    std::vector<Part> struck;
+    const auto find = [&] {
+      return cluster_.host_leader().map([&](Part leader) { return struck = {leader}; });
+    };
+    const Instant due = std::max(
+        seconds_after(start, at_s),
+        seconds_after(std::chrono::floor<Duration>(std::chrono::steady_clock::now()), 0.5));
+    PLEDGER_TRY(strike(find, fault, due));
+    host_strikes_ms_.push_back((due - start) / std::chrono::milliseconds(1));
+    if (plan_.is_host_in_group) {
+      if (at_s == strikes.rbegin()->first) break;
+      std::this_thread::sleep_for(kAbsence);
+      cluster_.resume(struck.front());
+    }
+    PLEDGER_TRY(cluster_.start(struck.front()));
+    PLEDGER_TRY(await_host(cluster_));
+  }
   return {};
 }
 

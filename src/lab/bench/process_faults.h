@@ -25,6 +25,7 @@ class ProcessFaults {
   void on_start(Instant start, const PlayObservers::FeedSources& feed_sources);
   std::vector<cluster::Part> busiest_relays(const PlayObservers::FeedSources& feed_sources);
   Result<> strike(const Find& find, Fault fault, Instant due);
+  Result<> strike_host(Instant start);
   std::map<cluster::Part, CpuUse> read_meters();
 
   cluster::Cluster& cluster_;
@@ -33,6 +34,7 @@ class ProcessFaults {
   std::mutex meter_mutex_;
   std::map<cluster::Part, CpuMeter> meters_;
   std::map<cluster::Part, CpuUse> used_;
+  std::vector<uint32_t> host_strikes_ms_;
   std::vector<std::future<Result<>>> faults_;
 };
 

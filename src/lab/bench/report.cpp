@@ -218,6 +218,41 @@ void print_loads(const Workload& workload, const Measures& measures) {
   }
 }
 
+// What the hosted parties saw before the host was first struck, and after each strike.
+void print_hosts_outages(const Workload& workload, const Results& results,
+                         const Measures& measures) {
+  constexpr double kLastAnswersS = 0.3;  // They may have left the host just before.
+  constexpr double kAftermathS = 10;
+  if (measures.host_strikes_ms.empty()) return;
+  std::set<MemberId> hosted;
+  for (const PartyUse& use : measures.parties) {
+    if (use.mode == Mode::hosted) hosted.insert(use.party);
+  }
+  std::vector<std::pair<double, double>> spans;  // From each request's time to its answer.
+  std::vector<double> waits;
+  for (size_t index = 0; index < workload.requests.size(); ++index) {
+    const Request& request = workload.requests[index];
+    const auto& answer = results.answers[index];
+    if (!answer || !hosted.contains(request.party)) continue;
+    spans.emplace_back(request.at_s, answer->answered_s);
+    if (answer->answered_s < measures.host_strikes_ms.front() / 1e3)
+      waits.push_back(answer->answered_s - request.at_s);
+  }
+  fmt::print("host before a strike  {}\n", describe_spread(waits, 1, "s"));
+  for (const uint32_t struck_ms : measures.host_strikes_ms) {
+    const double struck_s = struck_ms / 1e3;
+    double back_s = INFINITY;
+    waits.clear();
+    for (const auto& [at_s, answered_s] : spans) {
+      if (answered_s > struck_s + kLastAnswersS) back_s = std::min(back_s, answered_s);
+      if (answered_s > struck_s && at_s < struck_s + kAftermathS)
+        waits.push_back(answered_s - at_s);
+    }
+    fmt::print("host struck at {:3.0f} s  first answer after {:.2f} s; waits {}\n", struck_s,
+               back_s - struck_s, describe_spread(waits, 1, "s"));
+  }
+}
+
 void print_proofs(const Measures& measures, size_t requests) {
   fmt::print(
       "proofs                {:.3f} a request; {} made again; {} for housekeeping ({:.1f}%); at "
@@ -251,39 +286,6 @@ std::string describe_spread(std::vector<double> values, double scale, std::strin
       at(0.5), at(0.99), at(1), values.size(), at(0.999), after_count);
 }
 
-void print_hosts_outage(const Workload& workload, const Results& results, const Measures& measures,
-                        double struck_s) {
-  constexpr double kLastAnswersS = 0.3;  // They may have left the host just before.
-  std::set<MemberId> hosted;
-  for (const PartyUse& use : measures.parties) {
-    if (use.mode == Mode::hosted) hosted.insert(use.party);
-  }
-  std::vector<std::pair<double, double>> spans;  // From each request's time to its answer.
-  std::vector<double> before;
-  double back_s = INFINITY;
-  for (size_t index = 0; index < workload.requests.size(); ++index) {
-    const Request& request = workload.requests[index];
-    const auto& answer = results.answers[index];
-    if (!answer || !hosted.contains(request.party)) continue;
-    spans.emplace_back(request.at_s, answer->answered_s);
-    if (answer->answered_s < struck_s) before.push_back(answer->answered_s - request.at_s);
-    if (answer->answered_s > struck_s + kLastAnswersS)
-      back_s = std::min(back_s, answer->answered_s);
-  }
-  double all_final_s = back_s;
-  std::vector<double> after;
-  for (const auto& [at_s, answered_s] : spans) {
-    if (at_s < back_s) all_final_s = std::max(all_final_s, answered_s);
-    if (answered_s >= struck_s) after.push_back(answered_s - at_s);
-  }
-  fmt::print(
-      "the host's outage     the first final answer came after {:.2f} s, and all that had been "
-      "entered by then were final after {:.2f} s\n",
-      back_s - struck_s, all_final_s - struck_s);
-  fmt::print("  waits before it     {}\n", describe_spread(before, 1, "s"));
-  fmt::print("  waits from then on  {}\n", describe_spread(after, 1, "s"));
-}
-
 Result<> report(const Workload& workload, const Results& results, const Measures& measures,
                 double step_s, const std::optional<Regional>& regional) {
   if (const size_t requests = workload.requests.size(); requests > 0) {
@@ -292,6 +294,7 @@ Result<> report(const Workload& workload, const Results& results, const Measures
                workload.opening.members.size());
     print_waits(workload, results, measures);
     print_first_waits_of_sleepers(workload, results, measures);
+    print_hosts_outages(workload, results, measures);
     print_decisions(measures);
     print_commits(workload, measures);
     for (size_t step = 0; step_s > 0 && step * step_s < span_s; ++step) {

@@ -8,10 +8,6 @@ namespace pledger::bench {
 std::string describe_spread(std::vector<double> values, double scale, std::string_view unit,
                             std::string_view after_count = "");
 
-// Prints what the hosted parties saw of a host that was killed or paused at that second.
-void print_hosts_outage(const Workload& workload, const Results& results, const Measures& measures,
-                        double struck_s);
-
 // Prints the rates and waits, with a line for each `step_s` seconds if that is not 0. Then checks
 // every answer, and fails if one is wrong or missing.
 Result<> report(const Workload& workload, const Results& results, const Measures& measures,
