@@ -55,12 +55,15 @@ class Host(Part):
     def servers_of(self, name: str) -> list[Server]:
         return [Server(str(place), self.authority, f"{name}:{place.port}") for place in self.places]
 
+    def operators_headers(self) -> dict[str, str]:
+        token = tomllib.loads((self.folder / "operator.toml").read_text())["token"]
+        return {"Authorization": f"Bearer {token}"}
+
     def operate(self, method: str, path: str, body: object = None) -> Any:
         """What the `pledger host` commands send. It gives None unless that was done."""
-        token = tomllib.loads((self.folder / "operator.toml").read_text())["token"]
         status, text = AnyMember(self.servers_of(DOMAIN)).ask(
             method, f"/v1/host/members{path}", None if body is None else json.dumps(body).encode(),
-            60, {"Authorization": f"Bearer {token}"})
+            60, self.operators_headers())
         return json.loads(text) if status == 200 else None
 
     def members(self) -> list[dict[str, Any]]:

@@ -12,9 +12,24 @@ Result<> await_host(const cluster::Cluster& cluster) {
   if (cluster.layout().addresses().hosts.size() <= 1) return {};
   const auto began = std::chrono::steady_clock::now();
   PLEDGER_TRY(cluster.await_hosts_margin());
-  spdlog::info("the host's other machines had every store {:.1f} s after it was ready",
+  spdlog::info("the host's machines had every store after {:.1f} s",
                std::chrono::duration<double>(std::chrono::steady_clock::now() - began).count());
   return {};
+}
+
+Result<> prepare_host(cluster::Cluster& cluster) {
+  constexpr int kMostElections = 10;
+  if (cluster.layout().addresses().hosts.size() <= 1) return {};
+  for (int elections = 0; elections < kMostElections; ++elections) {
+    PLEDGER_TRY(await_host(cluster));
+    const auto leader = cluster.host_leader();
+    PLEDGER_TRY(leader);
+    if (leader->index == 0) return cluster.start();
+    cluster.pause(*leader);
+    std::this_thread::sleep_for(std::chrono::seconds(3));
+    cluster.resume(*leader);
+  }
+  return fail("no_leader", "the host's first machine did not take the lead");
 }
 
 Result<Played> run_locally(const cluster::Plan& plan, const Workload& workload,

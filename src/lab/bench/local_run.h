@@ -26,6 +26,9 @@ struct LocalOptions {
 // Logs how long a host's other machines took to fetch their stores.
 Result<> await_host(const cluster::Cluster& cluster);
 
+// The same, and then moves the lead to the first machine.
+Result<> prepare_host(cluster::Cluster& cluster);
+
 // Lays out and starts a cluster on this machine, plays the workload, and stops the cluster.
 Result<Played> run_locally(const cluster::Plan& plan, const Workload& workload,
                            const PlayOptions& play_options, const LocalOptions& options);

@@ -294,7 +294,7 @@ Result<Played> run_across_regions(cluster::Plan plan, const Workload& workload,
        .delay_provers = options.delay_provers});
   RegionalRun run(cluster, **networks, *schedule, workload, regional);
   PLEDGER_TRY(run.start(*first_leader));
-  PLEDGER_TRY(await_host(cluster));
+  PLEDGER_TRY(prepare_host(cluster));
   if (play_options.roster.asleep > 0) PLEDGER_TRY(cluster.await_light_feed());
   spdlog::info("{} validators are ready; playing in {} processes", plan.validators,
                crew.regions.size());

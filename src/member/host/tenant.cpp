@@ -134,7 +134,8 @@ void Tenant::report_now_and_then() {
 
 void Tenant::report() {
   std::optional<Error> problem = wallet().fault();
-  const bool is_for_operator = problem && problem->code != "locked";
+  const bool is_for_operator =
+      problem && problem->code != "locked" && problem->code != "catching_up";
   for (const Result<>& confirmed :
        {service_->context().restore.check_confirmed(), wallet().losses().check_confirmed()}) {
     if (!problem && !confirmed) problem = confirmed.error();

@@ -53,6 +53,7 @@ void FailoverClient::send_waiting() {
   for (const uint64_t id : std::exchange(waiting_, {})) {
     Call& call = calls_.at(id);
     call.sent_to = current_;
+    ++calls_sent_;
     members_[current_].calls->request(call.request, call.timeout,
                                       std::bind_front(&FailoverClient::on_response, this, id),
                                       call.control);
@@ -89,8 +90,8 @@ void FailoverClient::leave(size_t member) {
 // while the next member is tried, and whichever answers first gets the calls.
 void FailoverClient::probe() {
   if (calls_.empty() || std::exchange(is_probing_, true)) return;
-  const auto probe =
-      std::make_shared<Probe>(current_, loop_.now(), members_[current_].calls->moved_bytes());
+  const auto probe = std::make_shared<Probe>(current_, loop_.now(),
+                                             members_[current_].calls->moved_bytes(), calls_sent_);
   members_[current_].probes->request({.target = "/groupz"},
                                      is_alive_ ? patience_ : kLongestPatience,
                                      std::bind_front(&FailoverClient::on_probed, this, probe));
@@ -112,8 +113,9 @@ void FailoverClient::on_probed(const std::shared_ptr<Probe>& probe,
   }
   is_probing_ = false;
   // On a slow line, a probe waits in the same queue as an upload or a download.
+  const uint64_t explained = kMoreThanACall * (1 + calls_sent_ - probe->calls_sent);
   const bool is_only_late = !response && response.error().code == "timeout" &&
-                            members_[member].calls->moved_bytes() > probe->moved + kMoreThanACall;
+                            members_[member].calls->moved_bytes() > probe->moved + explained;
   if (is_alive_ && (response || is_only_late))
     patience_ = std::clamp(2 * (loop_.now() - probe->sent_at), patience_, kLongestPatience);
   if (response && response->status == kNotFound && !is_alive_ &&

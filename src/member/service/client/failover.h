@@ -45,6 +45,7 @@ class FailoverClient {
     size_t member = 0;
     Instant sent_at;
     uint64_t moved = 0;  // By that member's calls, until then.
+    uint64_t calls_sent = 0;
     bool is_judged = false;
   };
 
@@ -64,6 +65,7 @@ class FailoverClient {
   std::map<uint64_t, Call> calls_;
   std::deque<uint64_t> waiting_;
   uint64_t next_id_ = 0;
+  uint64_t calls_sent_ = 0;
   Duration patience_;
   Alarm alarm_;
   Lifetime lifetime_;
