@@ -73,8 +73,11 @@ class Machine(LocalHost):
 
     def operate(self, *words: str | Path, exits: int = 0) -> str:
         done, may_have_acted = command("host", *words, "--login", self.folder / "operator.toml")
-        if done.returncode != exits and may_have_acted and words[0] in ("add", "remove"):
-            return "" if words[0] == "remove" else self.operate("reset-admin", words[1], *words[-2:])
+        was_done_before = done.returncode != exits and may_have_acted
+        if was_done_before and words[0] == "add":
+            return self.operate("reset-admin", words[1], *words[-2:])
+        if was_done_before and words[0] == "remove":
+            return ""
         assert done.returncode == exits, done
         return done.stderr if exits else done.stdout
 

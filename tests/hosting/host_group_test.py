@@ -52,8 +52,8 @@ class GroupCase(HostCase):
     def resignations(self) -> int:
         """Without those that a stall of the one machine that runs all three can cause."""
         logs = "".join(member.log() for member in self.group.members)
-        return (len(re.findall("gave up the lead, since (?!it has heard from no|its work on)", logs))
-                - len(re.findall(r"and member \d may, so it resigns", logs)))
+        ends = re.findall("gave up the lead, since (?!it has heard from no|its work on)", logs)
+        return len(ends) - len(re.findall(r"and member \d may, so it resigns", logs))
 
 
 class Failures(GroupCase):
