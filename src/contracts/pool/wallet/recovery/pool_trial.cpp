@@ -144,6 +144,7 @@ class PoolReplay::PoolTrial final : public wallet::Trial {
 
   // The borrower's steps may have run ahead of its banks', so a release or a refund can look
   // possible in a state that never was. A refund may draw, and any bank's cut keeps room from it.
+  // It keeps more once a payment on that line has been returned.
   bool awaits_the_rest_of_its_line(const wallet::Request& duty) const {
     const auto narrows = [](const auto&, const wallet::Transfer& lost) {
       return lost.operation == to_wallet(Operation::cut) ||
@@ -154,7 +155,12 @@ class PoolReplay::PoolTrial final : public wallet::Trial {
     const std::optional<Place> payback = payback_behind(duty);
     return payback && rules_.book().reversals().contains(*payback) &&
            std::ranges::any_of(rules_.book().lines(), [&](const auto& line) {
-             return transfers_.awaits(line.first.lender, UINT64_MAX, narrows);
+             const bool is_cut = line.second.cut > Amount{};
+             return transfers_.awaits(
+                 line.first.lender, UINT64_MAX, [&](const auto& was, const wallet::Transfer& lost) {
+                   return narrows(was, lost) ||
+                          (is_cut && lost.operation == to_wallet(Operation::return_payment));
+                 });
            });
   }
 
