@@ -289,6 +289,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | Entry | Holds | Does it stand? |
 | --- | --- | --- |
 | [a-manual-for-newcomers](a-manual-for-newcomers.md) | Recipes with tested output, apart from references, and a remedy for each error | Yes |
+| [a-first-reading-of-the-manual](a-first-reading-of-the-manual.md) | Ten tasks that a model did from the manual alone, where it stumbled, and the mends | Yes |
 | [moved-from-the-manual-clerks](moved-from-the-manual-clerks.md) | Reasons and rare cases that the pages for clerks had before 0.5 | As of 0.5 |
 | [moved-from-the-manual-integrators](moved-from-the-manual-integrators.md) | Reasons and rare cases that the pages for integrators had before 0.5 | As of 0.5 |
 | [moved-from-the-manual-operators](moved-from-the-manual-operators.md) | Reasons and rare cases that the pages for operators had before 0.5 | As of 0.5 |

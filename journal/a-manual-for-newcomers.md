@@ -35,4 +35,4 @@ The test passed with proofs of a full second on two cores, in 82 s. A cent chang
 
 Every name in backticks and every figure of the old pages was searched for in the new ones, and none that a user needs is gone. That cannot show that each sentence kept its meaning. The rules for trying a payment again and for paying back between banks were run against the product, and so were the changelog's steps, on a test ledger of 0.6 without load.
 
-Most rare cases were reworded from the old text, and were not run again. Nobody but the writer has yet tried the new pages.
+Most rare cases were reworded from the old text, and were not run again. [A first reading](a-first-reading-of-the-manual.md) then tried ten tasks from the new pages.
