@@ -198,8 +198,11 @@ void add_errands(CLI::App& host) {
   using Action = std::function<Result<>(const Caller&, const Errand&)>;
   const auto add = [&](const char* name, const char* help, const Action& action) {
     CLI::App* verb = host.add_subcommand(name, help);
-    errand->caller.add_to(*verb);
-    on_run(*verb, [errand, action] {
+    // Each verb has its own, or those that were not called would fill it from the environment.
+    const auto caller = std::make_shared<CallerOptions>();
+    caller->add_to(*verb);
+    on_run(*verb, [errand, caller, action] {
+      errand->caller = *caller;
       return errand->caller.connect().and_then(
           [&](const Caller& it) { return action(it, *errand); });
     });

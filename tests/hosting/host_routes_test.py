@@ -1,8 +1,10 @@
 """The routes that only a host has, held against docs/openapi.yaml."""
 
 import json
+import os
 import unittest
 from typing import Any
+from unittest import mock
 
 from described import HOSTS_TAGS, OPERATIONS, Client
 from host_case import PASSWORD, HostCase
@@ -32,6 +34,10 @@ class RoutesTest(HostCase):
         self.join()
         self.look_after_a_member()
         self.assertEqual(self.asked, set(OURS))
+
+    def test_a_command_calls_the_login_that_it_is_given_and_not_the_environments(self) -> None:
+        with mock.patch.dict(os.environ, PLEDGER_LOGIN=str(self.bank.login_file)):
+            self.assertIn("label", self.host.operate("members"))
 
     def join(self) -> None:
         ask, operator, firm = self.ask, self.operator, stranger_at(self.host, "loom")
