@@ -2989,6 +2989,7 @@ paths:
                   no_link_to: {type: array, items: {type: integer}, description: The members to which this one has no connection.}
                   no_relay_at: {type: array, items: {type: integer}, description: The members that are not known to reach a relay.}
                   cannot_open_at: {type: array, items: {type: integer}, description: The members that are not known to be able to open the wallet.}
+                  fetching_at: {type: array, items: {type: integer}, description: "The machines of a host that have stores yet to check or to fetch, which they do by themselves."}
                   others: {type: array, items: {type: string}}
                 additionalProperties: false
         "503": *group

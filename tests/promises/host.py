@@ -99,8 +99,8 @@ class HostGroup(Trio):
 
     def is_whole(self) -> bool:
         """Every member has every store, too."""
-        return super().is_whole() and not any(status.get("cannot_open_at", True)
-                                              for status in self.statuses())
+        return super().is_whole() and not any(status.get(sign, True) for status in self.statuses()
+                                              for sign in ("cannot_open_at", "fetching_at"))
 
 
 class HostedWallet(Wallet):

@@ -229,7 +229,8 @@ Result<Part> Cluster::host_leader(std::chrono::seconds limit) const {
 Result<> Cluster::await_hosts_margin(std::chrono::seconds limit) const {
   const std::vector<Part> machines = layout_.parts(Kind::host);
   const auto is_whole = [](const nlohmann::json& status, size_t id) {
-    return leads(status, id) && status.at("may_fail") == 1 && status.at("cannot_open_at").empty();
+    return leads(status, id) && status.at("may_fail") == 1 && status.at("cannot_open_at").empty() &&
+           status.at("fetching_at").empty();
   };
   if (machines.size() <= 1 || await_member(layout_, machines, limit, is_whole)) return {};
   return fail("not_ready", "the host's machines have not all fetched their stores");

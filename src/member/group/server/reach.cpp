@@ -69,10 +69,12 @@ std::vector<NodeId> Reach::cut_off() const { return members_without(reaches_); }
 
 std::vector<NodeId> Reach::unable_to_open() const { return members_without(can_open_); }
 
+std::vector<NodeId> Reach::fetching() const { return members_without(has_all_stores_); }
+
 size_t Reach::able() const {
   size_t count = 0;
   for (NodeId member = 0; member < kMembers; ++member)
-    count += reaches_[member] && can_open_[member] ? 1 : 0;
+    count += reaches_[member] && can_open_[member] && has_all_stores_[member] ? 1 : 0;
   return count;
 }
 
@@ -101,7 +103,8 @@ void Reach::on_watched(bool is_reached) {
 void Reach::report() {
   loop_.after(kBetweenReports, [this] { report(); });
   for (NodeId other = 0; other < kMembers; ++other) {
-    if (other != self_) send_(other, ReachReport{reaches_[self_], can_open_[self_], is_home_});
+    if (other == self_) continue;
+    send_(other, ReachReport{reaches_[self_], can_open_[self_], is_home_, !has_all_stores_[self_]});
   }
 }
 
@@ -148,10 +151,12 @@ void Reach::receive(NodeId from, const ReachMessage& message) {
   if (const auto* report = std::get_if<ReachReport>(&message)) {
     reaches_.at(from) = report->is_reached;
     can_open_.at(from) = report->can_open;
+    has_all_stores_.at(from) = !report->is_fetching;
     const Instant now = loop_.now();
     Span& span = able_homes_.try_emplace(from, now, now).first->second;
     span = {now - span.until > kBreakInReports ? now : span.from, now};
-    if (!report->is_home || !report->is_reached || !report->can_open) able_homes_.erase(from);
+    if (!report->is_home || !report->is_reached || !report->can_open || report->is_fetching)
+      able_homes_.erase(from);
   } else if (const auto* asked = std::get_if<ReachAsked>(&message)) {
     answer(from, *asked);
   } else {

@@ -34,6 +34,7 @@ struct ReachReport {
   bool is_reached = false;
   bool can_open = false;
   bool is_home = false;
+  bool is_fetching = false;
 };
 using ReachMessage = std::variant<ReachAsked, ReachFound, ReachReport>;
 
@@ -57,7 +58,10 @@ class Reach {
   // Each member also tells the others whether it could open the wallet, if it were elected.
   void set_can_open(bool can_open) { can_open_[self_] = can_open; }
   std::vector<NodeId> unable_to_open() const;
-  // How many could run the wallet, by both signs.
+  // And whether it has side stores yet to check or to fetch, which needs nobody's help.
+  void set_is_fetching(bool is_fetching) { has_all_stores_[self_] = !is_fetching; }
+  std::vector<NodeId> fetching() const;
+  // How many could run the wallet, by all these signs.
   size_t able() const;
 
   void set_is_home(bool is_home) { is_home_ = is_home; }
@@ -87,6 +91,7 @@ class Reach {
   Callback<bool> set_unfit_;
   std::array<bool, kMembers> reaches_{};
   std::array<bool, kMembers> can_open_{};
+  std::array<bool, kMembers> has_all_stores_{true, true, true};
   struct Span {
     Instant from;
     Instant until;

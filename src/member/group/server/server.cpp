@@ -189,8 +189,8 @@ class Process final : public service::Server {
             spdlog::error("this member's charter is of another ledger than the group's {}",
                           charge_.noun);
           const SideStores& sides = replica_->applier().sides();
-          reach_->set_can_open(!is_wrong && !has_failed_to_open_ && sides.is_whole() &&
-                               sides.has_checked_all());
+          reach_->set_can_open(!is_wrong && !has_failed_to_open_);
+          reach_->set_is_fetching(!sides.is_whole() || !sides.has_checked_all());
           again();
         });
   }
@@ -292,6 +292,7 @@ class Process final : public service::Server {
                       [this](bool has_opened) {
                         has_failed_to_open_ = !has_opened;
                         reach_->set_can_open(has_opened);
+                        reach_->set_is_fetching(false);
                       },
                       links_->restores(), links_->is_vouched_for(), [this] { links_->vouch(); }},
         std::move(storage));

@@ -45,6 +45,7 @@ net::HttpReply status_reply(NodeId self, const Replica& replica, const Reach& re
                            {"no_link_to", unlinked},
                            {"no_relay_at", reach.cut_off()},
                            {"cannot_open_at", reach.unable_to_open()},
+                           {"fetching_at", reach.fetching()},
                            {"others", others}},
                           status.in_quorum ? kOk : kUnavailable));
 }
