@@ -137,7 +137,7 @@ class RunningWallet final : public Wallet, Host {
   bool ready() const override { return is_ready_; }
   bool is_at_rest() const override {
     if (is_closing_ || !store_.is_all_saved() || !outbox_->is_empty()) return false;
-    if (follower_->failure() || reader_.fault()) return true;
+    if (has_feed_failed() || reader_.fault()) return true;
     if (!is_ready_ || !follower_->has_applied_head()) return false;
     if (!follower_->check_key() || !losses().check_confirmed() || is_withheld_) return true;
     return book_.pending().empty() && std::ranges::none_of(contracts_, &Contract::has_duties);
@@ -267,7 +267,7 @@ class RunningWallet final : public Wallet, Host {
   }
   const Counters& counters() const override { return counters_; }
   std::optional<Error> fault() const override {
-    if (follower_->failure()) return follower_->failure();
+    if (has_feed_failed()) return follower_->failure();
     if (store_.failure()) return store_.failure();
     if (const Result<> usable = follower_->check_key();
         is_ready_ && !usable && usable.error().code == "locked") {
@@ -382,8 +382,14 @@ class RunningWallet final : public Wallet, Host {
                     : "the wallet is waiting for a quorum of validators");
   }
 
+  // A contradiction that a recovery explains is no fault, and the wallet is busy getting over it.
+  bool has_feed_failed() const {
+    const std::optional<Error>& failure = follower_->failure();
+    return failure && !(recovery_.stands_still() && is_contradiction(*failure));
+  }
+
   Result<> check_can_enter() const {
-    if (follower_->failure()) return fail(*follower_->failure());
+    if (has_feed_failed()) return fail(*follower_->failure());
     if (reader_.fault()) return fail(*reader_.fault());
     if (!is_ready_) return catching_up();
     // A member that is locked still answers repeats, which only the desk can tell.

@@ -563,6 +563,37 @@ TEST_F(Hosting, AHostThatWentBackToARivalSealReadsTheLedgerAgain) {
   EXPECT_EQ(host.ask(kMill, draw("THE REST", room)), Outcome::committed);
 }
 
+// EPOCH-48. If it were closed, its search for the last common seal would begin again.
+TEST_F(Hosting, AWalletIsNeitherAtRestNorAtFaultWhileItLeavesARivalHistory) {
+  TestHost host(*this);
+  host.ask(kMill, draw("KEPT", 100));
+  loop.run_for(3s);
+  const ledger::SealNumber common = ledger.anchor().seal;
+  for (int number = 0; number < 5; ++number) {
+    host.ask(kMill, draw(std::to_string(number), 1));
+    loop.run_for(3s);
+  }
+  host.wait_until_all_sleep();
+  for (auto& relay : network.relays) relay = {.refuses = true};
+  loop.run_for(5s);
+  ledger.go_back_to(common);
+  for (int number = 0; number < 10; ++number) from_alder(Operation::grant, kPress, 1 + number);
+  network.recover(ledger.anchor().seal);
+  for (auto& relay : network.relays) relay = {};
+  const auto losses = std::make_shared<size_t>();
+  for (int look = 0; look < 200 && *losses == 0; ++look) {
+    host->visit(host.seat_of(kMill), [losses](const Result<host::Guest*>& guest) {
+      if (!guest) return;
+      wallet::Wallet& wallet = (*guest)->wallet();
+      EXPECT_FALSE(wallet.fault());
+      EXPECT_TRUE(wallet.ready() || !wallet.is_at_rest());
+      if (wallet.ready()) *losses = wallet.losses().all().size();
+    });
+    loop.run_for(300ms);
+  }
+  EXPECT_EQ(*losses, 5U);
+}
+
 TEST_F(Hosting, TheMailsUndoLogLastsADay) {
   TestHost host(*this);
   for (int number = 0; number < 30; ++number) host.ask(kMill, draw(std::to_string(number), 1));

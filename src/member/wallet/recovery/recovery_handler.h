@@ -41,6 +41,8 @@ class RecoveryHandler {
     return rollback_.load(follower, parts_.client.validators().ledger);
   }
   void close() { is_closing_ = true; }  // The wallet is about to reopen.
+  // It has read lost seals, and is looking for a place from which to read again.
+  bool stands_still() const { return stands_still_; }
 
   // These three are for FollowerPorts.
   ledger::Epoch epoch() const { return reconciliation_.epoch(); }
