@@ -45,11 +45,13 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--only", nargs="+", default=[], help="a tour's faults, or their lanes")
     parser.add_argument("--groups", nargs="+", default=[],
                         choices=[one.name for one in PARTIES if not one.changes_keys],
-                        help="parties whose wallet is a group of three, which adds their faults")
+                        help="parties whose wallet is a group of three, which adds their faults "
+                             "and sign-on")
     parser.add_argument("--mixed", action="store_true",
                         help="add loans, light wallets, and a host with its faults")
     parser.add_argument("--host-group", action="store_true",
                         help="as --mixed, but the host is a group of three, with a group's faults")
+    parser.add_argument("--hub", action="store_true", help="give two banks a payment hub")
     parser.add_argument("--archive", action="store_true", help="add an archive, with its faults")
     parser.add_argument("--replace-validators", action="store_true",
                         help="also replace validators by acts")
@@ -63,6 +65,8 @@ def parse() -> argparse.Namespace:
     options.mixed |= options.host_group
     if options.mixed and set(options.groups) & set(HOSTED):
         parser.error(f"with --mixed, these are hosted and cannot be groups: {', '.join(HOSTED)}")
+    if options.hub and options.format < 4:
+        parser.error("a payment hub needs format 4")
     return options
 
 
@@ -77,6 +81,7 @@ def soak(options: argparse.Namespace) -> bool:
         storm += ["--whole-history-mib=1"] if 3 + seed % 5 == 7 else []
         storm += ["--replace-validators"] * options.replace_validators + ["--mixed"] * options.mixed
         storm += ["--archive"] * options.archive + ["--host-group"] * options.host_group
+        storm += ["--hub"] * options.hub
         storm += [f"--regions={options.regions}"] if options.regions else []
         print("== scripts/faults", *storm, flush=True)
         if subprocess.run([sys.executable, "-B", "-m", "faults", *storm]).returncode != 0:
@@ -90,6 +95,7 @@ def occasions(options: argparse.Namespace, rig: Rig) -> set[str]:
     toured = schedules.faults_for(rig, options.only) if options.schedule == "tour" else []
     has = {"audits": True, "acts": True, "no-other-load": not (options.rate or options.mixed),
            "loans": options.mixed, "host-group": options.host_group,
+           "hub": options.hub, "sign-on": options.groups,
            "splits": options.schedule == "edge", "ended-tokens": rig.groups,
            "coded-history": options.whole_history_mib is not None and options.validators >= 7}
     return {name for name in has if has[name]} | {fault.brings for fault in toured}
@@ -111,7 +117,7 @@ def try_schedule(options: argparse.Namespace, folder: Path) -> bool:
     rig.start_servers()
     if options.archive:
         rig.start_archive()
-    rig.start_clients(options.groups, options.host_group)
+    rig.start_clients(options.groups, options.host_group, options.hub)
     state_plan(rig.tape, occasions(options, rig))
     schedule = {"tour": partial(schedules.tour, rig, options.seed, options.only),
                 "storm": partial(schedules.storm, rig, options.seed, options.seconds),

@@ -14,6 +14,7 @@ from faults.harms import Lasting, killed
 from faults.rig import Rig
 from promises.crew import wait_until
 from promises.processes import Part
+from promises.wallets import Wallet
 
 FAULTS = faults.FAULTS
 BETWEEN_SITES_S = 0.02
@@ -354,11 +355,15 @@ def roll_back_a_wallet_unannounced(chance: Chance) -> Lasting:
             rig.disks[victim].roll_back()
     yield
     for victim in victims:
-        rig.recorder.expect(lambda: victim.server.ask("GET", "/v1/session")[0] == 401,
-                            f"{victim.name} to serve")
-        victim.try_ended_tokens(victim.server)
-        with killed([victim]):
-            victim.declare_restored()
+        await_noticed_restore(rig, victim)
+
+
+def await_noticed_restore(rig: Rig, victim: Wallet) -> None:
+    rig.recorder.expect(lambda: victim.server.ask("GET", "/v1/session")[0] == 401,
+                        f"{victim.name} to serve")
+    victim.try_ended_tokens(victim.server)
+    with killed([victim]):
+        victim.declare_restored()
 
 
 @fault("clients")

@@ -10,7 +10,7 @@ from pathlib import Path
 from faults.archive import Archive
 from faults.disk import Disk, bad_disk_library
 from faults.names import name_of
-from faults.network import Network
+from faults.network import ROUTER, Network
 from faults.wiretap import Wiretap
 from promises.chain import PARTS
 from promises.forge import Forged
@@ -91,7 +91,8 @@ class Rig:
             relay.start()
         self.await_validators()
 
-    def start_clients(self, grouped: Sequence[str] = (), groups_the_host: bool = False) -> None:
+    def start_clients(self, grouped: Sequence[str] = (), groups_the_host: bool = False,
+                      with_hubs: bool = False) -> None:
         """The first wallet of each party in `grouped` becomes a group."""
         for host in self.hosts():
             self.mount(host)
@@ -107,6 +108,9 @@ class Rig:
             self.recorder.expect(host.has_backed_all_up, "the host's backups")
             if groups_the_host:
                 self.form_host_group(host)
+        if with_hubs:
+            self.recorder.open_hubs()
+        self.recorder.open_sign_on(ROUTER)
         self.wiretap = Wiretap([self.network.device_of(one.place) for one in self.members()],
                                self.tape)
         self.recorder.start(MOVES_A_SECOND)

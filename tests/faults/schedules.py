@@ -5,8 +5,8 @@ import time
 from collections.abc import Callable, Sequence
 from functools import partial
 
-from faults import (archive_faults, catalogue, group_faults, host_faults, region_faults,
-                    validator_changes)
+from faults import (archive_faults, catalogue, group_faults, host_faults, hub_faults,
+                    region_faults, validator_changes)
 from faults.fault import Chance, Fault
 from faults.rig import Rig
 from promises.processes import Part
@@ -20,6 +20,7 @@ def faults_for(rig: Rig, only: Sequence[str] = ()) -> list[Fault]:
             and (rig.archives or fault.lane != archive_faults.LANE)
             and (rig.hosts(fault.act in host_faults.OF_GROUPS_TOO)
                  or fault.lane != host_faults.LANE)
+            and (rig.recorder.hubs or fault.act != hub_faults.roll_back_orders_that_have_gone)
             and (rig.network.regions or fault.act not in region_faults.FAULTS)
             and (rig.replaces_validators or fault.act != validator_changes.replace_a_validator)
             and (not only or fault.name in only or fault.lane in only)]

@@ -15,7 +15,7 @@ def decide(wallet: Wallet, verb: str, payment: str) -> None:
     shown = view["requests"][0] if status == 200 else {}
     wallet.tape.add(Decision(wallet.party.name, payment.lower(), verb,
                              shown.get("status") == "committed" and not shown["conflict"],
-                             not shown.get("repeat", True)))
+                             not shown.get("repeat", True), shown.get("wire", {}).get("by", "")))
 
 
 def decide_a_payment(wallets: list[Wallet], dice: random.Random) -> None:

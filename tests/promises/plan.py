@@ -2,7 +2,7 @@
 
 from collections.abc import Collection
 
-from promises import loan_checks
+from promises import loan_checks, wire_checks
 from promises.record import Plan, Tape
 from promises.report import CHECKS
 
@@ -16,6 +16,8 @@ NEEDING = {
     "acts": ["acts_pass_once", "acts_need_a_majority", "overtaken_proposals_stay_void",
              "posts_are_shown", "old_keys_read_nothing_new", "totals_open_to_the_cent"],
     "loans": [check.__name__ for check in loan_checks.CHECKS],
+    "hub": [check.__name__ for check in wire_checks.CHECKS],
+    "sign-on": ["sign_ons_last_until_removal"],
     "no-other-load": ["totals_open_to_the_cent"],
 }
 

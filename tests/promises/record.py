@@ -151,6 +151,24 @@ class Decision:
     verb: str
     has_committed: bool  # As far as the answer said.
     is_own: bool  # The answer did not call it a repeat.
+    wired_by: str = ""  # Whom the answer told to wire it.
+
+
+@dataclass
+class WireFile:
+    """A bank's payment hub was given a file."""
+    party: str
+    store: int  # As in a Request.
+    ref: str
+    message: str | None  # An empty file has no id.
+    transfers: list[dict[str, Any]]
+
+
+@dataclass
+class WiresRead:
+    """A bank's wire orders, after the hub's last file and the bank's last statement."""
+    party: str
+    orders: list[dict[str, Any]]
 
 
 @dataclass
@@ -236,7 +254,9 @@ class Theft:
 class Knock:
     """A call that tries whom the wallet lets in."""
     wallet: str
-    what: str  # `ended_token`, `session`, or `unconfirmed` for a new request after a restore.
+    # `ended_token`, `session`, `signed_on`, `signed_on_and_removed`, or `unconfirmed` for a new
+    # request after a restore.
+    what: str
     done: float
     status: int
 
@@ -322,7 +342,7 @@ KINDS = {kind.__name__: kind for kind in [
     Made, Call, FeedRead, StatusRead, Start, Request, BalanceRead, HistoryRead, Upload, EventsRead,
     StatementRead, Decision, LinesRead, Proposed, Enacted, AgendaRead, GovernanceRead, TotalRead,
     Theft, Knock, Calendar, WrongClock, Minority, Calm, Wait, Locked, Plan, Audit, Search, Note,
-    Mishap, LoanCall, LoanReport, LoanBooks]}
+    Mishap, LoanCall, LoanReport, LoanBooks, WireFile, WiresRead]}
 Event = TypeVar("Event")
 
 

@@ -24,9 +24,11 @@ from promises.processes import Place
 from promises.program import configure
 from promises.raw_client import RawClient
 from promises.record import Calendar, Calm, Mishap, Note, Search, Tape
+from promises.sign_on import Provider, Visitors
 from promises.validators import Validators
 from promises.wallets import Wallet
 from promises.wire import counted, number
+from promises.wiring import BANKS, PaymentHub
 
 RECORD_FILE = "record.jsonl"
 LEDGER_FILE = "ledger"
@@ -60,6 +62,8 @@ class Recorder:
         self.clerks = Crew(self.tape)
         self.host: Host | None = None  # Only a mixed run has these two.
         self.lending: Lending | None = None
+        self.hubs: list[PaymentHub] = []
+        self.visitors: list[Visitors] = []
         self.began = time.monotonic()
         self.tape.add(Calendar(time.time() - time.monotonic()))
 
@@ -139,6 +143,21 @@ class Recorder:
         self.together(wallet.hire_for_the_page for wallet in host.wallets)
         return HostGroup(host, [self.place_wallet(host.folder) for _ in range(2)])
 
+    def open_hubs(self) -> None:
+        self.hubs = [PaymentHub(office.wallets[0]) for office in self.offices
+                     if office.party.name in BANKS]
+        self.together(partial(self.expect, hub.set_up, f"the hub of {hub.wallet.name}")
+                      for hub in self.hubs)
+
+    def open_sign_on(self, host: str) -> None:
+        """At each wallet that is a group, since those lose no store. They must reach `host`."""
+        groups = [wallet for wallet in self.wallets if isinstance(wallet, Group)]
+        if groups:
+            provider = Provider(self.folder, host)
+            self.visitors = [Visitors(wallet, provider) for wallet in groups]
+        self.together(partial(self.expect, one.set_up, f"the sign-on of {one.wallet.name}")
+                      for one in self.visitors)
+
     def start(self, moves_a_second: float) -> None:
         self.raw_client = RawClient(self.validators, self.first_seal, self.seed)
         self.raw_client.start(moves_a_second)
@@ -166,6 +185,10 @@ class Recorder:
                 self.clerks.repeat(wallet.sign_in, 2)
                 for server in wallet.servers:
                     self.clerks.repeat(partial(wallet.try_sessions, server), 0.2)
+        for hub in self.hubs:
+            self.clerks.repeat(hub.work, 0.3)
+        for visitors in self.visitors:
+            self.clerks.repeat(visitors.come_and_go, 0.3)
         if self.loan_offices:
             self.lending = Lending(self.loan_offices, self.tape, self.seed)
         # The lender has a vote. Its borrowers are left out, so that no act bars their draws.
@@ -193,6 +216,8 @@ class Recorder:
         self.note("settling")
         self.tape.add(Calm(time.monotonic(), math.inf))
         self.council.finish(self.patience_s)
+        if self.hubs:  # So that even the shortest run has a case.
+            self.expect(lambda: any(hub.wired for hub in self.hubs), "a hub's first wire")
         for office in self.offices:
             office.give_up_at = time.monotonic() + self.patience_s
         self.clerks.finish()
@@ -209,6 +234,8 @@ class Recorder:
         self.expect(lambda: all(wallet.has_returned_all() for wallet in self.wallets),
                     "the banks to return what is beyond their lines")
         time.sleep(QUIET_S)
+        self.together(partial(self.expect, hub.close_books, f"the orders of {hub.wallet.name}")
+                      for hub in self.hubs)
         self.together(office.draw_everything for office in self.offices)
         self.note("restoring each wallet from its seed")
         restored = self.open_wallets([(party, RESTORED) for party in PARTIES])

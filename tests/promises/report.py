@@ -6,12 +6,13 @@ from dataclasses import dataclass, field
 from itertools import pairwise
 
 from promises import (governance_checks, ledger_checks, line_checks, loan_checks, service_checks,
-                      time_checks, wallet_checks)
+                      time_checks, wallet_checks, wire_checks)
 from promises.evidence import Cases, Evidence
 from promises.record import Call, Mishap, Plan, Request
 
 CHECKS = [check for part in [ledger_checks, wallet_checks, service_checks, time_checks, line_checks,
-                             loan_checks, governance_checks] for check in part.CHECKS]
+                             loan_checks, wire_checks, governance_checks]
+          for check in part.CHECKS]
 EXAMPLES = 3
 
 

@@ -170,6 +170,12 @@ def sessions_last(seen: Evidence) -> Cases:
             yield knock.status == 200, knock
 
 
+def sign_ons_last_until_removal(seen: Evidence) -> Cases:
+    for knock in seen.record.of(Knock):
+        if knock.what.startswith("signed_on"):
+            yield knock.status == (401 if knock.what.endswith("removed") else 200), knock
+
+
 def restores_await_confirmation(seen: Evidence) -> Cases:
     for knock in seen.record.of(Knock):
         if knock.what == "unconfirmed":
@@ -179,4 +185,4 @@ def restores_await_confirmation(seen: Evidence) -> Cases:
 CHECKS = [approvals_come_first, rejections_are_asked_for, rejections_are_on_the_ledger,
           rejected_means_not_sent, files_add_up, files_run_in_order, saved_files_are_finished,
           events_resume, entries_never_change, clerks_are_named_truly, ended_tokens_stay_ended,
-          sessions_last, restores_await_confirmation]
+          sessions_last, sign_ons_last_until_removal, restores_await_confirmation]
