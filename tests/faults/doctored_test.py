@@ -26,7 +26,7 @@ from promises.record import (AgendaRead, Audit, BalanceRead, Call, Calm, Decisio
                              EventsRead, FeedRead, GovernanceRead, HistoryRead, Knock, LinesRead,
                              LoanBooks, LoanCall, LoanReport, Minority, Mishap, Proposed, Request,
                              Search, Start, StatementRead, StatusRead, Theft, TotalRead, Upload,
-                             Wait)
+                             Wait, WireFile, WiresRead)
 from promises.recorder import RESTORED, SOON_S, search
 from promises.report import CHECKS, examine, report
 from promises.time_checks import statements_given
@@ -728,6 +728,58 @@ def change_a_closed_report(seen: Evidence) -> None:
     seen.record.of(LoanReport).append(replace(read, view=read.view | {"loans": None}))
 
 
+def wire_file(seen: Evidence) -> WireFile:
+    return next(file for file in seen.record.of(WireFile) if file.transfers)
+
+
+def wire_order(seen: Evidence) -> dict[str, Any]:
+    file = wire_file(seen)
+    return next(one for one in last(seen, WiresRead, party=file.party).orders
+                if one["id"] == file.transfers[0]["order"])
+
+
+@breaks("payments_are_given_out_once")
+def put_an_order_in_a_second_file(seen: Evidence) -> None:
+    seen.record.of(WireFile).append(replace(wire_file(seen), message="another"))
+
+
+@breaks("payments_are_given_out_once")
+def tell_a_clerk_to_wire_the_hubs_payment(seen: Evidence) -> None:
+    seen.record.of(Decision).append(Decision(
+        wire_file(seen).party, wire_order(seen)["payment"].lower(), "accept", True, True, "you"))
+
+
+@breaks("only_acceptances_are_wired")
+def wire_a_cent_more(seen: Evidence) -> None:
+    wire_file(seen).transfers[0]["amount"] += 1
+
+
+@breaks("wire_files_never_change")
+def empty_a_file_that_is_asked_for_again(seen: Evidence) -> None:
+    file = replace(wire_file(seen), store=0)
+    seen.record.of(WireFile).extend([file, replace(file, transfers=[])])
+
+
+@breaks("orders_are_shown_truly")
+def leave_a_debited_order_in_doubt(seen: Evidence) -> None:
+    wire_order(seen)["status"] = "unknown"
+
+
+@breaks("orders_are_shown_truly")
+def confirm_an_order_that_never_went(seen: Evidence) -> None:
+    last(seen, WiresRead).orders.append(wire_order(seen) | {"id": "another"})
+
+
+@breaks("sign_ons_last_until_removal")
+def forget_who_has_signed_on(seen: Evidence) -> None:
+    last(seen, Knock, what="ended_token").what = "signed_on"
+
+
+@breaks("sign_ons_last_until_removal")
+def let_a_removed_visitor_back_in(seen: Evidence) -> None:
+    seen.record.of(Knock).append(Knock("a group", "signed_on_and_removed", 0, 200))
+
+
 @breaks("acts_pass_once")
 def pass_an_act_again(seen: Evidence) -> None:
     seen.ledger.seals[-1].acts.append(act(seen, "Freeze"))
@@ -824,7 +876,8 @@ class Doctored(unittest.TestCase):
 
 if __name__ == "__main__":
     faults = (["kill_the_host", "rebuild_the_host", "--mixed"] if IS_MIXED
-              else ["cut_off_a_minority", "kill_validators", "kill_wallets", "roll_back_wallets"])
+              else ["cut_off_a_minority", "kill_validators", "kill_wallets", "roll_back_wallets",
+                    "roll_back_orders_that_have_gone", "--hub"])
     with SCRATCH:
         status = subprocess.run(
             [sys.executable, "-B", "-m", "faults", "tour", "--validators=3", "--keep", SCRATCH.name,
