@@ -46,12 +46,14 @@ For a verb, the guess was a contract's `cli/verbs.cpp`, its routes, openapi.yaml
 
 ## Faults of the product
 
-These were passed on to be mended, and were open at the time of this reading.
+These were open at the time of this reading.
 
 | Fault | To see it |
 | --- | --- |
 | `pledger host` ignores `--login` while `PLEDGER_LOGIN` is set, and so calls another server than the one named. Its verbs share one set of options, which is the likely cause | Set the variable to a wallet's login file, and run `pledger host members --login /no/such/file`. The wallet answers |
 | `loans` has no column for what is owed, and two headings that read as one | Task 3 |
 | The refusal of a waiver or of a large wire lists every possible cause before the one useful sentence | Task 3 |
-| The amount `3O`, with the letter O, is said to be "not in dollars" | Import it |
-| `disclose` drops a time's last zeros, as in `12:06:47.97Z`, and `history` does not | Task 6 |
+
+The amount `3O`, with the letter O, was refused as "not in dollars". It is now "not a number", and `Meaning.ALetterTypedForADigitIsNotTakenForACurrency` failed without that change.
+
+`disclose` drops a time's last zeros, as in `12:06:47.97Z`, and `history` does not. That stays. The command prints the time as its file has it, and a receipt is checked by writing it again and comparing. So three decimals would make a tenth of the released receipts false.

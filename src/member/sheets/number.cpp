@@ -63,6 +63,8 @@ Result<std::string> bare_number(std::string_view cell) {
   static const RE2 kMarked(R"((?:cr|dr)\b.*\d.*|.*\d *(?:cr|dr|c|d)\.?)");
   static const RE2 kScaled(R"(.*\d *(?:k|m|mm|mn|mio\.?|bn|%))");
   static const RE2 kForeign(R"([^\d#]{1,4}[\d.,' ]*\d|\d[\d.,' ]*[^\d]{1,4})");
+  // These letters are far more often typed for 0 and 1 than meant as a currency.
+  static const RE2 kMistyped(R"([\d.,' oli]+)");
   // Folding would turn the power or footnote in 10² into a digit.
   static const RE2 kRaised(R"(\p{No})");
   if (RE2::PartialMatch(cell, kRaised)) {
@@ -81,7 +83,7 @@ Result<std::string> bare_number(std::string_view cell) {
     return unreadable("has a debit or credit mark: the operation alone gives the direction");
   }
   if (RE2::FullMatch(text, kScaled)) return unreadable("is abbreviated: write all its digits");
-  if (RE2::FullMatch(text, kForeign)) {
+  if (RE2::FullMatch(text, kForeign) && !RE2::FullMatch(text, kMistyped)) {
     return unreadable("is not in dollars, the pool's only currency");
   }
   return unreadable("is not a number");

@@ -4,6 +4,8 @@
 
 namespace pledger::document {
 
+// This spelling must stay, though the API's has three decimals. A receipt or an extract is checked
+// by writing it again and comparing, so any other would make some of the released ones false.
 std::string format_time(uint64_t unix_time_ms) {
   return absl::FormatTime("%Y-%m-%dT%H:%M:%E*SZ",
                           absl::FromUnixMillis(static_cast<int64_t>(unix_time_ms)),

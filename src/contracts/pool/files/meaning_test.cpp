@@ -108,6 +108,17 @@ TEST(Meaning, AMarkThatReversesARowIsNamed) {
               ElementsAre(is_bad(2, "credit mark"), is_bad(3, "abbreviated"), is_bad(4, "sign")));
 }
 
+TEST(Meaning, ALetterTypedForADigitIsNotTakenForACurrency) {
+  for (const char* amount : {"3O", "1OO", "l50", "I2.50", "5.0o"}) {
+    EXPECT_THAT(failure(fmt::format("{}A,draw,{}", kHeadings, amount)).bad_rows,
+                ElementsAre(is_bad(2, "not a number")));
+  }
+  for (const char* amount : {"30 ILS", "NOK 30", "30€"}) {
+    EXPECT_THAT(failure(fmt::format("{}A,draw,{}", kHeadings, amount)).bad_rows,
+                ElementsAre(is_bad(2, "not in dollars")));
+  }
+}
+
 TEST(Meaning, ATotalIsNeverDrawn) {
   const std::string rows = "ref,type,amount,buyer\nS-1,draw,40.00,\nS-2,draw,2.50,\n";
   for (const std::string label : {"Subtotal", "Sub-total:", "GRAND TOTAL", "Total drawdowns",
