@@ -20,7 +20,7 @@ The test ledgers had three validators and proofs of 100 ms. The founded ledger h
 | 6. A receipt for an auditor | The recipe has a bank play the reader, and the reference said only that an outsider needs "any seed". The steps had to be guessed | Disclosure has the four steps, as they were run |
 | 7. Founding, and admitting a member | The office's second member certificate failed with "member.crt exists". No step gave `charter` to those who are not founders, or showed that a wallet works. `balances` failed at once on a wallet that was starting, though the API's page promised 10 s | A sentence for each |
 | 8. A lost disk, and an archive | Nowhere | |
-| 9. A host on three machines, and replacing its leader | The runbook's block needs `FRONT` and `--host`, and a host takes neither. A sound new group listed a machine under `cannot_open_at` for about ten seconds, and the remedy given was a restart, which stops the group if another machine is dead | The page says what to take out, and that this state ends by itself |
+| 9. A host on three machines, and replacing its leader | The runbook's block needs `FRONT` and `--host`, and a host takes neither. A sound new group listed a machine under `cannot_open_at` for about ten seconds, and the remedy given was a restart, which stops the group if another machine is dead | The page says what to take out. `/groupz` now lists such a machine under `fetching_at`, which needs no action |
 | 10. Explain a draw, and add a verb | See below | A new page, and a paragraph in the architecture |
 
 No block of commands that a test runs had to change.
@@ -46,11 +46,12 @@ For a verb, the guess was a contract's `cli/verbs.cpp`, its routes, openapi.yaml
 
 ## Faults of the product
 
-These were open at the time of this reading.
+`pledger host` ignored `--login` while `PLEDGER_LOGIN` was set, and so called another server than the one named. Its verbs shared one set of options. That is mended.
+
+These two only confuse, and were still open when this was written:
 
 | Fault | To see it |
 | --- | --- |
-| `pledger host` ignores `--login` while `PLEDGER_LOGIN` is set, and so calls another server than the one named. Its verbs share one set of options, which is the likely cause | Set the variable to a wallet's login file, and run `pledger host members --login /no/such/file`. The wallet answers |
 | `loans` has no column for what is owed, and two headings that read as one | Task 3 |
 | The refusal of a waiver or of a large wire lists every possible cause before the one useful sentence | Task 3 |
 
