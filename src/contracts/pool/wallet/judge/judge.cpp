@@ -215,6 +215,11 @@ Review Judge::review(JobId id, Stake stake) const {
     }
   }
   if (!stake.bounds.hold(sure + to_come)) return Review::drop;
+  // One that pays only with what it draws leaves the cash as it finds it, whichever comes first.
+  if (stake.counter.kind == Counter::cash && stake.change() == 0 && !stake.needs_notes &&
+      stake.bounds.floor <= 0 && stake.bounds.ceiling >= kFar / 2 && sure >= 0) {
+    return Review::send;
+  }
   // A receipt could show a draw and miss the grant before it, so what makes a lack must be sealed.
   const Bounds bounds = stake.ahead_of(open);
   return bounds.hold(sure) && bounds.hold(sure + unsealed_takes) ? Review::send : Review::wait;

@@ -157,11 +157,10 @@ void Judge::on_earlier_commits(std::span<const Rank> ranks, std::span<const Rank
   absl::btree_map<Rank, Entry*> passed = docket_.bound();
   for (Entry* entry : all_admitted()) {
     const Want& want = entry->want;
-    if (want.is_plain() && !want.is_blocked && !std::ranges::count(ranks, want.rank) &&
-        !std::ranges::count(refusals, want.rank)) {
+    if (want.is_plain() && !want.is_blocked && !std::ranges::count(ranks, want.rank))
       passed.emplace(want.rank, entry);
-    }
   }
+  for (const Rank rank : refusals) passed.erase(rank);  // They end with this transaction.
   overtake_those_fed_by(commits, passed);
 }
 
@@ -180,15 +179,18 @@ void Judge::overtake_those_fed_by(std::span<Entry* const> commits,
   for (const Entry* entry : commits)
     last[entry->lane] = std::max(last[entry->lane], entry->want.rank);
   const auto is_fed = [&](const Entry& entry, const Stake& stake) {
-    return stake.bounds.ceiling < kFar &&
-           std::ranges::any_of(
-               commits,
-               [&](const Entry* later) {
-                 if (!later->is_from(*entry.lane, entry.want.rank)) return false;
-                 const Verdict gift = verdict_on(later->want.request, later->want.kind, sealed_);
-                 const Stake* given = gift.stakes.find(stake.counter);
-                 return given != nullptr && given->escrow.gives > 0;
-               });
+    if (stake.bounds.ceiling >= kFar) return false;
+    Cents given = 0;
+    for (const Entry* later : commits) {
+      if (!later->is_from(*entry.lane, entry.want.rank)) continue;
+      const Verdict verdict = verdict_on(later->want.request, later->want.kind, sealed_);
+      const Stake* theirs = verdict.stakes.find(stake.counter);
+      if (theirs == nullptr) continue;
+      // Only this takes just what it has in escrow.
+      const bool is_exact = stake.counter.kind == Counter::cash && !later->want.is_pair();
+      given += theirs->escrow.gives - (is_exact ? theirs->escrow.takes : 0);
+    }
+    return given > 0;
   };
   absl::flat_hash_map<std::pair<const Lane*, Counter>, Cents> changes;  // By the earlier ones.
   std::vector<Entry*> fed;

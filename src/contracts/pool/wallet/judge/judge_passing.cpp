@@ -126,15 +126,19 @@ bool Judge::must_follow(const Job& job, const Entry* first, bool is_in_the_windo
   if ((!holds_all && !bars_gifts && !books) || !first->lane->undecided.contains(want.rank))
     return false;
   const bool opens = only_opens_a_loan(want.request, sealed_);
-  return std::ranges::any_of(job.entries, [&](const Entry* entry) {
-    const Want& later = entry->want;
-    if (!comes_after(*entry, *first)) return false;
+  Sums added;
+  for (const Entry* entry : job.entries) {
+    if (!comes_after(*entry, *first)) continue;
     if (holds_all) return true;
-    return outcome_in(entry->result) == Outcome::committed &&
-           ((bars_gifts && entry->change().gains().min(first->change().losses()) != Sums{}) ||
-            (books && later.request.to == want.request.to && books_loans(later.request, sealed_) &&
-             !(opens && only_opens_a_loan(later.request, sealed_))));
-  });
+    if (outcome_in(entry->result) != Outcome::committed) continue;
+    added += entry->change();
+    const LedgerRequest& later = entry->want.request;
+    if (books && later.to == want.request.to && books_loans(later, sealed_) &&
+        !(opens && only_opens_a_loan(later, sealed_))) {
+      return true;
+    }
+  }
+  return bars_gifts && added.gains().min(first->change().losses()) != Sums{};
 }
 
 // The job may wait only for an earlier one, since a later one may need its notes.

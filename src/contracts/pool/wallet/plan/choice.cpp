@@ -1,5 +1,7 @@
 #include "contracts/pool/wallet/plan/choice.h"
 
+#include <ranges>
+
 #include "contracts/pool/wallet/plan/claim.h"
 
 namespace pledger::pool::plan {
@@ -41,6 +43,23 @@ class Packing {
   const Purse& purse() const { return purse_; }
   bool lacked_space() const { return lacked_space_; }
   const std::map<Rank, Sums>& stuck() const { return stuck_; }
+
+  // A payment to the next counterparty could wait a turnaround for the cash of the draws just ahead
+  // of it. This gives the first of those that had better go with it.
+  const Want* first_draw_to_leave() const {
+    if (!left_out_) return nullptr;
+    const Want& payment = *left_out_->want;
+    const Sums::Cents cash = left_out_->change().losses()[2];
+    if (cash == 0) return nullptr;
+    Sums::Cents drawn = 0;
+    for (const Run::Offer& offer : std::views::reverse(purse_.offers())) {
+      if (offer.want->lane != payment.lane || offer.outcome != Outcome::committed) continue;
+      if (offer.want->request.operation != Operation::draw || offer.want->rank > payment.rank) break;
+      drawn += offer.change()[2];
+      if (drawn >= cash) return offer.want;
+    }
+    return nullptr;
+  }
 
   // For the first claim that needs one.
   std::optional<Pieces> merge(const Supply& supply) const {
@@ -112,6 +131,7 @@ class Packing {
       if (!filter(offer)) return Reply::skip;
       if (purse.has_space_for(offer)) return planner(offer);
       lacked_space_ = true;
+      if (!purse.is_full() && !left_out_ && offer.outcome == Outcome::committed) left_out_ = offer;
       return could_take_more(purse) ? Reply::skip : Reply::stop;
     });
   }
@@ -147,6 +167,7 @@ class Packing {
   std::optional<Pieces> merge_;
   std::map<Rank, Sums> stuck_;  // With what each would take.
   bool lacked_space_ = false;
+  std::optional<Run::Offer> left_out_;  // The first that lacked space in a job that is not full.
 };
 
 // A merge carries the requests that its notes cover, unless they came long after the first
@@ -186,8 +207,22 @@ Choice choose(const Run& run, const Scope& scope, Supply supply) {
   if (std::optional<Choice> apart = refusals_apart(run, scope, supply)) return std::move(*apart);
   supply.cores = scope.cores;
   const bool is_thrifty = supply.free.size() < 2 * scope.cores;
-  Packing packing(run, {scope.capacity, supply.free, is_thrifty}, scope, supply);
-  packing.pack_all(scope.includes);
+  const auto packed = [&](Filter filter) {
+    Packing packing(run, {scope.capacity, supply.free, is_thrifty}, scope, supply);
+    packing.pack_all(filter);
+    return packing;
+  };
+  Packing whole = packed(scope.includes);
+  std::optional<Packing> shorter;
+  if (const Want* left = whole.first_draw_to_leave()) {
+    shorter.emplace(packed([&](const Run::Offer& offer) {
+      return (offer.want->lane != left->lane || offer.want->rank < left->rank) &&
+             scope.includes(offer);
+    }));
+  }
+  const bool is_shorter = shorter && (!shorter->purse().offers().empty() ||
+                                      (!shorter->stuck().empty() && !supply.coming.empty()));
+  Packing& packing = is_shorter ? *shorter : whole;
   const Purse& purse = packing.purse();
   Sums awaited;
   std::vector<Rank> stuck;
@@ -208,10 +243,10 @@ Choice choose(const Run& run, const Scope& scope, Supply supply) {
 
   Job job = purse.job();
   job.is_full =
-      packing.lacked_space() || purse.is_full() || (!stuck.empty() && job.inputs.size() == kInputs);
+      whole.lacked_space() || purse.is_full() || (!stuck.empty() && job.inputs.size() == kInputs);
   const size_t later_jobs = scope.docket.waiting() / (purse.offers().size() + stuck.size());
   // The merges after a lone transaction would show that it had been a full one.
-  const bool is_alone = supply.busy_cores == 0 && stuck.empty() && !packing.lacked_space();
+  const bool is_alone = supply.busy_cores == 0 && stuck.empty() && !whole.lacked_space();
   if (!is_alone && is_in_a_rush(job, supply))
     supply.busy_cores = std::max(supply.busy_cores, kCoresOfARush);
   if (!is_alone && job.is_full) supply.busy_cores += later_jobs;
