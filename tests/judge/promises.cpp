@@ -105,13 +105,19 @@ bool was_overtaken(const Record& record, const Step& step) {
   // A restarted wallet cannot know whether the later one has left.
   const bool has_restarted = std::ranges::any_of(
       record.restarts, [&](Instant at) { return at > step.began && at < step.ended; });
+  // One that a freeze was to refuse counts as passed from the start of the later one's proof.
+  const bool has_met_a_thaw =
+      (step.deed.is_pair || step.deed.operation == grant) &&
+      std::ranges::any_of(events_before(record, *step.first), [&](const Event& event) {
+        return event.freezes == false && event.position >= step.entry->read;
+      });
   const auto has_gone_ahead = [&](const Attempt& attempt) {
     const Event* ending = record.ending(attempt);
     return ending != nullptr && ending->has_committed() && ending->sending->at < step.ended;
   };
   const bool is_followed = std::ranges::any_of(record.entries, [&](const Entry& later) {
     return std::ranges::count(later.follows, index) > 0 && later.entered < step.ended &&
-           (has_restarted || std::ranges::any_of(later.attempts, has_gone_ahead));
+           (has_restarted || has_met_a_thaw || std::ranges::any_of(later.attempts, has_gone_ahead));
   });
   const bool was_parked = std::ranges::any_of(step.entry->follows, [&](size_t earlier) {
     const Entry& above = record.entries[earlier];

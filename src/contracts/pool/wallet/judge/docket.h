@@ -6,6 +6,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
+#include <span>
 
 #include "contracts/pool/wallet/judge/rules.h"
 #include "wallet/requests/numbers.h"
@@ -51,6 +52,9 @@ struct Want {
   wallet::Ticket ticket{};
 
   bool is_pair() const { return kind == PayKind::with_draw || kind == PayKind::again; }
+  bool may_keep_a_bar() const { return request.to && lane != kLostRequests; }
+  bool keeps_a_bar() const { return kept_refusal && is_barred(uint8_t(*kept_refusal)); }
+  bool keeps_a_lack() const { return kept_refusal && !keeps_a_bar(); }
   // Its amount and details are then provisional until it is in a job.
   bool is_completed_in_turn() const { return kind >= PayKind::in_turn; }
   // Whether it only moves the member's own balances, so that it does the same wherever it commits.
@@ -93,6 +97,15 @@ struct Entry {
   bool may_be_overtaken() const;  // One is on its way.
   bool follows_one_apart() const;
 };
+
+// The lanes of these entries, each with the highest rank among them.
+using LastRanks = absl::flat_hash_map<const Lane*, Rank>;
+inline LastRanks last_in_each_lane(std::span<Entry* const> entries) {
+  LastRanks last;
+  for (const Entry* entry : entries)
+    last[entry->lane] = std::max(last[entry->lane], entry->want.rank);
+  return last;
+}
 
 using Escrows = absl::flat_hash_map<Counter, Escrow>;
 

@@ -148,6 +148,7 @@ void Judge::start(JobId id, Run run, const Sums& inputs) {
   job.needs_of_firm_refusals = std::move(run.needs_of_firm_refusals_);
   unconfirmed_[id] = docket_.arrivals();
   bind(run, id);
+  keep_bars(job);
   fix_lacks();
   docket_.bring_forward(!std::ranges::all_of(job.entries, &Entry::is_row));
 }

@@ -153,7 +153,7 @@ class Judge {
   // Whether one of its requests may be covered by a later one of its lane, and not by notes.
   static bool nets_in_a_lane(const Job& job, Sums inputs);
   void admit_those_passed(const Job& job);
-  // Whether it has a request of a lane in which an open job has one that is_barred.
+  // Whether it has a request of a lane in which an open job has a barred draw.
   bool follows_a_barred_one(const Run& run) const;
   bool must_follow(const Job& job, const Entry* first, bool is_in_the_window = false) const;
   Review review_in_lanes(JobId id) const;
@@ -161,6 +161,7 @@ class Judge {
   std::vector<Entry*> all_admitted() const;
   void rule(Entry& entry, Outcome outcome);
   void bind(const Run& run, JobId id);
+  void keep_bars(const Job& job);
   void keep_refusals(JobId id);
   void overtake_those_fed_by(std::span<Entry* const> commits,
                              const absl::btree_map<Rank, Entry*>& passed);

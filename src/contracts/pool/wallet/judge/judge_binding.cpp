@@ -49,7 +49,7 @@ void Judge::bind(const Run& run, JobId id) {
         ranks.in_another = std::max(ranks.in_another, entry->want.rank);
         ranks.outside = std::max(ranks.outside, entry->want.rank);
       }
-      if (succeeds(entry->result) || entry->want.kept_refusal) in_other_jobs.push_back(entry);
+      if (succeeds(entry->result) || entry->want.keeps_a_lack()) in_other_jobs.push_back(entry);
     }
   }
   const auto bind_if_followed = [&](Entry& entry) {
@@ -61,7 +61,7 @@ void Judge::bind(const Run& run, JobId id) {
       docket_.set_bound(entry, true);
   };
   const auto follow_verdict = [&](Entry& entry, bool would_succeed) {
-    if (would_succeed || entry.want.kept_refusal) return bind_if_followed(entry);
+    if (would_succeed || entry.want.keeps_a_lack()) return bind_if_followed(entry);
     if (!entry.want.is_bound || entry.is_overtaken()) return;
     // A later proof counts on its being bound, and it may be about to succeed again by the sending.
     if (last[entry.lane].in_another < entry.want.rank) docket_.set_bound(entry, false);
@@ -74,6 +74,28 @@ void Judge::bind(const Run& run, JobId id) {
   }
   for (const auto& [entry, would_succeed] : run.parked_) follow_verdict(*entry, would_succeed);
   for (Entry* entry : in_other_jobs) bind_if_followed(*entry);
+}
+
+// If a thaw let a refused request commit after a later one had been refused for that freeze, no
+// order would explain the two. So nothing of its lane passes a refused draw, which fits in any
+// transaction. But a lane with many counterparties would then take a commit for each change of
+// those. A refusal that has one is therefore kept when it is passed, and a thaw overtakes it.
+void Judge::keep_bars(const Job& job) {
+  if (sealed_({Counter::standing}) == standing_under(std::nullopt)) return;
+  for (const auto& [lane, end] : last_in_each_lane(job.entries)) {
+    for (const auto& [rank, entry] :
+         std::ranges::subrange(lane->undecided.begin(), lane->undecided.find(end))) {
+      const Want& want = entry->want;
+      if (!want.may_keep_a_bar() || want.ruling || want.kept_refusal ||
+          entry->job == job.entries.front()->job || docket_.is_behind_a_person(*entry)) {
+        continue;
+      }
+      const bool is_in_a_job = entry->job && !entry->is_doomed;
+      const uint8_t result =
+          is_in_a_job ? entry->result : verdict_on(want.request, want.kind, sealed_).result();
+      if (is_barred(result) && !want.is_blocked) docket_.keep_refusal(*entry, outcome_in(result));
+    }
+  }
 }
 
 // The job is about to leave. That takes a sync, which is spared unless a later job is there to gain
@@ -116,7 +138,7 @@ void Judge::on_refusals_saved(JobId id) {
 void Judge::on_other_copys_requests() {
   for (auto& [id, job] : jobs_) job.are_refusals_saved = false;
   for (const auto kept = docket_.kept(); const auto& [rank, entry] : kept) {
-    if (!entry->lane->undecided.contains(rank)) continue;
+    if (!entry->lane->undecided.contains(rank) || entry->want.keeps_a_bar()) continue;
     docket_.keep_refusal(*entry, std::nullopt);
     if (entry->want.is_bound && entry->is_overtaken() && !entry->want.ruling) overtake(*entry);
   }
@@ -175,9 +197,7 @@ void Judge::suspect_passing(Rank rank) {
 // on what later ones of its lane add. Once those are in the books, nothing shows that any more.
 void Judge::overtake_those_fed_by(std::span<Entry* const> commits,
                                   const absl::btree_map<Rank, Entry*>& passed) {
-  absl::flat_hash_map<const Lane*, Rank> last;
-  for (const Entry* entry : commits)
-    last[entry->lane] = std::max(last[entry->lane], entry->want.rank);
+  const LastRanks last = last_in_each_lane(commits);
   const auto is_fed = [&](const Entry& entry, const Stake& stake) {
     if (stake.bounds.ceiling >= kFar) return false;
     Cents given = 0;

@@ -26,15 +26,12 @@ bool Judge::passes_in_a_lane(const Job& job) {
 bool Judge::passes_safely(const Job& job) const {
   if (docket_.has_other_copies()) return false;
   const bool is_plain = std::ranges::all_of(job.entries, &Want::is_plain, &Entry::want);
-  absl::flat_hash_map<const Lane*, Rank> last;
-  for (const Entry* entry : job.entries)
-    last[entry->lane] = std::max(last[entry->lane], entry->want.rank);
   const auto is_safe = [&](const Entry* passed) {
     return passed->job == job.entries.front()->job ||
            (passed->job && is_on_its_way(jobs_.at(*passed->job).stage) &&
             (is_plain || passed->want.is_plain()));
   };
-  return std::ranges::all_of(last, [&](const auto& lane_and_end) {
+  return std::ranges::all_of(last_in_each_lane(job.entries), [&](const auto& lane_and_end) {
     const auto& [lane, end] = lane_and_end;
     const std::ranges::subrange earlier(lane->undecided.begin(), lane->undecided.find(end));
     return std::ranges::all_of(std::views::values(earlier), is_safe);
@@ -107,7 +104,7 @@ bool Judge::follows_a_barred_one(const Run& run) const {
     if (run.has_taken(*entry)) lanes.insert(entry->lane);
   }
   const auto holds_up = [&](const Entry* entry) {
-    return is_barred(entry->result) && lanes.contains(entry->lane);
+    return is_barred(entry->result) && !entry->want.may_keep_a_bar() && lanes.contains(entry->lane);
   };
   return std::ranges::any_of(std::views::values(jobs_), [&](const Job& job) {
     return job.is_open() && std::ranges::any_of(job.entries, holds_up);
@@ -115,12 +112,12 @@ bool Judge::follows_a_barred_one(const Run& run) const {
 }
 
 // Whether the job has a later request of that lane which must not commit before `first`: any if
-// `first` is barred, one that adds to a balance that `first` could lose to another copy, or one
-// that books the same line's loans. If `first` is in an earlier job, the line's window of keys sees
-// to the last.
+// `first` is barred and not kept, one that adds to a balance that `first` could lose to another
+// copy, or one that books the same line's loans. If `first` is in an earlier job, the line's window
+// of keys sees to the last.
 bool Judge::must_follow(const Job& job, const Entry* first, bool is_in_the_window) const {
   const Want& want = first->want;
-  const bool holds_all = !want.ruling && is_barred(first->result);
+  const bool holds_all = !want.ruling && is_barred(first->result) && !want.keeps_a_bar();
   const bool bars_gifts = want.bars_later_gifts(sealed_);
   const bool books = !is_in_the_window && !want.ruling && books_loans(want.request, sealed_);
   if ((!holds_all && !bars_gifts && !books) || !first->lane->undecided.contains(want.rank))

@@ -46,7 +46,7 @@ inline constexpr uint8_t kWasSent = 0x80;
 inline Outcome outcome_in(uint8_t result) { return Outcome(result & 0xFU); }
 
 // Whether a freeze or a suspension refuses the request. Such a refusal cannot be given again once
-// that has ended, so nothing of its lane passes it.
+// that has ended. See Judge::keep_bars.
 inline bool is_barred(uint8_t result) {
   return outcome_in(result) == Outcome::frozen || outcome_in(result) == Outcome::suspended;
 }

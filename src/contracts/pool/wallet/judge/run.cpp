@@ -133,14 +133,24 @@ class Run::Pass {
     const Want& want = entry.want;
     if (want.ruling && !(want.is_bound && want.ruling == Outcome::withdrawn))
       return {.outcome = want.ruling};
-    if (!want.ruling && want.kept_refusal) return {.outcome = want.kept_refusal};
+    if (!want.ruling && want.keeps_a_lack()) return {.outcome = want.kept_refusal};
     Verdict verdict =
         verdict_on(want.request, want.kind, [this](Counter each) { return in_turn(each); });
-    if (want.ruling) return as_withdrawn(verdict);
+    if (want.ruling || (want.keeps_a_bar() && !is_barred(verdict.result())))
+      return as_withdrawn(verdict);
     // Only completing a payback shows that its loans do not take it, so it was never to commit.
     const bool is_bound = want.is_bound || has_lost_its_ground(entry);
     if (!is_bound || !verdict.outcome || succeeds(verdict.result()) ||
         (want.kind == PayKind::unfit && !entry.has_fitted && !entry.came_bound)) {
+      return verdict;
+    }
+    // An earlier request that is parked may yet give it what it lacks.
+    const auto may_be_given = [&](const Stake& stake) {
+      return in_turn(stake.counter) + behind(entry, stake.counter).parked.gives >=
+             stake.bounds.ceiling;
+    };
+    if (!want.admission && std::ranges::any_of(verdict.stakes, may_be_given)) {
+      verdict.outcome.reset();
       return verdict;
     }
     if (entry.is_overtaken()) with_overtaken_.try_emplace(entry.lane, want.rank);
@@ -481,7 +491,7 @@ class Run::Pass {
       for (Stake& stake : held)
         stake.escrow.is_ordered |= is_spendable(stake.counter) && stake.escrow.takes > 0;
     }
-    if (ends_soon && is_barred(verdict.result()))
+    if (ends_soon && is_barred(verdict.result()) && !entry.want.may_keep_a_bar())
       held[{Counter::standing}].escrow.is_ordered = true;
     if (const std::optional<Stake> booking = booking_of(entry)) held[booking->counter] = *booking;
     for (const Stake& stake : held) {

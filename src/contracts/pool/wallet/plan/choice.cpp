@@ -54,7 +54,8 @@ class Packing {
     Sums::Cents drawn = 0;
     for (const Run::Offer& offer : std::views::reverse(purse_.offers())) {
       if (offer.want->lane != payment.lane || offer.outcome != Outcome::committed) continue;
-      if (offer.want->request.operation != Operation::draw || offer.want->rank > payment.rank) break;
+      if (offer.want->request.operation != Operation::draw || offer.want->rank > payment.rank)
+        break;
       drawn += offer.change()[2];
       if (drawn >= cash) return offer.want;
     }

@@ -101,6 +101,23 @@ TEST(ClerksOrder, NothingPassesARefusalForAFreeze) {
   }
 }
 
+// A suspended bank's clerk grants to two exporters in turn.
+TEST(ClerksOrder, RefusalsForAFreezeGatherByCounterpartyAndAThawOvertakesThosePassed) {
+  ByHand wallet;
+  for (int note = 0; note < 4; ++note) wallet.open({.room = {1'000}});
+  wallet.set_frozen(true);
+  for (const uint64_t rank : {1, 2, 3, 4}) {
+    wallet.judge.enter(
+        {.rank = {rank}, .request = {grant, std::to_string(rank), {10}, rank % 2}, .lane = {1}});
+  }
+  const Job first = wallet.next().value();
+  ASSERT_EQ(first.items, (Items{{{1}, Outcome::frozen}, {{3}, Outcome::frozen}}));
+  wallet.seal(first);
+  wallet.set_frozen(false);
+  EXPECT_EQ(wallet.next().value().items,
+            (Items{{{2}, Outcome::withdrawn}, {{4}, Outcome::committed}}));
+}
+
 // The repayment was proved while the draw was still to commit.
 TEST(ClerksOrder, AProofDoesNotPassARequestThatAFreezeHasRefusedMeanwhile) {
   ByHand wallet(/*most_requests=*/1);
