@@ -20,7 +20,8 @@ void audit_credit(const json& entry, LineModel& line, Counts& counts) {
       .parts = {.principal = cents(entry["amount"])},
       .credit = std::string(entry["ref"]).starts_with("FEE") ? &Parts::fees : &Parts::interest};
   const Loan& loan = line.loan(credit.loan);
-  insist(loan.is_covered() && credit.parts.principal <= -(loan.unpaid(1).*credit.credit),
+  insist(loan.is_covered() &&
+             credit.parts.principal <= -((loan.unpaid(1) + loan.waived).*credit.credit),
          "a credit is spent only as far as it is there, and only to settle its loan", entry);
   line.book(credit);
   ++counts["credits that settled a loan"];
@@ -201,9 +202,11 @@ void audit_reports(TestService& office, bool is_lender, const LineModel& line) {
   audit_loans(office, line, is_lender);
   int64_t lent = 0;
   int64_t opened = 0;
+  int64_t lapsed = 0;
   for (const Loan& loan : line.loans()) {
     lent += loan.amount;
     if (loan.is_opened) opened += loan.amount;
+    lapsed += loan.lapsed(loan.interest_before(loan.terms.today)).interest;
   }
   const Parts received = line.received();
   const Parts waived = line.waived();
@@ -225,6 +228,9 @@ void audit_reports(TestService& office, bool is_lender, const LineModel& line) {
                  lent - received.principal &&
              balance_of("", journal) == 0,
          "the journal has every cent that was wired", journal);
+  insist(sign * balance_of(is_lender ? "interest waived" : "interest forgiven", journal) ==
+             waived.interest - lapsed,
+         "the journal has the interest that is waived", journal);
   const json lines = get("lines").json();
   const json& shown = lines.at(is_lender ? "lines" : "borrowed").at(0);
   insist(cents(shown.value("credit", "")) == line.credit(), "a line shows its credit", shown);
@@ -264,9 +270,8 @@ int64_t audit_loans(TestService& office, const LineModel& line, bool is_lender) 
     const Parts waived{cents(shown.value("fee_waived", "")),
                        cents(shown.value("interest_waived", "")),
                        cents(shown.value("principal_waived", ""))};
-    insist(paid + waived == loan.paid() && waived.sum() == loan.waived.sum() &&
-               waived.fees == std::min(loan.waived.fees, loan.paid().fees) &&
-               waived.interest == std::min(loan.waived.interest, loan.paid().interest) &&
+    insist(paid + loan.waived == loan.paid() &&
+               waived + loan.lapsed(cents(shown["interest"])) == loan.waived &&
                cents(shown["outstanding"]) == loan.unpaid(0).principal &&
                cents(shown["interest"]) == loan.interest_before(loan.terms.today) &&
                cents(shown["owed"]) == loan.owed() &&
@@ -277,7 +282,7 @@ int64_t audit_loans(TestService& office, const LineModel& line, bool is_lender) 
   return outstanding;
 }
 
-void audit(History& history, Counts& counts) {
+void audit(History& history, Counts& counts, bool recovers) {
   json entries = history.bank.call("viewer", "GET /v1/history?limit=1000").json().at("entries");
   std::reverse(entries.begin(), entries.end());
   LineModel line;
@@ -305,6 +310,11 @@ void audit(History& history, Counts& counts) {
   if (!history.has_servicing()) return;
   restore(history.mill);
   audit_reports(history.mill, /*is_lender=*/false, line);
+  if (!recovers) return;
+  line.rename_loans(history.recover());
+  for (TestService* office : {&history.bank, &history.copy, &history.mill})
+    audit_reports(*office, office != &history.mill, line);
+  ++counts["recoveries"];
 }
 
 }  // namespace pledger::loan_sim

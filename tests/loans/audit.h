@@ -7,7 +7,8 @@ namespace pledger::loan_sim {
 using Counts = std::map<std::string, size_t>;
 
 // Books what the clerks said in the ledger's order, and throws where a wallet differs from that.
-void audit(History& history, Counts& counts);
+// If the ledger then `recovers`, all must come back to the same.
+void audit(History& history, Counts& counts, bool recovers);
 
 void insist(bool holds, std::string_view promise, const json& shown);
 // Returns what is outstanding.

@@ -38,6 +38,9 @@ void restore(TestService& office) {
     const service::Clerk clerk{name, {view, enter, approve}, "", service::hash_token(name)};
     PLEDGER_CHECK(service::Staff::install(*office.storage, clerk).has_value());
   }
+  const service::Clerk admin{
+      "administrator", {administer}, "", service::hash_token("administrator")};
+  PLEDGER_CHECK(service::Staff::install(*office.storage, admin).has_value());
   PLEDGER_CHECK(service::Provenance{.has_place = true}.save(*office.storage).has_value());
   restart(office);
 }
@@ -63,6 +66,37 @@ History::History(uint64_t seed, bool has_servicing)
   mill.call("administrator", "PUT /v1/loan-policy", {{"repay_unasked", roll(2) == 0}});
   set_terms();
   for (int round = 0; round < 3; ++round) play_round();
+  rest_after_all_duties();
+}
+
+std::map<std::string, std::string> History::recover() {
+  const auto kept = first_seal_ + roll(int(bank.ledger.anchor().seal - first_seal_));
+  for (auto& validator : bank.network.validators) validator.extra_delay = {};
+  for (auto& relay : bank.network.relays) relay = {.refuses = true};
+  bank.loop.run_for(5s);
+  bank.network.recover(kept);
+  for (auto& relay : bank.network.relays) relay = {};
+  bank.loop.run_for(20s);
+  std::array offices{&bank, &copy, &mill};
+  std::ranges::rotate(offices, offices.begin() + roll(3));
+  for (TestService* office : offices) {
+    office->wait_until_ready();
+    const json seen{{"last", office->call("viewer", "GET /v1/recovery").json().at("last")}};
+    office->call("administrator", "POST /v1/recovery/confirm", seen);
+    bank.loop.run_for(std::chrono::milliseconds(roll(5'000)));
+  }
+  bank.loop.run_for(60s);
+  rest();
+  rest_after_all_duties();
+
+  std::map<std::string, std::string> new_ids;
+  const json listed = bank.call("viewer", "GET /v1/payments?limit=1000").json();
+  for (const json& payment : listed.at("payments"))
+    new_ids[ids_.at(payment["ref"])] = payment["id"];
+  return new_ids;
+}
+
+void History::rest_after_all_duties() {
   // A wallet looks for its duties every few seconds, and one can lead to another.
   const auto entries = [this] {
     return bank.call("viewer", "GET /v1/history?limit=1").json()["entries"];
@@ -183,13 +217,14 @@ std::string History::ask_for_a_loan() {
     loan.value_date = -1 - roll(500);
     loan.terms.fee = 0;
   }
+  const std::string ref = fresh_ref();
   const json answer = mill.call("enterer", "POST /v1/draw-and-pay?wait=30",
-                                {{"ref", fresh_ref()},
+                                {{"ref", ref},
                                  {"amount", money(loan.amount)},
                                  {"counterparty", "alder"},
                                  {"details", {{"due", date(loan.due)}}}})
                           .json();
-  loan.id = answer.at("pay").at("payment").at("id");
+  loan.id = ids_[ref] = answer.at("pay").at("payment").at("id");
   payments[loan.id] = loan;
   return loan.id;
 }

@@ -21,6 +21,10 @@ class History {
   // transactions out of their order, and the second copy is sometimes made afresh from the seed.
   History(uint64_t seed, bool has_servicing);
 
+  // A recovery loses the ledger's end, and all three wallets ask again. It returns once they are at
+  // rest, with each payment's new id by its old one.
+  std::map<std::string, std::string> recover();
+
   int day_of(const json& date) const;
   bool goes_by_value_dates() const;
   bool has_servicing() const { return has_servicing_; }
@@ -59,11 +63,14 @@ class History {
   void enter(TestService& office, const json& order);
   void decide_held(TestService& office);
   void rest();
+  void rest_after_all_duties();
 
   std::mt19937_64 random_;
   bool has_servicing_;
+  ledger::SealNumber first_seal_ = bank.ledger.anchor().seal;
   Terms terms_;
   size_t refs_ = 100;
+  std::map<std::string, std::string> ids_;  // Of payments, by their references.
   std::map<std::string, json> orders_;
   mutable std::map<std::string, pool::Details> stated_;
   mutable std::map<std::string, uint64_t> out_of_turn_;

@@ -35,7 +35,8 @@ int64_t day_by_day(const Loan& loan, int end) {
 // Every line here has a rate, but some have no fee.
 int64_t balance(const Loan& loan, int64_t interest) {
   const Parts paid = loan.paid();
-  return loan.amount + interest + (loan.terms.fee > 0 ? fee_of(loan) : paid.fees) - paid.sum();
+  return loan.amount + interest + (loan.terms.fee > 0 ? fee_of(loan) : paid.fees) - paid.sum() +
+         loan.lapsed(interest).interest + (loan.terms.fee > 0 ? loan.lapsed(interest).fees : 0);
 }
 
 Parts owed_on(const Loan& loan, int day, const Payback& payback) {
@@ -51,7 +52,7 @@ void pay(Loan& loan, const Payback& payback, int day, const Parts& parts) {
 
 // Overpaid fees are spent before overpaid interest.
 bool is_settled_by(const Loan& loan, const Payback& credit) {
-  const Parts unpaid = loan.unpaid(1);
+  const Parts unpaid = loan.unpaid(1) + Parts{.fees = loan.waived.fees};
   const bool is_by_fees = loan.terms.fee > 0 && unpaid.fees < 0;
   return loan.is_covered() && is_by_fees == (credit.credit == &Parts::fees) &&
          credit.parts.principal ==
@@ -88,7 +89,8 @@ Parts Loan::due_on(int day, bool is_wire) const {
     last = parts.interest != 0 ? std::max(last, later) : last;
   Parts due = unpaid(last);
   due.interest = std::min(due.interest, interest_before(day) - paid(day).interest);
-  int64_t credit = above_zero(-due.interest) + (terms.fee > 0 ? above_zero(-due.fees) : 0);
+  int64_t credit = above_zero(-due.interest - waived.interest) +
+                   (terms.fee > 0 ? above_zero(-due.fees - waived.fees) : 0);
   if (!is_wire || last_day() > std::max(day, value_date)) credit = 0;
   for (int64_t* part : {&due.principal, &due.interest, &due.fees}) *part -= take(credit, *part);
   return due;
@@ -102,6 +104,11 @@ int64_t Loan::interest_before(int day) const {
 Parts Loan::unpaid(int day) const {
   return {fee_of(*this) - paid().fees, interest_before(day) - paid().interest,
           amount - paid().principal};
+}
+
+Parts Loan::lapsed(int64_t interest) const {
+  return {std::min(waived.fees, above_zero(paid().fees - fee_of(*this))),
+          std::min(waived.interest, above_zero(paid().interest - interest))};
 }
 
 int64_t Loan::owed() const { return above_zero(balance(*this, interest_before(terms.today))); }

@@ -49,6 +49,7 @@ struct Loan {
   int64_t interest_before(int day) const;
   Parts unpaid(int day) const;
   int64_t owed() const;
+  Parts lapsed(int64_t interest) const;  // Of its waivers, if it has borne so much.
   // What a payback of that day would have found unpaid. A wire does not pay what a credit covers.
   Parts due_on(int day, bool is_wire) const;
   int last_day() const;
@@ -113,6 +114,11 @@ class LineModel {
     bool passes_a_coming_loan = false;  // The books would not pass over it by themselves.
   };
   Split split(const Payback& asked);
+
+  // Nothing can be booked after this.
+  void rename_loans(const std::map<std::string, std::string>& new_ids) {
+    for (Loan& loan : loans_) loan.id = new_ids.at(loan.id);
+  }
 
   const std::vector<Loan>& loans() const { return loans_; }
   bool was_lent(const std::string& id) const { return ever_lent_.contains(id); }

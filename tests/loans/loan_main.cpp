@@ -1,3 +1,4 @@
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
@@ -12,12 +13,15 @@ int main(int argc, char** argv) {
   uint64_t count = 1;
   bool tells = false;
   bool has_servicing = false;
+  bool recovers = false;
   CLI::App app("Plays random histories of loans against real wallets, and holds them to a model.");
   app.add_option("first", first, "The first seed")->required();
   app.add_option("count", count, "How many seeds to play (1)");
   app.add_flag("--tell", tells, "Print the bank's history of each, and the log");
   app.add_flag("--servicing", has_servicing,
                "With credits, waivers, new rates, restores, and commits out of their order");
+  app.add_flag("--recovery", recovers, "A recovery then loses the end of each history")
+      ->needs("--servicing");
   CLI11_PARSE(app, argc, argv);
   if (!tells) spdlog::set_level(spdlog::level::off);
 
@@ -27,8 +31,13 @@ int main(int argc, char** argv) {
     const pledger::testing::SeededRandom random(seed);
     try {
       sim::History history(seed, has_servicing);
-      if (tells) fmt::print("{}\n", history.bank.call("viewer", "GET /v1/history?limit=1000").text);
-      audit(history, counts);
+      const auto tell = [&] {
+        if (tells)
+          fmt::print("{}\n", history.bank.call("viewer", "GET /v1/history?limit=1000").text);
+      };
+      tell();
+      const absl::Cleanup after_a_recovery = [&] { recovers ? tell() : void(); };
+      audit(history, counts, recovers);
       if (!has_servicing) sim::play_between_banks(seed, counts);
     } catch (const std::exception& broken) {
       ++failures;

@@ -73,6 +73,8 @@ class Journal final : public PeriodReport {
       transfer(kInterestOwed, kOpeningBalances, line.interest_opened);
       transfer(kInterestOwed, kInterestSuspended, line.interest_suspended);
       transfer(kFeesOwed, kFeesEarned, line.fees);
+      transfer(kInterestOwed, kInterestWaived, line.interest_lapsed);
+      transfer(kFeesOwed, kFeesWaived, line.fees_lapsed);
     }
   }
 

@@ -88,8 +88,10 @@ class LineStatement final : public PeriodReport {
     add_charges("charged", sums.interest, sums.fees);
     add_charges("paid", sums.interest_paid - sums.interest_waived,
                 sums.fees_paid - sums.fees_waived);
-    if (sums.interest_waived != pool::Charge{} || sums.fees_waived != pool::Charge{})
-      add_charges("waived", sums.interest_waived, sums.fees_waived);
+    const pool::Charge interest_waived = sums.interest_waived - sums.interest_lapsed;
+    const pool::Charge fees_waived = sums.fees_waived - sums.fees_lapsed;
+    if (interest_waived != pool::Charge{} || fees_waived != pool::Charge{})
+      add_charges("waived", interest_waived, fees_waived);
     if (sums.interest_on_no_loan != pool::Charge{} || sums.fees_on_no_loan != pool::Charge{})
       add_charges("unallotted", sums.interest_on_no_loan, sums.fees_on_no_loan);
     add_line("closing", until_ms_);

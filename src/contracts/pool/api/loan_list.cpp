@@ -45,8 +45,8 @@ auto loan_fields(const ShownLoan& shown, const std::string& member) {
        {"beyond_terms", to_string(now.beyond_terms())},
        {"written_off", if_any(written_off), LoanField::rare},
        {"principal_waived", if_any(now.principal_waived), LoanField::rare},
-       {"interest_waived", if_any(now.interest_waived), LoanField::rare},
-       {"fee_waived", if_any(now.fee_waived), LoanField::rare}});
+       {"interest_waived", if_any(now.interest_waived - now.interest_lapsed()), LoanField::rare},
+       {"fee_waived", if_any(now.fee_waived - now.fee_lapsed()), LoanField::rare}});
 }
 
 std::string as_object(std::span<const LoanField> fields) {

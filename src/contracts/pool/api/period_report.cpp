@@ -51,6 +51,8 @@ struct SideReader {
     line.interest += end.interest - start.interest;
     line.interest_suspended += suspended_at_end - suspended_at_start;
     line.fees += end.fee - start.fee;
+    line.interest_lapsed += end.interest_lapsed() - start.interest_lapsed();
+    line.fees_lapsed += end.fee_lapsed() - start.fee_lapsed();
     if (loan.is_opened) {
       const auto stands = [&](uint64_t time_ms) {
         return loan.booked_ms < time_ms && loan.cancelled_ms.value_or(UINT64_MAX) >= time_ms;

@@ -19,6 +19,9 @@ struct Charges {
   // The parts of what was paid that the bank forgave.
   pool::Charge interest_waived;
   pool::Charge fees_waived;
+  // What has lapsed of waivers, since their charges fell.
+  pool::Charge interest_lapsed;
+  pool::Charge fees_lapsed;
 };
 
 // Used on any one thread at a time.

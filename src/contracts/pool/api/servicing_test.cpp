@@ -171,6 +171,22 @@ TEST_F(Servicing, AWaiverStaysOnItsLoanAndDebitsNoBankAccount) {
   EXPECT_EQ(statement["waived"], json({{"interest", "0.60"}, {"fees", "2.00"}}));
 }
 
+// BOOK-44
+TEST_F(Servicing, AWaiverLapsesAsFarAsItsChargeFalls) {
+  const std::string id = lend(-10, 20);
+  commit(sum("waived_interest", "1", {{"loan", id}}));
+  commit(order("reprice", "", {{"new_rate", "18"}, {"value_date", day(-10)}}));
+  EXPECT_EQ(loan(id)["owed"], "100.00");
+  commit(wire("100"));
+  const json shown = loan(id);
+  EXPECT_EQ(json({shown["interest_waived"], shown["beyond_terms"], shown["status"]}),
+            json({"0.50", "0.00", "repaid"}));
+  EXPECT_EQ(get("lines/statement?member=mill")["waived"]["interest"], "0.50");
+  EXPECT_THAT(booked(""),
+              ElementsAre(Pair("interest income", "-0.50"), Pair("interest receivable", "1.00"),
+                          Pair("interest waived", "-0.50")));
+}
+
 TEST_F(Servicing, AWriteOffStaysWithTheLoanThatItNames) {
   const std::string sound = lend(-10, 1);
   const std::string bad = lend(-10, 20);

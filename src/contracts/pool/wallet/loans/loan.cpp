@@ -6,13 +6,12 @@ namespace pledger::pool {
 namespace {
 
 Charge fee_credit_of(const LoanStanding& loan, const LineTerms& terms) {
-  return terms.fee != Rate{} ? loan.fee_paid.less(loan.fee) : Charge{};
+  return terms.fee != Rate{} ? loan.fee_beyond_terms() : Charge{};
 }
 
 Charge credit_of(const LoanStanding& loan, const LineTerms& terms, bool is_repriced) {
   const bool has_interest = terms.rate != Rate{} || terms.late_margin != Rate{} || is_repriced;
-  return (has_interest ? loan.interest_paid.less(loan.interest) : Charge{}) +
-         fee_credit_of(loan, terms);
+  return (has_interest ? loan.interest_beyond_terms() : Charge{}) + fee_credit_of(loan, terms);
 }
 
 // The sum of the instalments that count from a viewpoint.
@@ -158,14 +157,8 @@ std::optional<LoanStanding> standing_of(const Loan& loan, const Viewpoint& viewp
   now.fee_paid = repaid.fees;
   now.rate = accrual.rate_on(now.day);
   now.principal_waived = repaid.principal_waived;
-  // If a charge has fallen below its waiver, a credit may have moved the rest to the principal.
-  const auto left_of = [&now](Charge waived, Charge paid) {
-    const Charge moved = waived.less(paid.less({}));
-    now.principal_waived += moved.up_to(now.repaid);
-    return waived - moved;
-  };
-  now.interest_waived = left_of(repaid.interest_waived, repaid.interest);
-  now.fee_waived = left_of(repaid.fees_waived, repaid.fees);
+  now.interest_waived = repaid.interest_waived;
+  now.fee_waived = repaid.fees_waived;
   if (now.principal == Amount{}) return std::nullopt;
   now.outstanding = now.principal - now.repaid;
   now.fee = fee_on(now.principal, terms);

@@ -149,7 +149,12 @@ struct LoanStanding {
   Charge unpaid() const {
     return Charge::of(outstanding) + interest.less(interest_paid) + fee.less(fee_paid);
   }
-  Charge beyond_terms() const { return interest_paid.less(interest) + fee_paid.less(fee); }
+  // Nobody paid a waiver, so it gives no credit if its charge then falls. That part of it lapses.
+  Charge interest_beyond_terms() const { return interest_paid.less(interest + interest_waived); }
+  Charge fee_beyond_terms() const { return fee_paid.less(fee + fee_waived); }
+  Charge interest_lapsed() const { return interest_paid.less(interest) - interest_beyond_terms(); }
+  Charge fee_lapsed() const { return fee_paid.less(fee) - fee_beyond_terms(); }
+  Charge beyond_terms() const { return interest_beyond_terms() + fee_beyond_terms(); }
   Charge owed() const { return unpaid().less(credit); }
 };
 
