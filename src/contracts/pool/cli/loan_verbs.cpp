@@ -20,12 +20,13 @@ void add_moment(CLI::App& verb, Query& query) {
 }
 
 void print_loans(const json& list) {
-  constexpr const char* kRow = "{:<12} {:<20} {:<20} {:>14} {:>14} {:>12} {:<10} {}\n";
-  fmt::print(kRow, "id", "ref", "member", "principal", "outstanding", "interest", "due", "status");
+  constexpr const char* kRow = "{:<12} {:<20} {:<20} {:>14} {:>14} {:>12} {:>14}  {:<10} {}\n";
+  fmt::print(kRow, "id", "ref", "member", "principal", "outstanding", "interest", "owed", "due",
+             "status");
   for (const json& loan : list["loans"]) {
     const auto of = [&](const char* name) { return text_of(loan, name); };
     fmt::print(kRow, of("id"), of("ref"), of("member"), of("principal"), of("outstanding"),
-               of("interest"), of("due"),
+               of("interest"), of("owed"), of("due"),
                of("status") + (loan["days_overdue"] > 0 ? " by " + of("days_overdue") + " d" : ""));
     if (loan.contains("written_off") && of("status") != "written_off")
       fmt::print("{:<12} {} of it is written off\n", "", of("written_off"));
