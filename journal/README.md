@@ -369,7 +369,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [BOOK-9: a borrower's disclosed statement lacked its rates and charges](bugs/BOOK-9-a-statement-lacked-what-was-received.md) | Fixed |
 | [BOOK-10: after a recovery, a wire repays another loan](bugs/BOOK-10-a-recovery-moves-a-wire-to-another-loan.md) | Fixed |
 | [BOOK-11: a wire that came to nothing reads as a payback of principal](bugs/BOOK-11-a-failed-wire-reads-as-principal.md) | Fixed |
-| [BOOK-12: a wire is taken for the repeat of a payback of principal](bugs/BOOK-12-a-wire-repeats-a-payback-of-principal.md) | Fixed, but beside a copy on 0.6 |
+| [BOOK-12: a wire is taken for the repeat of a payback of principal](bugs/BOOK-12-a-wire-repeats-a-payback-of-principal.md) | Fixed |
 | [BOOK-13: a late payback's repeat is a conflict without its value date](bugs/BOOK-13-a-late-paybacks-repeat-is-a-conflict.md) | Fixed |
 | [BOOK-14: a recovery reopened a loan that had been repaid after a credit](bugs/BOOK-14-a-recovery-reopened-a-loan-behind-a-credit.md) | Fixed |
 | [BOOK-15: an undated payback of principal overtakes a credit](bugs/BOOK-15-a-payback-overtakes-a-credit.md) | Fixed |
@@ -388,7 +388,11 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [BOOK-37: an extension between two pages hid loans](bugs/BOOK-37-a-cursor-moved-with-its-loan.md) | Fixed |
 | [BOOK-38: repaid and written-off loans misled a bank](bugs/BOOK-38-closed-loans-misled-a-bank.md) | Fixed |
 | [BOOK-39: the export of payments aborted a wallet](bugs/BOOK-39-the-export-of-payments-aborted-a-wallet.md) | Fixed |
-| [BOOK-40: a refund overtakes its draw, and a later payback is not repaid](bugs/BOOK-40-a-refund-overtakes-its-draw.md) | Fixed, but beside a second copy |
+| [BOOK-40: a refund overtakes its draw, and a later payback is not repaid](bugs/BOOK-40-a-refund-overtakes-its-draw.md) | Fixed |
+| [BOOK-41: a payback was split again after those that had counted on it](bugs/BOOK-41-a-payback-was-split-again-after-later-ones.md) | Fixed |
+| [BOOK-42: a write-off left the loan that it named](bugs/BOOK-42-a-write-off-left-its-loan.md) | Fixed |
+| [BOOK-43: a reversal did not move a payback that had overtaken its mistake](bugs/BOOK-43-a-reversal-missed-a-payback-that-overtook.md) | Fixed |
+| [BOOK-44: a waiver became a credit](bugs/BOOK-44-a-waiver-became-a-credit.md) | Fixed |
 | [BUILD-1: a program that had linked could not load](bugs/BUILD-1-a-linked-program-could-not-load.md) | Fixed |
 | [CELL-1: a saved answer outranked the file](bugs/CELL-1-saved-answers-outranked-the-file.md) | Fixed |
 | [CELL-2: loan columns had a second, laxer reader](bugs/CELL-2-loan-columns-had-a-laxer-reader.md) | Fixed |
@@ -471,7 +475,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [EPOCH-37: the draws for a refund come back otherwise](bugs/EPOCH-37-a-refunds-draws-come-back-otherwise.md) | Fixed |
 | [EPOCH-38: an act lost what it did not declare](bugs/EPOCH-38-an-act-lost-what-it-did-not-declare.md) | Fixed |
 | [EPOCH-40: a second recovery left a bank and its borrower waiting for each other](bugs/EPOCH-40-a-second-recovery-left-both-sides-waiting.md) | Fixed |
-| [EPOCH-41, EPOCH-42, EPOCH-43 and EPOCH-44: a replay spent other cash, or split a return](bugs/EPOCH-41-a-replay-spent-other-cash.md) | Fixed, but for EPOCH-43 |
+| [EPOCH-41, EPOCH-42, EPOCH-43 and EPOCH-44: a replay spent other cash, or split a return](bugs/EPOCH-41-a-replay-spent-other-cash.md) | Fixed |
 | [EPOCH-28: an act understates the history that it loses](bugs/EPOCH-28-an-act-understates-the-lost-history.md) | Fixed |
 | [EPOCH-21: a lost repayment spends other cash than it had](bugs/EPOCH-21-a-lost-repayment-spends-other-cash.md) | Fixed |
 | [EPOCH-22: a lost wire comes back on another loan's fee](bugs/EPOCH-22-a-lost-wire-pays-another-loans-fee.md) | Fixed |

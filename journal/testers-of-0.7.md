@@ -9,7 +9,7 @@ The first part of 0.7 set out to fix every known loss and wrong answer. A tester
 | [BOOK-39](bugs/BOOK-39-the-export-of-payments-aborted-a-wallet.md) | The export of payments aborted the wallet once a loan had over eight instalments. One of the fixes had brought it in | Fixed |
 | [EPOCH-40](bugs/EPOCH-40-a-second-recovery-left-both-sides-waiting.md) | A second recovery during a replay left a bank and its borrower waiting for each other | Fixed |
 | [EPOCH-41, 42 and 44](bugs/EPOCH-41-a-replay-spent-other-cash.md) | A replayed request spent other cash than it had | Fixed |
-| [EPOCH-43](bugs/EPOCH-41-a-replay-spent-other-cash.md#epoch-43-one-returned-release-comes-back-as-two) | A bank's return of 10.00 came back as two of 5.00 | Open |
+| [EPOCH-43](bugs/EPOCH-41-a-replay-spent-other-cash.md#epoch-43-one-returned-release-comes-back-as-two) | A bank's return of 10.00 came back as two of 5.00 | Fixed |
 | [CELL-20](bugs/CELL-20-words-that-spell-out-an-order-of-dates.md) | A saved month-first answer outranked the title "Dates are DD/MM/YYYY" | Fixed |
 
 Fresh seeds of tests that already existed found four of the seven. Run `scripts/properties` and `recovery_sim` again after the last change to their code, and not only after the first.
