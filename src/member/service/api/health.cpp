@@ -54,7 +54,8 @@ std::optional<Error> Health::problem() const {
     }
     return Error{"catching_up", "validators answer, but the relays' feed of seals is far behind"};
   }
-  if (wallet_.client().longest_wait() > kLongestCommit) {
+  if (wallet_.client().longest_wait() > kLongestCommit &&
+      loop_.now() > out_of_reach_at_ + kLongestCommit) {
     return Error{"no_commits", "validators answer, but do not commit this wallet's transactions"};
   }
   if (wallet_.follower().self() != nullptr) return std::nullopt;
@@ -100,6 +101,7 @@ wallet::Progress Health::records() const {
 
 void Health::watch() {
   const bool is_waiting = wallet_.client().longest_wait() > kBetweenLooks;
+  if (!is_ledger_reachable()) out_of_reach_at_ = loop_.now();
   if (!wallet_.ready()) forecast_.note(loop_.now(), records());
   if (is_waiting || !is_hosted_)
     probe_if_older_than(is_waiting ? kBetweenProbes : kBetweenIdleProbes);

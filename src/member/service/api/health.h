@@ -42,7 +42,8 @@ class Health {
   const bool is_hosted_;
   Instant probed_at_;  // When the last probe was sent or, once it has an answer, answered.
   bool is_probing_ = false;
-  uint64_t busy_before_probe_ = 0;  // The client's count of such answers.
+  Instant out_of_reach_at_ = Instant::min();  // Nobody is to blame for a wait until then.
+  uint64_t busy_before_probe_ = 0;            // The client's count of such answers.
   // The positions that probes confirmed, by time. Of those that are overdue, only the last stays.
   std::map<Instant, ledger::Position> confirmed_;
   Forecast forecast_;

@@ -53,6 +53,23 @@ TEST_F(Readiness, AWalletWhoseTransactionsAreNotTakenIsNotReady) {
   expect_said(200, "ready");
 }
 
+// NET-5. The transaction has waited for long, but not for the validators.
+TEST_F(Readiness, NobodyIsBlamedForTheTimeThatATransactionSpentInAnOutage) {
+  network.longest_queue = -1ms;
+  begin(request_by("enterer", "POST /v1/requests", draw("a", "1").dump()));
+  loop.run_for(3s);
+  for (auto& relay : network.relays) relay.silent = true;
+  loop.run_for(30s);
+  for (auto& relay : network.relays) relay.silent = false;
+  network.longest_queue = 1s;
+  network.commit_time = 2s;
+  for (int look = 0; look < 100; ++look) {
+    EXPECT_NE(call("", "GET /readyz").text, "no_commits\n");
+    loop.run_for(100ms);
+  }
+  expect_said(200, "ready");
+}
+
 TEST_F(Readiness, AWalletWhoseFeedHasStoppedIsNotReady) {
   for (auto& relay : network.relays) relay.stuck_at = ledger.seals().size();
   ASSERT_EQ(enter(draw("a", "1")).status, 200);
