@@ -6,8 +6,11 @@ Each statement has twice as many entries as there are loans. A few borrowers hav
 
 import random
 import sys
+import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from datetime import datetime, timezone
 from decimal import Decimal
 from typing import Any
@@ -27,6 +30,32 @@ def timed(what: str, work: Callable[[], Any]) -> Any:
     return result
 
 
+@contextmanager
+def colleague(client: Client) -> Iterator[None]:
+    """Prints the longest that another clerk's look at the balances took meanwhile."""
+    done = threading.Event()
+
+    def look() -> float:
+        longest = 0.0
+        while not done.wait(0.05):
+            start = time.monotonic()
+            client("showBalances")
+            longest = max(longest, time.monotonic() - start)
+        return longest
+    with ThreadPoolExecutor() as pool:
+        longest = pool.submit(look)
+        try:
+            yield
+        finally:
+            done.set()
+    print(f"    a colleague waited up to {longest.result():.2f} s", flush=True)
+
+
+def await_commits(admin: Client) -> None:
+    while admin("listPending")["count"]:
+        time.sleep(1)
+
+
 def lend(cluster: LocalCluster, admin: Client, invoices: dict[str, str]) -> None:
     for name in BORROWERS:
         rows = [f"{ref},draw-and-pay,50,{BANK}\n" for ref, its in invoices.items() if its == name]
@@ -39,8 +68,7 @@ def lend(cluster: LocalCluster, admin: Client, invoices: dict[str, str]) -> None
         if ids := [one["id"] for one in page if not one["answer"]]:
             answers = admin("acceptPayments", {"ids": ids}, wait=60)["requests"]
             accepted += sum(not one["repeat"] for one in answers)
-    while admin("listPending")["count"]:
-        time.sleep(1)
+    await_commits(admin)
 
 
 def main(cluster: LocalCluster, loans: int) -> None:
@@ -75,11 +103,11 @@ def main(cluster: LocalCluster, loans: int) -> None:
             ("the same again", mixed, {"repeated": 2 * loans}),
             ("all credits", credits(15) + credits(25), {"booked": 2 * loans})):
         file = statement("S", entries)
-        result = timed(f"{name} ({len(entries)} entries, {len(file) >> 20} MiB)",
-                       lambda: hub("readBankFile", file))
+        with colleague(approver):
+            result = timed(f"{name} ({len(entries)} entries, {len(file) >> 20} MiB)",
+                           lambda: hub("readBankFile", file))
         assert expected.items() <= result.items(), result
-        while admin("listPending")["count"]:
-            time.sleep(1)
+        timed("    committing", lambda: await_commits(admin))
     counts = timed("listing", lambda: hub("listBankEntries"))["counts"]
     assert (counts["booked"], counts["matched"]) == (3 * loans, loans), counts
     assert not admin("listLoans", status="owing")["loans"]

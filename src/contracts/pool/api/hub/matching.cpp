@@ -66,6 +66,9 @@ Result<bool> Matching::advance() {
                                   : take(file_.statuses[next_ - movements]));
   }
   if (rows_read_ > 0) return true;
+  // In the order of their ids, a batch of the store dirties a few pages and not one for each.
+  if (!std::exchange(is_entering_, true))
+    std::ranges::sort(planned_, {}, [](Planned& one) { return std::tie(one.turn, one.entry.id); });
   for (size_t count = 0; !planned_.empty() && count < 4 * Slicer::kRows; planned_.pop_front()) {
     count += planned_.front().paybacks.size();
     PLEDGER_TRY(enter(std::move(planned_.front())));
@@ -204,10 +207,17 @@ Result<Matching::Verdict> Matching::match_credit(BankEntry& entry) {
   PLEDGER_TRY(reading);
   if (const Error* reason = std::get_if<Error>(&*reading)) return *reason;
   const auto& paybacks = std::get<std::vector<wallet::Request>>(*reading);
-  for (const wallet::Request& payback : paybacks)
+  std::vector<pool::Place> loans;
+  for (const wallet::Request& payback : paybacks) {
     credits_.note_coming(payback, /*is_entered=*/false);
+    const pool::Details details = pool::unpack_details(payback.details).value();
+    std::ranges::copy(details.named_loans(), std::back_inserter(loans));
+  }
+  size_t turn = 0;
+  for (const pool::Place& loan : loans) turn = std::max(turn, last_turns_[loan] + 1);
+  for (const pool::Place& loan : loans) last_turns_[loan] = turn;
   entry.stage = EntryStage::booking;
-  planned_.push_back({entry, paybacks});
+  planned_.push_back({entry, paybacks, turn});
   recognition_.note_unsaved(planned_.back().entry);
   return std::nullopt;
 }

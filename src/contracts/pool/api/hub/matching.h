@@ -42,6 +42,7 @@ class Matching {
   struct Planned {
     BankEntry entry;
     std::vector<wallet::Request> paybacks;
+    size_t turn = 0;  // It is later than that of each earlier credit for any of its loans.
   };
 
   Result<> enter(Planned planned);
@@ -65,6 +66,8 @@ class Matching {
   size_t rows_read_ = 0;  // In this slice. One item may name a whole file's orders.
   Counts counts_;
   std::deque<Planned> planned_;
+  std::map<pool::Place, size_t> last_turns_;  // By the loan.
+  bool is_entering_ = false;
   std::set<std::string> have_own_status_;  // So that of their batch or file is not theirs.
 };
 
