@@ -68,7 +68,8 @@ json entry_json(const Hub& hub, const BankEntry& entry) {
 }
 
 // Its slices are short, and follow one another with no rest. With the third of the loop that long
-// work gets, a day's statement would miss its time: see journal/wire-orders.md.
+// work gets, a day's statement would miss its time. Its rows lie far apart, so small batches would
+// also write each page many times. See journal/wire-orders.md.
 void match_some(Hub& hub, const Call::Ptr& call, const service::Slots::Slot& slot,
                 const std::shared_ptr<Matching>& matching) {
   wallet::Store& store = hub.context.wallet.store();
@@ -88,7 +89,8 @@ void match_some(Hub& hub, const Call::Ptr& call, const service::Slots::Slot& slo
                                           {"noted", counts.noted},
                                           {"waiting", counts.waiting}});
   });
-  store.is_full() ? store.in_next_slice(std::move(slice)) : hub.context.loop.post(std::move(slice));
+  store.is_far_behind() ? store.in_next_slice(std::move(slice))
+                        : hub.context.loop.post(std::move(slice));
 }
 
 // `use(file)` answers the call, or returns the error that refuses it.
