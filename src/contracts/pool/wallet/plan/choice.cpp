@@ -75,6 +75,17 @@ class Packing {
  private:
   // The rows that a single request is waiting for count as single ones.
   void pack_singles(Filter filter) {
+    // A refusal gets no turn until it goes, so later requests to other counterparties could take
+    // every transaction.
+    const auto& admitted = scope_.docket.admitted();
+    const auto& singles = scope_.docket.singles();
+    if (scope_.docket.counterparties() > 1 && !admitted.empty() && !singles.empty() &&
+        singles.begin()->first < admitted.begin()->second->want.rank) {
+      pack(false, [&, end = admitted.begin()->second->want.rank](const Run::Offer& offer) {
+        return offer.outcome != Outcome::committed && offer.want->request.to &&
+               offer.want->rank < end && !offer.is_row && !offer.goes_apart && filter(offer);
+      });
+    }
     pack(false, [&](const Run::Offer& offer) {
       return !offer.is_row && (stuck_.empty() || !offer.had_better_wait) && !offer.goes_apart &&
              filter(offer);
@@ -133,6 +144,9 @@ class Packing {
       if (purse.has_space_for(offer)) return planner(offer);
       lacked_space_ = true;
       if (!purse.is_full() && !left_out_ && offer.outcome == Outcome::committed) left_out_ = offer;
+      // Nothing that books this line's loans can follow it.
+      if (offer.is_row && offer.needs_serial && offer.want->request.to == purse.counterparty())
+        return Reply::stop;
       return could_take_more(purse) ? Reply::skip : Reply::stop;
     });
   }

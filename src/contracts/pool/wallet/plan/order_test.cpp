@@ -207,6 +207,22 @@ TEST(ClerksOrder, AStreamWithRefusalsKeepsUpWithSlowCommits) {
   EXPECT_LT(party.wait_of(ranks.back()), 1700ms);
 }
 
+// Across regions, and with no cash to spare. Each invoice's cash goes to the other bank.
+TEST(ClerksOrder, AStreamOfDrawsAndTheirPaymentsKeepsUp) {
+  Party party({.registry = registry_of({notes::Role::bank, notes::Role::bank}),
+               .commit = 215ms,
+               .feed = 330ms});
+  party.open_room(10'000'000, 8);
+  Rank last;
+  for (int64_t cents = 100; cents < 250; ++cents) {
+    party.enter(draw, cents);
+    last = party.enter(pay, cents);
+    party.loop.run_for(170ms);
+  }
+  ASSERT_TRUE(party.settle());
+  EXPECT_LT(party.wait_of(last) / 1.0s, 1.5);
+}
+
 // The held row holds up none of the others, which are then parked until they go.
 TEST(ClerksOrder, HoldsForARowThatWasPassedBehindAHeldOne) {
   ByHand wallet;

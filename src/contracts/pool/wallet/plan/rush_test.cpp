@@ -42,6 +42,37 @@ TEST_F(BanksFile, DoublesItsNotesInEachTurnaroundOnAnOlderLedger) {
   EXPECT_LT(time_under(ledger::Format::v2), 8 * 1300ms + kRows * 1s / kCores);
 }
 
+TEST(Rush, FindsANoteForEachCoreThoughItsFirstRequestWentAlone) {
+  for (const int64_t cents : {100, 500'000}) {
+    ByHand wallet;
+    for (int note = 0; note < 8; ++note) wallet.open({.room = {1'000'000}});
+    wallet.enter(Operation::draw, cents);
+    // Near its limit, the next request may need all the notes at once.
+    EXPECT_EQ(wallet.next().value().inputs.size(), cents == 100 ? 1U : 3U);
+  }
+}
+
+// Its colleagues grant to three other exporters in turn, faster than its one core proves.
+TEST(Rush, LetsARefusalHaveItsCounterpartysTransaction) {
+  Party bank(
+      {.registry = registry_of({notes::Role::bank, notes::Role::exporter, notes::Role::exporter,
+                                notes::Role::exporter, notes::Role::exporter}),
+       .cores = 1});
+  bank.open_room(1'000'000, 8);
+  std::optional<Instant> refused_at;
+  for (uint64_t count = 0; count < 100; ++count) {
+    bank.rehearsal.enter(
+        {.request = {Operation::grant, std::to_string(count), {1}, 1 + count % 3}, .lane = {count}},
+        [](Outcome) {});
+    if (count == 10) {
+      bank.rehearsal.enter({.request = {Operation::pay, "BACK", {1}, 4}, .lane = {1000}},
+                           [&](Outcome) { refused_at = bank.loop.now(); });
+    }
+    bank.loop.run_for(300ms);
+  }
+  EXPECT_LT(refused_at.value_or(Instant::max()), Instant(10s));
+}
+
 TEST(Rush, FindsItsNotesReadyIfThereHasBeenOneBefore) {
   Party party({.cores = 32});
   party.open_room(1'000'000'000, 1);

@@ -14,12 +14,14 @@ using Sides = std::array<Sums, 2>;
 int64_t notes_to_keep(const Supply& supply) { return int64_t(kInputs + 3 * supply.busy_cores); }
 
 // How many notes with this part the member has beyond those, once `inputs` are spent. Any request
-// may be the first of a rush, which needs a note for each core.
+// may be the first of a rush, which needs a note for each core, and more until its change is back.
 int64_t surplus(const Supply& supply, const Pieces& inputs, size_t part) {
+  const auto for_the_cores =
+      supply.is_ample() ? int64_t(std::min(supply.cores, 2 * kInputs) + 2) : 0;
   const auto has_part = [part](const Balances& note) { return note.values()[part] > Amount{}; };
   return int64_t(supply.free.count(part)) + std::ranges::count_if(supply.coming, has_part) -
          std::ranges::count_if(inputs, has_part, &Piece::balances) -
-         std::max(notes_to_keep(supply), int64_t(notes_for_a_rush(supply.cores)));
+         std::max({notes_to_keep(supply), int64_t(notes_for_a_rush(supply.cores)), for_the_cores});
 }
 
 // Into how many notes one side of a job's change is best cut. Notes that are tiny beside it do not
@@ -120,6 +122,12 @@ std::optional<Job> split_sides(const Stock& free, size_t kept, bool splits_room)
 }
 
 }  // namespace
+
+bool Supply::is_ample() const {
+  constexpr int64_t kJobsCovered = 32;
+  return std::ranges::all_of(
+      kEachPart, [this](size_t part) { return taken[part] * kJobsCovered <= free.total()[part]; });
+}
 
 size_t notes_for_a_rush(size_t cores) {
   return cores <= 2 * kInputs ? kInputs : std::min(cores, kInputs * kInputs);

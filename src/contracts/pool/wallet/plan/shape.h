@@ -15,6 +15,9 @@ struct Supply {
   size_t cores = 0;
   bool may_cut_pieces = false;  // Whether an output may stand for several notes.
   Sums taken{};                 // As Purse::most_taken, for the job that is being shaped.
+
+  // Whether the free notes cover many such jobs. Nearer a limit, few large notes serve better.
+  bool is_ample() const;
 };
 
 // How many notes of each part let these cores all start at once. It is never more than two
