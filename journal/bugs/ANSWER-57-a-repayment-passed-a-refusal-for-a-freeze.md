@@ -13,9 +13,10 @@ But the passing was not safe. A refusal for a freeze is the only one that cannot
 | Option | Verdict |
 | --- | --- |
 | Let the check excuse rows that committed during the freeze | It would hide the case with the thaw |
-| Save that the refusal was passed, and end it as `overtaken` at a thaw | One more saved state, for speed that matters only in a freeze |
-| **Nothing of its lane passes such a refusal** | Chosen. It replaced two special cases for thaws, and the check is unchanged |
+| Nothing of its lane passes such a refusal | Built first. It replaced two special cases for thaws, and the check is unchanged. But rows no longer gathered by counterparty, and we took that cost for small. On a busy machine a retired bank's clerk then fell behind, and her stop waited 44 s |
+| Save that the refusal was passed, and end it as `overtaken` at a thaw | It would turn a whole stream of draws into withdrawals |
+| **The first for draws, and the second for requests with a counterparty** | Chosen. A draw fits any transaction, so passing it saves no proof |
 
-**Cost.** In a freeze or a suspension, a lane with refusals sends one transaction for each commit, and its rows no longer gather by counterparty. So a file of grants or draw-and-pays takes a commit for each change of counterparty until the thaw. Other clerks do not wait.
+**Cost.** In a freeze or a suspension, a lane with refused draws sends one transaction for each commit. Other clerks do not wait. A grant or a draw-and-pay that was passed in a freeze ends as `overtaken` if the thaw comes before its own transaction, even if the later one failed too. The judge's model now allows just that.
 
-**Tests.** `ClerksOrder.NothingPassesARefusalForAFreeze` and `ClerksOrder.AProofDoesNotPassARequestThatAFreezeHasRefusedMeanwhile`.
+**Tests.** `ClerksOrder.NothingPassesARefusalForAFreeze`, `ClerksOrder.AProofDoesNotPassARequestThatAFreezeHasRefusedMeanwhile` and `ClerksOrder.RefusalsForAFreezeGather…`.
