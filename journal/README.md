@@ -59,6 +59,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [lanes-in-turn](lanes-in-turn.md) | Send one clerk's or file's vying requests in turn, until it is busy | No: the log of outcomes replaced it |
 | [log-of-outcomes](log-of-outcomes.md) | A request that a later one has passed keeps its outcome, or is withdrawn as overtaken | Yes |
 | [what-a-busy-wallet-waits-for](what-a-busy-wallet-waits-for.md) | Pass plain requests without a Confirm, keep refusals that have left, send rare ones apart, and keep notes for every core | Yes |
+| [notes-for-a-rush](notes-for-a-rush.md) | The wait for a core is at its bound. Leave a note for each core, and keep a draw with its payment | Yes |
 | [copies-without-clocks](copies-without-clocks.md) | Positions order two copies' switches, and a numbered key their refusals | Yes |
 | [draw-and-pay](draw-and-pay.md) | Save the link from a payment to its draw once, and let everything else read it | No. pairs-and-files-whole replaced it |
 | [partial-disclosure](partial-disclosure.md) | An extract proves some lines of each transaction, without the viewing key | Yes |
