@@ -64,6 +64,9 @@ struct Context {
   Instant bodies_came_at;
   Instant seals_came_at;
   bool is_link_busy() const { return now() < std::max(bodies_came_at, seals_came_at) + 500ms; }
+  // Until then its narrow link is kept for seals, which bring the records of the bodies that it
+  // lacks.
+  Instant fetches_seals_until;
 
  private:
   void take_keys();

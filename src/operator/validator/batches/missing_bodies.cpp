@@ -58,9 +58,10 @@ void MissingBodies::poll(const std::vector<BodyId>& missing, std::optional<Valid
     Wait wait = known != waits_.end() ? known->second
                                       : Wait{std::max(now + first_wait, coming_until_), now};
     wait.place = waits.size();
-    const bool is_behind_seals = wait.tries > 0 &&
-                                 now < context_.seals_came_at + kLongestGapInSeals &&
-                                 now < wait.missing_since + kLongestWaitBehindSeals;
+    const bool is_behind_seals =
+        now < context_.fetches_seals_until ||
+        (wait.tries > 0 && now < context_.seals_came_at + kLongestGapInSeals &&
+         now < wait.missing_since + kLongestWaitBehindSeals);
     if (wait.until <= now && !is_behind_seals && !exchange_.is_receiving_surplus()) {
       wait.asked_leader = leader && wait.tries >= tries_before_leader && !wait.asked_leader;
       // A whole region may lack it, so after one try there any peer will do.

@@ -75,7 +75,8 @@ void Voter::tick() {
     links_.tick(now);
     ordering_.ack_routes().tick();
   }
-  if (wants_bodies()) wanted_bodies_at_ = now;
+  if (wants_bodies() && (now >= context_.fetches_seals_until || ordering_.leads()))
+    wanted_bodies_at_ = now;
   if (now - wanted_bodies_at_ > kLongBehind) body_refusal_.renew();
 }
 

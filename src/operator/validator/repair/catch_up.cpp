@@ -1,5 +1,6 @@
 #include "validator/repair/catch_up.h"
 
+#include "validator/commit/sealing.h"
 #include "validator/repair/seal_reading.h"
 #include "validator/repair/seal_server.h"
 
@@ -15,6 +16,8 @@ constexpr Duration kShunAfterNothing = 200ms;
 constexpr Duration kLeadersWordLasts = 1s;
 constexpr Duration kWaitForSnapshotsCertificate = 2s;
 constexpr ledger::SealNumber kSealsLeftToLog = 2;
+constexpr uint64_t kLagLeftToLog = 3;                 // In seals.
+constexpr Duration kFetchingLapses = 200ms;           // Unless a tick renews it.
 constexpr uint64_t kSealBytesForEachOfSnapshot = 20;  // Roughly, for one transaction.
 constexpr uint64_t kShareOfCacheWorthFetching = 16;
 
@@ -45,6 +48,7 @@ bool CatchUp::has_whole_history() const {
 bool CatchUp::is_behind() const {
   const Head& head = sink_.head;
   return !has_whole_history() || head.applied < wanted_index_ ||
+         (head.seal.number < aim_ && context_.now() < gaining_until_) ||
          head.seal.number < std::min(newest_known_, hashes_.newest());
 }
 
@@ -102,6 +106,7 @@ void CatchUp::receive(ValidatorId from, SealCopies copies) {
       copies.first + copies.seals.size() > sink_.head.seal.number + 1 + kSealsLeftToLog;
   if (!is_behind() && !is_still_needed) return;
   if (copies.last == 0 && copies.seals.empty()) return pass_over(from);
+  learn_from_reply(copies);
   if (!copies.seals.empty()) hearing();
   const ledger::SealHeader& head = sink_.head.seal;
   newest_known_ = std::max(newest_known_, copies.last);
@@ -123,6 +128,27 @@ void CatchUp::receive(ValidatorId from, SealCopies copies) {
       },
       lifetime_.guard(std::bind_front(&CatchUp::accept, this, from, first)));
   advance();
+}
+
+// A validator that turned to the log too soon would have seconds of bodies to fetch. On a narrow
+// link the leader then drops those entries before they are whole, and the same records come again
+// as seals. So there it goes on with seals in rounds, for as long as each leaves it less far
+// behind.
+void CatchUp::learn_from_reply(const SealCopies& copies) {
+  const auto request = requests_.find(copies.first);
+  if (request == requests_.end() || !request->second.sent_at) return;
+  aim_ = std::min(aim_, copies.last + 1);
+  if (copies.seals.empty()) return;
+  const Duration took = context_.now() - *request->second.sent_at;
+  patience_ = std::clamp(took, patience_, kMostPatience);
+  const ledger::SealNumber after = copies.first + copies.seals.size();
+  const Duration in_queues = std::max(took - 2 * context_.round_trip(), Duration{});
+  const bool is_narrow = aim_ > 0 || in_queues > Sealing::kSealGap;
+  if (!is_narrow || after <= aim_ || after > copies.last + 1) return;
+  const uint64_t lag = copies.last + 1 - after + in_queues / Sealing::kSealGap;
+  if (lag <= kLagLeftToLog || lag >= lag_at_last_aim_) return;
+  lag_at_last_aim_ = lag;
+  aim_ = std::max(copies.last, after);
 }
 
 // Its reply says nothing of what it will have, or of what the others have.
@@ -191,7 +217,8 @@ void CatchUp::tick() {
     shunned_until_[request.peer] = now + patience_;
     return true;
   });
-  if (hashes_.newest() < next_ && now - arrived_at_ > patience_) give_up_uncertified();
+  const Duration for_certificate = patience_ * (context_.is_link_busy() ? 3 : 1);
+  if (hashes_.newest() < next_ && now - arrived_at_ > for_certificate) give_up_uncertified();
   if (expired > 0) patience_ = std::min(2 * patience_, kMostPatience);
   advance();
 }
@@ -211,8 +238,13 @@ void CatchUp::advance() {
   if (!is_behind()) {
     patience_ = kLeastPatience;
     awaited_until_.reset();
+    context_.fetches_seals_until = gaining_until_ = {};
+    aim_ = 0;
+    lag_at_last_aim_ = UINT64_MAX;
     return;
   }
+  if (aim_ > 0)
+    context_.fetches_seals_until = std::min(gaining_until_, context_.now() + kFetchingLapses);
   hashes_.want_from(next_);
   while (requests_.size() < kMaxRequests && !sink_.overloaded()) {
     const std::optional<SealsWanted> gap = next_gap();
@@ -235,6 +267,8 @@ void CatchUp::absorb_arrived() {
       }
       fetched.certificate = hashes_.certificate_of(next_++);
       sink_.absorb(std::move(fetched));
+      arrived_at_ = context_.now();  // The next has not waited for its certificate until now.
+      gaining_until_ = context_.now() + std::min(2 * patience_, kMostPatience);
     }
     arrived_bytes_ -= bytes;
     arrived_.erase(arrived_.begin());
@@ -279,7 +313,7 @@ bool CatchUp::ask(const SealsWanted& wanted) {
   const auto preferred = std::ranges::find(best, std::exchange(next_peer_, std::nullopt));
   const ValidatorId peer = preferred != best.end() ? *preferred : any_of(best);
   requests_[wanted.first] = {wanted.count, peer,
-                             now + patience_ + context_.distances.to(peer).value_or(0s)};
+                             now + patience_ + context_.distances.to(peer).value_or(0s), now};
   asked_.insert(peer);
   context_.send(peer, wanted);
   return true;

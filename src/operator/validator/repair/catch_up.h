@@ -60,8 +60,10 @@ class CatchUp {
     uint32_t count = 0;
     ValidatorId peer = 0;
     Instant give_up_at = Instant::max();  // Never, once the reply is being read.
+    std::optional<Instant> sent_at;
   };
 
+  void learn_from_reply(const SealCopies& copies);
   void advance();
   void absorb_arrived();
   void give_up_uncertified();
@@ -81,6 +83,11 @@ class CatchUp {
   Instant wanted_until_;
   std::optional<ledger::SealNumber> vouched_;  // A peer with the whole history had this many.
   ledger::SealNumber newest_known_ = 0;
+  // By one peer's word, which counts only while certified seals keep coming. The next certificate
+  // may need this validator to follow the log.
+  ledger::SealNumber aim_ = 0;
+  Instant gaining_until_;
+  uint64_t lag_at_last_aim_ = UINT64_MAX;
   ledger::SealNumber next_ = 0;  // To pass to replay.
   std::map<ledger::SealNumber, Request> requests_;
   std::map<ledger::SealNumber, FetchedSeal> arrived_;

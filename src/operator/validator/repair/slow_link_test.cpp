@@ -90,6 +90,15 @@ TEST(SlowLink, AnswersThatAreQueuedBehindOthersAreNotAskedForAgain) {
   }
 }
 
+// With these, the newest seal that it has heard of is seconds old when it has fetched that.
+TEST(SlowLink, ItTurnsToTheLogOnlyOnceFewBodiesAreLeftToFetch) {
+  for (const int skipped : {7, 8, 27}) {
+    Story story(5, 2, Policy{});
+    for (int count = 0; count < skipped; ++count) randombytes_random();
+    expect_to_catch_up_with_half_again_the_bandwidth(story);
+  }
+}
+
 TEST(SlowLink, EachPortionOfASnapshotIsSentOnce) {
   Policy policy = coding_policy();
   policy.fragment_bytes = policy.history.spent_portion_bytes;  // All is to the link's scale.
