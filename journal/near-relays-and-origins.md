@@ -42,6 +42,28 @@ We expected no change in the median, since a commit then still crossed between r
 
 After three tries in vain, a call first went to any validator at all, which took up to 736 ms on virtual time. It then passed over all that were no farther than those three. But a call's fourth copy also changes its relay, and from there the three were far, so it passed over the good near ones too. Now it passes over only those at the same distance as three that have failed it.
 
+## Staying at home
+
+Among 15 validators, 2 to 15% of a region's requests still had an origin abroad, which adds up to 95 ms. After a stall of the disks it was 45% for two seconds. Three rules that were right at one site sent them there.
+
+| The rule | Why it is wrong across regions | Now |
+| --- | --- | --- |
+| A validator that was slow in its last answer counts as slow for ten seconds | The commit is everybody's, but the wallet had heard only those at home during the stall. So any unknown validator abroad looked better | It leaves home only if the quickest answers of two spells, two seconds apart, were both slow |
+| One that refused a record which another then took is passed over for ten seconds | An election or a burst makes all at home refuse | It leaves only if that happens again two seconds later |
+| One that has not answered lately gets one copy at a time | With two at home, a quiet wallet's third record went abroad | It still comes after the others at home, but before any abroad |
+
+Within a region the choice is as it was. Each rule has a test in `far_regions_test.cpp` that failed before. In two runs of `world` at 2,000 requests a second, the share abroad was then 0.0% in four regions, and 0.1 and 1.2% in Hong Kong. Those did not alternate with the earlier code.
+
+An origin also refused records once it held 256, which at a commit of 300 ms is a stream of 850 a second with no queue at all. That limit, and the span over which an origin counts what it has settled, now grow by two round trips to a majority.
+
+## When Asia and Dubai are split from the rest
+
+The case `world-split` with `--wallets-reach-both` had never been run. At 400 requests a second, the calls that met the split took up to 6.2 s.
+Validators take about two seconds to know that they are cut off, and their relays then waited 1.5 s more for an election. A relay that reaches no majority and no ready validator now says so at once. Those calls then took up to 5.1 s, in one run on a busy machine.
+
+From the relays' word, a wallet needs up to 2.5 s in virtual time to find the other side, since it tries the nearest relays first and each takes a handshake (`Split.AWalletThatReachesBothSides…`). It is home within 12 s of the end.
+Some requests still waited up to 14 s, nearly all of it for a core and for notes. A trace showed that wallets' streams of seals had moved by then. We infer that these are light wallets: a slot goes to a validator that is drawn from all, so that it shows nothing, and nearly half of them were cut off.
+
 ## A host's Confirms
 
 Every transaction asks for a Confirm, which costs about as much as the transaction's own call. A host's wallets on one thread now share one, which leaves at most every 50 ms. A wallet can join only before its first copy is sent, so the answer is still confirmed after it asked.

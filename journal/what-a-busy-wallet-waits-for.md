@@ -99,7 +99,7 @@ Each change but the two of the pacer has a test in `plan/` that fails when only 
 | 20037794, with tiny limits | An acceptance passed a stop whose upload had yet to enter that row, as [ANSWER-48](bugs/ANSWER-48-a-stop-waits-behind-a-parked-acceptance.md) describes |
 | 24 of 3,000 with `--overtakes --format-3`, which had not been played together before | In format 3 only the store knows that a withdrawal was `overtaken`, and the model wants to see that said. The five that we looked at had an image put back, which forgets it |
 
-With all these changes switched off, `ClerksOrder.FreezesFailures…` fails for seed 180391, one of 24,000. We have not traced it.
+With all these changes switched off, `ClerksOrder.FreezesFailures…` fails for seed 180391, one of 24,000. We have not traced it. At 99b7d66f that seed passes, but two of 60,000 others fail: 1051240, and one of round 110.
 
 ## What is left
 

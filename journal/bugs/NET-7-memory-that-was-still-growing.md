@@ -27,3 +27,15 @@ Two figures had not levelled off. The other follower went from 37 to 59 in the l
 ## The test
 
 `Memory.LevelsOffOnceTheCachesAreFull` measures what ending a leader and a far origin frees, after 300 seals and after 700. It would notice 60 bytes more for each seal. A relay, a host and a group have no such test, and the hour at full size has not been run.
+
+## An hour across regions
+
+We played 902,007 requests in an hour on nine validators and five relays in five regions, at 99b7d66f, with the peak moving every six minutes and history being coded. Every answer was right. These are the highest anonymous memory of any such process in each ten minutes, in MB.
+
+| Part | To 10 minutes | 20 | 30 | 40 | 50 | 60 |
+| --- | --- | --- | --- | --- | --- | --- |
+| A validator | 169 | 167 | 177 | 182 | 191 | 174 |
+| A relay | 129 | 123 | 98 | 132 | 123 | 96 |
+
+**Validators and relays level off.** That is at an eighth of the target's rate.
+The benchmark's processes with wallets did not. Each grew during its region's peak and not otherwise, by 250 to 350 MB in the first and by 70 to 160 in the second. A wallet's cache of pages may take 32 MB, and those processes also keep a record of every request.
