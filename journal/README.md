@@ -622,7 +622,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [NODE-66: after a change of validators, one with a bad checkpoint did not take a snapshot](bugs/NODE-66-no-snapshot-after-a-change.md) | Fixed |
 | [NODE-70: three races that other random numbers showed](bugs/NODE-70-races-that-other-random-numbers-showed.md) | Fixed |
 | [NODE-71: a validator crashed while it chose a co-signer](bugs/NODE-71-a-sort-by-the-clock.md) | Fixed |
-| [NODE-72: a validator on a narrow link may not catch up](bugs/NODE-72-a-narrow-link-fills-with-repeats.md) | Open |
+| [NODE-72: a validator on a narrow link may not catch up](bugs/NODE-72-a-narrow-link-fills-with-repeats.md) | Fixed |
 | [OPS-1: an unset variable was taken for a count of 0](bugs/OPS-1-empty-arguments.md) | Fixed |
 | [OPS-2: approvals ended long after the operator had asked](bugs/OPS-2-stale-repair.md) | Fixed |
 | [OPS-3: a group that was declared restored served old tokens at first](bugs/OPS-3-restored-group-serves-old-tokens.md) | Fixed |
