@@ -178,6 +178,7 @@ TEST_F(SigningOn, NoWrongTokenPassesEitherWay) {
   for (const std::string& forged :
        {SigningKey("first").sign(claims("ann", "clerks")), id_token_, std::string(".."),
         good.substr(0, good.rfind('.') + 1), good.substr(0, good.size() - 8),
+        good.substr(0, good.rfind('.')) + ".A===", good.substr(0, good.find('.')) + ".A===.AAAA",
         encoded({{"alg", "none"}}) + "." + encoded(claims("ann", "clerks")) + ".",
         encoded({{"alg", "HS256"}, {"kid", "first"}}) + after_header,
         encoded(json::array()) + after_header,

@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
 #include <cjose/cjose.h>
+#include <re2/re2.h>
 
 #include <algorithm>
 #include <set>
@@ -67,9 +68,28 @@ bool fits(const Json& key, const Json& header) {
          (!key.contains("alg") || text_in(key, "alg") == algorithm);
 }
 
+// cjose ends the process at some text that is not this, such as "A===".
+bool is_base64url(const std::string& text) {
+  static const RE2 kAlphabet("[A-Za-z0-9_-]+");
+  return text.size() % 4 != 1 && RE2::FullMatch(text, kAlphabet);
+}
+
+// Only what cjose needs, and can safely be given. Some providers pad their numbers.
+Json public_part_of(const Json& key) {
+  Json part{{"kty", text_in(key, "kty")}, {"crv", text_in(key, "crv")}};
+  for (const char* name : {"n", "e", "x", "y"}) {
+    std::string number = text_in(key, name);
+    number.erase(number.find_last_not_of('=') + 1);
+    if (is_base64url(number)) part[name] = number;
+  }
+  return part;
+}
+
 // cjose counts references with no lock, so each call has objects of its own.
 std::optional<std::string> payload_signed_by(const Json& key, std::string_view token) {
-  const std::string text = key.dump();
+  const std::vector<std::string> parts = absl::StrSplit(std::string(token), '.');
+  if (!std::ranges::all_of(parts, is_base64url)) return std::nullopt;
+  const std::string text = public_part_of(key).dump();
   const std::unique_ptr<cjose_jwk_t, decltype(&cjose_jwk_release)> jwk(
       cjose_jwk_import(text.data(), text.size(), nullptr), cjose_jwk_release);
   const std::unique_ptr<cjose_jws_t, decltype(&cjose_jws_release)> jws(
