@@ -770,6 +770,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [SHEET-33: a file that a spreadsheet had saved again resumed a stopped line](bugs/SHEET-33-a-respelt-resumption.md) | Fixed |
 | [SHEET-34: a bad row that is a rejected stop cannot be left out](bugs/SHEET-34-a-rejected-stop-taken-for-a-heading.md) | Fixed |
 | [SHEET-35: a result whose stop was resumed since is taken as a success](bugs/SHEET-35-a-result-with-a-resumed-stop.md) | Fixed |
+| [SIGN-1: a stranger's token ended the wallet](bugs/SIGN-1-a-token-ended-the-wallet.md) | Fixed |
 | [STALL-1: a leader aborted when its log worked again](bugs/STALL-1-abort-after-a-failed-log-write.md) | Fixed |
 | [STALL-2: one hung disk blocked every election](bugs/STALL-2-hung-disk-blocks-elections.md) | Fixed |
 | [STALL-3: a leader that could not save seals kept the lead](bugs/STALL-3-leader-that-cannot-save-seals.md) | Fixed |
