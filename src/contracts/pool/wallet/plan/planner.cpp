@@ -391,7 +391,8 @@ void Planner::split_cash_beside_acceptances(Job& job) const {
     return judge_.entry_of(item.rank).want.request.operation == Operation::accept;
   };
   const auto has_notes = [](const Job& other) { return !other.inputs.empty(); };
-  if (!job.serial || has_notes(job) || has_stuck_ || !std::ranges::all_of(job.items, accepts) ||
+  if (anchor_.format < ledger::Format::v3 || !job.serial || has_notes(job) || has_stuck_ ||
+      !std::ranges::all_of(job.items, accepts) ||
       std::ranges::any_of(std::views::values(jobs_), has_notes)) {
     return;
   }
