@@ -4,7 +4,7 @@ import unittest
 from collections.abc import Sequence
 from typing import Any
 
-from local_cluster import eventually, pledger
+from local_cluster import eventually, is_ready, pledger
 from real_consortium import Consortium
 
 
@@ -41,6 +41,9 @@ class LeakedSeedTest(unittest.TestCase):
         world.carry(proposal, by="alder")
         if not start_first:
             world.make_wallet(new)
+        # Once it has read the act, it is a member, and reads the old key's past.
+        eventually(lambda: is_ready(world.wallets[new], world.folder / new / "wallet"),
+                   "the new wallet to catch up")
         world.ask(new, "govern", "show")
         if start_first:  # It must not take the old key's requests for a second copy's.
             eventually(lambda: "was restored" in world.refusal(new, "wallet", "draw", "EARLY", "1"),
