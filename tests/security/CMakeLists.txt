@@ -1,4 +1,5 @@
 if(PLEDGER_TESTS)
+  pledger_python_test(going_live_test)
   pledger_python_test(security_log_test)
   pledger_python_test(sign_on_test)
   pledger_python_test(wrapped_keys_test)

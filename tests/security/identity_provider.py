@@ -21,7 +21,7 @@ SECRET = "the wallet's: secret+"
 ACCOUNTS = {"ann": {"preferred_username": "ann@bank.example", "groups": ["loan-desk"]},
             "ben": {"preferred_username": "ben@bank.example", "groups": ["treasury-heads"]},
             "cem": {"preferred_username": "cem@bank.example", "groups": ["canteen"]},
-            "erp": {"groups": ["loan-desk"]}}
+            "erp": {"groups": ["loan-desk"]}, "hub": {"groups": ["payments"]}}
 
 
 class IdentityProvider:

@@ -12,18 +12,19 @@ import Provider from "oidc-provider";
 
 const [port, pemFile, accountsFile, ...redirect_uris] = process.argv.slice(2);
 const audience = "https://wallet.example";
+const programs = ["erp", "hub"];
 const claimsOf = (id) => JSON.parse(readFileSync(accountsFile, "utf8"))[id];
 const key = generateKeyPairSync("rsa", { modulusLength: 2048 }).privateKey.export({ format: "jwk" });
 
 const provider = new Provider(`https://localhost:${port}`, {
   clients: [
     { client_id: "pledger", client_secret: "the wallet's: secret+", redirect_uris },
-    {
-      client_id: "erp",
-      client_secret: "erp-secret",
+    ...programs.map((client_id) => ({
+      client_id,
+      client_secret: `${client_id}-secret`,
       grant_types: ["client_credentials"],
       response_types: [],
-    },
+    })),
   ],
   jwks: { keys: [{ ...key, kid: randomUUID() }] },
   cookies: { keys: [randomUUID()] },
@@ -39,7 +40,7 @@ const provider = new Provider(`https://localhost:${port}`, {
     resourceIndicators: {
       enabled: true,
       getResourceServerInfo: (_context, resource) => ({ scope: "", audience: resource, accessTokenFormat: "jwt" }),
-      defaultResource: (_context, client) => (client.clientId === "erp" ? audience : undefined),
+      defaultResource: (_context, client) => (programs.includes(client.clientId) ? audience : undefined),
     },
   },
 });
