@@ -15,6 +15,7 @@ from promises.council import Council
 from promises.crew import Crew, wait_until
 from promises.groups import Group
 from promises.host import Host, HostedWallet, HostGroup
+from promises.joining import Joining
 from promises.lending import Lending
 from promises.new_keys import KeyChanges
 from promises.parties import (BORROWERS, HOSTED, LENDER, LIGHT, PARTIES, PLANTED_AMOUNT, Party,
@@ -64,6 +65,7 @@ class Recorder:
         self.lending: Lending | None = None
         self.hubs: list[PaymentHub] = []
         self.visitors: list[Visitors] = []
+        self.joining: Joining | None = None  # Only with a host's group.
         self.began = time.monotonic()
         self.tape.add(Calendar(time.time() - time.monotonic()))
 
@@ -141,6 +143,7 @@ class Recorder:
     def form_host_group(self, host: Host) -> HostGroup:
         """Its members are left for the caller to start."""
         self.together(wallet.hire_for_the_page for wallet in host.wallets)
+        self.joining = Joining(host, self.seed)
         return HostGroup(host, [self.place_wallet(host.folder) for _ in range(2)])
 
     def open_hubs(self) -> None:
@@ -189,6 +192,8 @@ class Recorder:
             self.clerks.repeat(hub.work, 0.3)
         for visitors in self.visitors:
             self.clerks.repeat(visitors.come_and_go, 0.3)
+        if self.joining:
+            self.clerks.repeat(self.joining.step, 5)
         if self.loan_offices:
             self.lending = Lending(self.loan_offices, self.tape, self.seed)
         # The lender has a vote. Its borrowers are left out, so that no act bars their draws.
@@ -221,6 +226,9 @@ class Recorder:
         for office in self.offices:
             office.give_up_at = time.monotonic() + self.patience_s
         self.clerks.finish()
+        if self.joining:
+            self.clerks.guarded(self.joining.finish)
+            self.note(f"{len(self.joining.firms)} firms have joined the host")
         if self.lending:
             self.finish_lending(self.lending)
         logs = [wallet.log for wallet in self.wallets]
