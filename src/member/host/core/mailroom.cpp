@@ -345,6 +345,7 @@ void Mailroom::go_on_after_recovery(bool has_left_seals) {
 
 Result<> Mailroom::leave_lost_seals() {
   const SharedSeal lost = head_;
+  shelves_.forget_nodes();
   const Result<bool> has_rolled_back = roll_back();
   PLEDGER_TRY(has_rolled_back);
   if (!*has_rolled_back) PLEDGER_TRY(start_over());

@@ -49,8 +49,8 @@ class Mailroom {
   void observe(Observer observer) { observer_ = std::move(observer); }
   Result<> start();
 
-  // Gives the member's mail after `cursor`. The answer may come in the call, or wait until that
-  // mail is here. Either way it falls in order among the posts. A later call replaces this one.
+  // Gives the member's mail after `cursor`. The answer comes in a later task, once that
+  // mail is here, and falls in order among the posts. A later call replaces this one.
   void collect(Seat seat, const ledger::SealHeader& cursor, Callback<Result<Bundle>> done);
   // The member's wallet has closed with nothing left to do, after reading up to this seal.
   void on_rest(Seat seat, ledger::SealNumber read);
@@ -82,6 +82,7 @@ class Mailroom {
     ledger::SealHeader cursor;
     Callback<Result<Bundle>> done;
     bool has_had_backfill = false;
+    bool awaits_turn = false;
   };
 
   Result<> load_head();
@@ -117,6 +118,8 @@ class Mailroom {
   bool is_kept_after(const Member& member, ledger::SealNumber seal) const;
   void serve(Seat seat);
   void serve_all();
+  void serve_in_turn(Seat seat);
+  void serve_some();
   void backfill();
   void on_backfilled(const Result<>& result);
 
@@ -147,6 +150,7 @@ class Mailroom {
   bool is_recovering_ = false;
   std::map<Seat, Caller> callers_;  // Those that wait.
   std::set<Seat> lacking_past_;     // Among those.
+  std::deque<Seat> turns_;          // And those of them that are to be served next.
   bool will_backfill_ = false;
   std::optional<Backfill> backfill_;
   std::optional<Error> failure_;  // As wallets are told it.

@@ -7,6 +7,7 @@ namespace pledger::host {
 namespace {
 
 constexpr size_t kParcelsInABundle = 64;
+constexpr size_t kServedAtOnce = 8;
 // Members that are added together, and those that wake together, then share one reading.
 constexpr Duration kGatheringForBackfill = std::chrono::milliseconds(200);
 
@@ -17,15 +18,30 @@ void Mailroom::collect(Seat seat, const ledger::SealHeader& cursor, Callback<Res
   client_.follow_validators();
   callers_[seat] = {cursor, std::move(done)};
   lacking_past_.erase(seat);
-  serve(seat);
+  serve_in_turn(seat);
 }
 
 void Mailroom::serve_all() {
-  std::vector<Seat> seats;
   for (const auto& [seat, caller] : callers_) {
-    if (failure_ || !lacking_past_.contains(seat)) seats.push_back(seat);
+    if (failure_ || !lacking_past_.contains(seat)) serve_in_turn(seat);
   }
-  for (const Seat seat : seats) serve(seat);
+}
+
+// Thousands ask at once after a start, and none gets ready until this loop has read on.
+void Mailroom::serve_in_turn(Seat seat) {
+  if (std::exchange(callers_.at(seat).awaits_turn, true)) return;
+  turns_.push_back(seat);
+  if (turns_.size() == 1) ports_.loop.post(lifetime_.guard([this] { serve_some(); }));
+}
+
+void Mailroom::serve_some() {
+  for (size_t served = 0; served < kServedAtOnce && !turns_.empty(); ++served) {
+    const auto caller = callers_.find(turns_.front());
+    if (caller != callers_.end() && std::exchange(caller->second.awaits_turn, false))
+      serve(caller->first);
+    turns_.pop_front();
+  }
+  if (!turns_.empty()) ports_.loop.post(lifetime_.guard([this] { serve_some(); }));
 }
 
 void Mailroom::serve(Seat seat) {

@@ -75,13 +75,24 @@ Result<std::optional<ledger::SealHash>> Shelves::stop_at(ledger::SealNumber seal
   return store_.get_as<ledger::SealHash>(kStops, ordered_key(seal));
 }
 
+Result<std::optional<ledger::TreeHash>> Shelves::node(const NodeId& id) const {
+  constexpr size_t kMostKnown = 20'000;
+  const std::pair<ledger::Position, size_t> place(id.end(), id.level);
+  if (const auto known = known_nodes_.find(place); known != known_nodes_.end())
+    return known->second;
+  auto hash = store_.get_as<ledger::TreeHash>(kNodes, node_key(id));
+  if (known_nodes_.size() == kMostKnown) known_nodes_.clear();
+  if (hash && *hash) known_nodes_.emplace(place, **hash);
+  return hash;
+}
+
 Result<std::optional<Bridge>> Shelves::bridge(ledger::Position from, ledger::Position to) const {
   Bridge bridge;
   for (size_t level = 0; level < ledger::kTreeDepth; ++level) {
     NodeId right = NodeId::above(from, level);
     right.index |= 1;
     if (right.end() > to || right.sibling().begin() >= from) continue;
-    const auto hash = store_.get_as<ledger::TreeHash>(kNodes, node_key(right));
+    const auto hash = node(right);
     PLEDGER_TRY(hash);
     if (!*hash) return std::nullopt;
     bridge.push_back({right, **hash});

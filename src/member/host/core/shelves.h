@@ -53,9 +53,15 @@ class Shelves {
   void erase_parcel(const notes::Address& member, ledger::SealNumber seal);
   // The store must be durable.
   Result<> clear();
+  // For when the store goes back to an earlier seal.
+  void forget_nodes() { known_nodes_.clear(); }
 
  private:
+  Result<std::optional<ledger::TreeHash>> node(const wallet::NodeId& id) const;
+
   wallet::Store& store_;
+  // The wallets that open after a start all need the same few.
+  mutable std::map<std::pair<ledger::Position, size_t>, ledger::TreeHash> known_nodes_;
 };
 
 }  // namespace pledger::host

@@ -95,10 +95,13 @@ bool is_just_as_marked(const LogVerdict& verdict) {
          verdict.mark->stage == LogMark::Stage::written && verdict.mark->frames == verdict.frames;
 }
 
-// So that the wallet's loop does not wait for each page of a small store. It ends any lock.
-void read_ahead(const std::filesystem::path& file) {
+// So that a loop does not wait for each page. It ends any lock.
+void read_ahead(const std::filesystem::path& file, int64_t bytes = 256 << 10) {
+  constexpr int64_t kAtOnce = 128 << 10;  // Linux may ignore the rest of a longer request.
   const Descriptor opened(::open(file.c_str(), O_RDONLY | O_CLOEXEC));
-  ::posix_fadvise(opened.get(), 0, 256 << 10, POSIX_FADV_WILLNEED);
+  const int64_t end = std::min<int64_t>(bytes, ::lseek(opened.get(), 0, SEEK_END));
+  for (int64_t at = 0; at < end; at += kAtOnce)
+    ::posix_fadvise(opened.get(), at, kAtOnce, POSIX_FADV_WILLNEED);
 }
 
 class Database final : public Storage {
@@ -139,6 +142,7 @@ class Database final : public Storage {
     connection_.count_log_pages(log_pages_);
     guard_.take_salt_from(connection_.main_file());
     if (!is_settled) PLEDGER_TRY(holding_file_lock([&] { return settle_files(file); }));
+    if (keeping_.read_ahead_bytes > 0) read_ahead(file, keeping_.read_ahead_bytes);
     const auto verdict = holding_file_lock([&] { return judge_leftover_log(file); });
     PLEDGER_TRY(verdict);
     if (verdict->is_half_copied) {

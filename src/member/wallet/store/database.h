@@ -16,6 +16,8 @@ struct Keeping {
   bool was_closed_cleanly = false;
   // It is opened only to be checked or marked, and must stay one file however large it is.
   bool is_copy = false;
+  // So much of the file's start is wanted at once, and is fetched from the disk in one sweep.
+  int64_t read_ahead_bytes = 0;
 };
 
 // Storage in one SQLCipher file and its write-ahead log, made if absent, with every page encrypted.
