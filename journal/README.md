@@ -198,7 +198,8 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [typed-clients](typed-clients.md) | The API's description suits three generators as it is | Yes |
 | [wire-orders](wire-orders.md) | A payment goes to the hub once, behind a mark, and a statement books each wire once | Yes |
 | [towards-a-replicated-host](towards-a-replicated-host.md) | Skip a group's needless confirmation, save a host's tag keys, and give hosts remote provers | Yes |
-| [a-replicated-host](a-replicated-host.md) | One log keeps all of a host's stores on three machines. With 10,000 members a takeover misses its target | Yes |
+| [a-replicated-host](a-replicated-host.md) | One log keeps all of a host's stores on three machines | Yes |
+| [a-large-hosts-start](a-large-hosts-start.md) | A start opens at once only the wallets that have work. With 10,000 members some targets are still missed | Yes |
 | [a-damaged-disk-is-one-crash](a-damaged-disk-is-one-crash.md) | A damaged inode stops its node until `fsck`, and a sync's read-back is never off in silence | Yes |
 | [declared-succession](declared-succession.md) | A restored store declares whose place it takes, and the ledger dates the operator's credentials | Yes |
 | [which-copy-replaces-which](which-copy-replaces-which.md) | Six lines say when a store is outdated, and a model checks them. A restarted wallet catches up first | Yes |
@@ -535,6 +536,8 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [HOST-25: the backups of a member that was removed with an unreadable seed stay in use](bugs/HOST-25-backups-of-an-unreadable-removed-member.md) | Fixed |
 | [HOST-26: a revoke that is half backed up leaves the wallet as `confirmed`](bugs/HOST-26-a-revoke-that-is-half-backed-up.md) | Fixed |
 | [HOST-27: a row that draws and pays an exporter aborted a bank's wallet](bugs/HOST-27-a-draw-and-pay-to-an-exporter-aborted-a-bank.md) | Fixed |
+| [HOST-29: a host's command called the login in the environment](bugs/HOST-29-a-command-called-the-environments-login.md) | Fixed |
+| [HOST-30: a short stall passed for a death](bugs/HOST-30-a-stall-passed-for-a-death.md) | Fixed |
 | [HUB-1 to HUB-9: what a second reader found in the payment hub](bugs/HUB-1-what-banks-do-differently.md) | Fixed |
 | [LAG-5: a crowd that fell behind as the ledger turned busy never caught up](bugs/LAG-5-a-crowd-behind-never-caught-up.md) | Fixed |
 | [LAG-10: the feed stops at a change of voters after many removals](bugs/LAG-10-the-feed-stops-after-many-removals.md) | Fixed |

@@ -37,39 +37,24 @@ The first two were found with 55 hosted members at 30 requests a second, with th
 
 The lead's home is off by default, since each return is a takeover that makes the proofs under way again. For the same reason a host holds no trials of faster leaders.
 
-## At full size, the targets are missed
+## At full size
 
-One run each, on one quiet machine of 32 cores that held everything: 10,000 hosted members in Frankfurt, 200 banks, 1,000 requests a second, five validators in four regions, and proofs that wait out their second.
-The stores were young, and each was first opened by its first request. The host or its leader was killed after 20 s.
-
-    pledger bench generate --workload w --seed 7101 --exporters 10000 --clerks 20000 --banks 200 --rate 1000 \
-        --zipf 0.7 --seconds 32 --regions bench/regions.json --home frankfurt
-    pledger bench --workload w --results r --prover delay --regions bench/regions.json --validators 5 \
-        --hosted 10000 --host-group --kill-host-at 20 --step 4      # or --real-host
-
-| | Target | Found |
-| --- | --- | --- |
-| An empty machine fetches every store | 600 s | 97.5 s for two at once, with no load |
-| The leader is killed, until the next has taken over | 5 s | **About 13 s.** It was elected in about 1 s, and its takeover took 11.7 s |
-| Every request is final after that | 7 s | Not known. The run was stopped at its time limit, 22 s after the kill |
-| The ordinary p99 of a group | A lone host's and 30 ms | Not known, for the same reason. The lone host's was 1.20 to 1.22 s |
-| A lone host restarts | 3 s | **It listened after about 2 s, but the slowest request took 21 s,** and the median was still 7 s for those entered 8 to 12 s after the kill |
-
-**The lone host's run also failed its check of answers.** One member's wallet closed with "the wallet's store could not be synced". That was very likely [DISK-7](bugs/DISK-7-a-label-passed-for-a-dropped-write.md), which is fixed.
-
-A takeover ends when the mail is level with the ledger, and where its time goes was not measured. The lone host was slow too, so the cause is probably in a host's start and not in the group.
-Two things are suspect: two million saved keys are read through the mail's one connection, and every wallet that was open is woken at once. If it is the keys, standbys must keep their search in memory.
+The first runs with 10,000 members took 13 s for a takeover, and 21 s to get over a lone host's restart. [A large host's start](a-large-hosts-start.md) has the causes and the later runs.
+Two empty machines fetched 10,000 young stores at once in 97.5 s, with no load, against a target of 600 s. That was one run.
 
 ## Tests
 
-`scripts/faults --host-group` runs all 14 faults of a group against the host, under requests, files, approvals, loans and backups. `sessions_last` is its one new check. It does not yet include joining or a recovery of the ledger. `host_group_test.py` has joining, and no test has a recovery with a group.
-`lending_test.py` forms groups from the hosts that 0.5 and 0.6 wrote, with their work open. `host_failover_test.py` keeps a clerk's page at work while the leader dies.
-The runbook's HAProxy with the PROXY protocol, and the lead's return home, were each tried once by hand on real processes.
+`scripts/faults --host-group` runs all 14 faults of a group against the host, under requests, files, approvals, loans, backups and firms that join. `sessions_last` is its one new check, and a joining firm fails the run if a step that was answered is lost.
+Two storms of 90 s broke no promise. In the first, 13 firms joined.
+
+That check has its own reader of seals, which knows no epochs. So a recovery of the ledger has a test of its own, `host_group_recovery_test.py`. Three firms draw throughout, at any machine. A recovery loses their answers, and the leader dies four times, twice with its disk. Every lost answer must be listed, the list must outlast a takeover, and each reference must commit once in the end.
+
+`lending_test.py` forms groups from the hosts that 0.5 and 0.6 wrote, with their work open, and rebuilds them from their backups. `host_failover_test.py` keeps a clerk's page at work while the leader dies.
+A group with two remote provers, behind the runbook's HAProxy with the PROXY protocol, was tried by hand through three kills of its leader. So were `pledger cluster start --hosted 3 --host-group` and the lead's return home. [HOST-30](bugs/HOST-30-a-stall-passed-for-a-death.md) says how the tests bear a busy machine.
 
 ## What is left
 
-- The two missed targets, and a run at full size that passes its check.
-- The benchmark's hosted stores are young. Nothing here was measured with aged ones, and neither was the cost of the mail's undo log.
+- The targets at full size, as [a large host's start](a-large-hosts-start.md#what-is-left) lists them.
 - A store whose write fails on all three machines keeps its batches only in memory. If all three then restart, it needs `restore`.
 - A takeover waits for the slowest store's sync.
 - A call with many requests still pays a round trip to confirm the lead.

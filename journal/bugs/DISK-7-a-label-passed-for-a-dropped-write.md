@@ -1,6 +1,6 @@
 # DISK-7: a page's label passed for a dropped write
 
-**Fixed. Found by** [the first run with 10,000 hosted stores](../a-replicated-host.md#at-full-size-the-targets-are-missed). It was in no release.
+**Fixed. Found by** [the first run with 10,000 hosted stores](../a-replicated-host.md#at-full-size). It was in no release.
 
 **How it showed.** One member's wallet closed with "the wallet's store could not be synced", on a sound disk, and the run failed its check of answers.
 

@@ -24,6 +24,15 @@ A relay's caches together may hold 900 MB, so the manual's 1 GiB was too little,
 A second run used the production allocator, three validators and 120 requests a second, and was stopped after 35 minutes. Validators rose from 62 to 86 MB between checkpoints, and fell back to 65 at one. The relay stayed at 74 from the fourth minute, and one follower sawed between 33 and 47.
 Two figures had not levelled off. The other follower went from 37 to 59 in the last ten minutes, and the host's process rose by about 1 MB a minute to 253, with the benchmark's records in it. That run had no profiler.
 
+A third run had a host of 100 members on three real processes, at 150 requests a second for 19 minutes, with the production allocator. Their anonymous memory, in MB:
+
+| Minute | 1 | 2 | 4 | 7 | 11 | 15 | 19 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| The leader | 165 | 325 | 361 | 378 | 378 | 390 | 389 |
+| A follower | 106 | 250 | 279 | 297 | 295 | 306 | 301 |
+
+So both fill within seven minutes, and then gain under 1 MB a minute, with none in the last four. SQLite's cache of a main store or of the mail holds up to 32 MB and fills slowly, which would explain the slow rise of the second run. We did not confirm that.
+
 ## The test
 
 `Memory.LevelsOffOnceTheCachesAreFull` measures what ending a leader and a far origin frees, after 300 seals and after 700. It would notice 60 bytes more for each seal. A relay, a host and a group have no such test, and the hour at full size has not been run.

@@ -1,0 +1,45 @@
+# A large host's start
+
+**Decision:** a start opens at once only the wallets that have pending requests or a caller. The others open at a slow pace, and the loop that reads the ledger never waits for any of them.
+
+With 10,000 members at 1,000 requests a second, a takeover took 13 s, and the slowest request after a lone host's restart took 21 s. The targets are an answer within 5 s and every request final within 7 for a takeover, and an answer within 3 s for a restart.
+
+## Where the time went
+
+We logged a few counters after each start, from timers on the reading loop. How late those timers fired told us most.
+
+| Cause | How we knew | Now |
+| --- | --- | --- |
+| A busy host has nearly all its wallets open, and a start woke all that had been | 10,000 were queued, of which about 1,100 had work | The flag `busy` names those with pending requests. Each lane wakes ten of the rest in a second |
+| Sixteen threads read the saved keys through the mail's one connection, a member at a time and from a cold disk | The reading loop ran no timer for 4.2 s, and then none for 2.8 s | One thread reads them in order, and the start of `mail.db` is fetched in one sweep |
+| After a crash, opening a store began a new log, at about eight syncs | 630 stores opened in a second, which is fewer than callers ask for | A hosted store goes on with a log that its mark vouches for, and four times as many open at once. 1,500 then opened in a second |
+| Each wallet that opens asks the reading loop for its mail, at up to 1 ms | With the three fixes above, that loop was still held up for 2.6 s, and no wallet gets ready until it has caught up | It serves eight at a time between its other tasks, and keeps the tree's nodes that they all need |
+
+**The flag is only a hint.** We had thought that it must be durable before each 202, which would cost a sync. But every wallet that was open is still woken within about a minute, those that wrote last first, so a lost flag costs only time. It is written off the wallet's loop and never synced.
+We did not use the time of each store's last write alone, since a wallet also writes 30 s after its request, and a pace that spares callers would have left the 202s waiting.
+
+**A wrong guess:** we suspected the size of the keys, and planned to keep the search in the followers' memory. But their bytes take a fraction of a second. The time was in the queue for one connection.
+
+## Runs
+
+Each is one run of `bench/large-host`, on a quiet machine of 32 cores and one disk, which also held five validators, ten relays and 200 banks. Every answer was right in each.
+Aged stores have 512 KiB of ballast. The waits are those of the requests that were open at the fault or came soon after.
+
+| A lone host, killed and started again | Stores | First final answer | p99 | Slowest |
+| --- | --- | --- | --- | --- |
+| Before | Young | | | 21 s |
+| With the flag | Aged | 9.9 s | 14.7 s | 17.0 s |
+| With the keys in order, and the kept log | Aged | 4.9 s | 7.6 s | 8.6 s |
+
+| A group whose leader in Frankfurt falls silent | Stores | Next leader serves | First final answer | p99 | Slowest |
+| --- | --- | --- | --- | --- | --- |
+| Before, with a kill | Young | 13 s | | | |
+| With the flag, and the keys in order | Young | 4.7 s | 5.4 s | 8.2 s | 12.3 s |
+
+In that run the election took 1.8 s, the first commit and the register 0.4, seating the members 0.7, and catching up with the ledger 1.9.
+Before the fault, the lone host's p50 and p99 were 1.11 and 1.21 s, and the group's 1.13 and 1.79. The three machines shared one disk, on which each syncs every batch, and we suspect that for the difference.
+
+## What is left
+
+- No row of the targets has been met three times with aged stores.
+- A machine syncs a side store after every batch, though the log has that batch too. Syncing only before the log is cut would save most of a follower's syncs.
