@@ -5,6 +5,7 @@
 
 #include "fanout/known_updates.h"
 #include "protocol/envelope.h"
+#include "protocol/from_afar.h"
 #include "protocol/pace.h"
 #include "protocol/routes.h"
 
@@ -67,6 +68,8 @@ void Calls::pass_on(uint32_t validator, Bytes envelope, Callback<net::HttpReply>
 
 void Calls::send_held(ValidatorId id, Watch& watch) {
   const ledger::SharedSet validators = roster_.validators();
+  net::Headers headers;
+  if (roster_.is_in_another_site(id)) headers.emplace_back(protocol::kFromAfarHeader, "1");
   for (Held& call : watch.held) {
     if (!validators->is_member(id)) {
       call.respond(unreachable());
@@ -81,8 +84,8 @@ void Calls::send_held(ValidatorId id, Watch& watch) {
     };
     upstream_.request(
         validators, id,
-        fanout::with_known_updates({"POST", protocol::call_path(id), {}, std::move(call.envelope)},
-                                   *validators),
+        fanout::with_known_updates(
+            {"POST", protocol::call_path(id), headers, std::move(call.envelope)}, *validators),
         kCallTimeout, lifetime_.guard(std::move(on_response)), nullptr);
   }
   watch.held.clear();

@@ -5,6 +5,7 @@
 
 #include "protocol/detours.h"
 #include "protocol/envelope.h"
+#include "protocol/from_afar.h"
 #include "relay/test_validators.h"
 #include "testing/captured_log.h"
 #include "testing/seeded_random.h"
@@ -285,6 +286,16 @@ TEST_F(RelayCoreTest, ItNamesAValidatorWhoseListItCannotReadOnceAndGoesOn) {
   EXPECT_EQ(log.count("validator 3 says that the list of validators has a form"), 1);
   const ledger::SealNumber seal = feed.close_seal();
   expect_true_files({seal});
+}
+
+TEST_F(RelayCoreTest, ItTellsAValidatorInAnotherSiteThatACallComesFromAfar) {
+  validators[1].delay = 95ms;
+  start();
+  for (const uint32_t id : {0, 1}) {
+    ASSERT_EQ(call(id), 200);
+    EXPECT_EQ(net::find_header(headers_of_last_call, protocol::kFromAfarHeader).has_value(),
+              id == 1);
+  }
 }
 
 TEST_F(RelayCoreTest, ItTellsAValidatorHowManyUpdatesItsLedgerMustHaveToTakeACall) {

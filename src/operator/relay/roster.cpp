@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "crypto/random.h"
-#include "protocol/detours.h"
 #include "protocol/second_word.h"
 
 namespace pledger::relay {
@@ -50,12 +49,18 @@ void Roster::rewrite_detours() {
     const Duration least = std::min(distances_[id].least, distances_[id].least_before);
     if (least < Duration::max()) round_trips[id] = least;
   }
-  detours_ = protocol::write_detours(round_trips);
+  detours_ = protocol::Detours(protocol::write_detours(round_trips));
 }
 
 void Roster::add_detours(net::HttpReply& reply) const {
   const std::scoped_lock lock(mutex_);
-  if (!detours_.empty()) reply.headers.emplace_back(protocol::kDetoursHeader, detours_);
+  if (!detours_.word().empty())
+    reply.headers.emplace_back(protocol::kDetoursHeader, detours_.word());
+}
+
+bool Roster::is_in_another_site(ValidatorId id) const {
+  const std::scoped_lock lock(mutex_);
+  return detours_.of(id) > Duration{};
 }
 
 Roster::Standing Roster::standing_of(ValidatorId id) const {

@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "protocol/detours.h"
 #include "relay/upstream.h"
 
 namespace pledger::relay {
@@ -32,6 +33,8 @@ class Roster {
   void on_measured(ValidatorId id, Duration round_trip, Instant now);
   // Adds the header protocol::kDetoursHeader, unless all validators are equally near.
   void add_detours(net::HttpReply& reply) const;
+  // Whether that word gives it a detour.
+  bool is_in_another_site(ValidatorId id) const;
 
   Counts counts() const;
   // Whether some validator has been in a quorum lately. That outlasts an election, unless too few
@@ -58,7 +61,7 @@ class Roster {
   ledger::SharedSet validators_;
   std::vector<Standing> standings_;  // By id.
   std::vector<Distance> distances_;  // Likewise.
-  std::string detours_;
+  protocol::Detours detours_;
   std::optional<Instant> ready_at_;
 };
 

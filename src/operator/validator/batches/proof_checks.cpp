@@ -5,6 +5,7 @@ namespace {
 
 // This many records are always quick to check, even if the whole process has just been held up.
 constexpr size_t kFewRecords = 8;
+constexpr Duration kShortBacklog = 15ms;
 
 }  // namespace
 
@@ -67,6 +68,10 @@ Duration ProofChecks::backlog() const {
 bool ProofChecks::is_behind() const {
   const Duration wait = backlog() * (context_.rules.everyone_verifies() ? 2 : 1);
   return waiting_records() > kFewRecords && wait > context_.setup.policy.longest_backlog;
+}
+
+bool ProofChecks::has_time_to_spare() const {
+  return waiting_records() <= kFewRecords || backlog() <= kShortBacklog;
 }
 
 }  // namespace pledger::validator

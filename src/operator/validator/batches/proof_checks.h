@@ -25,6 +25,8 @@ class ProofChecks {
   Duration backlog() const;
   // Whether a new record would be verified much sooner on a validator with time to spare.
   bool is_behind() const;
+  // Whether it would hardly wait at all.
+  bool has_time_to_spare() const;
 
  private:
   struct Job;

@@ -1,7 +1,10 @@
 #include "validator/intake/calls.h"
 
+#include <cmath>
+
 #include "fanout/known_updates.h"
 #include "protocol/envelope.h"
+#include "protocol/from_afar.h"
 
 namespace pledger::validator {
 namespace {
@@ -12,6 +15,7 @@ using protocol::Answer;
 constexpr Duration kWaitIsKnownFor = std::chrono::seconds(2);
 // An earlier wait counts half after about this long, however many records come meanwhile.
 constexpr Duration kWaitFades = std::chrono::milliseconds(250);
+constexpr double kWeightOfOneRecord = 1.0 / 32;
 
 // What can be made of a call with no state and little work.
 struct Malformed {};
@@ -67,19 +71,27 @@ void Calls::on_judged(Duration held) {
 void Calls::note_load(const Replica& replica) {
   const ProofChecks& checks = replica.proof_checks();
   pace_.on_call(context_.now(), {checks.share_in_use(), checks.backlog()});
+  pace_for_near_.on_call(context_.now(),
+                         {checks.share_in_use() * share_of_near_,
+                          std::chrono::round<Duration>(checks.backlog() * share_of_near_)});
   context_.metrics.pace_seconds.Set(pace_.pace() / std::chrono::duration<double>(1));
 }
 
-Respond Calls::encrypting_replies(const crypto::Key& key, bool is_transaction,
+Respond Calls::encrypting_replies(const crypto::Key& key, bool is_transaction, bool is_from_afar,
                                   HttpRespond respond) {
-  return [this, key, is_transaction, arrived = context_.now(),
+  return [this, key, is_transaction, is_from_afar, arrived = context_.now(),
           respond = std::move(respond)](Outcome outcome) mutable {
     const Duration held = context_.now() - arrived;
     if (outcome.answer == Answer::judged && outcome.source == Outcome::Source::ordering) {
       on_judged(held);
       pace_.on_judged();
+      if (!is_from_afar) pace_for_near_.on_judged();
+      share_of_near_ = std::lerp(share_of_near_, is_from_afar ? 0.0 : 1.0, kWeightOfOneRecord);
     }
-    if (is_transaction && outcome.answer == Answer::busy) pace_.on_refused();
+    if (is_transaction && outcome.answer == Answer::busy) {
+      pace_.on_refused();
+      if (!is_from_afar) pace_for_near_.on_refused();
+    }
     protocol::Reply reply{.answer = outcome.answer,
                           .receipt = outcome.receipt,
                           .held_us = static_cast<uint32_t>(held.count()),
@@ -92,7 +104,7 @@ Respond Calls::encrypting_replies(const crypto::Key& key, bool is_transaction,
     }
     context_.metrics.count(outcome.answer);
     net::HttpReply http{200, {}, {net::share(protocol::encrypt_reply(key, reply))}};
-    if (const Duration pace = pace_.pace(); pace > Duration{}) {
+    if (const Duration pace = (is_from_afar ? pace_ : pace_for_near_).pace(); pace > Duration{}) {
       http.headers.emplace_back(protocol::kPaceHeader, protocol::encrypt_pace(key, pace));
     }
     respond(outcome.answer == Answer::invalid ? marked_as_fault(std::move(http)) : std::move(http));
@@ -115,17 +127,19 @@ void Calls::serve(const net::HttpRequest& request, HttpRespond respond) {
   }
   context_.threads.loop.post(
       [this, call = check_shape(ledger, std::move(opened->call)), key = opened->reply_key,
+       is_from_afar = net::find_header(request.headers, protocol::kFromAfarHeader).has_value(),
        updates = fanout::updates_known_to_sender(request), respond = std::move(respond)]() mutable {
         Replica* replica = supervisor_.replica();
         if (replica != nullptr && replica->head().validators->set->version() < updates) {
           return respond(fanout::lacks_update_reply());
         }
-        Respond answer =
-            encrypting_replies(key, std::holds_alternative<Submission>(call), std::move(respond));
+        Respond answer = encrypting_replies(key, std::holds_alternative<Submission>(call),
+                                            is_from_afar, std::move(respond));
         if (replica != nullptr) note_load(*replica);
         if (std::holds_alternative<Malformed>(call)) return answer({Answer::invalid});
         if (replica == nullptr) return answer({Answer::unavailable});
         if (auto* submission = std::get_if<Submission>(&call)) {
+          submission->is_from_afar = is_from_afar;
           return replica->submit(std::move(*submission), std::move(answer));
         }
         if (auto* act = std::get_if<ledger::Act>(&call)) {

@@ -17,7 +17,8 @@ class Calls {
 
  private:
   // These are for the node's loop.
-  Respond encrypting_replies(const crypto::Key& key, bool is_transaction, HttpRespond respond);
+  Respond encrypting_replies(const crypto::Key& key, bool is_transaction, bool is_from_afar,
+                             HttpRespond respond);
   void note_load(const Replica& replica);
   Duration usual_wait() const;
   void on_judged(Duration held);
@@ -28,6 +29,9 @@ class Calls {
   Duration usual_wait_{};
   Instant last_judged_;
   protocol::ValidatorPace pace_;
+  // Its own region's wallets are not slowed for the load that comes from afar.
+  protocol::ValidatorPace pace_for_near_;
+  double share_of_near_ = 1;  // Among the last few dozen records.
 };
 
 }  // namespace pledger::validator

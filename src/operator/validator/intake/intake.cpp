@@ -49,7 +49,9 @@ void Intake::consider(Submission submission, Respond respond, Instant give_up_at
     return conditions.ready ? hold(found->second, std::move(respond)) : respond({Answer::unknown});
   }
   if (!conditions.ready) return respond({Answer::unavailable});
-  if (!conditions.has_room || is_full()) return respond({Answer::busy});
+  const bool has_room =
+      conditions.has_room && (conditions.has_room_to_spare || !submission.is_from_afar);
+  if (!has_room || is_full_for(submission)) return respond({Answer::busy});
   if (anchor_of(submission.record) > conditions.seal) {
     if (context_.now() >= give_up_at) return respond({Answer::unavailable});
     if (early_.size() >= kMaxEarly) return respond({Answer::busy});
@@ -70,10 +72,11 @@ void Intake::hold(Pending& pending, Respond respond) const {
   pending.callers.push_back(std::move(respond));
 }
 
-bool Intake::is_full() const {
+bool Intake::is_full_for(const Submission& submission) const {
   const size_t burst = std::max(kBurstForValidator, kBurstForCluster / context_.size());
   const size_t limit = std::max<size_t>(burst * target_wait_ / kTargetWait, settled_lately_.size());
-  return pending_cost_ >= limit || pending_bytes_ >= kMaxPendingBytes;
+  const size_t kept_for_near = submission.is_from_afar ? burst / 2 : 0;
+  return pending_cost_ + kept_for_near >= limit || pending_bytes_ >= kMaxPendingBytes;
 }
 
 void Intake::settle(const SubmissionKey& key, const Outcome& outcome) {

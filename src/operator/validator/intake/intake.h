@@ -14,7 +14,8 @@ class Intake {
  public:
   struct Conditions {
     bool ready = false;
-    bool has_room = true;  // On its disk, and among the proofs that wait.
+    bool has_room = true;           // On its disk, and among the proofs that wait.
+    bool has_room_to_spare = true;  // For a record from afar.
     ledger::SealNumber seal = 0;
   };
 
@@ -47,7 +48,7 @@ class Intake {
 
   void consider(Submission submission, Respond respond, Instant give_up_at);
   void hold(Pending& pending, Respond respond) const;
-  bool is_full() const;
+  bool is_full_for(const Submission& submission) const;
 
   Context& context_;
   std::function<Conditions()> conditions_;

@@ -13,6 +13,7 @@ IntakeJobs::IntakeJobs(Context& context, BatchJobs& batches, CommitJobs& commits
             return Intake::Conditions{
                 .ready = is_ready(),
                 .has_room = commits.upkeep.has_disk_space() && !batches.checks.is_behind(),
+                .has_room_to_spare = batches.checks.has_time_to_spare(),
                 .seal = commits.replay.head().seal.number};
           },
           std::bind_front(&Spreading::add, &spreading)),

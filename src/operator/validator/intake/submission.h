@@ -16,6 +16,7 @@ struct Submission {
   size_t bytes = 0;
   size_t cost = 1;  // In transactions, of which an act may hold hundreds.
   std::optional<ledger::Prepared::Effects> effects;  // Unless it is an act.
+  bool is_from_afar = false;                         // See protocol::kFromAfarHeader.
 };
 
 // It checks every signature of an act, so that must have passed the Precheck first.
