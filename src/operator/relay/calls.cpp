@@ -5,9 +5,9 @@
 
 #include "fanout/known_updates.h"
 #include "protocol/envelope.h"
-#include "protocol/from_afar.h"
 #include "protocol/pace.h"
 #include "protocol/routes.h"
+#include "protocol/site_headers.h"
 
 namespace pledger::relay {
 namespace {
@@ -42,6 +42,13 @@ std::optional<ledger::SealNumber> seal_named_in(const net::HttpResponse& respons
   const std::string text(as_text(response.body));
   ledger::SealNumber seal = 0;
   return absl::SimpleAtoi(text, &seal) ? std::optional(seal) : std::nullopt;
+}
+
+Duration time_abroad_in(const net::HttpResponse& response) {
+  const std::string text(
+      net::find_header(response.headers, protocol::kTimeAbroadHeader).value_or(""));
+  uint32_t milliseconds = 0;
+  return absl::SimpleAtoi(text, &milliseconds) ? 1ms * milliseconds : Duration{};
 }
 
 }  // namespace
@@ -124,7 +131,7 @@ void Calls::on_probed(ValidatorId id, const Result<net::HttpResponse>& response)
                         .round_trip = std::min(took, 2 * before.round_trip.value_or(took) + 1ms),
                         .newest_seal = seal_named_in(*response)},
                        now);
-  roster_.on_measured(id, took, now);
+  roster_.on_measured(id, took, time_abroad_in(*response), now);
   if (probed_at > newest_answered_probe_at_) lose_those_overtaken(probed_at);
 }
 

@@ -5,7 +5,7 @@
 
 #include "protocol/detours.h"
 #include "protocol/envelope.h"
-#include "protocol/from_afar.h"
+#include "protocol/site_headers.h"
 #include "relay/test_validators.h"
 #include "testing/captured_log.h"
 #include "testing/seeded_random.h"
@@ -38,6 +38,7 @@ class RelayCoreTest : public ::testing::Test, public Upstream {
     bool sends_meanwhile = false;  // The delay is a slow link's.
     std::function<void(ledger::SealFiles&)> alter;
     bool is_cut_off = false;  // From the others, so it has no new seal.
+    std::string time_abroad{};
     bool has_later_release = false;
     bool lacks_update = false;  // It refuses any request that asks for one.
   };
@@ -63,6 +64,8 @@ class RelayCoreTest : public ::testing::Test, public Upstream {
     if (const auto first = protocol::parse_updates_path(request.path()); first && announced) {
       reply = fanout::updates_reply(*announced, *first);
     }
+    if (!validator.time_abroad.empty())
+      reply.headers.emplace_back(protocol::kTimeAbroadHeader, validator.time_abroad);
     if (validator.is_cut_off) reply = {is_feed ? 204U : 503U};
     if (validator.lacks_update && net::find_header(request.headers, protocol::kUpdatesHeader)) {
       reply = {503};
@@ -286,6 +289,15 @@ TEST_F(RelayCoreTest, ItNamesAValidatorWhoseListItCannotReadOnceAndGoesOn) {
   EXPECT_EQ(log.count("validator 3 says that the list of validators has a form"), 1);
   const ledger::SealNumber seal = feed.close_seal();
   expect_true_files({seal});
+}
+
+TEST_F(RelayCoreTest, ItCountsTheTimeThatAValidatorsRecordsSpendAbroadAsDistance) {
+  validators.fill({.delay = 600ms});
+  validators[0] = {.time_abroad = "900"};
+  validators[1].time_abroad = "nonsense";
+  start();
+  const net::HttpResponse ping = fetch({.target = "/readyz"});
+  EXPECT_EQ(net::find_header(ping.headers, protocol::kDetoursHeader), "c0000");
 }
 
 TEST_F(RelayCoreTest, ItTellsAValidatorInAnotherSiteThatACallComesFromAfar) {

@@ -32,14 +32,15 @@ void Roster::follow(ledger::SharedSet validators) {
   rewrite_detours();
 }
 
-void Roster::on_measured(ValidatorId id, Duration round_trip, Instant now) {
+void Roster::on_measured(ValidatorId id, Duration round_trip, Duration time_abroad, Instant now) {
   const std::scoped_lock lock(mutex_);
   Distance& distance = distances_.at(id);
   if (now >= distance.period_began + kDistancePeriod) {
     distance = {.period_began = now, .least_before = distance.least};
   }
-  if (round_trip >= distance.least) return;
-  distance.least = round_trip;
+  if (round_trip >= distance.least && time_abroad == distance.time_abroad) return;
+  distance.least = std::min(distance.least, round_trip);
+  distance.time_abroad = time_abroad;
   rewrite_detours();
 }
 
@@ -47,7 +48,7 @@ void Roster::rewrite_detours() {
   std::vector<std::optional<Duration>> round_trips(validators_->ever().size());
   for (const ValidatorId id : validators_->members()) {
     const Duration least = std::min(distances_[id].least, distances_[id].least_before);
-    if (least < Duration::max()) round_trips[id] = least;
+    if (least < Duration::max()) round_trips[id] = least + distances_[id].time_abroad;
   }
   detours_ = protocol::Detours(protocol::write_detours(round_trips));
 }

@@ -29,8 +29,8 @@ class Roster {
   Standing standing_of(ValidatorId id) const;
   void set_standing(ValidatorId id, const Standing& standing, Instant now);
 
-  // Takes the round trip of a probe.
-  void on_measured(ValidatorId id, Duration round_trip, Instant now);
+  // Takes the round trip of a probe, and what its reply said in protocol::kTimeAbroadHeader.
+  void on_measured(ValidatorId id, Duration round_trip, Duration time_abroad, Instant now);
   // Adds the header protocol::kDetoursHeader, unless all validators are equally near.
   void add_detours(net::HttpReply& reply) const;
   // Whether that word gives it a detour.
@@ -53,6 +53,7 @@ class Roster {
     Instant period_began = Instant::min();
     Duration least = Duration::max();
     Duration least_before = Duration::max();
+    Duration time_abroad{};
   };
 
   void rewrite_detours();

@@ -3,6 +3,8 @@
 
 #include <random>
 
+#include "protocol/routes.h"
+#include "protocol/site_headers.h"
 #include "validator/testing/story.h"
 
 namespace pledger::validator::testing {
@@ -51,6 +53,19 @@ TEST(FarValidators, AnOriginTakesASuddenStreamThatItWouldTakeAtOneSite) {
   }
   story.loop.run_for(2s);
   EXPECT_EQ(committed, 400);
+}
+
+TEST(FarValidators, OneWithNoNeighbourTellsRelaysHowLongItsRecordsAreAbroad) {
+  Story story(5);
+  story.cluster.set_network([](ValidatorId from, ValidatorId to, ByteView) {
+    return from == 0 || to == 0 ? 100ms : 1ms;
+  });
+  story.loop.run_for(10s);
+  for (const ValidatorId id : {0, 1}) {
+    const net::HttpResponse probe = story.get(id, protocol::kNewestSealPath);
+    EXPECT_EQ(net::find_header(probe.headers, protocol::kTimeAbroadHeader).value_or("nothing"),
+              id == 0 ? "300" : "nothing");
+  }
 }
 
 // Only pings are held up, so that no trial and no late heartbeat moves the lead.

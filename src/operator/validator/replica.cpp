@@ -224,6 +224,7 @@ void Replica::tick() {
   update_state();
   for (const auto& [peer, ping] : context_.distances.tick(context_.reachable_peers(), is_ready()))
     context_.send(peer, ping);
+  feed_.set_time_abroad(time_spent_abroad(context_));
   batches_.cadence.tick(head().end);
   intake_.tick();
   commits_.certifier.set_has_readers(feed_.has_readers());

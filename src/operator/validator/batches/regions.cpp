@@ -25,6 +25,21 @@ std::vector<Region> measure_regions(const Context& context) {
   return regions;
 }
 
+Duration time_spent_abroad(const Context& context) {
+  const auto way_abroad = [&](const std::vector<ValidatorId>& peers) {
+    Duration nearest = Duration::max();
+    for (const ValidatorId peer : peers)
+      nearest = std::min(nearest, context.distances.to(peer).value_or(nearest));
+    return nearest != Duration::max() && nearest > width_of_region(context) ? nearest : Duration{};
+  };
+  std::vector<ValidatorId> peers = context.reachable_peers();
+  const Duration for_cross_check = way_abroad(peers) / 2;
+  if (context.rules.signers_needed() == 1) return for_cross_check;
+  std::erase_if(peers,
+                [&](ValidatorId id) { return context.rules.same_operator(id, context.self()); });
+  return way_abroad(peers) + for_cross_check;
+}
+
 std::vector<ValidatorId> in_nearest_region(const Context& context, std::vector<ValidatorId> peers) {
   const auto distance = [&](ValidatorId peer) {
     return context.distances.to(peer).value_or(2 * Distances::kLongest);

@@ -16,6 +16,10 @@ Duration width_of_region(const Context& context);
 // which nothing is known is a region by itself.
 std::vector<Region> measure_regions(const Context& context);
 
+// What it adds to this validator's records that their co-signer, or the peer that cross-checks
+// them, is in another region.
+Duration time_spent_abroad(const Context& context);
+
 // Those of `peers` that answer and are in the nearest region that has any. If none answers, all.
 std::vector<ValidatorId> in_nearest_region(const Context& context, std::vector<ValidatorId> peers);
 

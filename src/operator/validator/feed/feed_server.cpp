@@ -2,6 +2,7 @@
 
 #include "fanout/seal_replies.h"
 #include "protocol/feed_signature.h"
+#include "protocol/site_headers.h"
 #include "protocol/summary_base.h"
 
 namespace pledger::validator {
@@ -137,8 +138,11 @@ void FeedServer::get_newest(HttpRespond respond) {
   loop_.post([this, respond = std::move(respond)]() mutable {
     const Serving state = recent_.state();
     if (state == Serving::closed) return respond(fanout::ask_another("this server is starting"));
-    respond(net::make_reply(state == Serving::live ? 200 : 503, "text/plain",
-                            std::to_string(recent_.last())));
+    net::HttpReply reply = net::make_reply(state == Serving::live ? 200 : 503, "text/plain",
+                                           std::to_string(recent_.last()));
+    if (const Duration time = time_abroad_; time > Duration{})
+      reply.headers.emplace_back(protocol::kTimeAbroadHeader, std::to_string(time / 1ms));
+    respond(std::move(reply));
   });
 }
 

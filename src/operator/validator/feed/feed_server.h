@@ -36,6 +36,7 @@ class FeedServer {
   // How many updates of the validators' set the ledger has.
   void set_updates(uint64_t updates) { updates_ = updates; }
   uint64_t updates() const { return updates_; }
+  void set_time_abroad(Duration time) { time_abroad_ = time; }  // See protocol::kTimeAbroadHeader.
   // Serves up to that certificate's seal. `seals` end there, and spare a read of the archive.
   void publish(const ledger::Certificate& certificate, std::vector<SharedSealed> seals);
   // Takes each seal as soon as it is made, since a row proves itself to whoever has the
@@ -72,6 +73,7 @@ class FeedServer {
   std::shared_ptr<const store::CertificateStore> certificates_;
   std::atomic<Instant> read_until_ = Instant::min();
   std::atomic<uint64_t> updates_ = 0;
+  std::atomic<Duration> time_abroad_{};
   CacheKeeper cache_;
   Fetches fetches_{context_, cache_};
   BlockServer blocks_{context_, read_elsewhere_};

@@ -4,7 +4,7 @@
 
 #include "fanout/known_updates.h"
 #include "protocol/envelope.h"
-#include "protocol/from_afar.h"
+#include "protocol/site_headers.h"
 
 namespace pledger::validator {
 namespace {

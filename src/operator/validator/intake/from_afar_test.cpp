@@ -1,5 +1,5 @@
 // What a flood from another region costs a validator's own. Times are virtual.
-#include "protocol/from_afar.h"
+#include "protocol/site_headers.h"
 
 #include <gtest/gtest.h>
 
