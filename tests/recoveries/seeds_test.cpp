@@ -67,6 +67,11 @@ TEST(RecoveredHistory, ARefundComesBackAsItWas) {
 // EPOCH-46. It would draw just before a return, with room that the return had put aside for a cut.
 TEST(RecoveredHistory, ARefundThatHadToWaitStillDoes) { BusyHistory(7304163).play(); }
 
+// EPOCH-43. The first of two releases would fit before the room for the second had come back.
+TEST(RecoveredHistory, TheReleasesOfOneTransactionWaitForAllTheirRoom) {
+  BusyHistory(7401695).play();
+}
+
 // The line is over its limit, so the refund cannot draw, and the bank's next payback needs it.
 TEST(RecoveredHistory, ARefundStillSpendsAPaybackThatWasReversedAfterIt) {
   RandomHistory(16011, /*has_charges=*/true).play(/*loses_history=*/true);

@@ -26,6 +26,11 @@ class PoolReplay::PoolTrial final : public wallet::Trial {
         return counter.kind == Counter::is_repeated ? Cents(is_repeated) : value_of(counter);
       });
     };
+    // One that fits already must not leave without another of its transaction that does not.
+    if (want.request.operation == Operation::release &&
+        past.outcome == wallet::Outcome::committed && awaits_old_room(past)) {
+      return false;
+    }
     judging::Verdict verdict = verdict_if(false);
     if (verdict.outcome == Outcome::no_room && has_all_its_old_room(past))
       verdict = verdict_if(true);
@@ -192,7 +197,10 @@ class PoolReplay::PoolTrial final : public wallet::Trial {
   // Whether all that had given it room is back, so that only a later cut can be in its way, or a
   // line that had not taken its payment then either.
   bool has_all_its_old_room(const wallet::Past& past) {
-    if (past.outcome != wallet::Outcome::committed || holds_any_) return false;
+    return past.outcome == wallet::Outcome::committed && !holds_any_ && !awaits_old_room(past);
+  }
+
+  bool awaits_old_room(const wallet::Past& past) {
     if (!first_room_awaited_) {
       first_room_awaited_ = transfers_.turn_of(UINT64_MAX);
       transfers_.for_each_awaited([&](ledger::Position was_at, const wallet::Transfer& transfer) {
@@ -201,7 +209,7 @@ class PoolReplay::PoolTrial final : public wallet::Trial {
           first_room_awaited_ = std::min(*first_room_awaited_, transfers_.turn_of(was_at));
       });
     }
-    return transfers_.turn_of(past.position) < first_room_awaited_;
+    return transfers_.turn_of(past.position) >= first_room_awaited_;
   }
 
   // If not, as much of the request comes back as did then.
