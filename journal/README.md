@@ -278,6 +278,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [review-of-the-speed-changes](review-of-the-speed-changes.md) | Pieces, hosted stores and cheaper hashing lose nothing, but a merge showed that a transaction had been full | Yes |
 | [testers-of-0.6](testers-of-0.6.md) | What three testers found at the start of 0.6 | Yes |
 | [testers-of-0.7](testers-of-0.7.md) | What a tester tried on the first fixes of 0.7, what held, and what broke | Yes |
+| [testers-of-ten-years](testers-of-ten-years.md) | What a tester tried on disclosures, new keys and the archive, and why each old bug's script that does not pass fails | Yes |
 | [checks-and-open-rows-of-0.6](checks-and-open-rows-of-0.6.md) | The checks of 0.6, and the rows that nobody has tried yet | Yes |
 | [second-reading-for-0.6](second-reading-for-0.6.md) | Which of the changed fault tests had become weaker, and what a search for dead code found | Yes |
 | [staged-tests-that-failed-by-chance](staged-tests-that-failed-by-chance.md) | Why the tests of fixed bugs failed now and then, and what they now wait for | Yes |
@@ -478,6 +479,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [EPOCH-38: an act lost what it did not declare](bugs/EPOCH-38-an-act-lost-what-it-did-not-declare.md) | Fixed |
 | [EPOCH-40: a second recovery left a bank and its borrower waiting for each other](bugs/EPOCH-40-a-second-recovery-left-both-sides-waiting.md) | Fixed |
 | [EPOCH-41, EPOCH-42, EPOCH-43 and EPOCH-44: a replay spent other cash, or split a return](bugs/EPOCH-41-a-replay-spent-other-cash.md) | Fixed |
+| [EPOCH-46, EPOCH-47 and EPOCH-48: a refund slipped into a replay, and wallets stayed in a lost epoch](bugs/EPOCH-46-a-refund-and-a-second-act.md) | Fixed |
 | [EPOCH-28: an act understates the history that it loses](bugs/EPOCH-28-an-act-understates-the-lost-history.md) | Fixed |
 | [EPOCH-21: a lost repayment spends other cash than it had](bugs/EPOCH-21-a-lost-repayment-spends-other-cash.md) | Fixed |
 | [EPOCH-22: a lost wire comes back on another loan's fee](bugs/EPOCH-22-a-lost-wire-pays-another-loans-fee.md) | Fixed |

@@ -79,7 +79,15 @@ The relation for an extract used to make a channel to every member for each tran
 
 Over 100,000 rows, on a busier machine, they took 1.3 to 1.8 s and 0.27 to 0.32 s.
 The mock proof is 1 s of the making, and the reply's fixed delay 0.2 s of the check, which also fetches 28 kB for each block. An extract takes one proof for each of its transactions, so a long one is not made in 2 s.
-Nothing that these commands read grows with the ledger, but **they have not been timed at 20 million rows**. That ledger takes 19 GB, and its wallets over four minutes to read it first.
+
+Over 20 million rows, with the same wallet and on a quiet machine of 32 cores, three runs of each gave:
+
+| | To make | To check | Feed read |
+| --- | --- | --- | --- |
+| A receipt | 1.03 s | 0.26 to 0.29 s | Under 0.1 MB |
+| An extract of one transaction | 1.04 to 1.05 s | 0.26 to 0.27 s | Under 0.1 MB |
+
+That is within 0.1 s of the mock proof and the fixed delay. The transaction was a new one, and the ledger had one validator, so its seal was not coded.
 
 ## Tests
 

@@ -48,7 +48,7 @@ Our first guess was that a loan which is wholly written off earns a cent by roun
 Of the 17 scripts that could not stage their case, eight need builds of 0.2 or 0.4, which we did not make. Six cannot work with format 4, and passed on a ledger of format 3. One adds seven validators to five, which is [now refused](bugs/PEER-4-two-old-disks-of-five-reversed-a-draw.md).
 One made too light a load on the busy machine. The last, `page_statement_overlaps_at_dst`, got no file twice. It moves running validators' clocks by months, which they [no longer follow at once](a-jump-of-every-clock.md), but we did not confirm that cause.
 
-The one that failed is `member_clock_at_start`. In further runs it failed two times of seven, and with 0.6 once in seven. The cause was not traced. The member's log falls silent, so the library that fakes its clock may have stalled its timers.
+The one that failed is `member_clock_at_start`. In further runs it failed two times of seven, and with 0.6 once in seven. The cause was not traced. The member's log falls silent, so the library that fakes its clock may have stalled its timers. [It had](testers-of-ten-years.md#tests-that-failed-now-and-then).
 
 ## Things that surprised us, and are as the manual says
 

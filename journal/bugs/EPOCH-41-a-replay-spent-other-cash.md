@@ -35,6 +35,10 @@ The releases of one lost transaction now begin a wave, so nothing takes their sp
 
 **Test.** `Replaying.TheReleasesOfOneTransactionAreReturnedAsOne` loses the merges that had let one transaction cover both.
 
+**Another form** showed in one of 20,000 later histories, `recovery_sim 7401695`. The two releases had needed the room of two returns. By our reading, the smaller one fitted once the first return was back, and left alone.
+A lost release now waits for every grant and every returned release that had come before it, so all those of one transaction fit at the same moment. The price is that one which fits already waits for a slow bank, for as long as any lost request does.
+`RecoveredHistory.TheReleasesOfOneTransactionWaitForAllTheirRoom` has that seed.
+
 ## EPOCH-44: a later try of an invoice passed a repayment
 
 **Fixed.** One of the next 6,000 or so fresh histories had it.
