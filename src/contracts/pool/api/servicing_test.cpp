@@ -171,6 +171,13 @@ TEST_F(Servicing, AWaiverStaysOnItsLoanAndDebitsNoBankAccount) {
   EXPECT_EQ(statement["waived"], json({{"interest", "0.60"}, {"fees", "2.00"}}));
 }
 
+TEST_F(Servicing, AWireIsRefusedIfTheCreditCannotHoldIt) {
+  const auto largest = [&] { return wire(to_string(pool::kMaxCharge), {{"hold_surplus", true}}); };
+  for (int count = 0; count < 100; ++count) commit(largest());
+  EXPECT_THAT(refusal(largest()), HasSubstr("credit can be at most"));
+  EXPECT_EQ(credit(), "9999999999999999.00");
+}
+
 // BOOK-44
 TEST_F(Servicing, AWaiverLapsesAsFarAsItsChargeFalls) {
   const std::string id = lend(-10, 20);

@@ -205,7 +205,11 @@ void pay_back(Transcript& books, Cents amount, Cents to_credit, MemberId exporte
   books.need({steady, exporter}, 1, std::nullopt);
   if (kind == PayKind::unfit) books.refuse(Outcome::no_debt);
   if (to_credit < 0) books.take({credit, exporter}, -to_credit, Outcome::no_debt);
-  if (to_credit > 0) books.move({credit, exporter}, to_credit);
+  if (to_credit > 0) {
+    if (books.has({credit, exporter}, notes::kMaxAmount.cents - to_credit + 1))
+      books.refuse(Outcome::no_debt);
+    books.move({credit, exporter}, to_credit);
+  }
   books.take({paid_out, exporter}, amount, Outcome::no_debt);
   spend_cash(books, amount);
   books.drain({exposure, exporter}, amount);

@@ -254,6 +254,8 @@ std::string Lending::advice_on(const LedgerRequest& payback, Amount under_way) c
     return fmt::format(" It cannot take more than the line's credit, which is now {}.",
                        to_string(credit));
   }
+  if (stated.holds_surplus && whole_sum_of(payback) > notes::kMaxAmount - credit)
+    return fmt::format(" A line's credit can be at most {}.", to_string(notes::kMaxAmount));
   const Amount most = loans_.most_for(posting);
   if (is_waiver(stated.cause))
     return fmt::format(" The most that can be waived in this way is now {}.", to_string(most));
