@@ -41,6 +41,7 @@ add_test(NAME Judge.OvertakesARefusalWithTheRowsThatItRestedOn
 add_test(NAME Judge.FeedsNoRefusalThatAnImageHasForgotten COMMAND judge_sim 21000095 1 --overtakes)
 add_test(NAME Judge.BindsAPaybackThatWasPassedBehindACut COMMAND judge_sim 23009814 1 --races)
 add_test(NAME Judge.KeepsAPassedPaymentsLineFromLaterFiles COMMAND judge_sim 20048273 1)
+add_test(NAME Judge.DropsNoProofForEverBehindAHeldRowInAFreeze COMMAND judge_sim 36027041 1 --overtakes)
 add_test(NAME Judge.PassesNoRefusalForAFreezeThatHasEnded COMMAND judge_sim 7001835 1)
 add_test(NAME Judge.KeepsARetryBehindItsRepayment COMMAND judge_sim 815 1 --invoices)
 add_test(NAME Judge.KeepsARetryBehindARepaymentWithNoCash COMMAND judge_sim 7710118 1 --invoices)

@@ -87,7 +87,8 @@ void Judge::keep_bars(const Job& job) {
          std::ranges::subrange(lane->undecided.begin(), lane->undecided.find(end))) {
       const Want& want = entry->want;
       if (!want.may_keep_a_bar() || want.ruling || want.kept_refusal ||
-          entry->job == job.entries.front()->job || docket_.is_behind_a_person(*entry)) {
+          entry->job == job.entries.front()->job ||
+          (!want.admission && docket_.is_behind_a_person(*entry))) {
         continue;
       }
       const bool is_in_a_job = entry->job && !entry->is_doomed;

@@ -112,12 +112,14 @@ bool Judge::follows_a_barred_one(const Run& run) const {
 }
 
 // Whether the job has a later request of that lane which must not commit before `first`: any if
-// `first` is barred and not kept, one that adds to a balance that `first` could lose to another
+// `first` is a barred draw, one that adds to a balance that `first` could lose to another
 // copy, or one that books the same line's loans. If `first` is in an earlier job, the line's window
 // of keys sees to the last.
 bool Judge::must_follow(const Job& job, const Entry* first, bool is_in_the_window) const {
   const Want& want = first->want;
-  const bool holds_all = !want.ruling && is_barred(first->result) && !want.keeps_a_bar();
+  // Just as in Run::Pass::park, or the same job would be made and dropped for ever.
+  const bool holds_all = !want.ruling && is_barred(first->result) && !want.may_keep_a_bar() &&
+                         ((first->job && !first->is_doomed) || !docket_.is_behind_a_person(*first));
   const bool bars_gifts = want.bars_later_gifts(sealed_);
   const bool books = !is_in_the_window && !want.ruling && books_loans(want.request, sealed_);
   if ((!holds_all && !bars_gifts && !books) || !first->lane->undecided.contains(want.rank))
