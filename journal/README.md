@@ -21,6 +21,8 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [ANSWER-55: an image forgets a refusal that later rows have passed](bugs/ANSWER-55-an-image-forgets-a-passed-refusal.md) | Fixed |
 | [ANSWER-56: a colleague takes what a passed payback needed](bugs/ANSWER-56-a-colleague-takes-what-a-passed-payback-needed.md) | Fixed |
 | [ANSWER-57: a repayment passed a refusal for a freeze](bugs/ANSWER-57-a-repayment-passed-a-refusal-for-a-freeze.md) | Fixed |
+| [ANSWER-58: a refusal rests on a draw-and-pay that lost its line to another copy](bugs/ANSWER-58-a-refusal-rests-on-a-pair-that-lost-its-line.md) | Open |
+| [ANSWER-59: a request ends as `overtaken` though nobody outside has acted](bugs/ANSWER-59-needless-withdrawals.md) | Open |
 | [BOOK-35: a wire repays a loan that is not paid out yet](bugs/BOOK-35-a-wire-repays-a-loan-that-is-not-paid-out.md) | Fixed from format 4 |
 | [CELL-5: rows whose remark said "already paid" were financed with no question](bugs/CELL-5-remarks-were-ignored-unasked.md) | Fixed in part |
 | [COPY-4: sound copies ended each other's tokens](bugs/COPY-4-sound-copies-ended-each-others-tokens.md) | Fixed in part |

@@ -52,3 +52,7 @@ On a busy machine a bank's payback waited 66 s to be refused, while about 100 la
 | --- | --- |
 | [Keeping a chain of dependent transactions as long as the number that leave during one proof](notes-for-a-rush-chain.patch), so that they fill up | The dependent stream went from 2.18 to 2.24 s, six clerks at a limit from 3.3 to 2.8, and a limit with grants from 6.1 to 9.0. Notes make those transactions thin, and not their spacing |
 | Treating every refusal as a second try once a grant has dropped a proof | The longest waits of `FullLimit.NoRequestWaitsLong…` were 4.7 to 10.2 s, against 5.1 to 10.5 |
+| Keeping newer requests out of the transactions ahead of a second try, so that no grant can drop it again | 4.3 to 9.7 s in 24 seeds, against 4.1 to 9.6. With all second tries counted, 5.7 to 11.3 |
+| Starting no thin transaction of repayments while draws wait for notes | 4.8 to 10.2 s |
+
+So that test's first eight rounds now pass, but only by 0.4 s, and no change of ours explains that. A trace shows two causes. Each grant drops a proof and the seven behind it, and second tries are dropped again if they hold a request that no Confirm has covered yet. And a full limit has few notes of room, so many transactions are thin. It is the mild end of [ANSWER-12](bugs/ANSWER-12-clerks-starved-at-a-full-limit.md).

@@ -12,4 +12,4 @@ Binding them instead would have withdrawn a request that simply lacked its balan
 
 **Tests.** `Judge.BindsAPaybackThatWasPassedBehindACut`, which lost its mark. The same cause made the needless withdrawal of [ANSWER-54's sweep](ANSWER-54-a-passed-refusal-rested-on-overtaken-rows.md), which is now `Judge.KeepsAPassedPaymentsLineFromLaterFiles`.
 
-The same sweep found another needless `overtaken`, in `judge_sim 23000003 --shrink`. A repayment that awaited approval, and that a file had repeated, was withdrawn though nobody outside had acted.
+The same sweep found another needless withdrawal, which is [ANSWER-59](ANSWER-59-needless-withdrawals.md).
