@@ -59,7 +59,22 @@ These had 15 validators in five regions, the leader in Frankfurt, the exporter i
 
 In the last, the p99 was 1.30 to 1.35 s before the loss, and under 1.34 s again from two seconds after it.
 `world` ran on a quiet machine with only the first four changes, and before the commit was shortened. A timeout cut four of its six runs. In the two that gave figures, commits stalled for up to a second in every region, so they say nothing of these changes.
-`one-wallet`, `near-limit`, `light`, `far-programs` and `far-file` have not been timed on real processes since.
+
+### The rest of the targets
+
+These ran on 32 cores that did nothing else, with fresh seeds, just before [a wallet left a note for each core](notes-for-a-rush.md). They are all the runs, no older program alternated with them, and every answer was right. `one-wallet` and the light cases ran for 30 s, and the others for 20.
+
+| Case | Median | p99 | Target | Seconds that the cores waited for their host |
+| --- | --- | --- | --- | --- |
+| `far-programs`, twice | 1.27, 1.28 | 1.47, **1.70** | 1.5 | 0 |
+| `far-file`, twice, until its last row | | 6.9, 6.9 | 9 | 0 |
+| `rollover` | 1.13 | 1.51 | 1.6 | 85, with the next |
+| `near-limit` | 1.13 | **1.88** | 1.7 | |
+| `one-wallet` | 1.08 | **1.22** | 1.2 | 17 |
+| `light` | 1.07 | **1.28** | Within 3% of the next | 125 |
+| `light-full` | 1.02 | 1.15 | | 13 |
+
+The machine was slow for `near-limit` and `light`. Their commits had p99s of 219 and 151 ms, against 50 for `light-full`, so neither miss is settled.
 
 ## The bounds
 
@@ -99,11 +114,10 @@ Each change but the two of the pacer has a test in `plan/` that fails when only 
 | 20037794, with tiny limits | An acceptance passed a stop whose upload had yet to enter that row, as [ANSWER-48](bugs/ANSWER-48-a-stop-waits-behind-a-parked-acceptance.md) describes |
 | 24 of 3,000 with `--overtakes --format-3`, which had not been played together before | In format 3 only the store knows that a withdrawal was `overtaken`, and the model wants to see that said. The five that we looked at had an image put back, which forgets it |
 
-With all these changes switched off, `ClerksOrder.FreezesFailures…` fails for seed 180391, one of 24,000. We have not traced it. At 99b7d66f that seed passes, but two of 60,000 others fail: 1051240, and one of round 110.
+With all these changes switched off, `ClerksOrder.FreezesFailures…` failed for seed 180391, one of 24,000. Later sweeps of it found two needless withdrawals, which may be of that kind. A bound request was judged behind a parked one that would have covered it (seed 1301398), and a refusal was tested for being fed by the very transaction that ended it (round 110). Both now have a guard. At 99b7d66f that seed passes, but two of 60,000 others fail: 1051240, and one of round 110.
 
 ## What is left
 
-- `FullLimit.NoRequestWaitsLong…` passes in the three rounds that CI plays, and misses its 10 s by up to 0.5 s in two of five others. No refusal goes apart there. We did not run those rounds on the earlier code.
+- `FullLimit.NoRequestWaitsLong…` is [close to its 10 s](notes-for-a-rush.md#what-failed) in some rounds.
 - Pieces arrive a turnaround after a wallet's start, so a rush that begins sooner still lacks notes.
-- A wallet with eight cores could space its starts by its notes in the first two seconds of a far rush.
 - The write path is not yet one state machine. The outbox, the judge and the planner now share one list of seven stages (`wallet/stage.h`), and the planner keeps none of its own. But the outbox and the judge still have a table each, and the planner's rehearsal copies the outbox's pacing.
