@@ -42,4 +42,4 @@ Before the fault, the lone host's p50 and p99 were 1.11 and 1.21 s, and the grou
 ## What is left
 
 - No row of the targets has been met three times with aged stores.
-- A machine syncs a side store after every batch, though the log has that batch too. Syncing only before the log is cut would save most of a follower's syncs.
+- A machine syncs a side store after every batch, though the log has that batch too. We did not make that lazy: few stores have two batches within seconds, and a takeover would have to wait for all the syncs that were put off.
