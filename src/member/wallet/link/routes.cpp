@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <ranges>
 
 #include "wallet/link/times.h"
 
@@ -144,6 +145,7 @@ void Routes::survey_if_due() {
   distances_.measure_the_unknown();
   choose_kept();
   ping_kept();
+  if (ping_failed_near_ones()) next_survey_ = std::min(next_survey_, loop_.now() + kShortMemory);
   // A relay that is back must get its share again. The best goes first, and the rest take turns.
   std::vector<uint32_t> failed = ranked();
   std::erase_if(failed, [&](uint32_t id) { return !routes_[id].has_failed; });
@@ -193,6 +195,41 @@ void Routes::try_the_nearest() {
   for (const uint32_t id : untried) {
     if (tried++ < kEnough) ping(id);
   }
+}
+
+// When one relay is back, an outage has probably ended. Far relays may then be the first to answer,
+// and all of a region's wallets would stay with them.
+void Routes::note_working(Route& route) {
+  if (std::exchange(route.has_failed, false)) look_homeward_after(kFirstSurveyGap);
+}
+
+void Routes::look_homeward_after(Duration gap) {
+  looking_homeward_ = loop_.start_timer(gap, [this, gap] {
+    choose_kept();
+    if (ping_failed_near_ones() && gap < kShortMemory) look_homeward_after(2 * gap);
+  });
+}
+
+// Those that are nearer than the second nearest that works, since the feed needs two.
+bool Routes::ping_failed_near_ones() {
+  std::vector<uint32_t> failed;
+  std::vector<Duration> working;
+  for (uint32_t id = 0; id < routes_.size(); ++id) {
+    if (routes_[id].has_failed) {
+      failed.push_back(id);
+    } else if (routes_[id].round_trip) {
+      working.push_back(distances_.detour_of(id));
+    }
+  }
+  if (working.empty()) return false;
+  std::ranges::sort(working);
+  const Duration to_beat = working[std::min<size_t>(1, working.size() - 1)];
+  std::erase_if(failed, [&](uint32_t id) { return distances_.detour_of(id) >= to_beat; });
+  std::ranges::sort(failed, {}, [&](uint32_t id) {
+    return std::pair(distances_.detour_of(id), routes_[id].last_pinged_at);
+  });
+  for (const uint32_t id : failed | std::views::take(2)) ping(id);
+  return !failed.empty();
 }
 
 // Ever more slowly, since a wallet that is far from all relays goes on until it has tried each.
@@ -298,11 +335,12 @@ void Routes::on_ping(uint32_t id, const Response& response) {
   Route& route = routes_[id];
   const Duration took = loop_.now() - *route.pinged_at;
   route.pinged_at.reset();
-  route.has_failed = response.status != Response::kOk;
-  if (route.has_failed) {
+  if (response.status != Response::kOk) {
+    route.has_failed = true;
     next_survey_ = std::min(next_survey_, loop_.now() + kShortMemory);
     return replace_kept_if_all_down();
   }
+  note_working(route);
   hear_detours(id, response);
   const bool was_first = route.pings_answered++ == 0;
   // A quick ping proves that a relay is near. A slow one may have met a busy moment.
@@ -320,6 +358,7 @@ void Routes::on_ping(uint32_t id, const Response& response) {
 // One loss may be a validator's doing, which could then mark a sender by moving it.
 bool Routes::count_loss(uint32_t id) {
   Route& route = routes_[id];
+  if (route.has_failed) return false;  // It is left anyway, until it passes a ping.
   if (++route.losses < kLossesToShun) return false;
   if (loop_.now() >= route.shunned_until)
     route.shunned_for = std::clamp(2 * route.shunned_for, kShortMemory, kLongestSurveyGap);
@@ -329,7 +368,7 @@ bool Routes::count_loss(uint32_t id) {
 
 void Routes::on_answer(uint32_t first, uint32_t last, std::span<const uint32_t> others) {
   Route& carrier = routes_[last];
-  carrier.has_failed = false;
+  note_working(carrier);
   carrier.losses = 0;
   carrier.shunned_for = {};
   carrier.answered_at = loop_.now();

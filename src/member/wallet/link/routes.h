@@ -105,6 +105,9 @@ class Routes {
   void ping_kept();
   void replace_kept_if_all_down();
   void try_the_nearest();
+  void note_working(Route& route);
+  bool ping_failed_near_ones();  // Whether there are any.
+  void look_homeward_after(Duration gap);
   void explore_after(Duration gap);
   void review_ping(uint32_t id, Instant sent, Duration delay);
   void on_ping(uint32_t id, const Response& response);
@@ -120,6 +123,7 @@ class Routes {
   Instant next_survey_ = Instant::min();
   Instant all_pinged_at_ = Instant::min();
   Duration survey_gap_;
+  Timer looking_homeward_;
   Lifetime lifetime_;
 };
 

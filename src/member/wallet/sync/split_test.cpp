@@ -90,5 +90,25 @@ TEST(Split, AWalletThatReachesBothSidesSoonMovesAndLaterComesHome) {
   }
 }
 
+// The relays at home need a second longer than the links do.
+TEST(Split, AWalletWhoseRegionReturnsIsHomeWithinSeconds) {
+  for (uint32_t seed = 0; seed < 12; ++seed) {
+    SCOPED_TRACE(seed);
+    WalletInASplit wallet(seed, 15);
+    ViewFromHome& view = wallet.view();
+    view.split_off = {ViewFromHome::kHome};
+    view.reaches_abroad = false;
+    wallet.play(40s + seed * 750ms);
+    view.reaches_abroad = true;
+    wallet.play(1s);
+    view.split_off.clear();
+    wallet.play(12s);
+    view.seals_from_abroad = 0;
+    EXPECT_LT(wallet.play(3s).seal, 25ms);
+    EXPECT_EQ(view.seals_from_abroad, 0);
+    EXPECT_EQ(ViewFromHome::region_of_relay(view.last_route), ViewFromHome::kHome);
+  }
+}
+
 }  // namespace
 }  // namespace pledger::wallet

@@ -31,6 +31,7 @@ void ViewFromHome::place_validators(const std::array<size_t, kRegions>& counts) 
 
 void ViewFromHome::post(uint32_t route, uint32_t validator, Bytes envelope, Duration timeout,
                         Callback<Response> done) {
+  if (is_lost(route, timeout, done)) return;
   join(route);
   last_route = route;
   const uint32_t region = region_of_validator[validator];
@@ -40,6 +41,7 @@ void ViewFromHome::post(uint32_t route, uint32_t validator, Bytes envelope, Dura
 }
 
 void ViewFromHome::ping(uint32_t route, Duration timeout, Callback<Response> done) {
+  if (is_lost(route, timeout, done)) return;
   join(route);
   network_.relays[route].says_it_is_cut_off = is_split_off(route);
   network_.ping(route, timeout, told(route, std::move(done)));
@@ -52,10 +54,13 @@ void ViewFromHome::measure(uint32_t source, Duration, Callback<Duration> done) {
 
 void ViewFromHome::get(uint32_t source, const protocol::FeedRange& range, Duration timeout,
                        const net::SharedControl& control, Callback<Response> done) {
+  if (is_lost(source, timeout, done)) return;
   const Duration way = way_to_relay(source);
+  const bool is_abroad = region_of_relay(source) != kHome;
   const Instant opens_at = feed_opens_at_.try_emplace(source, loop_.now() + 2 * way).first->second;
   auto back = [=, this, done = std::move(done)](Response response) mutable {
     if (is_split_off(source)) response = {Response::kUnreachable};
+    seals_from_abroad += is_abroad && response.status == Response::kOk ? 1 : 0;
     loop_.after(way / 2, std::bind_front(std::move(done), std::move(response)));
   };
   loop_.after(std::max(opens_at - loop_.now(), Duration{}) + way / 2,
@@ -63,6 +68,14 @@ void ViewFromHome::get(uint32_t source, const protocol::FeedRange& range, Durati
                 if (is_split_off(source)) return back({});
                 network_.get(source, range, timeout, control, std::move(back));
               });
+}
+
+bool ViewFromHome::is_lost(uint32_t source, Duration timeout, Callback<Response>& done) {
+  if (reaches_abroad || region_of_relay(source) == kHome) return false;
+  joined.erase(source);
+  feed_opens_at_.erase(source);
+  loop_.after(timeout, std::bind_front(std::move(done), Response{}));
+  return true;
 }
 
 void ViewFromHome::join(uint32_t route) {

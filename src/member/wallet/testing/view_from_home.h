@@ -37,8 +37,11 @@ class ViewFromHome final : public Transport {
   uint32_t last_route = 0;
   // These regions are split from the majority, and their relays say so. The wallet reaches all.
   std::set<uint32_t> split_off;
+  bool reaches_abroad = true;    // If not, what is sent there is lost, and the connections with it.
+  size_t seals_from_abroad = 0;  // Requests for the feed that were answered there.
 
  private:
+  bool is_lost(uint32_t source, Duration timeout, Callback<Response>& done);
   void join(uint32_t route);
   bool is_split_off(uint32_t source) const { return split_off.contains(region_of_relay(source)); }
   Callback<Response> told(uint32_t route, Callback<Response> done) const;
