@@ -54,7 +54,7 @@ From call to receipt, each region's median, 90% and 99% were the same to the mil
 ## The other half of the bytes
 
 Each validator also took in 38 Mbit/s before the first request. It was checking its nullifiers against all the coded seals. A disk does that only if its set may have come from a peer, which it assumes when it has coded history and no record that says otherwise.
-A validator writes that record at its first start, but `pledger age` coded history before any start. So **this half was an artefact of the benchmark's disks,** which the ageing tool now marks as a start would. The check is as it was.
+A validator writes that record at its first start, but `pledger age` coded history before any start. So **this half was an artefact of the benchmark's disks,** which the ageing tool now marks as a start would. The check is as it was. Since then, 60 validators have sent [16 kB for each transaction in all](rehearsal-at-full-size.md), from their start on aged disks.
 
 A real validator that takes a snapshot still reads all history once. It now takes shards from the nearest regions first. It also no longer asks for each twice, which it did wherever a round trip was over the fixed 200 ms.
 
@@ -72,6 +72,14 @@ This is `far_link_bench --sudden` at 196 ms for 12 s, as how late bodies were at
 | 600, as one among 15 | 323 / 795 / 888 | 0 / 191 / 273 | 0 / 47 / 179 |
 
 The last two columns are the worse of two runs. We guessed that the few frames which are still late had met the receiver's window, and now count that too, but it changed nothing. A trace of each write then showed the cause: the socket's send buffer was full before its window.
+A connection's room now counts that buffer, which is also set to 1 MB. The same benchmark alternated three times without and with that, for 6 s each on a busy machine. These are all the runs, as the 99% / last in ms.
+
+| Bodies a second; connections | Without | With |
+| --- | --- | --- |
+| 110; 8 | 3 / 85, 2 / 87, 3 / 122 | 3 / 23, 2 / 23, 1 / 12 |
+| 600; 32 | 38 / 155, 122 / 181, 94 / 182 | 11 / 110, 1 / 3, 2 / 85 |
+
+`SendRoom.IsNoMoreThanTheSendBufferHolds` fails without the count. Among 15 validators at 2,000 requests a second, a call's p99 from sending to its receipt is still 110 to 210 ms higher in the two seconds after a move of the peak than later. That is a two-hundredth of the target's six minutes.
 We rejected padding to keep windows open, which costs the bytes that we set out to save, and `initcwnd` on the routes, which every operator would have to set.
 
 ## On real processes
@@ -124,4 +132,4 @@ We first blamed the memory of only 16 asks for bodies, and remembering all of th
 Any answer now counts as a sign that the others are only queued. **With that, 3 of 80 streams still fail** (7, 8 and 27 in place of the test's 65).
 In those, a request for seals times out behind new bodies that nobody asked for, or the follower asks for a long run of bodies and then for the seals that hold them.
 We tried holding back the first ask for a long run while seals arrive, counting late bodies as answers, and asking for a certificate of seals that came after it seemed to catch up. Together they left 4 of 160, on other streams, and were dropped.
-The cure is probably one window for all that a validator fetches, in place of three timers.
+We guessed that the cure was one window for all that a validator fetches. [It was another](bugs/NODE-72-a-narrow-link-fills-with-repeats.md).

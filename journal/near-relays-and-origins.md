@@ -56,6 +56,14 @@ Within a region the choice is as it was. Each rule has a test in `far_regions_te
 
 An origin also refused records once it held 256, which at a commit of 300 ms is a stream of 850 a second with no queue at all. That limit, and the span over which an origin counts what it has settled, now grow by two round trips to a majority.
 
+## A validator with no neighbour
+
+Home is not always the quickest. A region's only validator has each record co-signed abroad and then committed, which is two round trips where a validator in the next region needs one. In a world with one validator on an island 620 ms away, 16% of the island's requests still used it, since each wallet had to find that out again every ten seconds.
+
+A relay cannot work this out, since it cannot tell whether two far validators are neighbours. So each validator tells relays the time that its records spend abroad, and they count that as distance. The island's p99 went from 2.33 to 1.83 s against a floor of 1.62, in one run each at 60 requests a second.
+
+With one validator in each of three regions, a request still takes three round trips: to the co-signer, to a majority, and for the cross-check. Sharing acknowledgements with a far checker would save a half or a whole one, and was not built.
+
 ## When Asia and Dubai are split from the rest
 
 The case `world-split` with `--wallets-reach-both` had never been run. At 400 requests a second, the calls that met the split took up to 6.2 s.

@@ -1,0 +1,42 @@
+# A region that returns
+
+## The problem
+
+A region that comes back from an outage must slow nobody else. Frankfurt's return did, in two different ways.
+
+| Where | What happened |
+| --- | --- |
+| One quiet machine, with 15 validators at 2,000 requests a second, after 18 s away | Hong Kong was at its peak, and its p99 was over 5 s for six seconds. Validators answered `busy` 17,175 times, and a batch's check took about 600 ms at the p99 in every other region |
+| [At full size](rehearsal-at-full-size.md), after 110 s away | The others' p99 rose from 1.5 to 2.15 s for four seconds, and stayed above 1.5. Origins were hardly slower, but the median way through a relay in Hong Kong went from 12 to 130 ms |
+
+The first is the region's backlog of transactions. Its own validators are still catching up, which took 22 to 41 s at full size, so all of it goes to validators abroad.
+
+The second is its wallets. During the outage each tries every relay in turn. When the links come back, relays abroad answer a second before those at home, which must first find a validator. Each relay abroad that we looked at then spent over a core on handshakes for three seconds. For half a minute more they sent up to three times their usual feed.
+
+## The backlog gets only what is left
+
+A relay marks each call that it passes to a validator outside its nearest site. The validator takes such a record only while its queue of proofs is under 15 ms, and keeps room for 128 or more pending records of its own region. It also keeps a second pace for its own region, which leaves the marked load out.
+
+| Option | Why, or why not |
+| --- | --- |
+| **The relay marks the call** | Chosen. The validator already knows which relay called, so it learns nothing. A relay that leaves the mark out gains only what every relay had before |
+| The validator times the relay's connection | It needs no new header, but would call every relay far where no relay shares a site with validators |
+| Take far records only while a verifier is idle | Reasoned only. In a split all of the peak comes from afar, and with four verifiers about 3% of it would be refused by chance, at a far round trip each |
+| Refuse stale transactions before verifying them | Not built. It would have saved the checks of up to 5,203 transactions in that run, but the rest of the backlog is larger |
+
+In `FromAfar.AFloodGetsOnlyTheTime…`, a validator's own callers waited at most 30 ms and were told no pace, while those from afar were told 525 ms.
+
+## Wallets come home
+
+In virtual time, 24 s after the return, 2 of 12 wallets still called through a relay abroad, and 8 still read half or all of their feed there. There were two causes.
+
+- A wallet pinged only two of its failed relays at each survey, and once one answered the next survey could be two minutes away.
+- It shunned the relays at home for the calls that they had lost, though they had honestly said that they were cut off.
+
+Now the first failed relay that works again makes the wallet ping its nearest failed ones, after half a second and then at doubling gaps. A relay that has failed its ping is not shunned as well. All 12 wallets are then home within 9 s (`Split.AWalletWhoseRegionReturns…`).
+
+## What is left
+
+**The rush of handshakes remains.** In that model a wallet makes 3 to 9 abroad in the first three seconds. Its pings, its calls and its feed each search all relays by themselves, so the cure is probably one limit on dialling silent far relays, below all three. It must not slow a wallet that has to find the other side of a split.
+
+The lead's move back costs the others about half a second, once.
