@@ -41,3 +41,8 @@ Validators sent 179 Mbit/s between regions, which is 16 kB for each transaction 
 3. **Where the machines kept up, the misses were 32 and 22 ms.** A request that waits 125 ms for a core, spends 23 ms more than the round trip at its origin, and 11 on its way there, has used up Frankfurt's target.
 4. **The loss of Frankfurt cost the others little at first.** Their longest wait at the cut was 3.5 s. Their p99 was then 1.40 to 1.49 s, until the lead moved a second time at 528 s, which raised it to 1.9 s with a longest wait of 4.5. Frankfurt's return raised it to between 1.65 and 2.2 s for 24 s, where the target is that it slows nobody.
 5. **A bank drained its backlog slowly.** Frankfurt's small firms had their answers within about 30 s of its return, but some banks' grants took 120 s more.
+
+## The question for a second run
+
+The first run could not show the product's own p99 in three regions, and it lost Frankfurt for under two minutes. Since then wallets stay at home when they are slow, and a returning region catches up differently.
+**With enough machines for the wallets, what is each region's p99? And does the ledger come through ten minutes without Frankfurt, with two of its peaks queued up there?** Only the full size has that backlog. The run is the case `world-lost`, on 109 machines with 536 cores.
