@@ -53,3 +53,10 @@ A token's signature is checked once, and later calls find its hash in a map, so 
 
 Nine faults were planted by hand, one in each of nine guards, and eight made their test fail. The one that forgot the provider's approvers did not: the test's removal of the last approver had itself been refused, and after a first repair its power cut undid the demotion.
 The test now checks that no clerk can approve before it tries the changes, and finds that fault too.
+
+## A second reader's attempts
+
+A reader who had not written it went through the consents' code for further ways round the second clerk, and found none. One case stays as the manual has it: until some approver exists here or has signed on, there is no second clerk, and the administrator acts alone.
+Five minutes of fuzzing found [a token that ended the wallet](bugs/SIGN-1-a-token-ended-the-wallet.md).
+
+In the promise check, every wallet that is a group has visitors who sign on and are removed, while its members fail. Their provider is a few lines of Python, so that the check needs no npm.

@@ -81,10 +81,14 @@ Each rule was then taken out in turn. The table has the first round of twelve hi
 So CI's twelve histories alone would find none of these, and the stories are what guards them.
 
 `tests/hub/quarter_test.py` plays 13 weeks on real processes, with a group whose leader is killed, whose members are all killed, and whose disks are all put back. It found that a debit which gives only the `EndToEndId` did not confirm an order's second attempt.
-The promise check and the simulator do not play a hub yet.
+
+The [promise check](../tests/promises/README.md#wire-orders-wire_checkspy) plays two hubs with `--hub`, in the tour whose record is then doctored. It has no credits, since its other checks want each payback to come from a clerk's call. The simulator has no clerks' service, and so no hub.
+With the mark taken out of `put_in_file`, the fault `roll_back_orders_that_have_gone` failed the tour, because the old disk went on taking its old tokens. No payment went twice even then. We take it that so busy a wallet also notices its own lost transactions, but did not trace that.
+
+A second reader then found [nine faults](bugs/HUB-1-what-banks-do-differently.md). The model had missed the worst, since its bank rejects nothing.
 
 Debian has no schema of pain.001.001.09, and the copy that we had may not be committed. So CI validates each file against version 5, after dropping the UETR and unwrapping the date, and reads it back with lxml. With `PLEDGER_ISO20022` the same tests use the real schema, and passed with it.
-They also read nine files from Goldman Sachs, ABN AMRO, Cross River and iso20022.js, and Tryton's four notifications, with the sums and statuses that lxml finds. libFuzzer ran the reader 8.4 million times, without sanitizers, and found nothing.
+They also read nine files from Goldman Sachs, ABN AMRO, Cross River and iso20022.js, and Tryton's four notifications, with the sums and statuses that lxml finds. libFuzzer ran the reader 8.4 million times, and 5.5 million after those fixes, without sanitizers, and found nothing. The second run's corpus also passed under AddressSanitizer.
 
 ## A statement of 20,000 entries
 
@@ -99,12 +103,27 @@ The target is 10 s. `bench/hub/statements.py` has a bank with 10,000 loans, and 
 | That, and no rest between slices | 5.9 | 7.1 | 45 |
 
 On a virtual machine of 32 cores that ran nothing else, the second row's code (f3eecee3) took 25.6, 26.1 and 26.6 s, and the last row's (d34b3ad1) **9.2, 9.8 and 13.8 s**. The runs alternated, and the host took CPU time from the two slower ones.
-So the target is met only narrowly, and was missed once. Proofs took 100 ms there. The same statement again takes under a second.
+So the target was then met only narrowly, and missed once. Proofs took 100 ms there. The same statement again takes under a second.
 
 We had expected the parser or the searches for invoices to matter. Neither did.
 
 - **Long rows.** All tables share one B-tree with no row ids, and SQLite reads the whole of each row whose key it compares. A file's 700 KB was one row, so a look-up in the neighbouring table decrypted it each time. No table should hold a row of more than about a page.
 - **The planner.** With thousands of open wires it took half of the loop, looking up the payment of each named loan again and again. Taking the rests away first only gave it more turns. It still makes the paybacks of a long statement slow to commit.
 - **What is left** is half the disk thread, since ids are hashes and each row dirties a page of its own, and half the reads of the same pages.
+
+### Writing each page once
+
+A profile showed that matching 20,000 credits takes 1.4 s of the loop. The rest went to entering their paybacks: each batch of 128 KiB dirtied a page for every row, and the planner ran between any two batches. A statement of 6 MiB wrote 465 MiB.
+
+| Step | MiB written | CPU seconds, loop and disk | Seconds on the quiet machine | A colleague's longest wait |
+| --- | --- | --- | --- | --- |
+| Before | 465 | 3.1 and 2.9 | 9.2, 9.8 and 13.8, on another day | |
+| Paybacks are entered in the order of their ids, and those of one loan in the file's (1d315972) | 334 | 2.7 and 2.2 | 4.9, 5.4 and 6.9 | 0.28 s |
+| That, and batches of up to 2 MiB (df25778b) | 310 | 2.1 and 2.1 | **4.5, 4.7 and 5.7** | 0.47 s |
+
+The last two rows alternated. Larger batches cost a colleague 0.2 s while a long statement is read. We kept them, since they need far fewer syncs, and a slow disk was what made the worst runs.
+What is left is the debits, whose orders and entries still lie far apart.
+
+**The target is missed at a wallet that is still busy with an earlier statement.** We sent 20,000 further credits at once, while the first 10,000 paybacks were pending. That took 12.6, 13.3 and 15.2 s with the second row's code, and 10.0, 10.7 and 12.9 s with the third's. The planner then takes most of the loop. At a wallet with nothing pending, the same file took 6.0 s on the shared machine, at a load of 250.
 
 The first listing of entries after 20,000 credits took about 11 s, since it was what followed their paybacks to their outcomes. Each outcome now does that. The gain was not measured.
