@@ -19,7 +19,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
                           .approvers_amr = {"mfa"},
                           .audience = "wallet"};
   constexpr uint64_t kNowMs = 1'000'000;
-  if (!json.is_object() || (!check_id_token(json, settings, "n", kNowMs) && !check_access_token(json, settings, kNowMs))) {
+  if (!json.is_object() || (!check_id_token(json, settings, "n", kNowMs) &&
+                            !check_access_token(json, settings, kNowMs))) {
     return 0;
   }
   for (const char* groups_claim : {"scope", "/realm/roles"}) {

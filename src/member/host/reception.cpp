@@ -81,7 +81,8 @@ void Reception::handle(const Account::Ptr& account, net::HttpRequest request,
   if (!slot) return service::Call({}, std::move(channel)).send_error(slot.error());
   auto room = account->open_mib.take(static_cast<long>(request.body.size() >> 20));
   if (!room) return service::Call({}, std::move(channel)).send_error(room.error());
-  auto pass = [this, account, slots = std::pair(std::move(*slot), std::move(*room)), request = std::move(request),
+  auto pass = [this, account, slots = std::pair(std::move(*slot), std::move(*room)),
+               request = std::move(request),
                channel = std::move(channel)](const Result<Tenant*>& tenant) mutable {
     if (!tenant) return service::Call({}, std::move(channel)).send_error(tenant.error());
     pass_on(account, **tenant, std::move(slots), std::move(request), std::move(channel));
@@ -89,26 +90,30 @@ void Reception::handle(const Account::Ptr& account, net::HttpRequest request,
   Tenant::visit(premises_, *account, std::move(pass));
 }
 
-void Reception::pass_on(const Account::Ptr& account, Tenant& tenant, HeldSlots slots, net::HttpRequest request,
-                        std::unique_ptr<service::Channel> channel) {
+void Reception::pass_on(const Account::Ptr& account, Tenant& tenant, HeldSlots slots,
+                        net::HttpRequest request, std::unique_ptr<service::Channel> channel) {
   const service::Route& route = *router_.route_of(request);
   service::Authenticator& authenticator = tenant.service().context().authenticator;
   const bool is_clerk = needs_clerk(route) && authenticator.identify(request);
   // Only the answer shows whether a token of the identity provider's is a clerk's.
   const bool needs_check = authenticator.needs_check(route, request);
   const bool woke_by_stranger = tenant.take_first_call() && !is_clerk;
-  const auto may_have_changed = std::make_shared<std::atomic<bool>>((is_clerk || needs_check) && route.method != "GET");
+  const auto may_have_changed =
+      std::make_shared<std::atomic<bool>>((is_clerk || needs_check) && route.method != "GET");
   // The change is counted at the call's end, so that a backup which began sooner misses it.
-  const std::shared_ptr<void> until_answered(nullptr, [slots = std::move(slots), account, may_have_changed](void*) {
-    if (*may_have_changed) account->note_change();
-  });
+  const std::shared_ptr<void> until_answered(
+      nullptr, [slots = std::move(slots), account, may_have_changed](void*) {
+        if (*may_have_changed) account->note_change();
+      });
   auto look = [=, this, kept = until_answered, source = source_of(*account, request),
                has_secret = route.method == "POST"](const net::HttpReply& reply) {
     if (needs_check && reply.status == 401) *may_have_changed = false;
     const bool has_proved = needs_check ? reply.status < 300 : has_secret && reply.status == 200;
     if (woke_by_stranger && !has_proved) on_woken_in_vain(source);
   };
-  tenant.service().handle(std::move(request), std::make_unique<service::WatchedChannel>(std::move(channel), std::move(look), tenant.hold()));
+  tenant.service().handle(std::move(request),
+                          std::make_unique<service::WatchedChannel>(
+                              std::move(channel), std::move(look), tenant.hold()));
 }
 
 }  // namespace pledger::host

@@ -21,8 +21,8 @@ class Reception {
   using HeldSlots = std::pair<service::Slots::Slot, service::Slots::Slot>;
 
   // On the wallet's loop.
-  void pass_on(const Account::Ptr& account, Tenant& tenant, HeldSlots slots, net::HttpRequest request,
-               std::unique_ptr<service::Channel> channel);
+  void pass_on(const Account::Ptr& account, Tenant& tenant, HeldSlots slots,
+               net::HttpRequest request, std::unique_ptr<service::Channel> channel);
   Instant now() const { return premises_.reading.now(); }
   Result<> check_may_wake(const Account& account, const net::HttpRequest& head);
   void on_woken_in_vain(const std::string& client);

@@ -75,7 +75,8 @@ Result<> set_sign_on(Context& context, const Call::Ptr& call) {
   PLEDGER_TRY(wanted);
   PLEDGER_TRY(check_caught_up(context));
   context.sign_on.change(
-      *wanted, call->event({}), [&context, call, wanted] { return check_may_set(context, *call, *wanted); },
+      *wanted, call->event({}),
+      [&context, call, wanted] { return check_may_set(context, *call, *wanted); },
       [&context, call](const Result<>& changed) {
         if (!changed) return call->send_error(changed.error());
         context.reply_to_change_of_access(

@@ -66,16 +66,18 @@ bool SignOn::takes_password_of(const Clerk& clerk) const {
   return !provider_ || settings()->keep_passwords || clerk.name == kFirstAdministrator;
 }
 
-void SignOn::change(Settings settings, SecurityEvent occasion, std::function<Result<>()> allow, Callback<Result<>> done) {
+void SignOn::change(Settings settings, SecurityEvent occasion, std::function<Result<>()> allow,
+                    Callback<Result<>> done) {
   if (candidate_)
     return done(fail("busy", "another change of the sign-on is being checked: try again"));
   candidate_ = provider_for(std::move(settings));
-  candidate_->with_metadata("", [this, occasion = std::move(occasion), allow = std::move(allow), done = std::move(done)](
-                                    const Result<Provider::Published>& published) mutable {
-    std::unique_ptr<Provider> candidate = std::move(candidate_);
-    const Result<> allowed = published ? allow() : fail(published.error());
-    done(allowed.and_then([&] { return put_in_force(std::move(candidate), occasion); }));
-  });
+  candidate_->with_metadata(
+      "", [this, occasion = std::move(occasion), allow = std::move(allow),
+           done = std::move(done)](const Result<Provider::Published>& published) mutable {
+        std::unique_ptr<Provider> candidate = std::move(candidate_);
+        const Result<> allowed = published ? allow() : fail(published.error());
+        done(allowed.and_then([&] { return put_in_force(std::move(candidate), occasion); }));
+      });
 }
 
 Result<> SignOn::put_in_force(std::unique_ptr<Provider> provider, const SecurityEvent& occasion) {

@@ -38,7 +38,8 @@ class SignOn {
   bool takes_password_of(const Clerk& clerk) const;
 
   // Asks the provider for its keys, and then puts the settings in force if `allow` agrees.
-  void change(Settings settings, SecurityEvent occasion, std::function<Result<>()> allow, Callback<Result<>> done);
+  void change(Settings settings, SecurityEvent occasion, std::function<Result<>()> allow,
+              Callback<Result<>> done);
   // It removes the provider's clerks.
   Result<> switch_off(const SecurityEvent& occasion);
 
