@@ -23,6 +23,8 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [ANSWER-57: a repayment passed a refusal for a freeze](bugs/ANSWER-57-a-repayment-passed-a-refusal-for-a-freeze.md) | Fixed |
 | [ANSWER-58: a refusal rests on a draw-and-pay that lost its line to another copy](bugs/ANSWER-58-a-refusal-rests-on-a-pair-that-lost-its-line.md) | Open |
 | [ANSWER-59: a request ends as `overtaken` though nobody outside has acted](bugs/ANSWER-59-needless-withdrawals.md) | Open |
+| [ANSWER-70: a stream of large requests falls behind](bugs/ANSWER-70-a-stream-of-large-requests-falls-behind.md) | Open |
+| [ANSWER-71: a request looked like itself](bugs/ANSWER-71-a-request-looked-like-itself.md) | Open |
 | [BOOK-35: a wire repays a loan that is not paid out yet](bugs/BOOK-35-a-wire-repays-a-loan-that-is-not-paid-out.md) | Fixed from format 4 |
 | [CELL-5: rows whose remark said "already paid" were financed with no question](bugs/CELL-5-remarks-were-ignored-unasked.md) | Fixed in part |
 | [COPY-4: sound copies ended each other's tokens](bugs/COPY-4-sound-copies-ended-each-others-tokens.md) | Fixed in part |
@@ -281,6 +283,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [review-of-the-speed-changes](review-of-the-speed-changes.md) | Pieces, hosted stores and cheaper hashing lose nothing, but a merge showed that a transaction had been full | Yes |
 | [testers-of-0.6](testers-of-0.6.md) | What three testers found at the start of 0.6 | Yes |
 | [testers-of-0.7](testers-of-0.7.md) | What a tester tried on the first fixes of 0.7, what held, and what broke | Yes |
+| [outside-check-of-0.7](outside-check-of-0.7.md) | What an outside tester tried on busy programs, regions, servicing and hosts' groups, with counts | Yes |
 | [testers-of-ten-years](testers-of-ten-years.md) | What a tester tried on disclosures, new keys and the archive, and why each old bug's script that does not pass fails | Yes |
 | [checks-and-open-rows-of-0.6](checks-and-open-rows-of-0.6.md) | The checks of 0.6, and the rows that nobody has tried yet | Yes |
 | [second-reading-for-0.6](second-reading-for-0.6.md) | Which of the changed fault tests had become weaker, and what a search for dead code found | Yes |

@@ -1,0 +1,82 @@
+# The outside check of 0.7's new features
+
+A tester who had written none of the code tried the order of busy programs, regions, the servicing of loans and hosts on three machines. The tester worked from the manual, on real processes of four commits from 99b7d66f on, with 0.6 (43f3483d) for upgrades. The machine's load was 60 to 240 on 32 cores, so no figure here is a timing to publish.
+The last of those commits was still some thirty behind the end of that day's work, so **the check must be repeated on the final code.**
+
+## What broke
+
+| Finding | State |
+| --- | --- |
+| Five invoices a second, each drawn and paid to one of three banks, had a p99 of 23 s from Hong Kong and a growing queue | [Fixed](notes-for-a-rush.md#streams-of-other-shapes). A fresh seed then had 1.49 s |
+| [ANSWER-70](bugs/ANSWER-70-a-stream-of-large-requests-falls-behind.md): a stream of large requests falls behind | Open |
+| [ANSWER-71](bugs/ANSWER-71-a-request-looked-like-itself.md): a request that was tried again was called a lookalike of itself | See its file |
+| BOOK-44: a loan and the journal split a waiver differently, and waived interest could become a credit | Fixed, and tried again |
+| Cancelling an acceptance moved its waiver to a loan that the bank had never named | BOOK-45. Such a cancellation is now refused |
+| A line's credit stopped at the largest amount while further wires committed | Such a wire is now refused |
+| A bank cannot hold a surplus, waive or open a loan for another bank, and a repricing passes over loans that had no terms. The manual said neither | It now says both |
+| The order of rows [hints at their region](#what-the-order-of-rows-shows), which the manual denied | The manual now says so |
+| An old history entry has the reason `closed` where 0.6 said `withdrawn` | The changelog now says so |
+
+## The recorded runs
+
+The checker that tried 0.5 and 0.6 records every call and answer of nine members under seeded faults, and judges the record against the manual. It is not in this repository, since it shares nothing with the project's own checks. It has learnt these:
+
+- Format 4, the switch to it under load, and the changelog's upgrade with its own commands.
+- Random worlds of three to five regions, which are lost, split and slowed. A proxy delays each connection, so TCP itself sees no distance.
+- A host that becomes a group under load, and whose machines are then killed, cut off, emptied, put back and replaced.
+- Programs that never wait. An answer `overtaken` needs a later request of that clerk, and at a member with one store a freeze, a suspension or something that it received.
+- Servicing on nine lines at once. Both sides, their journals, their closed reports and fresh restores must agree. Interest is worked out again where every entry names its loan.
+- A payment hub, and sign-on at a small provider.
+
+| 32 runs, each with a fresh seed | Count |
+| --- | --- |
+| Calls; final answers | 235,551; 33,901 |
+| Faults | 3,877, of which 240 struck a host's group and 56 a region |
+| Switches to format 4; upgrades from 0.6 among them | 10; 4 |
+| Answers `overtaken` | 314 |
+| Paybacks; figures of loans that were judged; loans worked out exactly | 15,366; 4,803; 618 |
+| Transfers in wire files; calls that tried sign-on | 472; 2,038 |
+
+| Runs | Result |
+| --- | --- |
+| 17 | Nothing |
+| 7 | Only ANSWER-8, the known race of a draw-and-pay with a cut |
+| 4 | BOOK-44 twice, the waiver that moved, and ANSWER-71 |
+| 1 | Requests ended up to 82 s after the last fault, where 30 are allowed. Proofs of 0.3 s took 4 to 6 s on the busy machine, and the stream changed banks often |
+| 2 | Not judged, since a restore from coded history took over 60 s. Validators read that at the lowest priority, which probably starved it. We did not confirm that. In one of them the checker also misread a proposal's hash |
+| 1 | Not judged, since a light wallet was a minute behind. It got more than the one row of mail a second that the manual allows |
+
+Three of those runs first showed faults of the checker, such as not knowing `written_off`, and were judged again once it was mended. Each check has a falsified record that it must catch. All 123 were caught, on two of the records.
+
+With every kind of fault at once, the ledger is down for most of a run on so busy a machine. Such a run has about 300 final answers, and too few cases for the falsified records. Runs with fewer kinds of fault found all that was found.
+
+## Other trials
+
+| Area | What was tried | Result |
+| --- | --- | --- |
+| A program's order | Four runs of 240 or 900 requests at a tight limit, over connections with different lags, with kills, cuts, freezes and a light wallet | The program's own order explained every outcome |
+| Shapes of streams | Nine shapes at once from Hong Kong, twice, with delayed packets | Every answer was right. At a full limit the p99 was 2.4 to 6 s. The streams that fell behind are above |
+| Other worlds | Four worlds with delayed packets, each losing a region or two: a southern one, a crowded Europe, three equal regions, and an island 620 ms away | Every answer was right, and the lead went to a central region. Nobody outside a lost region waited over 3.4 s, and a wallet that reached both sides 4.9 s |
+| Two copies of a bank | Three runs of 56 entries that vie for one credit or one loan, two of them with kills | No credit was used twice. A named write-off spread to other loans, which was BOOK-42, and no longer did after its fix |
+| Recoveries | Five runs of random servicing, with a host's group, copies, an image, a light wallet, kills and a second recovery | All came back as it was, and no closed report changed |
+| A host's worst days | Nine stories. All three machines are replaced in turn with approvals open. A survivor goes on alone after missing removals, or with no stores, or while the others return. Two or three images are put back. A replaced machine returns. The leader dies after each of the operator's verbs. The host is rebuilt from several leaders' backups | Nothing was lost, and no removed clerk or member was served |
+
+### What the order of rows shows
+
+Nine wallets in three regions drew at random times. Two wallets' rows are of one region 25% of the time by chance.
+
+| Rows apart | 1 | 2 | 3 | 10 |
+| --- | --- | --- | --- | --- |
+| 80 transactions a second, of about 3,200 pairs | 29% | 25% | 24% | 24% |
+| On a machine that stalled, of about 1,400 pairs | 42% | 32% | 27% | 24% |
+
+A batch's rows stay together, and so do those that one stall held up. The first and last places in a seal showed nothing. We did not measure what the age of a row's root shows.
+
+## What was not tried
+
+- Any of the issues' targets for speed, and more than 15 validators.
+- A real browser, HAProxy or remote provers in front of or behind a host's group, and firms that join during its faults.
+- A restore of a bank that has a payment hub, and a real identity provider.
+- A light borrower at hundreds of paybacks a second. By the manual's own figures it would fall behind.
+- A wallet that is left on 0.6 at the switch, and the packages' units in an upgrade.
+- An exact check of order with two copies or an image. The record's check is looser there.
