@@ -42,6 +42,8 @@ These are one clerk's streams for 25 s, with commits of 215 ms and seals that ta
 **Draws and their payments.** A transaction has one counterparty. It took the next invoice's draw too, since that fitted, and the payment then waited a turnaround for that cash. Leaving the draw to go with its payment gave 5.1 s by itself.
 Those transactions still went one for each commit, since each spends cash. One that pays only with what it draws leaves the cash as it finds it, so it now waits for no other. Such a stream is still bound by a proof for each change of bank, which is 12 invoices a second on eight cores. A draw-and-pay has no such bound, since those gather by bank.
 
+**Five minutes.** In the model, no stream of the targets falls behind. Minute by minute, the four programs' p99 was 1.34 s, the dependent stream's 1.79 to 1.82, and that of 450 requests a second 1.26 to 1.35. Real processes have run those for 40 s at most.
+
 ## A refusal that never had its transaction
 
 On a busy machine a bank's payback waited 66 s to be refused, while about 100 later requests ended. A request that is to commit gets its turn when it is first judged, and a refusal only when it goes. So each transaction went to a later request's counterparty. A refusal that is older than all the admitted requests now chooses the counterparty. The test is `Rush.LetsARefusalHaveItsCounterpartysTransaction`.
