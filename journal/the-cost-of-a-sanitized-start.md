@@ -22,3 +22,6 @@ We chose the last. This code's globals are constant tables and texts, which it r
 UBSan still checks the indexes of plain arrays. The fuzzers are built with Clang, and keep the fences.
 
 Ten starts took 4.73, 4.59 and 4.83 s of CPU before, and 1.09, 1.04 and 1.09 after, in alternating runs on a busy machine. A start has 8,900 page faults, and the program's data is 46 MB. We did not time the two options apart.
+
+In CI, 3,944 tests took 1,242 s before, and 4,024 took 930 s after, in one run each on different machines of 32 cores. Tests that call many commands gained most: `repeated_steps_test` went from 256 s to 86.
+A second reader asks that a release's last checks use one build with the fences on. To make it, take `--param=asan-globals=0` out of `cmake/toolchain.cmake`.
