@@ -11,7 +11,7 @@ A region that comes back from an outage must slow nobody else. Frankfurt's retur
 
 The first is the region's backlog of transactions. Its own validators are still catching up, which took 22 to 41 s at full size, so all of it goes to validators abroad.
 
-The second is its wallets. During the outage each tries every relay in turn. When the links come back, relays abroad answer a second before those at home, which must first find a validator. Each relay abroad that we looked at then spent over a core on handshakes for three seconds. For half a minute more they sent up to three times their usual feed.
+The second is its wallets. During the outage each tries every relay in turn. When the links come back, relays abroad answer a second before those at home, which must first find a validator. Each relay abroad that we looked at then spent over a core on handshakes for three seconds. For half a minute more they sent two to three and a half times their usual feed.
 
 ## The backlog gets only what is left
 
@@ -28,7 +28,7 @@ In `FromAfar.AFloodGetsOnlyTheTime…`, a validator's own callers waited at most
 
 ## Wallets come home
 
-In virtual time, 24 s after the return, 2 of 12 wallets still called through a relay abroad, and 8 still read half or all of their feed there. There were two causes.
+In virtual time, 24 s after the return, 2 of 12 wallets still called through a relay abroad, and 7 still read half or all of their feed there. There were two causes.
 
 - A wallet pinged only two of its failed relays at each survey, and once one answered the next survey could be two minutes away.
 - It shunned the relays at home for the calls that they had lost, though they had honestly said that they were cut off.
