@@ -32,8 +32,13 @@ Result<std::vector<RequestState>> lookalikes_of(const wallet::Wallet& wallet,
   std::vector<RequestState> found;
   const auto refs = wallet.refs_like(request.operation, request.ref);
   PLEDGER_TRY(refs);
+  if (refs->empty()) return found;
+  // It may be known under its plain form.
+  const auto own = wallet.find(request.operation, request.ref);
+  PLEDGER_TRY(own);
   wallet::Request respelt = request;
   for (const std::string& ref : *refs) {
+    if (*own && (*own)->request.ref == ref) continue;
     const auto answer = wallet.find(request.operation, ref);
     PLEDGER_TRY(answer);
     // `find` gives a request under its plain form too.

@@ -85,5 +85,17 @@ TEST_F(TypedAgain, NorIsAFailureTriedAgainOnceAnotherCopyHasEnteredItsLookalike)
   EXPECT_EQ(enter(again).code(), "lookalike");
 }
 
+TEST_F(TypedAgain, ButAnotherCopysFailureIsNoLookalikeOfItself) {
+  TestService copy(consortium::kMill, *this);
+  start_as_a_copy(copy);
+  ASSERT_EQ(enter(draw("OTHER", "5")).status, 200);
+  const auto refused = copy.call("enterer", "POST /v1/requests?wait=30", draw("417", "9000000"));
+  ASSERT_EQ(refused.json()["status"], "refused");
+  ASSERT_EQ(drawn(), "305.00");
+  nlohmann::json again = draw("'417", "9000000");  // As a spreadsheet guards it.
+  again["try_again"] = true;
+  EXPECT_LT(enter(again).status, 300);
+}
+
 }  // namespace
 }  // namespace pledger::service
