@@ -25,7 +25,6 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [ANSWER-59: a request ends as `overtaken` though nobody outside has acted](bugs/ANSWER-59-needless-withdrawals.md) | Open |
 | [ANSWER-60: a passed draw lives off a repayment that was netted](bugs/ANSWER-60-a-passed-draw-lives-off-a-netted-repayment.md) | Open |
 | [ANSWER-70: a stream of large requests falls behind](bugs/ANSWER-70-a-stream-of-large-requests-falls-behind.md) | Open |
-| [ANSWER-71: a request looked like itself](bugs/ANSWER-71-a-request-looked-like-itself.md) | Open |
 | [BOOK-35: a wire repays a loan that is not paid out yet](bugs/BOOK-35-a-wire-repays-a-loan-that-is-not-paid-out.md) | Fixed from format 4 |
 | [CELL-5: rows whose remark said "already paid" were financed with no question](bugs/CELL-5-remarks-were-ignored-unasked.md) | Fixed in part |
 | [COPY-4: sound copies ended each other's tokens](bugs/COPY-4-sound-copies-ended-each-others-tokens.md) | Fixed in part |
@@ -367,6 +366,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [ANSWER-50: the planner aborts on its second pass](bugs/ANSWER-50-the-planner-aborts-on-its-second-pass.md) | Fixed |
 | [ANSWER-40: a corrected try passes the check for lookalikes](bugs/ANSWER-40-a-corrected-try-passes-the-check-for-lookalikes.md) | Fixed |
 | [ANSWER-41: a failed try hides a committed repayment](bugs/ANSWER-41-a-failed-try-hides-a-committed-repayment.md) | Fixed |
+| [ANSWER-71: a request looked like itself](bugs/ANSWER-71-a-request-looked-like-itself.md) | Fixed |
 | [BOOK-1: a wire was split at its entry, and never again](bugs/BOOK-1-a-wire-was-split-at-its-entry.md) | Fixed |
 | [BOOK-2: one wire was booked as `WIRE-88` and as `WIRE 88`](bugs/BOOK-2-a-respelt-wire-was-booked-twice.md) | Fixed |
 | [BOOK-3: two copies booked paybacks from the same books](bugs/BOOK-3-two-copies-booked-from-the-same-books.md) | Fixed |

@@ -9,7 +9,7 @@ The last of those commits was still some thirty behind the end of that day's wor
 | --- | --- |
 | Five invoices a second, each drawn and paid to one of three banks, had a p99 of 23 s from Hong Kong and a growing queue | [Fixed](notes-for-a-rush.md#streams-of-other-shapes). A fresh seed then had 1.49 s |
 | [ANSWER-70](bugs/ANSWER-70-a-stream-of-large-requests-falls-behind.md): a stream of large requests falls behind | Open |
-| [ANSWER-71](bugs/ANSWER-71-a-request-looked-like-itself.md): a request that was tried again was called a lookalike of itself | See its file |
+| [ANSWER-71](bugs/ANSWER-71-a-request-looked-like-itself.md): a request that was tried again was called a lookalike of itself | Fixed |
 | BOOK-44: a loan and the journal split a waiver differently, and waived interest could become a credit | Fixed, and tried again |
 | Cancelling an acceptance moved its waiver to a loan that the bank had never named | BOOK-45. Such a cancellation is now refused |
 | A line's credit stopped at the largest amount while further wires committed | Such a wire is now refused |
