@@ -67,7 +67,7 @@ json entry_json(const Hub& hub, const BankEntry& entry) {
   return view;
 }
 
-// Its slices are short, and follow one another with no rest. With the third of the loop that long
+// Its slices follow one another with no rest. With the third of the loop that long
 // work gets, a day's statement would miss its time. Its rows lie far apart, so small batches would
 // also write each page many times. See journal/wire-orders.md.
 void match_some(Hub& hub, const Call::Ptr& call, const service::Slots::Slot& slot,

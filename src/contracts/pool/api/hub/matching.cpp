@@ -10,6 +10,10 @@ namespace {
 
 using iso20022::Movement;
 
+// With thousands of paybacks pending, the planner takes a long turn between any two slices.
+constexpr size_t kRowsInASlice = 2 * Slicer::kRows;
+constexpr size_t kPaybacksInASlice = 16 * Slicer::kRows;
+
 // What keeps any movement from being matched.
 std::optional<Error> fault_of(const Movement& movement, std::span<const Account> own) {
   const auto is_it = [&](const Account& one) { return is_account(one, movement.account, ""); };
@@ -61,7 +65,7 @@ Result<bool> Matching::advance() {
   if (const auto failure = hub_.context.wallet.store().failure()) return fail(*failure);
   const size_t movements = file_.movements.size();
   const size_t all = movements + file_.statuses.size();
-  for (rows_read_ = 0; next_ < all && rows_read_ < Slicer::kRows / 4; ++next_, ++rows_read_) {
+  for (rows_read_ = 0; next_ < all && rows_read_ < kRowsInASlice; ++next_, ++rows_read_) {
     PLEDGER_TRY(next_ < movements ? take(file_.movements[next_])
                                   : take(file_.statuses[next_ - movements]));
   }
@@ -69,7 +73,7 @@ Result<bool> Matching::advance() {
   // In the order of their ids, a batch of the store dirties a few pages and not one for each.
   if (!std::exchange(is_entering_, true))
     std::ranges::sort(planned_, {}, [](Planned& one) { return std::tie(one.turn, one.entry.id); });
-  for (size_t count = 0; !planned_.empty() && count < 4 * Slicer::kRows; planned_.pop_front()) {
+  for (size_t count = 0; !planned_.empty() && count < kPaybacksInASlice; planned_.pop_front()) {
     count += planned_.front().paybacks.size();
     PLEDGER_TRY(enter(std::move(planned_.front())));
   }
