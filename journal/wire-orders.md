@@ -124,6 +124,7 @@ A profile showed that matching 20,000 credits takes 1.4 s of the loop. The rest 
 The last two rows alternated. Larger batches cost a colleague 0.2 s while a long statement is read. We kept them, since they need far fewer syncs, and a slow disk was what made the worst runs.
 What is left is the debits, whose orders and entries still lie far apart.
 
-**The target is missed at a wallet that is still busy with an earlier statement.** We sent 20,000 further credits at once, while the first 10,000 paybacks were pending. That took 12.6, 13.3 and 15.2 s with the second row's code, and 10.0, 10.7 and 12.9 s with the third's. The planner then takes most of the loop. At a wallet with nothing pending, the same file took 6.0 s on the shared machine, at a load of 250.
+**A wallet that was still busy with an earlier statement then missed the target.** We sent 20,000 further credits at once, while the first 10,000 paybacks were pending. That took 12.6, 13.3 and 15.2 s with the second row's code, and 10.0, 10.7 and 12.9 s with the third's. The planner then takes most of the loop. At a wallet with nothing pending, the same file took 6.0 s on the shared machine, at a load of 250.
+So slices are now longer, 256 rows and 2,048 paybacks in place of 32 and 512, and the planner gets fewer turns. On the shared machine, at a load of 110 to 160, that file took 6.0 and 5.7 s, and 14.9 s in the run between them with the old slices. The first statement took 4.1 and 3.9 s against 4.8, and a colleague waited up to 0.67 s against 0.50. The quiet machine has not timed this step.
 
 The first listing of entries after 20,000 credits took about 11 s, since it was what followed their paybacks to their outcomes. Each outcome now does that. The gain was not measured.
