@@ -175,6 +175,8 @@ void audit_entry(const History& history, const json& entry, LineModel& line, Cou
   if (operation == "accept") line.book(history.payments.at(entry["ref"]));
   if (operation == "reverse" || operation == "cancel") {
     const std::string mistake = operation == "cancel" ? entry["ref"] : entry["details"]["payback"];
+    insist(operation != "cancel" || line.loan(mistake).waived == Parts{},
+           "no waiver moves off a loan that is cancelled", entry);
     uint64_t position = pool::parse_place(mistake).value().position;
     const std::string ref = entry["ref"];
     if (const std::string first = history.first_on_top_of(ref); first != ref) {

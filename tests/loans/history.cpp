@@ -125,12 +125,20 @@ void History::read_ledger() const {
   if (!stated_.empty()) return;
   std::set<uint64_t> taken;
   std::vector<std::string> past_a_gap;  // In the keys, which the booking that has it may yet fill.
-  std::vector<std::pair<uint64_t, std::string>> since_a_whole_window;  // Paybacks, with their keys.
+  struct Booking {
+    uint64_t order = 0;  // In which its wallet made it.
+    std::string ref;
+    bool is_payback = false;
+  };
+  std::vector<Booking> since_a_whole_window;
   const auto has_no_gap = [&] { return taken.empty() || *taken.rbegin() + 1 == taken.size(); };
   for (const pool::Effects& effects : bank.ledger.restore(consortium::kAlder).history) {
     std::vector<uint64_t> keys;
+    uint64_t order = 0;
     for (const pool::NumberedKey& key : effects.keys) {
-      if (key.series == pool::Series::window) keys.push_back(key.number);
+      if (key.series != pool::Series::window) continue;
+      keys.push_back(key.number);
+      order = key.value;
     }
     const bool is_in_turn = keys.size() != 1 || (has_no_gap() && keys.front() == taken.size());
     if (keys.size() > 1) beside_a_failure_.insert(past_a_gap.begin(), past_a_gap.end());
@@ -140,13 +148,22 @@ void History::read_ledger() const {
       if (outcome != pool::Outcome::committed) continue;
       if (request.operation == pool::Operation::pay)
         stated_[request.ref] = pool::unpack_details(request.details).value();
-      if (request.operation == pool::Operation::pay && keys.size() == 1) {
-        since_a_whole_window.emplace_back(keys.front(), request.ref);
-        const auto is_on_top = [&](const auto& one) { return one.first >= keys.front(); };
-        first_on_top_[request.ref] = std::ranges::find_if(since_a_whole_window, is_on_top)->second;
-      }
+      if (keys.size() != 1) continue;
+      // A key that a dropped transaction has left free can be taken by a later one.
+      const auto is_later = [&](const Booking& one) { return one.order > order; };
+      const auto passed_by = std::ranges::find_if(since_a_whole_window, is_later);
+      const auto first_payback =
+          std::ranges::find_if(since_a_whole_window,
+                               [&](const Booking& one) { return is_later(one) && one.is_payback; });
+      if (first_payback != since_a_whole_window.end())
+        first_on_top_[request.ref] = first_payback->ref;
+      const bool is_passed = passed_by != since_a_whole_window.end();
+      for (const Booking& one : std::ranges::subrange(passed_by, since_a_whole_window.end()))
+        out_of_turn_[one.ref] = one.order;
+      since_a_whole_window.push_back(
+          {order, request.ref, request.operation == pool::Operation::pay});
+      if (is_passed || !is_in_turn) out_of_turn_[request.ref] = order;
       if (is_in_turn) continue;
-      out_of_turn_[request.ref] = keys.front();
       past_a_gap.push_back(request.ref);
     }
     if (keys.size() > 1 || has_no_gap()) past_a_gap.clear();

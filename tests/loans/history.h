@@ -31,9 +31,9 @@ class History {
   // What the ledger has of the bank's committed payback with this reference.
   pool::Details details_of_payback(const std::string& ref) const;
   // For a committed acceptance or payback whose transaction took one key of the line's window, the
-  // number of that key, if the ledger has it out of the keys' order.
+  // value of that key, if the ledger has it out of the order in which its wallet made them.
   std::optional<uint64_t> key_out_of_turn(const std::string& ref) const;
-  // Of this payback and those that took later keys while it was on its way, the ledger's first.
+  // Of this payback and those that were split on top of it, the ledger's first.
   std::string first_on_top_of(const std::string& ref) const;
   // Of such a one: whether an earlier key was left to a whole window, or never taken.
   bool is_beside_a_failure(const std::string& ref) const { return beside_a_failure_.contains(ref); }

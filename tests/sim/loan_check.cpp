@@ -28,6 +28,8 @@ Positions bookings_out_of_turn(const Founding& founding, std::span<const ledger:
   const Senders senders(founding);
   Positions found;
   std::map<pool::LineId, std::set<uint64_t>> taken;
+  // With their keys' values, since the whole window was last taken.
+  std::map<pool::LineId, std::map<ledger::Position, uint64_t>> orders;
   for (const ledger::Seal& seal : seals) {
     if (seal.header.format < ledger::Format::v4) continue;
     for (size_t row = 0; row < seal.scan.rows.size(); ++row) {
@@ -42,9 +44,18 @@ Positions bookings_out_of_turn(const Founding& founding, std::span<const ledger:
       for (const pool::NumberedKey& key : keys) {
         std::set<uint64_t>& numbers = taken[{sender->member, key.line}];
         numbers.insert(key.number);
-        if (keys.size() == 1 &&
-            (key.number + 1 != numbers.size() || key.number != *numbers.rbegin()))
-          found.insert(seal.header.end - seal.scan.rows.size() + row);
+        auto& earlier = orders[{sender->member, key.line}];
+        if (keys.size() > 1) {
+          earlier.clear();
+          continue;
+        }
+        const ledger::Position position = seal.header.end - seal.scan.rows.size() + row;
+        if (key.number + 1 != numbers.size() || key.number != *numbers.rbegin())
+          found.insert(position);
+        for (const auto& [other, order] : earlier) {
+          if (order > key.value) found.insert({other, position});
+        }
+        earlier[position] = key.value;
       }
     }
   }

@@ -178,6 +178,19 @@ TEST_F(Servicing, AWireIsRefusedIfTheCreditCannotHoldIt) {
   EXPECT_EQ(credit(), "9999999999999999.00");
 }
 
+// BOOK-45
+TEST_F(Servicing, ALoanWithAWaiverIsCancelledOnlyOnceThatIsReversed) {
+  const std::string unwired = lend(0, 1);
+  const std::string other = lend(0, 20);
+  const json waiver = sum("waived", "30", {{"loan", unwired}});
+  const json cancellation{{"operation", "cancel"}, {"ref", unwired}, {"try_again", true}};
+  commit(waiver);
+  EXPECT_THAT(refusal(cancellation), HasSubstr("has a waiver"));
+  ASSERT_EQ(bank.call("enterer", "POST /v1/requests?wait=0", reversal_of(waiver)).status, 202);
+  commit(cancellation);
+  EXPECT_EQ(loan(other)["outstanding"], "100.00");
+}
+
 // BOOK-44
 TEST_F(Servicing, AWaiverLapsesAsFarAsItsChargeFalls) {
   const std::string id = lend(-10, 20);
@@ -239,6 +252,18 @@ TEST_F(Servicing, AWriteOffFallsJustAsItsLoanIsRepaid) {
   EXPECT_THAT(written_off(), ElementsAre("0.00", "100.00", "0.00", "100.00"));
   commit(wire("100.01", {{"loan", bad}, {"hold_surplus", true}}));
   EXPECT_THAT(written_off(), ElementsAre("0.00", "0.00", "0.00", "0.00"));
+}
+
+TEST_F(Servicing, AWriteOffDoesNotGoToTheLoanThatAnotherNames) {
+  const std::string first = lend(0, 1);
+  const std::string second = lend(0, 20);
+  const json mistake = wire("40");
+  commit(mistake);
+  commit(order("write-off", "", {{"loan", first}}));
+  commit(reversal_of(mistake));
+  commit(order("write-off", "", {{"loan", second}}));
+  EXPECT_EQ(loan(first)["written_off"], "60.00");
+  EXPECT_EQ(loan(second)["written_off"], "100.00");
 }
 
 TEST_F(Servicing, AWriteOffThatAPaybackHasPassedTakesOnlyWhatIsLeftOfItsLoan) {

@@ -10,32 +10,34 @@ Result<> BookingWindows::load() {
 
 void BookingWindows::on_read(const Effects& effects, ledger::Position position,
                              bool is_by_this_run) {
-  std::vector<WindowKey> keys;
-  for (const NumberedKey& key : effects.keys) {
-    if (key.series == Series::window) keys.push_back(window_key_of(key));
-  }
+  std::vector keys = effects.keys;
+  std::erase_if(keys, [](const NumberedKey& key) { return key.series != Series::window; });
   const bool has_paybacks = std::ranges::any_of(effects.decisions, [](const Decision& one) {
     return one.request.operation == Operation::pay && one.outcome == Outcome::committed;
   });
-  for (const WindowKey& key : keys) {
-    is_by_this_run ? void(pens_.insert(key.borrower)) : void(pens_.erase(key.borrower));
-    Window& window = windows_.try_emplace(key.borrower, Window{key.borrower}).first->second;
-    if (keys.size() == 1 && has_paybacks) note_passing(window, key, position);
-    Chain& chain = window.chains.at(key.chain);
-    chain = {std::max(chain.next_turn, key.turn + 1)};
-    store_.put(kTable, encode(key.borrower), encode(window));
+  for (const NumberedKey& key : keys) {
+    const auto [borrower, chain, turn] = window_key_of(key);
+    is_by_this_run ? void(pens_.insert(borrower)) : void(pens_.erase(borrower));
+    Window& window = windows_.try_emplace(borrower, Window{borrower}).first->second;
+    window.next_turns.at(chain) = std::max(window.next_turns.at(chain), turn + 1);
+    if (keys.size() > 1) window.newest.clear();
+    if (keys.size() == 1 && has_paybacks) note_paybacks(window, {key.value, position});
+    store_.put(kTable, encode(borrower), encode(window));
   }
 }
 
-// A run takes the lowest number that is free, so it has split paybacks in the order of their keys.
-void BookingWindows::note_passing(Window& window, const WindowKey& key, ledger::Position position) {
-  if (const auto passed_at = window.chains.at(key.chain).passed_at)
-    store_.put(kOvertakenTable, wallet::ordered_key(position), encode(position - *passed_at));
-  for (uint64_t index = 0; index < kWindowChains; ++index) {
-    Chain& other = window.chains.at(index);
-    if (!other.passed_at && std::pair(other.next_turn, index) < std::pair(key.turn, key.chain))
-      other.passed_at = position;
+// Paybacks leave in their order, and the next on a chain waits. So each other chain can pass them
+// once, or twice if a dropped transaction had left it behind.
+void BookingWindows::note_paybacks(Window& window, const Paybacks& read) {
+  std::vector<Paybacks>& newest = window.newest;
+  const auto first =
+      std::ranges::find_if(newest, [&](const Paybacks& one) { return one.order > read.order; });
+  if (first != newest.end()) {
+    return store_.put(kOvertakenTable, wallet::ordered_key(read.position),
+                      encode(read.position - first->position));
   }
+  if (newest.size() == 2 * kWindowChains) newest.erase(newest.begin());
+  newest.push_back(read);
 }
 
 // After a read that fails the store saves nothing more, so nothing is sent.

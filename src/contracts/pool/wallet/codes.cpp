@@ -64,8 +64,8 @@ wallet::Vocabulary make_vocabulary() {
              "The amount is more than is paid out on the line and not yet written off.");
   refusal_of(
       Operation::cancel, Outcome::no_debt,
-      "The payment was not accepted, or the line has less paid out than it, so that a payback "
-      "must be reversed first.");
+      "The payment was not accepted, or its loan has a waiver, or the line has less paid out than "
+      "it. Reverse that waiver or a payback first.");
   refusal_of({}, Outcome::no_room, "The amount is more than the unused limit.");
   refusal_of({}, Outcome::no_debt, "The amount is more than what is drawn.");
   refusal_of({}, Outcome::no_cash, "The amount is more than the cash held in the pool.");

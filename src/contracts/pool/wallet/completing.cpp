@@ -15,6 +15,23 @@ bool is_payback(const Job& job, const LedgerRequest& request) {
   return request.operation == Operation::pay && request.to == job.serial.value().borrower;
 }
 
+// A cancellation would move it to a loan that the bank has not forgiven. While the line is being
+// booked again, the judge holds such a refusal back.
+bool may_have_a_waiver(const LedgerRequest& cancellation, const Lending& lending,
+                       const LoanBook::Draft& draft) {
+  const Account account{true, cancellation.to.value()};
+  const auto book = lending.loans_of(account);
+  if (!book) return true;
+  const Place id = parse_place(cancellation.ref).value();
+  const auto drafted = draft.changes.find(id);
+  const std::optional<Loan> loan = drafted != draft.changes.end()
+                                       ? drafted->second.after
+                                       : (*book)->find(account, id).value_or(std::nullopt);
+  return loan && std::ranges::any_of(loan->instalments, [&](const Instalment& one) {
+           return !one.undone_ms && loan->is_waived(one);
+         });
+}
+
 }  // namespace
 
 bool Completing::amend(const Job& job, const plan::Jobs& in_flight) {
@@ -106,11 +123,20 @@ std::vector<Completing::Amendment> Completing::work_out(const Job& job, const It
   for (const Job::Item& item : job.items) {
     const judging::Want& want = want_of(item);
     if (want.request.operation != Operation::reverse) continue;
-    const Place mistake = unpack_details(want.request.details).value().payback.value();
-    LedgerRequest right = as_overtaken_by(windows_.overtaken_by(mistake.position), want.request);
+    const Details stated = unpack_details(want.request.details).value();
+    // One that a recovery has lost goes by the old order too.
+    LedgerRequest right = as_overtaken_by(
+        std::max(stated.overtaken_by, windows_.overtaken_by(stated.payback.value().position)),
+        want.request);
     if (right != want.request) amendments.push_back({item.rank, std::move(right), want.kind});
   }
-  if (std::ranges::none_of(job.items, is_in_turn)) return amendments;
+  const auto cancels = [&](const Job::Item& item) {
+    const judging::Want& want = want_of(item);
+    return want.request.operation == Operation::cancel && !want.ruling &&
+           want.request.to == job.serial.value().borrower && lending_.states_shares();
+  };
+  if (std::ranges::none_of(job.items, is_in_turn) && std::ranges::none_of(job.items, cancels))
+    return amendments;
   LoanBook::Draft draft;
   for (const Job::Item& item : ahead) {
     if (item.outcome == Outcome::committed) lending_.expect(want_of(item).request, draft);
@@ -118,6 +144,9 @@ std::vector<Completing::Amendment> Completing::work_out(const Job& job, const It
   for (const Job::Item& item : job.items) {
     const judging::Want& want = want_of(item);
     Amendment right{item.rank, want.request, want.kind};
+    if (cancels(item))
+      right.kind =
+          may_have_a_waiver(want.request, lending_, draft) ? PayKind::unfit : PayKind::plain;
     if (is_in_turn(item)) {
       const wallet::RequestRecord& asked = *open_.at(item.rank);
       const auto [misfit, principal, details] = lending_.complete(asked, draft);

@@ -118,6 +118,7 @@ wallet::Draft Engine::draft_of(const Job& job, const wallet::SealView& head) {
   std::vector<wallet::RecordView> entries(draft.items.size());
   std::ranges::transform(draft.items, entries.begin(), &wallet::Draft::Item::record);
   std::ranges::copy(job.window_keys, std::back_inserter(plan.keys));
+  if (job.window_keys.size() == 1) plan.keys.back().value = job.id.value;
   if (std::optional<Serial> serial = job.serial; serial && job.window_keys.empty()) {
     lending_->stated_principal().mark(*serial, plan.decisions, entries);
     plan.keys.push_back(key_of(*serial));

@@ -391,12 +391,19 @@ void apply_rule(Transcript& books, const LedgerRequest& request, PayKind kind) {
       books.confirm();
       books.need({unmended, other}, 1, std::nullopt);
       need_named_loan(books, unpack_details(request.details).value());
-      return books.take({exposure, other}, amount, Outcome::no_debt);
+      // One that had committed before a recovery may have raced a payback, as a cut may a release.
+      return repeats_a_commit(books, request)
+                 ? void(books.drain({exposure, other}, amount))
+                 : books.take({exposure, other}, amount, Outcome::no_debt);
     case Operation::reverse:
       return reverse_payback(books, amount, unpack_details(request.details).value().surplus.cents,
                              other);
     case Operation::cancel:
       books.need({is_loan, number_of(parse_place(request.ref).value())}, 1, Outcome::no_debt);
+      if (kind == PayKind::unfit) {  // Its loan has a waiver, unless a reversal is on its way.
+        books.need({steady, other}, 1, std::nullopt);
+        books.refuse(Outcome::no_debt);
+      }
       return cancel_acceptance(books, amount, other);
     case Operation::write_back:
       return mend_exposure(books, amount, other);

@@ -30,6 +30,21 @@ bool was_drawn(const wallet::Host& host, const std::string& ref) {
          (draw->request().round > 0 || draw != host.find_unsealed(to_wallet(Operation::draw), ref));
 }
 
+// Whether a payback can keep the shares that it had before a recovery.
+bool loans_take(const LoanBook& book, const Posting& payback, std::span<const Share> shares,
+                const LoanBook::Draft& draft) {
+  Amount rest = payback.amount;
+  return !shares.empty() && std::ranges::all_of(shares, [&](const Share& share) {
+    const Amount principal = &share == &shares.back() ? rest : share.paid.principal;
+    rest -= principal;
+    const auto drafted = draft.changes.find(share.loan);
+    const auto loan = drafted != draft.changes.end()
+                          ? drafted->second.after
+                          : book.find(payback.account, share.loan).value_or(std::nullopt);
+    return loan && !loan->cancelled_ms && principal <= final_standing(*loan).outstanding;
+  });
+}
+
 }  // namespace
 
 Result<> Lending::load() {
@@ -200,6 +215,8 @@ LoanBook::Completion Lending::complete(const wallet::RequestRecord& payback,
   const LedgerRequest asked = without_shares(from_wallet(payback.request()));
   const Posting posting = as_next_payback(asked, is_wire(asked) ? entered_ms : now_ms());
   const Details stated = unpack_details(payback.request().details).value();
+  if (payback.is_asked_again && loans_take(loans_, posting, stated.shares, draft))
+    return {{}, asked.amount, stated};
   const auto is_settled = [&](const Place& id) {
     return loans_.is_settled(posting.account, id, draft);
   };

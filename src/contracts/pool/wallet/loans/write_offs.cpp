@@ -58,40 +58,41 @@ void WriteOffs::set(Loan& loan, Amount amount, uint64_t now_ms) {
   store_.put(kTable, key, encode(WrittenOffLoan{loan.account, loan.id, amount}));
 }
 
-// What is written back leaves the loan that it named, or else those that a write-off would reach
-// last.
+// A loan has at least what names it. Beyond that, what is written back leaves the loan that it
+// named, or else those that a write-off would reach last.
 std::vector<std::pair<Place, Amount>> WriteOffs::changes_for(const Posting& posting,
                                                              const OpenLoans& open) const {
   const Account& account = posting.account;
   const auto known = lines_.find(account);
   Amount missing =
       posting.after.written_off - (known != lines_.end() ? known->second.total : Amount{});
-  std::vector<std::pair<Place, Amount>> changes;
-  if (missing == Amount{}) return changes;
-  std::set<Place> named;
-  for (const NamedWriteOff& one : posting.after.named_write_offs.value) named.insert(one.loan);
-  // Each loan is met in one of three passes.
-  const auto pass_of = [&, rises = missing > Amount{}](const Place& id) {
-    if (rises) return named.contains(id) ? 0 : 1;
-    if (posting.kind == Posting::write_back && posting.id == id) return 0;
-    return named.contains(id) ? 2 : 1;
+  std::map<Place, Amount> changes;
+  std::map<Place, Amount> named;
+  const auto share_of = [&](const Place& id) {
+    return changes.contains(id) ? changes.at(id) : of(account, id);
   };
-  const auto spread_over = [&](auto&& loans, int pass) {
+  const auto change = [&](const Place& id, Amount amount) {
+    if (amount == share_of(id)) return;
+    missing -= amount - share_of(id);
+    changes[id] = amount;
+  };
+  for (const auto& [id, amount] : posting.after.named_write_offs.value)
+    change(id, std::max(share_of(id), named[id] = amount));
+  const auto least_of = [&](const Place& id) {
+    return named.contains(id) ? named.at(id) : Amount{};
+  };
+  if (posting.kind == Posting::write_back && posting.id && missing < Amount{})
+    change(*posting.id, std::max(share_of(*posting.id) + missing, least_of(*posting.id)));
+  const auto spread_over = [&](auto&& loans) {
     for (const auto& [turn, brief] : loans) {
       if (missing == Amount{}) return;
-      if (pass_of(turn.id()) != pass) continue;
-      const Amount before = of(account, turn.id());
-      const Amount after = std::clamp(before + missing, Amount{}, brief.outstanding);
-      missing -= after - before;
-      if (after != before) changes.emplace_back(turn.id(), after);
+      const Place id = turn.id();
+      change(id, std::min(std::max(share_of(id) + missing, least_of(id)), brief.outstanding));
     }
   };
-  for (const auto& [its_account, loans] : open.of_lines(account.is_lent, account.other)) {
-    for (int pass = named.empty() && !posting.id ? 1 : 0; pass < 3; ++pass)
-      missing > Amount{} ? spread_over(loans, pass)
-                         : spread_over(loans | std::views::reverse, pass);
-  }
-  return changes;
+  for (const auto& [its_account, loans] : open.of_lines(account.is_lent, account.other))
+    missing > Amount{} ? spread_over(loans) : spread_over(loans | std::views::reverse);
+  return {changes.begin(), changes.end()};
 }
 
 }  // namespace pledger::pool

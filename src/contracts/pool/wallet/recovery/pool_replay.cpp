@@ -14,6 +14,35 @@ Result<Place> new_id_of(const Place& payment, const wallet::LostTransfers& trans
       .map([](wallet::LostTransfers::Spot spot) { return Place{spot.position, spot.index}; });
 }
 
+// The waterfall would not give the same shares to a payback that had committed out of turn. If one
+// of its loans is gone for good, it has to.
+Result<> give_new_ids(std::vector<Share>& shares, const wallet::LostTransfers& transfers) {
+  bool has_all = true;
+  for (Share& share : shares) {
+    const Result<Place> id = new_id_of(share.loan, transfers);
+    if (!id && id.error().code == wallet::LostTransfers::kAwaited) return fail(id.error());
+    has_all &= id.has_value();
+    share.loan = id.value_or(share.loan);
+  }
+  if (!has_all) shares.clear();
+  return {};
+}
+
+// Of the first of the member's paybacks that were there.
+ledger::Position new_position_of(ledger::Position was_at, const wallet::Host& host) {
+  ledger::Position first = UINT64_MAX;
+  for (const auto& [number, loss] : host.replay().losses().all()) {
+    const wallet::Request& lost = loss.state.request;
+    if (loss.kind != wallet::Loss::Kind::answer || loss.state.position != was_at ||
+        lost.operation != to_wallet(Operation::pay)) {
+      continue;
+    }
+    const wallet::RecordView now = host.find_record(lost.operation, lost.ref).value_or(nullptr);
+    if (now && now->state().outcome) first = std::min(first, now->state().position);
+  }
+  return first != UINT64_MAX ? first : was_at;
+}
+
 }  // namespace
 
 // Another copy's entries name no clerk, so its duties are known by their references.
@@ -90,16 +119,20 @@ Result<wallet::Request> PoolReplay::restate(const wallet::RequestState& state,
   }
   for (Place& loan : details.more_loans)
     PLEDGER_TRY(new_id_of(loan, transfers).map([&](const Place& id) { loan = id; }));
-  // These go by the old positions, and are worked out again in its turn.
-  details.shares.clear();
-  details.overtaken_by = 0;
+  PLEDGER_TRY(give_new_ids(details.shares, transfers));
   if (details.payback) {
     const auto own = parts_.host.find_record(to_wallet(Operation::pay), asked.ref);
     PLEDGER_TRY(own);
     const auto payback = book().postings().find_payback(
         {true, *asked.to}, *own ? (*own)->state().position : 0, asked.ref);
     PLEDGER_TRY(payback);
+    const ledger::Position first_was_at = details.payback->position - details.overtaken_by;
     if (*payback) details.payback = (*payback)->id;
+    if (details.overtaken_by != 0) {
+      details.overtaken_by =
+          details.payback->position -
+          std::min(details.payback->position, new_position_of(first_was_at, parts_.host));
+    }
   }
   anew.details = pack(details);
   return anew;

@@ -32,13 +32,16 @@ class PoolReplay::PoolTrial final : public wallet::Trial {
       return false;
     }
     judging::Verdict verdict = verdict_if(false);
-    if (verdict.outcome == Outcome::no_room && has_all_its_old_room(past))
+    const bool is_write_off = want.request.operation == Operation::write_off;
+    if (verdict.outcome == (is_write_off ? Outcome::no_debt : Outcome::no_room) &&
+        has_all_its_old_room(past))
       verdict = verdict_if(true);
     if (verdict.outcome != Outcome::committed ||
         (verdict.comes_back != judging::Share::none && may_get_more_line(*restated.to, past))) {
       return false;
     }
     if (want.request.operation == Operation::release) releases_were_at_ = past.position;
+    if (reverses_a_credit(restated)) credits_were_reversed_at_ = past.position;
     for (const Stake& stake : verdict.stakes) changes_[stake.counter] += stake.change();
     if (past.position < wallet::Past::kUnknown)
       may_have_dipped_ |= dips_but_for_later_cash(
@@ -51,6 +54,8 @@ class PoolReplay::PoolTrial final : public wallet::Trial {
                         const wallet::Past& past) const override {
     const wallet::Request& request = record.request();
     if (may_have_dipped_) return true;
+    // These were due together, and one alone could make the other look needless.
+    if (reverses_a_credit(request) && credits_were_reversed_at_ == past.position) return false;
     // Only a sealed reversal tells that its refund is to come.
     if (request.to && changes_.contains({Counter::steady, *request.to})) return true;
     if (request.operation == to_wallet(Operation::cut))
@@ -177,6 +182,10 @@ class PoolReplay::PoolTrial final : public wallet::Trial {
                                                from_wallet(request.operation)) > 0;
   }
 
+  static bool reverses_a_credit(const wallet::Request& request) {
+    return request.operation == to_wallet(Operation::reverse) && is_ref_of_credit(request.ref);
+  }
+
   static bool is_about_cash(Counter counter) {
     return counter.kind == Counter::cash || counter.kind == Counter::other_cash ||
            counter.kind == Counter::undipped;
@@ -286,6 +295,7 @@ class PoolReplay::PoolTrial final : public wallet::Trial {
   std::optional<Cents> cash_without_paybacks_;
   std::set<std::optional<Place>> paybacks_held_;  // The duties for each keep their order.
   std::optional<ledger::Position> releases_were_at_;
+  std::optional<ledger::Position> credits_were_reversed_at_;
   // Of the requests that wait and had committed: their lines, and whether any takes room or cash.
   std::set<MemberId> lines_on_record_;
   bool has_funds_on_record_ = false;
