@@ -72,6 +72,11 @@ TEST(RecoveredHistory, TheReleasesOfOneTransactionWaitForAllTheirRoom) {
   BusyHistory(7401695).play();
 }
 
+// EPOCH-49. That payment would fit after the return, and keep out one that had been accepted.
+TEST(RecoveredHistory, AReturnWaitsForThePaymentThatHadBeenOverTheLine) {
+  BusyHistory(7509307).play();
+}
+
 // The line is over its limit, so the refund cannot draw, and the bank's next payback needs it.
 TEST(RecoveredHistory, ARefundStillSpendsAPaybackThatWasReversedAfterIt) {
   RandomHistory(16011, /*has_charges=*/true).play(/*loses_history=*/true);

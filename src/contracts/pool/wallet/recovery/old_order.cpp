@@ -32,8 +32,9 @@ bool PoolReplay::awaits_its_line(const LedgerRequest& request, ledger::Position 
     if (theirs == return_release || (theirs == accept && !is_bank)) return false;
     if (theirs == grant && is_routine(request.operation)) return false;  // Its trial will tell.
     if (!is_routine(theirs) || !is_routine(request.operation)) return true;
-    // A payment that had been over the line would fit after a later payback, and take its room.
-    return theirs == pay && request.operation == pay &&
+    // A payment that had been over the line would fit after a later payback or return, and take
+    // the room of a later one.
+    return theirs == pay && (request.operation == pay || request.operation == return_payment) &&
            parts_.host.find_unsealed(to_wallet(return_payment),
                                      to_string(Place{was.position, was.index}));
   };
