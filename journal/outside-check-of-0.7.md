@@ -50,6 +50,10 @@ Three of those runs first showed faults of the checker, such as not knowing `wri
 
 With every kind of fault at once, the ledger is down for most of a run on so busy a machine. Such a run has about 300 final answers, and too few cases for the falsified records. Runs with fewer kinds of fault found all that was found.
 
+Two more runs came later, on 755336b8, and are not in those counts. One found a waiver on a loan that it had not named, before the fix of BOOK-45.
+The other called one refusal false, and **that is not settled.** A draw-and-pay of 55,058.77 got `no_room`, though its line never had less than 199,179.23 available. A colleague's earlier release of 338,619.66 to that bank was in the same transaction, and would have emptied the line when both were entered. Grants and a cut then came first, so that the release only met the cut.
+The rule that later grants count as coming after a refusal probably allows this. The checker excuses it for a member's room, and not for a line. We left the checker as it is.
+
 ## Other trials
 
 | Area | What was tried | Result |
