@@ -190,7 +190,7 @@ def disaster(cleanup: ExitStack, notes: int, validators: int) -> None:
 
         def goes_on() -> object:
             if stage.firm("showRecovery")["stopped"]:
-                pledger("wallet", "confirm-recovery", "--yes", "--login", stage.firm.login_file)
+                stage.firm.command("wallet", "confirm-recovery", "--yes")
             return all(stage.firm("showRequest", operation="draw", ref=ref)["status"] == "committed"
                        and stage.firm.commit("draw", "AFTER", "1.00") for ref in answered[-64:])
         need(goes_on, "the wallet", LONG_S)

@@ -72,7 +72,7 @@ The tests run against MinIO on the loopback interface, over TLS and without. No 
 
 On a machine at a load of 55 to 90, with 600,000 notes and eight clerks drawing at the erasure, that last step took 44 to 76 s in four runs, and every answered draw stood afterwards.
 
-Two of these were too slow. Neither cure has been timed on real processes yet.
+Two of these were too slow.
 
 - **The catching up** made about 1,800 transactions a second, so an hour's outage at the peak would have taken hours more. The archive waits for each seal's proofs before it takes the next seal, and checked them in lots of 32, which take 64 ms each. Lots now have 4, so that one seal can use every core.
 - **The start** used hardly any CPU. A validator sends old seals at 16 MB/s in all, to leave its link to votes and clients, and the drafter kept to that pace although nothing could commit without those seals. At 50 million notes, which are 16 GB, that would have taken 50 to 100 minutes (extrapolated), beside five for the draft. Until its epoch has a third seal, a validator now sends as fast as the links' queues drain.
@@ -85,7 +85,24 @@ Two of these were too slow. Neither cure has been timed on real processes yet.
 | Both | 1.2 s | |
 
 We first blamed the rule that spares the leader, which the drafter is. That change gains nothing once the pace is gone, and was dropped. `ARecovery.DoesNotHoldTheDrafterToItsUsualPace` has the first column.
-The drafter's link is now the limit: six copies of 16 GB take 13 minutes at 1 Gbit/s (calculated). 50 million notes have not been run.
+The drafter's link is now the limit: six copies of 16 GB take 13 minutes at 1 Gbit/s (calculated).
+
+### After those two changes
+
+Seven validators with coded history had 50 million notes, which are 16.7 million transactions. All their disks were erased while eight clerks drew. This is one run, on 32 cores that all parts shared, over loopback, and with the archive's objects in memory for want of disk.
+
+| Step | Time |
+| --- | --- |
+| The draft, the signatures and seven installations | 345 s |
+| From the start until a wallet had read the new epoch's first seal | 76 s |
+| **In all, against the two hours that a payment system is allowed** | **7 minutes** |
+
+That leaves out the time that people need. The drafter's disk held 21 GB, and another's 4.1 GB, since they took the snapshot and had yet to make their shards. A new archive had needed 414 s to read that ledger, beside two wallets.
+The script then stopped at a passing `catching_up` from `confirm-recovery`, which it did not ask again. So at this size it did not go on to check the clerks' answers, as it has at 1.2 million notes.
+The draft takes 21 µs for each transaction, so two hours are enough for about 280 million, or seven weeks at 70 a second (extrapolated).
+
+**The catching up is still too slow, and smaller lots did not cure it.** The four runs at 2,000 requests a second were all disturbed, since the machine waited from 380 to 1,600 s of CPU for its host.
+In the least disturbed, the lag had a median of 0.95 s and was 3.75 s at worst, and the archive needed 23 s to catch up from 19 s behind. After an outage of 30 s it had not caught up when the run was ended, under a minute later. An outage of an hour has not been run.
 
 With coded history, the others fetch a snapshot instead. In an earlier run on a busy machine, one gave up on the drafter's after nine seconds, since three seconds of silence end such a fetch. A giver that has failed is then shunned for four times as long as the fetch had run, even if it is the only one. That would cost hours on a large ledger.
 

@@ -1,6 +1,6 @@
-# EPOCH-46 to EPOCH-48: a refund that slipped in, and wallets that stayed in a lost epoch
+# EPOCH-46 to EPOCH-49: replays in another order, and wallets that stayed in a lost epoch
 
-[The testers of the archive and of the old bugs](../testers-of-ten-years.md) found these. All three are fixed.
+[The testers of the archive and of the old bugs](../testers-of-ten-years.md) found these. All four are fixed.
 
 ## EPOCH-46: a refund that had waited drew during the replay
 
@@ -48,3 +48,13 @@ The script lets wallets linger for 200 ms. With the default of two minutes, only
 A contradiction is now no fault while a recovery explains it. The wallet says `catching_up`, and stays open.
 
 **Test.** `Hosting.AWalletIsNeitherAtRestNorAtFaultWhileItLeavesARivalHistory` failed before the fix. A first form of it had a thousand rival seals, and the wallet never came back in ten minutes of virtual time. That form took 20 s to run, so it was not kept.
+
+## EPOCH-49: an accepted payment came back returned
+
+One of 10,000 fresh histories had it: `recovery_sim 7509307`.
+
+A payment of 5.00 had been over its line, and so went back. Meanwhile the bank returned an earlier payment, and then accepted a later one of 2.00. In the replay that return came first, so the 5.00 fitted and the 2.00 did not. The bank's wallet returned a payment that its clerk had accepted, and the loan was gone.
+
+A bank's lost payback already waited for such a payment, for the same reason. Its lost return now does too.
+
+**Test.** `RecoveredHistory.AReturnWaitsForThePaymentThatHadBeenOverTheLine` has the seed, which failed before the fix.
