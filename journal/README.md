@@ -24,6 +24,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [ANSWER-58: a refusal rests on a draw-and-pay that lost its line to another copy](bugs/ANSWER-58-a-refusal-rests-on-a-pair-that-lost-its-line.md) | Open |
 | [ANSWER-59: a request ends as `overtaken` though nobody outside has acted](bugs/ANSWER-59-needless-withdrawals.md) | Open |
 | [ANSWER-60: a passed draw lives off a repayment that was netted](bugs/ANSWER-60-a-passed-draw-lives-off-a-netted-repayment.md) | Open |
+| [ANSWER-61: an acceptance stays open in the judge's model](bugs/ANSWER-61-an-acceptance-stays-open.md) | Open |
 | [ANSWER-70: a stream of large requests falls behind](bugs/ANSWER-70-a-stream-of-large-requests-falls-behind.md) | Open |
 | [BOOK-35: a wire repays a loan that is not paid out yet](bugs/BOOK-35-a-wire-repays-a-loan-that-is-not-paid-out.md) | Fixed from format 4 |
 | [CELL-5: rows whose remark said "already paid" were financed with no question](bugs/CELL-5-remarks-were-ignored-unasked.md) | Fixed in part |
