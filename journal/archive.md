@@ -101,8 +101,12 @@ That leaves out the time that people need. The drafter's disk held 21 GB, and an
 The script then stopped at a passing `catching_up` from `confirm-recovery`, which it did not ask again. So at this size it did not go on to check the clerks' answers, as it has at 1.2 million notes.
 The draft takes 21 µs for each transaction, so two hours are enough for about 280 million, or seven weeks at 70 a second (extrapolated).
 
-**The catching up is still too slow, and smaller lots did not cure it.** The four runs at 2,000 requests a second were all disturbed, since the machine waited from 380 to 1,600 s of CPU for its host.
+**Catching up beside the full load has not been shown.** The four runs at 2,000 requests a second were all disturbed, since the machine waited from 380 to 1,600 s of CPU for its host.
 In the least disturbed, the lag had a median of 0.95 s and was 3.75 s at worst, and the archive needed 23 s to catch up from 19 s behind. After an outage of 30 s it had not caught up when the run was ended, under a minute later. An outage of an hour has not been run.
+
+By itself, a new archive read a backlog of 21,000 real transactions, in seals of 350, at about 4,900 a second in two runs, on ten cores of a shared machine. In a third it got half as many cores and half that rate.
+At 4,900, an hour's outage at the peak would take 22 minutes to make up (calculated). So we now think that the slow runs above lacked cores, which they shared with the validators and the load.
+Fetching, verifying, replaying and writing still take turns, and overlapping them is the next gain.
 
 With coded history, the others fetch a snapshot instead. In an earlier run on a busy machine, one gave up on the drafter's after nine seconds, since three seconds of silence end such a fetch. A giver that has failed is then shunned for four times as long as the fetch had run, even if it is the only one. That would cost hours on a large ledger.
 
