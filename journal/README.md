@@ -487,7 +487,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [EPOCH-38: an act lost what it did not declare](bugs/EPOCH-38-an-act-lost-what-it-did-not-declare.md) | Fixed |
 | [EPOCH-40: a second recovery left a bank and its borrower waiting for each other](bugs/EPOCH-40-a-second-recovery-left-both-sides-waiting.md) | Fixed |
 | [EPOCH-41, EPOCH-42, EPOCH-43 and EPOCH-44: a replay spent other cash, or split a return](bugs/EPOCH-41-a-replay-spent-other-cash.md) | Fixed |
-| [EPOCH-46, EPOCH-47, EPOCH-48 and EPOCH-49: replays in another order, and wallets stayed in a lost epoch](bugs/EPOCH-46-a-refund-and-a-second-act.md) | Fixed |
+| [EPOCH-46, EPOCH-47, EPOCH-48 and EPOCH-51: replays in another order, and wallets stayed in a lost epoch](bugs/EPOCH-46-a-refund-and-a-second-act.md) | Fixed |
 | [EPOCH-28: an act understates the history that it loses](bugs/EPOCH-28-an-act-understates-the-lost-history.md) | Fixed |
 | [EPOCH-21: a lost repayment spends other cash than it had](bugs/EPOCH-21-a-lost-repayment-spends-other-cash.md) | Fixed |
 | [EPOCH-22: a lost wire comes back on another loan's fee](bugs/EPOCH-22-a-lost-wire-pays-another-loans-fee.md) | Fixed |

@@ -1,4 +1,4 @@
-# EPOCH-46 to EPOCH-49: replays in another order, and wallets that stayed in a lost epoch
+# EPOCH-46 to EPOCH-48, and EPOCH-51: replays in another order, and wallets that stayed in a lost epoch
 
 [The testers of the archive and of the old bugs](../testers-of-ten-years.md) found these. All four are fixed.
 
@@ -49,7 +49,7 @@ A contradiction is now no fault while a recovery explains it. The wallet says `c
 
 **Test.** `Hosting.AWalletIsNeitherAtRestNorAtFaultWhileItLeavesARivalHistory` failed before the fix. A first form of it had a thousand rival seals, and the wallet never came back in ten minutes of virtual time. That form took 20 s to run, so it was not kept.
 
-## EPOCH-49: an accepted payment came back returned
+## EPOCH-51: an accepted payment came back returned
 
 One of 10,000 fresh histories had it: `recovery_sim 7509307`.
 

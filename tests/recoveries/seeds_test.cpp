@@ -72,7 +72,7 @@ TEST(RecoveredHistory, TheReleasesOfOneTransactionWaitForAllTheirRoom) {
   BusyHistory(7401695).play();
 }
 
-// EPOCH-49. That payment would fit after the return, and keep out one that had been accepted.
+// EPOCH-51. That payment would fit after the return, and keep out one that had been accepted.
 TEST(RecoveredHistory, AReturnWaitsForThePaymentThatHadBeenOverTheLine) {
   BusyHistory(7509307).play();
 }
