@@ -38,18 +38,27 @@ Two limits remain. A copy of a running wallet's *memory*, such as a cloned virtu
 
 `bench/service/busy_line.py` plays these on real processes, with proofs of 1 s. The first two have both parties in Hong Kong, among 15 validators in five regions.
 
-| Case | Release 0.6 | Target | Now |
-| --- | --- | --- | --- |
-| 30 payments and 20 paybacks a second: paybacks' p99 | 131 s | 2 s | 2.61 s, and 1.53 s in the second half |
-| Its certified acceptances' p99 | | 1.8 s | 1.76 s |
-| 200 of each a second, with a hosted borrower: paybacks' p99 | 17 s, at one site | 3.5 s | 2.72 s, and 1.55 s in the second half |
-| Its acceptances' p99 | | 3.5 s | 1.56 s |
-| A file of 4,000 wires to eight hosted borrowers, on 32 cores | 29.5 s | 8 s | 5.7 s |
-| A file of 20,000 acceptances | 52.6 s | 15 s | 13.5 s |
+| Case | Release 0.6 | Target | At first, one run | Now, three runs |
+| --- | --- | --- | --- | --- |
+| 30 payments and 20 paybacks a second: paybacks' p99 | 131 s | 2 s | 2.61 s | 1.93, 1.66, 1.54 s |
+| The same, in the run's second half | | | 1.53 s | 1.53, 1.53, 1.54 s |
+| Its certified acceptances' p99 | | 1.8 s | 1.76 s | **1.92**, 1.52, 1.63 s |
+| 200 of each a second, with a hosted borrower: paybacks' p99 | 17 s, at one site | 3.5 s | 2.72 s | 1.88, 1.65, 1.78 s |
+| The same, in the second half | | | 1.55 s | 1.54, 1.54, 1.54 s |
+| Its acceptances' p99 | | 3.5 s | 1.56 s | 1.58, 1.60, 1.58 s |
+| A file of 4,000 wires to eight hosted borrowers, on 32 cores | 29.5 s | 8 s | 5.7 s | 5.7, 5.4, 5.6 s |
+| A file of 20,000 acceptances | 52.6 s | 15 s | 13.5 s | 12.6, 12.7, 12.7 s |
 
-Each is one run on a busy machine, and every answer was right. A payback's floor there is about 1.2 s, and the median was 1.25 s.
+The last column is commit 06ed6a9e on 32 quiet cores, with a fresh seed for each run. Every answer was right, and no proof was made twice. The column before it is from a busy machine, and the two did not alternate.
 
-**The first row misses its target in the first two seconds.** That workload's bank has all its cash in one note. The first payback splits it, and those that come meanwhile wait for the change and then for their own proof. They are 6% of a run of 20 s, so they decide its p99. An idle wallet now splits a large note, but on a random timer, and this bank has had its cash for only two seconds. An acceptance could split the cash that it frees, since it has outputs to spare. That was not tried.
+**The bound.** A payback needs its proof's second, and a round trip to a majority, which from Hong Kong reaches Frankfurt in 196 ms. So the floor is 1.2 s, and the median is 1.24 to 1.26 s. A payback also waits until its wallet has read all that a quorum had committed when it came. That takes two round trips and up to a seal's 250 ms, and mostly hides behind the proof. We did not split the last 0.3 s of the p99 into phases.
+
+**The first two seconds used to decide the p99.** That workload's bank has all its cash in one note. The first payback split it, and those that came meanwhile waited for the change and then for their own proof. They are 6% of a run of 20 s. An idle wallet splits a large note, but on a random timer, and this bank has had its cash for only two seconds.
+So a transaction of acceptances now splits the cash that it frees, if the bank has few notes of cash. It needs no notes itself, and has the outputs to spare, so that costs no transaction. `LargeLoan.ItsFirstPaybacksDoNotWaitForEachOthersChange` shows it on virtual time.
+
+**Many open wires.** With thousands of wires in a file, the judge read each named loan from the store in each pass, and it now remembers them. A profile then showed most of the wallet's thread judging rows for a transaction that was already full, since no booking can pass one that lacked space. The planner now stops there. Neither change was timed by itself.
+
+**Not done.** After a recovery, lost paybacks come back one for each seal, since the replay takes each for a correction (`needs_a_new_wave`). A line with hundreds a second would need many minutes for a few lost seconds.
 
 ## Checks
 
@@ -59,5 +68,5 @@ Each is one run on a busy machine, and every answer was right. A payback's floor
 
 Two checks assumed the ledger's order, and had to change. The judge's model now lets one clerk's bookings commit out of order only where stated shares make them commute. The simulator's plain line reads the window's keys from the ledger, and books by its shares only a payback that was out of turn.
 
-`loan_sim --servicing` has played 11,800 fresh histories, of the 20,000 that we wanted. At first it only counted a payback out of turn whose split differed from the model's, which a second reader rightly refused. About half of the histories ran with a check that insists. Six failed, and five of those were the check's own faults, which are mended.
-The sixth was [BOOK-41](bugs/BOOK-41-a-payback-was-split-again-after-later-ones.md).
+`loan_sim --servicing` played 11,800 fresh histories while this was built. At first it only counted a payback out of turn whose split differed from the model's, which a second reader rightly refused. About half of the histories ran with a check that insists. Six failed. Five were the check's own faults, and the sixth was [BOOK-41](bugs/BOOK-41-a-payback-was-split-again-after-later-ones.md).
+After that fix, 10,000 more passed. A recovery at the end of each then showed [five more faults](bugs/EPOCH-49-bookings-out-of-turn-came-back-otherwise.md).

@@ -15,7 +15,7 @@
 | Tell the borrower each transaction's key | It takes bytes from every scan row |
 | **The reversal says how far to turn back** | Chosen. It costs two bytes, and only if the mistake was overtaken |
 
-**Fix.** A wallet takes the window's keys in the order in which it splits, and [sends in that order](BOOK-41-a-payback-was-split-again-after-later-ones.md). So whoever reads the bank's keys can tell which paybacks overtook a transaction, and every copy and every restore states the same `overtaken_by`.
+**Fix.** A wallet numbers its transactions in the order in which it splits, writes that number as the value of the window's key, and [sends in that order](BOOK-41-a-payback-was-split-again-after-later-ones.md). So whoever reads the bank's keys can tell which paybacks overtook a transaction, and every copy and every restore states the same `overtaken_by`.
 A cancellation needs nothing of the kind. A payback that pays the cancelled loan cannot commit before its acceptance.
 
 **Tests.** `BusyServicing.AReversalMovesAPaybackThatOvertookItsMistake`. The loans' model finds the first such payback from the ledger's keys by itself.
