@@ -404,6 +404,9 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [BOOK-42: a write-off left the loan that it named](bugs/BOOK-42-a-write-off-left-its-loan.md) | Fixed |
 | [BOOK-43: a reversal did not move a payback that had overtaken its mistake](bugs/BOOK-43-a-reversal-missed-a-payback-that-overtook.md) | Fixed |
 | [BOOK-44: a waiver became a credit](bugs/BOOK-44-a-waiver-became-a-credit.md) | Fixed |
+| [BOOK-45: a cancellation moved a waiver to another loan](bugs/BOOK-45-a-cancellation-moved-a-waiver.md) | Fixed |
+| [BOOK-46: a wire behind a waiver misses a credit](bugs/BOOK-46-a-wire-behind-a-waiver-misses-a-credit.md) | Open |
+| [EPOCH-49 and EPOCH-50: bookings that had passed each other came back otherwise](bugs/EPOCH-49-bookings-out-of-turn-came-back-otherwise.md) | Fixed |
 | [BUILD-1: a program that had linked could not load](bugs/BUILD-1-a-linked-program-could-not-load.md) | Fixed |
 | [CELL-1: a saved answer outranked the file](bugs/CELL-1-saved-answers-outranked-the-file.md) | Fixed |
 | [CELL-2: loan columns had a second, laxer reader](bugs/CELL-2-loan-columns-had-a-laxer-reader.md) | Fixed |
