@@ -27,6 +27,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [ANSWER-61: an acceptance stays open in the judge's model](bugs/ANSWER-61-an-acceptance-stays-open.md) | Open |
 | [ANSWER-70: a stream of large requests falls behind](bugs/ANSWER-70-a-stream-of-large-requests-falls-behind.md) | Open |
 | [BOOK-35: a wire repays a loan that is not paid out yet](bugs/BOOK-35-a-wire-repays-a-loan-that-is-not-paid-out.md) | Fixed from format 4 |
+| [BOOK-50: another loan's cancellation moves a waiver](bugs/BOOK-50-another-loans-cancellation-moves-a-waiver.md) | Open |
 | [CELL-5: rows whose remark said "already paid" were financed with no question](bugs/CELL-5-remarks-were-ignored-unasked.md) | Fixed in part |
 | [COPY-4: sound copies ended each other's tokens](bugs/COPY-4-sound-copies-ended-each-others-tokens.md) | Fixed in part |
 | [EPOCH-5: a wallet erased its notes to read a history that was gone](bugs/EPOCH-5-notes-erased-for-a-history-that-is-gone.md) | Fixed in part |

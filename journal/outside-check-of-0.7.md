@@ -11,7 +11,7 @@ The last of those commits was still some thirty behind the end of that day's wor
 | [ANSWER-70](bugs/ANSWER-70-a-stream-of-large-requests-falls-behind.md): a stream of large requests falls behind | Open |
 | [ANSWER-71](bugs/ANSWER-71-a-request-looked-like-itself.md): a request that was tried again was called a lookalike of itself | Fixed |
 | BOOK-44: a loan and the journal split a waiver differently, and waived interest could become a credit | Fixed, and tried again |
-| Cancelling an acceptance moved its waiver to a loan that the bank had never named | BOOK-45. Such a cancellation is now refused |
+| Cancelling an acceptance moved its waiver to a loan that the bank had never named | BOOK-45. Such a cancellation is now refused, which we did not try again. BOOK-50 is another form, and is open |
 | A line's credit stopped at the largest amount while further wires committed | Such a wire is now refused |
 | A bank cannot hold a surplus, waive or open a loan for another bank, and a repricing passes over loans that had no terms. The manual said neither | It now says both |
 | The order of rows [hints at their region](#what-the-order-of-rows-shows), which the manual denied | The manual now says so |
@@ -50,7 +50,7 @@ Three of those runs first showed faults of the checker, such as not knowing `wri
 
 With every kind of fault at once, the ledger is down for most of a run on so busy a machine. Such a run has about 300 final answers, and too few cases for the falsified records. Runs with fewer kinds of fault found all that was found.
 
-Two more runs came later, on 755336b8, and are not in those counts. One found a waiver on a loan that it had not named, before the fix of BOOK-45.
+Two more runs came later, on 755336b8, and are not in those counts. One found that [another loan's cancellation](bugs/BOOK-50-another-loans-cancellation-moves-a-waiver.md) moves a waiver too, which is BOOK-50.
 The other called one refusal false, and **that is not settled.** A draw-and-pay of 55,058.77 got `no_room`, though its line never had less than 199,179.23 available. A colleague's earlier release of 338,619.66 to that bank was in the same transaction, and would have emptied the line when both were entered. Grants and a cut then came first, so that the release only met the cut.
 The rule that later grants count as coming after a refusal probably allows this. The checker excuses it for a member's room, and not for a line. We left the checker as it is.
 
