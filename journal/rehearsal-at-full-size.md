@@ -46,3 +46,41 @@ Validators sent 179 Mbit/s between regions, which is 16 kB for each transaction 
 
 The first run could not show the product's own p99 in three regions, and it lost Frankfurt for under two minutes. Since then wallets stay at home when they are slow, and a returning region catches up differently.
 **With enough machines for the wallets, what is each region's p99? And does the ledger come through ten minutes without Frankfurt, with two of its peaks queued up there?** Only the full size has that backlog. The run is the case `world-lost`, on 109 machines with 536 cores.
+
+## The second run
+
+This is one run of 2d20c431, with seed 8202. The machines were held for 286 core-hours. Frankfurt was cut off from 374 to 975 s. **All 2,589,034 answers were right, and every target for the p99 was missed, by 39 to 125 ms.** These figures are from the first six minutes, in ms.
+
+| | Frankfurt | Singapore | Hong Kong | Dubai | Virginia |
+| --- | --- | --- | --- | --- | --- |
+| The target | 1260 | 1340 | 1380 | 1350 | 1260 |
+| Median and p99 | 1162, 1362 | 1245, 1395 | 1261, 1419 | 1243, 1413 | 1176, 1385 |
+| Small firms' p99 | 1372 | 1346 | 1371 | 1378 | 1324 |
+| Acceptances' p99; the target is 1800 | 1775 | 1916 | 1909 | 1822 | 4384 |
+| *As median / 90% / 99%* | | | | | |
+| Entry | 0 / 4 / 35 | 0 / 1 / 7 | 0 / 2 / 15 | 0 / 1 / 11 | 0 / 3 / 37 |
+| Waiting for a core and for notes | 0 / 93 / 124 | 0 / 95 / 123 | 0 / 93 / 123 | 1 / 99 / 123 | 3 / 100 / 125 |
+| Waiting for its turn | 0 / 6 / 50 | 0 / 1 / 9 | 0 / 3 / 22 | 0 / 1 / 20 | 0 / 6 / 55 |
+| To the origin and back | 12 / 39 / 119 | 13 / 39 / 98 | 12 / 36 / 85 | 9 / 22 / 67 | 8 / 30 / 115 |
+| At the origin | 128 / 145 / 180 | 207 / 233 / 278 | 227 / 247 / 290 | 209 / 234 / 296 | 137 / 162 / 206 |
+| Origins abroad | 0.0% | 0.1% | 0.0% | 0.0% | 0.0% |
+
+The long tails are gone. We changed both the machines and the wallets' routes, so this run cannot say what each gained.
+Frankfurt was 70 ms worse than in the first run. Its median at the origin was 10 ms longer, and its way's p99 nearly twice as long. Other tenants took more this time, with 0.29 cores of the median validator against 0.22, and 0.56 of the median exporters' machine. We suspect that, and have not shown it. We have not traced Virginia's slow acceptances, which came during its own peak.
+
+| The loss of Frankfurt | Target | Found |
+| --- | --- | --- |
+| The longest wait elsewhere, at the cut and until the return | 5 s | 4.5 s. Dubai led after about a second, and kept the lead |
+| The p99 elsewhere, from 30 s after the cut | 1.5 s | 1.37 in Dubai, 1.46 in Virginia, 1.48 in Hong Kong and **1.61** in Singapore |
+| Frankfurt's validators catch up | 300 s | One that we looked at was ready after 143 s, and Frankfurt led again after 153 |
+| Its exporters have their answers | 300 s | 166 s |
+| Its banks have theirs | 300 s | **413 s.** 35 banks shared each machine of four cores, and each read ten minutes of the feed |
+| Its return slows nobody | | **Missed.** For 24 s the others' p99 was 3.0 to 7.7 s, and their longest wait 12.3 s. In Dubai nine tenths of the slowest were on their way to an origin, and three quarters had one abroad |
+
+Over the whole run 106,971 proofs were made again, and validators sent 31 kB between regions for each transaction, which includes Frankfurt's catching up. While they caught up, Frankfurt's wallets often logged that no certificate covered what a validator had signed, and read it again. A validator that was still behind once asked for another leader, and changed none.
+
+### For the run of an hour
+
+- **A validator's disk grew by 1.4 to 1.9 GB in six minutes,** from 4.4 GB. These machines have 18 GB free at the start, which is barely enough, so the hour needs a lower bound on whole history or more room.
+- **Memory had not levelled off everywhere.** The median validator stayed at 2.27 GB until Frankfurt returned, and then at 2.73. The median exporters' machine rose throughout, from 2.4 to 3.4 GB.
+- The drivers need up to three minutes after the last request. An hour's results are about 13 MB for each exporters' machine.

@@ -1,7 +1,7 @@
 # Where the time goes, across five regions
 
 At full size the median request is within 1.07 to 1.24 times its floor. **Every region misses its p99 target, and Dubai's p99 is 22 s.** No machine was busy: they mostly waited, for other regions and for their own earlier transactions. So the next speed work must change how the parts coordinate.
-That run was of release 0.6. A later change has [cut the worst tail](#after-transactions-stopped-waiting-for-each-other) from about 18 s to between 2 and 5 on one machine, and the targets are still missed.
+That run was of release 0.6. [Two later runs at full size](rehearsal-at-full-size.md) have the same table for 0.7, whose p99s are 1.36 to 1.42 s and still miss their targets.
 
 ## The question for many machines
 
