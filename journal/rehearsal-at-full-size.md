@@ -77,7 +77,7 @@ Frankfurt was 70 ms worse than in the first run. Its median at the origin was 10
 | Its banks have theirs | 300 s | **413 s.** 35 banks shared each machine of four cores, and each read ten minutes of the feed |
 | Its return slows nobody | | **Missed.** For 24 s the others' p99 was 3.0 to 7.7 s, and their longest wait 12.3 s. In Dubai nine tenths of the slowest were on their way to an origin, and three quarters had one abroad |
 
-Over the whole run 106,971 proofs were made again, and validators sent 31 kB between regions for each transaction, which includes Frankfurt's catching up. While they caught up, Frankfurt's wallets often logged that no certificate covered what a validator had signed, and read it again. A validator that was still behind once asked for another leader, and changed none.
+Over the whole run 106,971 proofs were made again, and validators sent 31 kB between regions for each transaction, which includes Frankfurt's catching up. In the first six minutes it was 17 kB. While they caught up, Frankfurt's wallets often logged that no certificate covered what a validator had signed, and read it again. A validator that was still behind once asked for another leader, and changed none.
 
 ### For the run of an hour
 

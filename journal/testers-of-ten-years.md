@@ -44,7 +44,7 @@ The real cure needs the store to track its changed pages, a command that puts a 
 | --- | --- | --- |
 | 99b7d66f | 10,000 from 7300001 | One failed, which was [EPOCH-46](bugs/EPOCH-46-a-refund-and-a-second-act.md) |
 | db61fc70, with its fix | 10,000 from 7400001 | One failed, which was [another form of EPOCH-43](bugs/EPOCH-41-a-replay-spent-other-cash.md#epoch-43-one-returned-release-comes-back-as-two) |
-| 1fde7233, with that fix too | 10,000 from 7500001 | One failed, which was [EPOCH-51](bugs/EPOCH-46-a-refund-and-a-second-act.md#epoch-49-an-accepted-payment-came-back-returned) |
+| 1fde7233, with that fix too | 10,000 from 7500001 | One failed, which was [EPOCH-51](bugs/EPOCH-46-a-refund-and-a-second-act.md#epoch-51-an-accepted-payment-came-back-returned) |
 | With that fix too | 10,000 from 7600001 | None failed |
 
 All three failures were in the histories with two busy banks, which are a quarter of the seeds. So more of that kind may be left.
