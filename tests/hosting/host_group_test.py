@@ -49,6 +49,9 @@ class GroupCase(HostCase):
         self.group.leader().kill()
         return self.group.leader()
 
+    def term(self) -> int:
+        return int(self.group.status(self.group.leader())["term"])
+
     def resignations(self) -> int:
         """Without those that a stall of the one machine that runs all three can cause."""
         logs = "".join(member.log() for member in self.group.members)
@@ -102,21 +105,34 @@ class Failures(GroupCase):
             self.assertEqual(self.drawn(member, self.founder), "1.00")
 
     def test_a_store_that_is_damaged_at_the_leader_is_copied_and_no_leader_changes(self) -> None:
-        client, neighbour = self.new_member("loom"), self.new_member("forge")
+        """A busy machine may hold an election of its own meanwhile, but hardly each time."""
+        neighbour = self.new_member("forge")
+        self.assertTrue(any(self.keeps_the_lead_through_damage(f"loom-{each}", neighbour)
+                            for each in range(3)))
+
+    def keeps_the_lead_through_damage(self, label: str, neighbour: Client) -> bool:
+        client = self.new_member(label)
         self.commit(client, "FIRST")
         before = statement_of(client)
-        leader, resignations = self.group.leader(), self.resignations()
-        store = store_of(leader, "loom")
+        self.group.start()
+        leader, term, resignations = self.group.leader(), self.term(), self.resignations()
+        store = store_of(leader, label)
         for file in store.parent.glob("wallet.db*"):
             file.unlink()
         Client(client.login_file).refusal("enterRequest", order("MEETS-IT"), wait=0)
-        self.commit(neighbour, "MEANWHILE")
+        impatient = through(leader, Client(neighbour.login_file))
+        refusal = impatient.refusal("enterRequest", order(label), wait=60)
+        self.commit(neighbour, label)
         eventually(store.exists, "a copy")
         self.commit(client, "MEETS-IT")
         self.assertEqual(statement_of(client)[:len(before)], before)
         self.assertEqual(client("showBalances")["drawn"], "2.00")
         self.assertEqual(self.resignations(), resignations)
         eventually(lambda: leader.metric("group_may_fail") == 1, "the margin that alerts watch")
+        if self.term() != term:
+            return False
+        self.assertEqual(refusal, {"code": None})
+        return True
 
     def test_a_store_that_every_machine_has_lost_stops_only_its_member(self) -> None:
         client = self.new_member("kiln")

@@ -36,9 +36,15 @@ struct BuggyDisk final : Workers {
 
 // Their work ends with them, as that of a process's threads does.
 struct MortalWorkers final : Workers {
-  explicit MortalWorkers(Workers& workers) : workers(workers) {}
-  void run(Task work) override { workers.run(lifetime.guard(std::move(work))); }
+  MortalWorkers(Loop& loop, Workers& workers, const Duration& delay)
+      : loop(loop), workers(workers), delay(delay) {}
+  void run(Task work) override {
+    Task guarded = lifetime.guard(std::move(work));
+    delay > 0s ? loop.after(delay, std::move(guarded)) : workers.run(std::move(guarded));
+  }
+  Loop& loop;
   Workers& workers;
+  const Duration& delay;
   Lifetime lifetime;
 };
 
@@ -56,7 +62,7 @@ class TestHost {
   void cut_power_and_restart(Duration running = 1s) {
     auto& loop = world_.loop;
     host_.reset();
-    Workers& workers = workers_.emplace(loop);
+    Workers& workers = workers_.emplace(loop, loop, disk_delay);
     mail = mail->after_power_cut();
     host_.emplace(host::Ports{{loop, loop, 2, world_.network, world_.network.directory(),
                                consortium::check_acts},
@@ -179,6 +185,7 @@ class TestHost {
 
   Bug bug = [] {};
   std::set<MemberId> busy;
+  Duration disk_delay{};
   size_t provers = 2;
   Duration proof_time = 1s;
   std::shared_ptr<MemoryStorage> mail = std::make_shared<MemoryStorage>();
@@ -268,6 +275,18 @@ TEST_F(Hosting, AStartOpensAtOnceOnlyThoseWithPendingRequests) {
   EXPECT_EQ(host->tally().openings, 2U);
   EXPECT_THAT(host.busy, ::testing::IsEmpty());
   EXPECT_EQ(ledger.restore(kPress).balances.room, Amount{49300});
+}
+
+TEST_F(Hosting, AClerkWaitsForAWalletThatOnlyASlowDiskKeepsFromBeingReady) {
+  add_seals(*this, 5);
+  TestHost host(*this, {});
+  loop.run_for(5s);
+  host.disk_delay = 1500ms;
+  host.add(kMill);
+  const Instant before = loop.now();
+  EXPECT_TRUE(host.visit(kMill).value()->wallet().ready());
+  EXPECT_GT(loop.now() - before,
+            host.disk_delay + 1s);  // Its store opens after the first of those.
 }
 
 TEST_F(Hosting, ASavedRequestCommitsThoughACrashHasLostItsFlag) {
