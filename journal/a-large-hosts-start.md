@@ -20,6 +20,19 @@ We did not use the time of each store's last write alone, since a wallet also wr
 
 **A wrong guess:** we suspected the size of the keys, and planned to keep the search in the followers' memory. But their bytes take a fraction of a second. The time was in the queue for one connection.
 
+## The last run still misses the targets
+
+`bench/large-host pause 8103` had every change on this page, and aged stores that lay in memory. Every answer was right. The machine was short of CPU: 1.9% of packets were late, which is over the 1% that the benchmark allows.
+
+| The leader falls silent in | Next leader serves | First final answer | p50 | p99 | Slowest |
+| --- | --- | --- | --- | --- | --- |
+| Frankfurt | 5.6 s | 6.6 s | 7.3 s | 18.8 s | 33.9 s |
+| Singapore, before the backlog of the first had gone | 5.0 s | 5.8 s | 7.3 s | 19.2 s | 33.9 s |
+| Frankfurt | 3.6 s | 4.1 s | 5.2 s | 8.5 s | 10.2 s |
+
+The first backlog lasted until the second fault, and we did not trace why. `StartLimit` is one suspect, since it fell to 1,800 after an earlier takeover. Another is that the paused machine came back after 10 s, and caught up on the same cores.
+Before any fault the p99 was 1.84 s, and 1.27 s in the last whole span of 4 s. So the shared disk, which we blame below, does not explain the gap to a lone host.
+
 ## Runs
 
 Each is one run of `bench/large-host`, on a quiet machine of 32 cores and one disk, which also held five validators, ten relays and 200 banks. Every answer was right in each.
