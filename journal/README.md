@@ -407,6 +407,8 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [BOOK-44: a waiver became a credit](bugs/BOOK-44-a-waiver-became-a-credit.md) | Fixed |
 | [BOOK-45: a cancellation moved a waiver to another loan](bugs/BOOK-45-a-cancellation-moved-a-waiver.md) | Fixed |
 | [BOOK-46: a wire behind a waiver misses a credit](bugs/BOOK-46-a-wire-behind-a-waiver-misses-a-credit.md) | Open |
+| [BOOK-46: a wire behind a waiver misses a credit](bugs/BOOK-46-a-wire-behind-a-waiver-misses-a-credit.md) | Fixed |
+| [BOOK-47 and BOOK-48: what the last sweep of the loans' model left](bugs/BOOK-47-what-the-last-sweep-of-loans-left.md) | Open |
 | [EPOCH-49 and EPOCH-50: bookings that had passed each other came back otherwise](bugs/EPOCH-49-bookings-out-of-turn-came-back-otherwise.md) | Fixed |
 | [BUILD-1: a program that had linked could not load](bugs/BUILD-1-a-linked-program-could-not-load.md) | Fixed |
 | [CELL-1: a saved answer outranked the file](bugs/CELL-1-saved-answers-outranked-the-file.md) | Fixed |

@@ -69,4 +69,4 @@ So a transaction of acceptances now splits the cash that it frees, if the bank h
 Two checks assumed the ledger's order, and had to change. The judge's model now lets one clerk's bookings commit out of order only where stated shares make them commute. The simulator's plain line reads the window's keys from the ledger, and books by its shares only a payback that was out of turn.
 
 `loan_sim --servicing` played 11,800 fresh histories while this was built. At first it only counted a payback out of turn whose split differed from the model's, which a second reader rightly refused. About half of the histories ran with a check that insists. Six failed. Five were the check's own faults, and the sixth was [BOOK-41](bugs/BOOK-41-a-payback-was-split-again-after-later-ones.md).
-After that fix, 10,000 more passed. A recovery at the end of each then showed [five more faults](bugs/EPOCH-49-bookings-out-of-turn-came-back-otherwise.md).
+After that fix, 10,000 more passed. A recovery at the end of each then showed [five more faults](bugs/EPOCH-49-bookings-out-of-turn-came-back-otherwise.md). The last sweep played 13,250, of which [five failed](bugs/BOOK-47-what-the-last-sweep-of-loans-left.md).
