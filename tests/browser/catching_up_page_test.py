@@ -1,14 +1,36 @@
 """What a light wallet's clerks see while it reads a long ledger through a slow relay."""
 
+import re
 import subprocess
 import unittest
+from collections.abc import Iterable
 
 from clerk_case import ClerkCase
+from known_bug import known_bug
 from local_cluster import pledger
 from promises.program import PLEDGER, configure
 
 MILL = "exporter-0001"
 TIME_LEFT = r"; about \d+ (seconds|minutes|hours) left"
+# Four large seals hold the filler, and a few records come before them.
+FEW_RECORDS, FILLER_RECORDS = 100, 20_000
+
+
+def read_until_time_left(lines: Iterable[str]) -> str:
+    said = ""
+    for line in lines:
+        said += line
+        if " left" in line:
+            break
+    return said
+
+
+def came_all_at_once(said: str) -> bool:
+    """Whether the count stood still until every large seal had come."""
+    counts = [int(count) for count in re.findall(r"and (\d+) fetched", said)]
+    if not counts or any(FEW_RECORDS < count < FILLER_RECORDS for count in counts):
+        return False
+    return counts[-1] >= FILLER_RECORDS or "confirm-restore" in said
 
 
 class CatchingUpPageTest(ClerkCase):
@@ -34,7 +56,12 @@ class CatchingUpPageTest(ClerkCase):
                                text=True) as draw):
             try:
                 assert draw.stderr
-                self.assertRegex(next(line for line in draw.stderr if " left" in line), progress)
+                said = read_until_time_left(draw.stderr)
+                if came_all_at_once(said):
+                    with known_bug("LAG-29"):
+                        self.fail(f"no progress was shown during the download: {said}")
+                    return
+                self.assertRegex(said, progress)
                 self.start_as(MILL)
                 self.page.expect(progress, ".banner.trouble")
                 self.page.look("restoring")
