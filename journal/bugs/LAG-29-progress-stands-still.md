@@ -9,4 +9,5 @@ We infer the cause from the code. The wallet fetches up to four ranges at once, 
 
 **Tried:** nothing yet. The forecast should count the bytes that have come, in any order.
 
-**Test.** `catching_up_page_test` has a mark for this bug, which covers only a run whose count never lay between a few records and all of them. Any other run is checked as before.
+**Test.** `catching_up_page_test` has a mark for this bug. It covers only a run that gave no estimate, and whose count never lay between a few records and all of them. Such a run must still finish its restore, but cannot check the page's banner. Any other run is checked as before.
+A second reader refused a wider mark, and asked for this one. It would also hide a count that never moves at all, so it is weaker than the test was, and must go with the fix.

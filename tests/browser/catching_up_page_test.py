@@ -28,9 +28,8 @@ def read_until_time_left(lines: Iterable[str]) -> str:
 def came_all_at_once(said: str) -> bool:
     """Whether the count stood still until every large seal had come."""
     counts = [int(count) for count in re.findall(r"and (\d+) fetched", said)]
-    if not counts or any(FEW_RECORDS < count < FILLER_RECORDS for count in counts):
-        return False
-    return counts[-1] >= FILLER_RECORDS or "confirm-restore" in said
+    return (any(count <= FEW_RECORDS for count in counts)
+            and not any(FEW_RECORDS < count < FILLER_RECORDS for count in counts))
 
 
 class CatchingUpPageTest(ClerkCase):
@@ -57,9 +56,11 @@ class CatchingUpPageTest(ClerkCase):
             try:
                 assert draw.stderr
                 said = read_until_time_left(draw.stderr)
-                if came_all_at_once(said):
+                if " left" not in said and came_all_at_once(said):
+                    self.assertIn("confirm-restore", said)
+                    self.command("wallet", "balances")
                     with known_bug("LAG-29"):
-                        self.fail(f"no progress was shown during the download: {said}")
+                        self.assertRegex(said, progress)
                     return
                 self.assertRegex(said, progress)
                 self.start_as(MILL)
