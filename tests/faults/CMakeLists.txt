@@ -8,9 +8,10 @@ endfunction()
 
 if(PLEDGER_TESTS)
   pledger_fault_test(faults_of_validators faults tour --only validators stalls)
-  pledger_fault_test(faults_of_networks_and_clients faults tour --only network clients --validators 4)
+  pledger_fault_test(faults_of_networks_and_clients faults tour --only network clients --validators 4
+                     --format 3)
   pledger_fault_test(faults_of_wallet_groups faults tour --only groups --validators 3
-                     --groups check-exporter-2 check-bank-2)
+                     --hub --groups check-exporter-2 check-bank-2)
   pledger_fault_test(faults_of_a_host_group faults tour --host-group --validators 3
                      --only kill_a_member pause_a_member cut_off_a_member roll_back_a_member
                      empty_a_members_store_and_log delete_a_members_store kill_a_whole_group)

@@ -57,8 +57,6 @@ def parse() -> argparse.Namespace:
                         help="also replace validators by acts")
     parser.add_argument("--regions", type=Path,
                         help="a file such as bench/regions.json: adds distance and its faults")
-    parser.add_argument("--known-bug", action="append", default=[], metavar="CHECK",
-                        help="a check that an open bug is expected to break")
     parser.add_argument("--storms", type=int, default=20, help="in a soak")
     parser.add_argument("--keep", type=Path, help="work in this new folder, and keep it")
     options = parser.parse_args()
@@ -125,7 +123,7 @@ def try_schedule(options: argparse.Namespace, folder: Path) -> bool:
     playing = [partial(crowd.play, rig.layout, rig.tape, history)] if crowd else []
     rig.recorder.together([schedule, *playing])
     rig.finish()
-    return report(Evidence.load(rig.recorder.folder), options.known_bug)
+    return report(Evidence.load(rig.recorder.folder))
 
 
 def main() -> bool:

@@ -665,6 +665,12 @@ def refuse_a_covered_loan_request(seen: Evidence) -> None:
     call.status = call.view["status"] = "refused"
 
 
+@breaks("loan_requests_commit_once")
+def ask_for_a_format_that_the_ledger_has(seen: Evidence) -> None:
+    call = next(one for one in seen.record.of(LoanCall) if one.order["operation"] == "reprice")
+    seen.record.of(LoanCall).append(replace(call, status="old_format", view={}))
+
+
 @breaks("one_copy_says_to_wire")
 def tell_another_copy_to_wire(seen: Evidence) -> None:
     told = next(one for one in seen.record.of(LoanCall) if "'by': 'you'" in str(one.view))

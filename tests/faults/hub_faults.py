@@ -1,26 +1,37 @@
 """The fault that a payment hub fears most."""
 
+from collections.abc import Callable
+
 from faults import harms
 from faults.catalogue import await_noticed_restore
 from faults.fault import Chance, fault
 from faults.harms import Lasting, killed
 from promises.crew import wait_until
 
-FOR_AN_ORDER_S = 15
+IN_A_STORM_S = 15
 
 
-@fault("clients")
+def comes_about(chance: Chance, holds: Callable[[], object], what: str) -> bool:
+    """Alone, the run fails if it does not. In a storm, another fault may rightly stop it."""
+    if chance.is_alone:
+        chance.expect(holds, what)
+    return chance.is_alone or wait_until(holds, IN_A_STORM_S)
+
+
+@fault("clients", brings="ended-tokens")
 def roll_back_orders_that_have_gone(chance: Chance) -> Lasting:
     """Nobody tells the wallet. Its old disk has orders ready that the hub has since taken."""
     rig, hub = chance.rig, chance.rig.recorder.hubs[-1]
     victims = chance.some([wallet for wallet in rig.wallets if wallet is hub.wallet], 1)
     for victim in victims:
+        # After a restore no order is ready until then, and a hub that is held does nothing.
+        comes_about(chance, hub.is_set_up, "the hub to be set up")
         with hub.working:
-            wait_until(hub.has_ready_orders, FOR_AN_ORDER_S)
+            comes_about(chance, hub.has_ready_orders, "an order to be ready")
             harms.take_image(rig, victim)
             before = len(hub.wired)
-        if not wait_until(lambda: len(hub.wired) > before, FOR_AN_ORDER_S):
-            rig.recorder.note("  no order went, as in a freeze, so the disk stays")
+        if not comes_about(chance, lambda: len(hub.wired) > before, "the hub to take an order"):
+            rig.recorder.note("  no order went, so the disk stays")
             victims = []
     with killed(victims):
         for victim in victims:

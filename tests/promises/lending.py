@@ -20,9 +20,8 @@ from promises.record import LoanBooks, LoanCall, LoanReport, Tape
 from promises.wallets import Wallet
 
 Body = dict[str, Any]
-# A copy of a wallet that is behind does not yet know a payment, a loan or a payback. Servicing
-# waits for the switch of a ledger that was founded in format 3.
-ASK_AGAIN = ["lost", "pending", "not_signed_in", "restored", "not_found", "old_format"]
+# A copy of a wallet that is behind does not yet know a payment, a loan or a payback.
+ASK_AGAIN = ["lost", "pending", "not_signed_in", "restored", "not_found"]
 REPORTS = ["loans", "ageing", "lines", "balances"]
 LASTING_LOAN = 10**8  # It takes whatever other loans leave of a payback, and is never repaid.
 LASTING_DAYS = 100
@@ -89,7 +88,7 @@ class Lending:
         status = "not_found" if "since it is awaiting" in str(view) else status_in(code, view)
         self.tape.add(LoanCall(office.party.name, wallet.name, order, status, view))
         lacks_its_id = "payment" in view and not view["payment"]["id"]  # Until its seal is read.
-        return None if status in ASK_AGAIN or lacks_its_id else view
+        return None if status in [*ASK_AGAIN, "old_format"] or lacks_its_id else view
 
     def settle(self, office: Office, order: Body) -> Any:
         """Often a second clerk enters the same at the same time."""

@@ -18,6 +18,8 @@ NUMBERS = ["rate", "late_margin", "fee", "interest", "fees", "new_rate"]
 CAUSES = {"wired": None, "from_credit": "credit", "wired_back": "wired_back", "waived": "waiver",
           "waived_interest": "interest_waiver"}  # By the name of the sum that a clerk enters.
 
+SERVICING = {"opening", "new_rate", "hold_surplus", *CAUSES} - {"wired"}  # Details of format 4.
+
 
 def committed(seen: Evidence, party: str) -> list[View]:
     """As a wallet with nothing but the seed read them."""
@@ -43,6 +45,14 @@ def is_as_entered(entry: View, order: View) -> bool:
             and all(has(*detail) for detail in order.get("details", {}).items()))
 
 
+def may_await_the_switch(seen: Evidence, call: LoanCall) -> bool:
+    """Only servicing does, and only on a ledger that was founded in format 3."""
+    details = call.order.get("details", {}).keys()
+    is_servicing = details & SERVICING or (call.order["operation"] == "write-off" and details)
+    return (call.status == "old_format" and bool(is_servicing)
+            and seen.ledger.seals[0].header.format < 4)
+
+
 def loan_requests_commit_once(seen: Evidence) -> Cases:
     for party, calls in group(seen.record.of(LoanCall), lambda call: call.party).items():
         own = group([one for one in committed(seen, party) if not one["received"]],
@@ -50,7 +60,7 @@ def loan_requests_commit_once(seen: Evidence) -> Cases:
         for call in calls:
             entries = own[call.order["operation"], call.order["ref"].lower()]
             yield (len(entries) == 1 and is_as_entered(entries[0], call.order)
-                   and (call.status in ASK_AGAIN or all(
+                   and (call.status in ASK_AGAIN or may_await_the_switch(seen, call) or all(
                        call.view.get(name) == entries[0].get(name)
                        for name in ["status", "receipt", "amount", "details"]))), (call, entries)
 

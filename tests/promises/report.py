@@ -1,7 +1,7 @@
 """Runs every check, and says what it found."""
 
 from collections import Counter
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from itertools import pairwise
 
@@ -50,28 +50,22 @@ def summarise(seen: Evidence) -> None:
           f"{max((later - one for one, later in pairwise(commits)), default=0):.1f} s.")
 
 
-def report(seen: Evidence, known_bugs: Collection[str] = ()) -> bool:
-    """Whether no promise was broken, and each that the run was meant to try met a case.
-
-    `known_bugs` names checks that an open bug is expected to break.
-    """
+def report(seen: Evidence) -> bool:
+    """Whether no promise was broken, and each that the run was meant to try met a case."""
     summarise(seen)
     plans = seen.record.of(Plan)
     broken = untried = 0
     for check in CHECKS:
         finding = examine(check, seen)
-        is_known = check.__name__ in known_bugs
-        broken += bool(finding.broken) and not is_known
+        broken += bool(finding.broken)
         is_meant = all(check.__name__ in plan.promises for plan in plans)
         untried += is_meant and not finding.cases
-        verdict = (("KNOWN" if is_known else "BROKEN") if finding.broken
+        verdict = ("BROKEN" if finding.broken
                    else "kept" if finding.cases else "UNTRIED" if is_meant else "spared")
         print(f"{verdict:8}{check.__name__:33}{len(finding.broken)} wrong of {finding.cases}")
         for case in finding.broken[:EXAMPLES]:
             print(f"    {str(case)[:2000]}")
     if untried:
         print(f"UNTRIED: {untried} of the promises that this run was meant to try met no case.")
-    apart = f", apart from any of {', '.join(known_bugs)}" if known_bugs else ""
-    print(f"BROKEN: {broken} of the promises." if broken else f"No promise was broken{apart}.",
-          flush=True)
+    print(f"BROKEN: {broken} of the promises." if broken else "No promise was broken.", flush=True)
     return broken + untried == 0

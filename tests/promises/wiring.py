@@ -58,6 +58,9 @@ class PaymentHub:
                 and self.propose_accounts()
                 and self.ask("POST", "/v1/accounts/approve", self.accounts)[0] in IN_FORCE):
             self.set_up_at = store
+        return self.is_set_up()
+
+    def is_set_up(self) -> bool:
         return self.set_up_at == self.wallet.store
 
     def take(self, number: int) -> bool:
