@@ -14,7 +14,7 @@ The last of those commits was still some thirty behind the end of that day's wor
 | Cancelling an acceptance moved its waiver to a loan that the bank had never named | BOOK-45. Such a cancellation is now refused, which we did not try again. BOOK-50 is another form, and is open |
 | A line's credit stopped at the largest amount while further wires committed | Such a wire is now refused |
 | A bank cannot hold a surplus, waive or open a loan for another bank, and a repricing passes over loans that had no terms. The manual said neither | It now says both |
-| The order of rows [hints at their region](#what-the-order-of-rows-shows), which the manual denied | The manual now says so |
+| The order of rows [hints at their region](#what-the-order-of-rows-shows), which the manual denied | [Fixed in part](the-order-of-rows.md), and the manual has the rest |
 | An old history entry has the reason `closed` where 0.6 said `withdrawn` | The changelog now says so |
 
 ## The recorded runs

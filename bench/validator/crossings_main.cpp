@@ -22,6 +22,7 @@ struct Options {
   ValidatorId validators = 60;
   double rate = 1460;
   int seconds_of_peak = 2;
+  double share_of_peak = 0.9;
   int warm_up_seconds = 30;
   std::string leader;
   bool old_links = false;
@@ -31,7 +32,6 @@ struct Options {
   uint32_t seed = 1;
 };
 
-constexpr double kShareOfPeak = 0.9;
 constexpr double kLossWhenDegraded = 0.005;
 constexpr Duration kShortestDegraded = 100ms;  // Of a round trip.
 
@@ -128,15 +128,16 @@ class Model {
     std::exponential_distribution<double> gap(options_.rate / 1e6);
     for (const Instant end = now() + span; now() < end; ++offered_) {
       story_.loop.run_for(Duration(std::llround(gap(random_))));
-      const bool is_of_peak = std::bernoulli_distribution(kShareOfPeak)(random_);
+      const bool is_of_peak = std::bernoulli_distribution(options_.share_of_peak)(random_);
       ValidatorId origin = 0;
       do origin = random_() % options_.validators;
       while (homes_[origin] == lost_ ||
              (world_.size() > 2 && (homes_[origin] == peak) != is_of_peak));
       story_.cluster.call(origin, story_.transaction(anchor),
                           [this, origin, began = now()](const protocol::Reply& reply) {
-                            if (is_committed(reply) && began >= counted_from_)
-                              waits_[homes_[origin]].push_back((now() - began) / 1.0ms);
+                            if (!is_committed(reply) || began < counted_from_) return;
+                            waits_[homes_[origin]].push_back((now() - began) / 1.0ms);
+                            rows_[reply.receipt.position] = homes_[origin];
                           });
     }
   }
@@ -188,6 +189,14 @@ class Model {
     return sum;
   }
 
+  double percent_of_one_region(ledger::Position apart) const {
+    const auto alike = std::ranges::count_if(rows_, [&](const auto& row) {
+      const auto other = rows_.find(row.first + apart);
+      return other != rows_.end() && other->second == row.second;
+    });
+    return 100.0 * alike / (rows_.size() - apart);
+  }
+
   void report(const std::map<std::string, Count>& counts) {
     fmt::print("{:<28}{:>10}{:>10}{:>10}\n", "For each transaction", "messages", "bytes",
                "headers");
@@ -212,6 +221,8 @@ class Model {
                  percentile(waits, 0.5), percentile(waits, 0.9), percentile(waits, 0.99),
                  waits.back());
     }
+    fmt::print("rows of one region: {:.1f}% of neighbours, and {:.1f}% of those 50 apart\n",
+               percent_of_one_region(1), percent_of_one_region(50));
     const auto mean_ms = [&](const std::string& stage) {
       const std::string label = "{stage=\"" + stage + "\"}";
       return 1000 * total("stage_seconds_sum" + label) / total("stage_seconds_count" + label);
@@ -236,6 +247,7 @@ class Model {
   std::map<std::tuple<ValidatorId, ValidatorId, net::Lane>, Connection> connections_;
   std::map<std::string, Count> counts_;
   std::vector<std::vector<double>> waits_;
+  std::map<ledger::Position, RegionId> rows_;
   Instant counted_from_;
   double offered_ = 0;
 };
@@ -251,6 +263,7 @@ int main(int count, char** arguments) {
   app.add_option("--validators", options.validators);
   app.add_option("--rate", options.rate, "Transactions a second");
   app.add_option("--seconds-of-peak", options.seconds_of_peak, "In each region");
+  app.add_option("--share-of-peak", options.share_of_peak, "Of the transactions");
   app.add_option("--warm-up-seconds", options.warm_up_seconds);
   app.add_option("--first-leader", options.leader, "Its region");
   app.add_flag("--old-links", options.old_links, "Only release 0.6's kinds of message are sent");

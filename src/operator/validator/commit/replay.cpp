@@ -12,6 +12,7 @@
 #include "validator/batches/body_exchange.h"
 #include "validator/commit/holders.h"
 #include "validator/commit/own_chain.h"
+#include "validator/commit/row_order.h"
 
 namespace pledger::validator {
 namespace {
@@ -85,7 +86,7 @@ class Replay::Runner {
     progress_.marks.push_back({{applied_, hash_}});
     const Overloaded apply{
         [&](std::vector<CommittedBody>& bodies) {
-          for (CommittedBody& body : bodies) judge(body, entry.unix_time_ms);
+          judge(bodies, entry.unix_time_ms);
           return Result<>{};
         },
         [&](const CloseSeal& command) { return close(entry.point, command); },
@@ -172,38 +173,77 @@ class Replay::Runner {
     return keep({fetched.seal.header, std::move(fetched.files), ledger_.sealed_frontier()});
   }
 
-  void judge(CommittedBody& committed, uint64_t unix_time_ms) {
-    const Body& body = *committed.body;
-    unsealed_bytes_ += body.batch.size();
-    PreparedBatch batch = records_to_judge(committed);
-    const ledger::Position first = ledger_.end();
-    auto receipts = ledger_.apply(batch.records, unix_time_ms, std::move(batch.sums));
-    if (ledger_.end() > first) {
-      attested_.push_back({static_cast<uint32_t>(ledger_.end() - first)});
+  void judge(std::span<CommittedBody> bodies, uint64_t unix_time_ms) {
+    std::vector<PreparedBatch> batches;
+    std::vector<BodyId> ids;
+    for (CommittedBody& committed : bodies) {
+      batches.push_back(records_to_judge(committed));
+      ids.push_back(committed.id);
+    }
+    if (may_mix(ledger_.format(), batches))
+      return judge_together(bodies, batches, mixed_order(ids, batches), unix_time_ms);
+    for (size_t at = 0; at < bodies.size(); ++at) {
+      judge_together(bodies.subspan(at, 1), {&batches[at], 1}, order_as_taken(batches[at]),
+                     unix_time_ms);
+    }
+  }
+
+  void judge_together(std::span<const CommittedBody> bodies, std::span<PreparedBatch> batches,
+                      std::span<const Seat> order, uint64_t unix_time_ms) {
+    std::vector<ledger::Prepared> records;
+    records.reserve(order.size());
+    for (const Seat& seat : order)
+      records.push_back(std::move(batches[seat.batch].records[seat.record]));
+    ledger::Position next = ledger_.end();
+    const std::vector<ledger::Receipt> receipts = ledger_.apply(records, unix_time_ms);
+
+    std::vector<std::vector<ledger::Receipt>> by_body;
+    by_body.reserve(batches.size());
+    for (const PreparedBatch& batch : batches) by_body.emplace_back(batch.records.size());
+    for (size_t at = 0; at < order.size(); ++at) {
+      const auto [batch, record] = order[at];
+      const ledger::Receipt& receipt = by_body[batch][record] = receipts[at];
+      // A record that is sent again has the position that it had before.
+      if (receipt.verdict != ledger::Verdict::committed || receipt.position < next) {
+        subtract(records[at].record, batches[batch].sums);
+        continue;
+      }
+      const ledger::Position first = std::exchange(next, receipt.position + 1);
+      note_attesters(*bodies[batch].body, static_cast<uint32_t>(next - first));
+      draw_sample(records[at].record);
+    }
+    for (size_t at = 0; at < bodies.size(); ++at) {
+      ledger_.apply({}, unix_time_ms, std::move(batches[at].sums));
+      note_judged(bodies[at], std::move(by_body[at]));
+    }
+  }
+
+  void note_attesters(const Body& body, uint32_t rows) {
+    if (attested_.empty() || !std::ranges::equal(attested_.back().attesters, body.attestations, {},
+                                                 {}, &Attestation::signer)) {
+      attested_.emplace_back();
       for (const Attestation& one : body.attestations)
         attested_.back().attesters.push_back(one.signer);
-      draw_sample(batch.records, receipts, first);
     }
+    attested_.back().rows += rows;
+  }
+
+  void draw_sample(const ledger::Record& record) {
+    std::bernoulli_distribution is_drawn(sample_chance_);
+    for (const ledger::Transaction* transaction : transactions_of(record)) {
+      ++progress_.new_proofs;
+      if (is_drawn(secret_dice_))
+        progress_.sampled.push_back({ledger_.head().number + 1, *transaction});
+    }
+  }
+
+  void note_judged(const CommittedBody& committed, std::vector<ledger::Receipt> receipts) {
+    const Body& body = *committed.body;
+    unsealed_bytes_ += body.batch.size();
     mark(crypto::hash<ReplayHash>("pledger.replay", hash_, committed.id, receipts));
     progress_.marks.back().origins.push_back(body.origin());
     if (body.origin() == context_.self()) {
       progress_.judged.push_back({committed.id, std::move(receipts), applied_});
-    }
-  }
-
-  // A record that is sent again has the position that it had before.
-  void draw_sample(std::span<const ledger::Prepared> records,
-                   std::span<const ledger::Receipt> receipts, ledger::Position next) {
-    std::bernoulli_distribution is_drawn(sample_chance_);
-    for (size_t at = 0; at < records.size(); ++at) {
-      if (receipts[at].verdict != ledger::Verdict::committed || receipts[at].position < next)
-        continue;
-      next = receipts[at].position + 1;
-      for (const ledger::Transaction* transaction : transactions_of(records[at].record)) {
-        ++progress_.new_proofs;
-        if (is_drawn(secret_dice_))
-          progress_.sampled.push_back({ledger_.head().number + 1, *transaction});
-      }
     }
   }
 
