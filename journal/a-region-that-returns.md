@@ -22,7 +22,7 @@ A relay marks each call that it passes to a validator outside its nearest site. 
 | **The relay marks the call** | Chosen. The validator already knows which relay called, so it learns nothing. A relay that leaves the mark out gains only what every relay had before |
 | The validator times the relay's connection | It needs no new header, but would call every relay far where no relay shares a site with validators |
 | Take far records only while a verifier is idle | Reasoned only. In a split all of the peak comes from afar, and with four verifiers about 3% of it would be refused by chance, at a far round trip each |
-| Refuse stale transactions before verifying them | Not built. It would have saved the checks of up to 5,203 transactions in that run, but the rest of the backlog is larger |
+| Refuse stale transactions before verifying them | Not built at first. It would have saved the checks of up to 5,203 transactions in that run, but the rest of the backlog is larger. [That was a wrong guess](#the-mark-was-not-enough) |
 
 In `FromAfar.AFloodGetsOnlyTheTime…`, a validator's own callers waited at most 30 ms and were told no pace, while those from afar were told 525 ms.
 
@@ -34,6 +34,37 @@ In virtual time, 24 s after the return, 2 of 12 wallets still called through a r
 - It shunned the relays at home for the calls that they had lost, though they had honestly said that they were cut off.
 
 Now the first failed relay that works again makes the wallet ping its nearest failed ones, after half a second and then at doubling gaps. A relay that has failed its ping is not shunned as well. All 12 wallets are then home within 9 s (`Split.AWalletWhoseRegionReturns…`).
+
+## The mark was not enough
+
+In [the second run at full size](rehearsal-at-full-size.md#the-second-run), the return still raised the others' p99 to between 3.0 and 7.7 s for 24 s. We suspected Frankfurt's validators that were behind, and the lead's move back. It was neither: the lead moved two minutes later.
+
+One machine showed the same at 400 requests a second, with 910 parties and Frankfurt away for 58 s. As at full size, Dubai led and was at its peak. Three quarters of its slowest requests lost most on the way, and had an origin abroad. The relays' counters showed two causes.
+
+1. **A wallet that is cut off goes on proving, up to eleven transactions.** All of those have expired when it returns, and all are sent in the first seconds. Each was verified twice, spread to everyone and ordered, only to be refused. At full size 106,971 proofs were made again, which fits.
+2. **Hardly any of that load was marked.** A relay marks a call to a far validator, but Frankfurt's wallets called through relays abroad, to whom their validators are near. At first those relays answered sooner. Then each call spent its first three tries on Frankfurt's validators, which were not ready, and took its fourth through another relay. After four such calls the wallet shunned the relay at home.
+
+So Dubai's validators answered `busy` to their own wallets. Those went abroad, where it was they who were marked.
+
+| Change | Why it is safe |
+| --- | --- |
+| The origin answers `stale root` by itself, if the root has left the window of a cross-checked seal and its ledger does not have the transaction | Replay gives just that verdict for ever after, and records nothing of it. If the origin's own lookup were faulty, the wallet would still read up to the receipt's position before it proved again, and find its row |
+| A relay's word on distances leaves out the validators at home that are not ready | It does so only while a majority is ready, which meets [the earlier objection](near-relays-and-origins.md#the-options). At one site the word stays empty |
+
+| Option that we did not take | Why not |
+| --- | --- |
+| The relay marks a call if its caller is far | A member that is far from every relay would always come second, and validators could tell its calls from the others' |
+| The signers skip the proof of an expired transaction, and still order it | They would attest a proof that nobody has checked, and every validator would still get its bytes |
+| The wallet holds back what has expired | Wallets of release 0.6 would not, and a wallet that is cut off cannot tell whether the ledger has gone on |
+
+Our first version gave that verdict at once. The simulator then caught a validator that had just been cut off doing so (`--loans --validators 4 --seeds 16`), though a minority must judge nothing. The verdict now waits for a Confirm, as an act's refusal does. Many share one, and it costs no proof and no body.
+
+These are one run of each, with that first version, on the same workload, on a machine with a load of 120 to 190. We did not time the two changes apart.
+
+| | Dubai's p99 in the three spells of 4 s around the return | The longest wait outside Frankfurt | Dubai's origins abroad in those seconds | Answers `busy` |
+| --- | --- | --- | --- | --- |
+| Before | 4.94, 4.42, 2.23 s | 6.3 s | About half | 5,528 |
+| After | 1.45, 1.94, 1.53 s | 2.3 s | None | 577 |
 
 ## What is left
 

@@ -300,6 +300,24 @@ TEST_F(RelayCoreTest, ItCountsTheTimeThatAValidatorsRecordsSpendAbroadAsDistance
   EXPECT_EQ(net::find_header(ping.headers, protocol::kDetoursHeader), "c0000");
 }
 
+TEST_F(RelayCoreTest, ItSendsWalletsPastItsOwnSiteWhileThatCatchesUp) {
+  validators.fill({.delay = 95ms});
+  validators[0] = validators[1] = {.is_cut_off = true};
+  start();
+  const auto word = [&] {
+    loop.run_for(1s);
+    const net::HttpResponse ping = fetch({.target = "/readyz"});
+    return std::string(net::find_header(ping.headers, protocol::kDetoursHeader).value_or(""));
+  };
+  EXPECT_EQ(word(), "--333");
+  validators[4].is_cut_off = true;  // With no majority ready, nobody is preferred.
+  EXPECT_EQ(word(), "00333");
+  validators[0].is_cut_off = false;
+  EXPECT_EQ(word(), "0-333");
+  validators[1].is_cut_off = false;
+  EXPECT_EQ(word(), "00333");
+}
+
 TEST_F(RelayCoreTest, ItTellsAValidatorInAnotherSiteThatACallComesFromAfar) {
   validators[1].delay = 95ms;
   start();

@@ -51,6 +51,19 @@ void Roster::rewrite_detours() {
     if (least < Duration::max()) round_trips[id] = least + distances_[id].time_abroad;
   }
   detours_ = protocol::Detours(protocol::write_detours(round_trips));
+  leave_out_unready();
+}
+
+// Wallets would otherwise spend each call's first tries on a site that is catching up, and then
+// leave this relay for one abroad, which cannot tell its validators that they come from afar.
+// While no majority is ready, the first to be probed would get all the calls.
+void Roster::leave_out_unready() {
+  const ledger::ValidatorIds& voters = validators_->voters();
+  const auto is_ready = [&](ValidatorId id) { return standings_[id].is_ready; };
+  if (std::ranges::count_if(voters, is_ready) * 2 <= std::ssize(voters)) return;
+  for (const ValidatorId id : voters) {
+    if (detours_.of(id) == Duration{} && !is_ready(id)) detours_.leave_out(id);
+  }
 }
 
 void Roster::add_detours(net::HttpReply& reply) const {
@@ -71,8 +84,9 @@ Roster::Standing Roster::standing_of(ValidatorId id) const {
 
 void Roster::set_standing(ValidatorId id, const Standing& standing, Instant now) {
   const std::scoped_lock lock(mutex_);
-  standings_.at(id) = standing;
+  const Standing before = std::exchange(standings_.at(id), standing);
   if (standing.is_ready) ready_at_ = now;
+  if (standing.is_ready != before.is_ready) rewrite_detours();
 }
 
 Roster::Counts Roster::counts() const {

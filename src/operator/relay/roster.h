@@ -57,6 +57,7 @@ class Roster {
   };
 
   void rewrite_detours();
+  void leave_out_unready();
 
   mutable std::mutex mutex_;
   ledger::SharedSet validators_;

@@ -38,6 +38,10 @@ Detours::Detours(std::string word) : word_(std::move(word)) {
   if (!known.empty()) to_majority_ = known[known.size() / 2];
 }
 
+void Detours::leave_out(uint32_t validator) {
+  if (validator < word_.size()) word_[validator] = '-';
+}
+
 Duration Detours::of(uint32_t validator) const {
   if (word_.empty()) return {};
   return validator < word_.size() ? detour_in(word_[validator]) : kUnknownDetour;

@@ -11,7 +11,8 @@ namespace pledger::protocol {
 
 // On a relay's replies to calls and to `/readyz`, unless all validators are equally near. It has a
 // character for each id: a digit in base 36, which counts whole steps of kAsNear in the round trip,
-// or `-` for one that is no member or has never answered. All members get the same word.
+// or `-` for one that is no member, has never answered, or is near and should get no calls just
+// now. All members get the same word.
 inline constexpr const char* kDetoursHeader = "Pledger-Detours";
 
 // Less than the round trip to another site, and more than a busy moment adds to one.
@@ -26,6 +27,7 @@ class Detours {
   explicit Detours(std::string word);
 
   const std::string& word() const { return word_; }
+  void leave_out(uint32_t validator);  // Unless all are equally near.
   // A validator that the word leaves out is farther than any other.
   Duration of(uint32_t validator) const;
   // Every answer needs a majority, so none takes much less than this.

@@ -18,7 +18,7 @@ void HeldResults::release_cross_checked() {
   const order::Index through = cross_check_.through();
   for (; !seals_.empty() && seals_.front().closed_at.index <= through; seals_.pop_front()) {
     newest_released_ = {seals_.front().number, ledger::hash_of(seals_.front())};
-    events_.sealed(seals_.front().end);
+    events_.sealed(seals_.front());
   }
   for (; !receipts_.empty() && receipts_.front().index <= through; receipts_.pop_front()) {
     Judged& judged = receipts_.front();

@@ -16,8 +16,8 @@ struct NamedSeal {
 class HeldResults {
  public:
   struct Events {
-    Callback<ledger::Position> sealed;  // With the end of that seal.
-    Callback<const Judged&> judged;     // With no receipts if no peer compared them.
+    Callback<const ledger::SealHeader&> sealed;
+    Callback<const Judged&> judged;  // With no receipts if no peer compared them.
   };
 
   HeldResults(const Head& head, CrossCheck& cross_check, Events events)

@@ -73,24 +73,34 @@ void Precheck::check_transaction(Submission submission, Respond respond) {
   if (const auto refused = refusals_.find(submission.key); refused != refusals_.end()) {
     return respond({Answer::judged, refused->second, Outcome::Source::precheck});
   }
+  // This comes before the lookup, which must cover every seal that could have held the transaction.
+  const bool has_expired = cross_checked_.number > ledger::kWindowSeals &&
+                           std::get<ledger::Transaction>(submission.record).statement.anchor.seal <=
+                               ledger::before_window(cross_checked_.number);
   // Nearly every transaction is new, and should not queue behind the replay of others to learn so.
   if (replay_.is_surely_unspent(submission.effects.value().spends.front())) {
-    return pass_on(std::move(submission), std::move(respond));
+    return check_uncommitted(std::move(submission), std::move(respond), has_expired);
   }
   auto waiting = take(submission.bytes, std::move(respond));
   if (!waiting) return;
   auto find = [effects = submission.effects.value()](const ledger::Ledger& ledger) {
     return ledger.position_of(effects);
   };
-  auto go_on = [this, submission = std::move(submission),
+  auto go_on = [this, has_expired, submission = std::move(submission),
                 waiting = std::move(waiting)](std::optional<ledger::Position> position) mutable {
-    if (position && *position < cross_checked_end_) {
+    if (position && *position < cross_checked_.end) {
       return waiting->respond(
           {Answer::judged, {ledger::Verdict::committed, *position}, Outcome::Source::precheck});
     }
-    pass_on(std::move(submission), std::move(waiting->respond));
+    check_uncommitted(std::move(submission), std::move(waiting->respond), has_expired && !position);
   };
   replay_.inspect(std::move(find), lifetime_.guard(std::move(go_on)));
+}
+
+void Precheck::check_uncommitted(Submission submission, Respond respond, bool has_expired) {
+  if (!has_expired) return pass_on(std::move(submission), std::move(respond));
+  if (auto waiting = take(submission.bytes, std::move(respond)))
+    refuse({ledger::Verdict::stale_root, cross_checked_.end}, std::move(waiting));
 }
 
 void Precheck::pass_on(Submission submission, Respond respond) {
@@ -130,7 +140,7 @@ void Precheck::check_act(ledger::Act act, Respond respond) {
 void Precheck::check_turn(ledger::Act act, std::unique_ptr<Waiting> waiting) {
   const auto shared = std::make_shared<ledger::Act>(std::move(act));
   auto go_on = [this, shared, waiting = std::move(waiting)](ledger::Turn turn) mutable {
-    if (turn.objection) return refuse_act({*turn.objection, turn.end}, std::move(waiting));
+    if (turn.objection) return refuse({*turn.objection, turn.end}, std::move(waiting));
     offload(
         context_.threads.verifiers, context_.threads.loop,
         [ledger = context_.rules.ledger(), shared, governors = std::move(turn.governors)] {
@@ -140,7 +150,7 @@ void Precheck::check_turn(ledger::Act act, std::unique_ptr<Waiting> waiting) {
                          waiting = std::move(waiting)](Result<Submission> checked) mutable {
           if (checked) return events_.passed(std::move(*checked), std::move(waiting->respond));
           if (checked.error().code != "under_signed") return waiting->respond({Answer::invalid});
-          refuse_act({ledger::Verdict::under_signed, end}, std::move(waiting));
+          refuse({ledger::Verdict::under_signed, end}, std::move(waiting));
         }));
   };
   replay_.inspect(
@@ -151,7 +161,7 @@ void Precheck::check_turn(ledger::Act act, std::unique_ptr<Waiting> waiting) {
 }
 
 // Like any verdict, it leaves only once a peer has vouched for the state that it rests on.
-void Precheck::refuse_act(const ledger::Receipt& receipt, std::unique_ptr<Waiting> waiting) {
+void Precheck::refuse(const ledger::Receipt& receipt, std::unique_ptr<Waiting> waiting) {
   events_.confirm([receipt, waiting = std::move(waiting)](Outcome outcome) {
     if (outcome.answer != Answer::confirmed) return waiting->respond(outcome);
     waiting->respond({Answer::judged, receipt, Outcome::Source::precheck});

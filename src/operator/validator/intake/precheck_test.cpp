@@ -64,6 +64,30 @@ TEST_F(PrecheckTest, AnActOutOfTurnOrWithoutItsSignersIsAnsweredAndNeverOrdered)
   EXPECT_EQ(batches(), 0);
 }
 
+TEST_F(PrecheckTest, ATransactionWhoseRootHasExpiredIsAnsweredAndNeverOrdered) {
+  const ledger::Transaction committed = story.transaction();
+  const ledger::Transaction just_in_time = story.transaction();
+  const ledger::Transaction late = story.transaction();
+  const ledger::Receipt receipt = story.call(0, committed).receipt;
+  ASSERT_TRUE(story.settle());
+  while (story.status(0).seal < ledger::kWindowSeals) {
+    ASSERT_TRUE(is_committed(story.call(0, story.transaction(story.newest_anchor(0)))));
+    ASSERT_TRUE(story.settle());
+  }
+  ASSERT_EQ(story.status(0).seal, ledger::kWindowSeals);
+  EXPECT_TRUE(is_committed(story.call(1, just_in_time)));
+  ASSERT_TRUE(story.settle());
+
+  const double before = batches();
+  for (ValidatorId id = 0; id < 3; ++id) {
+    EXPECT_EQ(story.call(id, late).receipt,
+              ledger::Receipt(Verdict::stale_root, story.status(0).position));
+    EXPECT_EQ(story.call(id, committed).receipt, receipt);
+    EXPECT_TRUE(is_committed(story.call(id, just_in_time)));
+  }
+  EXPECT_EQ(batches(), before);
+}
+
 TEST_F(PrecheckTest, SignaturesThatDoNotCountAreNotPassedOn) {
   size_t largest = 0;
   story.cluster.set_network([&](ValidatorId, ValidatorId, ByteView message) {
