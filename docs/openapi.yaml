@@ -659,7 +659,7 @@ paths:
                     items:
                       required: [ref, value_date, principal, interest, fees, time, undone_at]
                       properties:
-                        ref: {type: [string, "null"], description: "The payback's, or null for the line's `set_off`."}
+                        ref: {type: [string, "null"], description: "The payback's, or null for the line's `set_off` and for what is `moved`."}
                         value_date: {$ref: "#/components/schemas/Date"}
                         principal: {$ref: "#/components/schemas/Amount"}
                         interest: {$ref: "#/components/schemas/Amount"}
@@ -667,6 +667,7 @@ paths:
                         time: {type: string, format: date-time}
                         undone_at: {type: [string, "null"], description: When a correction took it off this loan.}
                         waived: {const: true}
+                        moved: {const: true, description: "Principal that a correction took off a loan to leave room for its waiver, and put on the next. It is below zero on the first."}
                   extensions:
                     type: array
                     items: {required: [due, time], properties: {due: {$ref: "#/components/schemas/Date"}, time: {type: string, format: date-time}}}

@@ -27,7 +27,6 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [ANSWER-61: an acceptance stays open in the judge's model](bugs/ANSWER-61-an-acceptance-stays-open.md) | Open |
 | [ANSWER-70: a stream of large requests falls behind](bugs/ANSWER-70-a-stream-of-large-requests-falls-behind.md) | Open |
 | [BOOK-35: a wire repays a loan that is not paid out yet](bugs/BOOK-35-a-wire-repays-a-loan-that-is-not-paid-out.md) | Fixed from format 4 |
-| [BOOK-50: another loan's cancellation moves a waiver](bugs/BOOK-50-another-loans-cancellation-moves-a-waiver.md) | Open |
 | [CELL-5: rows whose remark said "already paid" were financed with no question](bugs/CELL-5-remarks-were-ignored-unasked.md) | Fixed in part |
 | [COPY-4: sound copies ended each other's tokens](bugs/COPY-4-sound-copies-ended-each-others-tokens.md) | Fixed in part |
 | [EPOCH-5: a wallet erased its notes to read a history that was gone](bugs/EPOCH-5-notes-erased-for-a-history-that-is-gone.md) | Fixed in part |
@@ -407,8 +406,9 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [BOOK-43: a reversal did not move a payback that had overtaken its mistake](bugs/BOOK-43-a-reversal-missed-a-payback-that-overtook.md) | Fixed |
 | [BOOK-44: a waiver became a credit](bugs/BOOK-44-a-waiver-became-a-credit.md) | Fixed |
 | [BOOK-45: a cancellation moved a waiver to another loan](bugs/BOOK-45-a-cancellation-moved-a-waiver.md) | Fixed |
-| [BOOK-46: a wire behind a waiver misses a credit](bugs/BOOK-46-a-wire-behind-a-waiver-misses-a-credit.md) | Open |
-| [BOOK-47 and BOOK-48: what the last sweep of the loans' model left](bugs/BOOK-47-what-the-last-sweep-of-loans-left.md) | Open |
+| [BOOK-46: a wire behind a waiver misses a credit](bugs/BOOK-46-a-wire-behind-a-waiver-misses-a-credit.md) | Fixed |
+| [BOOK-47 and BOOK-48: what the last sweep of the loans' model left](bugs/BOOK-47-what-the-last-sweep-of-loans-left.md) | Fixed. The second was the model's fault |
+| [BOOK-50: another loan's cancellation moves a waiver](bugs/BOOK-50-another-loans-cancellation-moves-a-waiver.md) | Fixed |
 | [EPOCH-49 and EPOCH-50: bookings that had passed each other came back otherwise](bugs/EPOCH-49-bookings-out-of-turn-came-back-otherwise.md) | Fixed |
 | [BUILD-1: a program that had linked could not load](bugs/BUILD-1-a-linked-program-could-not-load.md) | Fixed |
 | [CELL-1: a saved answer outranked the file](bugs/CELL-1-saved-answers-outranked-the-file.md) | Fixed |

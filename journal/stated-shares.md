@@ -43,7 +43,7 @@ Credits and waivers are paybacks with a *cause*. So they share the payback's spl
 | --- | --- |
 | A surplus is held only if the clerk asks | Programs rely on the refusal of a wire that is too large, and a slip of a digit should not become a credit |
 | A held wire that names loans pays no others | The borrower said what the money is for |
-| A waiver names its loans, and is refused if they owe less | The bank forgave that loan, and no other. Only a correction that gives that loan other money can move it on |
+| A waiver names its loans, and is refused if they owe less | The bank forgave that loan, and no other, so [no correction moves it](bugs/BOOK-50-another-loans-cancellation-moves-a-waiver.md) |
 | A named write-off is for the whole loan | A part of a loan would need a rule for which part a payback recovers |
 | A repricing is a new operation, and reaches the loans that are open at its place in the ledger | Both sides can tell those without a list. It reads each of them in one task, which is slow on a line with very many |
 | An opened loan is an acceptance of the borrower's own payment | The borrower must agree to the debt, and the pool must count it |

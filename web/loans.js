@@ -61,7 +61,7 @@ function showLoan(loan, mayCorrect) {
       title: "Payback",
       class: "ref",
       cell: (one) => [
-        h("bdi", {}, one.ref ?? "Set off"),
+        h("bdi", {}, one.ref ?? (one.moved ? "Moved for a waiver" : "Set off")),
         one.waived && h("div", { class: "detail" }, "Waived"),
         one.undone_at && h("div", { class: "detail" }, `Undone ${when(one.undone_at)}`),
       ],
@@ -76,7 +76,7 @@ function showLoan(loan, mayCorrect) {
     isOut && loan.status !== "written_off" && button("Write off", () => askForWriteOff(loan)),
   ];
   // The whole payment goes back, and between banks the principal lacks what was set off.
-  const setOff = instalments.filter((one) => !one.ref && !one.undone_at);
+  const setOff = instalments.filter((one) => !one.ref && !one.moved && !one.undone_at);
   const amount = sumOf([loan, ...setOff].map(({ principal }) => principal));
   const mistake = { ref: id, name: ref, amount, counterparty };
   tell(

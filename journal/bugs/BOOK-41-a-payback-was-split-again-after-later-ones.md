@@ -10,4 +10,4 @@
 
 **What remains by design.** If a transaction can never commit, as when another copy books first, its paybacks are split afresh, and those that had overtaken it keep their shares. [The window](../a-window-of-keys.md#what-it-costs) says why that is safe.
 
-**Test.** `BusyServicing.APaybackIsNotSplitAgainAfterThoseThatCountedOnIt`.
+**Test.** `BusyServicing.APaybackIsNotSplitAgainAfterThoseThatCountedOnIt`. At first it passed without the fix, since its first wire named a loan that it did not pay, and so never waited. It now pays that loan, and the acceptance is held up until the second wire has left. Without the fix, the first wire then pays 0.75 of interest in place of 1.00.

@@ -10,6 +10,6 @@
 
 **Fix.** The cancellation is refused with `no_debt` while its loan has a waiver, and the clerk reverses that first. It is decided in the request's turn, under the whole window, so no other copy can waive meanwhile.
 
-A correction can still fill a loan with an earlier wire, so that a later waiver of its residue goes to the next loan. The borrower is then forgiven the same sum and each loan owes what it would have, so only the label moves.
+A correction could still fill a loan with an earlier wire, so that a later waiver went to the next loan. That was [BOOK-50](BOOK-50-another-loans-cancellation-moves-a-waiver.md).
 
 **Test.** `Servicing.ALoanWithAWaiverIsCancelledOnlyOnceThatIsReversed`. The loans' model now has the rule.

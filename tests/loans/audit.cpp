@@ -43,7 +43,12 @@ Payback as_booked(const History& history, const json& entry) {
       .more_loans = asked.more_loans,
       .source = asked.source,
       .surplus = stated.surplus.cents,
+      .is_of_format4 = history.goes_by_value_dates(),
       .position = position_of(entry)};
+  const json shown = entry.value("details", json::object());
+  insist(cents(shown.value("fees", "")) == booked.parts.fees &&
+             cents(shown.value("interest", "")) == booked.parts.interest,
+         "the history shows the charges that the ledger has", entry);
   if (stated.value_date)
     booked.day = asked.day.value_or(history.day_of(to_string(*stated.value_date)));
   Parts rest = booked.parts;
@@ -56,9 +61,15 @@ Payback as_booked(const History& history, const json& entry) {
   return booked;
 }
 
+Shares shares_in(LineModel::Split split) {
+  std::erase_if(split.shares, [](const auto& share) { return share.second == Parts{}; });
+  return split.shares;
+}
+
 // The ledger has taken these out of the order of their keys. They must be split as if each were
-// booked alone in that order, or else in the ledger's, since a transaction that is planned again
-// takes the key that has come free. Only a booking that failed among them excuses that.
+// booked alone in that order, or else in the ledger's. A transaction that failed and was planned
+// again has lost its place in both, so where one took a key that had come free, any order will do.
+// Only a booking that failed for good among them excuses a split that no order gives.
 class OutOfTurn {
  public:
   void add(uint64_t key, const json& entry, const LineModel& line) {
@@ -69,7 +80,13 @@ class OutOfTurn {
     if (entries_.empty()) return;
     const bool is_in_the_ledgers_order = is_as_if_alone(history);
     std::ranges::stable_sort(entries_, {}, &Entry::first);
-    const bool is_right = is_in_the_ledgers_order || is_as_if_alone(history);
+    const bool is_one_planned_again = std::ranges::any_of(
+        entries_, [&](const Entry& one) { return history.took_a_freed_key(one.second["ref"]); });
+    bool is_right = is_in_the_ledgers_order || is_as_if_alone(history);
+    if (std::set<Taken> tried; !is_right && is_one_planned_again) {
+      is_right = has_an_order(history, before_, Taken(entries_.size()), tried);
+      counts["runs out of turn that only another order explains"] += int(is_right);
+    }
     const json& last = entries_.back().second;
     insist(is_right || history.is_beside_a_failure(last["ref"]),
            "paybacks out of turn are split as if each were booked alone", last);
@@ -80,20 +97,39 @@ class OutOfTurn {
  private:
   using Entry = std::pair<uint64_t, json>;
 
+  using Taken = std::vector<bool>;  // By entry.
+
+  static bool can_book_next(const History& history, const json& entry, LineModel& line) {
+    if (entry["operation"] == "accept") {
+      line.book(history.payments.at(entry["ref"]));
+      return true;
+    }
+    const Payback booked = as_booked(history, entry);
+    if (shares_in(line.split(history.paybacks.at(entry["ref"]))) != booked.stated) return false;
+    line.book(booked);
+    return true;
+  }
   bool is_as_if_alone(const History& history) const {
     LineModel line = before_;
-    for (const auto& [key, entry] : entries_) {
-      if (entry["operation"] == "accept") {
-        line.book(history.payments.at(entry["ref"]));
-        continue;
+    return std::ranges::all_of(
+        entries_, [&](const Entry& one) { return can_book_next(history, one.second, line); });
+  }
+  bool has_an_order(const History& history, const LineModel& line, const Taken& taken,
+                    std::set<Taken>& tried) const {
+    constexpr size_t kMostTried = 20'000;
+    if (std::ranges::count(taken, false) == 0) return true;
+    if (tried.size() == kMostTried || !tried.insert(taken).second) return false;
+    for (size_t next = 0; next < entries_.size(); ++next) {
+      if (taken[next]) continue;
+      LineModel after = line;
+      Taken more = taken;
+      more[next] = true;
+      if (can_book_next(history, entries_[next].second, after) &&
+          has_an_order(history, after, more, tried)) {
+        return true;
       }
-      const Payback booked = as_booked(history, entry);
-      Shares shares = line.split(history.paybacks.at(entry["ref"])).shares;
-      std::erase_if(shares, [](const auto& share) { return share.second == Parts{}; });
-      if (shares != booked.stated) return false;
-      line.book(booked);
     }
-    return true;
+    return false;
   }
 
   LineModel before_;
@@ -142,9 +178,10 @@ void audit_payback(const History& history, const json& entry, LineModel& line, C
     ++counts["paybacks that no name can steer"];
     return;
   }
-  const Payback booked = as_booked(history, entry);
+  Payback booked = as_booked(history, entry);
   insist(split.parts == booked.parts && split.surplus == booked.surplus,
          "a wire is split as if it were booked alone", entry);
+  if (asked.source >= Source::waiver && booked.stated.empty()) booked.stated = shares_in(split);
 
   const LineModel before = line;
   line.book(booked);
@@ -302,6 +339,7 @@ void audit(History& history, Counts& counts, bool recovers) {
     audit_entry(history, entry, line, counts);
   }
   out_of_turn.audit(history, counts);
+  if (line.times_money_gave_way() > 0) ++counts["histories in which money gave way to a waiver"];
   const json balances = history.bank.call("viewer", "GET /v1/balances").json();
   for (const Loan& loan : line.loans()) {
     insist(!loan.is_covered() || cents(balances.at("cash")) < loan.unpaid(0).principal,

@@ -1,7 +1,5 @@
 #include "loans/between_banks.h"
 
-#include "contracts/pool/wallet/postings.h"
-
 namespace pledger::loan_sim {
 namespace {
 
@@ -102,7 +100,7 @@ class TwoBanks {
   void lend(Bank& lender, Counts& counts) {
     Bank& borrower = other_of(lender);
     Loan loan{"", 500 + roll(6'000), -roll(40), roll(40) - 15, lender.terms, payments_.size()};
-    loan.goes_by_its_value_date = pool::books_by_value_dates(alder_.ledger.state()->format());
+    loan.goes_by_its_value_date = alder_.ledger.state()->format() >= ledger::Format::v4;
     Payback payback{.day = loan.value_date,
                     .parts = {.principal = loan.amount},
                     .goes_by_its_day = loan.goes_by_its_value_date};

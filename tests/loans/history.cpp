@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "contracts/pool/wallet/postings.h"
-
 namespace pledger::loan_sim {
 namespace {
 
@@ -118,7 +116,7 @@ int History::day_of(const json& date) const {
 }
 
 bool History::goes_by_value_dates() const {
-  return pool::books_by_value_dates(bank.ledger.state()->format());
+  return bank.ledger.state()->format() >= ledger::Format::v4;
 }
 
 void History::read_ledger() const {
@@ -129,6 +127,7 @@ void History::read_ledger() const {
     uint64_t order = 0;  // In which its wallet made it.
     std::string ref;
     bool is_payback = false;
+    uint64_t key = 0;
   };
   std::vector<Booking> since_a_whole_window;
   const auto has_no_gap = [&] { return taken.empty() || *taken.rbegin() + 1 == taken.size(); };
@@ -160,8 +159,12 @@ void History::read_ledger() const {
       const bool is_passed = passed_by != since_a_whole_window.end();
       for (const Booking& one : std::ranges::subrange(passed_by, since_a_whole_window.end()))
         out_of_turn_[one.ref] = one.order;
+      for (const Booking& one : since_a_whole_window) {
+        if (one.order < order && one.key > keys.front()) with_freed_keys_.insert(request.ref);
+        if (one.order > order && one.key < keys.front()) with_freed_keys_.insert(one.ref);
+      }
       since_a_whole_window.push_back(
-          {order, request.ref, request.operation == pool::Operation::pay});
+          {order, request.ref, request.operation == pool::Operation::pay, keys.front()});
       if (is_passed || !is_in_turn) out_of_turn_[request.ref] = order;
       if (is_in_turn) continue;
       past_a_gap.push_back(request.ref);

@@ -37,6 +37,8 @@ class History {
   std::string first_on_top_of(const std::string& ref) const;
   // Of such a one: whether an earlier key was left to a whole window, or never taken.
   bool is_beside_a_failure(const std::string& ref) const { return beside_a_failure_.contains(ref); }
+  // Of such a one: whether a transaction that was made before it has a later key.
+  bool took_a_freed_key(const std::string& ref) const { return with_freed_keys_.contains(ref); }
 
   TestService bank;
   TestService copy{consortium::kAlder, bank};
@@ -76,6 +78,7 @@ class History {
   mutable std::map<std::string, uint64_t> out_of_turn_;
   mutable std::map<std::string, std::string> first_on_top_;
   mutable std::set<std::string> beside_a_failure_;
+  mutable std::set<std::string> with_freed_keys_;
   std::vector<std::pair<TestService*, std::string>> files_;
 };
 

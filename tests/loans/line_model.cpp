@@ -15,7 +15,8 @@ int64_t take(int64_t& left, int64_t most) {
   return taken;
 }
 
-bool came_after(const Loan& loan, int day) {
+bool came_after(const Loan& loan, int day, bool is_of_format4) {
+  if (is_of_format4) return loan.value_date > std::min(day, loan.terms.today);
   return loan.value_date > day && (loan.goes_by_its_value_date || loan.terms.today > day);
 }
 
@@ -126,7 +127,8 @@ void LineModel::undo(const std::string& loan_or_payback, uint64_t position) {
   surplus_ = 0;
   for (Event& event : events_) {
     auto* payback = std::get_if<Payback>(&event);
-    if (payback != nullptr && payback->position >= position) payback->stated.clear();
+    if (payback != nullptr && payback->position >= position && payback->source < Source::waiver)
+      payback->stated.clear();
     apply(event);
   }
 }
@@ -144,7 +146,7 @@ void LineModel::apply(Event& event) {
   }
   if (const auto* payback = std::get_if<Payback>(&event)) {
     positions_[payback->ref] = payback->position;
-    return allot(*payback);
+    return payback->source >= Source::waiver ? waive(*payback) : allot(*payback);
   }
   if (const auto* write_off = std::get_if<WriteOff>(&event)) {
     for (Loan& loan : loans_) {
@@ -197,12 +199,36 @@ void LineModel::allot(const Payback& payback) {
   surplus_ += left.principal;
 }
 
+// The latest money gives way to it, and pays the next loans from the waiver's day or its own.
+void LineModel::waive(const Payback& waiver) {
+  std::map<int, int64_t> moved;
+  for (const auto& [id, parts] : waiver.stated) {
+    Loan& loan = *std::ranges::find(loans_, id, &Loan::id);
+    const int its_day = waiver.day.value_or(loan.terms.today);
+    const int last = std::max(its_day, loan.last_day());
+    for (int day = its_day; day <= last; ++day) {
+      const int64_t beyond = loan.paid(day).principal + parts.principal - loan.amount;
+      if (beyond <= 0) continue;
+      loan.instalments.emplace_back(day, Parts{.principal = -beyond});
+      moved[day] += beyond;
+    }
+    pay(loan, waiver, its_day, parts);
+  }
+  for (const auto& [day, principal] : moved) {
+    allot({.day = day,
+           .parts = {.principal = principal},
+           .goes_by_its_day = true,
+           .is_of_format4 = true});
+    ++times_money_gave_way_;
+  }
+}
+
 // Charges go at most one open loan further than the principal, and what is left to the first loan.
 void LineModel::allot(const Payback& payback, Reach reach, Parts& left) {
   std::vector<std::pair<Loan*, Parts>> shares;
   for (Loan* loan : in_turn(payback)) {
     const int day = payback.day.value_or(loan->terms.today);
-    if (reach != Reach::all && came_after(*loan, day)) continue;
+    if (reach != Reach::all && came_after(*loan, day, payback.is_of_format4)) continue;
     Parts due = reach == Reach::all ? loan->unpaid(day) : loan->due_on(day, false);
     if (reach == Reach::owed_on_its_day) due = owed_on(*loan, day, payback);
     const bool is_last = payback.parts.principal > 0 && left.principal == 0 && due.principal > 0;
@@ -238,7 +264,7 @@ LineModel::Split LineModel::split(const Payback& asked) {
     if (only_named && std::ranges::count(asked.names(), loan->id) == 0) break;
     const int day = asked.day.value_or(loan->terms.today);
     if (loan->value_date > std::min(day, loan->terms.today)) {
-      split.passes_a_coming_loan |= left > 0 && !came_after(*loan, day);
+      split.passes_a_coming_loan |= left > 0 && !came_after(*loan, day, /*is_of_format4=*/false);
       continue;
     }
     Parts due = owed_on(*loan, day, asked);

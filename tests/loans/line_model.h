@@ -72,7 +72,8 @@ struct Payback {
   Source source{};
   bool holds_surplus = false;
   int64_t surplus = 0;
-  Shares stated{};  // Until a correction books it again.
+  Shares stated{};             // Until a correction books it again. A waiver keeps them for good.
+  bool is_of_format4 = false;  // On an exporter's line.
   uint64_t position = 0;
 
   std::vector<std::string> names() const;
@@ -127,12 +128,14 @@ class LineModel {
   Parts received() const;
   Parts waived() const;  // A part of that.
   int64_t credit() const;
+  int times_money_gave_way() const { return times_money_gave_way_; }  // To a waiver.
 
  private:
   void apply(Event& event);
   enum class Reach : uint8_t { owed_on_its_day, out_on_its_day, all };
 
   void allot(const Payback& payback);
+  void waive(const Payback& waiver);
   void allot(const Payback& payback, Reach reach, Parts& left);
   std::vector<Loan*> in_turn(const Payback& payback);
 
@@ -142,6 +145,7 @@ class LineModel {
   std::set<std::string> ever_lent_;            // Cancelled ones too.
   std::map<std::string, uint64_t> positions_;  // Of paybacks, and reversed ones too.
   int64_t surplus_ = 0;  // Principal that has found no loan, until the next one.
+  int times_money_gave_way_ = 0;
 };
 
 }  // namespace pledger::loan_sim

@@ -90,7 +90,7 @@ std::vector<Dealt> dealings_with(MemberId borrower, const HeldLoans& lender) {
   return all;
 }
 
-// A correction books all from its mistake on again, in the ledger's order.
+// A correction books all from its mistake on again, in the ledger's order. It moves no waiver.
 void mark_kept_shares(std::vector<Dealt>& dealings, const Positions& out_of_turn) {
   ledger::Position booked_again_from = UINT64_MAX;
   for (Dealt& one : std::views::reverse(dealings)) {
@@ -98,9 +98,10 @@ void mark_kept_shares(std::vector<Dealt>& dealings, const Positions& out_of_turn
         one.operation == pool::Operation::cancel ? pool::parse_place(one.ref) : one.details.payback;
     if (mistake && one.is_lenders)
       booked_again_from = std::min(booked_again_from, mistake->position - one.details.overtaken_by);
-    one.keeps_its_shares = !one.details.shares.empty() &&
-                           out_of_turn.contains(one.place.position) &&
-                           one.place.position < booked_again_from;
+    const bool is_out_of_turn =
+        out_of_turn.contains(one.place.position) && one.place.position < booked_again_from;
+    one.keeps_its_shares =
+        !one.details.shares.empty() && (is_out_of_turn || is_waiver(one.details.cause));
   }
 }
 
@@ -133,8 +134,9 @@ struct PlainLine {
   Amount passed_over(const pool::Place& id, const Dealt& payback) const {
     if (payback.details.passing == pool::Passing::nothing) return {};
     pool::Loan loan = *std::ranges::find(booked, id, &pool::Loan::id);
-    std::erase_if(loan.instalments,
-                  [this](const pool::Instalment& one) { return !paybacks.contains(one.ref); });
+    std::erase_if(loan.instalments, [&](const pool::Instalment& one) {
+      return loan.is_moved(one) ? one.step >= payback.place : !paybacks.contains(one.ref);
+    });
     const auto day = payback.details.value_date;
     const auto then = standing_of(
         loan, {.unix_time_ms = day ? late_on(*day, loan.offset()) : payback.unix_time_ms,
@@ -143,18 +145,25 @@ struct PlainLine {
     return then->outstanding - due.value_or(pool::Payable()).principal.up_to(then->outstanding);
   }
 
-  void pay_back(const Dealt& payback) {
+  void pay_back(Dealt payback) {
+    Amount left = payback.amount;
+    Amount without_room;
+    for (const auto& [id, paid] : payback.details.shares) {
+      if (!payback.keeps_its_shares) break;
+      const Amount share = id == payback.details.shares.back().loan ? left : paid.principal;
+      without_room += share - std::min(share, outstanding[id]);
+      outstanding[id] -= std::min(share, outstanding[id]);
+      left -= share;
+    }
+    if (payback.keeps_its_shares && is_waiver(payback.details.cause)) {
+      left = without_room;  // As much money gives way to it, and names no loan.
+      payback.details = {.value_date = payback.details.value_date,
+                         .passing = pool::Passing::newer_loans};
+    }
     const std::vector<pool::Place> names = payback.details.named_loans();
     std::set<std::tuple<ptrdiff_t, pool::Date, pool::Place>> in_turn;
     for (const auto& [id, amount] : outstanding)
       in_turn.emplace(std::ranges::find(names, id) - names.begin(), due.at(id), id);
-    Amount left = payback.amount;
-    for (const auto& [id, paid] : payback.details.shares) {
-      if (!payback.keeps_its_shares) break;
-      const Amount share = id == payback.details.shares.back().loan ? left : paid.principal;
-      outstanding[id] -= std::min(share, outstanding[id]);
-      left -= share;
-    }
     for (const bool is_left_over : {false, true}) {
       for (const auto& [place_among_names, day, id] : in_turn) {
         const Amount passed = is_left_over ? Amount{} : passed_over(id, payback);

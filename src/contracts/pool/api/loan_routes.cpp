@@ -1,6 +1,7 @@
 // Listing loans, showing one, and whether paybacks repay unasked.
 #include "contracts/pool/api/loan_query.h"
 #include "contracts/pool/api/plugin.h"
+#include "contracts/pool/rules/details_json.h"
 
 namespace pledger::service {
 namespace {
@@ -144,6 +145,7 @@ json instalment_json(const Loan& loan, const pool::Instalment& one,
       {"time", time_text(one.booked_ms)},
       {"undone_at", viewpoint.knows(one.undone_ms) ? json(time_text(*one.undone_ms)) : json()}};
   if (loan.is_waived(one)) view["waived"] = true;
+  if (loan.is_moved(one)) view["moved"] = true;
   return view;
 }
 

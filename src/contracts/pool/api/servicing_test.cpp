@@ -191,6 +191,63 @@ TEST_F(Servicing, ALoanWithAWaiverIsCancelledOnlyOnceThatIsReversed) {
   EXPECT_EQ(loan(other)["outstanding"], "100.00");
 }
 
+// BOOK-50
+TEST_F(Servicing, AWaiverKeepsItsLoanWhenACorrectionMovesAWireThere) {
+  const std::string unwired = lend(-10, 1);
+  const std::string forgiven = lend(-10, 20);
+  const std::string last = lend(-10, 30);
+  const json paid = wire("101");
+  commit(paid);
+  const json waiver = sum("waived", "31", {{"loan", forgiven}});
+  commit(waiver);
+  const auto figures = [&](const std::string& id) {
+    const json shown = loan(id);
+    return std::vector<std::string>{shown["repaid"], shown.value("principal_waived", "0.00"),
+                                    shown["interest_paid"], shown["outstanding"]};
+  };
+  commit({{"operation", "cancel"}, {"ref", unwired}});
+  EXPECT_THAT(figures(forgiven), ElementsAre("70.00", "30.00", "1.00", "0.00"));
+  EXPECT_THAT(figures(last), ElementsAre("30.00", "0.00", "0.00", "70.00"));
+  EXPECT_FALSE(loan(last).contains("interest_waived"));
+  EXPECT_EQ(loan(last)["instalments"][0]["moved"], true);
+
+  commit(reversal_of(paid));
+  EXPECT_THAT(figures(forgiven), ElementsAre("0.00", "30.00", "0.00", "70.00"));
+  EXPECT_EQ(loan(forgiven)["interest_waived"], "1.00");
+  EXPECT_THAT(figures(last), ElementsAre("0.00", "0.00", "0.00", "100.00"));
+}
+
+TEST_F(Servicing, MoneyThatGivesWayToAWaiverMovesOnNoDayBeforeItCame) {
+  const std::string unwired = lend(-10, 1);
+  const std::string forgiven = lend(-10, 20);
+  const std::string last = lend(-10, 30);
+  commit(order("pay", "90", on(-8)));
+  commit(order("pay", "10", on(-2)));
+  commit(sum("waived", "30.50", {{"loan", forgiven}, {"value_date", day(-5)}}));
+  commit({{"operation", "cancel"}, {"ref", unwired}});
+  const auto outstanding_on = [&](int later, const std::string& id) {
+    return get("loans?on=" + day(later) + "&id=" + id)["loans"][0]["outstanding"];
+  };
+  EXPECT_EQ(json({outstanding_on(-6, forgiven), outstanding_on(-6, last)}),
+            json({"10.00", "100.00"}));
+  EXPECT_EQ(json({outstanding_on(-3, forgiven), outstanding_on(-3, last)}),
+            json({"0.00", "80.00"}));
+  EXPECT_EQ(json({outstanding_on(0, forgiven), outstanding_on(0, last)}), json({"0.00", "70.00"}));
+}
+
+// BOOK-46
+TEST_F(Servicing, AWireFindsTheCreditThatOthersBehindAWaiverWillLeave) {
+  const std::string first = lend(-10, 1);
+  const std::string second = lend(-10, 20);
+  for (const json& request : {sum("waived_interest", "0.10", {{"loan", first}}), wire("50.90"),
+                              wire("40", on(-5)), wire("30")}) {
+    ASSERT_EQ(bank.call("enterer", "POST /v1/requests?wait=0", request).status, 202);
+  }
+  bank.loop.run_for(20s);
+  EXPECT_EQ(loan(first)["beyond_terms"], "0.00");
+  EXPECT_EQ(loan(second)["outstanding"], "80.90");
+}
+
 // BOOK-44
 TEST_F(Servicing, AWaiverLapsesAsFarAsItsChargeFalls) {
   const std::string id = lend(-10, 20);
@@ -316,18 +373,24 @@ TEST_F(BusyServicing, AReversalMovesAPaybackThatOvertookItsMistake) {
   EXPECT_EQ(commit(reversal_of(mistake))["repeat"], true);
 }
 
-// BOOK-41. The first waits for the acceptance of a loan that it names, and the second need not.
+// BOOK-41. The first waits for the acceptance of a loan that it pays, and the second need not.
 TEST_F(BusyServicing, APaybackIsNotSplitAgainAfterThoseThatCountedOnIt) {
   lend(-10, 1);
+  for (int count = 0; count < 4; ++count) lend(0, 90);  // So that no wire waits for cash.
   const std::string coming = ask(30);
-  bank.network.commit_time = 900ms;
-  hand_in(acceptance(coming, on(3)), "almighty");
+  hand_in(acceptance(coming, on(0)), "almighty");
   bank.loop.run_for(200ms);
-  const json first = wire("5", {{"loan", coming}});
+  const json first = wire("105", {{"loan", coming}});
   hand_in(first, "enterer");
   bank.loop.run_for(200ms);
-  hand_in(wire("50", on(-5)), "both");
+  const json second = wire("50", on(-5));
+  hand_in(second, "both");
+  bank.loop.run_for(550ms);
+  delay_calls(900ms);  // From before the acceptance's proof ends, until the second wire's does.
+  bank.loop.run_for(400ms);
+  delay_calls({});
   bank.loop.run_for(15s);
+  EXPECT_FALSE(commit(second)["details"].contains("interest"));
   EXPECT_EQ(commit(first)["details"]["interest"], "1.00");
 }
 

@@ -108,6 +108,38 @@ TEST_P(ValueDates, APaybackMayNotBeDatedAheadOfItsLineOrOfItsLoan) {
   EXPECT_EQ(get("loans/" + id)["beyond_terms"], "0.00");
 }
 
+// BOOK-47
+TEST(ValueDatesInTwoTimeZones, AWirePassesALoanWhoseOwnDayHasNotCome) {
+  LoanDesk desk;
+  desk.set_terms("-12:00");
+  const std::string west = desk.lend(0, 5);
+  desk.set_terms("+00:00");
+  const std::string first = desk.lend(-10, 80);
+  const std::string second = desk.lend(-10, 90);
+  const json mistake = desk.wire("2.00", desk.on(0));
+  desk.commit(mistake);
+  desk.commit(desk.wire("150.00", desk.on(0)));
+  EXPECT_EQ(desk.outstanding(second), "50.00");
+  desk.commit({{"operation", "reverse"}, {"ref", mistake["ref"]}});
+  EXPECT_EQ(desk.outstanding(first), "0.00");
+  EXPECT_EQ(desk.outstanding(west), "100.00");
+}
+
+// BOOK-47. The western loan owes one more day's interest, but only from its own tomorrow.
+TEST_P(ValueDates, AWireWithNoDateTakesNoneThatIsAheadOfALoanWhichItPasses) {
+  set_terms("-12:00");
+  lend(-10, 5);
+  set_terms("+00:00");
+  const std::string east = lend(-10, 80);
+  const json mistake = wire("100.90");
+  commit(mistake);
+  commit(order("pay", "100.00", on(0)));
+  commit({{"operation", "reverse"}, {"ref", mistake["ref"]}});
+  commit(wire("0.90"));
+  commit(wire("11.00"));
+  EXPECT_EQ(outstanding(east), "90.00");
+}
+
 TEST_P(ValueDates, ACorrectionHasTheValueDateOfItsMistake) {
   const std::string unwired = lend(-40, 30);
   lend(-5, 10);

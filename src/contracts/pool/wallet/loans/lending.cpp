@@ -171,9 +171,10 @@ bool Lending::goes_by_value_dates() const {
   return books_by_value_dates(state_of(*host_.follower().head())->format());
 }
 
+// A loan knows its waivers by their steps, so in a draft they share none with other paybacks.
 Posting Lending::as_next_payback(const LedgerRequest& payback, uint64_t unix_time_ms) const {
   return {.account = {true, payback.to.value()},
-          .step = {UINT64_MAX},
+          .step = {UINT64_MAX, uint8_t(is_waiver(unpack_details(payback.details).value().cause))},
           .unix_time_ms = unix_time_ms,
           .kind = Posting::payback,
           .ref = payback.ref,

@@ -126,6 +126,12 @@ Date Loan::last_paid_on() const {
   return last;
 }
 
+std::map<Date, Amount> Loan::repaid_by_day() const {
+  std::map<Date, Amount> repaid;
+  for_all_paid(*this, [&](Date day, const Parts& paid) { repaid[day] += paid.principal; });
+  return repaid;
+}
+
 std::string_view to_string(LoanStatus status) {
   constexpr std::array kNames{"open", "overdue", "repaid", "cancelled"};
   return kNames.at(static_cast<size_t>(status));

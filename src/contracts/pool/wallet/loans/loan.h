@@ -2,6 +2,8 @@
 // report of a past time comes out the same after any correction.
 #pragma once
 
+#include <map>
+
 #include "contracts/pool/rules/credit.h"
 #include "contracts/pool/wallet/loans/interest.h"
 #include "contracts/pool/wallet/postings.h"
@@ -19,8 +21,8 @@ Parts parts_paid_by(const Posting& payback);
 
 // One loan's share of a payback.
 struct Instalment {
-  Place step;  // The loan's own, for what was set off against it as it was paid out.
-  std::string ref;
+  Place step;       // The loan's own, for what was set off against it as it was paid out.
+  std::string ref;  // None for that, and none for principal that has given way to a waiver.
   Date value_date;
   Parts paid;
   uint64_t booked_ms = 0;
@@ -89,7 +91,12 @@ struct Loan {
     return goes_by_its_value_date ? value_date : std::min(value_date, date_at(booked_ms, offset()));
   }
   Date last_paid_on() const;
-  bool is_waived(const Instalment& one) const { return std::ranges::count(waivers, one.step) > 0; }
+  std::map<Date, Amount> repaid_by_day() const;
+  bool is_waived(const Instalment& one) const {
+    return !one.ref.empty() && std::ranges::count(waivers, one.step) > 0;
+  }
+  // It is below zero on the loan of the waiver, and above zero on those that it went to.
+  bool is_moved(const Instalment& one) const { return one.ref.empty() && one.step != step; }
 };
 inline bool read_custom(Decoder& in, Loan& loan) { return read_as_far_as_stored(in, loan); }
 

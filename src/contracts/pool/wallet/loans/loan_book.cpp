@@ -12,8 +12,8 @@ constexpr std::string_view kChargedTable = "charged_loans.1";
 // A correction takes instalments off and books them afresh. One that comes out the same stays.
 void add_instalment(Loan& loan, Instalment added) {
   const auto same = std::ranges::find_if(loan.instalments, [&](const Instalment& one) {
-    return one.step == added.step && one.paid == added.paid && one.value_date == added.value_date &&
-           one.undone_ms == added.booked_ms;
+    return one.step == added.step && one.ref == added.ref && one.paid == added.paid &&
+           one.value_date == added.value_date && one.undone_ms == added.booked_ms;
   });
   if (same != loan.instalments.end()) return same->undone_ms.reset();
   loan.instalments.push_back(std::move(added));
@@ -145,7 +145,11 @@ void LoanBook::book(Posting& posting, Amount paid_out_before, const Mending* men
     if (credit && posting.account.is_lent && !has_its_credit(posting, draft))
       credits_.put(
           {posting.id.value(), posting.account.other, {*credit, posting.amount}, posting.ref});
-    if (mending != nullptr || !add_shares(posting, now_ms, draft)) allot(posting, now_ms, draft);
+    if (mending != nullptr && is_waiver(unpack_details(posting.details).value().cause)) {
+      waive_again(posting, now_ms, draft);
+    } else if (mending != nullptr || !add_shares(posting, now_ms, draft)) {
+      allot(posting, now_ms, draft);
+    }
     posting.loans.clear();
     for (const auto& [id, change] : draft.changes) {
       unlist(change.before, at);

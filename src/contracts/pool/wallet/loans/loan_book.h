@@ -156,6 +156,7 @@ class LoanBook {
 
   // These, and `in_turn`, are in waterfall.cpp.
   void allot(const Posting& payback, uint64_t now_ms, Draft& draft) const;
+  void waive_again(const Posting& waiver, uint64_t now_ms, Draft& draft) const;
   using Allotment = std::vector<std::pair<Loan, Instalment>>;
   Allotment allot_once(const Posting& payback, Passing passing, bool is_left_over, Parts& left,
                        uint64_t now_ms, const Draft& draft) const;

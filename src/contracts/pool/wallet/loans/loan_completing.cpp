@@ -26,7 +26,7 @@ struct LoanBook::Shares {
   bool is_dated_ahead = false;
   bool passes_over = false;        // The books would pay a loan otherwise if it stated nothing.
   bool meets_later_loans = false;  // Some that it meets were not out on its day.
-  std::set<Place> coming;          // Those of them that the books would pay, whatever it passes.
+  std::set<Place> coming;          // Those of them that the books of format 3 would pay anyway.
 };
 
 LoanBook::Shares LoanBook::shares_of(const Posting& payback, uint64_t now_ms, const Draft& draft,
@@ -42,11 +42,12 @@ LoanBook::Shares LoanBook::shares_of(const Posting& payback, uint64_t now_ms, co
     std::optional<Payable> due = payable_on(loan, owed, payback.step, details.passing);
     shares.passes_over |= due != payable_on(loan, owed, payback.step, unstated);
     if (due) due = as_far_as_it_reaches(details.cause, *due);
-    if (owed.outstanding == Amount{} && due == Payable{}) return true;
     const Date today = date_at(now_ms, loan.offset());
+    // One that owes nothing on its own day may do so on another loan's.
     if (due || loan.value_date > today) {
       shares.has_several_days |= std::exchange(first_day, owed.day).value_or(owed.day) != owed.day;
     }
+    if (owed.outstanding == Amount{} && due == Payable{}) return true;
     if (!due || (loan.value_date > std::min(owed.day, today) && !has_committed_before)) {
       shares.meets_later_loans = true;
       if (due) shares.coming.insert(loan.id);
@@ -155,6 +156,7 @@ LoanBook::Completion LoanBook::complete(Posting payback, uint64_t now_ms, const 
         Details{.loan = details.loan, .passing = details.passing, .more_loans = details.more_loans})
       least = details.passing;
   }
+  payback.unix_time_ms = now_ms;
   payback.amount = shares.total.principal;
   payback.details = pack(details);
   const std::optional<Details> form = shortest_form(payback, least, shares, draft);

@@ -3,9 +3,23 @@
 // transaction can list, and each that a correction books again. A restore books all of history by
 // it too, so what it does with the bytes of any released format must never change. The books in
 // tests/fixtures/lending hold it to that.
+#include <ranges>
+
 #include "contracts/pool/wallet/loans/loan_book.h"
 
 namespace pledger::pool {
+namespace {
+
+// A payback's date may be ahead of the calendar of a loan in another time zone. Between banks it
+// may be ahead of any, since it is a payout too.
+bool is_yet_to_be_paid_out(const Loan& loan, const Posting& payback, Date its_day,
+                           const LoanBook::Draft& draft) {
+  if (payback.goes_by_value_dates && !payback.is_between_banks)
+    return loan.value_date > std::min(its_day, date_at(payback.unix_time_ms, loan.offset()));
+  return draft.goes_by_value_dates && loan.value_date > its_day;
+}
+
+}  // namespace
 
 bool LoanBook::has_its_credit(const Posting& payback, const Draft& draft) const {
   const Place id = unpack_details(payback.details).value().loan.value();
@@ -31,6 +45,44 @@ void LoanBook::allot(const Posting& payback, uint64_t now_ms, Draft& draft) cons
   }
 }
 
+// A correction leaves a waiver on its loans. If it has moved so much money there that the waiver
+// has no room, the latest of that money goes on to the next loans, from the waiver's day or its
+// own.
+void LoanBook::waive_again(const Posting& waiver, uint64_t now_ms, Draft& draft) const {
+  const Cause cause = unpack_details(waiver.details).value().cause;
+  std::map<Date, Amount> moved;
+  Amount on_no_loan = waiver.amount;  // An honest bank cancels no loan that has a waiver.
+  for (const Place& id : waiver.loans) {
+    const std::optional<Loan> loan = stored(waiver.account, id);
+    if (!loan || loan->cancelled_ms) continue;
+    const auto first = std::ranges::find_if(loan->instalments, [&](const Instalment& one) {
+      return one.step == waiver.step && loan->is_waived(one);
+    });
+    if (first == loan->instalments.end()) continue;
+    Amount lacking = first->paid.principal - final_standing(*loan).outstanding;
+    const std::map<Date, Amount> repaid = loan->repaid_by_day();
+    for (const auto& [day, principal] : repaid | std::views::reverse) {
+      const Amount part = std::min(lacking, principal);
+      if (part <= Amount{}) continue;
+      const Date from = std::max(day, first->value_date);
+      pay(*loan, {waiver.step, "", from, {.principal = -part}, now_ms}, Cause::wire, draft);
+      moved[from] += part;
+      lacking -= part;
+    }
+    pay(*loan, {waiver.step, waiver.ref, first->value_date, first->paid, now_ms}, cause, draft);
+    on_no_loan -= first->paid.principal;
+  }
+  if (on_no_loan > Amount{}) moved[value_date_of(waiver, {})] += on_no_loan;
+
+  Posting money = waiver;
+  money.ref.clear();
+  for (const auto& [day, principal] : moved) {
+    money.amount = principal;
+    money.details = pack({.value_date = day});
+    allot(money, now_ms, draft);
+  }
+}
+
 // Each part goes through the loans by itself. Charges follow the principal as far as a wire's
 // would, and any that no loan owes stay with the first, since a bank may reckon interest in its own
 // way.
@@ -41,7 +93,7 @@ LoanBook::Allotment LoanBook::allot_once(const Posting& payback, Passing passing
   const bool passes_coming_loans = !credit && (!is_left_over || passing != Passing::nothing);
   const auto take = [&](Loan loan, const LoanStanding& owed) {
     const std::optional<Payable> due = payable_on(loan, owed, payback.step, passing, is_left_over);
-    if (!due || (draft.goes_by_value_dates && passes_coming_loans && loan.value_date > owed.day))
+    if (!due || (passes_coming_loans && is_yet_to_be_paid_out(loan, payback, owed.day, draft)))
       return true;
     const bool is_past_principal =
         payback.amount > Amount{} && left.principal == Amount{} && due->principal != Charge{};
