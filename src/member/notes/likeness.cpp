@@ -178,10 +178,6 @@ bool Forms::is_like(const Forms& other) const {
          std::ranges::count(other.remains, outline) > 0;
 }
 
-bool are_alike(const std::string& one, const std::string& other) {
-  return one != other && forms_of(plain_ref(one)).is_like(forms_of(plain_ref(other)));
-}
-
 LikenessKeys keys_of(const Forms& forms) {
   const auto as_outline = [](const std::string& form) { return absl::HashOf(true, form); };
   const auto as_remains = [](const std::string& form) { return absl::HashOf(false, form); };

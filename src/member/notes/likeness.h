@@ -28,9 +28,6 @@ struct Forms {
 std::string outline_of(const std::string& ref);
 Forms forms_of(const std::string& ref);
 
-// For references that are normalised. One is not like itself.
-bool are_alike(const std::string& one, const std::string& other);
-
 // A code such as a UUID. No spreadsheet takes it for a number, so only its punctuation may change.
 // Its outline is "#" and then its letters and digits, and it has no remains.
 bool is_a_random_code(std::string_view ref);

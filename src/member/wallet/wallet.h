@@ -157,7 +157,7 @@ class Wallet {
   // `ref` is as the wallet spells it.
   virtual Result<std::vector<RequestState>> latest_tries(Operation operation,
                                                          const std::string& ref) const = 0;
-  // References that are like this one, as notes::are_alike has it, and that `find` may know.
+  // References that are like this one, as notes::Forms has it, and that `find` may know.
   virtual Result<std::vector<std::string>> refs_like(Operation operation,
                                                      const std::string& ref) const = 0;
   // Waits for the outcome of a request that an answer or `find` gave. When patience runs out,

@@ -45,7 +45,6 @@ class RecentSeals {
   ledger::SealNumber last() const { return last_; }
   std::optional<ledger::SealHeader> header_of(ledger::SealNumber number) const;  // If in memory.
   Instant read_at() const { return read_at_; }  // Of the last request, or else of its own start.
-  size_t polls() const { return held_.size(); }
 
  private:
   struct Poll {

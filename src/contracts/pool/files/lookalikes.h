@@ -23,7 +23,7 @@ Likeness likeness_of(std::string_view text);
 std::vector<Likeness> likenesses_in_other_encodings(const std::string& reference);
 
 // A row looks like a request with its operation, amount and counterparty if that request's
-// reference is like the row's, as notes::are_alike has it. A file has more to go by than a typed
+// reference is like the row's, as notes::Forms has it. A file has more to go by than a typed
 // request, so it is enough too if the reference is in another of the row's cells, or is the row's
 // in another encoding.
 class Lookalikes {

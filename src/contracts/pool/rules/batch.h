@@ -22,17 +22,13 @@ class Batch {
                  const Listeners* listeners = nullptr)
       : registry_(&registry), format_(format), listeners_(listeners) {}
 
-  // False if no request key is left, a box would overflow, or the decision names a second
+  // Adds it, unless no request key is left, a box would overflow, or the decision names a second
   // counterparty. Its request must pass check_request, and then always fits an empty batch.
-  bool fits(const Decision& decision) const { return Batch(*this).add(decision); }
-  // Adds it if it fits.
   bool add(const Decision& decision);
   // The same for a key, which takes the place of one request. Before format 4 only a serial, a
   // stamp or a knock fits, and its line is then the counterparty.
-  bool fits(const NumberedKey& key) const { return Batch(*this).add(key); }
   bool add(const NumberedKey& key);
 
-  size_t size() const { return size_; }
   std::optional<MemberId> counterparty() const { return counterparty_; }
   // Whether a note goes to the counterparty, which leaves room for one output fewer.
   bool sends() const { return addressed_bytes_ > 0; }

@@ -97,7 +97,7 @@ TEST(Details, TheLongestPaybackFitsATransaction) {
   EXPECT_EQ(pack_body(most).size(), kMaxBodyBytes);
   for (const ledger::Format format : {ledger::Format::v3, ledger::Format::v4}) {
     const TestLedger ledger(format);
-    EXPECT_TRUE(Batch(ledger.state()->registry(), format).fits({payback}));
+    EXPECT_TRUE(Batch(ledger.state()->registry(), format).add(Decision{payback}));
     EXPECT_TRUE(build(ledger.state(), ledger.key(kAlder), {ledger.anchor(), {}, {{payback}}}));
   }
 }

@@ -89,7 +89,7 @@ TEST(NumberedKeys, ABanksOwnAreReadAlikeInFormats3And4) {
 TEST(NumberedKeys, Format3HasNoOtherKey) {
   const TestLedger ledger(Format::v3);
   const NumberedKey refusal{Series::refusal};
-  EXPECT_FALSE(Batch(ledger.state()->registry(), Format::v3).fits(refusal));
+  EXPECT_FALSE(Batch(ledger.state()->registry(), Format::v3).add(refusal));
   EXPECT_EQ(ledger.prove(kMill, {.anchor = ledger.anchor(), .keys = {refusal}}).error().code,
             "old_format");
   EXPECT_EQ(

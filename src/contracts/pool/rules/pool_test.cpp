@@ -94,7 +94,7 @@ TEST(Pool, WhatABatchAcceptsIsProvedAndReadBackByBothSides) {
     std::vector<LedgerRequest> addressed;
     for (size_t number = 0; number < 80; ++number) {
       const Decision decision = any_decision(ledger, to, number);
-      RC_ASSERT(Batch(ledger.state()->registry()).fits(decision));
+      RC_ASSERT(Batch(ledger.state()->registry()).add(decision));
       if (!batch.add(decision)) continue;
       decisions.push_back(decision);
       if (is_addressed(decision)) addressed.emplace_back(decision.request).round = 0;

@@ -5,8 +5,7 @@
 
 namespace pledger::service {
 
-// The requests with the same content whose references are like this one's, as notes::are_alike has
-// it.
+// The requests with the same content whose references are like this one's, as notes::Forms has it.
 Result<std::vector<RequestState>> lookalikes_of(const wallet::Wallet& wallet,
                                                 const wallet::Request& request);
 

@@ -1,4 +1,4 @@
-// Finds the requests whose references are like a given one, as notes::are_alike has it.
+// Finds the requests whose references are like a given one, as notes::Forms has it.
 //
 // An index of references would cost scattered writes for each request. This keeps their patterns
 // instead, such as "INV-0###", of which a member has few. Filling them with the given reference's
