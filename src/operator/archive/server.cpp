@@ -9,6 +9,7 @@
 #include "chain/feed.h"
 #include "discovery/discovery.h"
 #include "net/http_server.h"
+#include "net/process_metrics.h"
 #include "net/worker_pool.h"
 #include "proof/mock.h"
 #include "protocol/routes.h"
@@ -97,7 +98,7 @@ class RunningArchive final : public Server {
       return responder.send(net::error_reply(404, "not_found", "there is no such method and path"));
     shared_.metrics.seal.Set(static_cast<double>(end));
     shared_.metrics.lag_seconds.Set(std::chrono::duration<double>(lag).count());
-    responder.send(text(shared_.metrics.text()));
+    responder.send(text(shared_.metrics.text() + net::process_metrics("archive", {})));
   }
 
   Shared shared_;

@@ -1,11 +1,10 @@
 #include "relay/metrics.h"
 
-#include <prometheus/text_serializer.h>
-
 namespace pledger::relay {
 
 Metrics::Metrics()
-    : calls(counter("calls", "Calls that were within their member's limits.")),
+    : MetricSet("relay"),
+      calls(counter("calls", "Calls that were within their member's limits.")),
       limited(counter("limited", "Requests that were past their member's limits.")),
       feed_bytes(counter("feed_bytes", "Bytes of the feed that were sent to members.")),
       feed_busy(counter("feed_busy", "Requests for the feed that this relay had no room for.")),
@@ -17,25 +16,5 @@ Metrics::Metrics()
       reachable_validators(gauge("reachable_validators", "Those that answer this relay.")),
       ready_validators(
           gauge("ready_validators", "Those that also say that they are in a quorum.")) {}
-
-std::string Metrics::text() const {
-  return prometheus::TextSerializer().Serialize(registry_.Collect());
-}
-
-prometheus::Counter& Metrics::counter(const std::string& name, const std::string& help) {
-  return prometheus::BuildCounter()
-      .Name("pledger_relay_" + name + "_total")
-      .Help(help)
-      .Register(registry_)
-      .Add({});
-}
-
-prometheus::Gauge& Metrics::gauge(const std::string& name, const std::string& help) {
-  return prometheus::BuildGauge()
-      .Name("pledger_relay_" + name)
-      .Help(help)
-      .Register(registry_)
-      .Add({});
-}
 
 }  // namespace pledger::relay

@@ -1,19 +1,13 @@
 // What /metrics shows. Nothing here names a member. Thread-safe.
 #pragma once
 
-#include <prometheus/counter.h>
-#include <prometheus/gauge.h>
-#include <prometheus/registry.h>
+#include "net/metric_set.h"
 
 namespace pledger::relay {
 
-class Metrics {
-  prometheus::Registry registry_;
-
+class Metrics : public net::MetricSet {
  public:
   Metrics();
-
-  std::string text() const;
 
   prometheus::Counter& calls;
   prometheus::Counter& limited;
@@ -24,10 +18,6 @@ class Metrics {
   prometheus::Gauge& validators;
   prometheus::Gauge& reachable_validators;
   prometheus::Gauge& ready_validators;
-
- private:
-  prometheus::Counter& counter(const std::string& name, const std::string& help);
-  prometheus::Gauge& gauge(const std::string& name, const std::string& help);
 };
 
 }  // namespace pledger::relay

@@ -1,7 +1,5 @@
 #include "validator/metrics.h"
 
-#include <prometheus/text_serializer.h>
-
 namespace pledger::validator {
 namespace {
 
@@ -21,7 +19,8 @@ constexpr std::array kBucketSeconds{0.0005, 0.001, 0.002, 0.003, 0.005, 0.0075, 
 }  // namespace
 
 Metrics::Metrics()
-    : batches(counter("batches", "Batches that this validator made")),
+    : MetricSet("validator"),
+      batches(counter("batches", "Batches that this validator made")),
       proofs_verified(counter("proofs_verified", "Proofs that this validator verified")),
       proofs_sampled(counter("proofs_sampled", "Committed proofs that it verified again")),
       sampling_cpu_seconds(counter("sampling_cpu_seconds", "The CPU time that those took")),
@@ -47,7 +46,7 @@ Metrics::Metrics()
   auto& stages = prometheus::BuildHistogram()
                      .Name("pledger_validator_stage_seconds")
                      .Help("Time spent in each stage")
-                     .Register(registry_);
+                     .Register(registry());
   for (const char* name : kStageNames) {
     stages_.push_back(&stages.Add(
         {{"stage", name}},
@@ -56,7 +55,7 @@ Metrics::Metrics()
   auto& answers = prometheus::BuildCounter()
                       .Name("pledger_validator_answers_total")
                       .Help("Answers to calls")
-                      .Register(registry_);
+                      .Register(registry());
   for (const char* name : kAnswerNames) answers_.push_back(&answers.Add({{"answer", name}}));
 }
 
@@ -89,26 +88,6 @@ void Metrics::show(const Status& status, const Setup& setup) {
   gauge("diverged", "1 if it has halted since a certificate contradicts its seals")
       .Set(status.has_diverged);
   gauge("position", "Where the next record goes. A recovery skips some").Set(status.position);
-}
-
-std::string Metrics::text() const {
-  return prometheus::TextSerializer().Serialize(registry_.Collect());
-}
-
-prometheus::Counter& Metrics::counter(const std::string& name, const std::string& help) {
-  return prometheus::BuildCounter()
-      .Name("pledger_validator_" + name + "_total")
-      .Help(help)
-      .Register(registry_)
-      .Add({});
-}
-
-prometheus::Gauge& Metrics::gauge(const std::string& name, const std::string& help) {
-  return prometheus::BuildGauge()
-      .Name("pledger_validator_" + name)
-      .Help(help)
-      .Register(registry_)
-      .Add({});
 }
 
 }  // namespace pledger::validator

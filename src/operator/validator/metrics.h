@@ -1,12 +1,10 @@
 // What /metrics shows. Nothing here depends on a private value. Thread-safe.
 #pragma once
 
-#include <prometheus/counter.h>
-#include <prometheus/gauge.h>
 #include <prometheus/histogram.h>
-#include <prometheus/registry.h>
 
 #include "base/loop.h"
+#include "net/metric_set.h"
 #include "protocol/call.h"
 #include "validator/status.h"
 
@@ -29,16 +27,13 @@ enum class Stage : uint8_t {
 };
 constexpr Stage last_value(Stage) { return Stage::loop_lag; }
 
-class Metrics {
-  prometheus::Registry registry_;
-
+class Metrics : public net::MetricSet {
  public:
   Metrics();
 
   void observe(Stage stage, Duration time);
   void count(protocol::Answer answer);
   void show(const Status& status, const Setup& setup);
-  std::string text() const;
 
   prometheus::Counter& batches;
   prometheus::Counter& proofs_verified;
@@ -64,10 +59,6 @@ class Metrics {
   prometheus::Gauge& body_bytes;
 
  private:
-  // Each finds the metric of that name, or makes it.
-  prometheus::Counter& counter(const std::string& name, const std::string& help);
-  prometheus::Gauge& gauge(const std::string& name, const std::string& help);
-
   std::vector<prometheus::Histogram*> stages_;
   std::vector<prometheus::Counter*> answers_;
 };
