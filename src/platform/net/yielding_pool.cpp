@@ -1,6 +1,6 @@
 #include "net/yielding_pool.h"
 
-#include <ctime>
+#include "base/clocks.h"
 
 namespace pledger::net {
 namespace {
@@ -10,18 +10,14 @@ constexpr std::chrono::milliseconds kLongWaitAtLowPriority{5000};
 constexpr std::chrono::milliseconds kLongWaitAtNormalPriority{750};
 constexpr std::chrono::minutes kTimeWithoutYielding{1};
 
-std::chrono::nanoseconds cpu_time_of_this_thread() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-}
-
 }  // namespace
 
 void YieldingPool::run(Task work) {
   const bool yields = unfinished_++ > 0 && Clock::now() >= yields_from_.load();
   (yields ? low_ : normal_).run([this, yields, work = std::move(work)]() mutable {
-    const auto time_off_the_core = [] { return Clock::now() - cpu_time_of_this_thread(); };
+    const auto time_off_the_core = [] {
+      return Clock::now() - read_clock(CLOCK_THREAD_CPUTIME_ID);
+    };
     const auto before = time_off_the_core();
     work();
     if (time_off_the_core() - before >

@@ -52,12 +52,6 @@ Result<> upgrade_pending(Store& store) {
   });
 }
 
-Result<> drop_table(Store& store, std::string_view table) {
-  return store.list(table).map([&](const std::vector<Row>& rows) {
-    for (const Row& row : rows) store.erase(table, row.key);
-  });
-}
-
 // Version 1 does not say whether a restore was under way, so it is taken for one.
 Result<> upgrade_cursor(Store& store) {
   struct SavedInVersion1 {
@@ -98,17 +92,17 @@ Result<> upgrade_tables(Store& store) {
     PLEDGER_TRY(upgrade_pending(store));
     // No attempt can commit after the ledger's switch of formats, and one that committed before is
     // read from the feed, so its requests only have to stay pending.
-    PLEDGER_TRY(drop_table(store, "attempts"));
+    PLEDGER_TRY(store.clear({"attempts"}));
   } else if (*version > encode(kTablesVersion)) {
     PLEDGER_TRY(decode_versioned<std::monostate>(kTablesVersion, **version));
   }
   if (*version < encode(uint8_t{4})) {
-    PLEDGER_TRY(drop_table(store, "spellings"));
+    PLEDGER_TRY(store.clear({"spellings"}));
     PLEDGER_TRY(version3::upgrade_open_requests(store));
   }
   if (*version < encode(uint8_t{6})) {
     PLEDGER_TRY(remember_spellings_of_answers(store));
-    PLEDGER_TRY(drop_table(store, "ref_patterns.1"));
+    PLEDGER_TRY(store.clear({"ref_patterns.1"}));
   }
   if (*version < encode(uint8_t{5})) {
     PLEDGER_TRY(restore_standing_draws(store));

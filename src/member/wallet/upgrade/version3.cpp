@@ -26,12 +26,6 @@ Result<Table> read_by_ticket(const Store& store, std::string_view name) {
   return table;
 }
 
-Result<> clear(Store& store, std::string_view name) {
-  return store.list(name).map([&](const std::vector<Row>& rows) {
-    for (const Row& row : rows) store.erase(name, row.key);
-  });
-}
-
 // Version 2 kept only the payment of each pair, and tied any single payment to its draw at a start.
 Result<std::vector<Link>> read_links(const Store& store, const Requests& requests) {
   auto links = store.list_as<Link>("payment_links.1");
@@ -171,12 +165,9 @@ Result<> upgrade_open_requests(Store& store) {
   PLEDGER_TRY(give_ranks(store, requests));
   PLEDGER_TRY(give_turns(store, requests));
 
-  PLEDGER_TRY(clear(store, kPendingTable));
-  for (const char* name : {"payment_links.1", "paired_payments.1", "unpaid_draws.1", "ranks.1",
-                           "places.1", "started_rows.1", "overtakers.1", "lone_overtakers.1",
-                           "followed_claims.1", "on_their_way.1"}) {
-    PLEDGER_TRY(clear(store, name));
-  }
+  PLEDGER_TRY(store.clear({kPendingTable, "payment_links.1", "paired_payments.1", "unpaid_draws.1",
+                           "ranks.1", "places.1", "started_rows.1", "overtakers.1",
+                           "lone_overtakers.1", "followed_claims.1", "on_their_way.1"}));
   for (const auto& [ticket, open] : requests) {
     store.put(kPendingTable, ordered_key(ticket.value), encode(open));
   }
