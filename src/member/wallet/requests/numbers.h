@@ -1,6 +1,8 @@
 // The numbers by which a wallet orders its open requests.
 #pragma once
 
+#include <optional>
+
 #include "base/numbered.h"
 
 namespace pledger::wallet {
