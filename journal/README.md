@@ -17,14 +17,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [ANSWER-30: two copies each refuse what the other's commit covers](bugs/ANSWER-30-two-copies-refuse-crosswise.md) | Fixed in format 4 |
 | [ANSWER-48: a stop waits behind a parked acceptance](bugs/ANSWER-48-a-stop-waits-behind-a-parked-acceptance.md) | Fixed in part |
 | [ANSWER-53: a file of 200,000 draws had not ended after 160 s](bugs/ANSWER-53-a-long-file-of-uuids.md) | Fixed in part |
-| [ANSWER-54: a passed refusal rested on overtaken rows](bugs/ANSWER-54-a-passed-refusal-rested-on-overtaken-rows.md) | Fixed |
-| [ANSWER-55: an image forgets a refusal that later rows have passed](bugs/ANSWER-55-an-image-forgets-a-passed-refusal.md) | Fixed |
-| [ANSWER-56: a colleague takes what a passed payback needed](bugs/ANSWER-56-a-colleague-takes-what-a-passed-payback-needed.md) | Fixed |
-| [ANSWER-57: a repayment passed a refusal for a freeze](bugs/ANSWER-57-a-repayment-passed-a-refusal-for-a-freeze.md) | Fixed |
-| [ANSWER-58: a refusal rests on a draw-and-pay that lost its line to another copy](bugs/ANSWER-58-a-refusal-rests-on-a-pair-that-lost-its-line.md) | Open |
-| [ANSWER-59: a request ends as `overtaken` though nobody outside has acted](bugs/ANSWER-59-needless-withdrawals.md) | Open |
-| [ANSWER-60: a passed draw lives off a repayment that was netted](bugs/ANSWER-60-a-passed-draw-lives-off-a-netted-repayment.md) | Open |
-| [ANSWER-61: an acceptance stays open in the judge's model](bugs/ANSWER-61-an-acceptance-stays-open.md) | Open |
+| [ANSWER-58: a refusal rests on a draw-and-pay that lost its line to another copy](bugs/ANSWER-58-a-refusal-rests-on-a-pair-that-lost-its-line.md) | Fixed in part |
 | [ANSWER-70: a stream of large requests falls behind](bugs/ANSWER-70-a-stream-of-large-requests-falls-behind.md) | Open |
 | [BOOK-35: a wire repays a loan that is not paid out yet](bugs/BOOK-35-a-wire-repays-a-loan-that-is-not-paid-out.md) | Fixed from format 4 |
 | [CELL-5: rows whose remark said "already paid" were financed with no question](bugs/CELL-5-remarks-were-ignored-unasked.md) | Fixed in part |
@@ -368,6 +361,16 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [ANSWER-50: the planner aborts on its second pass](bugs/ANSWER-50-the-planner-aborts-on-its-second-pass.md) | Fixed |
 | [ANSWER-40: a corrected try passes the check for lookalikes](bugs/ANSWER-40-a-corrected-try-passes-the-check-for-lookalikes.md) | Fixed |
 | [ANSWER-41: a failed try hides a committed repayment](bugs/ANSWER-41-a-failed-try-hides-a-committed-repayment.md) | Fixed |
+| [ANSWER-54: a passed refusal rested on overtaken rows](bugs/ANSWER-54-a-passed-refusal-rested-on-overtaken-rows.md) | Fixed |
+| [ANSWER-55: an image forgets a refusal that later rows have passed](bugs/ANSWER-55-an-image-forgets-a-passed-refusal.md) | Fixed |
+| [ANSWER-56: a colleague takes what a passed payback needed](bugs/ANSWER-56-a-colleague-takes-what-a-passed-payback-needed.md) | Fixed |
+| [ANSWER-57: a repayment passed a refusal for a freeze](bugs/ANSWER-57-a-repayment-passed-a-refusal-for-a-freeze.md) | Fixed |
+| [ANSWER-59: a request ended as `overtaken` though nobody outside had acted](bugs/ANSWER-59-needless-withdrawals.md) | Fixed |
+| [ANSWER-60: a passed draw lived off a repayment that was netted](bugs/ANSWER-60-a-passed-draw-lives-off-a-netted-repayment.md) | Fixed |
+| [ANSWER-61: the planner chose a job for ever](bugs/ANSWER-61-an-acceptance-stays-open.md) | Fixed |
+| [ANSWER-80: a retry just before a restart made a wallet take itself for an image](bugs/ANSWER-80-a-retry-before-a-restart.md) | Fixed |
+| [ANSWER-81: four ways in which a passed request was refused](bugs/ANSWER-81-passed-requests-that-were-refused.md) | Fixed |
+| [ANSWER-82: a thaw overtook a request that nothing had passed](bugs/ANSWER-82-a-thaw-overtook-too-much.md) | Fixed |
 | [ANSWER-71: a request looked like itself](bugs/ANSWER-71-a-request-looked-like-itself.md) | Fixed |
 | [BOOK-1: a wire was split at its entry, and never again](bugs/BOOK-1-a-wire-was-split-at-its-entry.md) | Fixed |
 | [BOOK-2: one wire was booked as `WIRE-88` and as `WIRE 88`](bugs/BOOK-2-a-respelt-wire-was-booked-twice.md) | Fixed |

@@ -1,11 +1,17 @@
-# ANSWER-59: a request ends as `overtaken` though nobody outside has acted
+# ANSWER-59: a request ended as `overtaken` though nobody outside had acted
 
-**Open.** The judge's model finds this about once in 15,000 histories. The answer is true, and trying again gives the right outcome.
+**Found by** the judge's model, about once in 15,000 histories. The answer was true, and trying again gave the right outcome.
 
-| History | What happens | The cause, from reading the code |
-| --- | --- | --- |
-| `judge_sim 32003077 --format-3 --shrink` | A file's draw counts on another file's repayment, and is passed. It then lacks that room | The draw got its turn and was bound. The repayment got none, since a row gets its turn only once a later row of its own file goes |
-| `judge_sim 23000003 --shrink` | A clerk's repayment awaits approval while a file repeats it. It is withdrawn once her later draw commits | It is bound by its rank, though its turn came after that draw's |
-| `judge_sim 36003750 --shrink` | A draw-and-pay meets a freeze and a restart, and a file that repeats it is tried again | Not traced. The withdrawal has a cause here, so the model may only have missed the answer that said so |
+| History | What happened | Cause | Fix |
+| --- | --- | --- | --- |
+| `judge_sim 32003077 --format-3`, and `200019455` | A request counted on a file's repayment, and was passed. It then lacked that room | It got its turn and was bound. The repayment got none, since a row got its turn only once a later row of its own file went | If a request that stays behind needs what earlier ones will give, the rows before it get their turns with it |
+| `judge_sim 23000003` | A clerk's repayment awaited approval while a file repeated it. It was withdrawn once her later draw committed | It keeps the rank of its entry, so it counted as passed by a draw that had its turn before the approval | Her later requests that have not left lose their turns. Those that have left count as coming before it (`Entry::place`) |
+| `judge_sim 36003750` | A draw-and-pay met a freeze and a restart | The wallet was right. The model wanted to have seen the answer, and a retry had replaced it first | The model reads the reason from the ledger, and demands it of every answer that it sees |
 
-**Test.** `Judge.WithdrawsNothingThatCountedOnAnotherFile` is expected to fail.
+Our first fix of the first row covered only rows that counted on another file. A fresh sweep then found a single request that did the same.
+
+**Cost.** A request that stays behind is judged once more in each pass, while another lane has rows. Rows that get their turns early stand ahead of later single requests.
+
+**What stays.** A request behind one that awaits approval, or behind a repeat, holds no money against other lanes. It can be passed, and then lose to a colleague. [The manual](../../docs/errors.md#why-a-request-was-overtaken) now says so, and the model has always allowed it. `Entry::place` is not saved, so a restart binds an approved request by its rank again.
+
+**Tests.** `Judge.WithdrawsNothingThat…`, `Judge.WithdrawsNoSingleRequest…` and `Scene.AnApprovedRequestIsNotOvertaken…` failed before the fix.

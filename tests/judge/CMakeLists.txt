@@ -42,12 +42,18 @@ add_test(NAME Judge.FeedsNoRefusalThatAnImageHasForgotten COMMAND judge_sim 2100
 add_test(NAME Judge.BindsAPaybackThatWasPassedBehindACut COMMAND judge_sim 23009814 1 --races)
 add_test(NAME Judge.KeepsAPassedPaymentsLineFromLaterFiles COMMAND judge_sim 20048273 1)
 add_test(NAME Judge.DropsNoProofForEverBehindAHeldRowInAFreeze COMMAND judge_sim 36027041 1 --overtakes)
-# The marks are for "ANSWER-58" and "ANSWER-59".
 add_test(NAME Judge.RefusesNothingForAPairThatLostItsLine COMMAND judge_sim 36036191 1)
 add_test(NAME Judge.WithdrawsNothingThatCountedOnAnotherFile
          COMMAND judge_sim 32003077 1 --format-3)
-set_tests_properties(Judge.RefusesNothingForAPairThatLostItsLine
-                     Judge.WithdrawsNothingThatCountedOnAnotherFile PROPERTIES WILL_FAIL TRUE)
+add_test(NAME Judge.WithdrawsNoSingleRequestThatCountedOnARow COMMAND judge_sim 200019455 1)
+add_test(NAME Judge.WithdrawsNothingThatKeptItsRankThroughAnApproval COMMAND judge_sim 23000003 1)
+add_test(NAME Judge.FeedsNoDrawFromARepaymentThatWasNetted COMMAND judge_sim 38010702 1 --passes)
+add_test(NAME Judge.RefusesNoBoundRowThatWasPassedDuringItsProof COMMAND judge_sim 200003156 1)
+add_test(NAME Judge.LeavesAParkedRowItsRoomInTheTransactionThatPassesIt
+         COMMAND judge_sim 200026752 1)
+add_test(NAME Judge.BindsTheHalfThatAnotherCopyLeavesOfAPassedPair COMMAND judge_sim 2168 1)
+add_test(NAME Judge.WritesNothingOffAheadOfAnUndecidedPayback COMMAND judge_sim 200006417 1)
+add_test(NAME Judge.SettlesOnAJobWhosePaybackMovesWithItsForm COMMAND judge_sim_tiny 38015753 1)
 add_test(NAME Judge.PassesNoRefusalForAFreezeThatHasEnded COMMAND judge_sim 7001835 1)
 add_test(NAME Judge.KeepsARetryBehindItsRepayment COMMAND judge_sim 815 1 --invoices)
 add_test(NAME Judge.KeepsARetryBehindARepaymentWithNoCash COMMAND judge_sim 7710118 1 --invoices)

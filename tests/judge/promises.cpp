@@ -88,36 +88,51 @@ void check_approval(const Step& step) {
           "approval", step, "nobody had approved it");
 }
 
+// From format 4 on the ledger has the reason, and every answer must give it. Before that only the
+// store that withdrew the request knows, unless an image has replaced it.
+bool is_called_overtaken(const Record& record, const Step& step) {
+  const bool is_recorded = record.format >= ledger::Format::v4;
+  const auto may_have_forgotten = [&](Instant now) {
+    return std::ranges::any_of(record.images_put_back,
+                               [&](Instant at) { return step.began < at && at <= now; });
+  };
+  const auto is_right = [&](const Sighting& sighting) {
+    const nlohmann::json& view = sighting.view;
+    if (view.at("ref") != step.last->ref || view.at("receipt").is_null() ||
+        view["receipt"].at("position") != step.last->position ||
+        view.at("operation") != to_string(step.last->deed.operation)) {
+      return true;
+    }
+    if (!is_recorded && (sighting.copy != step.entry->copy || may_have_forgotten(sighting.at)))
+      return true;
+    return view.at("reason").is_object() && view["reason"].value("overtaken", false) &&
+           view["reason"].at("code") == (is_recorded ? "overtaken" : "withdrawn");
+  };
+  return step.first->is_overtaken == is_recorded && std::ranges::all_of(record.sightings, is_right);
+}
+
 // Whether the wallet said so, and had cause: a later request of its clerk or file had gone ahead,
 // and somebody else acted before it ended. A colleague counts only behind a request that was
 // parked.
 bool was_overtaken(const Record& record, const Step& step) {
-  const char* code = record.format < ledger::Format::v4 ? "withdrawn" : "overtaken";
-  const bool is_told = std::ranges::any_of(record.sightings, [&](const Sighting& sighting) {
-    const nlohmann::json& view = sighting.view;
-    return view.at("reason").is_object() && view["reason"].value("overtaken", false) &&
-           view["reason"].at("code") == code && view.at("ref") == step.last->ref &&
-           view["receipt"].at("position") == step.last->position;
-  });
   // An act can fail a colleague's proof that had begun, and whose gains the request counted on.
   constexpr Duration kTimeOfAProof = std::chrono::seconds(1);
   const size_t index = step.entry - record.entries.data();
   // A restarted wallet cannot know whether the later one has left.
   const bool has_restarted = std::ranges::any_of(
       record.restarts, [&](Instant at) { return at > step.began && at < step.ended; });
-  // One that a freeze was to refuse counts as passed from the start of the later one's proof.
-  const bool has_met_a_thaw =
-      (step.deed.is_pair || step.deed.operation == grant) &&
-      std::ranges::any_of(events_before(record, *step.first), [&](const Event& event) {
-        return event.freezes == false && event.position >= step.entry->read;
-      });
+  // A later request that a freeze has refused stands in the way of one that meets the thaw.
   const auto has_gone_ahead = [&](const Attempt& attempt) {
     const Event* ending = record.ending(attempt);
-    return ending != nullptr && ending->has_committed() && ending->sending->at < step.ended;
+    if (ending == nullptr || ending->sending->at >= step.ended) return false;
+    const auto thaws = [](const Event& event) { return event.freezes == false; };
+    return ending->has_committed() || (ending->outcome == Outcome::frozen && ending < step.first &&
+                                       (step.deed.is_pair || step.deed.operation == grant) &&
+                                       std::any_of(ending, step.first, thaws));
   };
   const bool is_followed = std::ranges::any_of(record.entries, [&](const Entry& later) {
     return std::ranges::count(later.follows, index) > 0 && later.entered < step.ended &&
-           (has_restarted || has_met_a_thaw || std::ranges::any_of(later.attempts, has_gone_ahead));
+           (has_restarted || std::ranges::any_of(later.attempts, has_gone_ahead));
   });
   const bool was_parked = std::ranges::any_of(step.entry->follows, [&](size_t earlier) {
     const Entry& above = record.entries[earlier];
@@ -135,11 +150,12 @@ bool was_overtaken(const Record& record, const Step& step) {
   });
   // After a restart a colleague's gain can lift an earlier refusal, which then takes its amount.
   const bool has_colleague = std::ranges::any_of(record.entries, [&](const Entry& other) {
-    return &other != step.entry && other.entered < step.ended &&
+    return &other != step.entry && std::ranges::any_of(other.attempts, has_gone_ahead) &&
            std::ranges::count(other.follows, index) == 0 &&
            std::ranges::count(step.entry->follows, size_t(&other - record.entries.data())) == 0;
   });
-  return is_told && is_followed && (has_cause || (has_restarted && has_colleague));
+  return is_called_overtaken(record, step) && is_followed &&
+         (has_cause || (has_restarted && has_colleague));
 }
 
 void check_pair(const Record& record, const Step& step) {
@@ -357,16 +373,27 @@ void check_switches_across_copies(const Record& record, const std::vector<Step>&
   }
 }
 
-// The model has no loans, so any later payback or write-off on the line may have settled this one.
+// The model has no loans, so the later paybacks and write-offs on the line may all have gone to
+// this one. What a set-off left of it is at most what the line had paid out just afterwards.
 bool may_be_settled(const Record& record, const Event& acceptance, Instant at) {
-  const auto settles = [&](const Event& event) {
+  const MemberId borrower = acceptance.deed.other;
+  if (!acceptance.has_committed()) return false;
+  Books after = acceptance.before;
+  after.commit(acceptance.deed, {});
+  Amount owed = std::min(acceptance.before.undecided.at(acceptance.deed.payment).amount,
+                         after.lent.at(borrower).paid_out);
+  for (const Event& event : std::span(&acceptance, record.events.data() + record.events.size())) {
     const Deed& deed = event.deed;
-    const bool pays_back =
-        deed.is_received ? deed.operation == accept : deed.operation == pay && !is_bank(deed.other);
-    return event.has_committed() && event.at <= at && deed.other == acceptance.deed.other &&
-           (pays_back || deed.operation == write_off);
-  };
-  return std::any_of(&acceptance, record.events.data() + record.events.size(), settles);
+    if (!event.has_committed() || event.freezes || event.at > at || deed.other != borrower)
+      continue;
+    if (deed.is_received && deed.operation == accept) {
+      owed -= event.before.undecided.at(deed.payment).amount;
+    } else if (deed.operation == write_off ||
+               (!deed.is_received && deed.operation == pay && !is_bank(borrower))) {
+      owed -= deed.amount;
+    }
+  }
+  return owed <= Amount{};
 }
 
 void check_sightings(const Record& record, const std::vector<Step>& steps) {

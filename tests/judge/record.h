@@ -36,6 +36,7 @@ struct Event {
   Deed deed;
   Outcome outcome{};
   std::vector<pool::Place> shares{};  // The loans that a payback says it pays.
+  bool is_overtaken = false;          // As the ledger says from format 4 on.
   Books before{};                     // In the ledger's order.
 
   bool has_committed() const { return outcome == Outcome::committed; }
@@ -80,6 +81,7 @@ struct Record {
   std::vector<Event> events;
   ledger::Format format = ledger::kCurrentFormat;
   std::vector<Instant> restarts;
+  std::vector<Instant> images_put_back;
   Books opening;
   Books books;  // After the last event.
   std::multimap<Instant, std::string> diary;

@@ -590,6 +590,80 @@ TEST_F(Scene, APaybackBehindARepeatedRowDoesNotLiveOffTheAcceptanceBelowIt) {
   EXPECT_EQ(times_both_committed, 0U);
 }
 
+// The restarted wallet reads its refusal of the first round, and must not take itself for an image.
+TEST_F(Scene, ARetryThatIsEnteredBeforeTheSealIsNotOvertakenAfterARestart) {
+  script = {.party = kMill, .opening = 2, .cores = 8};
+  add(Verb::freeze);
+  add(Verb::enter, {{draw, "AZ7", {2'000}}}, 1s);
+  add(Verb::blind, {}, 950ms).span = 2s;
+  add(Verb::try_again, {{draw, "AZ7", {1'000}}}, 300ms);
+  add(Verb::restart, {}, 200ms).span = 100ms;
+  play_it();
+  EXPECT_EQ(last(draw, "AZ7").deed.amount, Amount{1'000});
+  EXPECT_EQ(last(draw, "AZ7").outcome, frozen);
+}
+
+// A file repeats the repayment, so it keeps the rank of its entry. The draw has left by its
+// approval.
+TEST_F(Scene, AnApprovedRequestIsNotOvertakenByOneThatHadLeftBefore) {
+  script = {.party = kMill, .opening = 2, .approval_above = Amount{3'000}, .cores = 8};
+  play_it();
+  const Order repayment{repay, "AZ7", record.opening.drawn + Amount{1'000}};
+  add(Verb::enter, {repayment});
+  add(Verb::upload, {repayment}).clerk = kClerks[1];
+  add(Verb::jam).span = 2s;
+  add(Verb::enter, {{draw, "BZ7", {2'000}}});
+  add(Verb::approve, {repayment}, 1200ms);
+  add(Verb::enter, {{release, "STARTS A JOB", {1'000'000}, kAlder}}).clerk = kClerks[2];
+  add(Verb::approve, {{release, "STARTS A JOB"}});
+  play_it();
+  EXPECT_EQ(last(repay, repayment.ref).outcome, committed);
+}
+
+// While a file's two pairs are being proved, another copy's payment leaves the line too little for
+// the first, and enough for the second.
+class PairThatLosesItsLine : public Scene {
+ protected:
+  void play_with(bool have_met, int rows_below, bool drops_a_proof) {
+    script = {.party = kMill, .opening = 4, .cores = 1};
+    play_it();
+    const Amount line = record.opening.borrowed[consortium::kCedar].available();
+    if (have_met) add(Verb::enter, {{draw, "HELLO", {1'000'000}}}).copy = 1;
+    std::vector<Order> rows{pair("AZ7", line.cents - 2'000, consortium::kCedar),
+                            pair("BZ7", 3'000, consortium::kCedar)};
+    for (int64_t number = 1; number <= rows_below; ++number)
+      rows.push_back({pay, "P" + std::to_string(number), {1'000'000 + number}, kBirch});
+    add(Verb::jam, {}, 4s).span = 9s;
+    add(Verb::upload, rows);
+    if (drops_a_proof) {
+      add(Verb::freeze, {}, 300ms);
+      add(Verb::thaw, {}, 1s);
+    }
+    add(Verb::enter, {{pay, "RIVAL", {3'000}, consortium::kCedar}}, 3s).copy = 1;
+    record = {};
+    broken = play(script, record).value_or(Broken{}).promise;
+    ASSERT_LT(last(pay, "RIVAL").position, last(pay, "AZ7").position);
+    ASSERT_EQ(last(pay, "AZ7").outcome, committed);
+  }
+
+  std::string broken;
+};
+
+TEST_F(PairThatLosesItsLine, CausesNoRefusal) {
+  for (const auto& [have_met, rows_below] : {std::pair(false, 0), {true, 0}, {true, 64}}) {
+    play_with(have_met, rows_below, /*drops_a_proof=*/false);
+    EXPECT_EQ(broken, "");
+    EXPECT_EQ(last(draw, "BZ7").outcome, committed);
+  }
+}
+
+TEST_F(PairThatLosesItsLine, CausesNoRefusalOnASecondTryBesideAnUnknownCopy) {
+  play_with(/*have_met=*/false, /*rows_below=*/0, /*drops_a_proof=*/true);
+  const Outcome outcome = last(draw, "BZ7").outcome;
+  const pledger::testing::KnownBug mark("ANSWER-58");
+  EXPECT_EQ(outcome, committed);
+}
+
 TEST_F(Scene, DrawsShareTransactionsWithThePaymentsOfTheirReferences) {
   script.party = kMill;
   std::vector<Order> orders;

@@ -108,7 +108,9 @@ void Site::cut_power(Duration span) {
 
 void Site::put_back(Duration span) {
   cut_power(span);
-  if (image_) storage_ = image_->after_power_cut();
+  if (!image_) return;
+  world_.record.images_put_back.push_back(world_.loop.now());
+  storage_ = image_->after_power_cut();
 }
 
 void Site::run(Task work) { world_.loop.after(world_.script.disk_time, std::move(work)); }

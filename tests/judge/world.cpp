@@ -106,7 +106,8 @@ void World::read_row(const consortium::Sighting& row) {
          request.ref,
          deed,
          is_barred ? Outcome::frozen : std::min(decision.outcome, Outcome::withdrawn),
-         shares});
+         shares,
+         decision.outcome == Outcome::overtaken});
   }
 }
 

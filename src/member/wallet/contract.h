@@ -76,6 +76,8 @@ class Host {
   void rule(const RequestRecord& record, Outcome outcome) { rule(record, outcome, {}); }
   // The newest request under this reference whose outcome is in no seal yet, or null.
   virtual RecordView find_unsealed(Operation operation, const std::string& ref) const = 0;
+  // That of this very round, though a clerk may have begun the next since its receipt.
+  virtual RecordView find_unsealed(const Request& request) const = 0;
   // The round that answers for this reference, as Book::find gives it, or null.
   virtual Result<RecordView> find_record(Operation operation, const std::string& ref) const = 0;
   // The counters for the frame of a draft on the head, which may send a note to `counterparty`.

@@ -299,6 +299,9 @@ class RunningWallet final : public Wallet, Host {
   RecordView find_unsealed(Operation operation, const std::string& ref) const override {
     return book_.find_unsealed(operation, ref);
   }
+  RecordView find_unsealed(const Request& request) const override {
+    return book_.find_unsealed(request);
+  }
   Result<RecordView> find_record(Operation operation, const std::string& ref) const override {
     return book_.find(operation, ref);
   }

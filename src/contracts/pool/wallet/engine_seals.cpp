@@ -127,10 +127,8 @@ Engine::Sent Engine::how_sent(const wallet::SealView& seal, const wallet::Findin
   std::vector<wallet::Rank> refusals;
   for (const Decision& decision : effects.decisions) {
     // Not by its content, since the ledger does not hold an acceptance's amount.
-    const wallet::Request request = to_wallet(decision.request);
-    wallet::RecordView& record =
-        records.emplace_back(host_->find_unsealed(request.operation, request.ref));
-    if (record && record->request().round != request.round) record = nullptr;
+    const wallet::RecordView& record =
+        records.emplace_back(host_->find_unsealed(to_wallet(decision.request)));
     if (record && record->saved.rank)
       (decision.outcome == Outcome::committed ? commits : refusals).push_back(*record->saved.rank);
   }

@@ -68,7 +68,8 @@ void OpenRequests::on_entered(const wallet::RecordView& record) {
   const bool awaits_draw = saved.after && !saved.ruling && open_.contains(*saved.after);
   const bool awaits_approval = saved.state.is_held || awaits_held_draw(*record);
   list(record);
-  if (!saved.rank) {
+  const bool has_just_started = !saved.rank;
+  if (has_just_started) {
     if (awaits_approval) return;
     host_.place(*record, first_rank_of(*record), {});
   }
@@ -83,6 +84,7 @@ void OpenRequests::on_entered(const wallet::RecordView& record) {
   want.kept_refusal = bindings_.refusal_of(record->ticket());
   if (saved.ruling) want.ruling = from_wallet(*saved.ruling);
   want.admission = saved.admission;
+  want.has_just_started = has_just_started;
   // A recovery gives it a new ticket.
   if (!record->is_asked_again) want.ticket = uploads_.entry_of(*record);
   judge_.enter(std::move(want));
@@ -117,7 +119,9 @@ void OpenRequests::on_settled(const wallet::RequestRecord& record) {
   bindings_.forget(record.ticket());
   count(open.mapped(), -1);
   for (const auto& [rank, lane] : seats_of(record)) judge_.erase(rank);
+  bool was_passed = false;
   if (const std::optional<wallet::Rank> rank = record.saved.rank) {
+    was_passed = judge_.has_been_passed(*rank);
     planner_.settle(*rank);
     ranked_.erase(*rank);
   }
@@ -136,7 +140,10 @@ void OpenRequests::on_settled(const wallet::RequestRecord& record) {
     if (!left || left->is_decided()) continue;
     const bool is_next_try = left->second && left->saved.after == record.ticket() &&
                              !left->saved.ruling && open_.contains(left->ticket());
-    if (is_next_try || left->ticket() == record.ticket()) on_entered(left);
+    const bool is_other_half = left->ticket() == record.ticket();
+    if (is_next_try || is_other_half) on_entered(left);
+    // It has the place of its pair, which later requests of that lane have gone ahead of.
+    if (is_other_half && was_passed && left->saved.rank) judge_.suspect_passing(*left->saved.rank);
   }
 }
 

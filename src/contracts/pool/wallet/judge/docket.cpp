@@ -18,10 +18,10 @@ bool Want::is_plain() const {
   return request.operation == draw || request.operation == repay || request.operation == grant;
 }
 
-bool Entry::is_overtaken() const { return came_bound || lane->last_committed > want.rank; }
+bool Entry::is_overtaken() const { return came_bound || lane->last_committed > place(); }
 
 bool Entry::may_be_overtaken() const {
-  return lane->on_their_way.upper_bound(want.rank) != lane->on_their_way.end();
+  return lane->on_their_way.upper_bound(place()) != lane->on_their_way.end();
 }
 
 bool Entry::follows_one_apart() const {

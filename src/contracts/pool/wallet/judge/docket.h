@@ -48,6 +48,8 @@ struct Want {
   std::optional<Outcome> ruling{};        // An outcome that is already fixed. Never `committed`.
   // Set on entry if a transaction from before a restart may have it.
   std::optional<Admission> admission{};
+  // It kept the rank of its entry through an approval, so later ones of its lane may have left.
+  bool has_just_started = false;
   // Its place in the order of entry, which an approval does not change, as it may its rank.
   wallet::Ticket ticket{};
 
@@ -88,6 +90,10 @@ struct Entry {
   bool is_doomed = false;   // Its job will never be sent, but has yet to give it up.
   uint8_t tries_apart = 0;  // See judge_gains.cpp.
   uint64_t arrival = 0;     // These rise as requests are entered or approved.
+  Rank last_ahead{};        // Of its lane's requests that had left before it was approved.
+
+  // Only the requests of its lane beyond this can pass it.
+  Rank place() const { return std::max(want.rank, last_ahead); }
 
   Sums change() const { return want.change((result & kRedraws) != 0); }  // In its job.
   Turn turn() const { return want.admission.value().turn; }
@@ -95,6 +101,10 @@ struct Entry {
   // Whether a later request of its lane has committed, as far as anyone can tell.
   bool is_overtaken() const;
   bool may_be_overtaken() const;  // One is on its way.
+  // Only completing a payback shows that its loans do not take it, so it was never to commit.
+  bool has_never_fitted() const {
+    return want.kind == PayKind::unfit && !has_fitted && !came_bound;
+  }
   bool follows_one_apart() const;
 };
 
@@ -197,6 +207,7 @@ class Docket {
   size_t waiting() const { return waiting_; }
   size_t waiting_rows() const { return waiting_rows_; }
   size_t waiting(Operation operation) const { return waiting_by_operation_.at(size_t(operation)); }
+  size_t lanes_with_rows() const { return with_rows_.size(); }
   size_t counterparties() const { return by_counterparty_.size(); }
   // How many could share a transaction with this counterparty, or a few more. It leaves out the
   // rows that are far down their files.

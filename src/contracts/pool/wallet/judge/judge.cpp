@@ -19,10 +19,19 @@ void Judge::enter(Want want) {
   docket_.add(std::move(want));
 
   // The half that another copy leaves of a pair enters ahead of requests that were judged without
-  // it. Those that have not been sent are judged again.
-  const Entry& entered = *docket_.find(rank);
-  if (is_new && !entered.want.ruling && rank != entered.lane->newest)
-    doom_unsent_from(*entered.lane, rank);
+  // it, as can one that is approved. Those that have not been sent take their turns again.
+  Entry& entered = *docket_.find(rank);
+  const Lane& lane = *entered.lane;
+  if (!is_new || entered.want.ruling || rank == lane.newest) return;
+  doom_unsent_from(lane, rank);
+  if (!entered.want.has_just_started) return;
+  entered.last_ahead = lane.last_committed;
+  if (!lane.on_their_way.empty())
+    entered.last_ahead = std::max(entered.last_ahead, *lane.on_their_way.rbegin());
+  for (const auto& [later_rank, later] :
+       std::ranges::subrange(lane.undecided.upper_bound(entered.place()), lane.undecided.end())) {
+    if (!later->is_resumed) send_back(*later);
+  }
 }
 
 void Judge::on_cash_returned(Rank repayment) {
@@ -107,7 +116,8 @@ bool Judge::must_wait(const Run& run) const {
   return std::ranges::any_of(run.stakes(), waits) || follows_a_barred_one(run);
 }
 
-// A row is admitted only once it or a later one goes, so that single requests stay ahead of it.
+// A row is admitted only once it or a later one goes, so that single requests stay ahead of it. But
+// no request that is admitted may count on a row that is not.
 void Judge::start(JobId id, Run run, const Sums& inputs) {
   PLEDGER_CHECK(jobs_.empty() || jobs_.rbegin()->first < id);
   absl::flat_hash_map<const Lane*, Rank> last_taken;
@@ -115,6 +125,13 @@ void Judge::start(JobId id, Run run, const Sums& inputs) {
     if (!entry->is_row || !run.has_taken(*entry)) continue;
     Rank& last = last_taken[entry->lane];
     last = std::max(last, entry->want.rank);
+  }
+  bool is_counted_on = false;
+  for (const auto& [entry, is_early, result] : std::views::reverse(run.admitted_)) {
+    Rank& last = last_taken[entry->lane];
+    if (entry->is_row && is_counted_on) last = std::max(last, entry->want.rank);
+    if (!entry->is_row || entry->want.rank <= last)
+      is_counted_on |= run.counting_on_others_.contains(entry);
   }
   Job& job = jobs_[id] = {{}, std::move(run.stakes_), run.amounts_, run.needs_confirming_};
   for (const auto& [entry, is_early, result] : run.admitted_) {
@@ -134,7 +151,6 @@ void Judge::start(JobId id, Run run, const Sums& inputs) {
     for (Entry* rival : docket_.rivals_of(*entry, Precedence::withdraws_it))
       withdraw(rival->want.rank);
   }
-  admit_those_passed(job);
   job.needs_confirming = job.needs_confirming || nets_in_a_lane(job, inputs);
   note_start(job);
   if (run.is_apart_ && !job.entries.empty()) set_apart(job);
@@ -148,7 +164,6 @@ void Judge::start(JobId id, Run run, const Sums& inputs) {
   job.needs_of_firm_refusals = std::move(run.needs_of_firm_refusals_);
   unconfirmed_[id] = docket_.arrivals();
   bind(run, id);
-  keep_bars(job);
   fix_lacks();
   docket_.bring_forward(!std::ranges::all_of(job.entries, &Entry::is_row));
 }
@@ -235,10 +250,12 @@ Review Judge::review(JobId id) const {
     return entry->want.ruling && entry->want.ruling != outcome_in(entry->result);
   };
   if (std::ranges::any_of(job.entries, is_overruled)) return Review::drop;
+  const Review of_bindings = review_bindings(job);
+  if (of_bindings == Review::drop) return Review::drop;
   const bool passes = passes_in_a_lane(job);
   const bool knows_enough =
       job.is_confirmed || (!job.needs_confirming && (!passes || passes_safely(job)));
-  Review worst = knows_enough ? Review::send : Review::wait;
+  Review worst = knows_enough ? of_bindings : Review::wait;
   for (const Stake& stake : job.stakes) worst = std::max(worst, review(id, stake));
   return worst == Review::send && passes ? review_in_lanes(id) : worst;
 }
@@ -276,6 +293,10 @@ void Judge::on_sealed(JobId id) {
   on_committed(id);
   const Job job = std::move(jobs_.extract(id).mapped());
   std::vector commits = job.entries;
+  std::erase_if(commits, [](auto* one) {
+    return outcome_in(one->result) != Outcome::committed && !is_barred(one->result);
+  });
+  keep_bars(commits);
   std::erase_if(commits, [](auto* one) { return outcome_in(one->result) != Outcome::committed; });
   overtake_those_fed_by(commits, docket_.bound());
   count(job, -1);

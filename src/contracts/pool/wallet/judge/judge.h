@@ -21,6 +21,13 @@ namespace pledger::pool::judging {
 using wallet::Review;
 using wallet::Stage;
 
+// What a request that has been sent does to a counter. See Judge::overtake_those_fed_by.
+struct Move {
+  Rank rank;
+  Cents change = 0;
+  Cents gift = 0;  // Only if it is in the transaction at hand.
+};
+
 class Judge {
  public:
   // `sealed` gives the counters as of the newest seal. Call `on_books_changed` when they change.
@@ -88,7 +95,8 @@ class Judge {
   // This store made it before a restart, and it commits these requests. Call it, as `on_sealed`,
   // just before the transaction is applied to the books.
   void on_earlier_commits(std::span<const Rank> ranks, std::span<const Rank> refusals);
-  // The store is an image, and may have forgotten that a later request has passed this one.
+  bool has_been_passed(Rank rank);  // By a later request of its lane that has committed.
+  // A later request may have passed this one unseen, as when the store is an image.
   void suspect_passing(Rank rank);
   // The cash of its reference has come back, which it was judged without.
   void on_cash_returned(Rank repayment);
@@ -152,7 +160,6 @@ class Judge {
   bool passes_safely(const Job& job) const;
   // Whether one of its requests may be covered by a later one of its lane, and not by notes.
   static bool nets_in_a_lane(const Job& job, Sums inputs);
-  void admit_those_passed(const Job& job);
   // Whether it has a request of a lane in which an open job has a barred draw.
   bool follows_a_barred_one(const Run& run) const;
   bool must_follow(const Job& job, const Entry* first, bool is_in_the_window = false) const;
@@ -161,8 +168,12 @@ class Judge {
   std::vector<Entry*> all_admitted() const;
   void rule(Entry& entry, Outcome outcome);
   void bind(const Run& run, JobId id);
-  void keep_bars(const Job& job);
+  static Review review_bindings(const Job& job);
+  void keep_bars(std::span<Entry* const> answered);
   void keep_refusals(JobId id);
+  using Moves = absl::flat_hash_map<Counter, std::vector<Move>>;  // Each in the lane's order.
+  Moves moves_in(const Lane& lane, std::span<Entry* const> commits,
+                 const absl::btree_map<Rank, Entry*>& passed) const;
   void overtake_those_fed_by(std::span<Entry* const> commits,
                              const absl::btree_map<Rank, Entry*>& passed);
   void overtake(Entry& entry);

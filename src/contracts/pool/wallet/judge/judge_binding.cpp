@@ -12,7 +12,7 @@
 //   one has committed                    it is withdrawn as *overtaken*, and can be tried again
 //
 // After a restart nobody knows what is on its way, so the last line holds. Run::Pass::judge applies
-// the table.
+// the table, and Judge::review_bindings again before the sending.
 //
 // A refusal for a lack is *kept* as it leaves, if it is true without what its own transaction
 // takes. It was then true of the ledger, so it can be given again whatever happens, and later
@@ -24,6 +24,29 @@
 #include "contracts/pool/wallet/judge/judge.h"
 
 namespace pledger::pool::judging {
+namespace {
+
+// What the later requests of a lane do to a counter.
+struct Feeding {
+  Cents dip = 0;    // How far they lower it before their last gift.
+  Cents gifts = 0;  // In the transaction at hand.
+};
+
+Feeding feeding_after(Rank first, std::span<const Move> moves) {
+  Feeding feeding;
+  Cents change = 0;
+  Cents lowest = 0;
+  for (const Move& move : moves) {
+    if (move.rank <= first) continue;
+    change += move.change;
+    lowest = std::min(lowest, change);
+    feeding.gifts += move.gift;
+    if (move.gift > 0) feeding.dip = -lowest;
+  }
+  return feeding;
+}
+
+}  // namespace
 
 // The job has just been made of the run. Its own requests commit together, so they do not bind
 // each other.
@@ -57,14 +80,14 @@ void Judge::bind(const Run& run, JobId id) {
     if (found == last.end()) return;
     const Rank in_the_job = found->second.in_the_job;
     const Rank outside = found->second.outside;
-    if (entry.want.rank < (entry.job == id ? outside : std::max(in_the_job, outside)))
+    if (entry.place() < (entry.job == id ? outside : std::max(in_the_job, outside)))
       docket_.set_bound(entry, true);
   };
   const auto follow_verdict = [&](Entry& entry, bool would_succeed) {
     if (would_succeed || entry.want.keeps_a_lack()) return bind_if_followed(entry);
     if (!entry.want.is_bound || entry.is_overtaken()) return;
     // A later proof counts on its being bound, and it may be about to succeed again by the sending.
-    if (last[entry.lane].in_another < entry.want.rank) docket_.set_bound(entry, false);
+    if (last[entry.lane].in_another <= entry.place()) docket_.set_bound(entry, false);
   };
 
   for (const auto& [entry, is_early, result] : run.admitted_) {
@@ -76,25 +99,38 @@ void Judge::bind(const Run& run, JobId id) {
   for (Entry* entry : in_other_jobs) bind_if_followed(*entry);
 }
 
+// A later request of its lane may have left since a bound one was put in the job to be refused.
+Review Judge::review_bindings(const Job& job) {
+  Review worst = Review::send;
+  for (const Entry* entry : job.entries) {
+    const Want& want = entry->want;
+    if (!want.is_bound || want.ruling || want.kept_refusal || succeeds(entry->result) ||
+        entry->has_never_fitted()) {
+      continue;
+    }
+    if (entry->is_overtaken()) return Review::drop;
+    if (entry->may_be_overtaken()) worst = Review::wait;
+  }
+  return worst;
+}
+
 // If a thaw let a refused request commit after a later one had been refused for that freeze, no
 // order would explain the two. So nothing of its lane passes a refused draw, which fits in any
 // transaction. But a lane with many counterparties would then take a commit for each change of
-// those. A refusal that has one is therefore kept when it is passed, and a thaw overtakes it.
-void Judge::keep_bars(const Job& job) {
+// those. A refusal that has one is therefore kept once a seal has a later answer of its lane, and a
+// thaw overtakes it. Nothing that is only on its way counts, since the thaw fails every such proof.
+void Judge::keep_bars(std::span<Entry* const> answered) {
   if (sealed_({Counter::standing}) == standing_under(std::nullopt)) return;
-  for (const auto& [lane, end] : last_in_each_lane(job.entries)) {
+  for (const auto& [lane, end] : last_in_each_lane(answered)) {
     for (const auto& [rank, entry] :
-         std::ranges::subrange(lane->undecided.begin(), lane->undecided.find(end))) {
+         std::ranges::subrange(lane->undecided.begin(), lane->undecided.lower_bound(end))) {
       const Want& want = entry->want;
-      if (!want.may_keep_a_bar() || want.ruling || want.kept_refusal ||
-          entry->job == job.entries.front()->job ||
-          (!want.admission && docket_.is_behind_a_person(*entry))) {
+      if (!want.may_keep_a_bar() || want.ruling || want.kept_refusal || want.is_blocked ||
+          entry->place() >= end || (!want.admission && docket_.is_behind_a_person(*entry))) {
         continue;
       }
-      const bool is_in_a_job = entry->job && !entry->is_doomed;
-      const uint8_t result =
-          is_in_a_job ? entry->result : verdict_on(want.request, want.kind, sealed_).result();
-      if (is_barred(result) && !want.is_blocked) docket_.keep_refusal(*entry, outcome_in(result));
+      const uint8_t result = verdict_on(want.request, want.kind, sealed_).result();
+      if (is_barred(result)) docket_.keep_refusal(*entry, outcome_in(result));
     }
   }
 }
@@ -185,6 +221,16 @@ void Judge::on_earlier_commits(std::span<const Rank> ranks, std::span<const Rank
   }
   for (const Rank rank : refusals) passed.erase(rank);  // They end with this transaction.
   overtake_those_fed_by(commits, passed);
+  for (const Rank rank : refusals) {
+    Entry* entry = docket_.find(rank);
+    if (entry != nullptr && !entry->want.ruling) commits.push_back(entry);
+  }
+  keep_bars(commits);
+}
+
+bool Judge::has_been_passed(Rank rank) {
+  const Entry* entry = docket_.find(rank);
+  return entry != nullptr && !entry->want.is_blocked && entry->is_overtaken();
 }
 
 void Judge::suspect_passing(Rank rank) {
@@ -194,44 +240,81 @@ void Judge::suspect_passing(Rank rank) {
   entry->came_bound = true;
 }
 
+// A request that is on its way may commit whatever happens, so it counts like one of `commits`.
+Judge::Moves Judge::moves_in(const Lane& lane, std::span<Entry* const> commits,
+                             const absl::btree_map<Rank, Entry*>& passed) const {
+  absl::btree_map<Rank, const Entry*> sent;
+  for (const Entry* entry : commits) {
+    if (entry->lane == &lane) sent.emplace(entry->want.rank, entry);
+  }
+  for (const auto& [rank, entry] :
+       std::ranges::subrange(passed.begin(), passed.lower_bound(sent.rbegin()->first))) {
+    const auto job = entry->job ? jobs_.find(*entry->job) : jobs_.end();
+    if (entry->lane == &lane && job != jobs_.end() && has_left(job->second.stage) &&
+        outcome_in(entry->result) == Outcome::committed) {
+      sent.emplace(rank, entry);
+    }
+  }
+  Moves moves;
+  absl::flat_hash_map<Counter, Cents> changes;
+  for (const auto& [rank, entry] : sent) {
+    const Verdict verdict = verdict_on(entry->want.request, entry->want.kind,
+                                       [&](Counter each) { return sealed_(each) + changes[each]; });
+    for (const Stake& stake : verdict.stakes) {
+      if (!stake.escrow.moves()) continue;
+      const Cents taken = verdict.outcome == Outcome::committed ? stake.taken : stake.escrow.takes;
+      changes[stake.counter] += stake.escrow.gives - taken;
+      // Only this takes just what it has in escrow.
+      const bool is_exact = stake.counter.kind == Counter::cash && !entry->want.is_pair();
+      const Cents gift = stake.escrow.gives - (is_exact ? stake.escrow.takes : 0);
+      moves[stake.counter].push_back(
+          {rank, stake.escrow.gives - taken, std::ranges::count(commits, entry) > 0 ? gift : 0});
+    }
+  }
+  return moves;
+}
+
 // If a cut or another copy has taken what a bound request was to take, that one would now succeed
-// on what later ones of its lane add. Once those are in the books, nothing shows that any more.
+// on what later ones of its lane add. Once those are in the books, nothing shows that any more. So
+// it must fit the lowest value that they reach in their order before they add to it.
 void Judge::overtake_those_fed_by(std::span<Entry* const> commits,
                                   const absl::btree_map<Rank, Entry*>& passed) {
   const LastRanks last = last_in_each_lane(commits);
-  const auto is_fed = [&](const Entry& entry, const Stake& stake) {
-    if (stake.bounds.ceiling >= kFar) return false;
-    Cents given = 0;
-    for (const Entry* later : commits) {
-      if (!later->is_from(*entry.lane, entry.want.rank)) continue;
-      const Verdict verdict = verdict_on(later->want.request, later->want.kind, sealed_);
-      const Stake* theirs = verdict.stakes.find(stake.counter);
-      if (theirs == nullptr) continue;
-      // Only this takes just what it has in escrow.
-      const bool is_exact = stake.counter.kind == Counter::cash && !later->want.is_pair();
-      given += theirs->escrow.gives - (is_exact ? theirs->escrow.takes : 0);
-    }
-    return given > 0;
-  };
+  absl::flat_hash_map<const Lane*, Moves> lanes;
   absl::flat_hash_map<std::pair<const Lane*, Counter>, Cents> changes;  // By the earlier ones.
   std::vector<Entry*> fed;
   for (const auto& [rank, each] : passed) {
     Entry& entry = *each;
     const auto end = last.find(entry.lane);
-    if (end == last.end() || rank >= end->second || entry.want.ruling) continue;
+    if (end == last.end() || entry.place() >= end->second || entry.want.ruling) continue;
     if (entry.want.kept_refusal) continue;
-    const Verdict verdict = verdict_on(entry.want.request, entry.want.kind, [&](Counter counter) {
-      return sealed_(counter) + changes[{entry.lane, counter}];
-    });
-    const bool is_open =
-        entry.lane->undecided.contains(rank) && !std::ranges::count(commits, &entry);
-    if (is_open && verdict.outcome && !succeeds(verdict.result()) &&
-        !entry.want.is_completed_in_turn() &&
-        std::ranges::any_of(verdict.stakes, std::bind_front(is_fed, std::cref(entry)))) {
-      fed.push_back(&entry);
-      continue;
+    const auto [moves, is_new] = lanes.try_emplace(entry.lane);
+    if (is_new) moves->second = moves_in(*entry.lane, commits, passed);
+    const auto feeding_of = [&, &moves = moves->second](Counter counter) {
+      const auto found = moves.find(counter);
+      return found != moves.end() ? feeding_after(entry.place(), found->second) : Feeding{};
+    };
+    const auto verdict_at = [&](bool is_at_lowest) {
+      return verdict_on(entry.want.request, entry.want.kind, [&](Counter counter) {
+        const bool dips = is_at_lowest && counter.kind <= Counter::cash;
+        return sealed_(counter) + changes[{entry.lane, counter}] -
+               (dips ? feeding_of(counter).dip : 0);
+      });
+    };
+    const auto is_fed = [&](const Stake& stake) {
+      const auto [dip, gifts] = feeding_of(stake.counter);
+      return stake.bounds.ceiling < kFar && gifts + dip > 0;
+    };
+    if (entry.lane->undecided.contains(rank) && !std::ranges::count(commits, &entry) &&
+        !entry.want.is_completed_in_turn()) {
+      const Verdict verdict = verdict_at(/*is_at_lowest=*/true);
+      if (verdict.outcome && !succeeds(verdict.result()) &&
+          std::ranges::any_of(verdict.stakes, is_fed)) {
+        fed.push_back(&entry);
+        continue;
+      }
     }
-    for (const Stake& stake : verdict.stakes)
+    for (const Verdict verdict = verdict_at(false); const Stake& stake : verdict.stakes)
       changes[{entry.lane, stake.counter}] += stake.change();
   }
   for (Entry* entry : fed) overtake(*entry);  // That binds others, so not inside the loop.

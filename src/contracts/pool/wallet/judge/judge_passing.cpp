@@ -73,30 +73,6 @@ void Judge::set_has_other_copies(bool has) {
   docket_.set_has_other_copies(has);
 }
 
-// Once the job has committed, a colleague's new request comes after all that the job has passed. So
-// those get their turns now, though some have no outcome yet. One that waits for a person, for its
-// draw or for a rival cannot hold money, and those behind it could not keep their order with it.
-void Judge::admit_those_passed(const Job& job) {
-  absl::flat_hash_map<const Lane*, Rank> last;
-  for (const Entry* entry : job.entries) {
-    if (entry->is_early) last[entry->lane] = std::max(last[entry->lane], entry->want.rank);
-  }
-  for (const Entry* entry : job.entries) {
-    const auto end = last.extract(entry->lane);
-    if (end.empty()) continue;
-    for (const auto& [rank, passed] : entry->lane->undecided) {
-      if (passed->want.admission && rank < end.mapped()) continue;
-      if (rank >= end.mapped() || passed->want.is_blocked ||
-          line_switched_by(passed->want.request) ||
-          !docket_.rivals_of(*passed, Precedence::waits).empty()) {
-        break;
-      }
-      passed->result = Verdict{.outcome = std::nullopt}.result();
-      docket_.admit(*passed);
-    }
-  }
-}
-
 bool Judge::follows_a_barred_one(const Run& run) const {
   if (sealed_({Counter::standing}) == standing_under(std::nullopt)) return false;
   absl::flat_hash_set<const Lane*> lanes;

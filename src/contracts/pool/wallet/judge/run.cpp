@@ -138,12 +138,9 @@ class Run::Pass {
         verdict_on(want.request, want.kind, [this](Counter each) { return in_turn(each); });
     if (want.ruling || (want.keeps_a_bar() && !is_barred(verdict.result())))
       return as_withdrawn(verdict);
-    // Only completing a payback shows that its loans do not take it, so it was never to commit.
     const bool is_bound = want.is_bound || has_lost_its_ground(entry);
-    if (!is_bound || !verdict.outcome || succeeds(verdict.result()) ||
-        (want.kind == PayKind::unfit && !entry.has_fitted && !entry.came_bound)) {
+    if (!is_bound || !verdict.outcome || succeeds(verdict.result()) || entry.has_never_fitted())
       return verdict;
-    }
     // An earlier request that is parked may yet give it what it lacks.
     const auto may_be_given = [&](const Stake& stake) {
       return in_turn(stake.counter) + behind(entry, stake.counter).parked.gives >=
@@ -267,10 +264,10 @@ class Run::Pass {
   }
 
   // Whether the refusal is true only after what its own transaction takes.
-  bool rests_on_the_run(const Verdict& verdict) {
-    return std::ranges::any_of(verdict.stakes, [this](const Stake& stake) {
+  bool rests_on_the_run(const Verdict& verdict, bool of_a_line = false) {
+    return std::ranges::any_of(verdict.stakes, [&](const Stake& stake) {
       const Stake* in_run = run_.stakes_.find(stake.counter);
-      return in_run != nullptr &&
+      return in_run != nullptr && (!of_a_line || stake.counter.kind == Counter::available) &&
              now(stake.counter).expected + in_run->taken >= stake.bounds.ceiling;
     });
   }
@@ -344,16 +341,18 @@ class Run::Pass {
                                  : Stake{.counter = pen, .given = 1, .escrow = {.gives = 1}});
   }
 
-  // Without those keys, a refusal waits for the seal of the requests that cause it. A long queue or
-  // a second try cannot wait for a seal at each refusal.
+  // Without those keys, a refusal waits for the seal of the requests that cause it. So does one for
+  // lack of a line, which another copy can take from those requests with no key at all. A long
+  // queue or a second try cannot wait for a seal at each refusal, unless a line is known to be
+  // shared.
   bool must_follow_the_run(const Entry& entry, const Verdict& verdict) {
+    if (verdict.outcome == Outcome::committed) return false;
     const Docket& docket = *run_.docket_;
-    if (verdict.outcome == Outcome::committed || docket.has_refusal_keys() ||
-        !docket.has_other_copies() || docket.waiting() > kMaxRequestsPerTx ||
-        entry.arrival <= docket.set_back_through()) {
-      return false;
-    }
-    return rests_on_the_run(verdict);
+    const bool can_wait =
+        docket.waiting() <= kMaxRequestsPerTx && entry.arrival > docket.set_back_through();
+    if (!docket.has_refusal_keys() && docket.has_other_copies() && can_wait)
+      return rests_on_the_run(verdict);
+    return (can_wait || docket.has_other_copies()) && rests_on_the_run(verdict, /*of_a_line=*/true);
   }
 
   bool is_booking(const Entry& entry) {
@@ -432,6 +431,13 @@ class Run::Pass {
     return reply;
   }
 
+  bool counts_on_the_passed(const Entry& entry) {
+    if (run_.docket_->lanes_with_rows() <= size_t{entry.is_row}) return false;
+    return !succeeds(verdict_on(entry.want.request, entry.want.kind, [this](Counter each) {
+                       return in_turn(each) - passed(each).escrow.gives;
+                     }).result());
+  }
+
   Reply take_up(Entry& entry) {
     if (const auto known = run_.replies_.find(&entry); known != run_.replies_.end()) {
       return known->second;
@@ -450,13 +456,39 @@ class Run::Pass {
         if (is_clear && would_succeed != entry.want.is_bound) run_.parked_[&entry] = would_succeed;
         return reply;
       }
+      if (counts_on_the_passed(entry)) run_.counting_on_others_.insert(&entry);
       leave_amounts_to(entry, verdict);
     }
     run_.admitted_.push_back({&entry, is_early, verdict.result()});
     for (const Entry* rival : run_.docket_->rivals_of(entry, Precedence::withdraws_it)) {
       if (!run_.replies_.contains(rival)) run_.overruled_.insert(rival);
     }
+    if (is_early) admit_those_passed_by(entry);
     return run_.replies_[&entry] = reply;
+  }
+
+  // Whatever is taken up from now on comes after all that this one has passed. So those get their
+  // turns now, though some have no outcome yet. One that waits for a person, for its draw or for a
+  // rival cannot hold money, and those behind it could not keep their order with it.
+  void admit_those_passed_by(const Entry& early) {
+    const auto& lane = early.lane->undecided;
+    Rank& first = first_without_a_turn_[early.lane];
+    for (auto next = lane.lower_bound(first); next != lane.end() && next->first < early.want.rank;
+         ++next) {
+      Entry& entry = *next->second;
+      first = next->first;
+      if (entry.want.admission || run_.replies_.contains(&entry)) continue;
+      if (entry.want.is_blocked || line_switched_by(entry.want.request) ||
+          !run_.docket_->rivals_of(entry, Precedence::waits).empty()) {
+        return;
+      }
+      const Verdict verdict = judge(entry);
+      if (counts_on_the_passed(entry)) run_.counting_on_others_.insert(&entry);
+      leave_amounts_to(entry, verdict);
+      run_.parked_.erase(&entry);
+      run_.replies_[&entry] = Reply::skip;
+      run_.admitted_.push_back({&entry, /*is_early=*/false, verdict.result()});
+    }
   }
 
   void leave_booking_to(const Entry& entry) {
@@ -483,13 +515,12 @@ class Run::Pass {
   }
 
   // Returns the stakes that it holds against its lane. One that is not decided has no outcome to
-  // be bound to, so no later one may take what it needs, unless its wait is for a person.
+  // be bound to, so no later one may move what it takes from, unless its wait is for a person.
   Stakes park(const Entry& entry, const Verdict& verdict, bool is_decided) {
     Stakes held = verdict.stakes;
     const bool ends_soon = is_decided || !run_.docket_->is_behind_a_person(entry);
     if (ends_soon && !is_decided) {
-      for (Stake& stake : held)
-        stake.escrow.is_ordered |= is_spendable(stake.counter) && stake.escrow.takes > 0;
+      for (Stake& stake : held) stake.escrow.is_ordered |= stake.escrow.takes > 0;
     }
     if (ends_soon && is_barred(verdict.result()) && !entry.want.may_keep_a_bar())
       held[{Counter::standing}].escrow.is_ordered = true;
@@ -531,6 +562,7 @@ class Run::Pass {
   absl::flat_hash_map<Counter, Passed> passed_;  // The admitted requests that do not go.
   absl::flat_hash_map<std::pair<const Lane*, Counter>, Behind> behind_;
   absl::flat_hash_set<const Lane*> with_parked_;
+  absl::flat_hash_map<const Lane*, Rank> first_without_a_turn_;
   absl::flat_hash_map<const Lane*, Rank> with_overtaken_;  // And the first that is.
   absl::flat_hash_map<std::pair<const Lane*, MemberId>, Bookings> bookings_left_;
   bool has_seen_all_singles_ = false;

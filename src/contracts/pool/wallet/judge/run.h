@@ -104,6 +104,8 @@ class Run {
   std::vector<Admitted> admitted_;  // In turn. Those of this run follow those of the docket.
   absl::flat_hash_map<const Entry*, Reply> replies_;  // The last for each of those.
   absl::flat_hash_set<const Entry*> overruled_;       // By one of those, so they may not follow it.
+  // Those that do not go, and that need what others which do not go will give.
+  absl::flat_hash_set<const Entry*> counting_on_others_;
   // The parked requests whose binding is out of date, with whether they would now succeed.
   absl::flat_hash_map<Entry*, bool> parked_;
   Stakes stakes_;

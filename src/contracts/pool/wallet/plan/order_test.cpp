@@ -118,6 +118,49 @@ TEST(ClerksOrder, RefusalsForAFreezeGatherByCounterpartyAndAThawOvertakesThosePa
             (Items{{{2}, Outcome::withdrawn}, {{4}, Outcome::committed}}));
 }
 
+// The thaw fails the proof that was to pass it.
+TEST(ClerksOrder, AThawOvertakesNoRefusalThatOnlyAProofHasPassed) {
+  ByHand wallet;
+  for (int note = 0; note < 4; ++note) wallet.open({.room = {1'000}});
+  wallet.set_frozen(true);
+  for (const uint64_t rank : {1, 2, 3}) {
+    wallet.judge.enter(
+        {.rank = {rank}, .request = {grant, std::to_string(rank), {10}, rank % 2}, .lane = {1}});
+  }
+  const Job first = wallet.next().value();
+  ASSERT_EQ(first.items, (Items{{{1}, Outcome::frozen}, {{3}, Outcome::frozen}}));
+  wallet.set_frozen(false);
+  ASSERT_EQ(wallet.planner.review(first.id), Review::drop);
+  ASSERT_TRUE(wallet.next());
+  EXPECT_EQ(wallet.next().value().items, (Items{{{2}, Outcome::committed}}));
+}
+
+// Another copy has taken 40 of the room, unseen. The first draw would still fit, but the second
+// would not have after it.
+TEST(ClerksOrder, APassedDrawIsOvertakenIfALaterOneNeededItsRoomBeforeARepayment) {
+  for (const size_t most_requests : {1, 2}) {
+    ByHand wallet(most_requests);
+    for (const int64_t cents : {30, 90, 30}) wallet.open({.room = {cents}});
+    wallet.open({{}, {110}, {110}});
+    const Rank first = wallet.enter(draw, 30, {{1}});
+    const Job lost = wallet.next().value();
+    ASSERT_EQ(wallet.planner.review(lost.id), Review::send);
+    wallet.enter(draw, 90, {{1}});
+    wallet.enter(repay, 110, {{1}});
+    std::vector<Job> later;
+    while (const std::optional<Job> job = wallet.next()) {
+      wallet.judge.on_confirmed(later.emplace_back(*job).id);
+      ASSERT_EQ(wallet.planner.review(job->id), Review::send);
+    }
+    ASSERT_EQ(later.size(), 3 - most_requests);
+    wallet.books[{Counter::room}] -= 40;
+    wallet.planner.finish(later.back().id);
+    const auto withdrawn = wallet.judge.take_withdrawn();
+    ASSERT_EQ(withdrawn.size(), 1U);
+    EXPECT_EQ(withdrawn.front().rank, first);
+  }
+}
+
 // The repayment was proved while the draw was still to commit.
 TEST(ClerksOrder, AProofDoesNotPassARequestThatAFreezeHasRefusedMeanwhile) {
   ByHand wallet(/*most_requests=*/1);

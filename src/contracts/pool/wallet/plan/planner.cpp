@@ -191,9 +191,13 @@ std::vector<MemberId> Planner::out_of_hints(std::span<const JobId> without) cons
 }
 
 // A request that is in a job cannot be amended, so no job with one that may need it is replaced.
-std::optional<Choice> Planner::choose_job(const Capacity& capacity, size_t cores,
+//
+// A payback's form depends on what its job lists before it, and its place in the job on its form.
+// So the choices need not settle, unless a job has only one request.
+std::optional<Choice> Planner::choose_job(Capacity capacity, size_t cores,
                                           std::span<const JobId> young) {
   constexpr size_t kMostChoicesAtOnce = 8;
+  constexpr size_t kMostChoicesInVain = 3 * kMostChoicesAtOnce;
   std::vector loose(young.begin(), young.end());
   std::erase_if(loose, [this](JobId id) {
     const auto job = jobs_.find(id);
@@ -203,9 +207,14 @@ std::optional<Choice> Planner::choose_job(const Capacity& capacity, size_t cores
            });
   });
   for (size_t choices = 0; choices < kMostChoicesAtOnce; ++choices) {
+    if (choices_in_vain_ >= kMostChoicesInVain) capacity.most_requests = 1;
     std::optional<Choice> choice = choose_once(capacity, cores, loose);
     if (choice) choice->job->serial = choice->run.serial();
-    if (!choice || completer_ == nullptr || !completer_->amend(*choice->job, jobs_)) return choice;
+    if (!choice || completer_ == nullptr || !completer_->amend(*choice->job, jobs_)) {
+      choices_in_vain_ = 0;
+      return choice;
+    }
+    ++choices_in_vain_;
   }
   is_unfinished_ = true;
   return std::nullopt;

@@ -123,8 +123,7 @@ class Planner {
   std::vector<MemberId> out_of_hints(std::span<const JobId> without) const;
   bool is_set_aside(const Piece& piece) const;
   const Piece* note_for(const Run::Offer& offer) const;
-  std::optional<Choice> choose_job(const Capacity& capacity, size_t cores,
-                                   std::span<const JobId> young);
+  std::optional<Choice> choose_job(Capacity capacity, size_t cores, std::span<const JobId> young);
   std::optional<Choice> choose_once(const Capacity& capacity, size_t cores,
                                     std::span<const JobId> young);
   bool parts_lost_releases(const Job& job) const;
@@ -154,6 +153,7 @@ class Planner {
   std::optional<size_t> cores_;     // At the last call of `next`.
   size_t full_jobs_left_ = 0;       // That were waiting when `next` last found no full one.
   size_t requests_stuck_ = 0;       // That it then left for lack of notes.
+  size_t choices_in_vain_ = 0;      // In a row, since the completer amended their requests.
   size_t calls_until_dormant_ = 0;  // Of `tidy`. Each request puts that off.
   std::optional<uint64_t> calls_until_chosen_;  // Of `tidy`.
   bool has_stuck_ = false;                      // The last call of `next` lacked notes.
