@@ -29,9 +29,9 @@ struct ValidatorChange {
 };
 
 // A set may shrink only so far below the largest that there has been. An act is judged by the
-// largest that was ever wanted, which counts joiners that never came. If only that stops the last
-// act, the validators write this in its place, once they can all read it. Releases up to 0.3
-// cannot.
+// largest that was ever wanted, which counts joiners that never came.
+//
+// If only that stops the last act, the validators write this in its place.
 struct CallOff {
   ValidatorChange change;
   uint64_t most_voters = 0;  // At once, until then. The change is judged by this.

@@ -14,7 +14,7 @@ struct Confirm {
 };
 
 // Also asks whether a record would be taken: a validator whose disk has no room answers `busy`.
-// No seal has this number, so release 0.2 takes it for a plain Confirm.
+// No seal has this number, so none is closed for it.
 inline constexpr Confirm kConfirmWithRoom{.wanted_seal = ~ledger::SealNumber{0}};
 
 // A Fetch is answered with a Fetched, and the others with a Reply.

@@ -7,8 +7,8 @@
 
 namespace pledger::protocol {
 
-// A server that has capacity to spare leaves it out, as release 0.2 always does. It is a header,
-// and not a field of the Reply, since wallets of that release refuse a longer Reply.
+// A server that has capacity to spare leaves it out. It is a header, and not a field of the Reply,
+// since a wallet refuses a Reply that is longer than it expects.
 inline constexpr const char* kPaceHeader = "Pledger-Pace";
 
 // A wallet takes any longer one for this.
