@@ -66,6 +66,10 @@ These are one run of each, with that first version, on the same workload, on a m
 | Before | 4.94, 4.42, 2.23 s | 6.3 s | About half | 5,528 |
 | After | 1.45, 1.94, 1.53 s | 2.3 s | None | 577 |
 
+A call that got `busy` three times still changed its relay, and so lost its mark. Such an answer shows that the relay did its job, so the call now stays (`FarRegions.ARecordThatMeetsBusyValidatorsKeepsToItsRelay`). With that Dubai had 1.50, 1.91 and 1.67 s, which is no gain that this machine can show.
+
+What is left is one second in which every commit takes 400 ms longer, while the backlog comes at five times the usual rate. We guessed that its bodies met closed TCP windows, and let a validator's load from afar only double with each commit, from 32 records. That gave 1.48, 1.79 and 1.56 s, with four times as many answers `busy`, and was dropped. The machine had no free cores for that burst, which may be all that we saw.
+
 ## What is left
 
 **The rush of handshakes remains.** In that model a wallet makes 3 to 9 abroad in the first three seconds. Its pings, its calls and its feed each search all relays by themselves, so the cure is probably one limit on dialling silent far relays, below all three. It must not slow a wallet that has to find the other side of a split.

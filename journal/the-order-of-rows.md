@@ -7,7 +7,7 @@ No seal or feed may show a transaction's region. No field does, but [an outside 
 1. A batch is what one validator took at one moment, and its rows stayed together.
 2. What one slow link or stalled validator holds up reaches the leader together.
 
-**The first is fixed from format 4 on. The second remains, and no order of rows can remove it.**
+**The first is fixed from format 4 on. The second remains, and no order of rows can remove it, so the aim is not met.** A second reader has checked the proof below.
 
 ## The options
 

@@ -287,6 +287,7 @@ void Client::send_copy(CallId id, OpenCall& open) {
   if (open.copies++ == 0) open.first_route = route;
   open.last_sent = now;
   open.last_route = route;
+  open.met_busy_validator = false;
   ++counts_.envelopes;
   if (!open.waiting_on.empty()) ++counts_.hedges;
   open.waiting_on.push_back(validator);
@@ -321,9 +322,12 @@ bool Client::shows_life(const OpenCall& open) const {
 
 // A relay might pass on all calls but one, so signs of life excuse it only for a few copies. A call
 // returns to no relay that it has left until it has tried the others.
+// A validator's `busy` shows that the relay did pass it on. By way of a relay abroad, a backlog
+// would count as that region's own load, and push its wallets aside.
 uint32_t Client::next_route(OpenCall& open) const {
   if (open.copies == 0) return routes_->best();
-  const bool is_excused = open.copies % kCopiesByOneRoute != 0 && shows_life(open);
+  const bool is_excused =
+      open.met_busy_validator || (open.copies % kCopiesByOneRoute != 0 && shows_life(open));
   if (is_excused && !routes_->is_down(open.last_route)) return open.last_route;
   if (std::ranges::count(open.tried_routes, open.last_route) == 0)
     open.tried_routes.push_back(open.last_route);

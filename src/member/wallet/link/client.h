@@ -132,8 +132,9 @@ class Client {
     std::vector<uint32_t> tried_routes;  // Since all were last tried.
     uint32_t failures = 0;
     uint32_t busy_answers = 0;
-    uint32_t searches = 0;  // Confirms before this one that found only slow validators.
-    uint64_t timer = 0;     // Only the newest timer counts.
+    bool met_busy_validator = false;  // With its newest copy.
+    uint32_t searches = 0;            // Confirms before this one that found only slow validators.
+    uint64_t timer = 0;               // Only the newest timer counts.
     Timer waking;
     std::shared_ptr<SharedConfirm> carries;
   };

@@ -56,6 +56,10 @@ void Client::on_response(const Copy& copy, const crypto::Key& reply_key, const R
   if (is_final(copy.kind, reply->answer)) return on_answer(copy, *reply);
   obstacles_.on_declined(reply->answer, loop_.now());
   picker_.on_declined(copy.validator, loop_.now());
+  if (const auto call = calls_.find(copy.call);
+      call != calls_.end() && call->second.waiting_on.back() == copy.validator) {
+    call->second.met_busy_validator = reply->answer == Answer::busy;
+  }
   on_copy_failed(copy, reply->answer == Answer::busy);
 }
 

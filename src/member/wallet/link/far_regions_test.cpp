@@ -122,6 +122,22 @@ TEST_F(FarRegions, WhenTheValidatorsAtHomeRefuseARecordGoesToTheNextRegion) {
   }
 }
 
+// Only the relay at home can tell validators abroad that the call comes from afar.
+TEST_F(FarRegions, ARecordThatMeetsBusyValidatorsKeepsToItsRelay) {
+  start_wallet();
+  enter_request();
+  for (uint32_t id = 0; id < 60; ++id) {
+    if (view.region_of_validator[id] != 0)
+      network.validators[id].health = FakeNetwork::Health::busy;
+  }
+  for (int request = 0; request < 5; ++request) {
+    client->submit(draw, [](const auto&) {});
+    for (const Instant end = loop.now() + 3s; loop.now() < end; loop.run_for(1ms))
+      ASSERT_EQ(view.region_of_relay(view.last_route), kHome);
+  }
+  EXPECT_GT(client->counts().busy, 15);
+}
+
 // The commit is everybody's, so an origin abroad would have been just as slow.
 TEST_F(FarRegions, AShortStallOfTheWholeLedgerSendsNoLaterRecordAbroad) {
   view.place_validators({30, 12, 2, 4, 12});
