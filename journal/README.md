@@ -19,7 +19,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [ANSWER-53: a file of 200,000 draws had not ended after 160 s](bugs/ANSWER-53-a-long-file-of-uuids.md) | Fixed in part |
 | [ANSWER-58: a refusal rests on a draw-and-pay that lost its line to another copy](bugs/ANSWER-58-a-refusal-rests-on-a-pair-that-lost-its-line.md) | Fixed in part |
 | [ANSWER-70: a stream of large requests falls behind](bugs/ANSWER-70-a-stream-of-large-requests-falls-behind.md) | Open |
-| [BOOK-35: a wire repays a loan that is not paid out yet](bugs/BOOK-35-a-wire-repays-a-loan-that-is-not-paid-out.md) | Fixed from format 4 |
+| [BOOK-35: a wire repays a loan that is not paid out yet](bugs/BOOK-35-a-wire-repays-a-loan-that-is-not-paid-out.md) | Fixed from format 4, and before it for a clerk's corrections |
 | [CELL-5: rows whose remark said "already paid" were financed with no question](bugs/CELL-5-remarks-were-ignored-unasked.md) | Fixed in part |
 | [COPY-4: sound copies ended each other's tokens](bugs/COPY-4-sound-copies-ended-each-others-tokens.md) | Fixed in part |
 | [EPOCH-5: a wallet erased its notes to read a history that was gone](bugs/EPOCH-5-notes-erased-for-a-history-that-is-gone.md) | Fixed in part |
@@ -412,6 +412,8 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [BOOK-46: a wire behind a waiver misses a credit](bugs/BOOK-46-a-wire-behind-a-waiver-misses-a-credit.md) | Fixed |
 | [BOOK-47 and BOOK-48: what the last sweep of the loans' model left](bugs/BOOK-47-what-the-last-sweep-of-loans-left.md) | Fixed. The second was the model's fault |
 | [BOOK-50: another loan's cancellation moves a waiver](bugs/BOOK-50-another-loans-cancellation-moves-a-waiver.md) | Fixed |
+| [BOOK-60: during a replay, a repeat was told that nothing had been entered](bugs/BOOK-60-a-repeat-during-a-replay-was-turned-away.md) | Fixed |
+| [BOOK-61: a replay waited needlessly for paybacks](bugs/BOOK-61-a-replay-waited-needlessly-for-paybacks.md) | Fixed |
 | [EPOCH-49 and EPOCH-50: bookings that had passed each other came back otherwise](bugs/EPOCH-49-bookings-out-of-turn-came-back-otherwise.md) | Fixed |
 | [BUILD-1: a program that had linked could not load](bugs/BUILD-1-a-linked-program-could-not-load.md) | Fixed |
 | [CELL-1: a saved answer outranked the file](bugs/CELL-1-saved-answers-outranked-the-file.md) | Fixed |

@@ -58,7 +58,7 @@ So a transaction of acceptances now splits the cash that it frees, if the bank h
 
 **Many open wires.** With thousands of wires in a file, the judge read each named loan from the store in each pass, and it now remembers them. A profile then showed most of the wallet's thread judging rows for a transaction that was already full, since no booking can pass one that lacked space. The planner now stops there. Neither change was timed by itself.
 
-**Not done.** After a recovery, lost paybacks come back one for each seal, since the replay takes each for a correction (`needs_a_new_wave`). A line with hundreds a second would need many minutes for a few lost seconds.
+**After a recovery,** lost paybacks at first [came back one for each seal](bugs/BOOK-61-a-replay-waited-needlessly-for-paybacks.md). They now share transactions, of which one is on its way at a time.
 
 ## Checks
 

@@ -22,4 +22,4 @@ Seeds 7404784 and 7405477 broke "paybacks out of turn are split as if each were 
 In both, the bank's idle copy tidied its notes, and so spent one that a transaction of paybacks was about to spend. That transaction failed, while a later one that had counted on it committed. It was planned again, got the same shares, and took the key that had come free, but with a new number in the wallet's order.
 So the paybacks were split just as if they had been booked alone in the order of their entry. The model tried only the ledger's order and that of those numbers.
 
-Where a transaction has taken a freed key, the model now searches for an order, and still fails if none exists. Such a run gets no excuse.
+The model now searches for the place of each booking that has taken a freed key, while the others keep their order, and still fails if there is none. Our first version let the whole run float, which a second reader found too wide.

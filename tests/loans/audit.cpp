@@ -68,7 +68,7 @@ Shares shares_in(LineModel::Split split) {
 
 // The ledger has taken these out of the order of their keys. They must be split as if each were
 // booked alone in that order, or else in the ledger's. A transaction that failed and was planned
-// again has lost its place in both, so where one took a key that had come free, any order will do.
+// again has lost its place in both, so one that took a key which had come free may stand anywhere.
 // Only a booking that failed for good among them excuses a split that no order gives.
 class OutOfTurn {
  public:
@@ -80,10 +80,8 @@ class OutOfTurn {
     if (entries_.empty()) return;
     const bool is_in_the_ledgers_order = is_as_if_alone(history);
     std::ranges::stable_sort(entries_, {}, &Entry::first);
-    const bool is_one_planned_again = std::ranges::any_of(
-        entries_, [&](const Entry& one) { return history.took_a_freed_key(one.second["ref"]); });
     bool is_right = is_in_the_ledgers_order || is_as_if_alone(history);
-    if (std::set<Taken> tried; !is_right && is_one_planned_again) {
+    if (std::set<Taken> tried; !is_right) {
       is_right = has_an_order(history, before_, Taken(entries_.size()), tried);
       counts["runs out of turn that only another order explains"] += int(is_right);
     }
@@ -119,8 +117,11 @@ class OutOfTurn {
     constexpr size_t kMostTried = 20'000;
     if (std::ranges::count(taken, false) == 0) return true;
     if (tried.size() == kMostTried || !tried.insert(taken).second) return false;
+    bool has_tried_the_next_in_turn = false;
     for (size_t next = 0; next < entries_.size(); ++next) {
       if (taken[next]) continue;
+      const bool keeps_its_turn = !history.took_a_freed_key(entries_[next].second["ref"]);
+      if (keeps_its_turn && std::exchange(has_tried_the_next_in_turn, true)) continue;
       LineModel after = line;
       Taken more = taken;
       more[next] = true;
@@ -200,6 +201,24 @@ void audit_payback(const History& history, const json& entry, LineModel& line, C
   if (split.passes_a_coming_loan) ++counts["paybacks that a name steered"];
 }
 
+// In format 3 the books would put a payback on a coming loan, so the bank must refuse.
+void audit_old_correction(const json& entry, const LineModel& line, Counts& counts) {
+  const std::string ref = entry["ref"];
+  if (entry["status"] == "committed") {
+    insist(!line.would_misplace(ref, /*by_value_dates=*/false) ||
+               line.would_misplace(ref, /*by_value_dates=*/true),
+           "no correction moves a payback to a coming loan while another could take it", entry);
+  }
+  if (entry["status"] != "refused" || entry["reason"]["code"] != "no_debt") return;
+  int64_t paid_out = 0;
+  for (const Loan& loan : line.loans()) paid_out += loan.unpaid(0).principal;
+  if (entry["operation"] == "cancel" && (!line.was_lent(ref) || paid_out < cents(entry["amount"])))
+    return;
+  insist(line.would_misplace(ref, /*by_value_dates=*/false),
+         "a correction that misplaces nothing is not refused", entry);
+  ++counts["corrections that would have misplaced a payback"];
+}
+
 void audit_entry(const History& history, const json& entry, LineModel& line, Counts& counts) {
   const std::string operation = entry["operation"];
   ++counts[operation + " " + std::string(entry["status"])];
@@ -208,6 +227,10 @@ void audit_entry(const History& history, const json& entry, LineModel& line, Cou
     insist((entry["status"] == "committed") == line.was_lent(entry["details"]["loan"]),
            "an extension commits just if it names an accepted payment", entry);
   }
+  const bool is_a_clerks_correction =
+      operation == "cancel" || (operation == "reverse" && history.paybacks.contains(entry["ref"]));
+  if (is_a_clerks_correction && !history.goes_by_value_dates())
+    audit_old_correction(entry, line, counts);
   if (entry["status"] != "committed") return;
   if (operation == "accept") line.book(history.payments.at(entry["ref"]));
   if (operation == "reverse" || operation == "cancel") {

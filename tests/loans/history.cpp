@@ -83,7 +83,10 @@ std::map<std::string, std::string> History::recover() {
     office->call("administrator", "POST /v1/recovery/confirm", seen);
     bank.loop.run_for(std::chrono::milliseconds(roll(5'000)));
   }
-  bank.loop.run_for(60s);
+  for (int steps = 0; steps < 200; ++steps) {
+    delay_validators();
+    bank.loop.run_for(300ms);
+  }
   rest();
   rest_after_all_duties();
 
@@ -196,10 +199,7 @@ void History::play_round() {
   rest();
   for (int steps = 2 + roll(has_servicing_ ? 12 : 7); steps > 0 || !undecided.empty(); --steps) {
     TestService& office = roll(2) == 0 ? bank : copy;
-    if (has_servicing_) {
-      for (auto& validator : bank.network.validators)
-        validator.extra_delay = std::chrono::milliseconds(roll(2) * roll(400));
-    }
+    if (has_servicing_) delay_validators();
     if (undecided.empty() || roll(3) == 0) {
       has_servicing_&& roll(3) > 0 ? do_servicing(office) : act(office);
     } else {
@@ -213,6 +213,12 @@ void History::play_round() {
   }
   for (TestService* office : {&bank, &copy}) decide_held(*office);
   rest();
+}
+
+// Transactions then pass each other.
+void History::delay_validators() {
+  for (auto& validator : bank.network.validators)
+    validator.extra_delay = std::chrono::milliseconds(roll(2) * roll(400));
 }
 
 void History::set_terms() {

@@ -54,6 +54,7 @@ class History {
   std::string fresh_ref() { return "R" + std::to_string(++refs_); }
 
   void play_round();
+  void delay_validators();
   void set_terms();
   std::string ask_for_a_loan();
   json new_payback();

@@ -124,12 +124,32 @@ void LineModel::undo(const std::string& loan_or_payback, uint64_t position) {
            (payback != nullptr && payback->ref == loan_or_payback);
   });
   loans_.clear();
+  stale_credits_.clear();
   surplus_ = 0;
   for (Event& event : events_) {
     auto* payback = std::get_if<Payback>(&event);
     if (payback != nullptr && payback->position >= position && payback->source < Source::waiver)
       payback->stated.clear();
     apply(event);
+  }
+}
+
+bool LineModel::would_misplace(const std::string& loan_or_payback, bool by_value_dates) const {
+  LineModel after = *this;
+  for (Event& event : after.events_) {
+    auto* payback = std::get_if<Payback>(&event);
+    if (by_value_dates && payback != nullptr && payback->credit == nullptr)
+      payback->goes_by_its_day = payback->is_of_format4 = true;
+  }
+  const auto has_a_new_early_one = [this](const Loan& now) {
+    return std::ranges::any_of(now.instalments, [&](const auto& one) {
+      return one.first < now.value_date && std::ranges::count(loan(now.id).instalments, one) == 0;
+    });
+  };
+  for (std::string mistake = loan_or_payback;; mistake = after.stale_credits_.front()) {
+    after.undo(mistake);
+    if (std::ranges::any_of(after.loans_, has_a_new_early_one)) return true;
+    if (after.stale_credits_.empty()) return false;
   }
 }
 
@@ -241,6 +261,7 @@ void LineModel::allot(const Payback& payback, Reach reach, Parts& left) {
       payback.credit != nullptr && std::ranges::any_of(loans_, [&](const Loan& loan) {
         return loan.id == payback.loan && is_settled_by(loan, payback);
       });
+  if (payback.credit != nullptr && !stands) stale_credits_.push_back(payback.ref);
   for (auto [loan, parts] : shares) {
     parts = parts + Parts{std::exchange(left.fees, 0), std::exchange(left.interest, 0)};
     int day = payback.day.value_or(loan->terms.today);

@@ -106,6 +106,10 @@ class LineModel {
   void book(const Event& event);
   // What came from that position on is booked by the waterfall.
   void undo(const std::string& loan_or_payback, uint64_t position = 0);
+  // Whether undoing it, and then the credits that it takes away, would newly put a payback on a
+  // loan that was not paid out on its day. With `by_value_dates`, even if each went first to all
+  // the loans that were.
+  bool would_misplace(const std::string& loan_or_payback, bool by_value_dates) const;
 
   struct Split {
     // None if the loans of its day owe less, or its day has not come for one of them.
@@ -146,6 +150,7 @@ class LineModel {
   std::map<std::string, uint64_t> positions_;  // Of paybacks, and reversed ones too.
   int64_t surplus_ = 0;  // Principal that has found no loan, until the next one.
   int times_money_gave_way_ = 0;
+  std::vector<std::string> stale_credits_;  // The wallet is to reverse these paybacks.
 };
 
 }  // namespace pledger::loan_sim

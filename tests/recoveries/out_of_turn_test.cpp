@@ -43,6 +43,21 @@ TEST_F(OutOfTurn, AReversalTurnsBackAsFarAsItDid) {
   EXPECT_EQ(bank.get("/v1/loans/" + to_string(ids["FIRST"]))["outstanding"], "3.00");
 }
 
+TEST_F(OutOfTurn, ManyPaybacksComeBackInFewSealsAndInTheirOrder) {
+  constexpr int kCount = 40;
+  for (int count = 0; count < kCount; ++count)
+    book(Operation::pay, fmt::format("WIRE-{}", 10 + count), 5, {.shares = {{ids["FIRST"]}}});
+  expect_all_back(kept, /*is_bank_first=*/true);
+  const json instalments = bank.get("/v1/loans/" + to_string(ids["FIRST"]))["instalments"];
+  ASSERT_EQ(instalments.size(), kCount);
+  std::set<json> times;
+  for (int count = 0; count < kCount; ++count) {
+    EXPECT_EQ(instalments[count]["ref"], fmt::format("WIRE-{}", 10 + count));
+    times.insert(instalments[count]["time"]);
+  }
+  EXPECT_LE(times.size(), kCount / 4);
+}
+
 // EPOCH-50
 TEST_F(OutOfTurn, AWriteOffThatAPaybackHadPassedHoldsUpNothing) {
   book(Operation::pay, "WIRE", 500, {});

@@ -15,6 +15,50 @@ using notes::Amount;
 using pool::Details;
 using pool::Operation;
 
+// Nothing if the call makes a new request.
+Result<std::optional<RequestState>> repeated_by(const Context& context,
+                                                const wallet::Request& request,
+                                                const Retry& retry) {
+  return context.wallet.find(request.operation, request.ref).map([&](const auto& state) {
+    return retry.starts_afresh(context, state) ? std::nullopt : state;
+  });
+}
+
+// A payment that a recovery lost came back under a new id, and its old one goes on naming it.
+Result<pool::Place> present_id_of(const Context& context, const pool::Place& id) {
+  const auto payment = engine_of(context).book().payments().find(id);
+  PLEDGER_TRY(payment);
+  if (*payment) return id;
+  return wallet::LostTransfers::last_known(context.wallet.store(), {id.position, id.index})
+      .map([](wallet::TransferSpot spot) { return pool::Place{spot.position, spot.index}; });
+}
+
+// A request that a recovery has lost names its loans by their old ids until its turn comes.
+Result<> use_ids_of(const Context& context, const Details& before, Details& details) {
+  for (const pool::Place& old_id : before.named_loans()) {
+    const Result<pool::Place> id = present_id_of(context, old_id);
+    PLEDGER_TRY(id);
+    if (details.loan == *id) details.loan = old_id;
+    std::ranges::replace(details.more_loans, *id, old_id);
+  }
+  return {};
+}
+
+// Whether the payment has this reference. A recovery may have lost it for now.
+Result<bool> is_payment_of(const Context& context, notes::MemberId borrower,
+                           const std::string& plain_ref, const pool::Place& id) {
+  const auto payment = engine_of(context).book().payments().find(id);
+  PLEDGER_TRY(payment);
+  if (*payment) return notes::plain_ref((*payment)->ref) == plain_ref;
+  return engine_of(context).lending().awaits_payment(borrower, id, plain_ref);
+}
+
+void take_from_earlier(const wallet::Request& earlier, wallet::Request& request) {
+  request.ref = earlier.ref;
+  if (request.amount == Amount{}) request.amount = earlier.amount;
+  if (!request.to) request.to = earlier.to;
+}
+
 // A correction has the reference of the bank's own request.
 Result<RequestState> mistake_named(const Context& context, Operation operation, const char* noun,
                                    wallet::Request& correction) {
@@ -23,10 +67,7 @@ Result<RequestState> mistake_named(const Context& context, Operation operation, 
   if (!*found || (*found)->outcome != wallet::Outcome::committed) {
     return fail("not_found", std::string("no ") + noun + " with this reference has committed");
   }
-  const wallet::Request& mistake = (*found)->request;
-  correction.ref = mistake.ref;
-  if (correction.amount == Amount{}) correction.amount = mistake.amount;
-  if (!correction.to) correction.to = mistake.to;
+  take_from_earlier((*found)->request, correction);
   return **found;
 }
 
@@ -57,9 +98,13 @@ Result<pool::Place> loan_of_invoice(const Context& context, notes::MemberId borr
   const auto book = engine_of(context).lending().loans_of({true, borrower});
   PLEDGER_TRY(ref);
   PLEDGER_TRY(book);
-  const auto payment = before ? engine_of(context).book().payments().find(*before) : std::nullopt;
-  PLEDGER_TRY(payment);
-  if (*payment && notes::plain_ref((*payment)->ref) == *ref) return (*payment)->place;
+  if (before) {
+    Result<pool::Place> id = present_id_of(context, *before);
+    const auto is_meant =
+        id.and_then(std::bind_front(is_payment_of, std::cref(context), borrower, *ref));
+    PLEDGER_TRY(is_meant);
+    if (*is_meant) return id;
+  }
   const auto loan = (*book)->find_unsettled({true, borrower}, *ref);
   PLEDGER_TRY(loan);
   if (*loan && !coming.is_being_cancelled((*loan)->id)) return (*loan)->id;
@@ -135,15 +180,6 @@ bool is_payback(const Context& context, const wallet::Request& request) {
   const notes::Member* to = context.wallet.follower().head()->registry().find(*request.to);
   return request.operation == to_wallet(Operation::pay) && to != nullptr &&
          to->role != notes::Role::bank;
-}
-
-// Nothing if the call makes a new request.
-Result<std::optional<RequestState>> repeated_by(const Context& context,
-                                                const wallet::Request& request,
-                                                const Retry& retry) {
-  return context.wallet.find(request.operation, request.ref).map([&](const auto& state) {
-    return retry.starts_afresh(context, state) ? std::nullopt : state;
-  });
 }
 
 // A payback that is dated before its loan, as by a wrong year, would forgive all the interest.
@@ -257,13 +293,26 @@ Result<> check_states_no_results(const Context& context, const wallet::Request& 
                                          : "`hold_surplus` goes with `wired`");
 }
 
-// A payment that a recovery lost came back under a new id, and its old one goes on naming it.
-Result<pool::Place> present_id_of(const Context& context, const pool::Place& id) {
-  const auto payment = engine_of(context).book().payments().find(id);
-  PLEDGER_TRY(payment);
-  if (*payment) return id;
-  return wallet::LostTransfers::last_known(context.wallet.store(), {id.position, id.index})
-      .map([](wallet::TransferSpot spot) { return pool::Place{spot.position, spot.index}; });
+// A repeat goes by the correction that it repeats, since a recovery may have lost the mistake.
+Result<> complete_correction(const Context& context, const Retry& retry, ComingLoans& coming,
+                             wallet::Request& request, Details& details) {
+  const Operation operation = pool::from_wallet(request.operation);
+  if (operation == Operation::extend || operation == Operation::reprice) return {};
+  const auto earlier = repeated_by(context, request, retry);
+  PLEDGER_TRY(earlier);
+  if (*earlier && (*earlier)->request.operation == request.operation) {
+    const Details before = pool::unpack_details((*earlier)->request.details).value();
+    take_from_earlier((*earlier)->request, request);
+    if (!details.payback) details.payback = before.payback;
+    if (details.surplus == Amount{}) details.surplus = before.surplus;
+    return {};
+  }
+  if (operation == Operation::reverse) return name_payback(context, request, details);
+  if (operation == Operation::write_back)
+    return mistake_named(context, Operation::write_off, "write-off", request).map([](auto&&) {});
+  const auto id = pool::parse_place(request.ref);
+  if (!id || *earlier) return {};
+  return check_will_be_a_loan(engine_of(context), request, *id, coming);
 }
 
 }  // namespace
@@ -283,16 +332,8 @@ Result<> complete_about_loans(const Context& context, Input& stated, const Retry
   if (invoice || wired || is_correction(pool::from_wallet(request.operation))) {
     PLEDGER_TRY(pool::check_has_loans(pool::state_of(*context.wallet.follower().head())->format()));
   }
-  if (request.operation == to_wallet(Operation::reverse)) {
-    PLEDGER_TRY(name_payback(context, request, details));
-  } else if (request.operation == to_wallet(Operation::write_back)) {
-    PLEDGER_TRY(mistake_named(context, Operation::write_off, "write-off", request));
-  } else if (const auto id = pool::parse_place(request.ref);
-             id && request.operation == to_wallet(Operation::cancel)) {
-    const auto earlier = repeated_by(context, request, retry);
-    PLEDGER_TRY(earlier);
-    if (!*earlier) PLEDGER_TRY(check_will_be_a_loan(engine_of(context), request, *id, coming));
-  }
+  if (is_correction(pool::from_wallet(request.operation)))
+    PLEDGER_TRY(complete_correction(context, retry, coming, request, details));
   const bool is_dated_payback =
       details.value_date && request.operation == to_wallet(Operation::pay);
   if (invoice || wired || details.loan || is_dated_payback) {
@@ -302,6 +343,7 @@ Result<> complete_about_loans(const Context& context, Input& stated, const Retry
     const Details before =
         *earlier ? pool::unpack_details((*earlier)->request.details).value() : Details();
     if (invoice) PLEDGER_TRY(name_loans(context, *request.to, *invoice, before, coming, details));
+    PLEDGER_TRY(use_ids_of(context, before, details));
     // A repeat or an approval may name the same loan in the other way.
     details.is_by_invoice =
         *earlier ? before.is_by_invoice && details.loan : invoice && is_payback(context, request);

@@ -1,6 +1,5 @@
 // A payback pays only loans that were out on its day, and every report gives an entry that day.
 #include "contracts/pool/api/test_loan_desk.h"
-#include "testing/known_bug.h"
 
 namespace pledger::service::value_dates_test {
 namespace {
@@ -71,16 +70,42 @@ TEST_P(ValueDates, AWirePassesAComingLoanOnItsWayToTwoOthers) {
   EXPECT_EQ(outstanding(coming), "100.00");
 }
 
+// BOOK-35. On format 3 the clerk must take that payback out of the way.
 TEST_P(ValueDates, ACorrectionMovesNoPaybackToAComingLoan) {
   const std::string mistake = lend(-10, 5);
+  const std::string out = lend(-10, 90);
+  const std::string coming = lend(6, 36);
+  const json payback = order("pay", "50.00");
+  const json cancellation{{"operation", "cancel"}, {"ref", mistake}, {"try_again", true}};
+  ASSERT_EQ(bank.call("enterer", "POST /v1/requests?wait=0", payback).status, 202);
+  if (GetParam() == ledger::Format::v3) {
+    EXPECT_THAT(enter(cancellation).text, HasSubstr(payback["ref"].get<std::string>() + " would"));
+    commit({{"operation", "reverse"}, {"ref", payback["ref"]}});
+  }
+  commit(cancellation);
+  if (GetParam() == ledger::Format::v3) commit(order("pay", "50.00"));
+  EXPECT_EQ(outstanding(coming), "100.00");
+  EXPECT_EQ(outstanding(out), "50.00");
+}
+
+TEST_P(ValueDates, NorDoesAReversalMoveALateOneToALoanThatCameAfterItsDay) {
+  const std::string newer = lend(-2, 5);
   lend(-10, 90);
+  const json mistake = order("pay", "100.00");
+  commit(mistake);
+  commit(wire("20.50", on(-5)));
+  const json answer = enter({{"operation", "reverse"}, {"ref", mistake["ref"]}}).json();
+  const bool is_old = GetParam() == ledger::Format::v3;
+  EXPECT_EQ(answer["status"], is_old ? "refused" : "committed");
+  EXPECT_EQ(outstanding(newer), is_old ? "0.00" : "100.00");
+}
+
+TEST_P(ValueDates, ACorrectionThatLeavesAPaybackNoOtherLoanIsNotRefused) {
+  const std::string mistake = lend(-10, 5);
   const std::string coming = lend(6, 36);
   commit(order("pay", "50.00"));
   commit({{"operation", "cancel"}, {"ref", mistake}});
-  const std::string left = outstanding(coming);
-  std::optional<testing::KnownBug> mark;
-  if (GetParam() == ledger::Format::v3) mark.emplace("BOOK-35");
-  EXPECT_EQ(left, "100.00");
+  EXPECT_EQ(outstanding(coming), "50.00");
 }
 
 TEST(ValueDatesAfterTheSwitch, NorDoesACorrectionMoveOneOfFormat3) {

@@ -3,6 +3,7 @@
 
 #include "contracts/pool/api/test_loan_desk.h"
 #include "contracts/pool/wallet/codes.h"
+#include "testing/known_bug.h"
 
 namespace pledger::service::wires_test {
 namespace {
@@ -568,6 +569,8 @@ TEST_F(Wires, AHeldOneWhoseLoanIsCancelledMeanwhileGoesToTheEarliestDueDate) {
 // Another copy stops the line while the acceptance is on its way.
 class LateAcceptance : public Wires {
  protected:
+  explicit LateAcceptance(ledger::Format format = ledger::kCurrentFormat) : Wires({}, format) {}
+
   void accept_late(const std::string& id, notes::MemberId borrower, const json& next = {}) {
     loop.run_for(15s);
     hand_in({{"operation", "accept"}, {"ref", id}});
@@ -598,6 +601,22 @@ TEST_F(LateAcceptance, OneWhoseCashIsSpentAtOnceIsCancelledWhenThereIsCashAgain)
   ASSERT_EQ(status_of(id), "accepted");
   enter(service::draw("CASH", "100"));
   EXPECT_EQ(status_of(id), "returned");
+}
+
+struct LateAcceptanceOnFormat3 : LateAcceptance {
+  LateAcceptanceOnFormat3() : LateAcceptance(ledger::Format::v3) {}
+};
+
+TEST_F(LateAcceptanceOnFormat3, ItsCancellationMovesNoPaybackToAComingLoan) {
+  lend("OUT", 10, day(90));
+  const std::string coming = lend("COMING", -6, day(36));
+  const std::string id = ask_for("LATE", day(5));
+  accept_late(id, kMill,
+              {{"operation", "pay"}, {"ref", "BACK"}, {"amount", "50"}, {"counterparty", "mill"}});
+  ASSERT_EQ(status_of(id), "returned");
+  const json left = loan(coming)["outstanding"];
+  const testing::KnownBug mark("BOOK-35");
+  EXPECT_EQ(left, "100.00");
 }
 
 TEST_F(LateAcceptance, OneBetweenBanksIsCancelledAndLeavesNoLoan) {

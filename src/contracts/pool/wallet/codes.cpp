@@ -58,14 +58,17 @@ wallet::Vocabulary make_vocabulary() {
   refusal_of(Operation::pay, Outcome::no_room,
              "The amount is more than the unused limit, or than the bank's line would take. "
              "A line takes nothing beyond its tenor or its expiry.");
-  refusal_of(Operation::reverse, Outcome::no_debt,
-             "The surplus of this wire has been applied or wired back, so reverse that first.");
+  refusal_of(
+      Operation::reverse, Outcome::no_debt,
+      "The surplus of this wire has been applied or wired back, so reverse that first. "
+      "Or, before format 4, a later payback would move to a loan that was not yet paid out.");
   refusal_of(Operation::write_off, Outcome::no_debt,
              "The amount is more than is paid out on the line and not yet written off.");
   refusal_of(
       Operation::cancel, Outcome::no_debt,
       "The payment was not accepted, or its loan has a waiver, or the line has less paid out than "
-      "it. Reverse that waiver or a payback first.");
+      "it. Reverse that waiver or a payback first. Or, before format 4, a later payback would "
+      "move to a loan that was not yet paid out.");
   refusal_of({}, Outcome::no_room, "The amount is more than the unused limit.");
   refusal_of({}, Outcome::no_debt, "The amount is more than what is drawn.");
   refusal_of({}, Outcome::no_cash, "The amount is more than the cash held in the pool.");

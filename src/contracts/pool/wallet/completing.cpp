@@ -15,6 +15,10 @@ bool is_payback(const Job& job, const LedgerRequest& request) {
   return request.operation == Operation::pay && request.to == job.serial.value().borrower;
 }
 
+bool is_correction_of_loans(const LedgerRequest& request) {
+  return request.operation == Operation::reverse || request.operation == Operation::cancel;
+}
+
 // A cancellation would move it to a loan that the bank has not forgiven. While the line is being
 // booked again, the judge holds such a refusal back.
 bool may_have_a_waiver(const LedgerRequest& cancellation, const Lending& lending,
@@ -36,7 +40,15 @@ bool may_have_a_waiver(const LedgerRequest& cancellation, const Lending& lending
 
 bool Completing::amend(const Job& job, const plan::Jobs& in_flight) {
   if (!job.serial) return false;
-  std::vector<Amendment> amendments = work_out(job, ahead_of(job, in_flight));
+  const Items ahead = ahead_of(job, in_flight);
+  std::vector<Amendment> amendments = work_out(job, ahead);
+  const auto is_unfit = [this](const Job::Item& item) {
+    return is_correction_of_loans(want_of(item).request) && want_of(item).kind == PayKind::unfit;
+  };
+  if (amendments.empty() &&
+      (to_rehearse_.contains(job.serial->borrower) || std::ranges::any_of(job.items, is_unfit))) {
+    amendments = rehearse(job, ahead);
+  }
   // One that is still in a job which this replaces is amended once the review has dropped this.
   std::erase_if(amendments, [this](const Amendment& one) { return judge_.job_of(one.rank); });
   for (auto& [rank, request, kind] : amendments) judge_.amend(rank, std::move(request), kind);
@@ -49,8 +61,14 @@ Review Completing::review(const Job& job, const plan::Jobs& in_flight) {
   plan::JobId& last_sent = last_sent_[job.serial->borrower];
   if (job.id < last_sent && pays_back(job)) return Review::send;
   if (pays_back(job) && awaits_earlier_paybacks(job, in_flight)) return Review::wait;
-  if (!work_out(job, ahead_of(job, in_flight)).empty()) return Review::drop;
+  const Items ahead = ahead_of(job, in_flight);
+  if (!work_out(job, ahead).empty()) return Review::drop;
   if (awaits_a_loan(job)) return Review::wait;
+  if (!rehearse(job, ahead).empty()) {
+    to_rehearse_.insert(job.serial->borrower);
+    return Review::drop;
+  }
+  to_rehearse_.erase(job.serial->borrower);
   if (pays_back(job) && job.window_keys.size() == 1) last_sent = job.id;
   return Review::send;
 }
@@ -128,7 +146,9 @@ std::vector<Completing::Amendment> Completing::work_out(const Job& job, const It
     LedgerRequest right = as_overtaken_by(
         std::max(stated.overtaken_by, windows_.overtaken_by(stated.payback.value().position)),
         want.request);
-    if (right != want.request) amendments.push_back({item.rank, std::move(right), want.kind});
+    const PayKind kind = lending_.states_shares() ? PayKind::plain : want.kind;
+    if (right != want.request || kind != want.kind)
+      amendments.push_back({item.rank, std::move(right), kind});
   }
   const auto cancels = [&](const Job::Item& item) {
     const judging::Want& want = want_of(item);
@@ -153,7 +173,9 @@ std::vector<Completing::Amendment> Completing::work_out(const Job& job, const It
       right = {item.rank, provisional_form_of(asked.state()), PayKind::unfit};
       if (!misfit) {
         right.kind = needs_completing(right.request) ? PayKind::in_turn : PayKind::plain;
-        if (details.shares.empty() && lending_.states_shares()) right.kind = PayKind::alone;
+        // A correction books paybacks again in the ledger's order, so lost ones must keep theirs.
+        if ((details.shares.empty() || asked.is_asked_again) && lending_.states_shares())
+          right.kind = PayKind::alone;
         right.request.amount = principal;
         right.request.details = pack(details);
       }
@@ -162,6 +184,40 @@ std::vector<Completing::Amendment> Completing::work_out(const Job& job, const It
       lending_.expect(right.request, draft);
     if (right.request != want.request || right.kind != want.kind)
       amendments.push_back(std::move(right));
+  }
+  return amendments;
+}
+
+// The wallet's own corrections must commit, and so must those that a recovery has lost. While the
+// line is being booked again, the judge holds a refusal back.
+std::vector<Completing::Amendment> Completing::rehearse(const Job& job, const Items& ahead) const {
+  if (lending_.states_shares()) return {};
+  const MemberId borrower = job.serial.value().borrower;
+  std::vector<Lending::Next> requests;
+  for (const Job::Item& item : ahead) {
+    if (item.outcome == Outcome::committed) requests.push_back({want_of(item).request});
+  }
+  std::map<size_t, const Job::Item*> corrections;
+  for (const Job::Item& item : job.items) {
+    const judging::Want& want = want_of(item);
+    const wallet::RequestRecord& asked = *open_.at(item.rank);
+    const bool commits = item.outcome == Outcome::committed;
+    const bool may_be_refused = is_correction_of_loans(want.request) &&
+                                want.request.to == borrower && !want.ruling &&
+                                (commits || want.kind == PayKind::unfit) && !asked.is_asked_again &&
+                                asked.state().clerk != wallet::kWalletsOwnName;
+    if (may_be_refused) corrections[requests.size()] = &item;
+    if (commits || may_be_refused) requests.push_back({want.request, may_be_refused});
+  }
+  if (corrections.empty()) return {};
+  const bool is_at_hand = lending_.loans_of({true, borrower}).has_value();
+  const std::set<size_t> unfit =
+      is_at_hand ? lending_.misplacing(borrower, requests) : std::set<size_t>();
+  std::vector<Amendment> amendments;
+  for (const auto& [index, item] : corrections) {
+    const PayKind kind = is_at_hand && !unfit.contains(index) ? PayKind::plain : PayKind::unfit;
+    if (kind != want_of(*item).kind)
+      amendments.push_back({item->rank, want_of(*item).request, kind});
   }
   return amendments;
 }

@@ -43,6 +43,7 @@ class Completing final : public plan::Completer {
   // What the jobs that go before this one have for its line, in their order.
   Items ahead_of(const plan::Job& job, const plan::Jobs& in_flight) const;
   std::vector<Amendment> work_out(const plan::Job& job, const Items& ahead);
+  std::vector<Amendment> rehearse(const plan::Job& job, const Items& ahead) const;
   bool awaits_a_loan(const plan::Job& job) const;
   bool pays_back(const plan::Job& job) const;
   bool awaits_earlier_paybacks(const plan::Job& job, const plan::Jobs& in_flight) const;
@@ -52,6 +53,9 @@ class Completing final : public plan::Completer {
   const Lending& lending_;
   const BookingWindows& windows_;
   absl::flat_hash_map<MemberId, plan::JobId> last_sent_;  // With paybacks, on each line.
+  // A rehearsal takes as long as its corrections, so one is made only just before a job is sent.
+  // On these lines it has dropped a job, whose successor must be rehearsed when it is chosen.
+  absl::flat_hash_set<MemberId> to_rehearse_;
 };
 
 }  // namespace pledger::pool

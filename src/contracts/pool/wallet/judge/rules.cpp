@@ -307,6 +307,14 @@ void reverse_payback(Transcript& books, Cents amount, Cents surplus, MemberId bo
   narrow_line(books, amount, borrower);
 }
 
+// The correction would move a waiver or misplace a payback, unless another on its way mends that.
+void refuse_if_unfit(Transcript& books, PayKind kind, MemberId borrower) {
+  if (kind != PayKind::unfit) return;
+  books.confirm();
+  books.need({steady, borrower}, 1, std::nullopt);
+  books.refuse(Outcome::no_debt);
+}
+
 // Between banks, the payment may have been set off against the other line.
 void cancel_acceptance(Transcript& books, Cents amount, MemberId borrower) {
   books.confirm();
@@ -396,14 +404,12 @@ void apply_rule(Transcript& books, const LedgerRequest& request, PayKind kind) {
                  ? void(books.drain({exposure, other}, amount))
                  : books.take({exposure, other}, amount, Outcome::no_debt);
     case Operation::reverse:
+      refuse_if_unfit(books, kind, other);
       return reverse_payback(books, amount, unpack_details(request.details).value().surplus.cents,
                              other);
     case Operation::cancel:
       books.need({is_loan, number_of(parse_place(request.ref).value())}, 1, Outcome::no_debt);
-      if (kind == PayKind::unfit) {  // Its loan has a waiver, unless a reversal is on its way.
-        books.need({steady, other}, 1, std::nullopt);
-        books.refuse(Outcome::no_debt);
-      }
+      refuse_if_unfit(books, kind, other);
       return cancel_acceptance(books, amount, other);
     case Operation::write_back:
       return mend_exposure(books, amount, other);

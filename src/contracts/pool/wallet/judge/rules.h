@@ -17,7 +17,7 @@ enum class PayKind : uint8_t {
   // Paybacks that are completed in their turn, from the loans as they then stand.
   in_turn,
   alone,  // From format 4, one that states no shares. Nothing else may book loans meanwhile.
-  unfit,  // Those loans do not take it.
+  unfit,  // Those loans do not take it. A correction can be so too.
 };
 
 enum class Share : uint8_t { none, part, all };

@@ -5,6 +5,7 @@
 #include "contracts/pool/rules/batch.h"
 #include "contracts/pool/rules/wire.h"
 #include "contracts/pool/wallet/state_of.h"
+#include "notes/ref.h"
 #include "wallet/recovery/request_replay.h"
 #include "wallet/sync/ledger_clock.h"
 
@@ -142,6 +143,14 @@ bool Lending::lacks_its_reversal(const Place& payback, MemberId bank) const {
       });
 }
 
+bool Lending::awaits_payment(MemberId borrower, const Place& id,
+                             const std::string& plain_ref) const {
+  return host_.replay().transfers().awaits(
+      borrower, UINT64_MAX, [&](const wallet::TransferSpot& was, const wallet::Transfer& lost) {
+        return Place{was.position, was.index} == id && notes::plain_ref(lost.ref) == plain_ref;
+      });
+}
+
 void Lending::on_taken(const Serial& serial, std::span<const Decision> decisions) {
   stated_principal_.on_read(serial, decisions);
   last_serials_[serial.borrower] = serial.number;
@@ -190,23 +199,28 @@ const Payment* Lending::payment_of(const LedgerRequest& acceptance) const {
   return found != undecided.end() ? &found->second : nullptr;
 }
 
+std::optional<Posting> Lending::as_next_payout(const LedgerRequest& acceptance) const {
+  const Payment* payment = payment_of(acceptance);
+  if (payment == nullptr) return std::nullopt;
+  Details details = unpack_details(payment->details).value();
+  const Details accepted = unpack_details(acceptance.details).value();
+  details.value_date = accepted.value_date;
+  details.is_opening = accepted.is_opening;
+  return Posting{.account = {true, payment->line.borrower},
+                 .step = {UINT64_MAX - 1},
+                 .unix_time_ms = now_ms(),
+                 .kind = Posting::payout,
+                 .amount = payment->amount,
+                 .id = payment->place,
+                 .details = pack(details),
+                 .goes_by_value_dates = goes_by_value_dates()};
+}
+
 void Lending::expect(const LedgerRequest& request, LoanBook::Draft& draft) const {
   if (request.operation == Operation::pay) {
     loans_.expect(as_next_payback(request, now_ms()), draft);
-  } else if (const Payment* payment = payment_of(request)) {
-    Details details = unpack_details(payment->details).value();
-    const Details accepted = unpack_details(request.details).value();
-    details.value_date = accepted.value_date;
-    details.is_opening = accepted.is_opening;
-    loans_.expect({.account = {true, payment->line.borrower},
-                   .step = {UINT64_MAX - 1},
-                   .unix_time_ms = now_ms(),
-                   .kind = Posting::payout,
-                   .amount = payment->amount,
-                   .id = payment->place,
-                   .details = pack(details),
-                   .goes_by_value_dates = goes_by_value_dates()},
-                  draft);
+  } else if (const std::optional<Posting> payout = as_next_payout(request)) {
+    loans_.expect(*payout, draft);
   }
 }
 

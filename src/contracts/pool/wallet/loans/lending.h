@@ -37,6 +37,8 @@ class Lending {
   bool is_undecided(const Place& payment) const {
     return lines_.payments().open().contains(payment);
   }
+  // Whether a recovery has lost a payment with this id and reference, which is yet to come back.
+  bool awaits_payment(MemberId borrower, const Place& id, const std::string& plain_ref) const;
   // Adds a request to an exporter that is to commit, and is in no seal. It is no correction of
   // loans.
   void expect(const LedgerRequest& request, LoanBook::Draft& draft) const;
@@ -44,6 +46,18 @@ class Lending {
   // at hand.
   LoanBook::Completion complete(const wallet::RequestRecord& payback,
                                 const LoanBook::Draft& draft) const;
+
+  // These two are in loan_rehearsal.cpp, and are for format 3.
+  struct Next {
+    LedgerRequest request;
+    bool may_be_refused = false;  // Only a correction can be.
+  };
+  // Of the requests that are to commit in this order, the indexes of those that must be refused,
+  // since they would move a payback to a loan that was not paid out on its day. The line's loans
+  // must be at hand.
+  std::set<size_t> misplacing(MemberId borrower, std::span<const Next> requests) const;
+  // Names that payback, if this run of the wallet has refused the correction.
+  std::string advice_on_correction(const std::string& ref) const;
 
   // What a clerk needs to know to enter a refused payback rightly, as a sentence or two. It goes by
   // the loans as they are now, of which paybacks that are `under_way` will take so much.
@@ -71,6 +85,8 @@ class Lending {
  private:
   // A request of this bank's, as if it were posted next.
   Posting as_next_payback(const LedgerRequest& payback, uint64_t unix_time_ms) const;
+  std::optional<Posting> as_next_payout(const LedgerRequest& acceptance) const;
+  std::optional<Posting> as_next_posting(const LedgerRequest& request) const;
   void state_shares(const LedgerRequest& payback, const LoanBook::Draft& draft,
                     LoanBook::Completion& completion) const;
   bool goes_by_value_dates() const;
@@ -97,6 +113,7 @@ class Lending {
   LoansUpgrade upgrade_{host_, loans_};
   std::optional<ledger::Position> repays_from_;
   absl::btree_map<MemberId, uint64_t> last_serials_;
+  mutable std::map<std::string, std::string> paybacks_in_the_way_;  // By a correction's reference.
 };
 
 }  // namespace pledger::pool

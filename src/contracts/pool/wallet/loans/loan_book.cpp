@@ -150,6 +150,7 @@ void LoanBook::book(Posting& posting, Amount paid_out_before, const Mending* men
     } else if (mending != nullptr || !add_shares(posting, now_ms, draft)) {
       allot(posting, now_ms, draft);
     }
+    if (mending != nullptr && misplaced_ != nullptr) note_if_misplaced(posting, now_ms, draft);
     posting.loans.clear();
     for (const auto& [id, change] : draft.changes) {
       unlist(change.before, at);

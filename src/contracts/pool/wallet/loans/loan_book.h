@@ -118,6 +118,20 @@ class LoanBook {
   // The largest sum that a payback like this one could have at the time of its posting.
   Amount most_for(Posting payback) const;
 
+  // A posting of format 3 that is on its way. It needs no step and no time.
+  struct Coming {
+    Posting posting;
+    bool may_be_refused = false;
+  };
+  struct Misplacement {
+    size_t index = 0;
+    std::string payback;  // The reference of the last that it misplaces.
+  };
+  // Books them on a scratch copy of their line, in one task. It returns the first that may be
+  // refused and that moves a payback to a loan which was not paid out on the payback's day.
+  std::optional<Misplacement> rehearse(Loop& loop, std::vector<Coming> coming, Amount paid_out,
+                                       uint64_t now_ms) const;
+
  private:
   static constexpr std::string_view kBacklogsTable = "loan_backlogs.1";  // By account.
   // One row, with no key. It goes with the loans, so a book that a recovery takes back to before
@@ -171,6 +185,8 @@ class LoanBook {
                    bool has_committed_before = false) const;
   std::optional<Details> shortest_form(Posting payback, Passing least, const Shares& shares,
                                        const Draft& draft) const;
+  // This and `rehearse` are in loan_rehearsal.cpp.
+  void note_if_misplaced(const Posting& payback, uint64_t now_ms, const Draft& draft);
   // These, and the two upgrades, are in upgrade/loan_book_upgrade.cpp.
   Result<> copy_write_offs(Loop& loop, const Account& account);
   Result<> book_again(const Account& account, ledger::Position first);
@@ -201,6 +217,7 @@ class LoanBook {
   size_t effort_at_once_;
   uint64_t loans_saved_ = 0;
   std::map<Account, Backlog> backlogs_;
+  std::string* misplaced_ = nullptr;  // Only in a rehearsal.
   // What `most_for` has said since the loans last changed. A file's refused rows all ask it.
   using Question =
       std::tuple<Account, std::optional<Date>, uint64_t /*minute*/, bool /*is a wire*/>;

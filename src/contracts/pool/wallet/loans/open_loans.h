@@ -35,6 +35,9 @@ class OpenLoans {
   Result<> erase_saved();
   void add(const Loan& loan, const LoanStanding& standing, uint64_t now_ms);
   void erase(const Account& account, const LoanTurn& turn, uint64_t now_ms);
+  void copy_line(const OpenLoans& other, const Account& account) {  // Only in memory.
+    if (other.lines_.contains(account)) lines_[account] = other.lines_.at(account);
+  }
   const EndedSpells& ended() const { return ended_; }
 
   // One line's, or those of all lines on one side.

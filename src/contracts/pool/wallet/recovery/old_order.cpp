@@ -48,8 +48,14 @@ bool PoolReplay::awaits_its_cash(const LedgerRequest& request, ledger::Position 
   const bool may_spend_a_payback =
       request.operation == pay && !parts_.lending.payback_cash().unspent().empty();
   if (request.operation != repay && !may_spend_a_payback) return false;
+  // A draw-and-pay that has no known place in the lost history draws its own cash, as a new one
+  // does.
+  if (request.operation == pay && was_at >= wallet::Past::kUnknown &&
+      parts_.host.find_unsealed(to_wallet(draw), request.ref)) {
+    return false;
+  }
   const auto brings_cash = [&](const wallet::TransferSpot&, const wallet::Transfer& lost) {
-    return lost.operation == to_wallet(pay) ||
+    return (lost.operation == to_wallet(pay) && lost.amount > Amount{}) ||
            (lost.operation == to_wallet(return_payment) && request.operation == repay);
   };
   return std::ranges::any_of(book().lines(), [&](const auto& line) {

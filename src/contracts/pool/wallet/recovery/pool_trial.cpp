@@ -56,8 +56,13 @@ class PoolReplay::PoolTrial final : public wallet::Trial {
     if (may_have_dipped_) return true;
     // These were due together, and one alone could make the other look needless.
     if (reverses_a_credit(request) && credits_were_reversed_at_ == past.position) return false;
-    // Only a sealed reversal tells that its refund is to come.
-    if (request.to && changes_.contains({Counter::steady, *request.to})) return true;
+    // Only a sealed reversal tells that its refund is to come. A payback also has a stake in that
+    // counter, but changes nothing there, and others of its kind may follow it at once.
+    const auto steady = request.to ? changes_.find({Counter::steady, *request.to}) : changes_.end();
+    if (steady != changes_.end() &&
+        (steady->second != 0 || request.operation != to_wallet(Operation::pay))) {
+      return true;
+    }
     if (request.operation == to_wallet(Operation::cut))
       return changes_.contains({Counter::uncut, *request.to});
     if (request.operation == to_wallet(Operation::reverse)) {
