@@ -75,4 +75,5 @@ What is left is one second in which every commit takes 400 ms longer, while the 
 **The rush of handshakes remains.** In that model a wallet makes 3 to 9 abroad in the first three seconds. Its pings, its calls and its feed each search all relays by themselves, so the cure is probably one limit on dialling silent far relays, below all three. It must not slow a wallet that has to find the other side of a split.
 
 The lead's move back costs the others about half a second, once.
-Until the new leader has heard from the others, the status says that no validator may fail. `pledger_sim --regions bench/regions.json --validators 3 --seeds 710068` at f3cc2a1c looked just then, and broke `health_is_true`. That was one of 100 seeds. The status was true, so it is the check that must allow for a move.
+Until the new leader has heard from the others, the status says that no validator may fail. `pledger_sim --regions bench/regions.json --validators 3 --seeds 710068` at f3cc2a1c looked just then, and broke `health_is_true`. That was one of 100 seeds. Seed 920250, one of 300 fresh ones, did the same. The status was true, so the check was wrong.
+For one second after a leader has left for a better place, the check now requires every 10 ms that no validator claims more than the margin, and that the same ones are ready. It then requires the exact margin, as before. On a later build the old check failed one of 700 seeds, 920453, which the new one passes.

@@ -12,6 +12,7 @@ namespace {
 constexpr size_t kLoneCalls = 12;
 constexpr Duration kLoneCallGap = 1s;
 constexpr Duration kServedWithin = 10s;
+constexpr Duration kLeadMovesWithin = 1s;
 
 }  // namespace
 
@@ -114,15 +115,28 @@ void LoneFaults::require_service(std::string_view fault) {
   }
 }
 
+// A new leader knows no margin until it has heard from the others. So just after a move of the lead
+// the status may give less than the margin, and never more.
 void LoneFaults::require_true_status(const ValidatorIds& hung) {
+  const Duration moved_by = world_.lead_moved_at.value_or(-kLeadMovesWithin) + kLeadMovesWithin;
+  while (world_.now() < moved_by) {
+    require_status(hung, false);
+    if (!world_.scheduler.run_for(10ms)) break;
+  }
+  require_status(hung, true);
+}
+
+void LoneFaults::require_status(const ValidatorIds& hung, bool knows_margin) {
   for (const ValidatorId id : validators_.present()) {
     const validator::Status status = validators_.status(id);
     const bool is_hung = std::ranges::count(hung, id) > 0;
     const size_t margin = most_victims_ - hung.size();
     world_.report.require(is_hung || status.ready, Promise::majority_serves,
                           fmt::format("v{} is not ready: {}", id, status.problem.value_or("")));
+    const bool is_true =
+        knows_margin ? status.order.may_fail == margin : status.order.may_fail <= margin;
     world_.report.require(
-        is_hung ? !status.ready : status.order.may_fail == margin, Promise::health_is_true,
+        is_hung ? !status.ready : is_true, Promise::health_is_true,
         fmt::format("v{} says ready {} and may fail {}, while the disks of [{}] hang", id,
                     status.ready, status.order.may_fail, fmt::join(hung, ",")));
   }

@@ -24,6 +24,7 @@ class LoneFaults {
   ValidatorIds minority();
   void require_service(std::string_view fault);
   void require_true_status(const ValidatorIds& hung);
+  void require_status(const ValidatorIds& hung, bool knows_margin);
 
   World& world_;
   Dice& dice_;

@@ -17,6 +17,7 @@ class LogTap final : public spdlog::sinks::base_sink<spdlog::details::null_mutex
     const std::string_view line(message.payload.data(), message.payload.size());
     world_.leaks.scan_text(line, "a log");
     world_.trace("{}", line);
+    if (line.ends_with("another is better placed")) world_.lead_moved_at = world_.now();
   }
   void flush_() override {}
 

@@ -59,6 +59,7 @@ class World {
   Weather between_validators;
   Weather to_wallets;
   bool is_calm = false;
+  std::optional<Duration> lead_moved_at;  // When a sound leader last left for a better place.
 
  private:
   void carry_once(const Weather& weather, Task deliver);
