@@ -282,6 +282,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [testers-of-ten-years](testers-of-ten-years.md) | What a tester tried on disclosures, new keys and the archive, and why each old bug's script that does not pass fails | Yes |
 | [checks-and-open-rows-of-0.6](checks-and-open-rows-of-0.6.md) | The checks of 0.6, and the rows that nobody has tried yet | Yes |
 | [second-reading-for-0.6](second-reading-for-0.6.md) | Which of the changed fault tests had become weaker, and what a search for dead code found | Yes |
+| [second-reading-for-0.7](second-reading-for-0.7.md) | The same for 0.7, with a verdict on each argument that a bug has no fix | Yes |
 | [staged-tests-that-failed-by-chance](staged-tests-that-failed-by-chance.md) | Why the tests of fixed bugs failed now and then, and what they now wait for | Yes |
 | [promises-that-disagreed](promises-that-disagreed.md) | How the documents' contradictions were settled, and what went back into the manual | Yes |
 | [cost-of-the-fixes-in-0.6](cost-of-the-fixes-in-0.6.md) | What the fixes of 0.6 cost | Yes |
