@@ -21,8 +21,15 @@ AddToSum add_to(const char* field, int64_t amount) {
 
 std::vector<Receipt> apply(Chain& chain, const std::vector<Record>& records,
                            const BatchSums& sums) {
-  const PreparedBatch batch = prepare_batch(chain.id, records, sums);
-  return chain.ledger.apply(batch.records, 0, batch.sums);
+  PreparedBatch batch = prepare_batch(chain.id, records, sums);
+  std::vector<Receipt> receipts;
+  for (const Prepared& prepared : batch.records) {
+    const Position before = chain.ledger.end();
+    receipts.push_back(chain.ledger.apply({&prepared, 1}).front());
+    if (chain.ledger.end() == before) subtract(prepared.record, batch.sums);
+  }
+  chain.ledger.add_sums(batch.sums);
+  return receipts;
 }
 
 // Among them are stale ones, failing ones, rivals and ones that were sent before.

@@ -358,8 +358,7 @@ Result<Sealed> Ledger::found(const Motion& founding, uint64_t unix_time_ms) {
   return *seal({}, unix_time_ms);
 }
 
-std::vector<Receipt> Ledger::apply(std::span<const Prepared> records, uint64_t unix_time_ms,
-                                   DecodedSums sums) {
+std::vector<Receipt> Ledger::apply(std::span<const Prepared> records, uint64_t unix_time_ms) {
   PLEDGER_CHECK(!seal_to_recall());
   PLEDGER_CHECK(is_known(format()));
   // Each record's lookups are fetched from memory while the one before it is judged and hashed.
@@ -368,13 +367,13 @@ std::vector<Receipt> Ledger::apply(std::span<const Prepared> records, uint64_t u
   receipts.reserve(records.size());
   for (size_t at = 0; at < records.size(); ++at) {
     if (at + 1 < records.size()) state_->foresee(records[at + 1]);
-    const Position before = end();
     receipts.push_back(state_->judge(records[at], unix_time_ms));
-    // Not by the receipt, which also says `committed` of a transaction that is sent again.
-    if (end() == before) subtract(records[at].record, sums);
   }
-  for (const auto& [key, sum] : sums) state_->add_sum(key, sum);
   return receipts;
+}
+
+void Ledger::add_sums(const DecodedSums& sums) {
+  for (const auto& [key, sum] : sums) state_->add_sum(key, sum);
 }
 
 void Ledger::carry(std::span<const Abort> aborts) {

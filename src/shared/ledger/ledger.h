@@ -70,9 +70,9 @@ class Ledger {
   // Judges records in order, and commits those that hold. Their proofs must have been verified.
   // A transaction that was judged before gets its first receipt.
   // An act expires by the time of its log entry, or by that of the last seal if it is later.
-  // `sums` are those of a PreparedBatch.
-  std::vector<Receipt> apply(std::span<const Prepared> records, uint64_t unix_time_ms = 0,
-                             DecodedSums sums = {});
+  std::vector<Receipt> apply(std::span<const Prepared> records, uint64_t unix_time_ms = 0);
+  // Those of a PreparedBatch that has been applied, less each record that added no row.
+  void add_sums(const DecodedSums& sums);
 
   // For an audit, which lacks the aborted transactions: puts a seal's aborts in the next seal.
   void carry(std::span<const Abort> aborts);

@@ -213,7 +213,7 @@ class Replay::Runner {
       draw_sample(records[at].record);
     }
     for (size_t at = 0; at < bodies.size(); ++at) {
-      ledger_.apply({}, unix_time_ms, std::move(batches[at].sums));
+      ledger_.add_sums(batches[at].sums);
       note_judged(bodies[at], std::move(by_body[at]));
     }
   }
