@@ -107,7 +107,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [batch-sums](batch-sums.md) | A batch's signers add up its ciphertexts | Yes |
 | [couriers](couriers.md) | Size batches and broadcasts to the machine, and let validators take turns to spread small bodies | Yes |
 | [each-body-crosses-once](each-body-crosses-once.md) | Find regions by measuring, send a body to one courier in each, and let a returning region copy seals among itself | Yes |
-| [a-region-that-returns](a-region-that-returns.md) | Give calls from afar only the room that is left, refuse expired transactions unverified, and bring wallets home within seconds | Yes. The rush of handshakes remains |
+| [a-region-that-returns](a-region-that-returns.md) | Give calls from afar only the room that is left, refuse expired transactions unordered, and bring wallets home within seconds | Yes. The rush of handshakes remains |
 | [the-order-of-rows](the-order-of-rows.md) | Mix the records of each log entry, and why no order can hide a region that was delayed | Yes |
 | [lossy-links](lossy-links.md) | Keep votes, bodies and history on separate connections, and use BBR only while one loses packets | Yes |
 | [validator-cpu](validator-cpu.md) | Index request keys by short prints, and write the log around the page cache | Yes. The target of 30 µs is missed |

@@ -57,7 +57,8 @@ So Dubai's validators answered `busy` to their own wallets. Those went abroad, w
 | The signers skip the proof of an expired transaction, and still order it | They would attest a proof that nobody has checked, and every validator would still get its bytes |
 | The wallet holds back what has expired | Wallets of release 0.6 would not, and a wallet that is cut off cannot tell whether the ledger has gone on |
 
-Our first version gave that verdict at once. The simulator then caught a validator that had just been cut off doing so (`--loans --validators 4 --seeds 16`), though a minority must judge nothing. The verdict now waits for a Confirm, as an act's refusal does. Many share one, and it costs no proof and no body.
+Our first version gave that verdict at once. The simulator then caught a validator that had just been cut off doing so (`--loans --validators 4 --seeds 16`), though a minority must judge nothing. The verdict now waits for a Confirm, as an act's refusal does.
+The promise check on real processes then found two more faults. The receipt had the last seal's position, which can be short of a commit that someone was told before, so it now has the Confirm's. And a bad proof must get `invalid` whatever its root. So the origin does verify each of them, but one at a time, with no co-signer, and it answers `busy` once 256 wait.
 
 These are one run of each, with that first version, on the same workload, on a machine with a load of 120 to 190. We did not time the two changes apart.
 

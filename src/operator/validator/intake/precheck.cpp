@@ -9,6 +9,7 @@ using protocol::Answer;
 
 constexpr size_t kMaxWaitingBytes = 16 << 20;
 constexpr size_t kMaxRefusals = 16'384;
+constexpr size_t kMaxExpired = 256;  // Half a second's work, after which wallets would ask another.
 
 // Checks at most one signature for each governor, and drops all that do not count.
 Result<Submission> check_signers(const ledger::LedgerId& ledger, ledger::Act act,
@@ -99,8 +100,36 @@ void Precheck::check_transaction(Submission submission, Respond respond) {
 
 void Precheck::check_uncommitted(Submission submission, Respond respond, bool has_expired) {
   if (!has_expired) return pass_on(std::move(submission), std::move(respond));
-  if (auto waiting = take(submission.bytes, std::move(respond)))
-    refuse({ledger::Verdict::stale_root, cross_checked_.end}, std::move(waiting));
+  if (expired_.size() >= kMaxExpired) return respond({Answer::busy});
+  expired_.push_back({std::move(submission.record), std::move(respond)});
+  if (expired_.size() == 1) verify_oldest_expired();
+}
+
+// A bad proof is `invalid` whatever its root. They go one at a time, so that the other verifiers
+// stay free for what can commit.
+void Precheck::verify_oldest_expired() {
+  offload(
+      context_.threads.verifiers, context_.threads.loop,
+      [&context = context_, record = std::move(expired_.front().record)] {
+        context.metrics.proofs_verified.Increment();
+        return context.verifier.verify_all(context.rules.ledger(), record);
+      },
+      lifetime_.guard([this](bool holds) {
+        Respond respond = std::move(expired_.front().respond);
+        expired_.pop_front();
+        if (!expired_.empty()) verify_oldest_expired();
+        holds ? refuse_as_expired(std::move(respond)) : respond({Answer::invalid});
+      }));
+}
+
+// A minority gives no verdict, and a receipt comes after every commit that anyone was told before.
+void Precheck::refuse_as_expired(Respond respond) {
+  events_.confirm([respond = std::move(respond)](Outcome outcome) mutable {
+    if (outcome.answer != Answer::confirmed) return respond(outcome);
+    respond({Answer::judged,
+             {ledger::Verdict::stale_root, outcome.receipt.position},
+             Outcome::Source::precheck});
+  });
 }
 
 void Precheck::pass_on(Submission submission, Respond respond) {
@@ -140,7 +169,7 @@ void Precheck::check_act(ledger::Act act, Respond respond) {
 void Precheck::check_turn(ledger::Act act, std::unique_ptr<Waiting> waiting) {
   const auto shared = std::make_shared<ledger::Act>(std::move(act));
   auto go_on = [this, shared, waiting = std::move(waiting)](ledger::Turn turn) mutable {
-    if (turn.objection) return refuse({*turn.objection, turn.end}, std::move(waiting));
+    if (turn.objection) return refuse_act({*turn.objection, turn.end}, std::move(waiting));
     offload(
         context_.threads.verifiers, context_.threads.loop,
         [ledger = context_.rules.ledger(), shared, governors = std::move(turn.governors)] {
@@ -150,7 +179,7 @@ void Precheck::check_turn(ledger::Act act, std::unique_ptr<Waiting> waiting) {
                          waiting = std::move(waiting)](Result<Submission> checked) mutable {
           if (checked) return events_.passed(std::move(*checked), std::move(waiting->respond));
           if (checked.error().code != "under_signed") return waiting->respond({Answer::invalid});
-          refuse({ledger::Verdict::under_signed, end}, std::move(waiting));
+          refuse_act({ledger::Verdict::under_signed, end}, std::move(waiting));
         }));
   };
   replay_.inspect(
@@ -161,7 +190,7 @@ void Precheck::check_turn(ledger::Act act, std::unique_ptr<Waiting> waiting) {
 }
 
 // Like any verdict, it leaves only once a peer has vouched for the state that it rests on.
-void Precheck::refuse(const ledger::Receipt& receipt, std::unique_ptr<Waiting> waiting) {
+void Precheck::refuse_act(const ledger::Receipt& receipt, std::unique_ptr<Waiting> waiting) {
   events_.confirm([receipt, waiting = std::move(waiting)](Outcome outcome) {
     if (outcome.answer != Answer::confirmed) return waiting->respond(outcome);
     waiting->respond({Answer::judged, receipt, Outcome::Source::precheck});

@@ -32,13 +32,19 @@ class Precheck {
 
  private:
   struct Waiting;
+  struct Expired {
+    ledger::Record record;
+    Respond respond;
+  };
 
   // Null, after answering `busy`, if too much is being checked.
   std::unique_ptr<Waiting> take(size_t bytes, Respond respond);
   void check_uncommitted(Submission submission, Respond respond, bool has_expired);
+  void verify_oldest_expired();
+  void refuse_as_expired(Respond respond);
   void pass_on(Submission submission, Respond respond);
   void check_turn(ledger::Act act, std::unique_ptr<Waiting> waiting);
-  void refuse(const ledger::Receipt& receipt, std::unique_ptr<Waiting> waiting);
+  void refuse_act(const ledger::Receipt& receipt, std::unique_ptr<Waiting> waiting);
   void remember_refusal(const SubmissionKey& key, const ledger::Receipt& receipt);
 
   Context& context_;
@@ -48,6 +54,7 @@ class Precheck {
   std::shared_ptr<std::atomic<size_t>> waiting_bytes_ = std::make_shared<std::atomic<size_t>>();
   std::map<SubmissionKey, ledger::Receipt> refusals_;
   std::deque<SubmissionKey> refusals_by_age_;
+  std::deque<Expired> expired_;  // The first is being verified.
   Lifetime lifetime_;
 };
 

@@ -85,7 +85,32 @@ TEST_F(PrecheckTest, ATransactionWhoseRootHasExpiredIsAnsweredAndNeverOrdered) {
     EXPECT_EQ(story.call(id, committed).receipt, receipt);
     EXPECT_TRUE(is_committed(story.call(id, just_in_time)));
   }
+  ledger::Transaction forged = late;
+  forged.proof.bytes[7] ^= 1;
+  EXPECT_EQ(story.call(0, forged).answer, Answer::invalid);
   EXPECT_EQ(batches(), before);
+
+  // No seal has this commit yet.
+  const ledger::Receipt newest = story.call(0, story.transaction(story.newest_anchor(0))).receipt;
+  EXPECT_EQ(story.call(1, late).receipt.position, newest.position + 1);
+}
+
+TEST_F(PrecheckTest, AFloodOfExpiredTransactionsHoldsUpNoOther) {
+  ASSERT_TRUE(story.fill_seals(0, ledger::kWindowSeals + 1));
+  ASSERT_TRUE(story.settle());
+  const ledger::Transaction fresh = story.transaction(story.newest_anchor(0));
+  story.cluster.set_proof_time(0, [] { return 2ms; });
+  std::map<Answer, size_t> answers;
+  for (int sent = 0; sent < 1000; ++sent) {
+    story.cluster.call(0, story.transaction(),
+                       [&](const protocol::Reply& reply) { ++answers[reply.answer]; });
+  }
+  const Instant began = story.loop.now();
+  EXPECT_TRUE(is_committed(story.call(0, fresh)));
+  EXPECT_LT(story.loop.now() - began, 30ms);
+  story.loop.run_for(1s);
+  EXPECT_GT(answers[Answer::judged], 200);
+  EXPECT_EQ(answers[Answer::judged] + answers[Answer::busy], 1000);
 }
 
 TEST_F(PrecheckTest, SignaturesThatDoNotCountAreNotPassedOn) {
