@@ -30,7 +30,7 @@ from feed_meter import feed_bytes
 from local_cluster import pledger, reserve_address
 from new_key import Move
 from promises.program import PLEDGER, serve
-from stage import BANK, FIRM, FIRMS_WALLET, RELAY, Stage, need
+from stage import BANK, FIRM, FIRMS_WALLET, RELAY, Stage, day, need
 
 ARCHIVE = "archives/00"
 LONG_S = 3600
@@ -114,11 +114,12 @@ def run_archive(cleanup: ExitStack, run: Path) -> str:
 
 
 def lag(cleanup: ExitStack, rate: int, seconds: int) -> None:
-    """The archive runs for `seconds`, loses its storage for as long, and then catches up."""
+    """The archive runs for `seconds`, and loses its storage for as long. The load then lasts twice
+    as long again."""
     folder = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
     workload, run = folder / "workload", folder / "run"
     pledger("bench", "generate", "--workload", workload, f"--rate={rate}",
-            f"--seconds={3 * seconds}", f"--seed={time.time_ns() % 10**9}")
+            f"--seconds={4 * seconds}", f"--seed={time.time_ns() % 10**9}")
     bench = cleanup.enter_context(subprocess.Popen(
         [PLEDGER, "bench", "--workload", str(workload), "--results", str(folder / "results"),
          "--prover=delay", "--dir", str(run)],
@@ -128,6 +129,7 @@ def lag(cleanup: ExitStack, rate: int, seconds: int) -> None:
         time.sleep(0.1)
     metrics = run_archive(cleanup, run)
     next(line for line in bench.stdout if "the wallets are ready" in line)
+    load_ends = time.monotonic() + 4 * seconds
     need(lambda: metric(metrics, "seal") > 8, "the archive", LONG_S)
     lags = []
     for _ in range(10 * seconds):
@@ -141,7 +143,8 @@ def lag(cleanup: ExitStack, rate: int, seconds: int) -> None:
     (folder / "away").rename(objects)
     with timed(f"catch up from {behind:.0f} s behind"):
         need(lambda: metric(metrics, "lag_seconds") < 2, "the archive", LONG_S)
-    print(*(line for line in bench.stdout if re.match("submission to|check|.*tx/s", line)),
+    print(f"the load had {load_ends - time.monotonic():.0f} s to go")
+    print(*(line for line in bench.stdout if re.match("entry to|check|.*tx/s", line)),
           pledger("archive", "check", "--config", run / ARCHIVE / "archive.toml").stdout, sep="")
 
 
@@ -159,6 +162,18 @@ def archived_ledger(cleanup: ExitStack, notes: int, validators: int) -> Stage:
         need(lambda: metric(metrics, "seal") >= stage.status_of(stage.validators[0])["certified"],
              "the archive", LONG_S)
     return stage
+
+
+def check_draws(stage: Stage, answered: list[str]) -> None:
+    """The bank checks the firm's extract against the new ledger, so no wallet is taken on trust."""
+    need(lambda: not stage.firm("listPending")["requests"], "the last answers")
+    stage.firm.command("disclose", "extract", "--from", day(-1), "--out", file := stage.new_path())
+    shown = re.findall(r'draw "(.+)" 1\.00, committed',
+                       stage.bank.command("disclose", "check-extract", file))
+    assert len(shown) == len(set(shown)), "a draw took effect twice"
+    assert set(answered) <= set(shown), f"these are lost: {set(answered) - set(shown)}"
+    assert stage.firm("showBalances")["drawn"] == f"{len(shown)}.00"
+    print(f"all {len(answered)} answered draws are on the ledger, each once", flush=True)
 
 
 def disaster(cleanup: ExitStack, notes: int, validators: int) -> None:
@@ -189,14 +204,13 @@ def disaster(cleanup: ExitStack, notes: int, validators: int) -> None:
                  and not stage.firm("showRecovery")["checking"], "the new epoch", LONG_S)
 
         def goes_on() -> object:
-            if stage.firm("showRecovery")["stopped"]:
-                stage.firm.command("wallet", "confirm-recovery", "--yes")
+            for party in (stage.bank, stage.firm):
+                if party("showRecovery")["stopped"]:
+                    party.attempt("wallet", "confirm-recovery", "--yes")
             return all(stage.firm("showRequest", operation="draw", ref=ref)["status"] == "committed"
                        and stage.firm.commit("draw", "AFTER", "1.00") for ref in answered[-64:])
         need(goes_on, "the wallet", LONG_S)
-    for ref in answered:
-        assert stage.firm("showRequest", operation="draw", ref=ref)["status"] == "committed"
-    print(f"all {len(answered)} answered draws stand", flush=True)
+    check_draws(stage, answered)
     with timed("and then until every validator has its shards"):
         need(lambda: all(stage.status_of(part).get("ready") for part in stage.validators),
              "the shards", LONG_S)
