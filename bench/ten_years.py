@@ -3,7 +3,7 @@
     export PLEDGER=build/pledger PYTHONPATH=tests/api:tests/bugs:tests
     /usr/bin/python3 bench/ten_years.py member ROWS ENTRIES   disclosures, and then a new key
     /usr/bin/python3 bench/ten_years.py lag RATE SECONDS      an archive at that many requests a
-                                                              second, and as long an outage
+                                                              second, and an outage of that length
     /usr/bin/python3 bench/ten_years.py disaster NOTES N      all N validators' disks erased under
                                                               load
 
@@ -22,6 +22,7 @@ import tomllib
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
+from itertools import pairwise
 from pathlib import Path
 from threading import Event
 from urllib.request import urlopen
@@ -34,6 +35,7 @@ from stage import BANK, FIRM, FIRMS_WALLET, RELAY, Stage, day, need
 
 ARCHIVE = "archives/00"
 LONG_S = 3600
+STEADY_S = 15
 
 
 @contextmanager
@@ -114,25 +116,26 @@ def run_archive(cleanup: ExitStack, run: Path) -> str:
 
 
 def lag(cleanup: ExitStack, rate: int, seconds: int) -> None:
-    """The archive runs for `seconds`, and loses its storage for as long. The load then lasts twice
-    as long again."""
+    """After the outage, the load lasts twice as long again. In an outage of over 32 s, the
+    validators code some of the seals that the archive lacks."""
+    span = STEADY_S + 3 * seconds
     folder = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
     workload, run = folder / "workload", folder / "run"
     pledger("bench", "generate", "--workload", workload, f"--rate={rate}",
-            f"--seconds={4 * seconds}", f"--seed={time.time_ns() % 10**9}")
+            f"--seconds={span}", f"--seed={time.time_ns() % 10**9}")
     bench = cleanup.enter_context(subprocess.Popen(
         [PLEDGER, "bench", "--workload", str(workload), "--results", str(folder / "results"),
-         "--prover=delay", "--dir", str(run)],
+         "--prover=delay", "--dir", str(run), "--validators=7", "--whole-history-mib=64"],
         text=True, stdout=subprocess.PIPE, stderr=subprocess.STDOUT))
     assert bench.stdout
     while not (run / "cluster.toml").exists():
         time.sleep(0.1)
     metrics = run_archive(cleanup, run)
     next(line for line in bench.stdout if "the wallets are ready" in line)
-    load_ends = time.monotonic() + 4 * seconds
+    load_ends = time.monotonic() + span
     need(lambda: metric(metrics, "seal") > 8, "the archive", LONG_S)
     lags = []
-    for _ in range(10 * seconds):
+    for _ in range(10 * STEADY_S):
         lags.append(metric(metrics, "lag_seconds"))
         time.sleep(0.1)
     print(f"lag at {rate}/s: median {statistics.median(lags):.2f} s, worst {max(lags):.2f} s")
@@ -164,12 +167,21 @@ def archived_ledger(cleanup: ExitStack, notes: int, validators: int) -> Stage:
     return stage
 
 
+def extracts(stage: Stage) -> Iterator[Path]:
+    """Of all the firm's entries. A wallet that finds them too many says where to cut them."""
+    whole = stage.firm.attempt("disclose", "extract", "--from", day(-1), "--out", stage.new_path())
+    cuts = whole.stdout.partition("the `from` of the next:")[2].split()
+    for since, until in pairwise([day(-1), *cuts, day(2)]):
+        stage.firm.command("disclose", "extract", "--from", since, "--until", until, "--out",
+                           file := stage.new_path())
+        yield file
+
+
 def check_draws(stage: Stage, answered: list[str]) -> None:
     """The bank checks the firm's extract against the new ledger, so no wallet is taken on trust."""
     need(lambda: not stage.firm("listPending")["requests"], "the last answers")
-    stage.firm.command("disclose", "extract", "--from", day(-1), "--out", file := stage.new_path())
-    shown = re.findall(r'draw "(.+)" 1\.00, committed',
-                       stage.bank.command("disclose", "check-extract", file))
+    shown = [ref for file in extracts(stage) for ref in re.findall(
+        r'draw "(.+)" 1\.00, committed', stage.bank.command("disclose", "check-extract", file))]
     assert len(shown) == len(set(shown)), "a draw took effect twice"
     assert set(answered) <= set(shown), f"these are lost: {set(answered) - set(shown)}"
     assert stage.firm("showBalances")["drawn"] == f"{len(shown)}.00"
