@@ -1,35 +1,14 @@
 """What a light wallet's clerks see while it reads a long ledger through a slow relay."""
 
-import re
 import subprocess
 import unittest
-from collections.abc import Iterable
 
 from clerk_case import ClerkCase
-from known_bug import known_bug
 from local_cluster import pledger
 from promises.program import PLEDGER, configure
 
 MILL = "exporter-0001"
 TIME_LEFT = r"; about \d+ (seconds|minutes|hours) left"
-# Four large seals hold the filler, and a few records come before them.
-FEW_RECORDS, FILLER_RECORDS = 100, 20_000
-
-
-def read_until_time_left(lines: Iterable[str]) -> str:
-    said = ""
-    for line in lines:
-        said += line
-        if " left" in line:
-            break
-    return said
-
-
-def came_all_at_once(said: str) -> bool:
-    """Whether the count stood still until every large seal had come."""
-    counts = [int(count) for count in re.findall(r"and (\d+) fetched", said)]
-    return (any(count <= FEW_RECORDS for count in counts)
-            and not any(FEW_RECORDS < count < FILLER_RECORDS for count in counts))
 
 
 class CatchingUpPageTest(ClerkCase):
@@ -55,14 +34,7 @@ class CatchingUpPageTest(ClerkCase):
                                text=True) as draw):
             try:
                 assert draw.stderr
-                said = read_until_time_left(draw.stderr)
-                if " left" not in said and came_all_at_once(said):
-                    self.assertIn("confirm-restore", said)
-                    self.command("wallet", "balances")
-                    with known_bug("LAG-29"):
-                        self.assertRegex(said, progress)
-                    return
-                self.assertRegex(said, progress)
+                self.assertRegex(next(line for line in draw.stderr if " left" in line), progress)
                 self.start_as(MILL)
                 self.page.expect(progress, ".banner.trouble")
                 self.page.look("restoring")
