@@ -260,6 +260,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [where-the-time-goes](where-the-time-goes.md) | The main job at full size in five regions: each phase beside its limit, and what stands in the way | A record |
 | [rehearsal-at-full-size](rehearsal-at-full-size.md) | Whether this release works with 60 validators and 30,200 parties, before the run of an hour | A record |
 | [an-hour-on-three-continents](an-hour-on-three-continents.md) | Whether the waits, the memory and the disks hold for an hour at full size | A record |
+| [where-an-acceptance-waits](where-an-acceptance-waits.md) | An acceptance waits a whole number of seals, and what makes it one more | A record |
 | [the-cost-of-a-sanitized-start](the-cost-of-a-sanitized-start.md) | Why every program of the tests took half a second to start, and what the sanitizers now check | Yes |
 | [near-relays-and-origins](near-relays-and-origins.md) | Wallets time a bare connection to each relay, and relays say which validators are near. A host shares its Confirms | Yes |
 | [one-machine](one-machine.md) | Run the whole benchmark with own feeds on 32 cores, with no priorities | Yes |

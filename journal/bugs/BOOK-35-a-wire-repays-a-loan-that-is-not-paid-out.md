@@ -45,7 +45,8 @@ Just before a transaction of format 3 with a clerk's correction is sent, the wal
 
 **What it costs.** The rehearsal is as long as the correction, and runs in one task, where the correction itself runs in slices. So on format 3, reversing a wire that has a very long history behind it holds up the wallet for that time. We did not time it. In the model, whose dates are far more tangled than a real book's, 16 corrections were refused in 1,400 histories on format 3.
 
-**What remains.** The wallet's own corrections cannot be refused, since no clerk would hear of it. One cancels an acceptance that a stop had overtaken, and can move a payback that came in those few seconds. `LateAcceptanceOnFormat3.*` is expected to fail for that. The other reverses a credit, and can move a payback that came between it and the clerk's correction. Corrections between banks are not rehearsed, and a copy of the bank's wallet that runs 0.6 refuses nothing.
+**What remains.** The wallet's own corrections cannot be refused, since no clerk would hear of it. One cancels an acceptance that a stop had overtaken, and can move a payback that came in those few seconds. `LateAcceptanceOnFormat3.*` is expected to fail for that. The other reverses a credit, and can move a payback that came between it and the clerk's correction. A copy of the bank's wallet that runs 0.6 refuses nothing.
+Between two banks, a set-off on format 3 can go to a coming loan both at first and after a cancellation. We built nothing for that. Its loan is named by the payer and its day by the acceptor, so neither can steer it alone, and such a line takes no serial under which a rehearsal would hold.
 
 **A wrong guess.** I expected only future value dates to matter. The model showed at once that "today" in UTC is tomorrow for a loan at -12:00, so two of its first 100 histories had been paying coming loans all along.
 

@@ -340,7 +340,7 @@ void Lane::on_history(MemberId party, const wallet::HistoryEntry& entry) {
   const auto age_ms = static_cast<int64_t>(loop_.unix_time_ms() - entry.unix_time_ms);
   tracer_.on_history(party, entry, elapsed_us() - 1000 * age_ms, elapsed_us());
   if (const auto* decision = std::get_if<wallet::Decision>(&entry.what)) {
-    return on_decision(party, *decision);
+    return on_decision(party, *decision, entry.position);
   }
   const auto* received = std::get_if<wallet::Transfer>(&entry.what);
   if (received == nullptr) return;
@@ -372,7 +372,8 @@ void Lane::accept(MemberId bank, const pool::Payment& payment) {
   spdlog::error("a payment was not accepted: {}", entered.error().code);
 }
 
-void Lane::on_decision(MemberId party, const wallet::Decision& decision) {
+void Lane::on_decision(MemberId party, const wallet::Decision& decision,
+                       ledger::Position position) {
   const bool is_acceptance = decision.request.operation == to_wallet(Operation::accept);
   const bool is_return = decision.request.operation == to_wallet(Operation::return_payment);
   if (!(is_acceptance || is_return) || decision.outcome != wallet::Outcome::committed) return;
@@ -380,7 +381,7 @@ void Lane::on_decision(MemberId party, const wallet::Decision& decision) {
   if (!seen) return;
   (is_acceptance ? measures_.acceptances : measures_.returns)
       .push_back({party, uint32_t((seen.mapped() - start_) / std::chrono::milliseconds(1)),
-                  uint32_t((loop_.now() - seen.mapped()).count())});
+                  uint32_t((loop_.now() - seen.mapped()).count()), position});
   if (awaits_decisions_) --stage_.steps_left;
 }
 

@@ -116,7 +116,7 @@ class Lane {
   void on_history(MemberId party, const wallet::HistoryEntry& entry);
   void on_payment(MemberId bank, const std::string& id);
   void accept(MemberId bank, const pool::Payment& payment);
-  void on_decision(MemberId party, const wallet::Decision& decision);
+  void on_decision(MemberId party, const wallet::Decision& decision, ledger::Position position);
   void on_answer(size_t index, double entered_s, const Result<Outcome>& outcome);
 
   Stage& stage_;

@@ -41,6 +41,7 @@ struct Decided {
   uint32_t bank = 0;
   uint32_t seen_ms = 0;
   uint32_t wait_us = 0;
+  uint64_t position = 0;
 };
 
 // From the start to the last answer.

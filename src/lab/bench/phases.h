@@ -1,6 +1,8 @@
 // Where each request's time went.
 #pragma once
 
+#include <map>
+
 #include "bench/measures.h"
 #include "bench/placement.h"
 #include "bench/results.h"
@@ -23,6 +25,9 @@ struct Trace {
 // Of the requests that a transaction of a driver's own wallet answered. That leaves out repeats.
 std::vector<Trace> traces_of(const Workload& workload, const Results& results,
                              const Measures& measures);
+
+// By bank. Each waits for its certified seal, so all of its phases add up to its wait.
+std::map<MemberId, std::vector<Trace>> traces_of_acceptances(const Measures& measures);
 
 // As CSV, with a row for each.
 Result<> write_traces(const std::filesystem::path& file, std::span<const Trace> traces,

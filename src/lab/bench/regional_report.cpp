@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "base/percentile.h"
 #include "bench/report.h"
@@ -71,6 +72,27 @@ class RegionalReport {
       return percent_of(traces_[region],
                         [&](const Trace& trace) { return is_abroad(trace, region); });
     });
+  }
+
+  // The slowest hundredth's mean of each phase shows what makes their tail.
+  void print_phases_of_acceptances() const {
+    if (measures_.acceptances.empty()) return;
+    std::vector<std::vector<Trace>> traces(world_.size());
+    for (const auto& [bank, own] : traces_of_acceptances(measures_))
+      std::ranges::copy(own, std::back_inserter(traces[placement_.members.at(bank)]));
+    for (std::vector<Trace>& each : traces) std::ranges::sort(each, std::greater{}, &Trace::wait_s);
+    print_heading("accepting, p50/p99/tail");
+    for (size_t phase = 0; phase < kPhaseNames.size(); ++phase) {
+      if (kPhaseNames[phase] == "entry" || kPhaseNames[phase] == "answer") continue;
+      print_row(fmt::format("  {}", kPhaseNames[phase]), [&](RegionId region) -> std::string {
+        const auto times =
+            values_of(traces[region], [&](const Trace& trace) { return trace.phases_s[phase]; });
+        if (times.empty()) return "-";
+        const auto tail = std::span(times).first((times.size() + 99) / 100);
+        return fmt::format("{}/{:.0f}", cell_of(times, std::array{0.5, 0.99}),
+                           1e3 * std::reduce(tail.begin(), tail.end()) / double(tail.size()));
+      });
+    }
   }
 
   void print_validators() const {
@@ -277,6 +299,7 @@ void print_regions(const Workload& workload, const Results& results, const Measu
   report.print_waits();
   if (step_s > 0) report.print_steps(step_s);
   report.print_phases();
+  report.print_phases_of_acceptances();
   report.print_validators();
   report.print_slowest();
   report.print_leaders();
