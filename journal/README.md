@@ -19,6 +19,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [ANSWER-53: a file of 200,000 draws had not ended after 160 s](bugs/ANSWER-53-a-long-file-of-uuids.md) | Fixed in part |
 | [ANSWER-58: a refusal rests on a draw-and-pay that lost its line to another copy](bugs/ANSWER-58-a-refusal-rests-on-a-pair-that-lost-its-line.md) | Fixed in part |
 | [ANSWER-70: a stream of large requests falls behind](bugs/ANSWER-70-a-stream-of-large-requests-falls-behind.md) | Open |
+| [ANSWER-83: a freeze's refusals of draws go at one transaction for each commit](bugs/ANSWER-83-slow-refusals-in-a-freeze.md) | Open |
 | [BOOK-35: a wire repays a loan that is not paid out yet](bugs/BOOK-35-a-wire-repays-a-loan-that-is-not-paid-out.md) | Fixed from format 4, and before it for a clerk's corrections |
 | [CELL-5: rows whose remark said "already paid" were financed with no question](bugs/CELL-5-remarks-were-ignored-unasked.md) | Fixed in part |
 | [COPY-4: sound copies ended each other's tokens](bugs/COPY-4-sound-copies-ended-each-others-tokens.md) | Fixed in part |
@@ -58,6 +59,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [log-of-outcomes](log-of-outcomes.md) | A request that a later one has passed keeps its outcome, or is withdrawn as overtaken | Yes |
 | [what-a-busy-wallet-waits-for](what-a-busy-wallet-waits-for.md) | Pass plain requests without a Confirm, keep refusals that have left, send rare ones apart, and keep notes for every core | Yes |
 | [notes-for-a-rush](notes-for-a-rush.md) | The wait for a core is at its bound. Leave a note for each core, and keep a draw with its payment | Yes |
+| [giving-up-lost-proofs](giving-up-lost-proofs.md) | Prove again as soon as a grant lifts a refusal, and not when its proof ends | Yes |
 | [copies-without-clocks](copies-without-clocks.md) | Positions order two copies' switches, and a numbered key their refusals | Yes |
 | [draw-and-pay](draw-and-pay.md) | Save the link from a payment to its draw once, and let everything else read it | No. pairs-and-files-whole replaced it |
 | [partial-disclosure](partial-disclosure.md) | An extract proves some lines of each transaction, without the viewing key | Yes |
@@ -374,6 +376,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [ANSWER-80: a retry just before a restart made a wallet take itself for an image](bugs/ANSWER-80-a-retry-before-a-restart.md) | Fixed |
 | [ANSWER-81: four ways in which a passed request was refused](bugs/ANSWER-81-passed-requests-that-were-refused.md) | Fixed |
 | [ANSWER-82: a thaw overtook a request that nothing had passed](bugs/ANSWER-82-a-thaw-overtook-too-much.md) | Fixed |
+| [ANSWER-84: after a thaw, a busy clerk's proof was dropped for ever](bugs/ANSWER-84-a-proof-dropped-for-ever-after-a-thaw.md) | Fixed |
 | [ANSWER-71: a request looked like itself](bugs/ANSWER-71-a-request-looked-like-itself.md) | Fixed |
 | [BOOK-1: a wire was split at its entry, and never again](bugs/BOOK-1-a-wire-was-split-at-its-entry.md) | Fixed |
 | [BOOK-2: one wire was booked as `WIRE-88` and as `WIRE 88`](bugs/BOOK-2-a-respelt-wire-was-booked-twice.md) | Fixed |

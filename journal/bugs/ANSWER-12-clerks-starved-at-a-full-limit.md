@@ -23,4 +23,6 @@ And a refusal that a dropped proof has delayed is no longer judged again for gai
 A second try now waits for the seals of the transactions that its refusals rest on, and then spends all the new grants itself (`Judge::is_too_soon`). That can cost the requests in it one turnaround.
 `FullLimit.AQueueOfDraws…` and `FullLimit.DrawsDoNotPileUpBesideGrants…` show it. What is left is more than six such grants in a turnaround, which has a test that is expected to fail. [The design](../refusals-beside-grants.md#what-is-left) says why.
 
+**Release 0.7** [gives up lost proofs at once](../giving-up-lost-proofs.md), which shortens the waits beside rare grants. The marked test still has 38 s.
+
 **The tester of the fix.** The fix was read, and no stream of grants was run. The test that lost its mark keeps its limit of 10 seconds. No promise became weaker.

@@ -21,3 +21,7 @@ So are two of `CrossedRefusalsOfKnownCopies.*`: one with 65 requests waiting, an
 **The tester of the fix** read the change, and found no fault in it. It was not tried on the real programs.
 
 **Release 0.7.** In format 4, [refusal keys](../copies-without-clocks.md#refusals) end it, and the three tests pass. It stays open in format 3, where `CrossedRefusals.AreNotGivenInFormat3ByCopiesThatHaveYetToMeet` is expected to fail.
+
+**Format 3, between copies that have met.** The exemptions for a long queue and a second try are gone, so two copies of 0.7 that know of each other never cross. `CrossedRefusalsOfKnownCopies.AreNotGivenInFormat3…` shows it. The price is a seal for each such refusal, which a busy clerk at a full limit cannot keep up with. It is paid only beside a second copy, and only until the switch.
+
+**What is left in format 3, and why.** A copy of 0.6 keeps its exemptions, and its refusal crosses ours whatever we do. For copies that have not met, we tried making every wallet wait. That ends the marked test, but gives each lone wallet a second transaction for every such refusal, and failed `Choosing.ARefusalTravels…` and `Planner.ReleasesToOneBank…`. It would also leave the bug wherever a lone wallet is exempt, or else starve that wallet at a full limit. So this remainder is a trade of a rare false refusal against the waits of every lone wallet, and not an impossibility.

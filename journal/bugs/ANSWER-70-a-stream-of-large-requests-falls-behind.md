@@ -23,4 +23,6 @@ Two runs of such a stream on a busy machine had p99s of 22.2 and 23.6 s. The med
 
 **Why it is not a limit.** A stream that draws and repays nine tenths of the limit in turn is at [the format's bound](../log-of-outcomes.md#weaving). This one gets 39 requests a second, and its bound is only estimated, at 60. Nobody has proved that the gap cannot be closed, or that 100 is out of reach.
 
-**Test.** None, since this is a matter of speed.
+**Why no fix was tried in 0.7.** Each of this stream's transactions refuses a request for lack of what it takes itself. It therefore needs the seal of the one before, which takes 0.67 s from Hong Kong. That alone allows at most 95 requests a second, whatever the notes are. Only a refusal that need never have been true of the ledger would lift that, and [that is a weaker promise](../refusals-beside-grants.md#what-is-left).
+
+**Test.** `FullLimit.AStreamOfLargeRequests…` is expected to fail. After ten seconds of the stream, its longest wait is 17 s.

@@ -486,8 +486,9 @@ TEST_F(CrossedRefusals, AreNotGivenInFormat3ByCopiesThatHaveYetToMeet) {
 // The copies know of each other. One's draws are held up on their way, while the other repays.
 class CrossedRefusalsOfKnownCopies : public Scene {
  protected:
-  bool are_both_refused(int rows_below, bool drops_a_proof) {
-    script = {.party = kMill, .opening = 2, .cores = 1};
+  bool are_both_refused(int rows_below, bool drops_a_proof,
+                        ledger::Format format = ledger::kCurrentFormat) {
+    script = {.party = kMill, .opening = 2, .cores = 1, .format = format};
     play_it();
     const Books books = record.opening;
     for (const size_t copy : {0, 1})
@@ -521,6 +522,11 @@ TEST_F(CrossedRefusalsOfKnownCopies, AreNotGivenWhileManyRequestsWait) {
 
 TEST_F(CrossedRefusalsOfKnownCopies, AreNotGivenAfterAProofWasDropped) {
   EXPECT_FALSE(are_both_refused(/*rows_below=*/0, /*drops_a_proof=*/true));
+}
+
+TEST_F(CrossedRefusalsOfKnownCopies, AreNotGivenInFormat3InALongQueueOrOnASecondTry) {
+  EXPECT_FALSE(are_both_refused(/*rows_below=*/63, /*drops_a_proof=*/false, ledger::Format::v3));
+  EXPECT_FALSE(are_both_refused(/*rows_below=*/0, /*drops_a_proof=*/true, ledger::Format::v3));
 }
 
 // Each of one copy's transactions takes the next refusal key, and its next proof is always ready.
@@ -645,6 +651,7 @@ class PairThatLosesItsLine : public Scene {
       record = {};
       broken = play(script, record).value_or(Broken{}).promise;
       if (last(pay, "AZ7").has_committed()) break;
+      EXPECT_EQ(broken, "");
     }
     ASSERT_LT(last(pay, "RIVAL").position, last(pay, "AZ7").position);
     ASSERT_EQ(last(pay, "AZ7").outcome, committed);
@@ -920,10 +927,9 @@ TEST_F(ReturnedInvoice, IsNotRepaidWithALaterDraw) {
   add(Verb::enter, {repayment});
   add(Verb::try_again, {invoice}, 30ms).copy = 1;
   add(Verb::enter, {other}, 15ms);
-  Act& jam = add(Verb::jam, {}, 900ms);
-  jam.copy = 1;
-  jam.span = 600ms;
+  add(Verb::jam, {}, 900ms).span = 600ms;
   play_it();
+  EXPECT_EQ(last(draw, other.ref).outcome, committed);
   EXPECT_EQ(last(repay, invoice.ref).outcome, no_cash);
 }
 

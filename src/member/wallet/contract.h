@@ -33,7 +33,8 @@ struct Draft {
   absl::AnyInvocable<Result<Built>()> build;
   // Whether letting more requests gather for it would have gained nothing.
   bool is_full = true;
-  // Young drafts that the contract has forgotten for this one. They are never sent.
+  // Drafts that the contract has forgotten: young ones whose requests this one carries, and any
+  // unsent ones that it would only have dropped. They are never sent.
   std::vector<Id> replaces{};
   HintTurn turn{};  // From Host::take_turn.
 };

@@ -251,8 +251,9 @@ void Outbox::abandon(const Contract& contract, Draft::Id draft) {
   const auto found = std::ranges::find_if(attempts_, [&](const auto& entry) {
     return entry.second.contract == &contract && entry.second.draft == draft;
   });
-  PLEDGER_CHECK(found != attempts_.end() && silent_.erase(found->first) == 1);
-  ++parts_.counters.proofs_abandoned;
+  PLEDGER_CHECK(found != attempts_.end() && !has_left(found->second.stage));
+  ++(silent_.erase(found->first) > 0 ? parts_.counters.proofs_abandoned
+                                     : parts_.counters.proofs_again);
   remove(found->first);
 }
 

@@ -126,16 +126,23 @@ void Judge::start(JobId id, Run run, const Sums& inputs) {
     Rank& last = last_taken[entry->lane];
     last = std::max(last, entry->want.rank);
   }
+  for (const auto& [other_id, other] : jobs_) {  // Those can have passed a row while it was held.
+    for (const Entry* entry : other.entries) {
+      Rank& last = last_taken[entry->lane];
+      if (other.is_open()) last = std::max(last, entry->want.rank);
+    }
+  }
+  const auto gets_a_turn = [&](const Entry& entry) {
+    return entry.want.admission || !entry.is_row || entry.want.rank <= last_taken[entry.lane];
+  };
   bool is_counted_on = false;
   for (const auto& [entry, is_early, result] : std::views::reverse(run.admitted_)) {
-    Rank& last = last_taken[entry->lane];
-    if (entry->is_row && is_counted_on) last = std::max(last, entry->want.rank);
-    if (!entry->is_row || entry->want.rank <= last)
-      is_counted_on |= run.counting_on_others_.contains(entry);
+    if (is_counted_on && !gets_a_turn(*entry)) last_taken[entry->lane] = entry->want.rank;
+    is_counted_on |= run.counting_on_others_.contains(entry) && gets_a_turn(*entry);
   }
   Job& job = jobs_[id] = {{}, std::move(run.stakes_), run.amounts_, run.needs_confirming_};
   for (const auto& [entry, is_early, result] : run.admitted_) {
-    if (entry->is_row && entry->want.rank > last_taken[entry->lane]) continue;
+    if (!gets_a_turn(*entry)) continue;
     entry->result = result.value_or(entry->result);
     docket_.admit(*entry);
     if (is_early) docket_.mark_as_early(*entry);

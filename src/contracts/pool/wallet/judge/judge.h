@@ -48,6 +48,8 @@ class Judge {
 
   // Whether these unsent jobs could be forgotten without a change to any other.
   bool may_replace(std::span<const JobId> jobs) const;
+  // The jobs that will be dropped, though they are still being proved.
+  std::vector<JobId> lost_proofs();
   // Call it before the runs of one start are begun.
   void prepare();
   // An empty run, as if those jobs had never started.
@@ -186,6 +188,7 @@ class Judge {
   Docket docket_;
   std::map<JobId, Job> jobs_;
   std::vector<Withdrawal> withdrawn_;
+  bool may_have_gained_ = false;  // Since the last call of `lost_proofs`.
   struct Start {
     uint64_t arrivals = 0;
     size_t refusals = 0;  // For lack of room.

@@ -41,10 +41,30 @@ bool needs_as_much(const Stakes& stakes, Values sealed) {
 
 void Judge::on_books_changed() {
   docket_.on_change();
+  may_have_gained_ = true;
   for (auto& [id, job] : jobs_) {
     if (!job.lacks || !needs_as_much(job.stakes, sealed_)) continue;
     for (Lack& lack : *job.lacks) lack.lowest = std::min(lack.lowest, sealed_(lack.counter));
   }
+}
+
+// Waiting for the ends of those proofs would delay their requests, and later jobs would be built on
+// them. A second try is left alone until it is known which gains count as coming after it.
+std::vector<JobId> Judge::lost_proofs() {
+  const bool may_have_gained = std::exchange(may_have_gained_, false);
+  std::vector<JobId> lost;
+  for (const auto& [id, job] : jobs_) {
+    if (job.stage != Stage::proving) continue;
+    const auto is_lifted = [&, id = id](const Stake& stake) {
+      return may_lack_a_gain(stake) && review(id, stake) == Review::drop;
+    };
+    if (may_have_gained && (!job.is_second_try || job.lacks) &&
+        std::ranges::any_of(job.stakes, is_lifted)) {
+      doom(id);
+    }
+    if (job.is_doomed) lost.push_back(id);
+  }
+  return lost;
 }
 
 // If each gain got a job at once, one would always be unspent, and no refusal would ever be true.

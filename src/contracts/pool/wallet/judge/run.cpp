@@ -341,18 +341,17 @@ class Run::Pass {
                                  : Stake{.counter = pen, .given = 1, .escrow = {.gives = 1}});
   }
 
-  // Without those keys, a refusal waits for the seal of the requests that cause it. So does one for
-  // lack of a line, which another copy can take from those requests with no key at all. A long
-  // queue or a second try cannot wait for a seal at each refusal, unless a line is known to be
-  // shared.
+  // Without those keys, a refusal beside another copy waits for the seal of the requests that cause
+  // it. So does one for lack of a line, which a copy can take from those requests with no key at
+  // all. That copy may be unknown, but a lone wallet's long queue or second try cannot wait for a
+  // seal at each refusal.
   bool must_follow_the_run(const Entry& entry, const Verdict& verdict) {
     if (verdict.outcome == Outcome::committed) return false;
     const Docket& docket = *run_.docket_;
-    const bool can_wait =
-        docket.waiting() <= kMaxRequestsPerTx && entry.arrival > docket.set_back_through();
-    if (!docket.has_refusal_keys() && docket.has_other_copies() && can_wait)
-      return rests_on_the_run(verdict);
-    return (can_wait || docket.has_other_copies()) && rests_on_the_run(verdict, /*of_a_line=*/true);
+    if (docket.has_other_copies())
+      return rests_on_the_run(verdict, /*of_a_line=*/docket.has_refusal_keys());
+    return docket.waiting() <= kMaxRequestsPerTx && entry.arrival > docket.set_back_through() &&
+           rests_on_the_run(verdict, /*of_a_line=*/true);
   }
 
   bool is_booking(const Entry& entry) {

@@ -46,6 +46,31 @@ TEST(FullLimit, ARefusalThatAGrantLiftsDelaysNoColleague) {
   for (const Rank rank : small) ASSERT_LT(party.wait_of(rank), 1400ms);
 }
 
+TEST(FullLimit, ARefusalThatAGrantLiftsIsProvedAgainAtOnce) {
+  Party party;
+  party.open_room(10, 1);
+  const Rank drawn = party.enter(Operation::draw, 20);
+  party.rehearsal.receive({.room = {10}});
+  ASSERT_TRUE(party.settle());
+  EXPECT_EQ(party.outcomes(), std::vector{Outcome::committed});
+  EXPECT_LT(party.wait_of(drawn), 1400ms);
+}
+
+// A program in Hong Kong sends 100 requests a second, each for up to a third of its limit.
+TEST(FullLimit, AStreamOfLargeRequestsDoesNotFallBehind) {
+  std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  Party party({.commit = 215ms, .feed = 330ms});
+  party.open_room(12'500, 8);
+  for (int request = 0; request < 1000; ++request) {
+    party.enter(random() % 2 == 0 ? Operation::draw : Operation::repay,
+                int64_t(2'500 + (random() % 30'833)));
+    party.loop.run_for(10ms);
+  }
+  ASSERT_TRUE(party.settle());
+  const testing::KnownBug known("ANSWER-70");
+  EXPECT_LT(party.longest_wait() / 1.0s, 6);
+}
+
 TEST(FullLimit, AQueueOfDrawsEndsSoonThoughEachGrantOfAStreamCoversOne) {
   Party party;
   party.open_room(10, 1);

@@ -3,6 +3,7 @@
 
 #include "contracts/pool/wallet/plan/testing/by_hand.h"
 #include "contracts/pool/wallet/plan/testing/dice.h"
+#include "testing/known_bug.h"
 #include "testing/seeds.h"
 
 namespace pledger::pool::plan {
@@ -99,6 +100,19 @@ TEST(ClerksOrder, NothingPassesARefusalForAFreeze) {
     wallet.judge.on_committed(jobs[0]);
     EXPECT_EQ(wallet.planner.review(jobs[1]), Review::send);
   }
+}
+
+// So a clerk's refusals go at one transaction for each commit, however many cores there are.
+TEST(ClerksOrder, AFreezeRefusesALongQueueOfDrawsAsQuicklyAsTheyWouldCommit) {
+  Party party({.most_requests = 1, .commit = 500ms});
+  party.open_room(1'000'000, 24);
+  party.rehearsal.set_frozen(true);
+  party.loop.run_for(1s);
+  for (int count = 0; count < 40; ++count) party.enter(draw, 1);
+  ASSERT_TRUE(party.settle());
+  EXPECT_THAT(party.outcomes(), ::testing::Each(Outcome::frozen));
+  const testing::KnownBug known("ANSWER-83");
+  EXPECT_LT(party.longest_wait() / 1.0s, 10);
 }
 
 // A suspended bank's clerk grants to two exporters in turn.

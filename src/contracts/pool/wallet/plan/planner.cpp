@@ -78,6 +78,7 @@ void Planner::forget(JobId id, bool is_replaced) {
 }
 
 void Planner::fail(JobId id) {
+  given_up_.erase(id);
   if (jobs_.contains(id)) judge_.set_stage(id, Stage::failed);
 }
 
@@ -92,6 +93,7 @@ Review Planner::judged(JobId id) {
 Review Planner::review(JobId id) {
   const Review review = judged(id);
   if (review == Review::drop) {
+    given_up_.erase(id);
     forget(id);
     return review;
   }
@@ -119,6 +121,10 @@ std::optional<Job> Planner::failed_job() {
 std::optional<Job> Planner::next(const notes::Registry& registry, size_t cores,
                                  std::span<const JobId> young) {
   if (std::optional<Job> again = failed_job()) return again;
+  for (const JobId id : judge_.lost_proofs()) {
+    forget(id);
+    given_up_.insert(id);
+  }
   has_stuck_ = is_unfinished_ = false;
   full_jobs_left_ = requests_stuck_ = 0;
   const bool has_just_opened = !std::exchange(cores_, cores);
@@ -469,6 +475,7 @@ Job Planner::start(Choice choice) {
   }
   judge_.start(job.id, std::move(choice.run), sum_of(job.inputs));
   (jobs_[job.id] = job).replaces.clear();
+  std::ranges::copy(std::exchange(given_up_, {}), std::back_inserter(job.replaces));
   return job;
 }
 

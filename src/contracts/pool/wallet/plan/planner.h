@@ -148,6 +148,7 @@ class Planner {
   std::map<ledger::Position, Piece> set_aside_;  // These are never free.
   Jobs jobs_;
   Jobs ahead_;
+  std::set<JobId> given_up_;  // Their proofs go on until the next job replaces them.
   JobId next_job_{1};
   uint32_t most_busy_cores_ = 0;
   std::optional<size_t> cores_;     // At the last call of `next`.
