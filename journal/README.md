@@ -588,7 +588,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [LAG-26: a cut from a bank's copy of 0.5 can pass for a watermark](bugs/LAG-26-an-old-copys-cut-passes-for-a-watermark.md) | Fixed |
 | [LAG-27: a restored hosted wallet was not ready for minutes in one storm](bugs/LAG-27-a-restore-was-not-confirmed-in-a-storm.md) | Fixed |
 | [LAG-28: a far light wallet never got past empty seals](bugs/LAG-28-a-far-light-wallet-among-empty-seals.md) | Fixed |
-| [LAG-29: progress stands still on a slow link](bugs/LAG-29-progress-stands-still.md) | Open |
+| [LAG-29: progress stood still on a slow link](bugs/LAG-29-progress-stands-still.md) | Fixed |
 | [LOAD-3: other programs could starve a validator's verifiers](bugs/LOAD-3-starved-verifiers.md) | Fixed |
 | [LOAD-4: banks that fell behind together never caught up](bugs/LOAD-4-banks-that-never-caught-up.md) | Fixed |
 | [LOSS-1: a wallet acknowledged requests while every sync failed](bugs/LOSS-1-failed-syncs.md) | Fixed |

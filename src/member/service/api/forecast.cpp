@@ -20,6 +20,9 @@ wallet::Progress counted(wallet::Progress progress, const ledger::ValidatorSet& 
     *position = ledger::records_before(*position, validators);
   // It may have read past the last position that it asked a quorum for.
   progress.confirmed = std::max(progress.confirmed, progress.fetched);
+  // Bytes are only an estimate of records, so they never say that all is fetched.
+  if (is_fetching(progress))
+    progress.fetched = std::min(progress.fetched + progress.arriving, progress.confirmed - 1);
   return progress;
 }
 

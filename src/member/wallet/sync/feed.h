@@ -35,6 +35,7 @@ class Feed {
   void acknowledge(const SealView& seal);
   // It takes no further seal, and so blames no source for one.
   void halt() { chain_.reset(); }
+  size_t bytes_after(ledger::SealNumber seal) const { return scans_.bytes_after(seal); }
 
  private:
   using Reading = std::shared_ptr<std::optional<Result<FetchedSeal>>>;

@@ -18,7 +18,7 @@ constexpr size_t kRangeBytes = 2 << 20;
 constexpr size_t kMaxBufferedBytes = 16 << 20;
 // On a slow link ranges shrink to this, or they would be hedged, and so choke it.
 constexpr Duration kRangeTime = 500ms;
-constexpr size_t kSendersKept = 1024;
+constexpr size_t kRepliesKept = 1024;
 
 // A busy ledger seals every 250 ms, and a relay takes most of that to serve all of its wallets.
 constexpr Duration kTimeToServeAll = 250ms;
@@ -80,8 +80,8 @@ void FileStream::start_again_at(ledger::SealNumber seal) {
 }
 
 void FileStream::reject(ledger::SealNumber seal) {
-  if (const auto later = senders_.upper_bound(seal); later != senders_.begin()) {
-    sources_.on_failed(std::prev(later)->second);
+  if (const auto later = replies_.upper_bound(seal); later != replies_.begin()) {
+    sources_.on_failed(std::prev(later)->second.source);
   }
   paused_until_ = loop_.now() + kPauseAfterBadFile;
   start_again_at(seal);
@@ -105,6 +105,22 @@ std::optional<FeedFile> FileStream::take() {
   buffered_bytes_ -= file.mapped().bytes.size();
   fill();
   return std::move(file.mapped());
+}
+
+size_t FileStream::bytes_after(ledger::SealNumber seal) const {
+  size_t bytes = 0;
+  for (const auto& [first, reply] : replies_ | std::views::reverse) {
+    if (reply.last <= seal) break;
+    const bool was_dropped = first >= next_ && !files_.contains(first);
+    if (was_dropped) continue;
+    bytes += reply.bytes * (reply.last - std::max(seal, first - 1)) / (reply.last - first + 1);
+  }
+  for (const Request& request : requests_ | std::views::values) {
+    size_t most = 0;
+    for (const Ask& ask : request.asks) most = std::max(most, ask.control->received_bytes);
+    bytes += most;
+  }
+  return bytes;
 }
 
 // Summaries are asked for in aligned runs, so that many wallets ask a relay for the same ones.
@@ -418,8 +434,8 @@ void FileStream::keep(Requests::iterator request, const Delivery& delivery) {
   for (const Ask& loser : request->second.asks) on_lost(loser, asked);
   offer_to_earlier_polls(request, asked.source);
   requests_.erase(request);
-  senders_[first] = asked.source;
-  if (senders_.size() > kSendersKept) senders_.erase(senders_.begin());
+  replies_[first] = {asked.source, first + files.size() * seals_in_a_file - 1, reply->size()};
+  if (replies_.size() > kRepliesKept) replies_.erase(replies_.begin());
 
   ledger::SealNumber seal = first;
   for (const ByteView file : files) {

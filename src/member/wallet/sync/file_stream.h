@@ -46,6 +46,8 @@ class FileStream {
 
   ledger::SealNumber next() const { return next_; }
   std::optional<FeedFile> take();
+  // About how much has come of the seals after this one, in any order, and whether whole or not.
+  size_t bytes_after(ledger::SealNumber seal) const;
 
  private:
   enum class Want : uint8_t { files, header };
@@ -83,6 +85,11 @@ class FileStream {
     Instant set_aside_until;
 
     void forget_past_asks();  // Their sources may be tried again.
+  };
+  struct PastReply {
+    uint32_t source = 0;
+    ledger::SealNumber last = 0;
+    size_t bytes = 0;
   };
   struct FetchTime {
     Duration took{};
@@ -134,7 +141,7 @@ class FileStream {
   std::array<FetchTime, FeedSources::kLanes> fetch_times_{};  // Of each lane's last range.
   Requests requests_;
   std::map<ledger::SealNumber, FeedFile> files_;
-  std::map<ledger::SealNumber, uint32_t> senders_;  // Of the last replies, by first seal.
+  std::map<ledger::SealNumber, PastReply> replies_;  // The last ones, by first seal.
   size_t buffered_bytes_ = 0;
   std::shared_ptr<std::optional<Backlog>> backlog_ = sources_.new_backlog();
   ledger::SealNumber backlog_ends_at_ = 0;  // The newest seal that was known when it began.

@@ -100,6 +100,7 @@ struct Progress {
   ledger::Position confirmed = 0;  // The furthest that a quorum has confirmed to this wallet.
   bool reads_details = false;
   ledger::Position fetched = 0;  // What is beyond `reached` waits to be applied.
+  uint64_t arriving = 0;         // About how many records' worth of bytes has come beyond that.
   ledger::SealNumber seal = 0;   // The last that listeners have seen.
   bool is_light = false;         // Whether it is reading summaries just now.
   size_t waiting_rows = 0;       // That a light wallet has found, and has yet to fetch.

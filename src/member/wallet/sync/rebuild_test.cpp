@@ -111,6 +111,32 @@ TEST(RebuildPrivacy, ItsPaceDoesNotDependOnHowMuchTheMemberHasToSave) {
   EXPECT_EQ(owning_much, owning_nothing);
 }
 
+// LAG-29. A seal takes as long to come as ten looks at the progress.
+TEST(Rebuilding, ItsProgressMovesWithEveryByteOfALargeSeal) {
+  constexpr int kRowsInASeal = 500;
+  Rebuild rebuild(0, 0);
+  rebuild.add_strangers(4, kRowsInASeal);
+  rebuild.network.time_for_each_feed_byte = 1us;
+  const auto row_bytes =
+      static_cast<int>(ledger::row_size<ledger::ScanRow>(ledger::kCurrentFormat) +
+                       ledger::row_size<ledger::DetailRow>(ledger::kCurrentFormat));
+  const auto count = [&] {
+    const Progress progress = rebuild.follower->progress();
+    return static_cast<double>(progress.fetched + progress.arriving);
+  };
+  rebuild.start();
+  ASSERT_TRUE(rebuild.loop.run_until([&] { return count() > 200; }, 10s));
+  int moves = 0;
+  for (int look = 0; look < 30; ++look) {
+    const double before = count();
+    rebuild.loop.run_for(kRowsInASeal / 10 * row_bytes * 1us);
+    EXPECT_GE(count(), before);
+    EXPECT_LT(count(), before + kRowsInASeal / 5.0);
+    moves += count() > before ? 1 : 0;
+  }
+  EXPECT_GE(moves, 25);  // A late request is sent twice, and the second reply adds nothing.
+}
+
 constexpr size_t kSmallChunk = 2000;
 
 TEST(RebuildPrivacy, NoRequestMovesWhileTheDiskIsSlowOrFullAndTheBacklogIsOnFile) {

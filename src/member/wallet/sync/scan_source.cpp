@@ -53,10 +53,19 @@ class ScanSource final : public SealSource {
   void add_to(Progress& progress) const override {
     progress.reads_details = details_.last() > applier_.head_number();
     progress.fetched = std::max(scanned_, progress.reached);
+    if (feed_ && scanned_ == progress.fetched) progress.arriving = records_arriving();
   }
 
  private:
   enum class Mode : uint8_t { applying, scanning_to_head, scanning_until_turn, stopped };
+
+  uint64_t records_arriving() const {
+    size_t row_bytes = ledger::row_size<ledger::ScanRow>(ledger::kCurrentFormat);
+    if (details_.last() > scanned_seal_)
+      row_bytes += ledger::row_size<ledger::DetailRow>(ledger::kCurrentFormat);
+    return (feed_->bytes_after(scanned_seal_) + scanner_->detail_bytes_after(scanned_seal_)) /
+           row_bytes;
+  }
 
   void read_from_waypoint() {
     const bool may_skip = !ports_.needs_every_row && !ports_.hides_member;
@@ -80,6 +89,7 @@ class ScanSource final : public SealSource {
                                      });
     }
     scanned_ = applier_.waypoint() ? applier_.waypoint()->header.end : 0;
+    scanned_seal_ = applier_.waypoint() ? applier_.waypoint()->header.number : 0;
     feed_->start(applier_.waypoint(),
                  lifetime_.guard([this](const Result<SharedSeal>& seal) { receive(seal); }));
   }

@@ -41,6 +41,9 @@ class SealScanner {
   // interest, except those from before the member's admission, unless it hides the member. A later
   // call moves that end.
   void read_details_to(ledger::SealNumber last);
+  size_t detail_bytes_after(ledger::SealNumber seal) const {
+    return details_ ? details_->bytes_after(seal) : 0;
+  }
 
  private:
   class TagSearch;
