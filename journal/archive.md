@@ -110,6 +110,22 @@ Fetching, verifying, replaying and writing still take turns, and overlapping the
 
 With coded history, the others fetch a snapshot instead. In an earlier run on a busy machine, one gave up on the drafter's after nine seconds, since three seconds of silence end such a fetch. A giver that has failed is then shunned for four times as long as the fetch had run, even if it is the only one. That would cost hours on a large ledger.
 
+### On a quiet machine
+
+These are three runs of `bench/ten_years.py lag 2000 15` on 56b4fe89, with five validators. Its 32 cores also ran the validators, the relays and 3,040 wallets. Every answer was right, and each archive read back whole.
+
+| | First run | Second | Third |
+| --- | --- | --- | --- |
+| The lag's median and its worst, against a target of 2 s | 0.26, 0.75 s | 0.30, 0.72 s | 0.21, 0.68 s |
+| Catching up from 15 s behind, all of it under the full load | 19.3 s | 22.5 s | 16.6 s |
+| The clerks' p99 | 1.236 s | 1.252 s | 1.190 s |
+| Seconds that the cores waited for their host | 36 | 30 | 4 |
+
+So the earlier runs were only disturbed, and we changed nothing in the archive. It reads 1.7 to 1.9 times as fast as that ledger grows. An hour's outage would then take 66 to 90 minutes to make up, if the peak went on throughout (calculated).
+
+The recovery at 50 million notes ran again on that machine, with the ledger laid out beforehand. The draft, the signatures and the installations took 310 s, and the start 68 s. The last 64 answered draws stood, and a new one had committed, 378 s after the erasure.
+The script now checks the rest without trusting the firm's wallet: the bank checks the firm's extract against the new ledger. In this run the firm's wallet refused that extract, and we did not keep its message. An extract holds at most 200 transactions, which eight clerks exceed on a quiet machine, so the script now asks for it in parts.
+
 ## Tests
 
 `archive_test` has the stories, on validators in memory that it reads through their real routes. They cover outages, power cuts, a lying validator, altered, lost and repeated objects, forks, recoveries, and a power cut at each step of a draft.

@@ -68,3 +68,69 @@ What the machine lost moves `roomy` and `dormant` by more than 3%, so these runs
 - The other 20 cases that 0.4 has were not run in turn with it, and six of those above ran only once.
 - [Replay](thinned-filters.md), [waking light wallets](light-wallets.md), a follower that codes history, and [a large loan book](large-loan-books.md) keep their figures from earlier in this release.
 - Release 0.3 was not run, so the target of half its CPU time has no figure.
+
+## As the manual published them
+
+A wait is the p99 in seconds, and missed targets are in bold. [Today's figures](../docs/performance.md) replace these.
+
+### Ten times the consortium
+
+These are three runs of `bench/many-machines` with the case `tenfold`, at fd8d55f7, each with a new workload and new machines. From a cold start, 200 banks and 30,000 exporters sent 20,000 requests a second, on a ledger with 50 million notes of filler.
+Of the exporters 20,000 were hosted, 9,700 light and 300 full. Prover cores followed each party's traffic, and were at least 8.
+
+The 60 validators, twelve relays for calls and sixteen for the feed each had a virtual machine of 4 cores, at least 2 ms apart. Six hosts and 44 drivers had 8 cores each, and the banks on a driver shared a relay there.
+Traffic passed a software tunnel, which took 0.6 of each validator's cores.
+
+| | Target | First run | Second | Third |
+| --- | --- | --- | --- | --- |
+| The first minute's wait | 1.25 | **1.496** | 1.248 | 1.237 |
+| Small firms alone | 1.25 | **1.419** | 1.219 | 1.213 |
+| The second minute's, in which the leader and a quarter of the relays are killed | 1.5 | 1.474 | 1.251 | 1.243 |
+| Its longest | 5 | **5.6** | 3.3 | 3.6 |
+| Transactions a second | | 10,119 | 10,731 | 10,734 |
+| A light wallet's line, Mbit/s | 1.05 | 0.77 | 0.81 | 0.81 |
+| Cores that the mean validator lost to other tenants | | 0.63 | 0.25 | 0.28 |
+
+So the target holds narrowly, and [not on busy machines](ten-times-on-many-machines.md#the-three-runs-on-one-commit).
+
+### On one machine
+
+These ran on virtual machines of 32 cores, at the commits above. Release 0.4 ran in turn with the first three runs of its rows. Its `delay` provers have low priority, and those of 0.5 have normal priority from 065d3f54 on.
+The slowest runs of the first and third rows lost the most CPU time to other tenants.
+
+| Case | Target; floor | 0.5 | 0.4 |
+| --- | --- | --- | --- |
+| 3,040 full wallets at 2,000 requests a second | 1.17 | 1.159, 1.163, 1.163, **1.174, 1.236, 1.371** | 1.215, 1.332, 1.418 |
+| That run's CPU seconds, with its set-up | | 704, 717, 695 | 1,194, 1,265, 1,331 |
+| The same load among 300,000 members | 3% more | 1.175, 1.218, **1.915** | |
+| The same load from 30,200 parties, mostly hosted | | 1.224 | |
+| Most parties near their limit | 1.6 | 1.594, 1.565, 1.555, 1.551 | 2.401, 2.304, 2.042 |
+| One wallet at 1,800 a second, with HTTPS and proofs that burn CPU | 1.3 | **1.372** | |
+| Seconds for a file of 4,000 grants on 320 remote cores | 17; 14.8 | 15.2 | |
+| A colleague's longest wait meanwhile | 2.5 | 1.90 | |
+| 10,000 hosted wallets at 1,000 a second | Within 50 ms of lone ones' 1.142 | 1.140, on 2.2 cores and 2 GB | |
+| Light wallets | Within 3% of full ones' 1.138 | 1.143 | |
+| Their draws 1 s after a grant | 1.6 | 1.342 | |
+| Their Mbit/s at 1,500 transactions a second | 0.2 | 0.17 among five validators. Among 60 it would be **0.22** | |
+| Their first answer after 2 and 8 million rows, on 10 Mbit/s | 150 s after 17 million | 16 and 59 s, which extrapolates to 123 | |
+| A follower's µs for each transaction | 30; 12 | **54.7, 48.5, 45.9** | 52.8, 58.7, 59.0 |
+| A relay's, which include a call that 0.4 lacks | 100; 45 | **245, 249, 234** | 230, 259, 247 |
+| Seconds until 30,000 wallets have reconnected | 30 | **52.6**, while others wait 1.092 | |
+| An exporter's ms for each | 1; 0.35 | **2.43** | |
+| A bank's cores for searching the feed at ten times | 0.1 | 0.004, from one seal's time | |
+| Transactions replayed a second over a billion nullifiers, in 5 GiB | 25,000 | 64,484, 56,143, 57,563 | 6,422, 5,356, 5,499 |
+| Bytes in an admission's seal, among a million members | Its change; 9,696 | 13,746 | |
+
+The journal has the causes of the misses, for [the peak](the-peaks-tail-on-one-machine.md), [one wallet](pieces-for-a-rush.md), [exporters](wallet-cpu.md), [followers](a-follower-at-ten-times.md), [relays](relays-for-a-crowd.md) and [light wallets](light-wallets.md).
+[Operations](../docs/operators/operations.md) sizes each part.
+
+Release 0.6 is slower in two of these cases, on one machine with the `delay` prover. Light wallets' p99 was 1.46 to 1.49 against 1.13 to 1.17, and that of one wallet at 1,800 a second 1.54 to 1.79 against 1.25 to 1.29.
+[The journal](cost-of-the-fixes-in-0.6.md) has those three runs of each release.
+
+### Faults
+
+| Check | Size | Result |
+| --- | --- | --- |
+| [The simulator](../docs/developers/testing.md#the-simulator) with a lying validator | 40,000 fresh seeds | No violation |
+| The same with light wallets | 20,000 fresh seeds | No violation |
+| [The promise check](../tests/promises/README.md) with full, light and hosted wallets | The last 20 runs | No loss or wrong outcome. **In two, on an overloaded machine, [a burst ended late](promise-check-for-0.5.md#hundreds-of-requests-after-a-lock)** |

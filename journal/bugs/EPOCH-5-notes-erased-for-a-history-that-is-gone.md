@@ -14,6 +14,16 @@
 
 **Test.** `GoesOnFromSurvivorsThatAreTooFewToVouchOrToRebuildHistory`. It needs a new field, and so was not run against the old code.
 
+## Why the rest is still open in 0.7
+
+It takes four things at once: a recovery, no archive, too few shards of old history, and a wallet that had read lost seals for longer than its undo log reaches. That wallet keeps its store and its balances, and takes no requests.
+
+| Option | Why not |
+| --- | --- |
+| A log with no limit | The store would grow by every write for good, and a host has 10,000 stores. Any larger limit only moves the edge |
+| Keep fewer points of the log as they age | A wallet must read on from the point that it goes back to, and only the newest seals before the lost ones are sure to be whole. So it needs a point near any seal at all |
+| Work the earlier state out from the wallet's own rows | This would cure it. A wallet now keeps every row that concerned it, and a note's earlier path follows from its present one and the tree's frontier at the recovery. But stores that 0.6 wrote lack the rows that they received, and it would be a third way of going back, for full, light and hosted wallets. It is not built |
+
 ## The wallet's part
 
 Before it erases anything, a wallet makes a `DryRun`: it fetches and checks the scan files that a restore would need, up to the new epoch. Meanwhile it takes no requests, and its store stays whole. A hosted wallet waits until its host has read that far.
