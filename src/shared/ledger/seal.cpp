@@ -80,7 +80,10 @@ Result<SealHeader> read_header(ByteView scan_file) {
   const bool is_readable = !scan_file.empty() && is_known(Format{scan_file.front()});
   const Format format = is_readable ? Format{scan_file.front()} : kCurrentFormat;
   const size_t size = std::min(scan_file.size(), preamble_size(format, Part::scan));
-  return decode_versioned<SealHeader>(static_cast<uint8_t>(format), scan_file.first(size));
+  auto header = decode_versioned<SealHeader>(static_cast<uint8_t>(format), scan_file.first(size));
+  if (header && header->format != format)
+    return fail("malformed", "the file's first byte is not its header's format");
+  return header;
 }
 
 Result<Scan> read_scan(const SealHeader& header, ByteView scan_file) {

@@ -64,5 +64,12 @@ TEST_F(SummaryTest, ItsHeaderVouchesForEveryOtherByte) {
   }
 }
 
+TEST_F(SummaryTest, ItsFirstByteMustBeItsHeadersFormat) {
+  Bytes file = encode_summary(next_summary(3));
+  file.front() = static_cast<uint8_t>(Format::v4);
+  EXPECT_FALSE(read_header(file));
+  EXPECT_FALSE(read_summary(file));
+}
+
 }  // namespace
 }  // namespace pledger::ledger
