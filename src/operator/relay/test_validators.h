@@ -51,7 +51,7 @@ class TestValidators {
     const auto single = [&](ledger::SealNumber number) {
       const auto& [header, files, frontier] = chain_->seals.at(number - 1);
       return ledger::summary_of(header, read_packed_scan(header, files.front(), nullptr).value(),
-                                chain_->seals.at(number - 2).header.end);
+                                before(number).header.end);
     };
     ledger::Summary summary = single(first);
     while (summary.header.number < last) summary.append(single(summary.header.number + 1));
@@ -117,6 +117,10 @@ class TestValidators {
   std::function<void(uint32_t id, ledger::Summary&)> alter_summary;
 
  private:
+  ledger::Sealed before(ledger::SealNumber seal) const {
+    return seal == 1 ? ledger::Sealed{} : chain_->seals.at(seal - 2);
+  }
+
   net::HttpReply summary_reply(uint32_t id, const protocol::FeedRange& range) const {
     const ledger::SealNumber last = std::min(range.first + range.count - 1, chain_->seals.size());
     ledger::Summary summary = summary_of(range.first, last);
@@ -127,10 +131,10 @@ class TestValidators {
     net::HttpReply reply =
         fanout::seals_reply({net::share(std::move(body))}, false,
                             protocol::sign_feed(id, signers_[id], summary.header));
-    const ledger::Sealed& before = chain_->seals.at(range.first - 2);
+    const ledger::Sealed base = before(range.first);
     reply.headers.emplace_back(
         protocol::kSummaryBaseHeader,
-        protocol::write_summary_base(before.header.outlines, cover_of(before.frontier)));
+        protocol::write_summary_base(base.header.outlines, cover_of(base.frontier)));
     return reply;
   }
 
