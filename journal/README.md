@@ -279,6 +279,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [second-reading-for-0.5](second-reading-for-0.5.md) | Five readings of the changed fault tests, and what each tightened | Yes |
 | [promise-check-for-0.5](promise-check-for-0.5.md) | The same checks judge light and hosted wallets, and loans are worked out again from the manual. A late burst in two overloaded storms is open | Yes |
 | [release-checks-for-0.5](release-checks-for-0.5.md) | What the sanitizers, sweeps, fuzzers and clean roots found, and on which commits | Yes |
+| [release-checks-for-0.7](release-checks-for-0.7.md) | The same for 0.7, with the upgrade from 0.6 and the planted bugs that had gone blind | Yes |
 | [review-of-the-speed-changes](review-of-the-speed-changes.md) | Pieces, hosted stores and cheaper hashing lose nothing, but a merge showed that a transaction had been full | Yes |
 | [testers-of-0.6](testers-of-0.6.md) | What three testers found at the start of 0.6 | Yes |
 | [testers-of-0.7](testers-of-0.7.md) | What a tester tried on the first fixes of 0.7, what held, and what broke | Yes |
@@ -418,6 +419,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [BOOK-46: a wire behind a waiver misses a credit](bugs/BOOK-46-a-wire-behind-a-waiver-misses-a-credit.md) | Fixed |
 | [BOOK-47 and BOOK-48: what the last sweep of the loans' model left](bugs/BOOK-47-what-the-last-sweep-of-loans-left.md) | Fixed. The second was the model's fault |
 | [BOOK-50: another loan's cancellation moves a waiver](bugs/BOOK-50-another-loans-cancellation-moves-a-waiver.md) | Fixed |
+| [BOOK-95: a bank's reversal could make its borrower's disclosure unreadable](bugs/BOOK-95-a-reversal-could-spoil-a-borrowers-disclosure.md) | Fixed |
 | [BOOK-60: during a replay, a repeat was told that nothing had been entered](bugs/BOOK-60-a-repeat-during-a-replay-was-turned-away.md) | Fixed |
 | [BOOK-61: a replay waited needlessly for paybacks](bugs/BOOK-61-a-replay-waited-needlessly-for-paybacks.md) | Fixed |
 | [EPOCH-49 and EPOCH-50: bookings that had passed each other came back otherwise](bugs/EPOCH-49-bookings-out-of-turn-came-back-otherwise.md) | Fixed |

@@ -2,8 +2,8 @@
 // member can send any.
 #include "base/check.h"
 #include "contracts/pool/rules/body.h"
-#include "contracts/pool/rules/details_json.h"
 #include "contracts/pool/rules/memo.h"
+#include "shown_details.h"
 
 namespace pledger::pool {
 namespace {
@@ -14,7 +14,7 @@ void check_reading(LedgerRequest request, notes::Role role) {
   const bool is_to_bank = role == notes::Role::bank;
   request.details = details_in_body(request.operation, is_to_bank, body_in(request.details));
   // Whatever is read can be shown and stored.
-  PLEDGER_CHECK(details_json(unpack_details(request.details).value()).is_object());
+  fuzz::check_can_be_shown(request.details);
   PLEDGER_CHECK(decode<LedgerRequest>(encode(request)) == request);
 
   // An honest sender could have sent those details, and they would be read the same.

@@ -39,6 +39,15 @@ TEST(DisclosedEntry, KeepsHowFarAReversalTurnsBack) {
   EXPECT_EQ(details_of_entry(in), details);
 }
 
+TEST(DisclosedEntry, KeepsAnyIdThatABanksReversalCanName) {
+  const Bytes details = pack(pool::Details{.payback = pool::Place{7, 255}});
+  Json entry;
+  add_details(entry, details);
+  document::Reader in(entry, "bad_document");
+  EXPECT_EQ(details_of_entry(in), details);
+  EXPECT_TRUE(in.check());
+}
+
 TEST(DisclosedEntry, OfAPaybackOfRelease06LacksTheMarkOfItsAnswer) {
   using namespace consortium;
   TestLedger ledger(ledger::Format::v3);

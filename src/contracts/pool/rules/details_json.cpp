@@ -36,10 +36,16 @@ Result<DayCount> parse_day_count(const std::string& text) {
 // All later code takes it for granted that a request's details unpack.
 bool can_be_packed(const Details& details) { return unpack_details(pack(details)) == details; }
 
-Result<Place> parse_id(const std::string& text) {
-  const std::optional<Place> place = parse_place(respell_id(text));
-  if (place && can_be_packed({.loan = place})) return *place;
+// The fields differ in their range, since a loan's index shares its byte with two marks.
+Result<Place> parse_id_for(std::optional<Place> Details::* field, const std::string& text) {
+  Details details;
+  const std::optional<Place>& place = details.*field = parse_place(respell_id(text));
+  if (place && can_be_packed(details)) return *place;
   return fail("bad_request", "write an id such as P1042-0");
+}
+Result<Place> parse_id(const std::string& text) { return parse_id_for(&Details::loan, text); }
+Result<Place> parse_payback(const std::string& text) {
+  return parse_id_for(&Details::payback, text);
 }
 
 Result<notes::Amount> parse_charge(const std::string& text) {
@@ -152,7 +158,7 @@ Details details_in(document::Reader& in) {
   Details details{.due = date_in(in, "due"),
                   .value_date = date_in(in, "value_date"),
                   .loan = optional_in(in, "loan", parse_id),
-                  .payback = optional_in(in, "payback", parse_id),
+                  .payback = optional_in(in, "payback", parse_payback),
                   .interest = charge_in(in, "interest"),
                   .fees = charge_in(in, "fees"),
                   .terms = in.has("rate") ? std::optional(line_terms_in(in)) : std::nullopt,
