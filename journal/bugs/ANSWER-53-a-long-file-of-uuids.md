@@ -35,4 +35,7 @@
 
 So random references still take twice as long. The disk's threads used little CPU. We infer that the loop waits for checkpoints, since nearly every batch now fills the log's 500 pages.
 
-**Test.** `SpellingsTest.RandomCodesShareAPattern…`.
+**What it writes.** For 100,000 rows the wallet wrote 1,234 MB with UUIDs and 271 MB with one series, and took 59 and 31 s. That was one run each, on a machine with a load of 140. So each random reference costs about two and a half pages more, since its page is written to the log and then to the store's file.
+A longer log would save at most the second. The cure is to keep new answers in the order of their seals, and to merge them into the table in large batches. That changes what a look-up and the check for repeats must read, and was not built. With proofs of a second, a wallet with eight cores answers 512 rows a second, which is a third of the slower rate.
+
+**Tests.** `SpellingsTest.RandomCodesShareAPattern…`. `Wallet.SavesATransactionsAnswersInFewPages…` is expected to fail.

@@ -342,8 +342,11 @@ void check_order_of_bookings(const Record& record, const Step& step) {
     const Entry& earlier = record.entries[index];
     if (earlier.attempts.empty() || !book_in_order(earlier.order, step.entry->order)) continue;
     const Event* ending = record.ending(earlier.attempts.front());
+    // Only those that are on their way together may pass each other, so not one that is held.
+    const bool was_under_way = earlier.started && *earlier.started <= step.first->sending->at;
     require(!ending->has_committed() || ending->deed.operation != earlier.order.operation ||
-                ending->position <= step.first->position || commute(*ending, *step.first),
+                ending->position <= step.first->position ||
+                (was_under_way && commute(*ending, *step.first)),
             "order", step, "it booked its loans too soon");
   }
 }

@@ -933,6 +933,16 @@ TEST_F(ReturnedInvoice, IsNotRepaidWithALaterDraw) {
   EXPECT_EQ(last(repay, invoice.ref).outcome, no_cash);
 }
 
+TEST_F(ReturnedInvoice, IsRepaidOrPaidAgainIfTheRetryIsHeldUpInstead) {
+  add(Verb::enter, {repayment});
+  add(Verb::try_again, {invoice}, 30ms).copy = 1;
+  add(Verb::enter, {other}, 15ms);
+  Act& jam = add(Verb::jam, {}, 900ms);
+  jam.copy = 1;
+  jam.span = 600ms;
+  play_it();
+}
+
 TEST_F(ReturnedInvoice, IsNotRepaidWithADrawOfTheSameTransaction) {
   add(Verb::try_again, {invoice}, 500ms).copy = 1;
   add(Verb::upload, {repayment, other}, 100ms);

@@ -1,5 +1,9 @@
 // What clerks see when nothing fails.
+#include <random>
+
 #include "contracts/pool/wallet/test_lines.h"
+#include "testing/known_bug.h"
+#include "wallet/requests/book_tables.h"
 
 namespace pledger::pool {
 namespace {
@@ -205,6 +209,29 @@ TEST(Wallet, BadOrdersEnterNothing) {
                 .code,
             "too_many_pending");
   EXPECT_TRUE(mill->pending().empty());
+}
+
+// A store encrypts and writes a whole page for each place at which it adds rows.
+TEST(Wallet, SavesATransactionsAnswersInFewPagesWhateverTheirReferences) {
+  constexpr size_t kRowsInAPage = 20;
+  TestWorld world;
+  TestParty mill(world, kMill);
+  std::mt19937_64 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  const auto keys_after = [&](int draws) {
+    while (draws-- > 0) mill.enter(draw("R" + std::to_string(random()), 1));
+    mill.settle();
+    world.loop.run_for(2s);
+    return mill.storage->keys(wallet::kAnswersTable, {}, SIZE_MAX).value();
+  };
+  const std::vector<Bytes> before = keys_after(400);
+  const std::vector<Bytes> after = keys_after(40);
+  ASSERT_EQ(after.size(), before.size() + 40);
+  std::set<size_t> pages;
+  for (size_t row = 0; row < after.size(); ++row) {
+    if (!std::ranges::binary_search(before, after[row])) pages.insert(row / kRowsInAPage);
+  }
+  const pledger::testing::KnownBug mark("ANSWER-53");
+  EXPECT_LE(pages.size(), 4U);
 }
 
 TEST(Wallet, WithSharingOffEachRequestIsATransaction) {
