@@ -8,4 +8,6 @@
 
 **Fix.** A repeat is completed from the request that it repeats. An invoice is the one that the request had named if the payment with that id has its reference, or is lost and awaited under it. Ids are compared as they are now, and the repeat gets those of the saved request.
 
-**Test.** `Replaying.ARepeatThatNamesALostLoanOrALostMistakeIsNeverTurnedAway` repeats seven calls every 200 ms, until all are back.
+The outside check then found one more form. A repeat that was waiting for its answer while the replay gave the request new ids was compared with those at the end, and got 409. A request now remembers what it said before.
+
+**Tests.** `Replaying.ARepeatThatNamesALostLoanOrALostMistakeIsNeverTurnedAway` repeats seven calls every 200 ms, until all are back. `ARepeatThatWaitsWhileItsLoanGetsANewId…` has the last form.

@@ -47,6 +47,18 @@ TEST_F(Replaying, ARepeatThatNamesALostLoanOrALostMistakeIsNeverTurnedAway) {
   }
 }
 
+// BOOK-60
+TEST_F(Replaying, ARepeatThatWaitsWhileItsLoanGetsANewIdIsNoConflict) {
+  const ledger::SealNumber kept = now();
+  lend("INV", "4", 10, 0);
+  const json details{{"wired", "1"}, {"invoice", "INV"}};
+  wire("WIRE", details);
+  recover(kept);
+  bank.confirm();
+  mill.confirm();
+  EXPECT_EQ(wire("WIRE", details)["status"], "committed");
+}
+
 // BOOK-61
 TEST_F(Replaying, ADrawAndPayThatHadNoAnswerDoesNotWaitForALostPayback) {
   lend("OLD", "4", 10, 0);

@@ -24,8 +24,12 @@ Result<> check_can_wait_for(const SharedRecord& record) {
 // answer compares afresh.
 Answer Desk::answer_to(const Entered& entered) const {
   const auto& [asked, record, is_fresh] = entered;
-  if (!parts_.catalogue.same_content(asked, record->request()))
+  const auto& restating = record->restating;
+  const bool is_restated = restating && parts_.catalogue.same_content(asked, restating->first);
+  if (!parts_.catalogue.same_content(asked, record->request()) &&
+      !(is_restated && parts_.catalogue.same_content(restating->second, record->request()))) {
     return {Novelty::conflict, record->state()};
+  }
   return {is_fresh && !record->was_beaten ? Novelty::fresh : Novelty::repeat, record->state()};
 }
 

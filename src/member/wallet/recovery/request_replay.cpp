@@ -335,7 +335,10 @@ void RequestReplay::drop(const Step& step, const SharedRecord& record) {
 // known to have had an outcome is made anew.
 void RequestReplay::release(Step& step, const SharedRecord& record, Request restated) {
   if (restated.ref == record->request().ref) {
-    (record->second ? record->second : record)->saved.state.request = std::move(restated);
+    RequestRecord& last_half = *(record->second ? record->second : record);
+    last_half.restating =
+        std::make_shared<std::pair<Request, Request>>(last_half.request(), restated);
+    last_half.saved.state.request = std::move(restated);
     return release(step, record);
   }
   Step anew = step;

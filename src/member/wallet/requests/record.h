@@ -62,6 +62,8 @@ struct RequestRecord {
   bool is_unconfirmed = false;
   // A recovery lost it. Such requests keep the order of their ranks, whoever entered them.
   bool is_asked_again = false;
+  // What it said before the replay gave it new ids, and just after. A repeat may wait across that.
+  std::shared_ptr<const std::pair<Request, Request>> restating;
   std::optional<Outcome> drafted_refusal;  // In its newest transaction. It survives a restart.
   std::vector<ClerksSeat> clerks_seats;    // So do these.
   // And this: how far the ledger's time at its entry was after `entered_ms`.
