@@ -50,7 +50,7 @@ def may_await_the_switch(seen: Evidence, call: LoanCall) -> bool:
     details = call.order.get("details", {}).keys()
     is_servicing = details & SERVICING or (call.order["operation"] == "write-off" and details)
     return (call.status == "old_format" and bool(is_servicing)
-            and seen.ledger.seals[0].header.format < 4)
+            and any(seal.header.format == 3 for seal in seen.ledger.seals))
 
 
 def loan_requests_commit_once(seen: Evidence) -> Cases:
