@@ -450,6 +450,32 @@ def call_a_rejection_a_withdrawal(seen: Evidence) -> None:
         request.verb = request.verb.replace("withdraw", "reject")
 
 
+def overtake(seen: Evidence, refs: list[str], stores: list[int]) -> None:
+    """The first row of a file that came after the ledger's last act, and went to these stores."""
+    party, now = "check-exporter-5", max(call.done for call in seen.record.of(Request))
+    append(seen, party, "draw", refs[0], status="rejected", reason={"code": "overtaken"},
+           receipt={"position": seen.taken.most[-1] + seen.ledger.ends[-1]})
+    seen.record.of(HistoryRead).append(HistoryRead(party, "", now, now, history(seen, party)[-1:]))
+    calls: list[Request | Upload] = [*seen.record.of(Request), *seen.record.of(Upload)]
+    for call in calls:
+        if call.party == party:
+            call.wallet, call.store = "", 0
+    seen.record.of(Upload).extend(Upload(party, "", store, [], "", {}, now) for store in stores)
+    seen.record.of(Request).extend(
+        Request(party, "", -1, "", "upload", "draw", ref, 1, None, now + 1, now + 1, "in_a_file")
+        for ref in refs)
+
+
+@breaks("rejections_are_asked_for")
+def overtake_a_row_for_no_cause(seen: Evidence) -> None:
+    overtake(seen, ["overtaken", "later"], [0])
+
+
+@breaks("rejections_are_asked_for")
+def overtake_a_row_that_has_none_below_it(seen: Evidence) -> None:
+    overtake(seen, ["overtaken"], [0, 1])
+
+
 @breaks("rejections_are_on_the_ledger")
 def call_a_rejection_final_that_lost_to_an_approval(seen: Evidence) -> None:
     last(seen, Request, party="check-exporter-3", status="committed").status = "declined"

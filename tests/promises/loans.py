@@ -83,12 +83,13 @@ def credit_of(entries: list[View]) -> int:
 
 def pay_back(entry: View, oldest_first: dict[str, Loan]) -> None:
     left, details, named = to_cents(entry["amount"]), entry["details"], loans_named(entry)
+    if details.get("cause") == "waiver":  # It stays on its loan, and each here names only one.
+        oldest_first[named[0]].principal_waived += left
     others = sorted((one for one in oldest_first if one not in named),
                     key=lambda one: oldest_first[one].due)
     for loan in (oldest_first[name] for name in named + others):
         part = min(left, loan.outstanding())
         loan.instalments += [(day_of(details["value_date"]), part)] * (part > 0)
-        loan.principal_waived += part * (details.get("cause") == "waiver")
         loan.written_off = min(loan.written_off, loan.outstanding())
         left -= part
 

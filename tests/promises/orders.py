@@ -85,5 +85,5 @@ def upload(wallet: Wallet, clerk: str, orders: list[Order], known_as: str) -> tu
         status = "pending" if view["pending"] else "finished"
     wallet.tape.add(Upload(wallet.party.name, wallet.name, wallet.store_since(store),
                            [[order.operation, order.ref, order.amount] for order in orders], status,
-                           {name: view.get(name, 0) for name in TALLIES}))
+                           {name: view.get(name, 0) for name in TALLIES}, sent))
     return status, view.get("id", "")

@@ -69,6 +69,12 @@ class Start:
 
 
 @dataclass
+class Replicated:
+    """A wallet runs on three machines, so another may take over at any time."""
+    wallet: str
+
+
+@dataclass
 class Request:
     """A clerk entered a request, or asked after it. Amounts are cents."""
     party: str
@@ -124,6 +130,7 @@ class Upload:
     rows: list[list[Any]]  # Operation, reference and amount.
     status: str  # `pending`, `finished`, `not_found` or `lost`.
     tally: dict[str, int]
+    sent: float = 0
 
 
 @dataclass
@@ -339,10 +346,10 @@ class Mishap:
 
 
 KINDS = {kind.__name__: kind for kind in [
-    Made, Call, FeedRead, StatusRead, Start, Request, BalanceRead, HistoryRead, Upload, EventsRead,
-    StatementRead, Decision, LinesRead, Proposed, Enacted, AgendaRead, GovernanceRead, TotalRead,
-    Theft, Knock, Calendar, WrongClock, Minority, Calm, Wait, Locked, Plan, Audit, Search, Note,
-    Mishap, LoanCall, LoanReport, LoanBooks, WireFile, WiresRead]}
+    Made, Call, FeedRead, StatusRead, Start, Replicated, Request, BalanceRead, HistoryRead,
+    Upload, EventsRead, StatementRead, Decision, LinesRead, Proposed, Enacted, AgendaRead,
+    GovernanceRead, TotalRead, Theft, Knock, Calendar, WrongClock, Minority, Calm, Wait, Locked,
+    Plan, Audit, Search, Note, Mishap, LoanCall, LoanReport, LoanBooks, WireFile, WiresRead]}
 Event = TypeVar("Event")
 
 

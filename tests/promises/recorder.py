@@ -24,7 +24,7 @@ from promises.payments import decide_a_payment
 from promises.processes import Place
 from promises.program import configure
 from promises.raw_client import RawClient
-from promises.record import Calendar, Calm, Mishap, Note, Search, Tape
+from promises.record import Calendar, Calm, Mishap, Note, Replicated, Search, Tape
 from promises.sign_on import Provider, Visitors
 from promises.validators import Validators
 from promises.wallets import Wallet
@@ -180,6 +180,7 @@ class Recorder:
                 self.clerks.repeat(partial(office.work, clerk), 0)
         for wallet in self.wallets:
             if is_group := len(wallet.servers) > 1:
+                self.tape.add(Replicated(wallet.name))
                 self.clerks.repeat(wallet.hire_and_remove, 0.2)
             for server in wallet.servers:
                 self.clerks.repeat(partial(wallet.try_ended_tokens, server),

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from promises.evidence import Cases, Entry, Evidence, entries_in, group, key_of
+from promises.overtaking import is_rightly_overtaken, reads_as_overtaken
 from promises.parties import BARS, PARTIES, after
 from promises.record import EventsRead, HistoryRead, Knock, Request, Upload
 
@@ -30,22 +31,16 @@ def approvals_come_first(seen: Evidence) -> Cases:
                 yield len(approvals) >= used[entry.amount], (key, entry)
 
 
-def may_be_overtaken(seen: Evidence, entry: Entry) -> bool:
-    """Before format 4 the ledger records that as any other withdrawal."""
-    seal = seen.ledger.seal_of(entry.position)
-    return entry.reason == "overtaken" or (
-        entry.reason == "withdrawn" and seal is not None and seal.header.format < 4)
-
-
 def rejections_are_asked_for(seen: Evidence) -> Cases:
+    """The wallet itself withdraws the halves of a draw-and-pay, and what is overtaken."""
     for key, entries in seen.entries_of.items():
         requests = seen.requests_of[key]
         for entry in entries:
-            if may_be_overtaken(seen, entry):  # The wallet did that. See `files_run_in_order`.
-                continue
-            if entry.status == "rejected" and requests[0].verb != "draw_and_pay":
+            if entry.status == "rejected" and (requests[0].verb != "draw_and_pay"
+                                               or entry.reason == "overtaken"):
                 verb = {"rejected": "reject", "withdrawn": "withdraw"}.get(entry.reason, "")
-                yield bool(decisions_before(seen, requests, [verb], entry)), (key, entry)
+                yield (bool(decisions_before(seen, requests, [verb], entry))
+                       or is_rightly_overtaken(seen, key, entry)), (key, entry)
 
 
 def rejections_are_on_the_ledger(seen: Evidence) -> Cases:
@@ -89,7 +84,7 @@ def files_run_in_order(seen: Evidence) -> Cases:
             state = book.states[book.count_below(min((one.position for one in entries), default=0))]
             expected = []
             barred = {entry.ref for entry in entries if entry.reason in BARS}  # See `bars_hold`.
-            overtaken = {entry.ref for entry in entries if may_be_overtaken(seen, entry)}
+            overtaken = {entry.ref for entry in entries if reads_as_overtaken(seen, entry)}
             for operation, ref, amount in first.rows:
                 is_covered = (ref not in barred | overtaken
                               and min(after(state, operation, amount)) >= 0)

@@ -48,5 +48,9 @@ class Standings:
         """The one under which that position was judged, and all later ones."""
         return self.states[bisect_left(self.positions, position):]
 
+    def between(self, first: int, last: int) -> list[Standing]:
+        """Those under which these two positions and all between them were judged."""
+        return self.states[bisect_left(self.positions, first):bisect_left(self.positions, last) + 1]
+
     def at(self, position: int) -> Standing:
         return self.since(position)[0]
