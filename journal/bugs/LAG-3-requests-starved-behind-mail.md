@@ -44,6 +44,7 @@ The ledger's record of the burst of 712 agrees. Its transactions come several to
 **What failed.** A pause after each fetch that shrinks while slots hurry gained nothing that we could measure, so it was taken out.
 
 **Fix to try.** Let the judge work out whose cash a certified transaction spent without its seal. That would end some of the waits, and none of those for refusals.
+It was not built for 0.7. By the trace above it would save part of 20 s in 38, and the bug would stay. A wallet with `feed = "full"` has no such waits.
 
 **Tests.** The two `bug_LAG_3_*` and the two `LightMail.UnderEndlessMail*` failed before the fix. `bug_LAG_3_a_pair_behind_mail_is_proved_at_most_twice` replaces the tester's script whose limit on time contradicts LAG-2.
 `LightMail.ARequestThatNeedsChangeWaitsForNoLaterRow` failed until change went ahead. `LightMail.ARefusalThatRestsOnItsOwnDrawWaitsForNoLaterRow` is expected to fail.
