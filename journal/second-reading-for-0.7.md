@@ -10,6 +10,9 @@ A verdict is by reading, unless it names a run.
 | --- | --- | --- |
 | `judge/promises.cpp`: `was_overtaken` | Any thaw excused the withdrawal of a grant or a draw-and-pay. After a restart, so did a colleague's mere entry | A later request must have committed, or been refused for the freeze that then ended. The colleague's must have gone ahead. Every answer must give the ledger's reason (e139ee7f) |
 | The same: `may_be_settled` | A later payback of one cent excused telling nobody to wire a loan | The later paybacks and write-offs must add up to the loan (e139ee7f) |
+| The same: `check_order_of_bookings` | Bookings whose shares commute could pass each other, even if the first awaited approval. This reading missed that. A planted bug that was no longer caught showed it | Only those that are on their way together may (22d2df3b) |
+| `promises/service_checks.py` | Any request could end as `overtaken`, and in format 3 as withdrawn, unasked | It needs a later request of its clerk or file, and a cause that the manual names. Two doctored records show that this can fail (9e4d357d) |
+| `browser/catching_up_page_test.py` | Its mark for LAG-29 let a restore's count stand still | The bug is fixed, and the test is as it was at 43f3483d (014231e9) |
 | `promises/lending.py`, `loan_checks.py` | `old_format` was retried for any request, on any ledger | Only for servicing, on a ledger that was founded in format 3. A doctored record shows that this can fail (59182a2a) |
 | `faults/__main__.py`, `promises/report.py` | `--known-bug` could excuse a whole check, though nothing used it any more | It is deleted (59182a2a) |
 | `faults/CMakeLists.txt` | Every tour of 0.6 played format 3, and now none did, though an upgraded ledger has it. `--hub` had been taken out of the tour of groups after a failure | One tour starts in format 3, and the hubs are back (59182a2a) |
@@ -21,8 +24,8 @@ A verdict is by reading, unless it names a run.
 
 | Test | What it lets pass |
 | --- | --- |
-| `promises/service_checks.py` | Any row that ends as `overtaken` and has a row below it, and in format 3 any withdrawal |
-| `browser/catching_up_page_test.py` | Under the mark of [LAG-29](bugs/LAG-29-progress-stands-still.md), a restore whose count never moves |
+| The judge's random histories, and the planted `pass-a-dropped-transaction` and `pass-on-an-unconfirmed-view` | A request that was overtaken for a true cause, though the wallet could have avoided passing it. In 0.6 the histories caught both faults as a broken order. Now only the scenes `RoomThatIsGone` do, [as was run](release-checks-for-0.7.md#planted-bugs-that-had-gone-blind) |
+| The planted `lead-from-before-a-change` | The simulator's seeds no longer catch it, and only stories of old disks do |
 | `hosting/host_group_test.py` | The case of a damaged store has three tries, of which one must see no election. The test is new in this release. Each try still demands the right books and no resignation, so only a fault that changes the leader in another way, and not every time, would pass |
 
 ## Narrower, by a recorded change of the product
@@ -34,7 +37,7 @@ The old check would fail on behaviour that the manual now describes.
 | `judge/promises.cpp`: `was_overtaken`, and `scenes_test.cpp` | A request that is withdrawn as `overtaken`, where 0.6 let it be refused out of order ([ANSWER-7](log-of-outcomes.md)). A later request must have gone ahead, or the wallet restarted, and somebody else must have acted. Four scenes expect that withdrawal, and `can_swap` counts only a refusal |
 | The same: `check_wait` | A row that waits for a held one which it would feed, also with no second copy (ANSWER-51) |
 | The same: `is_overruled` and `check_switches_across_copies`, two scenes and `paused_copy_test.cpp` | A stop that outlasts another copy's later resumption, since [no clock decides](copies-without-clocks.md) any more. No stop may now be withdrawn, which is stricter |
-| The same: `check_order_of_bookings` | One clerk's bookings that commit out of order, if their stated shares make them commute |
+| The same: `check_order_of_bookings` | One clerk's bookings that commit out of order, if they were on their way together and their stated shares make them commute |
 | `sim/approvals.cpp` | An approved request that ends as `overtaken`. The simulator does not ask for the cause, which only the judge's model and the promise check do |
 | `sim/books.cpp` | A payment that is tried again after its acceptance was cancelled |
 | `sim/loan_check.cpp` | A payback that keeps its shares, if the ledger's keys show that it was out of turn, and a waiver that keeps its loan. It now also checks credits and named write-offs |
@@ -71,6 +74,11 @@ The old check would fail on behaviour that the manual now describes.
 | `Runs.FreezesFailuresApprovalsAndRestarts…` | It plays 500 seeds where it played 400, to meet a floor on what it has tried. The first 400 are the same and as strictly checked, and [the count was traced](log-of-outcomes.md) to chance |
 | `certified_feed_test.cpp`, `slow_names_test.cpp`, `short_of_shards_test.cpp`, `light_flood_test.cpp`, `recovery_test.cpp` | They lost marks, or demand more. The floods without watermarks now name format 3 |
 | `tests/lying` | No line was changed or removed |
+| The other planted patches | Each plants the same fault in today's lines. `count-a-hung-follower` takes out a second guard too. [The release checks](release-checks-for-0.7.md) hunted them |
+| `sim/lone_faults.*`, in d79a75a2 | The old check took a true status for a false one during a planned move of the lead. For at most a second after such a move the margin may now be understated, and never overstated. The exact check follows |
+| `ReturnedInvoice.IsNotRepaidWithALaterDraw`, in 4dec39a5 | The wallet became quicker, so the scene no longer staged its race. Its jam moved to the other copy. It expects the same refusal, and also that the draw commits |
+| BOOK-41's test, in 9d77da03 | It was staged anew, since it had passed without its fix |
+| `fuzz/pool_requests_fuzzer.cpp`, `messages_fuzzer.cpp` | The API need not show the marks that a wallet sets by itself, but a disclosure must now carry them all |
 | `signing_test.cpp` | A batch's two commits must still be neighbours, in either order, since format 4 mixes an entry's rows |
 
 ## The arguments that no fix exists
@@ -78,7 +86,7 @@ The old check would fail on behaviour that the manual now describes.
 | Bug | Verdict |
 | --- | --- |
 | [BOOK-35](bugs/BOOK-35-a-wire-repays-a-loan-that-is-not-paid-out.md), before the switch | It is proved that no message makes a borrower of 0.6 book such a correction rightly. But the argument had dismissed a refusal, which need not be for good. A clerk's correction is now refused, with its remedy. The wallet's own corrections and a copy of 0.6 have no fix. Corrections between banks have one that is not built |
-| [ANSWER-30](bugs/ANSWER-30-two-copies-refuse-crosswise.md), before the switch | Beside a copy of 0.6 there is no fix, since that copy's refusal can rest on its own transaction whatever ours does. Between copies of 0.7 there is one: the present rule with no exemptions, which costs a seal for each such refusal. So there it is a trade-off, and no proof |
+| [ANSWER-30](bugs/ANSWER-30-two-copies-refuse-crosswise.md), before the switch | Beside a copy of 0.6 there is no fix, since that copy's refusal can rest on its own transaction whatever ours does. Between copies of 0.7 there is one: the rule of 0.6 with no exemptions, which costs a seal for each such refusal. Copies that have met now follow it. For those that have not, it would slow every lone wallet, so that remainder is a trade-off and no proof |
 | [EPOCH-5](undoing-first.md#going-back-epoch-5), without an archive | The journal has no proof, and claims none. A wallet can undo a day or 64 MiB, and any such bound leaves a remainder. Keeping all would end it, at a cost in disk for every wallet. It stays an open bug, which needs a recovery that loses both that much and the old history |
 | [What the order of rows shows](the-order-of-rows.md#why-the-rest-has-no-fix) | It holds for a delay that moves a row to another seal, which is all that it claims |
 
