@@ -259,6 +259,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [own-feeds-on-sixty-machines](own-feeds-on-sixty-machines.md) | Measure 60 machines with every wallet on its own feed | Yes |
 | [ten-times-on-many-machines](ten-times-on-many-machines.md) | The runs with 30,200 parties, and what they showed | Yes |
 | [distance-in-the-tools](distance-in-the-tools.md) | Delay real packets between network namespaces, and give all three tools one file of regions | Yes |
+| [faults-of-regions-on-one-machine](faults-of-regions-on-one-machine.md) | The waits and the three faults of five regions with 15 validators, beside release 0.6 | A record |
 | [where-the-time-goes](where-the-time-goes.md) | The main job at full size in five regions: each phase beside its limit, and what stands in the way | A record |
 | [rehearsal-at-full-size](rehearsal-at-full-size.md) | Whether this release works with 60 validators and 30,200 parties, before the run of an hour | A record |
 | [an-hour-on-three-continents](an-hour-on-three-continents.md) | Whether the waits, the memory and the disks hold for an hour at full size | A record |

@@ -69,9 +69,15 @@ These are one run of each, with that first version, on the same workload, on a m
 
 A call that got `busy` three times still changed its relay, and so lost its mark. Such an answer shows that the relay did its job, so the call now stays (`FarRegions.ARecordThatMeetsBusyValidatorsKeepsToItsRelay`). With that Dubai had 1.50, 1.91 and 1.67 s, which is no gain that this machine can show.
 
+The final code, which also verifies the expired proofs, had 1.40, 1.97 and 1.49 s, with 2,299 answers `busy` and none of Dubai's origins abroad.
+
 What is left is one second in which every commit takes 400 ms longer, while the backlog comes at five times the usual rate. We guessed that its bodies met closed TCP windows, and let a validator's load from afar only double with each commit, from 32 records. That gave 1.48, 1.79 and 1.56 s, with four times as many answers `busy`, and was dropped. The machine had no free cores for that burst, which may be all that we saw.
 
 ## What is left
+
+**The return still slows the others,** to a p99 of about 2 s for a few seconds on one machine. It has not been run again at full size.
+
+**Banks took 413 s to catch up at full size, and we changed nothing for them.** A bank reads about 25 Mbit/s at that rate. To read 1,013 s of feed in 413, the 35 banks of one machine drew about 2.1 Gbit/s, and [its tunnel carries about 2.5](own-feeds-on-sixty-machines.md). So we infer that the benchmark's machines set that time. To catch up in 300 s, each bank needs a line of three times its usual rate, and so do its relays.
 
 **The rush of handshakes remains.** In that model a wallet makes 3 to 9 abroad in the first three seconds. Its pings, its calls and its feed each search all relays by themselves, so the cure is probably one limit on dialling silent far relays, below all three. It must not slow a wallet that has to find the other side of a split.
 
