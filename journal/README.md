@@ -379,6 +379,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [ANSWER-81: four ways in which a passed request was refused](bugs/ANSWER-81-passed-requests-that-were-refused.md) | Fixed |
 | [ANSWER-82: a thaw overtook a request that nothing had passed](bugs/ANSWER-82-a-thaw-overtook-too-much.md) | Fixed |
 | [ANSWER-84: after a thaw, a busy clerk's proof was dropped for ever](bugs/ANSWER-84-a-proof-dropped-for-ever-after-a-thaw.md) | Fixed |
+| [ANSWER-85: a release that a cut overtook counted as a later gain](bugs/ANSWER-85-a-release-counted-as-a-later-gain.md) | Fixed |
 | [ANSWER-71: a request looked like itself](bugs/ANSWER-71-a-request-looked-like-itself.md) | Fixed |
 | [BOOK-1: a wire was split at its entry, and never again](bugs/BOOK-1-a-wire-was-split-at-its-entry.md) | Fixed |
 | [BOOK-2: one wire was booked as `WIRE-88` and as `WIRE 88`](bugs/BOOK-2-a-respelt-wire-was-booked-twice.md) | Fixed |

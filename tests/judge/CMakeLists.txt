@@ -54,6 +54,7 @@ add_test(NAME Judge.LeavesAParkedRowItsRoomInTheTransactionThatPassesIt
 add_test(NAME Judge.BindsTheHalfThatAnotherCopyLeavesOfAPassedPair COMMAND judge_sim 2168 1)
 add_test(NAME Judge.GivesAnApprovedRowItsTurnWhenItIsBound COMMAND judge_sim 200021917 1)
 add_test(NAME Judge.DropsNoProofForEverBehindARowThatAThawHasFreed COMMAND judge_sim_tiny 200099339 1)
+add_test(NAME Judge.TakesAReleaseThatACutOvertookForNoGain COMMAND judge_sim 400013178 1)
 add_test(NAME Judge.WritesNothingOffAheadOfAnUndecidedPayback COMMAND judge_sim 200006417 1)
 add_test(NAME Judge.SettlesOnAJobWhosePaybackMovesWithItsForm COMMAND judge_sim_tiny 38015753 1)
 add_test(NAME Judge.PassesNoRefusalForAFreezeThatHasEnded COMMAND judge_sim 7001835 1)

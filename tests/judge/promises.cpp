@@ -154,8 +154,21 @@ bool was_overtaken(const Record& record, const Step& step) {
            std::ranges::count(other.follows, index) == 0 &&
            std::ranges::count(step.entry->follows, size_t(&other - record.entries.data())) == 0;
   });
+  // An image that reads a later request's commit cannot know what this one was to get.
+  const bool is_forgotten = std::ranges::any_of(record.images_put_back, [&](Instant at) {
+    return at > step.began && at < step.first->sending->at &&
+           std::ranges::any_of(
+               record.entries,
+               [&](const Entry& later) {
+                 return std::ranges::count(later.follows, index) > 0 &&
+                        std::ranges::any_of(later.attempts, [&](const Attempt& attempt) {
+                          return has_gone_ahead(attempt) &&
+                                 record.ending(attempt)->sending->at < at;
+                        });
+               });
+  });
   return is_called_overtaken(record, step) && is_followed &&
-         (has_cause || (has_restarted && has_colleague));
+         (has_cause || is_forgotten || (has_restarted && has_colleague));
 }
 
 void check_pair(const Record& record, const Step& step) {
@@ -269,12 +282,19 @@ void check_payment_behind_draw(const Record& record, const Step& step) {
   }
 }
 
-// The books ahead of the step, had some events not come. Nobody sees the middle of a transaction,
-// so it may dip into a reserve that the rest of it makes good.
+// The books ahead of the step, had some events not come, nor the returns of those. Nobody sees the
+// middle of a transaction, so it may dip into a reserve that the rest of it makes good.
 Books without(const Record& record, const Step& step, std::span<const Event* const> left_out) {
+  const auto is_left_out = [&](const Event& event) {
+    return std::ranges::any_of(left_out, [&](const Event* other) {
+      return other == &event ||
+             (event.deed.operation == return_payment && other->deed.operation == pay &&
+              other->deed.payment == event.deed.payment);
+    });
+  };
   Books books = record.opening;
   for (const Event& event : record.events) {
-    if (event.freezes || !event.has_committed() || std::ranges::count(left_out, &event)) continue;
+    if (event.freezes || !event.has_committed() || is_left_out(event)) continue;
     const Books& judged_by = event.position == step.first->position ? books : event.before;
     if (&event < step.first) books.commit(event.deed, judged_by.taken(event.deed));
     if (&event <= step.last || event.position != step.last->position) continue;

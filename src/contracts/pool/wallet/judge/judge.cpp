@@ -306,6 +306,7 @@ void Judge::on_sealed(JobId id) {
   keep_bars(commits);
   std::erase_if(commits, [](auto* one) { return outcome_in(one->result) != Outcome::committed; });
   overtake_those_fed_by(commits, docket_.bound());
+  unfix_lacks_if_changed(job);
   count(job, -1);
   for (Entry* entry : job.entries) docket_.erase(*entry);
   docket_.on_change();

@@ -152,6 +152,7 @@ class Judge {
   static void set_apart(Job& job);
   void fix_lacks();
   void unfix_lacks(JobId after);
+  void unfix_lacks_if_changed(const Job& sealed);
   // The gains that count as coming after the job.
   Cents gains_after(JobId id, const Stake& stake) const;
   // The unsent jobs that wait for one of these, directly or not.

@@ -138,6 +138,11 @@ void Judge::unfix_lacks(JobId after) {
     job.lacks.reset();
 }
 
+// A release that a cut has overtaken takes less room than was expected of it, which is no gain.
+void Judge::unfix_lacks_if_changed(const Job& sealed) {
+  if (!needs_as_much(sealed.stakes, sealed_)) unfix_lacks({});
+}
+
 Cents Judge::gains_after(JobId id, const Stake& stake) const {
   const auto job = jobs_.find(id);
   if (job == jobs_.end() || !job->second.lacks) return 0;
