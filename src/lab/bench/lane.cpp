@@ -229,13 +229,14 @@ void Lane::await_quiet_seals(MemberId party) {
 Result<> Lane::open_served(MemberId party) {
   const auto folder = stage_.layout.wallet_folder(stage_.workload.name_of(party));
   const bool is_hosted = stage_.layout.is_hosted(stage_.workload.name_of(party));
-  if (is_hosted && !to_host_) {
+  ServedWallet::SharedClient& to_host = to_host_[party % to_host_.size()];
+  if (is_hosted && !to_host) {
     const auto client = ServedWallet::connect_to_host(loop_, stage_.layout);
     PLEDGER_TRY(client);
-    to_host_ = *client;
+    to_host = *client;
   }
   auto wallet =
-      ServedWallet::open(loop_, folder / service::kAdminLoginFile, is_hosted ? to_host_ : nullptr);
+      ServedWallet::open(loop_, folder / service::kAdminLoginFile, is_hosted ? to_host : nullptr);
   PLEDGER_TRY(wallet);
   ++stage_.steps_left;
   (*wallet)->read_closing([this](const Result<Closing>& closing) {

@@ -123,7 +123,8 @@ class Lane {
   net::EventLoop loop_{"lane"};
   std::map<MemberId, Party> parties_;
   std::map<MemberId, std::unique_ptr<ServedWallet>> served_;
-  ServedWallet::SharedClient to_host_;
+  // One connection carries 4,096 calls, and more than that are open after a large host's takeover.
+  std::array<ServedWallet::SharedClient, 8> to_host_;
   Instant start_;
   std::vector<size_t> requests_;
   size_t entered_ = 0;
