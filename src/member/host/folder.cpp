@@ -149,9 +149,10 @@ Bytes digest_of_host(const Bytes& sealed_invitations, const Bytes& sealed_ending
 
 Result<std::shared_ptr<wallet::Storage>> open_mail(const fs::path& data,
                                                    const notes::Seed& host_seed) {
-  // A start reads all the tag keys, which are among the first rows that were written.
+  // A start reads all the tag keys, which are among the first rows that were written, and then
+  // the mail that wallets had not saved, which is among the last.
   auto mail = wallet::open_database(data / kMailFile, key_for("mail", host_seed), {},
-                                    {.read_ahead_bytes = 256 << 20});
+                                    {.read_ahead_bytes = 160 << 20});
   if (!mail && mail.error().code == "in_use")
     return fail("in_use", "another host is running on " + data.string());
   if (!mail) return fail(fault_of_mail());

@@ -7,6 +7,7 @@
 
 #include <deque>
 #include <mutex>
+#include <thread>
 
 #include "base/descriptor.h"
 #include "base/file_errors.h"
@@ -95,13 +96,17 @@ bool is_just_as_marked(const LogVerdict& verdict) {
          verdict.mark->stage == LogMark::Stage::written && verdict.mark->frames == verdict.frames;
 }
 
-// So that a loop does not wait for each page. It ends any lock.
-void read_ahead(const std::filesystem::path& file, int64_t bytes = 256 << 10) {
+// So that a loop does not wait for each page.
+void read_ahead(const Descriptor& file, int64_t from, int64_t to,
+                const std::stop_token& stop = {}) {
   constexpr int64_t kAtOnce = 128 << 10;  // Linux may ignore the rest of a longer request.
-  const Descriptor opened(::open(file.c_str(), O_RDONLY | O_CLOEXEC));
-  const int64_t end = std::min<int64_t>(bytes, ::lseek(opened.get(), 0, SEEK_END));
-  for (int64_t at = 0; at < end; at += kAtOnce)
-    ::posix_fadvise(opened.get(), at, kAtOnce, POSIX_FADV_WILLNEED);
+  to = std::min<int64_t>(to, ::lseek(file.get(), 0, SEEK_END));
+  for (int64_t at = from; at < to && !stop.stop_requested(); at += kAtOnce)
+    ::posix_fadvise(file.get(), at, kAtOnce, POSIX_FADV_WILLNEED);
+}
+
+Descriptor opened_to_read(const std::filesystem::path& file) {
+  return Descriptor(::open(file.c_str(), O_RDONLY | O_CLOEXEC));
 }
 
 class Database final : public Storage {
@@ -134,7 +139,7 @@ class Database final : public Storage {
     PLEDGER_TRY(check_inode(log_of(file)));
     PLEDGER_TRY(check_inode(mark_of(file)));
     const bool is_settled = keeping_.was_closed_cleanly && !lacks_mark && is_one_file(file);
-    if (is_settled) read_ahead(file);
+    if (is_settled) read_ahead(opened_to_read(file), 0, 256 << 10);  // Closing it ends any lock.
     auto connection = sql::Connection::open(file, guard_.name());
     PLEDGER_TRY(connection);
     connection_ = std::move(*connection);
@@ -142,7 +147,7 @@ class Database final : public Storage {
     connection_.count_log_pages(log_pages_);
     guard_.take_salt_from(connection_.main_file());
     if (!is_settled) PLEDGER_TRY(holding_file_lock([&] { return settle_files(file); }));
-    if (keeping_.read_ahead_bytes > 0) read_ahead(file, keeping_.read_ahead_bytes);
+    if (keeping_.read_ahead_bytes > 0) read_both_ends_ahead(file);
     const auto verdict = holding_file_lock([&] { return judge_leftover_log(file); });
     PLEDGER_TRY(verdict);
     if (verdict->is_half_copied) {
@@ -362,6 +367,15 @@ class Database final : public Storage {
  private:
   FileGuard::File main_file_beneath() const { return FileGuard::beneath(connection_.main_file()); }
 
+  void read_both_ends_ahead(const std::filesystem::path& file) {
+    reading_ahead_ = std::jthread([&opened = read_ahead_from_.emplace(opened_to_read(file)),
+                                   bytes = keeping_.read_ahead_bytes](const std::stop_token& stop) {
+      const int64_t size = ::lseek(opened.get(), 0, SEEK_END);
+      read_ahead(opened, 0, bytes, stop);
+      read_ahead(opened, std::max(bytes, size - bytes), size, stop);
+    });
+  }
+
   // Whoever waits at the turnstile goes next, so a search cannot starve the wallet's loop.
   std::unique_lock<std::mutex> take_turn() {
     const std::scoped_lock queue(turnstile_);
@@ -465,6 +479,12 @@ class Database final : public Storage {
     return {};
   }
 
+  void forget_if_quiet() {
+    const auto now = std::chrono::steady_clock::now();
+    if (now - std::exchange(log_filled_at_, now) >= keeping_.quiet_after)
+      (void)connection_.script("PRAGMA shrink_memory");
+  }
+
   // SQLite syncs the folder of a new log too, but ignores a failure.
   Result<> sync_folder_once() {
     if (unsynced_folder_.empty()) return {};
@@ -478,7 +498,7 @@ class Database final : public Storage {
   Result<> in_transaction(const std::function<Result<>()>& change) {
     const auto lock = take_turn();
     // If the main file has no room, the log grows. The guard keeps any worse failure.
-    if (log_pages_ >= kLogPagesPerCheckpoint && !is_copying_) (void)checkpoint();
+    if (log_pages_ >= kLogPagesPerCheckpoint && !is_copying_ && checkpoint()) forget_if_quiet();
     PLEDGER_TRY(guard_.check_can_write());
     PLEDGER_TRY(explained(mark_.make_room()));
     PLEDGER_TRY(sync_folder_once());
@@ -551,12 +571,15 @@ class Database final : public Storage {
   MarkFile mark_;
   std::string unsynced_folder_;  // Until the names of the log and the mark are durable.
   int log_pages_ = 0;
+  std::chrono::steady_clock::time_point log_filled_at_ = std::chrono::steady_clock::now();
   uint32_t stamp_ = 0;
   bool needs_stamp_ = false;
   bool is_copying_ = false;
   bool says_in_use_ = false;
   bool has_found_mark_ = false;
-  bool is_fresh_copy_ = false;  // Of a store in use, just after a checkpoint.
+  bool is_fresh_copy_ = false;                 // Of a store in use, just after a checkpoint.
+  std::optional<Descriptor> read_ahead_from_;  // Closing it sooner would end the lock.
+  std::jthread reading_ahead_;
   sql::Connection connection_;
   sqlite3_file* log_ = nullptr;
 };

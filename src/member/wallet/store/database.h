@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <memory>
 
 #include "crypto/cipher.h"
@@ -16,8 +17,11 @@ struct Keeping {
   bool was_closed_cleanly = false;
   // It is opened only to be checked or marked, and must stay one file however large it is.
   bool is_copy = false;
-  // So much of the file's start is wanted at once, and is fetched from the disk in one sweep.
+  // So much of each end of the file is wanted soon, and is fetched from the disk in the background.
   int64_t read_ahead_bytes = 0;
+  // A store that takes longer than this to fill its log then empties its cache of pages. That would
+  // otherwise gain every page that is written, and take days to reach its bound.
+  std::chrono::seconds quiet_after{10};
 };
 
 // Storage in one SQLCipher file and its write-ahead log, made if absent, with every page encrypted.

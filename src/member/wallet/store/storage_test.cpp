@@ -2,6 +2,7 @@
 #include <sys/resource.h>
 
 #include <csignal>
+#include <fstream>
 #include <random>
 
 #include "base/codec.h"
@@ -71,6 +72,26 @@ TEST_F(DatabaseTest, OneOfManyHoldsADescriptorOnlyUntilItsWritesAreSynced) {
   store = open_database(folder.path() / "wallet.db", key, {}, {true, true}).value();
   EXPECT_EQ(get(*store, "99"), bytes(value));
   EXPECT_EQ(descriptors(), idle);
+}
+
+TEST_F(DatabaseTest, OnlyABusyStoreKeepsThePagesThatItWroteInMemory) {
+  const auto bytes_read = [] {
+    std::string name;
+    size_t count = 0;
+    std::ifstream("/proc/thread-self/io") >> name >> count;
+    return count;
+  };
+  const auto read_again = [&](const std::string& name, std::chrono::seconds quiet_after) {
+    const auto store =
+        open_database(folder.path() / name, key, {}, {.quiet_after = quiet_after}).value();
+    for (int row = 0; row < 60; ++row)
+      EXPECT_TRUE(store->apply(one_row(std::to_string(row), std::string(200'000, 'x'))));
+    const size_t before = bytes_read();
+    EXPECT_EQ(store->list("table", {}).value().size(), 60U);
+    return bytes_read() - before;
+  };
+  EXPECT_LT(read_again("busy.db", std::chrono::hours(1)), 100'000U);
+  EXPECT_GT(read_again("quiet.db", {}), 6'000'000U);
 }
 
 TEST_F(DatabaseTest, OneOfManySavesNothingInALogThatWasReplaced) {
