@@ -44,7 +44,8 @@ Result<> DataFolder::note(const fs::path& file, ByteView content) const {
 // A new flag takes no descriptor, so a lack of those loses none.
 void DataFolder::set(const fs::path& flag) const {
   if (register_) return register_->write_soon(name_of(flag), Bytes());
-  if (::mknod(flag.c_str(), S_IFREG | S_IRUSR | S_IWUSR, 0) != 0) const std::ofstream made(flag);
+  if (::mknod(flag.c_str(), S_IFREG | S_IRUSR | S_IWUSR, 0) != 0 && errno != EEXIST)
+    const std::ofstream made(flag);
 }
 
 void DataFolder::clear(const fs::path& flag) const {

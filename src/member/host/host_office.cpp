@@ -52,6 +52,8 @@ class HostOffice final : public group::Office {
         });
   }
 
+  void expect(const net::HttpRequest& request) override { host_->expect(request); }
+
   // A wallet lets go of its store as it closes, and opens again if it can. All depend on the mail.
   void on_side_store(group::StoreId store) override {
     if (!is_open_) return void(changed_meanwhile_.insert(store));

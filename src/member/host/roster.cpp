@@ -71,19 +71,19 @@ Result<> Roster::load() {
   PLEDGER_TRY(labels);
   struct Found {
     std::string label;
-    Result<Account::Ptr> account;
+    Result<Arrival> arrival;
     std::optional<int64_t> last_write;
   };
   std::vector<Found> all(labels->size());
   for_each_index(all.size(), premises_.threads, [&](size_t index) {
     const std::string& label = (*labels)[index];
-    all[index] = {label, read_account(label), folder_of(label).last_write()};
+    all[index] = {label, read_arrival(label), folder_of(label).last_write()};
   });
   // Wallets wake in about this order. One that has work and no flag was among the last to
   // write.
   std::ranges::stable_sort(all, std::greater(), &Found::last_write);
-  for_each_index(all.size(), premises_.threads,
-                 [&](size_t index) { (void)seat(all[index].label, all[index].account); });
+  // The rest is all under locks, for which several threads would only queue.
+  for (Found& found : all) (void)seat(found.label, std::move(found.arrival));
   is_loaded_ = true;
   return {};
 }
@@ -110,17 +110,27 @@ void Roster::release(const notes::Seed& seed) {
   addresses_.erase(address_from(seed));
 }
 
-Result<Account::Ptr> Roster::read_account(const std::string& label) const {
-  return folder_of(label).read_seed().map([&](const MemberSeed& own) {
-    return std::make_shared<Account>(premises_.config, label, folder_of(label), own);
-  });
+Result<Roster::Arrival> Roster::read_arrival(const std::string& label) const {
+  return folder_of(label).read_seed().map(std::bind_front(&Roster::arrival_of, this, label));
+}
+
+Roster::Arrival Roster::arrival_of(const std::string& label, const MemberSeed& own) const {
+  const auto account = std::make_shared<Account>(premises_.config, label, folder_of(label), own);
+  const bool was_awake = account->folder.is_set(Flag::awake);
+  if (account->folder.is_set(Flag::changed)) {
+    account->changes = 1;
+  } else if (was_awake) {
+    account->note_change();
+  }
+  return {account, Tenant::member_for(premises_, account, make_plugins_), was_awake};
 }
 
 // A member that it cannot seat is listed as unreadable. A crash may have cut a removal short.
-Result<> Roster::seat(const std::string& label, const Result<Account::Ptr>& account) {
-  Result<> seated = account.and_then([&](const Account::Ptr& own) {
-    if (endings_.get()->has_wallet(own->sealed_seed)) return own->folder.set_aside();
-    return claim(address_of(own->key)).map([&] { seat_claimed(own); });
+Result<> Roster::seat(const std::string& label, Result<Arrival> arrival) {
+  Result<> seated = std::move(arrival).and_then([&](Arrival&& own) {
+    const Account& account = *own.account;
+    if (endings_.get()->has_wallet(account.sealed_seed)) return account.folder.set_aside();
+    return claim(address_of(account.key)).map([&] { seat_claimed(std::move(own)); });
   });
   if (seated) return seated;
   spdlog::error("member {}: {}", label, seated.error().message);
@@ -129,12 +139,9 @@ Result<> Roster::seat(const std::string& label, const Result<Account::Ptr>& acco
   return seated;
 }
 
-Account::Ptr Roster::seat_claimed(const Account::Ptr& account) {
-  const MemberFolder& folder = account->folder;
-  const bool was_awake = folder.is_set(Flag::awake);
-  if (was_awake || folder.is_set(Flag::changed)) account->note_change();
+Account::Ptr Roster::seat_claimed(Arrival arrival) {
+  auto& [account, member, was_awake] = arrival;
   Host& host = *premises_.host;
-  Member member = Tenant::member_for(premises_, account, make_plugins_);
   const bool is_urgent = is_loaded_ || member.was_busy;
   account->seat = host.add(std::move(member), seated_++ % host.lanes());
   if (was_awake) is_urgent ? host.wake(account->seat) : host.wake_at_leisure(account->seat);
@@ -177,9 +184,7 @@ Result<Account::Ptr> Roster::add(const std::string& label, const notes::Seed& se
   const Result<MemberSeed> made =
       folder_of(label).create(seed, first, store, id_of(premises_.materials.charter));
   if (!made) release(seed);
-  return made.map([&](const MemberSeed& own) {
-    return seat_claimed(std::make_shared<Account>(premises_.config, label, folder_of(label), own));
-  });
+  return made.map([&](const MemberSeed& own) { return seat_claimed(arrival_of(label, own)); });
 }
 
 void Roster::shut(const Account& account, Error why) {

@@ -46,15 +46,23 @@ class Roster {
   MemberFolder folder_of(const std::string& label) const;
 
  private:
+  // All that seating a member reads from its folder.
+  struct Arrival {
+    Account::Ptr account;
+    Member member;
+    bool was_awake = false;
+  };
+
   std::unique_lock<std::mutex> turn_of(const std::string& label);
   Result<bool> restore_in_turn(const std::string& label);
   Result<> unseat(const std::string& label);
-  Result<> seat(const std::string& label) { return seat(label, read_account(label)); }
-  Result<> seat(const std::string& label, const Result<Account::Ptr>& account);
-  Result<Account::Ptr> read_account(const std::string& label) const;
+  Result<> seat(const std::string& label) { return seat(label, read_arrival(label)); }
+  Result<> seat(const std::string& label, Result<Arrival> arrival);
+  Result<Arrival> read_arrival(const std::string& label) const;
+  Arrival arrival_of(const std::string& label, const MemberSeed& own) const;
   Result<> claim(const notes::Address& address);
   void release(const notes::Seed& seed);
-  Account::Ptr seat_claimed(const Account::Ptr& account);
+  Account::Ptr seat_claimed(Arrival arrival);
   void shut(const Account& account, Error why);
 
   Premises& premises_;

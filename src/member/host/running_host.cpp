@@ -60,6 +60,11 @@ std::optional<net::HttpReply> RunningHost::refusal_of(const net::HttpRequest& he
   return refusal(account ? reception_.screen(*account, head) : fail(kNoWalletHere));
 }
 
+void RunningHost::expect(const net::HttpRequest& head) {
+  if (const Account::Ptr account = roster_.find(front_.label_in(head).value_or("")))
+    premises_.host->hurry(account->seat);
+}
+
 // A call that is dropped gets `no_answer`.
 void RunningHost::handle(net::HttpRequest request, std::unique_ptr<service::Channel> channel) {
   (void)attempt([&] { route(std::move(request), std::move(channel)); });

@@ -21,6 +21,8 @@ class RunningHost {
   std::optional<net::HttpReply> screen(const net::HttpRequest& head);
   // For a call that has passed that.
   void handle(net::HttpRequest request, std::unique_ptr<service::Channel> channel);
+  // The call is yet to be screened. Its wallet opens meanwhile, if that is due to open anyway.
+  void expect(const net::HttpRequest& head);
   net::HttpReply answer_monitor(std::string_view target);
 
   Premises& premises() { return premises_; }

@@ -22,6 +22,8 @@ class Office {
   virtual ~Office() = default;
 
   virtual void handle(net::HttpRequest request, std::unique_ptr<service::Channel> channel) = 0;
+  // Once it has opened: this call will be handed over when the office is ready.
+  virtual void expect(const net::HttpRequest& /*request*/) {}
   virtual void on_side_store(StoreId /*store*/) {}  // As in Replica::Events.
   // Once this returns it must act on nothing that it reads, since another leader's writes follow.
   virtual void stop() = 0;

@@ -90,7 +90,11 @@ void Tenure::on_opened(const Result<>& opened, bool is_store_damaged) {
   post([=, this] {
     // A copy will replace a store that is damaged, and the margin allows for that by itself.
     if (!is_store_damaged) parts_.on_opening(opened.has_value());
-    if (opened) return post_after(kLongestTakeover, [this] { start_serving(); });
+    has_opened_ = opened.has_value();
+    if (has_opened_) {
+      for (const auto& [id, request] : early_) office_->expect(request);
+      return post_after(kLongestTakeover, [this] { start_serving(); });
+    }
     spdlog::error("this member cannot open the {}, so it resigns: {}", parts_.charge.noun,
                   opened.error().message);
     post_after(kBeforeResigning, [this] { parts_.replica.resign(); });
@@ -143,7 +147,10 @@ void Tenure::start_serving() {
 void Tenure::serve(CallId id, net::HttpRequest request) {
   const auto call = calls_.find(id);
   if (call == calls_.end()) return;
-  if (!is_serving_) return (void)early_.emplace_back(id, std::move(request));
+  if (!is_serving_) {
+    if (has_opened_) office_->expect(request);
+    return (void)early_.emplace_back(id, std::move(request));
+  }
   office_->handle(std::move(request), std::make_unique<Channel>(*this, id, call->second));
 }
 

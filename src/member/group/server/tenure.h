@@ -80,6 +80,7 @@ class Tenure final {
   const Instant began_ = parts_.loop.now();
   const std::shared_ptr<std::atomic<bool>> has_ended_ = std::make_shared<std::atomic<bool>>();
   std::map<CallId, Call> calls_;
+  bool has_opened_ = false;
   bool is_serving_ = false;
   std::vector<std::pair<CallId, net::HttpRequest>> early_;  // Until it is serving.
   std::unique_ptr<Office> office_;  // Last, since its channels use the rest as they die.

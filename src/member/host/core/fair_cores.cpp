@@ -42,9 +42,9 @@ class FairCores::Queue {
     grant_free_cores(lock);
   }
 
-  void on_made(Duration held_up) {
+  void on_made(Instant now, Duration held_up) {
     std::unique_lock lock(mutex_);
-    limit_.on_made(held_up, load_.busy);
+    limit_.on_made(now, held_up, load_.busy);
     grant_free_cores(lock);
   }
 
@@ -132,7 +132,7 @@ class FairCores::Share final : public wallet::Proving {
   }
 
   void on_made(Duration took) override {
-    holding_->queue->on_made(took - holding_->last_proof_time);
+    holding_->queue->on_made(loop_.now(), took - holding_->last_proof_time);
   }
 
  private:

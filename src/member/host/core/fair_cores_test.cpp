@@ -109,5 +109,13 @@ TEST_F(OverloadedHost, ASoundHostHoldsNothingBackAtFirstOrAfterAShortStall) {
   EXPECT_EQ(longest_wait, 0s);
 }
 
+TEST_F(OverloadedHost, TheBacklogOfATakeoverDoesNotHoldBackThoseThatFollow) {
+  using namespace std::chrono_literals;
+  time_at_disk = 600us;
+  offer(50'000, 100ms);
+  offer(1000, 8s);
+  EXPECT_LT(longest_wait, 700ms);
+}
+
 }  // namespace
 }  // namespace pledger::host

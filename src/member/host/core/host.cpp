@@ -98,6 +98,10 @@ void Host::wake_at_leisure(Seat seat) {
   on_lane_of(seat, [seat](Lane& lane) { lane.wake_at_leisure(seat); });
 }
 
+void Host::hurry(Seat seat) {
+  on_lane_of(seat, [seat](Lane& lane) { lane.hurry(seat); });
+}
+
 void Host::shut(Seat seat, Error why, Task done) {
   on_lane_of(seat, [seat, why = std::move(why), done = std::move(done)](Lane& lane) mutable {
     lane.shut(seat, std::move(why), std::move(done));

@@ -51,6 +51,8 @@ class Host {
   // For a wallet that the last host left open, and that probably has nothing to do. Thousands may
   // be, so they open at a pace that no clerk notices. Call it before `start`.
   void wake_at_leisure(Seat seat);
+  // Wakes it now if it still awaits that.
+  void hurry(Seat seat);
   // Closes the wallet as a crash would, and then runs `done` on its lane. Visits fail with `why`
   // until `let_in`. Its mail is still kept.
   void shut(Seat seat, Error why, Task done);

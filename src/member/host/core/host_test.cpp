@@ -71,7 +71,8 @@ class TestHost {
                               workers,
                               workers,
                               workers,
-                              {workers, world_.ledger.prover(), provers, 8, proof_time}},
+                              {workers, world_.ledger.prover(), provers, 8, proof_time},
+                              mail_replication},
                   host::Options{.linger = 5s});
     for (auto& [member, store] : stores) add(member, store->after_power_cut());
     for (const MemberId member : awake_) {
@@ -186,6 +187,7 @@ class TestHost {
   Bug bug = [] {};
   std::set<MemberId> busy;
   Duration disk_delay{};
+  wallet::Replication* mail_replication = nullptr;
   size_t provers = 2;
   Duration proof_time = 1s;
   std::shared_ptr<MemoryStorage> mail = std::make_shared<MemoryStorage>();
@@ -275,6 +277,27 @@ TEST_F(Hosting, AStartOpensAtOnceOnlyThoseWithPendingRequests) {
   EXPECT_EQ(host->tally().openings, 2U);
   EXPECT_THAT(host.busy, ::testing::IsEmpty());
   EXPECT_EQ(ledger.restore(kPress).balances.room, Amount{49300});
+}
+
+TEST_F(Hosting, AWalletThatWakesGetsMailThatIsNotSavedYet) {
+  struct Stalled final : wallet::Replication {
+    void commit(std::shared_ptr<const wallet::WriteBatch>, Task) override {}
+  } stalled;
+  TestHost host(*this);
+  const int64_t room = standing_of(host.wallet_of(kMill)).value().balances.room.cents;
+  host.wait_until_all_sleep();
+  host.mail_replication = &stalled;
+  host.cut_power_and_restart();
+  host.wait_until_all_sleep();
+  from_alder(Operation::grant, kMill, 7);
+  loop.run_for(2s);
+  EXPECT_EQ(host.ask(kMill, draw("ALL", room + 7)), Outcome::committed);
+
+  host.wait_until_all_sleep();
+  host.mail_replication = nullptr;
+  host.cut_power_and_restart();
+  from_alder(Operation::grant, kMill, 9);
+  host.expect_as_if_alone(kMill);
 }
 
 TEST_F(Hosting, AClerkWaitsForAWalletThatOnlyASlowDiskKeepsFromBeingReady) {

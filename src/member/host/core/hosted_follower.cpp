@@ -91,17 +91,21 @@ class HostedFollower final : public wallet::Follower, Window::Addressee {
   }
 
   void catch_up(Task task) override {
-    if (std::exchange(may_borrow_confirmation_, false) && window_.is_level() && !is_stopped_) {
-      confirmed_ = window_.head()->header.end;
-      return when_reached(confirmed_, std::move(task));
-    }
     const auto once = std::make_shared<std::optional<Task>>(std::move(task));
-    const auto on_word = [this, once](const protocol::Reply& reply) {
-      confirmed_ = reply.receipt.position;
-      when_reached(confirmed_, [once] {
+    const auto await = [this, once](ledger::Position end) {
+      confirmed_ = end;
+      when_reached(end, [once] {
         if (*once) (*std::exchange(*once, std::nullopt))();
       });
     };
+    if (std::exchange(may_borrow_confirmation_, false) && !is_stopped_) {
+      if (window_.is_level()) return await(window_.head()->header.end);
+      // It still asks, to learn of any obstacle. But its own answer will name a later position.
+      window_.when_level(lifetime_.guard([this, await, once] {
+        if (*once && !is_stopped_) ports_.loop.contain([&] { await(window_.head()->header.end); });
+      }));
+    }
+    const auto on_word = [await](const protocol::Reply& reply) { await(reply.receipt.position); };
     const auto has_seen = [this](ledger::Position end) {
       return tip() && tip()->header.end >= end;
     };

@@ -81,6 +81,10 @@ void Lane::wake_at_leisure(Seat seat) {
     parts_.loop.after(kBetweenLeftOver, lifetime_.guard([this] { wake_one_left_over(); }));
 }
 
+void Lane::hurry(Seat seat) {
+  if (rooms_.at(seat).is_left_over) wake(seat);
+}
+
 void Lane::wake_one_left_over() {
   while (window_.head() && wanted_.empty() && !left_over_.empty()) {
     const Seat seat = left_over_.front();

@@ -53,6 +53,7 @@ class Lane {
   void visit(Seat seat, Visit visit);
   void wake(Seat seat);
   void wake_at_leisure(Seat seat);
+  void hurry(Seat seat);
   void shut(Seat seat, Error why, Task done);
   void let_in(Seat seat);
   std::vector<std::shared_ptr<wallet::Storage>> stores() const;  // Those that are open.

@@ -15,6 +15,8 @@ constexpr std::string_view kEnrolments = "mail.members.1";
 
 // The log has the mail that one round of backups has made needless, for all the members together.
 constexpr uint64_t kMostUndoBytes = 1 << 30;
+// Nobody waits for mail to be saved, so reading goes on through some seconds of a large host's.
+constexpr size_t kMostUnsavedBytes = 16 << 20;
 
 constexpr Duration kPauseAfterFalseSeals = std::chrono::seconds(1);
 constexpr Duration kBetweenLooksAtStore = std::chrono::seconds(1);
@@ -179,7 +181,7 @@ void Mailroom::read_on() {
   if (!loaded) return stop(loaded.error());
   filing_.emplace(head_, saved_.last_stop);
   if (head_) {
-    search_.emplace(ports_.loop, ports_.workers, ports_.threads, &store_);
+    search_.emplace(ports_.loop, ports_.workers, ports_.threads, &store_, std::move(saved_keys_));
     for (auto& [seat, member] : members_) {
       search_->add(seat, member.key);
       member.enrolment.since = std::min(member.enrolment.since, head_->header.number);
@@ -246,7 +248,7 @@ void Mailroom::publish(Parcels newest) {
       enrol(member);
       if (!member.enrolment.was_stranger) note_mail(seat, std::nullopt);
     }
-  } else if (store_.is_far_behind()) {
+  } else if (store_.unsaved_bytes() >= kMostUnsavedBytes) {
     store_.when_durable(sorter_->hold());
   }
   post(std::move(bridge));
@@ -322,7 +324,6 @@ void Mailroom::heed_recovery(bool is_contradicted) {
       return stop(left.error());
     saved_.epoch = ports_.validators->set()->epoch();
     store_.put(kSavedTable, {}, encode(saved_));
-    // The shelves show only what is durable.
     store_.when_durable([=, this] { go_on_after_recovery(has_lost_seals); });
   });
 }

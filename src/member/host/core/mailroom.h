@@ -130,6 +130,9 @@ class Mailroom {
   wallet::SavedUpdates updates_{store_};
   Shelves shelves_{store_};
   wallet::UndoLog undo_log_;
+  // For the first search. They take as long to read as the members take to be added.
+  std::unique_ptr<SavedTagKeys> saved_keys_ =
+      std::make_unique<SavedTagKeys>(ports_.loop, ports_.workers, store_.storage());
   Saved saved_;
   std::optional<Observer> observer_;
   std::map<Seat, Member> members_;

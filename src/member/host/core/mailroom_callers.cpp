@@ -73,8 +73,7 @@ void Mailroom::serve(Seat seat) {
     lacking_past_.insert(seat);
     return backfill();
   }
-  if ((*bundle)->to_head || !(*bundle)->parcels.empty()) return answer(std::move(**bundle));
-  store_.when_durable([this, seat] { serve(seat); });
+  answer(std::move(**bundle));
 }
 
 bool Mailroom::is_kept_after(const Member& member, ledger::SealNumber seal) const {
@@ -116,7 +115,8 @@ Result<std::optional<Bundle>> Mailroom::bundle_for(const Member& member, ledger:
     after = parcel.header.number;
     bundle.parcels.emplace_back(std::move(**bridge), std::move(parcel));
   }
-  if (parcels->size() == kParcelsInABundle || after < member.last_mail) return bundle;
+  if (parcels->size() == kParcelsInABundle) return bundle;
+  if (after < member.last_mail) return std::nullopt;
   auto to_head = shelves_.bridge(from, head_->header.end);
   PLEDGER_TRY(to_head);
   bundle.to_head = std::move(*to_head);

@@ -1,6 +1,5 @@
 #include "host/core/search.h"
 
-#include "host/core/tag_keys.h"
 #include "notes/channel.h"
 #include "notes/row_search.h"
 
@@ -89,8 +88,14 @@ class Search::Share {
   notes::Registry::Ptr met_;
 };
 
-Search::Search(Loop& loop, Workers& workers, size_t shares, wallet::Store* store)
-    : loop_(loop), workers_(workers), store_(store), shares_(shares), new_keys_(shares) {
+Search::Search(Loop& loop, Workers& workers, size_t shares, wallet::Store* store,
+               std::unique_ptr<SavedTagKeys> saved)
+    : loop_(loop),
+      workers_(workers),
+      store_(store),
+      saved_(std::move(saved)),
+      shares_(shares),
+      new_keys_(shares) {
   for (auto& share : shares_) share = std::make_shared<Share>(store ? store->storage() : nullptr);
 }
 
@@ -106,12 +111,8 @@ void Search::find(SharedSeal seal, Callback<std::vector<Hit>> done) {
 
 void Search::begin_job() {
   if (std::exchange(has_begun_, true) || store_ == nullptr) return search_shares(nullptr);
-  offload(
-      workers_, loop_,
-      [storage = store_->storage()]() -> Rows {
-        return std::make_shared<const std::vector<wallet::Row>>(TagKeys::all_rows_in(*storage));
-      },
-      lifetime_.guard(std::bind_front(&Search::search_shares, this)));
+  if (!saved_) saved_ = std::make_unique<SavedTagKeys>(loop_, workers_, store_->storage());
+  saved_->when_read(std::bind_front(&Search::search_shares, this));
 }
 
 void Search::search_shares(const Rows& all_tag_keys) {

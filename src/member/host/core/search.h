@@ -6,7 +6,7 @@
 
 #include "base/loop.h"
 #include "host/core/mail.h"
-#include "wallet/store/store.h"
+#include "host/core/tag_keys.h"
 
 namespace pledger::host {
 
@@ -23,7 +23,9 @@ class Search {
   };
 
   // With `store` it saves the keys that it has to make, and uses those that are there. See TagKeys.
-  Search(Loop& loop, Workers& workers, size_t shares, wallet::Store* store = nullptr);
+  // It reads those itself, unless `saved` has begun to.
+  Search(Loop& loop, Workers& workers, size_t shares, wallet::Store* store = nullptr,
+         std::unique_ptr<SavedTagKeys> saved = nullptr);
 
   // It counts from the next call of `find`. The key may be admitted later. A bank's finds nothing.
   void add(Seat seat, const notes::ViewingKey& key);
@@ -36,7 +38,7 @@ class Search {
  private:
   class Share;
   using Keys = std::vector<std::pair<Seat, notes::ViewingKey>>;
-  using Rows = std::shared_ptr<const std::vector<wallet::Row>>;
+  using Rows = SavedTagKeys::Rows;
   struct Searched {
     std::vector<Hit> hits;
     std::vector<std::pair<notes::Address, wallet::Row>> tag_keys;
@@ -54,6 +56,7 @@ class Search {
   Loop& loop_;
   Workers& workers_;
   wallet::Store* const store_;
+  std::unique_ptr<SavedTagKeys> saved_;
   std::set<notes::Address> unsaved_;
   std::vector<std::shared_ptr<Share>> shares_;
   std::vector<Keys> new_keys_;  // By share.

@@ -117,8 +117,8 @@ Result<std::vector<Parcel>> Shelves::parcels(const notes::Address& member, ledge
 Result<std::vector<ledger::SealNumber>> Shelves::seals_with_mail(const notes::Address& member,
                                                                  ledger::SealNumber after,
                                                                  size_t most) const {
-  const auto rows = store_.storage()->range(
-      kIndex, {index_key(member, after + 1), index_key(member, UINT64_MAX)}, most);
+  const auto rows =
+      store_.range(kIndex, {index_key(member, after + 1), index_key(member, UINT64_MAX)}, most);
   PLEDGER_TRY(rows);
   std::vector<ledger::SealNumber> seals;
   for (const wallet::Row& row : *rows) {

@@ -43,7 +43,8 @@ class Shelves {
   Result<std::optional<ledger::SealHash>> stop_at(ledger::SealNumber seal) const;
   // From the end of a stop, or from 0, to the end of a later seal. None if a node is not here.
   Result<std::optional<Bridge>> bridge(ledger::Position from, ledger::Position to) const;
-  // The member's first parcels after that seal. It sees only those that are durable.
+  // The member's first parcels after that seal. They need not be durable, since a crash
+  // only makes the host read the same ones again.
   Result<std::vector<Parcel>> parcels(const notes::Address& member, ledger::SealNumber after,
                                       size_t most) const;
   // The seals of those parcels.

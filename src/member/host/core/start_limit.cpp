@@ -26,11 +26,14 @@ void StartLimit::set_most(size_t most) {
   most_ = most;
 }
 
-void StartLimit::on_made(Duration held_up, size_t in_the_making) {
+void StartLimit::on_made(Instant now, Duration held_up, size_t in_the_making) {
+  made_at_.push_back(now);
+  while (made_at_.front() <= now - kRound) made_at_.pop_front();
   if (held_up > kBearable)
     limit_ = std::min(limit_, kRoomAtFirst * static_cast<double>(in_the_making));
   limit_ += held_up < kPrompt ? 1 : std::max(1.0 * (kBearable - held_up) / kRound, -kLargestCut);
-  limit_ = std::min(std::max(limit_, kLeast), static_cast<double>(most_));
+  limit_ = std::min(std::max({limit_, kLeast, static_cast<double>(made_at_.size())}),
+                    static_cast<double>(most_));
 }
 
 }  // namespace pledger::host

@@ -4,16 +4,10 @@
 #include "notes/channel.h"
 
 namespace pledger::host {
-
-BankKey::BankKey(notes::MemberId bank, const notes::PublicKeys& keys) : bank(bank), keys(keys) {
-  const auto digest = crypto::hash<Digest<struct BankKeyTag>>("pledger.host.bank_key", bank, keys);
-  name = decode<uint64_t>(ByteView(digest.bytes).first(sizeof name)).value();
-}
-
-Bytes TagKeys::prefix() const { return encode(address_of(key_), member_); }
+namespace {
 
 // It takes a few at a time, since the mailroom reads the same storage meanwhile.
-std::vector<wallet::Row> TagKeys::all_rows_in(wallet::Storage& storage) {
+std::vector<wallet::Row> all_rows_in(wallet::Storage& storage) {
   constexpr size_t kRowsAtOnce = 256;
   std::vector<wallet::Row> all;
   for (wallet::KeyRange left{{}, Bytes(sizeof(notes::Address) + 1, 0xff)};;) {
@@ -23,6 +17,29 @@ std::vector<wallet::Row> TagKeys::all_rows_in(wallet::Storage& storage) {
     std::ranges::move(*rows, std::back_inserter(all));
   }
 }
+
+}  // namespace
+
+SavedTagKeys::SavedTagKeys(Loop& loop, Workers& workers, std::shared_ptr<wallet::Storage> storage) {
+  offload(
+      workers, loop,
+      [storage = std::move(storage)]() -> Rows {
+        return std::make_shared<const std::vector<wallet::Row>>(all_rows_in(*storage));
+      },
+      lifetime_.guard(
+          [this](Rows rows) { take_ ? take_(std::move(rows)) : void(rows_ = std::move(rows)); }));
+}
+
+void SavedTagKeys::when_read(Callback<Rows> take) {
+  rows_ ? take(std::exchange(rows_, nullptr)) : void(take_ = std::move(take));
+}
+
+BankKey::BankKey(notes::MemberId bank, const notes::PublicKeys& keys) : bank(bank), keys(keys) {
+  const auto digest = crypto::hash<Digest<struct BankKeyTag>>("pledger.host.bank_key", bank, keys);
+  name = decode<uint64_t>(ByteView(digest.bytes).first(sizeof name)).value();
+}
+
+Bytes TagKeys::prefix() const { return encode(address_of(key_), member_); }
 
 void TagKeys::load(wallet::Storage& storage) {
   load(storage.list(kTagKeysTable, prefix()).value_or(std::vector<wallet::Row>()));

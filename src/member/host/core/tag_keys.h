@@ -20,16 +20,30 @@ struct BankKey {
   uint64_t name;  // A hash of both.
 };
 
+// Every member's rows, which it begins to read at once. Reading them in order is many times quicker
+// than asking for each member's. It may be made on any thread, and is then used from `loop`.
+class SavedTagKeys {
+ public:
+  using Rows = std::shared_ptr<const std::vector<wallet::Row>>;
+
+  SavedTagKeys(Loop& loop, Workers& workers, std::shared_ptr<wallet::Storage> storage);
+  // For one caller. `take` may run within the call.
+  void when_read(Callback<Rows> take);
+
+ private:
+  Rows rows_;
+  Callback<Rows> take_;
+  Lifetime lifetime_;
+};
+
 // One member's. A key is saved under all that it was made from, so no row can become wrong, not
 // even in a recovery. One that is missing or cannot be read is made again.
 class TagKeys {
  public:
   TagKeys(const notes::ViewingKey& key, notes::MemberId member) : key_(key), member_(member) {}
 
-  // Every member's rows. Reading them in order is many times quicker than asking for each member's.
-  static std::vector<wallet::Row> all_rows_in(wallet::Storage& storage);
   void load(wallet::Storage& storage);
-  void load(std::span<const wallet::Row> rows);  // From among those.
+  void load(std::span<const wallet::Row> rows);  // From among every member's.
   // None if the bank's key is a weak point.
   std::optional<notes::TagKey> from(const BankKey& bank);
   // The row of kTagKeysTable for those that `from` has had to make, if any.

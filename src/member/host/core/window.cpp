@@ -24,6 +24,13 @@ void Window::add(Seat seat, Addressee& addressee) {
 }
 
 std::vector<Seat> Window::take(Post post) {
+  std::vector<Seat> absent = hand_out(std::move(post));
+  if (!is_level_ || !head_) return absent;
+  for (Task& task : std::exchange(awaiting_level_, {})) task();
+  return absent;
+}
+
+std::vector<Seat> Window::hand_out(Post post) {
   is_level_ = post.is_level;
   is_in_outage_ = post.is_in_outage;
   lost_heads_ = std::move(post.lost_heads);

@@ -43,6 +43,8 @@ class Window {
   // The first head that a recovery has taken back, in this epoch or a later one. Or null.
   SharedSeal lost_head_since(ledger::Epoch epoch) const;
   bool is_level() const { return is_level_; }
+  // Runs `task` with the first post that is level.
+  void when_level(Task task) { awaiting_level_.push_back(std::move(task)); }
   bool is_in_outage() const { return is_in_outage_; }
   const std::optional<Error>& failure() const { return failure_; }
 
@@ -54,6 +56,7 @@ class Window {
   const Collect collect;
 
  private:
+  std::vector<Seat> hand_out(Post post);
   void move_edge(const Bridge& bridge);
 
   SharedSeal head_;
@@ -65,6 +68,7 @@ class Window {
   std::optional<Error> failure_;
   std::map<Seat, Addressee*> addressees_;
   std::set<Seat> watching_;
+  std::vector<Task> awaiting_level_;
 };
 
 }  // namespace pledger::host

@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kRetryDelay = std::chrono::milliseconds(500);
 constexpr Duration kLongestWrite = std::chrono::seconds(30);
+// A group's batch crosses between regions, and may first wait for the one before it to do so.
+constexpr int kHasteInGroup = 3;
 
 const WriteBatch::Table* table_in(const WriteBatch* batch, std::string_view name) {
   if (batch == nullptr) return nullptr;
@@ -90,7 +92,7 @@ void Store::append(HistoryRow row) {
 
 void Store::when_durable(Task task, Duration patience) {
   open_waiters_.push_back(std::move(task));
-  write_within(patience);
+  write_within(is_replicated() ? patience / kHasteInGroup : patience);
 }
 
 void Store::in_next_slice(Task slice) {

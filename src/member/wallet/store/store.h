@@ -85,6 +85,7 @@ class Store {
   bool is_full() const { return open_bytes_ >= kFullBytes; }
   // Whether so much is unsaved that even the feed should wait for the disk.
   bool is_far_behind() const { return open_bytes_ >= 16 * kFullBytes; }
+  size_t unsaved_bytes() const { return open_bytes_; }  // Besides a batch that is being written.
   // Runs a slice of long work in its turn, once the store is not full.
   void in_next_slice(Task slice);
   // For long work that writes nothing.
