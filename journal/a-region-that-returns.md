@@ -84,3 +84,13 @@ What is left is one second in which every commit takes 400 ms longer, while the 
 The lead's move back costs the others about half a second, once.
 Until the new leader has heard from the others, the status says that no validator may fail. `pledger_sim --regions bench/regions.json --validators 3 --seeds 710068` at f3cc2a1c looked just then, and broke `health_is_true`. That was one of 100 seeds. Seed 920250, one of 300 fresh ones, did the same. The status was true, so the check was wrong.
 For one second after a leader has left for a better place, the check now requires every 10 ms that no validator claims more than the margin, and that the same ones are ready. It then requires the exact margin, as before. On a later build the old check failed one of 700 seeds, 920453, which the new one passes.
+
+## The simulator, after these changes
+
+| Code | Fresh seeds | Result |
+| --- | --- | --- |
+| With the first version's Confirm | 600 plain, 300 across regions, 1,700 with a liar (200 of them across regions), 300 with light wallets, 100 with loans and 100 with an archive | One across regions left requests open, which is [ANSWER-83](bugs/ANSWER-83-slow-refusals-in-a-freeze.md) |
+| The same | 700 with three validators across regions, of which 300 ran on two builds | The two above |
+| Final | 500 plain, 300 across regions, 1,200 with a liar (200 across regions), 200 with light wallets and 80 with loans | None broke a promise |
+
+The core of consensus did not change. `order_sim` with five voters kept every promise in 2,000 fresh seeds, and in 2,000 more with `shared`.
