@@ -9,6 +9,8 @@ No limit is exceeded. But in the clerk's order the 90.00 would have been refused
 
 **Fix.** It is tested against the lowest balance that the later requests of its lane reach in their order, before they add to it. Those that are still on their way count too, since the repayment's transaction may commit ahead of the draw's.
 
+Our first version withdrew a request that had counted on a colleague's repayment in that same transaction. The next sweep found it in two of 100,000 histories, `400021387` and `400071324 --format-3`. What other lanes add there now counts in its favour.
+
 **Cost.** If such a draw then fails, the first was withdrawn for nothing. Another copy or a cut has come between in every such case.
 
 **Tests.** `Judge.FeedsNoDrawFromARepaymentThatWasNetted` and `ClerksOrder.APassedDrawIsOvertaken…` failed before the fix. The second has the two in one transaction and in two.

@@ -55,6 +55,10 @@ add_test(NAME Judge.BindsTheHalfThatAnotherCopyLeavesOfAPassedPair COMMAND judge
 add_test(NAME Judge.GivesAnApprovedRowItsTurnWhenItIsBound COMMAND judge_sim 200021917 1)
 add_test(NAME Judge.DropsNoProofForEverBehindARowThatAThawHasFreed COMMAND judge_sim_tiny 200099339 1)
 add_test(NAME Judge.TakesAReleaseThatACutOvertookForNoGain COMMAND judge_sim 400013178 1)
+add_test(NAME Judge.WithdrawsNothingThatAnotherFileFeedsInThatTransaction
+         COMMAND judge_sim 400021387 1)
+add_test(NAME Judge.WithdrawsNothingThatAColleagueFeedsInThatTransaction
+         COMMAND judge_sim 400071324 1 --format-3)
 add_test(NAME Judge.WritesNothingOffAheadOfAnUndecidedPayback COMMAND judge_sim 200006417 1)
 add_test(NAME Judge.SettlesOnAJobWhosePaybackMovesWithItsForm COMMAND judge_sim_tiny 38015753 1)
 add_test(NAME Judge.PassesNoRefusalForAFreezeThatHasEnded COMMAND judge_sim 7001835 1)

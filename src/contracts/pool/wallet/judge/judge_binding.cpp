@@ -46,6 +46,19 @@ Feeding feeding_after(Rank first, std::span<const Move> moves) {
   return feeding;
 }
 
+// The most that other lanes have added to each balance by any point of the transaction before this
+// lane's last request. The lane may have counted on that.
+Sums help_for(const Lane& lane, std::span<Entry* const> commits) {
+  Sums change;
+  Sums most;
+  Sums help;
+  for (const Entry* entry : commits) {
+    if (entry->lane == &lane) help = most;
+    if (entry->lane != &lane) most = most.max(change += entry->change());
+  }
+  return help;
+}
+
 }  // namespace
 
 // The job has just been made of the run. Its own requests commit together, so they do not bind
@@ -281,7 +294,7 @@ void Judge::overtake_those_fed_by(std::span<Entry* const> commits,
                                   const absl::btree_map<Rank, Entry*>& passed) {
   const LastRanks last = last_in_each_lane(commits);
   absl::flat_hash_map<const Lane*, Moves> lanes;
-  absl::flat_hash_map<std::pair<const Lane*, Counter>, Cents> changes;  // By the earlier ones.
+  absl::flat_hash_map<std::pair<const Lane*, Counter>, Cents> changes;  // By those before it.
   std::vector<Entry*> fed;
   for (const auto& [rank, each] : passed) {
     Entry& entry = *each;
@@ -289,7 +302,12 @@ void Judge::overtake_those_fed_by(std::span<Entry* const> commits,
     if (end == last.end() || entry.place() >= end->second || entry.want.ruling) continue;
     if (entry.want.kept_refusal) continue;
     const auto [moves, is_new] = lanes.try_emplace(entry.lane);
-    if (is_new) moves->second = moves_in(*entry.lane, commits, passed);
+    if (is_new) {
+      moves->second = moves_in(*entry.lane, commits, passed);
+      const Sums help = help_for(*entry.lane, commits);
+      for (const Counter::Kind kind : {Counter::room, Counter::debt, Counter::cash})
+        changes[{entry.lane, {kind}}] = help[kind];
+    }
     const auto feeding_of = [&, &moves = moves->second](Counter counter) {
       const auto found = moves.find(counter);
       return found != moves.end() ? feeding_after(entry.place(), found->second) : Feeding{};
