@@ -569,6 +569,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [HOST-27: a row that draws and pays an exporter aborted a bank's wallet](bugs/HOST-27-a-draw-and-pay-to-an-exporter-aborted-a-bank.md) | Fixed |
 | [HOST-29: a host's command called the login in the environment](bugs/HOST-29-a-command-called-the-environments-login.md) | Fixed |
 | [HOST-30: a short stall passed for a death](bugs/HOST-30-a-stall-passed-for-a-death.md) | Fixed |
+| [HOST-60: a recovery stopped a host that was making its mail anew](bugs/HOST-60-a-recovery-stopped-a-host-with-no-mail.md) | Fixed |
 | [HUB-1 to HUB-9: what a second reader found in the payment hub](bugs/HUB-1-what-banks-do-differently.md) | Fixed |
 | [LAG-5: a crowd that fell behind as the ledger turned busy never caught up](bugs/LAG-5-a-crowd-behind-never-caught-up.md) | Fixed |
 | [LAG-10: the feed stops at a change of voters after many removals](bugs/LAG-10-the-feed-stops-after-many-removals.md) | Fixed |

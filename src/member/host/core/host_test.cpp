@@ -527,6 +527,31 @@ TEST_F(Hosting, ARecoveryTurnsBackTheOpenAndTheSleepingAlike) {
   }
 }
 
+// HOST-60.
+TEST_F(Hosting, ARecoveryDoesNotStopAHostThatIsReadingTheLedgerForLostMail) {
+  TestHost host(*this);
+  host.ask(kMill, draw("KEPT", 100));
+  loop.run_for(1s);
+  const ledger::SealNumber kept = ledger.anchor().seal;
+  host.ask(kMill, draw("LOST", 20));
+  host.wait_until_all_sleep();
+  for (auto& validator : network.validators) validator.health = FakeNetwork::Health::silent;
+  host.mail = std::make_shared<MemoryStorage>();
+  host.cut_power_and_restart(5s);
+  ASSERT_FALSE(host->mailroom().status().head);
+
+  network.recover(kept);
+  for (int number = 0; number < 20; ++number) ledger.seal();
+  loop.run_for(10s);
+  for (auto& validator : network.validators) validator.health = FakeNetwork::Health::up;
+  loop.run_for(30s);
+  ASSERT_FALSE(host->mailroom().status().failure);
+  EXPECT_EQ(host.wallet_of(kMill).losses().all().size(), 1U);
+  host.wallet_of(kMill).confirm_losses();
+  EXPECT_EQ(host.ask(kMill, draw("LOST", 20)), Outcome::committed);
+  host.expect_as_if_alone(kMill);
+}
+
 TEST_F(Hosting, AMemberGoesOnThoughARecoveryHasLostTheOldHistoryToo) {
   TestHost host(*this);
   host.ask(kMill, draw("OLD", 100));

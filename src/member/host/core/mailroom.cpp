@@ -192,8 +192,9 @@ void Mailroom::read_on() {
     });
   }
   const auto on_error = [this](const Error& error) {
-    if (error.code == wallet::kUncertified) return read_again_soon();
     const bool is_contradicted = error.code == wallet::contradiction({}).code;
+    // Until there is a head, nothing rests on what was read.
+    if (error.code == wallet::kUncertified || (is_contradicted && !head_)) return read_again_soon();
     is_contradicted&& recovery_ahead() ? on_recovery(is_contradicted) : stop(error);
   };
   // A stranger skips the past, whose acts the members of a lost store have seen.

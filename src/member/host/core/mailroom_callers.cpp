@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include "host/core/mailroom.h"
+#include "wallet/sync/follower.h"
 
 namespace pledger::host {
 namespace {
@@ -168,7 +169,10 @@ void Mailroom::backfill() {
 void Mailroom::on_backfilled(const Result<>& result) {
   if (!result) {
     backfill_.reset();
-    return result.error().code == wallet::kUncertified ? backfill() : stop(result.error());
+    // A recovery may have overtaken it. Any other contradiction stops the mailroom's own reading.
+    const Error& error = result.error();
+    const bool may_pass = error.code == wallet::kUncertified || wallet::is_contradiction(error);
+    return may_pass ? backfill() : stop(error);
   }
   const Backfill::Order& order = backfill_->order();
   for (const auto& [seat, key] : order.members) {
