@@ -51,18 +51,19 @@ The benchmark's processes with wallets did not. Each grew during its region's pe
 
 ## Wallets' caches
 
-At full size, a machine with about 500 wallets rose from 2.4 to 3.4 GB in 21 minutes. In the hour's run it still gained 23 MB a minute while its region was quiet.
-We ran ten light wallets, ten full ones and two banks under heaptrack, with about one request a second for each. This is the heap at its peak, in MB:
+At full size, a machine with about 500 wallets rose from 2.4 to 3.4 GB in 21 minutes. In the hour's run such machines rose from 2.4 to 6.0 GB, which is 11.7 kB for each request, and gained 23 MB a minute even while their region was quiet.
+We ran ten light wallets, ten full ones and two banks for ten minutes under heaptrack, with about one request a second for each. This is the heap at its peak, in MB:
 
-| | After 600 s | After 200 s, with the change below |
+| | Before | With the change below |
 | --- | --- | --- |
-| SQLite's caches of pages | 130.2 | 13.8 |
-| The indexes of recent seals, which the wallets share | 13.3 | 12.2 |
-| Light wallets' views of recent seals | 3.0 | 2.7 |
-| The benchmark's workload and records | 7.2 | 1.5 |
-| All | 172.4 | 48.4 |
+| SQLite's caches of pages | 130.2 | 16.8 |
+| The indexes of recent seals, which the wallets share | 13.3 | 11.0 |
+| Light wallets' views of recent seals | 3.0 | 2.4 |
+| All | 172.4 | 54.5 |
 
 **It is a bounded cache, and no leak.** The cache keeps every page that a wallet writes, which is about 10 kB for each request, until it has 32 MB. A quiet wallet takes days to get there, and 500 would take 16 GB.
 We infer that the growth in quiet hours is the same, from the rows that following the ledger writes. We did not trace that part.
 
 A store that has taken over ten seconds to fill its log now empties its cache after the checkpoint. It then reads a few dozen pages again, once for every 500 that it writes. A busier store keeps its cache, and fills it within about half an hour. Hosted stores always had 64 pages.
+
+With that, the heap's peaks in each two minutes from the third on were 50.2, 51.4, 53.5 and 53.1 MB. The benchmark's own record, of about half a kilobyte for each request, is in those. The p99 was 1.087 s against 1.095, and the drivers took 135 s of CPU against 124. Those are single runs on a busy machine. **No hour at full size has had this change.**
