@@ -376,7 +376,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [ANSWER-60: a passed draw lived off a repayment that was netted](bugs/ANSWER-60-a-passed-draw-lives-off-a-netted-repayment.md) | Fixed |
 | [ANSWER-61: the planner chose a job for ever](bugs/ANSWER-61-an-acceptance-stays-open.md) | Fixed |
 | [ANSWER-80: a retry just before a restart made a wallet take itself for an image](bugs/ANSWER-80-a-retry-before-a-restart.md) | Fixed |
-| [ANSWER-81: four ways in which a passed request was refused](bugs/ANSWER-81-passed-requests-that-were-refused.md) | Fixed |
+| [ANSWER-81: ways in which a passed request lost its outcome](bugs/ANSWER-81-passed-requests-that-were-refused.md) | Fixed |
 | [ANSWER-82: a thaw overtook a request that nothing had passed](bugs/ANSWER-82-a-thaw-overtook-too-much.md) | Fixed |
 | [ANSWER-84: after a thaw, a busy clerk's proof was dropped for ever](bugs/ANSWER-84-a-proof-dropped-for-ever-after-a-thaw.md) | Fixed |
 | [ANSWER-85: a release that a cut overtook counted as a later gain](bugs/ANSWER-85-a-release-counted-as-a-later-gain.md) | Fixed |

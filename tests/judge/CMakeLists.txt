@@ -59,6 +59,9 @@ add_test(NAME Judge.WithdrawsNothingThatAnotherFileFeedsInThatTransaction
          COMMAND judge_sim 400021387 1)
 add_test(NAME Judge.WithdrawsNothingThatAColleagueFeedsInThatTransaction
          COMMAND judge_sim 400071324 1 --format-3)
+add_test(NAME Judge.GrantsNothingAheadOfAnUndecidedRepayment COMMAND judge_sim 500012249 1)
+add_test(NAME Judge.SendsAnAcceptanceBackWithTheStopBeforeIt COMMAND judge_sim 500013998 1)
+add_test(NAME Judge.AcceptsNothingAheadOfAPaybackThatHasNotLeft COMMAND judge_sim 500023466 1)
 add_test(NAME Judge.WritesNothingOffAheadOfAnUndecidedPayback COMMAND judge_sim 200006417 1)
 add_test(NAME Judge.SettlesOnAJobWhosePaybackMovesWithItsForm COMMAND judge_sim_tiny 38015753 1)
 add_test(NAME Judge.PassesNoRefusalForAFreezeThatHasEnded COMMAND judge_sim 7001835 1)

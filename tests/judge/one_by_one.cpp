@@ -82,8 +82,13 @@ class Search {
       }
       if (!keeps_order || node.step.entry == nullptr) continue;
       for (const size_t earlier : node.step.entry->follows) {
-        node.unblocked =
-            std::max(node.unblocked, record.entries[earlier].started.value_or(node.step.ended));
+        // A row that it repeats from another file waits for the approvals above it there.
+        const Entry& above = record.entries[earlier];
+        node.unblocked = std::max(node.unblocked, above.started.value_or(node.step.ended));
+        for (const size_t first : above.follows) {
+          node.unblocked =
+              std::max(node.unblocked, record.entries[first].started.value_or(node.step.ended));
+        }
         const auto found = of_entry.find(&record.entries[earlier]);
         if (found != of_entry.end()) node.follows.push_back(found->second);
       }

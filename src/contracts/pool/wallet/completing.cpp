@@ -60,7 +60,7 @@ Review Completing::review(const Job& job, const plan::Jobs& in_flight) {
   // It is being proved again. Later ones have left on top of it, so it must keep its split.
   plan::JobId& last_sent = last_sent_[job.serial->borrower];
   if (job.id < last_sent && pays_back(job)) return Review::send;
-  if (pays_back(job) && awaits_earlier_paybacks(job, in_flight)) return Review::wait;
+  if (awaits_earlier_paybacks(job, in_flight)) return Review::wait;
   const Items ahead = ahead_of(job, in_flight);
   if (!work_out(job, ahead).empty()) return Review::drop;
   if (awaits_a_loan(job)) return Review::wait;
@@ -80,11 +80,21 @@ bool Completing::pays_back(const Job& job) const {
   });
 }
 
+// A job with no payback waits only for those of its own lanes, which would else be split again over
+// the loans that it opens.
 bool Completing::awaits_earlier_paybacks(const Job& job, const plan::Jobs& in_flight) const {
+  const bool awaits_all = pays_back(job);
+  const auto is_awaited = [&](const Job::Item& theirs) {
+    return awaits_all || (is_payback(job, want_of(theirs).request) &&
+                          std::ranges::any_of(job.items, [&](const Job::Item& own) {
+                            return want_of(own).lane == want_of(theirs).lane;
+                          }));
+  };
   const auto is_earlier = [&](plan::JobId id) {
     const auto other = in_flight.find(id);
     return id < job.id && other != in_flight.end() && other->second.serial &&
-           other->second.serial->borrower == job.serial->borrower && pays_back(other->second);
+           other->second.serial->borrower == job.serial->borrower && pays_back(other->second) &&
+           std::ranges::any_of(other->second.items, is_awaited);
   };
   using enum wallet::Stage;
   return std::ranges::any_of(std::array{proving, proved, failed}, [&](wallet::Stage stage) {

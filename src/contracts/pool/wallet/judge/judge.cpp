@@ -381,7 +381,7 @@ void Judge::doom(JobId id) {
 }
 
 // The later requests of its lane go back too, or they would be ahead of it. So do the later
-// switches of any line that those switch, whoever entered them.
+// switches and acceptances on any line that those switch, whoever entered them.
 void Judge::send_back(const Entry& first) {
   if (!first.want.admission) return;
   doom_unsent_from(*first.lane, first.want.rank);
@@ -390,13 +390,15 @@ void Judge::send_back(const Entry& first) {
   std::vector<const Entry*> others;
   for (Entry* entry : all_admitted()) {
     const std::optional<MemberId> line = line_switched_by(entry->want.request);
+    const bool accepts = entry->want.request.operation == Operation::accept;
+    const std::optional<MemberId> heeded = accepts ? entry->want.request.to : line;
     const bool is_later = entry->is_from(*first.lane, first.want.rank);
     if (entry->job && has_left(jobs_.at(*entry->job).stage)) {
       if (is_later && is_on_its_way(jobs_.at(*entry->job).stage)) docket_.mark_as_early(*entry);
     } else if (is_later && (first.is_resumed || !entry->is_resumed)) {
       own.emplace(entry->want.rank, entry);
       if (line) switched.emplace(*line, entry->turn());
-    } else if (line && switched.contains(*line) && switched[*line] < entry->turn()) {
+    } else if (heeded && switched.contains(*heeded) && switched[*heeded] < entry->turn()) {
       others.push_back(entry);
     }
   }

@@ -520,6 +520,11 @@ class Run::Pass {
     const bool ends_soon = is_decided || !run_.docket_->is_behind_a_person(entry);
     if (ends_soon && !is_decided) {
       for (Stake& stake : held) stake.escrow.is_ordered |= stake.escrow.takes > 0;
+      // Another lane may yet take its balance, so no new business may commit ahead of it either.
+      if (!entry.want.is_blocked && succeeds(verdict.result()) &&
+          entry.want.change().losses() != Sums{}) {
+        held[{Counter::room}].escrow.is_ordered = true;
+      }
     }
     if (ends_soon && is_barred(verdict.result()) && !entry.want.may_keep_a_bar())
       held[{Counter::standing}].escrow.is_ordered = true;
