@@ -34,10 +34,11 @@ The old check would fail on behaviour that the manual now describes.
 
 | Check | What it now lets pass |
 | --- | --- |
-| `judge/promises.cpp`: `was_overtaken`, and `scenes_test.cpp` | A request that is withdrawn as `overtaken`, where 0.6 let it be refused out of order ([ANSWER-7](log-of-outcomes.md)). A later request must have gone ahead, or the wallet restarted, and somebody else must have acted. Four scenes expect that withdrawal, and `can_swap` counts only a refusal |
+| `judge/promises.cpp`: `was_overtaken`, and `scenes_test.cpp` | A request that is withdrawn as `overtaken`, where 0.6 let it be refused out of order ([ANSWER-7](log-of-outcomes.md)). A later request must have gone ahead, or the wallet restarted, and somebody else must have acted. An image that was put back after that later one had left is a cause too (c41a1535), and 0.6's model had no images. Four scenes expect that withdrawal, and `can_swap` counts only a refusal |
 | The same: `check_wait` | A row that waits for a held one which it would feed, also with no second copy (ANSWER-51) |
 | The same: `is_overruled` and `check_switches_across_copies`, two scenes and `paused_copy_test.cpp` | A stop that outlasts another copy's later resumption, since [no clock decides](copies-without-clocks.md) any more. No stop may now be withdrawn, which is stricter |
 | The same: `check_order_of_bookings` | One clerk's bookings that commit out of order, if they were on their way together and their stated shares make them commute |
+| `judge/one_by_one.cpp`, in 119b57b8 | A request behind a row that it repeats from another file counts as waiting for the approvals above that row. It then holds no money, as one behind a held row of its own file does |
 | `sim/approvals.cpp` | An approved request that ends as `overtaken`. The simulator does not ask for the cause, which only the judge's model and the promise check do |
 | `sim/books.cpp` | A payment that is tried again after its acceptance was cancelled |
 | `sim/loan_check.cpp` | A payback that keeps its shares, if the ledger's keys show that it was out of turn, and a waiver that keeps its loan. It now also checks credits and named write-offs |
@@ -64,6 +65,7 @@ The old check would fail on behaviour that the manual now describes.
 | `sim/read_ledger.*` | A second reading goes on where the first ended. Each seal is still read from every validator |
 | `sim/lying/oracle.cpp` | It allows the index of seals to change, and only at a block's first seal |
 | `judge/`: `one_by_one.*`, `random_script.cpp`, `script.*`, `site.*`, `world.*`, `play.cpp`, `record.h`, `judge_main.cpp`, `CMakeLists.txt` | Stricter. A passed request must commit, crossed refusals are excused only in format 3, and there are images and two new kinds of history |
+| `judge/promises.cpp`: `without`, in c41a1535 | A payment that is left out takes its return with it. The model's cash had gone negative |
 | `judge/office.cpp` | The driver no longer gives a repeated call the draw of an open try. That draw is still checked, as the try's |
 | `loans/`: `line_model.*`, `history.*`, `between_banks.cpp`, `audit.h`, `loan_main.cpp`, `CMakeLists.txt` | Stricter. Every loan is compared after each wire, and the journal must balance. Odd seeds play format 3 |
 | `recoveries/` | It was `recovery_replay_test.cpp`. Every story and seed is kept, and releases are now compared too. Two stories were renamed, and now expect a new draw to wait for a lost release's room |
@@ -80,6 +82,11 @@ The old check would fail on behaviour that the manual now describes.
 | BOOK-41's test, in 9d77da03 | It was staged anew, since it had passed without its fix |
 | `fuzz/pool_requests_fuzzer.cpp`, `messages_fuzzer.cpp` | The API need not show the marks that a wallet sets by itself, but a disclosure must now carry them all |
 | `signing_test.cpp` | A batch's two commits must still be neighbours, in either order, since format 4 mixes an entry's rows |
+
+## The outside checker
+
+Its new excuses were read too, though it is no part of this repository. Most follow rules that the manual gained in this release. Two were too wide, and were narrowed.
+One excused a refusal by leaving out later grants while it kept the cuts and payments that had rested on them. The other took any received row for a cause of `overtaken`.
 
 ## The arguments that no fix exists
 
