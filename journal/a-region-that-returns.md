@@ -89,7 +89,7 @@ For one second after a leader has left for a better place, the check now require
 
 | Code | Fresh seeds | Result |
 | --- | --- | --- |
-| With the first version's Confirm | 600 plain, 300 across regions, 1,700 with a liar (200 of them across regions), 300 with light wallets, 100 with loans and 100 with an archive | One across regions left requests open, which is [ANSWER-83](bugs/ANSWER-83-slow-refusals-in-a-freeze.md) |
+| Before the origin verified expired proofs | 600 plain, 300 across regions, 1,700 with a liar (200 of them across regions), 300 with light wallets, 100 with loans and 100 with an archive | One across regions left requests open, which is [ANSWER-83](bugs/ANSWER-83-slow-refusals-in-a-freeze.md) |
 | The same | 700 with three validators across regions, of which 300 ran on two builds | The two above |
 | Final | 500 plain, 300 across regions, 1,200 with a liar (200 across regions), 200 with light wallets and 80 with loans | None broke a promise |
 
