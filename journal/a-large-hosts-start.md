@@ -73,8 +73,20 @@ Two causes were the benchmark's own. All 10,000 members shared one connection, w
 
 **The floor.** A silent leader is replaced after 0.7 s and four round trips between the other two, or 1.6 s. The first commit takes one more, and confirming a position and reading its seal about 0.6 s. The oldest request, which was a second old, then needs a proof, a commit and its way back, so it waits about 5 s. A lone host needs about 0.6 s to be level, and 1.1 s for a proof and a commit.
 
+## Runs of most of those changes
+
+These had the first six changes of that table, and the logging. Each is one run with one fault, on a machine of 32 cores that ran nothing else, with aged stores on its one virtual disk. Every answer was right.
+
+| | Serves | First final answer | p50 | p99 | Slowest | p99 before the fault |
+| --- | --- | --- | --- | --- | --- | --- |
+| A lone host is killed | 2.1 s | 2.9 s | 4.3 s | 8.5 s | 10.1 s | 1.217 s |
+| A group's leader falls silent | 3.8 s | 4.5 s | 6.9 s | 17.9 s | 21.8 s | 9.7 s |
+
+The lone host's slow requests waited for the cold `mail.db`, which led to the seventh change. The group overloaded the disk before the fault, and its machine waited 486 s for its host's cores. It also ran without giving freed memory back at once. Another run of the group waited 1,004 s, and was cut off before it had reported.
+
 ## What is left
 
-- A machine syncs a side store after every batch, though the log has that batch too. We did not make that lazy: few stores have two batches within seconds, and a takeover would have to wait for all the syncs that were put off. Three machines on one virtual disk overloaded it: writes took 2.6 s before any fault, the p99 was 9.7 s, and the slowest request after a takeover took 22 s.
+- The final code has no run at full size, so no target has been shown to hold three times. No change above has been timed by itself.
+- A machine syncs a side store after every batch, though the log has that batch too. We did not make that lazy: few stores have two batches within seconds, and a takeover would have to wait for all the syncs that were put off. With three machines on one virtual disk, writes took 2.6 s before any fault.
 - Once backups have made old mail needless, new mail reuses its pages, and the end of `mail.db` is no longer where it lies. We have not timed a restart in that state.
 - Over half of what a leader sends is mail, which the others could read from the ledger themselves. They would then also have their keys loaded at a takeover.
