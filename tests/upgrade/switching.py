@@ -23,6 +23,13 @@ def await_switch(wallet: Client) -> None:
     eventually(lambda: wallet("showGovernance")["ledger_format"] == NEW_FORMAT, "the switch")
 
 
+def switch_if_older(bank: Client) -> None:
+    """The newest release's fixtures have the new format already."""
+    if bank("showGovernance")["ledger_format"] < NEW_FORMAT:
+        enact_switch(bank)
+    await_switch(bank)
+
+
 def choose_light_feed(wallet: Path) -> None:
     """An earlier release's file lacks the setting."""
     config = wallet / "wallet.toml"
