@@ -150,7 +150,11 @@ bool was_overtaken(const Record& record, const Step& step) {
   });
   // After a restart a colleague's gain can lift an earlier refusal, which then takes its amount.
   const bool has_colleague = std::ranges::any_of(record.entries, [&](const Entry& other) {
-    return &other != step.entry && std::ranges::any_of(other.attempts, has_gone_ahead) &&
+    const auto commits = [&](const Attempt& attempt) {
+      return record.ending(attempt) != nullptr && record.ending(attempt)->has_committed();
+    };
+    return &other != step.entry && other.entered < step.ended &&
+           std::ranges::any_of(other.attempts, commits) &&
            std::ranges::count(other.follows, index) == 0 &&
            std::ranges::count(step.entry->follows, size_t(&other - record.entries.data())) == 0;
   });
