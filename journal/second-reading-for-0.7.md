@@ -8,7 +8,7 @@ A verdict is by reading, unless it names a run.
 
 | Test | What was looser | Now |
 | --- | --- | --- |
-| `judge/promises.cpp`: `was_overtaken` | Any thaw excused the withdrawal of a grant or a draw-and-pay. After a restart, so did a colleague's mere entry | A later request must have committed, or been refused for the freeze that then ended. The colleague's must have gone ahead. Every answer must give the ledger's reason (e139ee7f) |
+| `judge/promises.cpp`: `was_overtaken` | Any thaw excused the withdrawal of a grant or a draw-and-pay. After a restart, so did a colleague's mere entry | A later request must have committed, or been refused for the freeze that then ended. The colleague's must have committed. Every answer must give the ledger's reason (e139ee7f, 505314b8) |
 | The same: `may_be_settled` | A later payback of one cent excused telling nobody to wire a loan | The later paybacks and write-offs must add up to the loan (e139ee7f) |
 | The same: `check_order_of_bookings` | Bookings whose shares commute could pass each other, even if the first awaited approval. This reading missed that. A planted bug that was no longer caught showed it | Only those that are on their way together may (22d2df3b) |
 | `promises/service_checks.py` | Any request could end as `overtaken`, and in format 3 as withdrawn, unasked | It needs a later request of its clerk or file, and a cause that the manual names. Two doctored records show that this can fail (9e4d357d) |
@@ -56,7 +56,7 @@ The old check would fail on behaviour that the manual now describes.
 | `faults/`: `catalogue.py`, `delay_line.py`, `network.py`, `rig.py`, `schedules.py`, `staged_test.py`, `group_faults.py`, `host_faults.py` | They gain regions, an archive and a host's group. Without those, each fault and wait is as before |
 | `faults/`: `doctored_test.py`, `documents_test.py` | More cases |
 | `promises/`: `chain.py`, `wire.py`, `forge.py`, `raw_client.py`, `ledger_checks.py`, `council.py` | They read two formats. A row must be in its seal's, and a root from before the switch must be stale, which is stricter |
-| `promises/`: `loans.py`, `parties.py`, `orders.py`, `payments.py`, `record.py`, `plan.py`, `README.md` | They add servicing, wire orders and a file's count of rejected rows |
+| `promises/`: `loans.py`, `parties.py`, `orders.py`, `payments.py`, `record.py`, `plan.py`, `standing.py`, `wiring.py`, `README.md` | They add servicing, wire orders and a file's count of rejected rows |
 | `promises/`: `groups.py`, `host.py`, `https.py`, `recorder.py` | They add a host's group, sessions and sign-on. A call is still sent at most once |
 | `promises/processes.py` | A wrong calendar no longer shifts the monotonic timers, which was a fault of libfaketime. The offsets are the same |
 | `sim/`: `faults.cpp`, `relay.*`, `relay_links.*`, `world.*`, `sweep.*`, `sim_main.cpp`, `report.h`, `CMakeLists.txt`, `lying/order_tricks.cpp`, `lying/stage.*` | They add distances, which are zero without `--regions`, and two promises |
@@ -76,9 +76,9 @@ The old check would fail on behaviour that the manual now describes.
 | `Runs.FreezesFailuresApprovalsAndRestarts…` | It plays 500 seeds where it played 400, to meet a floor on what it has tried. The first 400 are the same and as strictly checked, and [the count was traced](log-of-outcomes.md) to chance |
 | `certified_feed_test.cpp`, `slow_names_test.cpp`, `short_of_shards_test.cpp`, `light_flood_test.cpp`, `recovery_test.cpp` | They lost marks, or demand more. The floods without watermarks now name format 3 |
 | `tests/lying` | No line was changed or removed |
-| The other planted patches | Each plants the same fault in today's lines. `count-a-hung-follower` takes out a second guard too. [The release checks](release-checks-for-0.7.md) hunted them |
+| The planted `give-a-shared-row-no-place`, `judge-on-an-unconfirmed-view`, `pass-a-repayment-of-returned-cash`, `acknowledge-before-syncing`, `dial-two-dead-relays`, `forget-a-move-at-a-restart`, `take-a-cosigners-word-from-the-origin` and `count-a-hung-follower` | Each plants the same fault in today's lines, and the last takes out a second guard too. [The release checks](release-checks-for-0.7.md) hunted them |
 | `sim/lone_faults.*`, in d79a75a2 | The old check took a true status for a false one during a planned move of the lead. For at most a second after such a move the margin may now be understated, and never overstated. The exact check follows |
-| `ReturnedInvoice.IsNotRepaidWithALaterDraw`, in 4dec39a5 | The wallet became quicker, so the scene no longer staged its race. Its jam moved to the other copy. It expects the same refusal, and also that the draw commits |
+| `ReturnedInvoice.IsNotRepaidWithALaterDraw`, in 4dec39a5 | The wallet became quicker, so the scene no longer staged its race. Its jam moved to the other copy. It expects the same refusal, and also that the draw commits. The old timing is kept as a scene of its own |
 | BOOK-41's test, in 9d77da03 | It was staged anew, since it had passed without its fix |
 | `fuzz/pool_requests_fuzzer.cpp`, `messages_fuzzer.cpp` | The API need not show the marks that a wallet sets by itself, but a disclosure must now carry them all |
 | `signing_test.cpp` | A batch's two commits must still be neighbours, in either order, since format 4 mixes an entry's rows |
@@ -92,7 +92,7 @@ One excused a refusal by leaving out later grants while it kept the cuts and pay
 
 | Bug | Verdict |
 | --- | --- |
-| [BOOK-35](bugs/BOOK-35-a-wire-repays-a-loan-that-is-not-paid-out.md), before the switch | It is proved that no message makes a borrower of 0.6 book such a correction rightly. But the argument had dismissed a refusal, which need not be for good. A clerk's correction is now refused, with its remedy. The wallet's own corrections and a copy of 0.6 have no fix. Corrections between banks have one that is not built |
+| [BOOK-35](bugs/BOOK-35-a-wire-repays-a-loan-that-is-not-paid-out.md), before the switch | It is proved that no message makes a borrower of 0.6 book such a correction rightly. But the argument had dismissed a refusal, which need not be for good. A clerk's correction is now refused, with its remedy. The wallet's own corrections and a copy of 0.6 have no fix. A set-off between two banks still has the fault, for reasons that fall short of a proof |
 | [ANSWER-30](bugs/ANSWER-30-two-copies-refuse-crosswise.md), before the switch | Beside a copy of 0.6 there is no fix, since that copy's refusal can rest on its own transaction whatever ours does. Between copies of 0.7 there is one: the rule of 0.6 with no exemptions, which costs a seal for each such refusal. Copies that have met now follow it. For those that have not, it would slow every lone wallet, so that remainder is a trade-off and no proof |
 | [EPOCH-5](undoing-first.md#going-back-epoch-5), without an archive | The journal has no proof, and claims none. A wallet can undo a day or 64 MiB, and any such bound leaves a remainder. Keeping all would end it, at a cost in disk for every wallet. It stays an open bug, which needs a recovery that loses both that much and the old history |
 | [What the order of rows shows](the-order-of-rows.md#why-the-rest-has-no-fix) | It holds for a delay that moves a row to another seal, which is all that it claims |
