@@ -101,7 +101,7 @@ That leaves out the time that people need. The drafter's disk held 21 GB, and an
 The script then stopped at a passing `catching_up` from `confirm-recovery`, which it did not ask again. So at this size it did not go on to check the clerks' answers, as it has at 1.2 million notes.
 The draft takes 21 µs for each transaction, so two hours are enough for about 280 million, or seven weeks at 70 a second (extrapolated).
 
-**Catching up beside the full load has not been shown.** The four runs at 2,000 requests a second were all disturbed, since the machine waited from 380 to 1,600 s of CPU for its host.
+**Catching up beside the full load was not shown at first.** The four runs at 2,000 requests a second were all disturbed, since the machine waited from 380 to 1,600 s of CPU for its host.
 In the least disturbed, the lag had a median of 0.95 s and was 3.75 s at worst, and the archive needed 23 s to catch up from 19 s behind. After an outage of 30 s it had not caught up when the run was ended, under a minute later. An outage of an hour has not been run.
 
 By itself, a new archive read a backlog of 21,000 real transactions, in seals of 350, at about 4,900 a second in two runs, on ten cores of a shared machine. In a third it got half as many cores and half that rate.
@@ -126,6 +126,17 @@ So the earlier runs were only disturbed, and we changed nothing in the archive. 
 The recovery at 50 million notes ran again on that machine, with the ledger laid out beforehand. The draft, the signatures and the installations took 310 s, and the start 68 s. The last 64 answered draws stood, and a new one had committed, 378 s after the erasure.
 The script now checks the rest without trusting the firm's wallet: the bank checks the firm's extract against the new ledger. In this run the firm's wallet refused that extract, and we did not keep its message. An extract holds at most 200 transactions, which eight clerks exceed on a quiet machine, so the script now asks for it in parts.
 
+A third recovery at that size and a longer outage then ran side by side on one such machine, whose cores waited 180 s for their host. Each is one run.
+
+| | Result |
+| --- | --- |
+| The recovery: the draft and the installations; the start; in all | 396 s; 75 s; 472 s |
+| Its answers | **All 329 draws that clerks had been told of were on the new ledger, each once,** by the bank's check of the firm's extracts. The firm's balance agreed with those |
+| `lag 2000 50`, with seven validators that keep only 64 MiB or 128 seals whole: the lag's median and its worst | 0.22 s and 0.64 s |
+| Catching up from 51 s behind | 99 s, which ended with the load |
+
+That is 1.5 times the ledger's rate, at which an hour's outage would take two hours of peak to make up (calculated). The outage was longer than the 32 s after which validators may code seals, but we did not look at how many they had coded. The run was ended before the new validators had all their shards.
+
 ## Tests
 
 `archive_test` has the stories, on validators in memory that it reads through their real routes. They cover outages, power cuts, a lying validator, altered, lost and repeated objects, forks, recoveries, and a power cut at each step of a draft.
@@ -136,6 +147,7 @@ The script now checks the rest without trusting the firm's wallet: the bank chec
 
 ## What is left
 
+- An outage of an hour has not been run. At the peak it is 22 GB of seals.
 - The archive's snapshot, as above. Pruning, receipts and the removal of coded history were left out on purpose.
 - An archive cannot begin on a ledger with a gap in its history, nor on a test ledger whose filler is its members' own, which the audit refuses too.
 - A validator asks the archives when it installs an act, but not again at each start.
