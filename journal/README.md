@@ -272,6 +272,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [figures-of-release-0.1](figures-of-release-0.1.md) | The figures that were published with 0.1, with unlimited provers | A record. [Today's](../docs/performance.md) replace them |
 | [figures-of-release-0.2](figures-of-release-0.2.md) | The quarter-end as it was published with 0.2, on a shared feed | A record |
 | [figures-of-release-0.5](figures-of-release-0.5.md) | Every run behind the one-machine figures of 0.5, with its commit | A record |
+| [figures-of-release-0.7](figures-of-release-0.7.md) | The runs that compare 0.7 with 0.6 and with the baseline | A record |
 | [twenty-thousand-again](twenty-thousand-again.md) | Win back format 2's rate by batch sums, coding that gives way, and a quicker table of keys | The changes do. The figures are those of 0.2 |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | Time the peak on 0.3 and with the fixes of 0.4 | A record. They take 10 to 20% more CPU time, and add 0.4 s near a limit |
 | [cost-of-the-judge-and-certificates](cost-of-the-judge-and-certificates.md) | Time 0.4 against the one judge with certificates | A record |
