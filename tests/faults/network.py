@@ -7,6 +7,7 @@ import json
 import subprocess
 import sys
 import threading
+from collections import Counter
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from itertools import cycle
@@ -39,6 +40,7 @@ class Network:
         self.homes: dict[Place, int] = {}
         self.lines: dict[Place, subprocess.Popen[bytes]] = {}
         self.added_s: dict[Place, list[float]] = {}  # By faults, which may overlap.
+        self.cuts: Counter[tuple[Place, Place]] = Counter()  # Likewise.
         self.lock = threading.Lock()
 
     def add_machine(self, region: int | None = None) -> Place:
@@ -63,8 +65,12 @@ class Network:
 
     def set_cut(self, links: Iterable[tuple[Place, Place]], is_cut: bool) -> None:
         """The router drops what the first of each pair sends to the second, and tells nobody."""
-        ip(f"route {'add' if is_cut else 'delete'} blackhole {to.host} "
-           f"table {FIRST_TABLE + self.numbers[source]}" for source, to in links)
+        with self.lock:
+            before = self.cuts
+            self.cuts = before + Counter(links) if is_cut else before - Counter(links)
+            ip(f"route {'add' if is_cut else 'delete'} blackhole {to.host} "
+               f"table {FIRST_TABLE + self.numbers[source]}"
+               for source, to in before.keys() ^ self.cuts.keys())
 
     def device_of(self, place: Place) -> str:
         """The router's end of its link."""
