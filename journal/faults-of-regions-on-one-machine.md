@@ -1,8 +1,8 @@
 # The waits and faults of five regions, on one machine
 
-The target is that the waits and three faults hold with 15 validators, in three runs that alternate with release 0.6. **They do not all hold.**
+The target is that the waits and three faults hold with 15 validators, in three runs that alternate with release 0.6. **That is not met.** Only degraded links were run in that way, and they miss narrowly.
 
-Each run is a case of `bench/regional-faults`, on a virtual machine of 32 cores (AMD EPYC) that ran nothing else. It has 3,040 parties at the full 2,000 requests a second for 50 s. The peak moves every 10 s, which is far harsher than the target's six minutes, since [each move meets closed windows](each-body-crosses-once.md#a-sudden-load-meets-a-closed-window).
+Each of those runs is a case of `bench/regional-faults`, on a virtual machine of 32 cores (AMD EPYC) that ran nothing else. It has 3,040 parties at the full 2,000 requests a second for 50 s. The peak moves every 10 s, which is far harsher than the target's six minutes, since [each move meets closed windows](each-body-crosses-once.md#a-sudden-load-meets-a-closed-window).
 Release 0.6 is the commit of `bench/release-0.6`, and played the same seed just before. These are all the runs, and every answer was right in each. Times are in seconds.
 
 ## Degraded links
@@ -20,6 +20,20 @@ From the second second, Frankfurt's round trips to Asia and Dubai double and los
 
 A region's cell has its p99 for the first ten seconds of the fault, and then for the rest. The lead moved to Virginia about 6 s into the fault, and stayed.
 **The target was met in one run of three over the whole run, and in two once the lead had moved.**
+
+## The other cases
+
+**The calm peak, the loss of a region and the split have no quiet run of this release at the full rate.** `bench/regional-faults calm lost split` plays them, but has itself been run only for degraded links.
+These are single runs of `pledger bench` with 15 validators and 910 parties at 400 requests a second, on a machine with a load of about 100. None alternated with 0.6. Every answer was right.
+
+| Fault | Target | Found |
+| --- | --- | --- |
+| Frankfurt is lost with the leader for 58 s, on the code of dd6ba93a | A p99 of 1.5 s elsewhere within 30 s | 1.20 to 1.41 in the last 8 s before the return |
+| | No wait over 5 s elsewhere | 2.3 s at the cut, in a run of slightly earlier code |
+| | Its return slows nobody | **Missed.** The p99 was [up to 1.97 s](a-region-that-returns.md#the-mark-was-not-enough) for a few seconds |
+| Asia and Dubai are split off for 22 s, on code from just before d12029fc | They refuse writes within 5 s | All seven validators did within 1.9 s |
+| | The others go on | Frankfurt's and Virginia's longest wait was 1.3 s |
+| | A wallet that reaches both sides moves | They did. The requests that met the split waited up to 5.3 s |
 
 ## What we looked for, and did not find
 
