@@ -20,6 +20,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [ANSWER-58: a refusal rests on a draw-and-pay that lost its line to another copy](bugs/ANSWER-58-a-refusal-rests-on-a-pair-that-lost-its-line.md) | Fixed in part |
 | [ANSWER-70: a stream of large requests falls behind](bugs/ANSWER-70-a-stream-of-large-requests-falls-behind.md) | Open |
 | [ANSWER-83: a freeze's refusals of draws go at one transaction for each commit](bugs/ANSWER-83-slow-refusals-in-a-freeze.md) | Open |
+| [ANSWER-86: a lifted refusal takes what another file's passed row needed](bugs/ANSWER-86-a-lifted-refusal-overtakes-a-row.md) | Open |
 | [BOOK-35: a wire repays a loan that is not paid out yet](bugs/BOOK-35-a-wire-repays-a-loan-that-is-not-paid-out.md) | Fixed from format 4, and before it for a clerk's corrections |
 | [CELL-5: rows whose remark said "already paid" were financed with no question](bugs/CELL-5-remarks-were-ignored-unasked.md) | Fixed in part |
 | [COPY-4: sound copies ended each other's tokens](bugs/COPY-4-sound-copies-ended-each-others-tokens.md) | Fixed in part |
@@ -60,6 +61,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [what-a-busy-wallet-waits-for](what-a-busy-wallet-waits-for.md) | Pass plain requests without a Confirm, keep refusals that have left, send rare ones apart, and keep notes for every core | Yes |
 | [notes-for-a-rush](notes-for-a-rush.md) | The wait for a core is at its bound. Leave a note for each core, and keep a draw with its payment | Yes |
 | [giving-up-lost-proofs](giving-up-lost-proofs.md) | Prove again as soon as a grant lifts a refusal, and not when its proof ends | Yes |
+| [the-write-path-at-release](the-write-path-at-release.md) | The sweeps of the judge, its targets, and why the write path is not one state machine | Yes |
 | [copies-without-clocks](copies-without-clocks.md) | Positions order two copies' switches, and a numbered key their refusals | Yes |
 | [draw-and-pay](draw-and-pay.md) | Save the link from a payment to its draw once, and let everything else read it | No. pairs-and-files-whole replaced it |
 | [partial-disclosure](partial-disclosure.md) | An extract proves some lines of each transaction, without the viewing key | Yes |
