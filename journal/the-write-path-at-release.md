@@ -25,7 +25,7 @@ Each sweep ran on the code that had the fixes of the one before. Those that were
 | 500000001 | 30,000 | Three more of ANSWER-81 |
 | 600000001 | 36,000 | One of the model |
 | 700000001 | 100,000 | One of the model, which we had just made too strict |
-| 800000001 | SWEEP7 |
+| 800000001 | Over 75,000 | [ANSWER-86](bugs/ANSWER-86-a-lifted-refusal-overtakes-a-row.md), which is open |
 
 The last two had the same judge. But the sweeps before them found a fault of the wallet about once in 30,000 histories, so a million would probably find more.
 
@@ -51,7 +51,7 @@ One history of 24,000 failed, which is seed 2071876 in round 207. A draw was bou
 
 ## The targets
 
-BENCH
+The final judge was not timed on a quiet machine. [The last such runs](what-a-busy-wallet-waits-for.md#the-rest-of-the-targets) stand, and [the model](giving-up-lost-proofs.md) has what has changed since.
 
 ## What was not built
 
