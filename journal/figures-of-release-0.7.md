@@ -18,6 +18,6 @@ The target is that `roomy` and `sixty` are no slower than with 0.6, and that no 
 | Five regions, with 60 validators | [0.6](where-the-time-goes.md), and [0.7](an-hour-on-three-continents.md) | No, and 0.6 had fewer machines for its wallets |
 | Five regions and their faults, with 15 validators | [One machine](faults-of-regions-on-one-machine.md) | Yes |
 | Busy programs | [What a busy wallet waits for](what-a-busy-wallet-waits-for.md#the-rest-of-the-targets) | No |
-| A busy line of credit | [A window of keys](a-window-of-keys.md) | No |
+| A busy line of credit | [A window of keys](a-window-of-keys.md) | Yes, but 0.6 had shorter cases |
 
 The baseline has no loans, hosts, light wallets or regions, so it can play only `roomy`, `sixty` and `limit`.
