@@ -73,3 +73,8 @@ add_test(NAME Judge.TakesARetrysDrawForNoLaterRows COMMAND judge_sim 94016113 1)
 add_test(NAME Judge.KeepsAFilesLastStopThatAnotherCopySends COMMAND judge_sim 124000151 1 --races)
 add_test(NAME Judge.StarvesNobodyBesideGrants COMMAND judge_sim 1 10 --grants)
 set_tests_properties(Judge.StarvesNobodyBesideGrants PROPERTIES TIMEOUT 900)
+# The mark is for "ANSWER-86".
+add_test(NAME Judge.WithdrawsNothingForARefusalThatAnotherFileLifts
+         COMMAND judge_sim_tiny 800098786 1)
+set_tests_properties(Judge.WithdrawsNothingForARefusalThatAnotherFileLifts
+                     PROPERTIES WILL_FAIL TRUE)
