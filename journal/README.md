@@ -287,7 +287,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [review-of-the-speed-changes](review-of-the-speed-changes.md) | Pieces, hosted stores and cheaper hashing lose nothing, but a merge showed that a transaction had been full | Yes |
 | [testers-of-0.6](testers-of-0.6.md) | What three testers found at the start of 0.6 | Yes |
 | [testers-of-0.7](testers-of-0.7.md) | What a tester tried on the first fixes of 0.7, what held, and what broke | Yes |
-| [outside-check-of-0.7](outside-check-of-0.7.md) | What an outside tester tried on busy programs, regions, servicing and hosts' groups, with counts | Yes |
+| [outside-check-of-0.7](outside-check-of-0.7.md) | What outside testers tried on busy programs, regions, servicing, hosts' groups and recoveries, and the last check of the promises. [The checker's changes](outside-check-of-0.7.patch) are kept | Yes |
 | [testers-of-ten-years](testers-of-ten-years.md) | What a tester tried on disclosures, new keys and the archive, and why each old bug's script that does not pass fails | Yes |
 | [checks-and-open-rows-of-0.6](checks-and-open-rows-of-0.6.md) | The checks of 0.6, and the rows that nobody has tried yet | Yes |
 | [second-reading-for-0.6](second-reading-for-0.6.md) | Which of the changed fault tests had become weaker, and what a search for dead code found | Yes |
