@@ -21,6 +21,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [ANSWER-70: a stream of large requests falls behind](bugs/ANSWER-70-a-stream-of-large-requests-falls-behind.md) | Open |
 | [ANSWER-83: a freeze's refusals of draws go at one transaction for each commit](bugs/ANSWER-83-slow-refusals-in-a-freeze.md) | Open |
 | [ANSWER-86: a lifted refusal takes what another file's passed row needed](bugs/ANSWER-86-a-lifted-refusal-overtakes-a-row.md) | Open |
+| [ANSWER-87: a failed payback is split again over a later acceptance](bugs/ANSWER-87-a-failed-payback-is-split-again.md) | Open |
 | [BOOK-35: a wire repays a loan that is not paid out yet](bugs/BOOK-35-a-wire-repays-a-loan-that-is-not-paid-out.md) | Fixed from format 4, and before it for a clerk's corrections |
 | [CELL-5: rows whose remark said "already paid" were financed with no question](bugs/CELL-5-remarks-were-ignored-unasked.md) | Fixed in part |
 | [COPY-4: sound copies ended each other's tokens](bugs/COPY-4-sound-copies-ended-each-others-tokens.md) | Fixed in part |

@@ -25,9 +25,9 @@ Each sweep ran on the code that had the fixes of the one before. Those that were
 | 500000001 | 30,000 | Three more of ANSWER-81 |
 | 600000001 | 36,000 | One of the model |
 | 700000001 | 100,000 | One of the model, which we had just made too strict |
-| 800000001 | Over 75,000 | [ANSWER-86](bugs/ANSWER-86-a-lifted-refusal-overtakes-a-row.md), which is open |
+| 800000001 | 100,000 | Two of [ANSWER-86](bugs/ANSWER-86-a-lifted-refusal-overtakes-a-row.md) and one of [ANSWER-87](bugs/ANSWER-87-a-failed-payback-is-split-again.md), which are open |
 
-The last two had the same judge. But the sweeps before them found a fault of the wallet about once in 30,000 histories, so a million would probably find more.
+The last two had the same judge. One showed no fault of the wallet and the other three, so **we do not claim that 100,000 fresh histories pass.** A million would probably find further kinds.
 
 The judge of 0.6 [fails 31 of 200 histories](log-of-outcomes.md#the-problem) of `--overtakes`. That was run when the model first demanded each lane's order, and not again.
 
@@ -53,6 +53,17 @@ One history of 24,000 failed, which is seed 2071876 in round 207. A draw was bou
 
 The final judge was not timed on a quiet machine. [The last such runs](what-a-busy-wallet-waits-for.md#the-rest-of-the-targets) stand, and [the model](giving-up-lost-proofs.md) has what has changed since.
 
+These ran on the final judge with the `delay` prover, on 32 cores that had a load of 55 to 140 from other work. Release 0.6 and 0.7 alternated on the same workloads, only twice. Every answer was right.
+
+| p99 in seconds, for seeds 7301 and 7302 | 0.6 | 0.7 | Target |
+| --- | --- | --- | --- |
+| `far-programs`, 20 s | 14.4, 19.4 | 1.343, 1.356 | 1.5 |
+| `far-file`, until its last row, once | Not run | 6.9 | 9 |
+| `one-wallet`, 30 s | 37, 65 | 50, 49 | 1.2 |
+
+`one-wallet` needs whole cores, and did not get them, so that row shows only the machine. In the model two of eight seeds of `far-programs` still miss, with 1.52 and 1.63 s, so two runs do not settle it.
+`near-limit`, `light`, `far-program` and the dependent streams were not run on real processes again, and nothing was changed for `one-wallet` or `light`. No stream ran for five minutes but in the model.
+
 ## What was not built
 
 **One state machine.** The outbox and the judge still have a table of transactions each, which callbacks keep in step, and the planner has a third for their notes. The judge's model does drive the real wallet.
@@ -74,5 +85,5 @@ We did not start it, since right answers came first, and a rewritten judge could
 | --- | --- |
 | [ANSWER-8](bugs/ANSWER-8-races-of-a-draw-and-pay.md), [12](bugs/ANSWER-12-clerks-starved-at-a-full-limit.md), [48](bugs/ANSWER-48-a-stop-waits-behind-a-parked-acceptance.md), [70](bugs/ANSWER-70-a-stream-of-large-requests-falls-behind.md) and [83](bugs/ANSWER-83-slow-refusals-in-a-freeze.md) | Every fix that we know gives a wrong answer or weakens a promise |
 | [ANSWER-30](bugs/ANSWER-30-two-copies-refuse-crosswise.md) and [58](bugs/ANSWER-58-a-refusal-rests-on-a-pair-that-lost-its-line.md) | What is left needs a copy that the wallet has never seen, or one of 0.6. Ending it would slow every lone wallet |
-| [ANSWER-86](bugs/ANSWER-86-a-lifted-refusal-overtakes-a-row.md) | The last sweep found it, when a change of the judge could no longer be swept again |
+| [ANSWER-86](bugs/ANSWER-86-a-lifted-refusal-overtakes-a-row.md) and [87](bugs/ANSWER-87-a-failed-payback-is-split-again.md) | The last sweep found them, when a change of the judge could no longer be swept again |
 | [ANSWER-21](bugs/ANSWER-21-checks-ignore-an-earlier-acceptance-or-cancellation.md) and [53](bugs/ANSWER-53-a-long-file-of-uuids.md) | Each needs a new mechanism, and none was tried |

@@ -1,10 +1,10 @@
 # ANSWER-86: a lifted refusal takes what another file's passed row needed
 
-**Open.** The judge's model found it once in the last 200,000 histories: `judge_sim_tiny 800098786 --shrink`. The answer is true, and trying again gives the right outcome.
+**Open.** The judge's model found it twice in the last 200,000 histories: `judge_sim_tiny 800098786 --shrink`, and `judge_sim 800073001 --format-3 --shrink`, in which the row loses its cash. The answer is true, and trying again gives the right outcome.
 
 One file has a draw-and-pay and then a draw, which passes it. Another file has a payment on the same line, which lacks its cash, and which a later row passes too. The draw's cash then lets that payment commit. It takes the line, and the draw-and-pay ends as `overtaken`, though nobody outside has acted.
 
-**Cause, from reading the code.** A refusal that is passed gets its turn without holding any amount. If a later gain lifts it, it stands ahead of a request that was bound without it. The history passed before [ANSWER-81](ANSWER-81-passed-requests-that-were-refused.md)'s third fix, which gives such turns earlier. That fix traded a false refusal for this withdrawal.
+**Cause, from reading the code.** A refusal that is passed gets its turn without holding any amount. If a later gain lifts it, it stands ahead of a request that was bound without it. Both histories passed before [ANSWER-81](ANSWER-81-passed-requests-that-were-refused.md)'s third fix, which gives such turns earlier. That fix traded a false refusal for this withdrawal.
 
 **Fix to try.** Let no request be passed unless it would also fit once every refusal with an earlier turn were lifted.
 
