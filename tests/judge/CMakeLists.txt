@@ -78,3 +78,8 @@ add_test(NAME Judge.WithdrawsNothingForARefusalThatAnotherFileLifts
          COMMAND judge_sim_tiny 800098786 1)
 set_tests_properties(Judge.WithdrawsNothingForARefusalThatAnotherFileLifts
                      PROPERTIES WILL_FAIL TRUE)
+# The mark is for "ANSWER-87".
+add_test(NAME Judge.KeepsAFailedPaybacksSplitBehindALaterAcceptance
+         COMMAND judge_sim_tiny 800096453 1)
+set_tests_properties(Judge.KeepsAFailedPaybacksSplitBehindALaterAcceptance
+                     PROPERTIES WILL_FAIL TRUE)
