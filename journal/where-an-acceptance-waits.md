@@ -37,3 +37,4 @@ All of Virginia's banks were on one machine. A stall of 3 s there would be 4% of
 | Answer on a majority's signed receipts, without a seal | About 300 ms | It is a second kind of certificate, which every reader and the recovery would have to know |
 
 The benchmark's report now splits each region's acceptances into phases, with each phase's mean among the slowest hundredth.
+In [the two shorter runs at full size](an-hour-on-three-continents.md#the-two-shorter-runs), other tenants and the faults dominated that table, so it neither confirms nor refutes the inference about banks that share a machine.
