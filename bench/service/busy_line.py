@@ -97,7 +97,7 @@ def stream(options: argparse.Namespace, more: list[str], scratch: Path) -> None:
         late = [wait for at, wait in waits if at >= options.start + options.seconds / 2]
         if late:
             print(f"{what} {in_words([wait for _, wait in waits])} s, second half {in_words(late)}")
-    for line in re.findall(r"^(?:.*accept.*p99|proofs |check ).*", report, re.MULTILINE):
+    for line in re.findall(r"^(?:.*acceptances.*p99|proofs |check ).*", report, re.MULTILINE):
         print(" ".join(line.split()))
 
 

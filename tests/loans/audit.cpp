@@ -72,6 +72,11 @@ Shares shares_in(LineModel::Split split) {
 // Only a booking that failed for good among them excuses a split that no order gives.
 class OutOfTurn {
  public:
+  // A whole window ends a run even if it books nothing, since another copy may number what follows.
+  bool is_ended_before(const History& history, const json& entry) const {
+    return !entries_.empty() && history.whole_windows_before(entries_.back().second["ref"]) !=
+                                    history.whole_windows_before(entry["ref"]);
+  }
   void add(uint64_t key, const json& entry, const LineModel& line) {
     if (entries_.empty()) before_ = line;
     entries_.emplace_back(key, entry);
@@ -357,8 +362,9 @@ void audit(History& history, Counts& counts, bool recovers) {
     const auto key = books && (operation == "pay" || operation == "accept")
                          ? history.key_out_of_turn(entry["ref"])
                          : std::nullopt;
+    if (key ? out_of_turn.is_ended_before(history, entry) : books)
+      out_of_turn.audit(history, counts);
     if (key) out_of_turn.add(*key, entry, line);
-    if (books && !key) out_of_turn.audit(history, counts);
     audit_entry(history, entry, line, counts);
   }
   out_of_turn.audit(history, counts);

@@ -133,6 +133,7 @@ void History::read_ledger() const {
     uint64_t key = 0;
   };
   std::vector<Booking> since_a_whole_window;
+  size_t whole_windows = 0;
   const auto has_no_gap = [&] { return taken.empty() || *taken.rbegin() + 1 == taken.size(); };
   for (const pool::Effects& effects : bank.ledger.restore(consortium::kAlder).history) {
     std::vector<uint64_t> keys;
@@ -143,14 +144,18 @@ void History::read_ledger() const {
       order = key.value;
     }
     const bool is_in_turn = keys.size() != 1 || (has_no_gap() && keys.front() == taken.size());
-    if (keys.size() > 1) beside_a_failure_.insert(past_a_gap.begin(), past_a_gap.end());
-    if (keys.size() > 1) since_a_whole_window.clear();
+    if (keys.size() > 1) {
+      beside_a_failure_.insert(past_a_gap.begin(), past_a_gap.end());
+      since_a_whole_window.clear();
+      ++whole_windows;
+    }
     taken.insert(keys.begin(), keys.end());
     for (const auto& [request, outcome] : effects.decisions) {
       if (outcome != pool::Outcome::committed) continue;
       if (request.operation == pool::Operation::pay)
         stated_[request.ref] = pool::unpack_details(request.details).value();
       if (keys.size() != 1) continue;
+      whole_windows_[request.ref] = whole_windows;
       // A key that a dropped transaction has left free can be taken by a later one.
       const auto is_later = [&](const Booking& one) { return one.order > order; };
       const auto passed_by = std::ranges::find_if(since_a_whole_window, is_later);

@@ -33,6 +33,8 @@ class History {
   // For a committed acceptance or payback whose transaction took one key of the line's window, the
   // value of that key, if the ledger has it out of the order in which its wallet made them.
   std::optional<uint64_t> key_out_of_turn(const std::string& ref) const;
+  // Of such a one: how many transactions had taken the whole window before it.
+  size_t whole_windows_before(const std::string& ref) const { return whole_windows_.at(ref); }
   // Of this payback and those that were split on top of it, the ledger's first.
   std::string first_on_top_of(const std::string& ref) const;
   // Of such a one: whether an earlier key was left to a whole window, or never taken.
@@ -80,6 +82,7 @@ class History {
   mutable std::map<std::string, std::string> first_on_top_;
   mutable std::set<std::string> beside_a_failure_;
   mutable std::set<std::string> with_freed_keys_;
+  mutable std::map<std::string, size_t> whole_windows_;
   std::vector<std::pair<TestService*, std::string>> files_;
 };
 
