@@ -1,6 +1,6 @@
 # A second reading of the fault tests that changed in release 0.7
 
-**What was read,** by a reader who wrote none of it: every removed or changed line since 43f3483d in `tests/faults`, `promises`, `sim`, `judge`, `loans`, `recoveries`, `hosting`, `bugs` and `lying`.
+**What was read,** by a reader who wrote none of it: every removed or changed line from 43f3483d to c59ae49c in `tests/faults`, `promises`, `sim`, `judge`, `loans`, `recoveries`, `hosting`, `bugs` and `lying`.
 So were the changed lines of the upgrade's rehearsal, the runbook's tests, and the stories of faults beside the validator, consensus, the store, the host and the planner. The tests of files, the page and the API were not read, but for those named here.
 A verdict is by reading, unless it names a run.
 
@@ -26,6 +26,7 @@ A verdict is by reading, unless it names a run.
 | --- | --- |
 | The judge's random histories, and the planted `pass-a-dropped-transaction` and `pass-on-an-unconfirmed-view` | A request that was overtaken for a true cause, though the wallet could have avoided passing it. In 0.6 the histories caught both faults as a broken order. Now only the scenes `RoomThatIsGone` do, [as was run](release-checks-for-0.7.md#planted-bugs-that-had-gone-blind) |
 | The planted `lead-from-before-a-change` | The simulator's seeds no longer catch it, and only stories of old disks do |
+| The marks of ANSWER-86 and ANSWER-87 in `judge/CMakeLists.txt` | They are new tests of open bugs, and weaken no old one. But any failure of their seeds passes for the bug |
 | `scripts/race-check` | A race inside ICU's second library, which is not instrumented. Its first was left out already |
 | `hosting/host_group_test.py` | The case of a damaged store has three tries, of which one must see no election. The test is new in this release. Each try still demands the right books and no resignation, so only a fault that changes the leader in another way, and not every time, would pass |
 
@@ -69,7 +70,7 @@ The old check would fail on behaviour that the manual now describes.
 | `judge/promises.cpp`: `without`, in c41a1535 | A payment that is left out takes its return with it. The model's cash had gone negative |
 | `judge/office.cpp` | The driver no longer gives a repeated call the draw of an open try. That draw is still checked, as the try's |
 | `loans/`: `line_model.*`, `history.*`, `between_banks.cpp`, `audit.h`, `loan_main.cpp`, `CMakeLists.txt` | Stricter. Every loan is compared after each wire, and the journal must balance. Odd seeds play format 3 |
-| `loans/audit.cpp`, `history.*`, after seed 9417084 | The model had sorted two copies' runs of bookings as one. A whole window now ends a run, and shorter runs allow fewer orders |
+| `loans/audit.cpp`, `history.*`, in c59ae49c | Seed 9417084 failed, since the model had sorted two copies' runs of bookings as one. A whole window now ends a run, and shorter runs allow fewer orders |
 | `faults/network.py`, in e97f3f37 | Two faults may cut one link, which heals when the last of them ends |
 | `recoveries/` | It was `recovery_replay_test.cpp`. Every story and seed is kept, and releases are now compared too. Two stories were renamed, and now expect a new draw to wait for a lost release's room |
 | `bugs/`: `book_`, `correction_`, `image_`, `ledger_`, `lost_credit_` and `nearest_and_witness_bugs_test.py` | They lost marks and gained cases. BOOK-5 names format 3, which is the only one that has 0.5's proofs |
