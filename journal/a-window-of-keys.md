@@ -51,6 +51,23 @@ Two limits remain. A copy of a running wallet's *memory*, such as a cloned virtu
 
 The last column is commit 06ed6a9e on 32 quiet cores, with a fresh seed for each run. Every answer was right, and no proof was made twice. The column before it is from a busy machine, and the two did not alternate.
 
+### Beside release 0.6
+
+These are three runs of 9a4fe763, which alternated with three of release 0.6 on 32 quiet cores. Each had a fresh seed, and every answer was right. The two streams ran at the same time, both in Hong Kong.
+Release 0.6 had shorter cases, since its backlog would have taken many minutes. That flatters it, so the two columns are not like for like.
+
+| Case | Target | 0.7 | 0.6 | 0.6's case |
+| --- | --- | --- | --- | --- |
+| 30 payments and 20 paybacks a second, for 20 s: paybacks' p99 | 2 s | 1.57, 1.85, **2.24** s | 7.12, 6.24, 6.77 s | 5 s of it |
+| The same, in the second half | | 1.53, 1.55, 1.53 s | | |
+| Its certified acceptances' p99 | 1.8 s | 1.68, 1.54, **2.22** s | 7.31, 6.58, 6.59 s | |
+| 200 of each a second: paybacks' p99 | 3.5 s | 1.71, 1.63, 2.13 s | 18.1, 13.8, 17.7 s | 1 s of it |
+| Its acceptances' p99 | 3.5 s | 1.53, 1.55, 1.52 s | 9.9, 12.9, 16.0 s | |
+| A file of 4,000 wires | 8 s | 5.66, 6.05, 5.61 s | 7.69, 7.69, 7.67 s | 800 wires |
+| A file of 20,000 acceptances | 15 s | 12.96, 14.41, 12.61 s | 10.79, 10.79, 10.81 s | 4,000 acceptances |
+
+**The first row missed its target in one run of three.** With about 400 paybacks, its p99 is the fifth slowest. The slow ones were in the first half, and no backlog grew. In that run the second stream's paybacks were slow early too. We did not trace it.
+
 **The bound.** A payback needs its proof's second, and a round trip to a majority, which from Hong Kong reaches Frankfurt in 196 ms. So the floor is 1.2 s, and the median is 1.24 to 1.26 s. A payback also waits until its wallet has read all that a quorum had committed when it came. That takes two round trips and up to a seal's 250 ms, and mostly hides behind the proof. We did not split the last 0.3 s of the p99 into phases.
 
 **The first two seconds used to decide the p99.** That workload's bank has all its cash in one note. The first payback split it, and those that came meanwhile waited for the change and then for their own proof. They are 6% of a run of 20 s. An idle wallet splits a large note, but on a random timer, and this bank has had its cash for only two seconds.
@@ -69,4 +86,18 @@ So a transaction of acceptances now splits the cash that it frees, if the bank h
 Two checks assumed the ledger's order, and had to change. The judge's model now lets one clerk's bookings commit out of order only where stated shares make them commute. The simulator's plain line reads the window's keys from the ledger, and books by its shares only a payback that was out of turn.
 
 `loan_sim --servicing` played 11,800 fresh histories while this was built. At first it only counted a payback out of turn whose split differed from the model's, which a second reader rightly refused. About half of the histories ran with a check that insists. Six failed. Five were the check's own faults, and the sixth was [BOOK-41](bugs/BOOK-41-a-payback-was-split-again-after-later-ones.md).
-After that fix, 10,000 more passed. A recovery at the end of each then showed [five more faults](bugs/EPOCH-49-bookings-out-of-turn-came-back-otherwise.md). The last sweep played 13,250, of which [five failed](bugs/BOOK-47-what-the-last-sweep-of-loans-left.md).
+After that fix, 10,000 more passed. A recovery at the end of each then showed [five more faults](bugs/EPOCH-49-bookings-out-of-turn-came-back-otherwise.md). The next sweep played 13,250, of which [five failed](bugs/BOOK-47-what-the-last-sweep-of-loans-left.md).
+
+These came after those fixes, each on fresh seeds.
+
+| Code | Sweep | Histories | Failed |
+| --- | --- | --- | --- |
+| f5f9767c | `loan_sim --servicing --recovery`, from seed 9000000 | 20,000 | 0 |
+| The same | `loan_sim`, half of it on format 3, from 9300000 | 8,000 | 0 |
+| The same | `recovery_sim`, half with `--servicing`, from 9100000 and 9200000 | 10,000 | 0 |
+| 119b57b8 | `recovery_sim` likewise, from 9500000 and 9600000 | 10,000 | 0 |
+| The same | `loan_sim --servicing --recovery`, from 9400000 | 20,000 | 1 |
+| The same, with the model mended | `loan_sim --servicing --recovery`, from 9700000 | 20,000 | 0 |
+
+The one failure, seed 9417084, was the model's. Two copies each had a run out of turn, with only a refusal between them, and it sorted both as one run by numbers that each copy keeps for itself. Any whole window now ends a run.
+The first two sweeps of 20,000 had about 4,000 runs out of turn, and excused one because a booking had failed for good. Only eleven histories moved money for a waiver, so the stories cover that better than the sweeps do.
