@@ -19,12 +19,26 @@ An acceptance waited 0, 50 and 158 ms for its proof to start, at the median, the
 
 **An acceptance's wait is a whole number of seals,** since it begins when a bank reads one seal and ends when it reads another. It takes six, which is 1.5 s, if reading, starting the proof and reaching the leader together take under 500 ms. From Hong Kong they take about 355 at best. About 145 ms more therefore makes it seven, which is 1.75 s, and then 50 ms of spread in a bank's reading is enough to miss the target.
 
-That fits the run at full size, where Frankfurt had 1.78 and Asia 1.92. There up to 35 banks shared four cores. By [an earlier run's CPU figures](where-the-time-goes.md), each needs about 9 ms for a seal, and all get it in the same instant. So the last waits some 80 ms that a bank with a machine of its own would not. This is an inference, and no run has shown it.
+That fits the run at full size, where Frankfurt had 1.78 and Asia 1.92. There up to 35 banks shared four cores. By [an earlier run's CPU figures](where-the-time-goes.md), each needs about 9 ms for a seal, and all get it in the same instant. So the last waits some 80 ms that a bank with a machine of its own would not. This is an inference, and [it explains only a part](#at-full-size).
 
 ## Virginia's 4.38 s
 
 We replayed 45 s of that peak from the same seed, with only its two busiest banks and their borrowers. The busiest sends 12.5 transactions a second, and one of its lines has 2.2 payments a second. Acceptances had a p99 of 1.52 s, so neither the window of keys nor a bank's cores or notes explain it.
-All of Virginia's banks were on one machine. A stall of 3 s there would be 4% of its peak's acceptances, but too few of its requests to move their p99. We suspect that, and cannot show it.
+All of Virginia's banks were on one machine. A stall of 3 s there would be 4% of its peak's acceptances, but too few of its requests to move their p99. That run cannot show it, but a later one had the same pattern with a known cause, as below.
+
+## At full size
+
+[The run of seed 9402](an-hour-on-three-continents.md#the-two-shorter-runs) was the first with phases for acceptances. These are its median and p99 in ms, over the whole run, which includes its degraded links. Other tenants took much of its machines.
+
+| | Frankfurt | Singapore | Hong Kong | Dubai | Virginia |
+| --- | --- | --- | --- | --- | --- |
+| Until the proof starts | 1, 56 | 1, 81 | 1, 52 | 1, 152 | 1, 75 |
+| From its end until it is sent | 2, 248 | 142, 821 | 11, 353 | 1, 177 | 1, 1234 |
+| From the seal's date until the bank has read it | 425, 780 | 653, 1140 | 505, 783 | 375, 641 | 367, 1627 |
+| That on one machine, with 15 validators | 198, 236 | 280, 350 | 301, 412 | 252, 333 | 238, 265 |
+
+**So the time goes in getting a seal to a bank,** which at full size takes 120 to 370 ms longer at the median, and has a long tail. A late feed probably explains the second row too, since an acceptance leaves only once its wallet has read up to a confirmed position.
+That is more than the 80 ms which we put down to banks that share a machine. The run does not say how the rest divides among validators, relays and banks, and that is the next thing to measure. In Virginia the banks' one machine lost most of its cores for 80 s, and its acceptances then waited up to 56 s.
 
 ## What we did not build
 
