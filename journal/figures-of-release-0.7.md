@@ -4,7 +4,16 @@
 
 ## At one site
 
-The target is that `roomy` and `sixty` are no slower than with 0.6, and that no part takes over a tenth more CPU for each transaction. **The final code has not been timed against it.** These comparisons are of earlier commits.
+The target is that `roomy` and `sixty` are no slower than with 0.6, and that no part takes over a tenth more CPU for each transaction. **`roomy` misses it by 30 to 50 ms,** in the only two pairs of runs that the final code had. They alternated b5fd6c34 with the commit that `bench/release-0.6` makes, with 15 s of traffic, on the development machine with no other load. Every answer was right.
+
+| Seed | Release | Median and p99, in s | The commit's median, in ms | Cores of validators, relays and wallets |
+| --- | --- | --- | --- | --- |
+| 7711 | 0.6 | 1.050, 1.174 | 21 | 8.18, 2.38, 9.82 |
+| 7711 | 0.7 | 1.068, 1.205 | 32 | 8.31, 2.53, 10.56 |
+| 7712 | 0.6 | 1.062, 1.213 | 25 | 8.22, 2.40, 9.90 |
+| 7712 | 0.7 | 1.092, 1.262 | 45 | 8.33, 2.58, 10.81 |
+
+We have not traced the slower commit. `sixty` followed each of those runs, and we stopped all four before their end, having allowed too little time. So its comparisons are of earlier commits.
 
 | Commit of 0.7 | Against 0.6 |
 | --- | --- |
