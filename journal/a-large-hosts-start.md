@@ -84,9 +84,26 @@ These had the first six changes of that table, and the logging. Each is one run 
 
 The lone host's slow requests waited for the cold `mail.db`, which led to the seventh change. The group overloaded the disk before the fault, and its machine waited 486 s for its host's cores. It also ran without giving freed memory back at once. Another run of the group waited 1,004 s, and was cut off before it had reported.
 
+## The final code
+
+These are `bench/large-host pause 9100` and `lone 9101` at ed606582, on such a machine. The group's aged stores lay in memory, and the lone host's on the disk. Every answer was right. The machine was short of CPU: 2.1% and 1.3% of packets were late, which is over the 1% that the benchmark allows.
+
+| | Serves | First final answer | p50 | p99 | Slowest |
+| --- | --- | --- | --- | --- | --- |
+| A group's leader falls silent in Frankfurt | 5.4 s | 7.8 s | 6.0 s | 11.3 s | 14.2 s |
+| Then in Singapore | 4.8 s | 7.0 s | 5.8 s | 10.9 s | 13.5 s |
+| Then in Virginia | 4.4 s | 5.4 s | 3.2 s | 8.1 s | 8.9 s |
+| A lone host is killed | | 2.6 s | 4.3 s | 8.1 s | 9.1 s |
+| Again, 25 s later | | 3.9 s | 6.8 s | 12.6 s | 13.5 s |
+| And again | | 2.8 s | 8.6 s | 13.7 s | 15.4 s |
+
+Before any fault, the group's p99 was 1.219 s and the lone host's 1.239. We cannot say how much of the fall from 1.84 is from the idle seconds that the benchmark now has.
+**The backlog is shorter, and still misses its target.** The slowest request fell from 34 s to 14. But the new leader still took 2.7 to 3.2 s to get level, and its first final answers came about a second later than before. Opening wallets meanwhile may slow its reading, and we did not trace that. Fetching both ends of `mail.db` showed no clear gain: the first restart's slowest request took 9.1 s against 10.1, and later ones were worse.
+Runs of `fetch` and `kill` were cut off after 390 s, before they had reported. That time includes making the stores, and we do not know how far they had come.
+
 ## What is left
 
-- The final code has no run at full size, so no target has been shown to hold three times. No change above has been timed by itself.
+- Every takeover misses the 7 s for its slowest request. One in three missed the 5 s, and one restart in three the 3 s. No case has had three runs, and no change above has been timed by itself.
 - A machine syncs a side store after every batch, though the log has that batch too. We did not make that lazy: few stores have two batches within seconds, and a takeover would have to wait for all the syncs that were put off. With three machines on one virtual disk, writes took 2.6 s before any fault.
 - Once backups have made old mail needless, new mail reuses its pages, and the end of `mail.db` is no longer where it lies. We have not timed a restart in that state.
 - Over half of what a leader sends is mail, which the others could read from the ledger themselves. They would then also have their keys loaded at a takeover.
