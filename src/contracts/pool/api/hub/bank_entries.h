@@ -24,4 +24,10 @@ struct BankEntry {
   const iso20022::Movement* movement() const { return std::get_if<iso20022::Movement>(&what); }
 };
 
+// Why an entry waits, if it does. It is no failure, but what a clerk must know.
+using Verdict = std::optional<Error>;
+
+// Only whole cents of USD are matched or booked.
+Verdict fault_in_amount(const iso20022::Movement& movement);
+
 }  // namespace pledger::hub

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "contracts/pool/api/hub/credits.h"
+#include "contracts/pool/api/hub/order_news.h"
 #include "contracts/pool/api/hub/recognition.h"
 
 namespace pledger::hub {
@@ -25,6 +26,7 @@ class Matching {
         call_(std::move(call)),
         file_(std::move(file)),
         credits_(hub),
+        news_(hub),
         recognition_(hub, file_.movements) {}
 
   // Does a slice of the work, and gives whether any is left.
@@ -34,9 +36,6 @@ class Matching {
   const Counts& counts() const { return counts_; }
 
  private:
-  // An error with one of these is no failure, but what a clerk must know.
-  using Verdict = std::optional<Error>;
-
   // Paybacks are entered only once all is matched, since planning their transactions would take
   // most of the loop from then on. Each credit is saved with its own.
   struct Planned {
@@ -47,20 +46,15 @@ class Matching {
 
   Result<> enter(Planned planned);
   Result<> take(const iso20022::Movement& movement);
-  Result<Verdict> match(BankEntry& entry, const Verdict& doubt);
-  Result<Verdict> match_return(BankEntry& entry, Order& order);
-  Result<Verdict> match_debit(BankEntry& entry, std::vector<Order> orders);
-  Result<Verdict> match_credit(BankEntry& entry);
-  Result<std::vector<Order>> orders_named(const iso20022::SendersIds& ids);
-
-  // These are in statuses.cpp.
   Result<> take(const iso20022::Status& status);
-  bool apply(const iso20022::Status& status, Order& order);
+  Result<Verdict> match(BankEntry& entry, const Verdict& doubt);
+  Result<Verdict> match_credit(BankEntry& entry);
 
   Hub& hub_;
   const Call::Ptr call_;
   const iso20022::BankFile file_;
   Credits credits_;
+  OrderNews news_;
   Recognition recognition_;
   size_t next_ = 0;
   size_t rows_read_ = 0;  // In this slice. One item may name a whole file's orders.
@@ -68,7 +62,6 @@ class Matching {
   std::deque<Planned> planned_;
   std::map<pool::Place, size_t> last_turns_;  // By the loan.
   bool is_entering_ = false;
-  std::set<std::string> have_own_status_;  // So that of their batch or file is not theirs.
 };
 
 }  // namespace pledger::hub

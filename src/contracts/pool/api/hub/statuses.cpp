@@ -2,7 +2,8 @@
 #include <absl/strings/str_join.h>
 #include <fmt/format.h>
 
-#include "contracts/pool/api/hub/matching.h"
+#include "contracts/pool/api/hub/order_news.h"
+#include "contracts/pool/api/hub/paybacks.h"
 #include "crypto/hash.h"
 
 namespace pledger::hub {
@@ -22,7 +23,7 @@ bool is_of_another_file(const Status& status, const Order& order) {
 }  // namespace
 
 // Gives whether it has rejected the order.
-bool Matching::apply(const Status& status, Order& order) {
+bool OrderNews::apply(const Status& status, Order& order) {
   if (!is_present_attempt(order, status.ids) || is_of_another_file(status, order)) return false;
   if (order.stage == OrderStage::rejected && says_it_is_paid(status.code))
     hub_.orders.move(order, OrderStage::unknown, "The bank has also reported it as paid.");
@@ -58,7 +59,7 @@ bool Matching::apply(const Status& status, Order& order) {
   return true;
 }
 
-Result<> Matching::take(const Status& status) {
+Result<OrderNews::Effect> OrderNews::hear(const Status& status, const std::string& file_id) {
   const bool is_of_transfer = status.scope == Status::Scope::transfer;
   const bool names_one = !status.ids.end_to_end.empty() || !status.ids.instruction.empty();
   const bool lacks_its_id = is_of_transfer
@@ -74,10 +75,9 @@ Result<> Matching::take(const Status& status) {
     is_gainsaid |= order.stage == OrderStage::confirmed && is_present_attempt(order, status.ids);
   }
   if (has_rejected || !status.is_rejection() || (!orders->empty() && !is_gainsaid)) {
-    ++(has_rejected ? counts_.rejected : counts_.noted);
-    return {};
+    return has_rejected ? Effect::rejected : Effect::noted;
   }
-  const auto hash = crypto::hash<std::array<uint8_t, 32>>("pledger.hub.status", file_.id, status);
+  const auto hash = crypto::hash<std::array<uint8_t, 32>>("pledger.hub.status", file_id, status);
   BankEntry entry{.id = short_id(kEntryPrefix, hash),
                   .what = status,
                   .read_ms = hub_.context.loop.unix_time_ms(),
@@ -85,8 +85,8 @@ Result<> Matching::take(const Status& status) {
   if (is_gainsaid) entry.reason = {"gainsaid", "It rejects an order that is confirmed."};
   if (orders->size() == 1) entry.order = orders->front().id;
   return hub_.entries.find(entry.id).map([&](const std::optional<BankEntry>& known) {
-    ++(known ? counts_.repeated : counts_.waiting);
     if (!known) hub_.entries.put(entry, entry.stage);
+    return known ? Effect::repeated : Effect::waiting;
   });
 }
 
