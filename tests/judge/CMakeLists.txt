@@ -77,9 +77,5 @@ set_tests_properties(Judge.StarvesNobodyBesideGrants PROPERTIES TIMEOUT 900)
 add_test(NAME Judge.WithdrawsNothingForARefusalThatAnotherFileLifts
          COMMAND judge_sim_tiny 800098786 1)
 set_tests_properties(Judge.WithdrawsNothingForARefusalThatAnotherFileLifts
-                     PROPERTIES WILL_FAIL TRUE)
-# The mark is for "ANSWER-87".
-add_test(NAME Judge.KeepsAFailedPaybacksSplitBehindALaterAcceptance
-         COMMAND judge_sim_tiny 800096453 1)
-set_tests_properties(Judge.KeepsAFailedPaybacksSplitBehindALaterAcceptance
-                     PROPERTIES WILL_FAIL TRUE)
+                     PROPERTIES PASS_REGULAR_EXPRESSION "nobody withdrew it")
+add_test(NAME Judge.SplitsNoFailedPaybackOverALaterAcceptance COMMAND judge_sim_tiny 800096453 1)

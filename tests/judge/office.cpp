@@ -181,6 +181,7 @@ service::Response Office::offer(const Act& act, const std::vector<Order>& orders
   if (is_file) world_.loop.run_for(kTimeToEnterAFile);
 
   std::vector<size_t> above;
+  const size_t first_of_call = entries.size();
   for (const Order& order : orders) {
     Entry entry{order, copy_, act.clerk, is_file, {}, is_file ? above : single_ones_[act.clerk]};
     bool needs_approval = false;
@@ -214,12 +215,14 @@ service::Response Office::offer(const Act& act, const std::vector<Order>& orders
       throw Broken{"true_answers", to_string(order) + " was entered by a call that was refused"};
     }
     const Name draw{Operation::draw, order.ref};
-    if (order.operation == Operation::pay && entry.attempts.size() == 1 && is_open(before[draw]) &&
-        before[draw].at("amount") == to_string(order.amount)) {
-      const Entry& drawing = entries.at(latest_.at(draw).first);
-      const bool is_in_turn = !order.is_pair && !is_file && !drawing.is_row &&
-                              drawing.clerk == act.clerk && !is_held(before[draw]);
-      if (!is_in_turn) entry.draw = latest_.at(draw).second;
+    if (order.operation == Operation::pay && entry.attempts.size() == 1 && latest_.contains(draw)) {
+      const auto& [index, drawing] = latest_.at(draw);
+      const bool is_above = index >= first_of_call && index < entries.size() &&
+                            entries[index].order.amount == order.amount;
+      if (is_above ||
+          (is_open(before[draw]) && before[draw].at("amount") == to_string(order.amount))) {
+        entry.draw = drawing;
+      }
     }
     if (!entry.attempts.empty() || reply.code() == "over_line") {
       entry.entered = called;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "judge/invoice_cash.h"
 #include "judge/one_by_one.h"
 
@@ -272,13 +274,38 @@ bool is_overruled(const Record& record, const Step& step) {
   });
 }
 
+// Whether the entry, or one that it follows however indirectly, awaited a person at that time.
+bool was_behind_a_person(const Record& record, const Entry& entry, Instant at) {
+  std::set<const Entry*> above{&entry};
+  for (const Entry& each : std::span(record.entries.data(), &entry + 1) | std::views::reverse) {
+    if (!above.contains(&each)) continue;
+    if (each.entered <= at && (!each.started || *each.started > at)) return true;
+    for (const size_t earlier : each.follows) above.insert(&record.entries[earlier]);
+  }
+  return false;
+}
+
+// A stop waits for no person. So it ends the acceptances above it on its line that do.
+bool was_passed_by_a_stop(const Record& record, const Step& step) {
+  const size_t index = step.entry - record.entries.data();
+  return std::ranges::any_of(record.entries, [&](const Entry& later) {
+    return is_stopped_by(*step.entry, later) && std::ranges::count(later.follows, index) > 0 &&
+           later.started && *later.started < step.ended && is_called_overtaken(record, step) &&
+           std::ranges::any_of(
+               later.follows,
+               [&](size_t earlier) {
+                 return was_behind_a_person(record, record.entries[earlier], *later.started);
+               });
+  });
+}
+
 void check_payment_behind_draw(const Record& record, const Step& step) {
   const Event* drawing = step.entry->draw ? record.ending(*step.entry->draw) : nullptr;
   if (step.outcome == Outcome::withdrawn) {
     // A wallet also withdraws an answer that awaits approval, to return that payment itself.
     require((drawing && (!drawing->has_committed() || drawing->deed.amount != step.deed.amount)) ||
                 step.first->before.is_returning(step.deed.payment) || is_overruled(record, step) ||
-                was_overtaken(record, step),
+                was_overtaken(record, step) || was_passed_by_a_stop(record, step),
             "no_false_refusal", step, "nobody withdrew it");
   } else if (step.outcome == Outcome::committed && step.entry->draw) {
     require(drawing && drawing->has_committed() && drawing < step.first, "own_cash", step,
@@ -350,13 +377,14 @@ bool book_in_order(const Order& one, const Order& other) {
          (one.operation == pay || other.operation == pay || is_bank(one.other));
 }
 
-// A payback that states its shares books those in any order, if it pays no loan of the other's.
-bool commute(const Event& one, const Event& other) {
-  const auto stands_alone = [](const Event& booking, const Event& beside) {
-    if (booking.deed.operation == accept) return beside.deed.operation == pay;
-    return !booking.shares.empty() && std::ranges::count(booking.shares, beside.deed.payment) == 0;
+// A payback that states its shares may pass a booking whose loan it does not pay. An acceptance may
+// pass no payback, since that could fail and then be split over its loan.
+bool commute(const Event& earlier, const Event& later) {
+  const auto stands_alone = [](const Event& payback, const Event& beside) {
+    return !payback.shares.empty() && std::ranges::count(payback.shares, beside.deed.payment) == 0;
   };
-  return stands_alone(one, other) && stands_alone(other, one);
+  return stands_alone(later, earlier) &&
+         (earlier.deed.operation == accept || stands_alone(earlier, later));
 }
 
 // The model has no loans, so no outcome shows this order either.
@@ -518,7 +546,9 @@ void check_wait(const Record& record, const Entry& entry) {
   };
   std::set<const Entry*> open;
   gather_open(record, entry, open);
-  if (open.empty() || is_held(&entry) || std::ranges::any_of(open, awaits_its_draw)) return;
+  if (open.empty() || is_held(&entry)) return;
+  if (entry.order.operation == stop) throw Broken{"no_hang", to_string(entry.order) + " waits"};
+  if (std::ranges::any_of(open, awaits_its_draw)) return;
   if (std::ranges::none_of(open, is_held)) {
     throw Broken{"no_hang", to_string(entry.order) + " is open, and follows no approval"};
   }

@@ -130,27 +130,100 @@ TEST_F(ParkedAcceptance, DoesNotKeepItsPaymentFromGoingBackAtAColleaguesStop) {
 TEST_F(ParkedAcceptance, LetsNoColleagueAcceptOnceTheStopBelowItIsApproved) {
   add(Verb::upload, {payback, parked, stopping}, 5s);
   add(Verb::approve, {stopping}, 1s);
-  add(Verb::enter, {{accept, "OTHER", {}, kMill}}, 2s).clerk = kClerks[1];
+  add(Verb::enter, {{accept, "OTHER", {}, kMill}}, 200ms).clerk = kClerks[1];
   EXPECT_EQ(play_to_the_approval().lent[kMill].paid_out, payback.amount);
-  EXPECT_EQ(record.books.lent[kMill].paid_out, Amount{500}) << "only the file's is accepted";
+  EXPECT_EQ(record.books.lent[kMill].paid_out, Amount{}) << "neither is accepted";
 }
 
 TEST_F(ParkedAcceptance, LetsNoColleagueAcceptOnceAClerkWhoRepeatedItHasStoppedTheLine) {
   add(Verb::upload, {payback, parked}, 5s);
   add(Verb::enter, {parked, stopping}, 2s).clerk = kClerks[1];
   add(Verb::approve, {stopping}, 1s);
-  add(Verb::enter, {{accept, "OTHER", {}, kMill}}, 2s);
-  EXPECT_EQ(play_to_the_approval().lent[kMill].paid_out, payback.amount);
-  EXPECT_EQ(record.books.lent[kMill].paid_out, Amount{500}) << "only the file's is accepted";
+  add(Verb::enter, {{accept, "OTHER", {}, kMill}}, 200ms);
+  const Books before = play_to_the_approval();
+  EXPECT_EQ(before.lent[kMill].paid_out, payback.amount);
+  EXPECT_TRUE(before.lent[kMill].is_stopped);
+  EXPECT_EQ(record.books.lent[kMill].paid_out, Amount{}) << "neither is accepted";
 }
 
-TEST_F(ParkedAcceptance, HoldsUpNoStop) {
+// ANSWER-48
+TEST_F(ParkedAcceptance, HoldsUpNoStopAndIsOvertakenByIt) {
   add(Verb::upload, {payback, parked, stopping}, 5s);
   add(Verb::approve, {stopping}, 1s);
-  play_to_the_approval();
-  const bool has_waited = last(stop, stopping.ref).position >= last(pay, payback.ref).position;
-  const pledger::testing::KnownBug mark("ANSWER-48");
-  EXPECT_FALSE(has_waited);
+  const Books before = play_to_the_approval();
+  EXPECT_TRUE(before.lent[kMill].is_stopped);
+  EXPECT_THAT(before.undecided, ::testing::IsEmpty());
+  EXPECT_EQ(std::ranges::count_if(record.events, &Event::is_overtaken), 1);
+}
+
+TEST_F(ParkedAcceptance, HoldsUpNoStopOfAClerkWhoRepeatedTheRowsAboveIt) {
+  const Order small{pay, "SMALL", {100}, kMill};
+  add(Verb::upload, {payback, small}, 5s);
+  add(Verb::enter, {small, parked, stopping}, 2s).clerk = kClerks[1];
+  add(Verb::approve, {stopping}, 1s);
+  EXPECT_TRUE(play_to_the_approval().lent[kMill].is_stopped);
+}
+
+TEST_F(Scene, AStopPassesTheSwitchesOfItsFileThatAwaitApproval) {
+  script.approval_above = {3'000};
+  const Order last_word{stop, "LAST", {}, kMill};
+  add(Verb::upload, {{stop, "FIRST", {}, kMill}, {resume, "BETWEEN", {}, kMill}, last_word});
+  add(Verb::approve, {last_word}, 1s);
+  add(Verb::approve, {{stop, "FIRST"}}, 20s);
+  play_it();
+  EXPECT_LT(last(stop, "LAST").position, last(stop, "FIRST").position);
+  EXPECT_EQ(last(resume, "BETWEEN").outcome, withdrawn);
+  EXPECT_TRUE(record.books.lent[kMill].is_stopped);
+}
+
+// TURN-3. The firm has other cash, which would cover each payment.
+class PaymentBehindItsDraw : public Scene {
+ protected:
+  PaymentBehindItsDraw() {
+    script = {.party = kMill, .opening = 4, .cores = 8};
+    add(Verb::enter, {{draw, "NEARLY ALL", {72'000}}});
+  }
+
+  const Order drawing{draw, "INVOICE", {4'000}};
+  const Order payment{pay, "INVOICE", {4'000}, kAlder};
+};
+
+TEST_F(PaymentBehindItsDraw, IsWithdrawnIfTheSameClerksDrawIsRefused) {
+  for (const Duration pause : {0ms, 300ms, 900ms}) {
+    script.acts.resize(1);
+    add(Verb::enter, {drawing}, 5s);
+    add(Verb::enter, {payment}, pause);
+    play_it();
+    EXPECT_EQ(last(draw, "INVOICE").outcome, no_room);
+    EXPECT_EQ(last(pay, "INVOICE").outcome, withdrawn);
+    EXPECT_FALSE(last(pay, "INVOICE").is_overtaken);
+  }
+}
+
+TEST_F(PaymentBehindItsDraw, IsWithdrawnIfTheRowAboveItIsRejected) {
+  script.acts.clear();
+  script.approval_above = {3'000};
+  add(Verb::upload, {drawing, payment});
+  add(Verb::reject, {drawing});
+  add(Verb::approve, {payment});
+  play_it();
+  EXPECT_EQ(last(draw, "INVOICE").outcome, rejected);
+  EXPECT_EQ(last(pay, "INVOICE").outcome, withdrawn);
+}
+
+TEST_F(PaymentBehindItsDraw, SharesItsTransactionInALongFileWhetherThatIsRefusedOrNot) {
+  std::vector<Order> rows;
+  for (int number = 0; number < 100; ++number) {
+    rows.push_back({draw, "ROW" + std::to_string(number), {60}});
+    rows.push_back({pay, rows.back().ref, {60}, kAlder});
+  }
+  add(Verb::upload, rows, 5s);
+  script.longest_wait = 8s;
+  play_it();
+  EXPECT_EQ(last(pay, "ROW49").outcome, committed);
+  EXPECT_EQ(last(draw, "ROW50").outcome, no_room);
+  EXPECT_EQ(last(pay, "ROW50").outcome, withdrawn);
+  EXPECT_EQ(last(pay, "ROW99").outcome, withdrawn);
 }
 
 TEST_F(Scene, ACutIsReleasedThoughItSentARowsReleaseBackBehindAnApproval) {
@@ -886,8 +959,8 @@ class PaybackBeforeAnAcceptance : public Scene {
   }
 };
 
-TEST_F(PaybackBeforeAnAcceptance, NamesTheOldLoanWhicheverCommitsFirst) {
-  size_t overtaken = 0;
+// ANSWER-87
+TEST_F(PaybackBeforeAnAcceptance, CommitsFirstAndNamesTheOldLoan) {
   for (script.seed = 0; script.seed < 12 && !HasFailure(); ++script.seed) {
     play_it();
     const auto is_acceptance = [](const Event& event) { return event.deed.operation == accept; };
@@ -895,9 +968,24 @@ TEST_F(PaybackBeforeAnAcceptance, NamesTheOldLoanWhicheverCommitsFirst) {
     const pool::Place old = std::ranges::find_if(record.events, is_acceptance)->deed.payment;
     EXPECT_TRUE(last(pay, "BACK").has_committed());
     EXPECT_EQ(last(pay, "BACK").shares, std::vector{old});
-    overtaken += is_acceptance(record.events.back()) ? 0 : 1;
+    EXPECT_TRUE(is_acceptance(record.events.back()));
   }
-  EXPECT_GT(overtaken, 0U);
+}
+
+// The copy could fail the first for good, and the second would then have passed over its loan.
+TEST_F(Scene, APaybackWaitsForTheReceiptOfTheOneBeforeItBesideAnotherCopy) {
+  script.opening = 4;
+  script.longest_delay = 2s;
+  add(Verb::receive, {{pay, "LOAN", {5'000}, kMill}});
+  add(Verb::enter, {{accept, "LOAN", {}, kMill}});
+  add(Verb::enter, {{grant, "ELSEWHERE", {100}, consortium::kPress}}, 6s).copy = 1;
+  add(Verb::enter, {{pay, "PEN", {100}, kMill}}, 6s);
+  add(Verb::enter, {{pay, "FIRST", {1'000}, kMill}}, 6s);
+  add(Verb::enter, {{pay, "SECOND", {1'000}, kMill}}, 400ms);
+  for (script.seed = 0; script.seed < 12 && !HasFailure(); ++script.seed) {
+    play_it();
+    EXPECT_LE(last(pay, "FIRST").position, last(pay, "SECOND").position);
+  }
 }
 
 TEST_F(PaybackBeforeAnAcceptance, CommitsFirstInFormat3) {

@@ -276,9 +276,13 @@ void LineModel::allot(const Payback& payback, Reach reach, Parts& left) {
 LineModel::Split LineModel::split(const Payback& asked) {
   Split split;
   int64_t left = asked.parts.principal;
-  if (asked.source == Source::credit && left > credit()) return {};
-  if (asked.source == Source::wired_back)
-    return left > credit() ? Split() : Split{.parts = Parts{}, .surplus = left};
+  if (asked.source == Source::credit || asked.source == Source::wired_back) {
+    if (left > credit()) return {};
+    for (int day = asked.day.value_or(0); day < 0; ++day) {
+      if (left > credit(day)) return {};
+    }
+  }
+  if (asked.source == Source::wired_back) return {.parts = Parts{}, .surplus = left};
   const bool is_waiver = asked.source >= Source::waiver;
   const bool only_named = !asked.loan.empty() && (asked.holds_surplus || is_waiver);
   for (const Loan* loan : in_turn(asked)) {
@@ -332,11 +336,12 @@ Parts LineModel::waived() const {
   return sum;
 }
 
-int64_t LineModel::credit() const {
+int64_t LineModel::credit(int on) const {
   int64_t held = 0;
   for (const Event& event : events_) {
     const auto* payback = std::get_if<Payback>(&event);
-    if (payback == nullptr || payback->source >= Source::waiver) continue;
+    if (payback == nullptr || payback->source >= Source::waiver || payback->day.value_or(0) > on)
+      continue;
     held += payback->source == Source::wire ? payback->surplus
                                             : -payback->surplus - payback->parts.sum();
   }

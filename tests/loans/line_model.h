@@ -130,8 +130,8 @@ class LineModel {
   uint64_t position_of(const std::string& payback) const { return positions_.at(payback); }
   const Loan& loan(const std::string& id) const;
   Parts received() const;
-  Parts waived() const;  // A part of that.
-  int64_t credit() const;
+  Parts waived() const;                                               // A part of that.
+  int64_t credit(int on = INT32_MAX) const;                           // At the end of that day.
   int times_money_gave_way() const { return times_money_gave_way_; }  // To a waiver.
 
  private:

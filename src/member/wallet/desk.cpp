@@ -287,13 +287,7 @@ void Desk::tie(OpenRequest& request, const Checked& checked) {
     saved.round_of_first = first->request().round;
     if (saved.file != kNoFile || !saved.state.is_held) seat(first, saved.file, saved.state.clerk);
   }
-  // Its contract keeps the order of one file, and of one clerk's requests that await no approval.
-  const bool is_in_turn = saved.file == first->saved.file &&
-                          (saved.file != kNoFile ||
-                           (saved.state.clerk == first->state().clerk && !first->state().is_held));
-  if (stands && parts_.book.find_unsealed(first->request()) && (order.is_pair || !is_in_turn)) {
-    saved.after = first->ticket();
-  }
+  if (stands && parts_.book.find_unsealed(first->request())) saved.after = first->ticket();
 }
 
 void Desk::seat(const SharedRecord& record, FileId file, const std::string& clerk) {

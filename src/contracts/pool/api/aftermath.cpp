@@ -60,6 +60,11 @@ void add_aftermath(const pool::Engine& engine, const RequestState& state, json& 
     view["reason"]["message"].get_ref<std::string&>() += engine.lending().advice_on(
         pool::from_wallet(state.request), paid_out - engine.left_to_pay_back(borrower));
   }
+  if (state.request.operation == to_wallet(Operation::write_off) &&
+      state.outcome == to_wallet(pool::Outcome::no_debt)) {
+    view["reason"]["message"].get_ref<std::string&>() +=
+        engine.lending().advice_on_write_off(pool::from_wallet(state.request));
+  }
   if (is_correction(pool::from_wallet(state.request.operation)) &&
       state.outcome == to_wallet(pool::Outcome::no_debt)) {
     view["reason"]["message"].get_ref<std::string&>() +=

@@ -23,9 +23,12 @@ std::optional<pool::Pair> pair_tried_again_by(const wallet::Wallet& wallet,
 }
 
 std::optional<pool::Pair> pair_of(const wallet::Wallet& wallet, const RequestState& half) {
-  auto pair = wallet.contract<pool::Engine>().pair_of(half.request).value_or(std::nullopt);
+  const auto& engine = wallet.contract<pool::Engine>();
+  auto pair = engine.pair_of(half.request).value_or(std::nullopt);
   if (!pair) pair = pair_tried_again_by(wallet, half);
-  return pair ? pair : pool::failed_pair_of(wallet, half).value_or(std::nullopt);
+  if (pair) return pair;
+  pair = pool::failed_pair_of(wallet, half).value_or(std::nullopt);
+  return pair && engine.is_single(pair->pay).value_or(false) ? std::nullopt : pair;
 }
 
 bool is_drawn(const wallet::Wallet& wallet, const pool::Pair& pair) {

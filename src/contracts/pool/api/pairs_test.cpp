@@ -570,7 +570,6 @@ TEST_F(Paired, NoPaymentCommitsWithoutItsDrawWhateverIsDecidedOrTriedAgain) {
 TEST_F(Paired, APaymentThatWaitsForItsDrawsApproverIsNoSlowAnswer) {
   require_approval_above("10");
   const json whole = pair("a", "20");
-  // Entered apart, they take a transaction each.
   for (const char* operation : {"draw", "pay"}) enter(half(operation, whole));
   ASSERT_EQ(decide("approver", "approve", half("pay", whole)).status, 200);
   loop.run_for(60s);
@@ -581,7 +580,7 @@ TEST_F(Paired, APaymentThatWaitsForItsDrawsApproverIsNoSlowAnswer) {
     longest_s = std::max(longest_s, longest_wait_s());
   }
   EXPECT_EQ(state_of("pay", "a")["status"], "committed");
-  EXPECT_THAT(longest_s, ::testing::AllOf(::testing::Gt(1), ::testing::Lt(5)));
+  EXPECT_THAT(longest_s, ::testing::AllOf(::testing::Ge(1), ::testing::Lt(2)));
 }
 
 TEST_F(Paired, WithNoPlaceLeftToAwaitApprovalNeitherHalfIsEntered) {

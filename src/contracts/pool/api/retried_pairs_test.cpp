@@ -145,11 +145,14 @@ TEST_F(RetriedPair, ARepaymentJustBeforeItsNewDrawTakesNoneOfThatDrawsCash) {
   EXPECT_EQ(drawn(), "400.00");
 }
 
-TEST_F(RetriedPair, APlainPaymentIsJudgedInItsTurnThoughItsClerksDrawIsStillOpen) {
+TEST_F(RetriedPair, APlainPaymentIsWithdrawnIfItsClerksOpenDrawIsRefused) {
   commit(order("draw", "ALL", "1000"));
   ASSERT_EQ(call("enterer", "POST /v1/requests", order("draw", "INV", "100")).status, 202);
-  commit(order("pay", "INV", "100"));
+  EXPECT_EQ(enter(order("pay", "INV", "100")).json()["reason"]["code"], "withdrawn");
+  loop.run_for(5s);
   EXPECT_EQ(state_of("draw")["status"], "refused");
+  EXPECT_EQ(state_of("pay")["reason"]["code"], "withdrawn");
+  EXPECT_FALSE(state_of("pay").contains("pair"));
 }
 
 TEST_F(RetriedPair, AnotherAmountDrawsNothingWhileTheCashIsThere) {

@@ -323,6 +323,67 @@ TEST_F(Servicing, AWriteOffDoesNotGoToTheLoanThatAnotherNames) {
   EXPECT_EQ(loan(second)["written_off"], "100.00");
 }
 
+// DEBT-1
+TEST_F(Servicing, ASecondWriteOffOfALoanIsRefusedUntilTheFirstIsWrittenBack) {
+  const std::string id = lend(0, 1);
+  lend(0, 20);
+  const json bounced = wire("40");
+  commit(bounced);
+  const json first = order("write-off", "", {{"loan", id}});
+  commit(first);
+  commit(reversal_of(bounced));
+  EXPECT_THAT(refusal(order("write-off", "", {{"loan", id}})), HasSubstr("Write that one back"));
+  commit({{"operation", "write-back"}, {"ref", first["ref"]}});
+  commit(order("write-off", "", {{"loan", id}}));
+  EXPECT_EQ(loan(id)["written_off"], "100.00");
+}
+
+// DEBT-1
+TEST_F(Servicing, OfTwoOpenWriteOffsOfOneLoanOnlyTheFirstCommits) {
+  const std::string id = lend(0, 1);
+  lend(0, 20);
+  const json first = order("write-off", "", {{"loan", id}});
+  ASSERT_EQ(bank.call("enterer", "POST /v1/requests?wait=0", first).status, 202);
+  EXPECT_EQ(enter(order("write-off", "", {{"loan", id}})).json()["status"], "refused");
+  EXPECT_EQ(loan(id)["written_off"], "100.00");
+}
+
+// DEBT-1
+TEST_F(Servicing, ACreditIsUsedOnNoDayBeforeItCame) {
+  const auto surplus = [&](const char* amount, int later) {
+    return wire(amount, {{"hold_surplus", true}, {"value_date", day(later)}});
+  };
+  const json early = surplus("10", -8);
+  commit(early);
+  commit(surplus("30", -2));
+  lend(-10, 20);
+  EXPECT_THAT(refusal(sum("from_credit", "10", on(-9))), HasSubstr("had 0.00 to use"));
+  EXPECT_THAT(refusal(sum("from_credit", "10.01", on(-3))), HasSubstr("had 10.00 to use"));
+  EXPECT_THAT(refusal(sum("wired_back", "10.01", on(-3))), HasSubstr("had 10.00 to use"));
+
+  // What a later day has used is not there for an earlier one either.
+  const json back = sum("wired_back", "6", on(-4));
+  commit(back);
+  EXPECT_THAT(refusal(sum("from_credit", "5", on(-7))), HasSubstr("had 4.00 to use"));
+  commit(reversal_of(back));
+  commit(sum("from_credit", "10", on(-8)));
+  commit(sum("from_credit", "30", on(-2)));
+  EXPECT_EQ(credit(), "0.00");
+}
+
+// DEBT-1
+TEST_F(Servicing, ACreditThatIsOnItsWayCountsFromItsOwnDay) {
+  const std::string paid = lend(-10, 1);
+  const std::string other = lend(-10, 20);
+  const json held = wire("150", {{"loan", paid}, {"hold_surplus", true}, {"value_date", day(-2)}});
+  ASSERT_EQ(bank.call("enterer", "POST /v1/requests?wait=0", held).status, 202);
+  const json too_early = sum("from_credit", "20", on(-3));
+  ASSERT_EQ(bank.call("enterer", "POST /v1/requests?wait=0", too_early).status, 202);
+  commit(sum("from_credit", "20", on(-2)));
+  EXPECT_EQ(enter(too_early).json()["status"], "refused");
+  EXPECT_EQ(loan(other)["outstanding"], "80.80");
+}
+
 TEST_F(Servicing, AWriteOffThatAPaybackHasPassedTakesOnlyWhatIsLeftOfItsLoan) {
   const std::string sound = lend(0, 1);
   const std::string bad = lend(0, 20);

@@ -80,26 +80,29 @@ bool Completing::pays_back(const Job& job) const {
   });
 }
 
-// A job with no payback waits only for those of its own lanes, which would else be split again over
-// the loans that it opens.
+// A payback that has left can still fail, and is then split again. So a loan that its lane opens
+// after it waits for its receipt. Only another copy can fail it for good, and later paybacks would
+// then have passed over its loans. So beside a copy those wait for the receipt too.
 bool Completing::awaits_earlier_paybacks(const Job& job, const plan::Jobs& in_flight) const {
-  const bool awaits_all = pays_back(job);
-  const auto is_awaited = [&](const Job::Item& theirs) {
-    return awaits_all || (is_payback(job, want_of(theirs).request) &&
-                          std::ranges::any_of(job.items, [&](const Job::Item& own) {
-                            return want_of(own).lane == want_of(theirs).lane;
-                          }));
+  const auto is_before_a_loan = [&](const Job::Item& theirs) {
+    return is_payback(job, want_of(theirs).request) &&
+           std::ranges::any_of(job.items, [&](const Job::Item& own) {
+             return want_of(own).lane == want_of(theirs).lane &&
+                    want_of(own).request.operation == Operation::accept;
+           });
   };
-  const auto is_earlier = [&](plan::JobId id) {
-    const auto other = in_flight.find(id);
-    return id < job.id && other != in_flight.end() && other->second.serial &&
-           other->second.serial->borrower == job.serial->borrower && pays_back(other->second) &&
-           std::ranges::any_of(other->second.items, is_awaited);
+  const auto has_one_at = [&](wallet::Stage stage, bool awaits_any) {
+    return std::ranges::any_of(judge_.jobs_at(stage), [&](plan::JobId id) {
+      const auto other = in_flight.find(id);
+      return id < job.id && other != in_flight.end() && other->second.serial &&
+             other->second.serial->borrower == job.serial->borrower && pays_back(other->second) &&
+             (awaits_any || std::ranges::any_of(other->second.items, is_before_a_loan));
+    });
   };
   using enum wallet::Stage;
-  return std::ranges::any_of(std::array{proving, proved, failed}, [&](wallet::Stage stage) {
-    return std::ranges::any_of(judge_.jobs_at(stage), is_earlier);
-  });
+  const bool pays = pays_back(job);
+  return has_one_at(proving, pays) || has_one_at(proved, pays) || has_one_at(failed, pays) ||
+         has_one_at(sent, pays && judge_.docket().has_other_copies());
 }
 
 // A share must follow the acceptance of its loan in the ledger.

@@ -8,7 +8,7 @@
 // job is sent. From then on its keys keep other copies from booking first. In format 4 the wallet's
 // own later paybacks may commit first, which changes nothing, since each states its shares. But
 // they leave in their turn, or a job that is dropped would be split again after those that counted
-// on it.
+// on it. No loan that its own lane accepts later leaves before a payback has its receipt.
 #pragma once
 
 #include "contracts/pool/wallet/booking_windows.h"

@@ -96,6 +96,8 @@ judging::Cents Engine::sealed(judging::Counter counter) const {
       return returned_cash_->total().cents;
     case Counter::undipped:
       return 1;
+    case Counter::is_drawn:
+      return 0;
     case Counter::is_repeated:
       return replay_->is_repeated(counter.of) ? 1 : 0;
     case Counter::was_drawn:

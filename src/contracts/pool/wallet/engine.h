@@ -69,6 +69,9 @@ class Engine final : public wallet::Contract {
   bool awaits_held_draw(const wallet::RequestState& state) const;
   // For this round of a draw or a payment, however old.
   Result<std::optional<Pair>> pair_of(const wallet::Request& half) const;
+  Result<bool> is_single(const wallet::Request& payment) const {
+    return is_known_as_single(host_->store(), payment);
+  }
   // What is left for a reference whose payment came back or failed.
   Amount cash_of(const std::string& ref) const {
     return returned_cash_->left_for(judging::number_of(ref));
@@ -135,7 +138,7 @@ class Engine final : public wallet::Contract {
   Sent how_sent(const wallet::SealView& seal, const wallet::Finding& finding,
                 const Effects& effects) const;
   void heed_other_store(const wallet::Origin& origin, const Effects& effects, uint64_t sealed_ms);
-  void remember_pairs(std::span<const Decision> decisions);
+  void remember_pairs(std::span<const Decision> decisions, ledger::Format format);
   void note_corrections(std::span<const wallet::HistoryLine> lines);
   void move_notes(ledger::Position position, const Effects& effects);
   void add_note(const plan::Piece& piece);

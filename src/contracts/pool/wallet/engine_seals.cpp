@@ -61,7 +61,7 @@ std::optional<std::vector<wallet::HistoryLine>> Engine::read(
   }
   open_->save_admissions();
   heed_other_store(origin, *effects, seal.header.unix_time_ms);
-  remember_pairs(effects->decisions);
+  remember_pairs(effects->decisions, state_of(seal)->format());
   for (const auto& [index, stamp] : effects->stamps) stamps_->on_taken(stamp);
   for (const NumberedKey& key : effects->keys) refusal_keys_->on_taken(key);
   windows_->on_read(*effects, finding.position, /*is_by_this_run=*/draft.has_value());
@@ -155,9 +155,17 @@ void Engine::heed_other_store(const wallet::Origin& origin, const Effects& effec
     open_->on_committed_elsewhere(decisions.at(index).request, stamp);
 }
 
-void Engine::remember_pairs(std::span<const Decision> decisions) {
-  for (size_t index = 1; index < decisions.size(); ++index) {
-    if (!are_halves(decisions[index - 1], decisions[index])) continue;
+// Only before format 3 could the halves of a pair end one by one.
+void Engine::remember_pairs(std::span<const Decision> decisions, ledger::Format format) {
+  for (size_t index = 0; index < decisions.size(); ++index) {
+    if (index == 0 || !are_halves(decisions[index - 1], decisions[index])) {
+      const auto& [request, outcome] = decisions[index];
+      if (request.operation == Operation::pay && outcome == Outcome::withdrawn &&
+          format >= ledger::Format::v3) {
+        remember_as_single(host_->store(), to_wallet(request));
+      }
+      continue;
+    }
     const Pair pair{to_wallet(decisions[index - 1].request), to_wallet(decisions[index].request)};
     remember_half(host_->store(), pair.draw, pair);
     remember_half(host_->store(), pair.pay, pair);

@@ -258,17 +258,20 @@ TEST(StopsAcrossRestarts, NoAcceptanceCommitsAfterAStopThatOvertookItBeforeARest
   EXPECT_THAT(distances_across_restart(), Each(::testing::Le(0)));
 }
 
-TEST_F(LineOrder, AStopThatCannotHaveBeenSentKeepsItsPlaceAcrossARestart) {
+TEST_F(LineOrder, AStopOvertakesOnlyTheAcceptanceThatAwaitsApprovalAcrossARestart) {
   const std::vector rows{answer(accept, paid("A", 10)), answer(accept, paid("B", 10)),
                          send(stop, "S", 0, kMill)};
   ASSERT_TRUE(alder->enter_file({held(rows[0]), rows[1], rows[2]}, {}, {}));
-  rest();
+  world.loop.run_for(500ms);
   alder.cut_power_and_restart();
   alder.wait_until_ready();
   rest();
-  approve(alder, rows[0]);
-  rest();
-  EXPECT_THAT(outcomes(alder, rows), Each(committed));
+  EXPECT_THAT(alder->held(), ::testing::IsEmpty());
+  EXPECT_EQ(std::ranges::count(alder.history({}), wallet::kOvertaken, &HistoryEntry::declined_by),
+            1);
+  EXPECT_TRUE(line().is_stopped);
+  EXPECT_EQ(line().awaiting, Amount{});
+  EXPECT_EQ(line().paid_out, Amount{10});
 }
 
 // The ledger knows no lines, and a wallet cannot know what another store has sent.
@@ -333,9 +336,8 @@ TEST_F(LineOrder, AnAcceptanceFollowsTheCutBeforeIt) {
 
 TEST_F(LineOrder, AFilesRowsWaitForAnEarlierOneThatAwaitsApproval) {
   const std::vector rows{held(answer(accept, paid("A", 1'000))), send(write_off, "W", 100, kMill),
-                         send(stop, "S", 0, kMill), send(stop, "OTHER LINE", 0, kPress)};
-  EXPECT_THAT(run_file(alder, rows),
-              ElementsAre(std::nullopt, std::nullopt, std::nullopt, committed));
+                         send(stop, "OTHER LINE", 0, kPress)};
+  EXPECT_THAT(run_file(alder, rows), ElementsAre(std::nullopt, std::nullopt, committed));
   alder.cut_power_and_restart();
   alder.wait_until_ready();
   approve(alder, rows[0]);
@@ -378,7 +380,7 @@ TEST_F(LineOrder, AFilesResumptionDoesNotOvertakeAStopThatWaitsForItsClerksAccep
 
 TEST_F(LineOrder, AStopThatWaitsInAFileHasNotUndoneAResumption) {
   alder.ask(send(resume, "R", 0, kMill));
-  run_file(alder, {held(answer(accept, paid("A", 1'000))), send(stop, "S", 0, kMill)});
+  run_file(alder, {held(answer(accept, paid("A", 1'000))), held(send(stop, "S", 0, kMill))});
   EXPECT_FALSE(alder->contract<Engine>().undoing_of(alder.state_of(resume, "R")));
 }
 
@@ -604,8 +606,10 @@ class RandomFile {
   }
 
   // Both give the balances and the line that result, and the requests that committed.
-  auto run_one_by_one() {
-    for (Order row : rows_) {
+  auto run_one_by_one(const std::set<size_t>& left_out) {
+    for (size_t index = 0; index < rows_.size(); ++index) {
+      if (left_out.contains(index)) continue;
+      Order row = rows_[index];
       row.try_again = false;
       bank_.ask(row);
       bank_.settle();
@@ -629,6 +633,27 @@ class RandomFile {
     }
     bank_.settle();
     return result();
+  }
+  // Only an acceptance or a resumption may be withdrawn, for a stop below it and below a held row.
+  std::set<size_t> passed_by_a_stop() {
+    std::set<size_t> passed;
+    const std::vector<HistoryEntry> history = bank_.history({});
+    for (auto row = rows_.begin(); row != rows_.end(); ++row) {
+      const Operation operation = from_wallet(row->operation);
+      // The wallet also withdraws an acceptance whose payment an earlier row has turned back.
+      const auto was_passed = [&](const HistoryEntry& entry) {
+        const auto* own = std::get_if<wallet::Decision>(&entry.what);
+        return own != nullptr && own->request.operation == row->operation &&
+               own->request.ref == row->ref && own->outcome == wallet::Outcome::withdrawn &&
+               (operation != accept || entry.declined_by == wallet::kOvertaken);
+      };
+      if (std::ranges::none_of(history, was_passed)) continue;
+      const auto held = std::find_if(rows_.begin(), row + 1, std::mem_fn(&Order::needs_approval));
+      EXPECT_TRUE(held <= row && (operation == accept || operation == resume));
+      EXPECT_GT(std::ranges::count(row, rows_.end(), to_wallet(stop), &Order::operation), 0);
+      passed.insert(row - rows_.begin());
+    }
+    return passed;
   }
 
  private:
@@ -656,7 +681,10 @@ class RandomFile {
 
 TEST(LineOrderProperty, AFileEndsAsItsRowsWouldOneByOne) {
   for (const uint32_t seed : test_seeds(1, 20)) {
-    EXPECT_EQ(RandomFile(seed).run_as_a_file(), RandomFile(seed).run_one_by_one()) << seed;
+    SCOPED_TRACE(seed);
+    RandomFile file(seed);
+    const auto result = file.run_as_a_file();
+    EXPECT_EQ(result, RandomFile(seed).run_one_by_one(file.passed_by_a_stop()));
   }
 }
 

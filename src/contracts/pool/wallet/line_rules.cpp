@@ -51,6 +51,11 @@ Amount value_in(const LineBook& book, judging::Counter counter) {
   }
   if (counter.kind == Counter::is_loan)
     return {book.payments().was_accepted(judging::place_numbered(counter.of)) ? 1 : 0};
+  if (counter.kind == Counter::is_written_off) {
+    const Place loan = judging::place_numbered(counter.of);
+    const auto payment = book.payments().find(loan).value_or(std::nullopt);
+    return {payment && book.line(payment->line).has_written_off(loan) ? 1 : 0};
+  }
   const auto other = MemberId(counter.of);
   const CreditLine line =
       counter.kind <= Counter::available ? book.borrowed_from(other) : book.lent_to(other);

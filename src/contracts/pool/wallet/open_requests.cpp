@@ -14,6 +14,12 @@ std::map<wallet::Rank, judging::LaneId> seats_of(const wallet::RequestRecord& re
   return seats;
 }
 
+judging::LaneId lane_of(const wallet::RequestRecord& record) {
+  if (record.is_asked_again) return judging::kLostRequests;
+  if (record.is_row()) return {record.saved.file.value, /*is_file=*/true};
+  return {judging::number_of(record.state().clerk)};
+}
+
 }  // namespace
 
 Result<> OpenRequests::load() {
@@ -75,10 +81,9 @@ void OpenRequests::on_entered(const wallet::RecordView& record) {
   }
   ranked_[*saved.rank] = record;
 
-  const uint64_t lane = record->is_row() ? saved.file.value : judging::number_of(saved.state.clerk);
-  judging::Want want = want_of(*record, *saved.rank, {lane, record->is_row()});
-  if (record->is_asked_again) want.lane = judging::kLostRequests;
-  want.is_blocked = awaits_approval || awaits_draw || record->awaits_confirmation();
+  judging::Want want = want_of(*record, *saved.rank, lane_of(*record));
+  if (awaits_draw) want.draw = draw_in_the_lane_of(*record);
+  want.is_blocked = awaits_approval || (awaits_draw && !want.draw) || record->awaits_confirmation();
   want.awaits_a_person = awaits_a_person(*record);
   want.is_bound = bindings_.has(record->ticket());
   want.kept_refusal = bindings_.refusal_of(record->ticket());
@@ -89,7 +94,17 @@ void OpenRequests::on_entered(const wallet::RecordView& record) {
   if (!record->is_asked_again) want.ticket = uploads_.entry_of(*record);
   judge_.enter(std::move(want));
   const wallet::RecordView pay = payment_after(*record);
-  if (pay && !pay->saved.rank && open_.contains(pay->ticket())) on_entered(pay);
+  if (!pay || !open_.contains(pay->ticket())) return;
+  if (!pay->saved.rank || judge_.entry_of(*pay->saved.rank).want.is_blocked) on_entered(pay);
+}
+
+std::optional<wallet::Rank> OpenRequests::draw_in_the_lane_of(
+    const wallet::RequestRecord& pay) const {
+  const wallet::RequestRecord& draw = *open_.at(pay.saved.after.value()).record;
+  const bool is_above = !pay.second && !draw.second && lane_of(draw) == lane_of(pay) &&
+                        draw.request().operation == to_wallet(Operation::draw) &&
+                        draw.saved.rank < pay.saved.rank;
+  return is_above ? draw.saved.rank : std::nullopt;
 }
 
 void OpenRequests::on_seated(const wallet::RecordView& record) {
@@ -127,11 +142,13 @@ void OpenRequests::on_settled(const wallet::RequestRecord& record) {
   }
 
   if (const wallet::RecordView pay = payment_after(record); pay && !pay->saved.ruling) {
-    if (record.state().outcome != wallet::Outcome::committed ||
-        request.amount != pay->request().amount) {
-      host_.rule(*pay, wallet::Outcome::withdrawn);
+    const bool has_failed = record.state().outcome != wallet::Outcome::committed ||
+                            request.amount != pay->request().amount;
+    if (has_failed) host_.rule(*pay, wallet::Outcome::withdrawn);
+    if (open_.contains(pay->ticket()) &&
+        !(pay->saved.rank && judge_.untie(*pay->saved.rank, has_failed))) {
+      on_entered(pay);
     }
-    if (open_.contains(pay->ticket())) on_entered(pay);
   }
   const Operation operation = open.mapped().operation;
   if (operation != Operation::draw && operation != Operation::pay) return;

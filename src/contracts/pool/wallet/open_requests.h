@@ -68,6 +68,7 @@ class OpenRequests {
                                                wallet::Ticket came) const;
   void withdraw(const wallet::RecordView& record);
   wallet::RecordView payment_after(const wallet::RequestRecord& draw) const;
+  std::optional<wallet::Rank> draw_in_the_lane_of(const wallet::RequestRecord& pay) const;
   wallet::Rank first_rank_of(const wallet::RequestRecord& record);
   bool is_awaited_by_a_row(const wallet::RequestRecord& record) const;
 

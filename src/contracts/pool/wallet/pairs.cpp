@@ -6,6 +6,7 @@ namespace pledger::pool {
 namespace {
 
 constexpr std::string_view kHalvesTable = "pairs.1";  // By reference, operation and round.
+constexpr std::string_view kSinglesTable = "single_payments.1";  // Likewise.
 
 Bytes key_of(const wallet::Request& half) { return encode(half.ref, half.operation, half.round); }
 
@@ -13,6 +14,16 @@ Bytes key_of(const wallet::Request& half) { return encode(half.ref, half.operati
 
 void remember_half(wallet::Store& store, const wallet::Request& half, const Pair& pair) {
   store.put(kHalvesTable, key_of(half), encode(pair));
+}
+
+void remember_as_single(wallet::Store& store, const wallet::Request& payment) {
+  store.put(kSinglesTable, key_of(payment), encode(payment));
+}
+
+Result<bool> is_known_as_single(const wallet::Store& store, const wallet::Request& payment) {
+  return store.get_as<wallet::Request>(kSinglesTable, key_of(payment)).map([&](const auto& saved) {
+    return saved == payment;
+  });
 }
 
 std::optional<Pair> pair_of(const wallet::RequestRecord& half) {

@@ -45,6 +45,7 @@ void Docket::add(Want want) {
   entry.came_bound = entry.want.is_bound;
   if (entry.came_bound) bound_.emplace(rank, &entry);
   if (entry.want.kept_refusal) kept_.emplace(rank, &entry);
+  if (entry.want.draw) tied_draws_.insert(*entry.want.draw);
   lane.newest = std::max(lane.newest, rank);
   put_on(entry);
 }
@@ -55,8 +56,14 @@ void Docket::erase(Entry& entry) {
   entry.lane->awaiting_persons.erase(entry.want.rank);
   if (entry.want.is_bound) bound_.erase(entry.want.rank);
   if (entry.want.kept_refusal) kept_.erase(entry.want.rank);
+  untie(entry);
   if (--entry.lane->entries == 0) lanes_.erase(entry.want.lane);
   entries_.erase(Rank(entry.want.rank));
+}
+
+void Docket::untie(Entry& payment) {
+  if (const auto draw = std::exchange(payment.want.draw, std::nullopt))
+    tied_draws_.erase(tied_draws_.find(*draw));
 }
 
 Entry* Docket::find(Rank rank) {
@@ -203,6 +210,23 @@ std::vector<Entry*> Docket::rivals_of(const Entry& later, Precedence precedence)
       rivals.push_back(earlier);
   }
   return rivals;
+}
+
+std::vector<Entry*> Docket::passed_by_stop(const Entry& later) {
+  std::vector<Entry*> passed;
+  if (!later.want.is_stop()) return passed;
+  const auto& lane = later.lane->undecided;
+  for (const auto& [rank, place] :
+       std::ranges::subrange(lane.begin(), lane.lower_bound(later.want.rank))) {
+    const LedgerRequest& request = place->want.request;
+    if (request.to != later.want.request.to ||
+        (request.operation != Operation::accept && request.operation != Operation::resume)) {
+      continue;
+    }
+    Entry* entry = place->want.stands_for ? find(*place->want.stands_for) : place;
+    if (entry != nullptr && !entry->want.admission && !entry->want.ruling) passed.push_back(entry);
+  }
+  return passed;
 }
 
 void Docket::count(Entry& entry, int sign) {

@@ -42,6 +42,8 @@ struct Want {
   bool is_blocked = false;
   bool awaits_a_person = false;      // So it may stay blocked for hours.
   std::optional<Rank> stands_for{};  // The request of another lane.
+  // Of a payment, the open draw of its own lane that it is tied to. See judge_ties.cpp.
+  std::optional<Rank> draw{};
   // It was to commit when a later request of its lane was taken up. See judge_binding.cpp.
   bool is_bound = false;
   std::optional<Outcome> kept_refusal{};  // It has left with this, and gets it again. Likewise.
@@ -54,6 +56,7 @@ struct Want {
   wallet::Ticket ticket{};
 
   bool is_pair() const { return kind == PayKind::with_draw || kind == PayKind::again; }
+  bool is_stop() const { return request.operation == Operation::stop && !ruling; }
   bool may_keep_a_bar() const { return request.to && lane != kLostRequests; }
   bool keeps_a_bar() const { return kept_refusal && is_barred(uint8_t(*kept_refusal)); }
   bool keeps_a_lack() const { return kept_refusal && !keeps_a_bar(); }
@@ -184,6 +187,9 @@ class Docket {
   const absl::btree_map<Rank, Entry*>& kept() const { return kept_; }
   auto take_kept_refusals() { return std::exchange(kept_refusals_, {}); }
 
+  bool has_a_payment_tied_to(Rank draw) const { return tied_draws_.contains(draw); }
+  void untie(Entry& payment);
+
   // Whether it, or an earlier one of a lane that it is in, awaits a person.
   bool is_behind_a_person(const Entry& entry) const;
 
@@ -203,6 +209,9 @@ class Docket {
   const absl::btree_map<Rank, Entry*>& singles() const { return singles_; }
   // The earlier requests over which this one has that precedence, unless their lane orders the two.
   std::vector<Entry*> rivals_of(const Entry& later, Precedence precedence) const;
+  // If it is a stop, the earlier acceptances and resumptions of its lane and line that have no
+  // turn. Once it has passed them, they can no longer get their outcomes.
+  std::vector<Entry*> passed_by_stop(const Entry& later);
   // Of the requests on it that are not blocked.
   size_t waiting() const { return waiting_; }
   size_t waiting_rows() const { return waiting_rows_; }
@@ -231,6 +240,7 @@ class Docket {
   absl::btree_map<Rank, Entry*> bound_;
   absl::btree_map<Rank, Entry*> kept_;
   absl::btree_map<LaneId, Lane*> with_rows_;
+  absl::btree_multiset<Rank> tied_draws_;
   // Those that switch a line, and have neither a turn nor a ruling.
   absl::btree_map<std::tuple<MemberId, wallet::Ticket, Rank>, Entry*> switches_;
   bool has_other_copies_ = false;

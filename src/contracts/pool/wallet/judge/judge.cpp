@@ -17,10 +17,11 @@ void Judge::enter(Want want) {
   const bool is_new = docket_.find(rank) == nullptr;
   erase(rank);
   docket_.add(std::move(want));
+  Entry& entered = *docket_.find(rank);
+  if (entered.want.draw) tie(entered);
 
   // The half that another copy leaves of a pair enters ahead of requests that were judged without
   // it, as can one that is approved. Those that have not been sent take their turns again.
-  Entry& entered = *docket_.find(rank);
   const Lane& lane = *entered.lane;
   if (!is_new || entered.want.ruling || rank == lane.newest) return;
   doom_unsent_from(lane, rank);
@@ -157,6 +158,12 @@ void Judge::start(JobId id, Run run, const Sums& inputs) {
     if (!entry->want.admission) continue;
     for (Entry* rival : docket_.rivals_of(*entry, Precedence::withdraws_it))
       withdraw(rival->want.rank);
+    if (!is_early) continue;
+    for (Entry* passed : docket_.passed_by_stop(*entry)) {
+      if (passed->want.ruling) continue;
+      passed->want.request.operation == Operation::accept ? overtake(*passed)
+                                                          : withdraw(passed->want.rank);
+    }
   }
   job.needs_confirming = job.needs_confirming || nets_in_a_lane(job, inputs);
   note_start(job);

@@ -43,6 +43,9 @@ class Judge {
   void erase(Rank rank);
   std::optional<JobId> job_of(Rank rank);
   const Entry& entry_of(Rank rank) { return *docket_.find(rank); }
+  // The draw that a payment waited for is in a seal. Returns false if the payment is blocked or
+  // was not tied, so that it must be entered again.
+  bool untie(Rank payment, bool has_draw_failed);
   // Gives a request that is in no job the form in which it is judged from now on.
   void amend(Rank rank, LedgerRequest request, PayKind kind);
 
@@ -170,6 +173,8 @@ class Judge {
   // Those on the docket, in turn, and then those of the jobs that may commit.
   std::vector<Entry*> all_admitted() const;
   void rule(Entry& entry, Outcome outcome);
+  void tie(const Entry& payment);
+  static bool falls_with_its_draw(const Job& job, const Entry& entry);
   void bind(const Run& run, JobId id);
   static Review review_bindings(const Job& job);
   void keep_bars(std::span<Entry* const> answered);

@@ -105,7 +105,10 @@ void Judge::bind(const Run& run, JobId id) {
 
   for (const auto& [entry, is_early, result] : run.admitted_) {
     if (!result || entry->want.ruling) continue;
-    if (entry->job == id && outcome_in(*result) == Outcome::withdrawn) overtake(*entry);
+    if (entry->job == id && outcome_in(*result) == Outcome::withdrawn &&
+        !falls_with_its_draw(jobs_.at(id), *entry)) {
+      overtake(*entry);
+    }
     follow_verdict(*entry, succeeds(*result));
   }
   for (const auto& [entry, would_succeed] : run.parked_) follow_verdict(*entry, would_succeed);
@@ -118,7 +121,7 @@ Review Judge::review_bindings(const Job& job) {
   for (const Entry* entry : job.entries) {
     const Want& want = entry->want;
     if (!want.is_bound || want.ruling || want.kept_refusal || succeeds(entry->result) ||
-        entry->has_never_fitted()) {
+        entry->has_never_fitted() || falls_with_its_draw(job, *entry)) {
       continue;
     }
     if (entry->is_overtaken()) return Review::drop;

@@ -335,6 +335,24 @@ void need_named_loan(Transcript& books, const Details& details) {
     books.need({is_loan, number_of(id)}, 1, Outcome::no_debt);
 }
 
+// The books keep one write-off for a loan, and would pass over a second. One that had committed
+// before a recovery may have raced a payback, as a cut may a release.
+void write_off(Transcript& books, const LedgerRequest& request) {
+  const Details details = unpack_details(request.details).value();
+  const Counter exposed{exposure, request.to.value()};
+  const bool is_replayed = repeats_a_commit(books, request);
+  books.confirm();
+  books.need({unmended, exposed.of}, 1, std::nullopt);
+  need_named_loan(books, details);
+  if (details.loan) {
+    const Counter named{is_written_off, number_of(*details.loan)};
+    if (!is_replayed && books.has(named, 1)) books.refuse(Outcome::no_debt);
+    books.move(named, 1);
+  }
+  is_replayed ? void(books.drain(exposed, request.amount.cents))
+              : books.take(exposed, request.amount.cents, Outcome::no_debt);
+}
+
 void pay(Transcript& books, const LedgerRequest& request, PayKind kind) {
   const Cents amount = request.amount.cents;
   const MemberId to = request.to.value();
@@ -396,13 +414,7 @@ void apply_rule(Transcript& books, const LedgerRequest& request, PayKind kind) {
     case Operation::cut:
       return cut(books, request);
     case Operation::write_off:
-      books.confirm();
-      books.need({unmended, other}, 1, std::nullopt);
-      need_named_loan(books, unpack_details(request.details).value());
-      // One that had committed before a recovery may have raced a payback, as a cut may a release.
-      return repeats_a_commit(books, request)
-                 ? void(books.drain({exposure, other}, amount))
-                 : books.take({exposure, other}, amount, Outcome::no_debt);
+      return write_off(books, request);
     case Operation::reverse:
       refuse_if_unfit(books, kind, other);
       return reverse_payback(books, amount, unpack_details(request.details).value().surplus.cents,

@@ -107,6 +107,8 @@ class Run::Pass {
     return found->second;
   }
   Behind behind(const Entry& entry, Counter counter) const {
+    if (entry.want.is_stop() && counter.kind == Counter::unstopped)
+      counter.kind = Counter::ahead_of_stops;
     const auto found = behind_.find(std::pair(entry.lane, counter));
     return found != behind_.end() ? found->second : Behind{};
   }
@@ -130,6 +132,25 @@ class Run::Pass {
   }
 
   Verdict judge(const Entry& entry) {
+    Verdict verdict = judge_untied(entry);
+    const Want& want = entry.want;
+    if (run_.docket_->has_a_payment_tied_to(want.rank))
+      verdict.stakes[counter_of_draw(want.rank)] = stake_of_tied_draw(want.rank, verdict.outcome);
+    const Entry* draw = want.draw && !want.ruling ? run_.docket_->find(*want.draw) : nullptr;
+    if (draw == nullptr) return verdict;
+    const Counter counter = counter_of_draw(draw->want.rank);
+    if (in_turn(counter) > 0) {
+      verdict.stakes[counter].bounds.floor = 1;
+    } else if ((draw->job && !draw->is_doomed) || run_.replies_.contains(draw)) {
+      verdict = as_withdrawn(verdict);
+      verdict.stakes[counter].bounds.ceiling = 1;
+    } else {
+      verdict.outcome.reset();
+    }
+    return verdict;
+  }
+
+  Verdict judge_untied(const Entry& entry) {
     const Want& want = entry.want;
     if (want.ruling && !(want.is_bound && want.ruling == Outcome::withdrawn))
       return {.outcome = want.ruling};
@@ -158,12 +179,11 @@ class Run::Pass {
 
   bool is_decided(const Entry& entry, const Verdict& verdict) {
     if (entry.want.is_blocked || !verdict.outcome || entry.follows_one_apart()) return false;
+    if (!entry.want.admission && run_.overruled_.contains(&entry)) return false;
     // No loan or stop above can lift such a refusal, and its payment cannot go back before it.
     const bool is_refused_acceptance =
         entry.want.request.operation == Operation::accept && verdict.outcome != Outcome::committed;
-    if (!entry.want.admission && !is_refused_acceptance &&
-        (run_.overruled_.contains(&entry) || awaits_a_rival(entry)))
-      return false;
+    if (!entry.want.admission && !is_refused_acceptance && awaits_a_rival(entry)) return false;
     if (with_parked_.empty()) return true;
     if (behind(entry, {Counter::standing}).parked.is_ordered) return false;
     const std::optional<Stake> booking = is_refused_acceptance ? std::nullopt : booking_of(entry);
@@ -462,7 +482,12 @@ class Run::Pass {
     for (const Entry* rival : run_.docket_->rivals_of(entry, Precedence::withdraws_it)) {
       if (!run_.replies_.contains(rival)) run_.overruled_.insert(rival);
     }
-    if (is_early) admit_those_passed_by(entry);
+    if (is_early) {
+      for (const Entry* passed : run_.docket_->passed_by_stop(entry)) {
+        if (!run_.replies_.contains(passed)) run_.overruled_.insert(passed);
+      }
+      admit_those_passed_by(entry);
+    }
     return run_.replies_[&entry] = reply;
   }
 
@@ -478,6 +503,7 @@ class Run::Pass {
       first = next->first;
       if (entry.want.admission || run_.replies_.contains(&entry)) continue;
       if (entry.want.is_blocked || line_switched_by(entry.want.request) ||
+          run_.overruled_.contains(&entry) ||
           !run_.docket_->rivals_of(entry, Precedence::waits).empty()) {
         return;
       }
@@ -529,12 +555,26 @@ class Run::Pass {
     if (ends_soon && is_barred(verdict.result()) && !entry.want.may_keep_a_bar())
       held[{Counter::standing}].escrow.is_ordered = true;
     if (const std::optional<Stake> booking = booking_of(entry)) held[booking->counter] = *booking;
+    hold_stops_unless_for_a_person(entry, verdict, held);
     for (const Stake& stake : held) {
       with_parked_.insert(entry.lane);
       behind_[{entry.lane, stake.counter}].parked += stake.escrow;
     }
     if (!verdict.outcome) leave_booking_to(entry);
     return held;
+  }
+
+  // A stop waits for no person. It passes what is parked behind one, which then ends: see
+  // Docket::passed_by_stop. A request with no outcome yet waits for a seal first.
+  void hold_stops_unless_for_a_person(const Entry& entry, const Verdict& verdict, Stakes& held) {
+    constexpr Counter kPerson{Counter::ahead_of_stops, UINT64_MAX};  // It marks the whole lane.
+    const bool is_behind_a_person =
+        run_.docket_->is_behind_a_person(entry) || behind(entry, kPerson).parked.is_ordered;
+    if (is_behind_a_person) held[kPerson].escrow.is_ordered = true;
+    if (is_behind_a_person && (verdict.outcome || entry.want.is_blocked)) return;
+    const MemberId line = entry.want.request.to.value_or(0);
+    if (const Stake* stake = verdict.stakes.find({Counter::unstopped, line}))
+      held[{Counter::ahead_of_stops, line}].escrow = stake->escrow;
   }
 
   // Moves it past the rows that are blocked or depend on those. Returns whether it got past all.

@@ -15,6 +15,10 @@ namespace pledger::pool::judging {
 // can be on their way at once. See Run::Pass::refusal_keys_for.
 inline constexpr size_t kRefusalChains = 4;
 
+// These two are in judge_ties.cpp.
+Counter counter_of_draw(Rank draw);
+Stake stake_of_tied_draw(Rank draw, std::optional<Outcome> outcome);
+
 // A counter once the transactions in flight have committed, and the least and most that it may be.
 struct Outlook {
   Cents expected = 0;

@@ -46,8 +46,9 @@ struct Counter {
     pen,     // Above 0 while this run has made the line's last booking.
     refusal,  // And for the next key of Series::refusal in the chain `of`.
 
-    acceptable,  // The amount of the payment `of`, or 0 unless it awaits an answer.
-    is_loan,     // 1 once that payment has been accepted, even if that is cancelled later.
+    acceptable,      // The amount of the payment `of`, or 0 unless it awaits an answer.
+    is_loan,         // 1 once that payment has been accepted, even if that is cancelled later.
+    is_written_off,  // Above 0 while a write-off that names that loan stands.
 
     // Of the reference `of`, whose payment came back or failed. See ReturnedCash.
     returned_cash,  // The cash that is left for it.
@@ -60,6 +61,11 @@ struct Counter {
 
     // 1 if the reference `of` had committed before a recovery, and the cuts had come after it.
     is_repeated,
+
+    // These two are 0 in every seal, and no rule reads them.
+    is_drawn,  // The open draw of rank `of` gives 1, which a payment that is tied to it needs.
+    // The part of `unstopped` that a stop heeds: what is parked there, and waits for no person.
+    ahead_of_stops,
   };
 
   Kind kind{};

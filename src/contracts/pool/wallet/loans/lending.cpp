@@ -218,7 +218,10 @@ std::optional<Posting> Lending::as_next_payout(const LedgerRequest& acceptance) 
 
 void Lending::expect(const LedgerRequest& request, LoanBook::Draft& draft) const {
   if (request.operation == Operation::pay) {
-    loans_.expect(as_next_payback(request, now_ms()), draft);
+    const Posting payback = as_next_payback(request, now_ms());
+    if (const Amount change = payback.change_of_credit(); change != Amount{})
+      draft.credit_moves[value_date_of(payback, offset_of(*request.to))] += change;
+    loans_.expect(payback, draft);
   } else if (const std::optional<Posting> payout = as_next_payout(request)) {
     loans_.expect(*payout, draft);
   }
@@ -244,8 +247,12 @@ LoanBook::Completion Lending::complete(const wallet::RequestRecord& payback,
   if (completion.misfit) return completion;
   Details& details = completion.details;
   if (is_wire(asked) && !details.value_date && details.surplus == asked.amount) {
-    const LineTerms terms = lines_.lent_to(*asked.to).terms.value_or(LineTerms{});
-    details.value_date = date_at(entered_ms, terms.offset);  // No loan has given it a day.
+    details.value_date = date_at(entered_ms, offset_of(*asked.to));  // No loan has given it a day.
+  }
+  if (const Amount used = -change_of_credit(completion.principal, details);
+      used > Amount{} && !payback.is_asked_again) {
+    const std::optional<Amount> credit = credit_back_on(details.value_date, *asked.to, draft);
+    if (credit && *credit < used) return {LoanBook::Misfit::before_its_credit};
   }
   // Format 4 has no serial to say how a payback of release 0.6 was entered.
   if (states_shares() && stated.value_date && stated.passing == Passing::nothing &&
@@ -254,6 +261,19 @@ LoanBook::Completion Lending::complete(const wallet::RequestRecord& payback,
   }
   state_shares(asked, draft, completion);
   return completion;
+}
+
+UtcOffset Lending::offset_of(MemberId borrower) const {
+  return lines_.lent_to(borrower).terms.value_or(LineTerms{}).offset;
+}
+
+// After a read that fails the store saves nothing more, so no outcome rests on that.
+std::optional<Amount> Lending::credit_back_on(std::optional<Date> day, MemberId borrower,
+                                              const LoanBook::Draft& draft) const {
+  if (!day || *day >= date_at(now_ms(), offset_of(borrower))) return std::nullopt;
+  return credit_days_
+      .least_from(*day, {true, borrower}, lines_.lent_to(borrower), draft.credit_moves)
+      .value_or(Amount{});
 }
 
 // A payback with no shares must be booked alone, which suits one that rests on all that its line
@@ -281,6 +301,15 @@ std::string Lending::advice_on(const LedgerRequest& payback, Amount under_way) c
   if (!loans_of(posting.account) || spends_a_credit(payback)) return "";
   const Details stated = unpack_details(payback.details).value();
   const Amount credit = lines_.lent_to(*payback.to).credit.value;
+  if (spends_the_lines_credit(stated.cause) && whole_sum_of(payback) <= credit) {
+    const std::optional<Amount> then = credit_back_on(stated.value_date, *payback.to, {});
+    if (then && *then < whole_sum_of(payback)) {
+      return fmt::format(
+          " A credit can be used only from the day on which it came, and the line had {} to use "
+          "on {}. Give a later value date.",
+          to_string(std::max(Amount{}, *then)), to_string(*stated.value_date));
+    }
+  }
   if (spends_the_lines_credit(stated.cause) &&
       (whole_sum_of(payback) > credit || stated.cause == Cause::wired_back)) {
     return fmt::format(" It cannot take more than the line's credit, which is now {}.",
@@ -312,6 +341,13 @@ std::string Lending::advice_on(const LedgerRequest& payback, Amount under_way) c
                      is_wire(payback) ? "The most that a wire can pay is"
                                       : "The most principal that can be paid back is",
                      to_string(std::max(Amount{}, most - under_way)));
+}
+
+std::string Lending::advice_on_write_off(const LedgerRequest& write_off) const {
+  const std::optional<Place> loan = unpack_details(write_off.details).value().loan;
+  if (!loan || !lines_.lent_to(write_off.to.value()).has_written_off(*loan)) return "";
+  return " This loan has a write-off already. Write that one back first, and then write the whole "
+         "loan off under a new reference.";
 }
 
 void Lending::set_repays_unasked(bool does) {

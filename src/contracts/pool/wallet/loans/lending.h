@@ -62,6 +62,7 @@ class Lending {
   // What a clerk needs to know to enter a refused payback rightly, as a sentence or two. It goes by
   // the loans as they are now, of which paybacks that are `under_way` will take so much.
   std::string advice_on(const LedgerRequest& payback, Amount under_way) const;
+  std::string advice_on_write_off(const LedgerRequest& write_off) const;  // Likewise.
 
   // These two are in loan_rules.cpp. The request has passed check_request, or has committed.
   // What passes `is_for_later` goes on passing, as it must for a file's rows to be entered.
@@ -90,6 +91,10 @@ class Lending {
   void state_shares(const LedgerRequest& payback, const LoanBook::Draft& draft,
                     LoanBook::Completion& completion) const;
   bool goes_by_value_dates() const;
+  UtcOffset offset_of(MemberId borrower) const;
+  // What can be used of the line's credit with that value date, if that is a day in the past.
+  std::optional<Amount> credit_back_on(std::optional<Date> day, MemberId borrower,
+                                       const LoanBook::Draft& draft) const;
   void rely_on_the_date_if(const CreditLine& line);
   void add_credits(std::vector<wallet::Request>& requests, Amount& cash, size_t most) const;
   bool is_repaid_unasked(const Place& payback) const;
@@ -111,6 +116,7 @@ class Lending {
   PaybackCash payback_cash_{host_.store()};
   StatedPrincipal stated_principal_{host_.store()};
   LoansUpgrade upgrade_{host_, loans_};
+  mutable CreditDays credit_days_{host_.store()};
   std::optional<ledger::Position> repays_from_;
   absl::btree_map<MemberId, uint64_t> last_serials_;
   mutable std::map<std::string, std::string> paybacks_in_the_way_;  // By a correction's reference.

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "contracts/pool/wallet/loans/closings.h"
+#include "contracts/pool/wallet/loans/credit_days.h"
 #include "contracts/pool/wallet/loans/due_credits.h"
 #include "contracts/pool/wallet/loans/filed_instalments.h"
 #include "contracts/pool/wallet/loans/open_loans.h"
@@ -55,6 +56,7 @@ class LoanBook {
     std::set<Place> settled{};      // Some of the changed loans on which nothing is unpaid.
     // A correction of format 4 keeps the paybacks of any format from loans that were not yet out.
     bool goes_by_value_dates = false;
+    CreditMoves credit_moves{};
   };
 
   // A slice of a correction does as much as reading `effort_at_once` postings.
@@ -99,6 +101,7 @@ class LoanBook {
   // Why a payback cannot be booked.
   enum class Misfit : uint8_t {
     too_much,
+    before_its_credit,   // It uses the line's credit on a day when that had not come.
     dated_ahead,         // Of today, in the calendar of a loan that it would pay.
     needs_several_names  // To get past a loan of format 3 that is not paid out yet.
   };
