@@ -11,10 +11,11 @@ struct S3Parsing {
   std::string text;
 
   void end_element() {
-    if (path == "/ListBucketResult") document.is_listing = true;
+    if (path == "/ListBucketResult/IsTruncated") document.is_truncated = text;
     if (path == "/ListBucketResult/Contents/Key") document.keys.push_back(text);
     if (path == "/ListBucketResult/CommonPrefixes/Prefix") document.prefixes.push_back(text);
-    if (path == "/ListBucketResult/NextContinuationToken") document.next_page = text;
+    if (path == "/ListBucketResult/NextContinuationToken") document.next_token = text;
+    if (path == "/ListBucketResult/NextMarker") document.next_marker = text;
     if (path == "/Error/Code") document.error_code = text;
     if (path == "/Error/Message") document.error_message = text;
     path.resize(path.rfind('/'));
