@@ -37,29 +37,20 @@ Result<> check_archive(const std::filesystem::path& config_file) {
   PLEDGER_TRY(config);
   const auto genesis = read_file(config->genesis).and_then(ledger::decode_genesis);
   PLEDGER_TRY(genesis);
-  // Before the storage is listed, since the archive may be running.
-  const archive::Notes notes = load_notes(*config);
   const auto contents = open_contents(*config, genesis->charter);
   PLEDGER_TRY(contents);
-  const bool is_same_epoch = notes.epoch == (*contents)->validators()->epoch();
-  const ledger::SealNumber last =
-      std::max((*contents)->end().number(), is_same_epoch ? notes.archived : 0);
-  if (last == 0) return fail("not_found", (*contents)->name() + " holds no certified seal");
-
-  const auto found = check_seals(
-      **contents, {1, last},
+  const ledger::SealNumber last = (*contents)->end().written;
+  const auto checked = check_all(
+      **contents, *genesis,
       [&, progress = progress_each_few_seconds()](ledger::SealNumber seal, size_t) -> Result<> {
         progress(seal, last);
         return {};
       });
-  PLEDGER_TRY(found);
-  const auto others =
-      check_other_objects(**contents, *genesis, found->coded.value_or(ledger::CodedHistory{}));
-  PLEDGER_TRY(others);
-  fmt::print("Read {} objects with {:.1f} MB of seals from {}.\n", found->objects,
-             static_cast<double>(found->bytes) / 1e6, (*contents)->name());
-  print_findings(*found, *others);
-  if (!found->lost.empty() || !others->empty()) {
+  PLEDGER_TRY(checked);
+  fmt::print("Read {} objects with {:.1f} MB of seals from {}.\n", checked->seals.objects,
+             static_cast<double>(checked->seals.bytes) / 1e6, (*contents)->name());
+  print_findings(checked->seals, checked->others);
+  if (!checked->is_whole()) {
     return fail("damaged",
                 "the archive is not whole. Restart it, and it fetches what it has lost from the "
                 "validators");

@@ -60,7 +60,7 @@ void ArchiveCheck::advance() {
   if (!contents_) restart();
   if (!contents_) return;
   const auto source = feed_of(world_.dice.pick(validators_.present()));
-  if (const auto updates = source->updates()) std::ignore = follower_->learn(*updates);
+  if (const auto updates = source->updates()) std::ignore = follower_->learn(*updates, *source);
   const Result<bool> stepped = follower_->advance({source});
   const bool is_refused = !stepped && (stepped.error().code == archive::kUnsoundSeal ||
                                        stepped.error().code == chain::kOtherHistory);

@@ -133,6 +133,8 @@ Result<std::vector<std::string>> check_other_objects(Contents& contents,
   PLEDGER_TRY(expect(kGenesisName, ledger::encode_genesis(genesis)));
   if (set->version() > 0)
     PLEDGER_TRY(expect(updates_name(set->version()), ledger::encode_updates(set->updates_from(0))));
+  if (contents.listed_version() > set->version())
+    faults.push_back(updates_name(contents.listed_version()) + " is damaged");
   ledger::SegmentHash hash = coded.last;
   for (uint64_t left = coded.segments; left > 0; --left) {
     const auto segment = contents.segment(left - 1, hash);
@@ -141,6 +143,18 @@ Result<std::vector<std::string>> check_other_objects(Contents& contents,
     hash = segment->plan.previous;
   }
   return faults;
+}
+
+Result<Checked> check_all(Contents& contents, const ledger::Genesis& genesis,
+                          const OnObject& on_object) {
+  const ledger::SealNumber last = contents.end().written;
+  if (last == 0) return fail("not_found", contents.name() + " holds no certified seal");
+  auto seals = check_seals(contents, {1, last}, on_object);
+  PLEDGER_TRY(seals);
+  auto others =
+      check_other_objects(contents, genesis, seals->coded.value_or(ledger::CodedHistory{}));
+  PLEDGER_TRY(others);
+  return Checked{last, std::move(*seals), std::move(*others)};
 }
 
 }  // namespace pledger::archive

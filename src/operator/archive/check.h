@@ -32,4 +32,15 @@ Result<std::vector<std::string>> check_other_objects(Contents& contents,
                                                      const ledger::Genesis& genesis,
                                                      const ledger::CodedHistory& coded);
 
+struct Checked {
+  ledger::SealNumber last = 0;
+  Findings seals;
+  std::vector<std::string> others;
+  bool is_whole() const { return seals.lost.empty() && others.empty(); }
+};
+
+// Both of those, up to the newest seal that the storage is known to have had.
+Result<Checked> check_all(Contents& contents, const ledger::Genesis& genesis,
+                          const OnObject& on_object = {});
+
 }  // namespace pledger::archive

@@ -28,77 +28,6 @@ ledger::SealNumber first_of(const chain::Run& run) {
 
 }  // namespace
 
-Result<std::shared_ptr<Contents>> Contents::open(std::string name,
-                                                 std::shared_ptr<bucket::Bucket> bucket,
-                                                 const ledger::SharedSet& known) {
-  std::shared_ptr<Contents> contents(new Contents(std::move(name), std::move(bucket), known));
-  PLEDGER_TRY(has_mark(*contents->bucket_, known->ledger()));
-  PLEDGER_TRY(contents->load_updates());
-  PLEDGER_TRY(contents->load_branches());
-  PLEDGER_TRY(
-      contents->find_end(UINT64_MAX).map([&](End end) { contents->end_ = std::move(end); }));
-  return contents;
-}
-
-// Each object has every update up to its version. A recovery may leave some of them out, so the
-// sets are made apart from one another.
-Result<> Contents::load_updates() {
-  const auto words = bucket_->list(kUpdatesFolder);
-  PLEDGER_TRY(words);
-  for (const std::string& word : *words) {
-    const auto bytes = bucket_->get(fmt::format("{}/{}", kUpdatesFolder, word));
-    if (!bytes && !is_lost_object(bytes.error())) return fail(bytes.error());
-    const auto updates = bytes.and_then(ledger::decode_updates);
-    if (!updates) continue;
-    ledger::SharedSet set = advanced(set_->as_of(0), *updates);
-    if (set->version() > set_->version()) set_ = std::move(set);
-  }
-  return {};
-}
-
-Result<> Contents::load_branches() {
-  const auto words = bucket_->list(kSealsFolder);
-  PLEDGER_TRY(words);
-  branches_ = {Branch{}};
-  for (const std::string& word : *words) {
-    if (const auto branch = parse_branch(word); branch && *branch != Branch{})
-      branches_.push_back(*branch);
-  }
-  std::ranges::sort(branches_);
-  return {};
-}
-
-Result<Contents::End> Contents::find_end(ledger::SealNumber at_most) {
-  std::unique_lock lock(mutex_);
-  const std::vector<Branch> branches = branches_;
-  lock.unlock();
-  for (const Branch& branch : branches | std::views::reverse) {
-    auto end = find_end_in(branch, at_most);
-    if (!end || end->certificate) return end;
-    at_most = std::min(at_most, branch.first - 1);
-  }
-  return End{};
-}
-
-Result<Contents::End> Contents::find_end_in(const Branch& branch, ledger::SealNumber at_most) {
-  const auto groups = bucket_->list(folder_of(branch));
-  PLEDGER_TRY(groups);
-  for (const std::string& word : *groups | std::views::reverse) {
-    const std::optional<uint64_t> group = parse_group(word);
-    if (!group || *group > group_of(at_most)) continue;
-    auto names = list(branch, *group);
-    PLEDGER_TRY(names);
-    std::ranges::sort(*names, std::greater(), &SealsName::last);
-    for (const SealsName& name : *names) {
-      if (name.last > at_most) continue;
-      const auto object = get_seals(*bucket_, name, *validators());
-      if (!object && !is_lost_object(object.error())) return fail(object.error());
-      if (object && object->run.certificate) return End{object->run.certificate};
-    }
-  }
-  return End{};
-}
-
 ledger::SharedSet Contents::validators() const {
   const std::lock_guard lock(mutex_);
   return set_;
@@ -107,6 +36,11 @@ ledger::SharedSet Contents::validators() const {
 Contents::End Contents::end() const {
   const std::lock_guard lock(mutex_);
   return end_;
+}
+
+void Contents::note_written(ledger::SealNumber seal) {
+  const std::lock_guard lock(mutex_);
+  end_.written = std::max(end_.written, seal);
 }
 
 std::pair<Branch, ledger::SealNumber> Contents::place_of(ledger::SealNumber seal) const {
@@ -125,10 +59,7 @@ Result<std::vector<SealsName>> Contents::list(const Branch& branch, uint64_t gro
   lock.unlock();
   const auto words = bucket_->list(folder_of(branch, group));
   PLEDGER_TRY(words);
-  std::vector<SealsName> names;
-  for (const std::string& word : *words) {
-    if (const auto name = parse_seals_name(branch, group, word)) names.push_back(*name);
-  }
+  std::vector<SealsName> names = parse_seals_names(branch, group, *words);
   lock.lock();
   if (listings_.size() >= kCachedListings) listings_.clear();
   if (writes == writes_) listings_[{branch, group}] = names;
@@ -178,7 +109,10 @@ Result<Contents::SharedObject> Contents::object_with(ledger::SealNumber seal) {
 
 Result<> Contents::visit(ledger::SealNumber first, size_t count,
                          const std::function<bool(const SealsObject&, size_t)>& take) {
-  const ledger::SealNumber last = std::min(end().number(), first + count - 1);
+  const End at_start = end();
+  if (first > at_start.number() && first <= at_start.written)
+    return fail(kDamagedObject, fmt::format("{} has lost seal {}", name_, first));
+  const ledger::SealNumber last = std::min(at_start.number(), first + count - 1);
   const auto deadline = std::chrono::steady_clock::now() + kLongestVisit;
   for (ledger::SealNumber seal = first; seal <= last;) {
     const auto object = object_with(seal);
@@ -263,7 +197,7 @@ Result<> Contents::go_back(ledger::SealNumber seal) {
     spdlog::warn("a recovery has left out archived seals, so the archive goes on from seal {}",
                  end->number());
   }
-  end_ = std::move(*end);
+  end_ = {end->certificate, end->number()};
   branches_.push_back({branches_.back().number + 1, set_->epoch(), end_.number() + 1});
   return {};
 }
@@ -301,7 +235,8 @@ Result<> Contents::put(const chain::Run& run, bool is_mending) {
 Result<> Contents::append(const chain::Run& run) {
   PLEDGER_TRY(put(run, /*is_mending=*/false));
   const std::lock_guard lock(mutex_);
-  if (run.certificate) end_ = {run.certificate};
+  if (run.certificate)
+    end_ = {run.certificate, std::max(end_.written, run.certificate->seal.number)};
   return {};
 }
 

@@ -1,5 +1,8 @@
 // What an archive's storage holds, as one chain of seals. It gives out only objects that it has
 // just found sound, and passes over the others.
+//
+// A loss never passes for the end. A reader that asks for a seal which the storage is known to have
+// had, and has no longer, gets an error, and only one that asks beyond those gets nothing.
 #pragma once
 
 #include <list>
@@ -16,6 +19,8 @@ class Contents final : public chain::Source {
   // The seals of the archive end at the newest that has a certificate.
   struct End {
     std::optional<ledger::Certificate> certificate;  // None while the archive is empty.
+    // The newest seal that the storage is known to have had. Those after `number` are lost.
+    ledger::SealNumber written = 0;
     ledger::SealNumber number() const { return certificate ? certificate->seal.number : 0; }
   };
 
@@ -36,6 +41,9 @@ class Contents final : public chain::Source {
   bucket::Bucket& bucket() const { return *bucket_; }
   ledger::SharedSet validators() const;
   End end() const;
+  void note_written(ledger::SealNumber seal);  // As something other than the storage tells.
+  // Of the newest object of updates that the storage listed at the opening, sound or not.
+  uint64_t listed_version() const { return listed_version_; }
   // It is told each seal that a reader wanted and that no sound object has. Set it before any
   // reads.
   void on_lost_seal(std::function<void(ledger::SealNumber)> tell) { on_lost_ = std::move(tell); }
@@ -64,10 +72,12 @@ class Contents final : public chain::Source {
   Contents(std::string name, std::shared_ptr<bucket::Bucket> bucket, ledger::SharedSet known)
       : name_(std::move(name)), bucket_(std::move(bucket)), set_(std::move(known)) {}
 
+  // These four are in contents_end.cpp.
   Result<> load_updates();
   Result<> load_branches();
+  Result<> load_updates_from_seals();
   Result<End> find_end(ledger::SealNumber at_most);
-  Result<End> find_end_in(const Branch& branch, ledger::SealNumber at_most);
+
   Result<std::vector<SealsName>> cached_list(const Branch& branch, uint64_t group);
   Result<SharedObject> object_with(ledger::SealNumber seal);
   // Gives `take` each seal's object and its place there, for as long as that returns true.
@@ -78,6 +88,7 @@ class Contents final : public chain::Source {
   const std::string name_;
   const std::shared_ptr<bucket::Bucket> bucket_;
   std::function<void(ledger::SealNumber)> on_lost_;
+  uint64_t listed_version_ = 0;
 
   mutable std::mutex mutex_;  // Never held over I/O.
   ledger::SharedSet set_;

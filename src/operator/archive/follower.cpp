@@ -11,17 +11,30 @@ ledger::SealHeader header_of(const ledger::SealFiles& files) {
   return ledger::read_header(files[index_of(ledger::Part::scan)]).value();
 }
 
+// Without the recoveries after `settled`, except those whose epoch the source shows to be
+// certified.
+ledger::SharedSet part_in_effect(const ledger::SharedSet& set, ledger::Epoch settled,
+                                 chain::Source& source) {
+  if (set->epoch() <= settled) return set;
+  const auto shown = newest_certificate_of(source).value_or(std::nullopt);
+  if (shown && check_past_certificate(*set, *shown))
+    settled = std::max(settled, shown->seal.electorate.epoch);
+  return set->as_of(ledger::first_version_of(settled + 1) - 1);
+}
+
 }  // namespace
 
 Follower::Follower(std::shared_ptr<Contents> contents, store::FileSystem& disk, const Rules& rules,
                    const store::Sizes& sizes)
     : contents_(std::move(contents)), rules_(rules), judged_(disk, rules, sizes) {}
 
-Result<> Follower::learn(std::span<const ledger::SignedUpdate> updates) {
+Result<> Follower::learn(std::span<const ledger::SignedUpdate> updates, chain::Source& source) {
   const ledger::SharedSet before = contents_->validators();
   ledger::Grounds grounds{.first_version = 0};
   if (const auto newest = contents_->end().certificate) grounds.governors = newest->seal.governors;
-  const ledger::SharedSet after = after_hearing(before, updates, grounds);
+  const ledger::SharedSet heard = after_hearing(before, updates, grounds);
+  if (heard->version() > heard_->version()) heard_ = heard;
+  const ledger::SharedSet after = part_in_effect(heard, before->epoch(), source);
   if (after->version() <= before->version()) return {};
   PLEDGER_TRY(check_is_mounted(*contents_, rules_.genesis));
   reader_.reset();

@@ -18,8 +18,12 @@ class Follower {
   // again: nothing is lost. kUnsoundSeal and chain::kOtherHistory last until a recovery.
   Result<bool> advance(const chain::Sources& sources);
 
-  // Takes any updates of the validators' set that hold.
-  Result<> learn(std::span<const ledger::SignedUpdate> updates);
+  // Takes any updates of the validators' set that hold, but a recovery only once their source shows
+  // a certificate of its epoch. Until then the act may be called off, or give way to one that keeps
+  // more, and this archive may be all that can show that it should.
+  Result<> learn(std::span<const ledger::SignedUpdate> updates, chain::Source& source);
+  // The newest set that it has heard of, taken or not.
+  const ledger::SharedSet& heard() const { return heard_; }
 
   // What the newest seal that it has judged records.
   const ledger::CodedHistory& coded() const { return coded_; }
@@ -35,6 +39,7 @@ class Follower {
   Result<> put_segments(const chain::Sources& sources);
 
   const std::shared_ptr<Contents> contents_;
+  ledger::SharedSet heard_ = contents_->validators();
   const Rules rules_;
   JudgedLedger judged_;
   bool is_open_ = false;                     // The judged ledger.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "chain/feed.h"
 #include "discovery/discovery.h"
 
 namespace pledger::archive {
@@ -39,7 +40,7 @@ class Following {
       const bool is_far_behind = shared_.survey.newest() > end() + ledger::kWindowSeals / 8;
       return is_far_behind || end() == before ? Duration{} : time_until(began + kWriteGap);
     }
-    hear_of_changes();
+    hear_of_changes(sources_);
     if (!has_advanced) return give_up_on_validator(has_advanced.error());
     if (shared_.survey.newest() > end()) sources_.clear();
     return time_until(began + kRetryGap);
@@ -54,8 +55,8 @@ class Following {
     ledger::ValidatorIds choices;
     for (const bool must_have_more : {true, false}) {
       if (!choices.empty()) break;
-      for (const auto& [id, seal] : claims) {
-        if (!must_have_more || seal > end()) choices.push_back(id);
+      for (const Survey::Claim& claim : claims) {
+        if (!must_have_more || claim.seal > end()) choices.push_back(claim.id);
       }
     }
     if (choices.empty()) choices = shared_.contents->validators()->members();
@@ -63,16 +64,31 @@ class Following {
     validator_ = next == choices.end() ? choices.front() : *next;
     sources_ = shared_.sources_with(validator_, silence_);
     turn_ends_ = SteadyClock::now() + kLongestTurn;
-    hear_of_changes();
+    hear_of_changes(sources_);
+    if (!shared_.survey.newest()) ask_elsewhere();
   }
 
-  // A validator that is starting, or has halted, still gives them.
-  void hear_of_changes() {
+  // The validators that it knows may all have been replaced. So it asks, in turn, every address in
+  // its settings, and the validators of an act that it has yet to take.
+  void ask_elsewhere() {
+    std::vector<net::Address> addresses = shared_.config.validators;
+    std::ranges::copy(shared_.config.archives, std::back_inserter(addresses));
+    const ledger::SharedSet heard = follower_.heard();
+    for (const ledger::ValidatorId id : heard->members()) {
+      if (id >= shared_.config.validators.size())
+        addresses.push_back(shared_.survey.address_of(*heard, id));
+    }
+    const net::Address& address = addresses[addresses_asked_++ % addresses.size()];
+    hear_of_changes({chain::open_feed(address, discovery::trust_anyone(), kLeastSilence)});
+  }
+
+  // From the first that answers. A validator that is starting, or has halted, still gives them.
+  void hear_of_changes(const chain::Sources& sources) {
     const ledger::SharedSet before = shared_.contents->validators();
-    for (const auto& source : sources_) {
+    for (const auto& source : sources) {
       const auto updates = source->updates();
       if (!updates) continue;
-      if (const Result<> taken = follower_.learn(*updates); !taken)
+      if (const Result<> taken = follower_.learn(*updates, *source); !taken)
         complaints_.note("write the validators' new set", taken.error());
       break;
     }
@@ -88,9 +104,10 @@ class Following {
     shared_.set_coded(follower_.coded());
     const Notes noted = shared_.notes();
     const ledger::Epoch epoch = shared_.contents->validators()->epoch();
-    if (end() <= noted.archived && epoch == noted.epoch) return;
+    const ledger::SealNumber written = shared_.contents->end().written;
+    if (written == noted.archived && epoch == noted.epoch) return;
     shared_.change_notes([&](Notes& notes) {
-      notes.archived = end();
+      notes.archived = written;
       notes.epoch = epoch;
     });
   }
@@ -112,6 +129,7 @@ class Following {
   Follower& follower_;
   chain::Sources sources_;
   ledger::ValidatorId validator_ = 0;
+  size_t addresses_asked_ = 0;
   SteadyClock::time_point turn_ends_;
   Duration silence_ = kLeastSilence;
   Complaints complaints_;

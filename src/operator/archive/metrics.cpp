@@ -7,7 +7,7 @@ Metrics::Metrics()
       seal(gauge("seal", "The newest seal that is archived.")),
       lag_seconds(gauge("lag_seconds",
                         "How long ago the archive last had every certified seal. It also grows "
-                        "while no validator answers.")),
+                        "while no validator in a quorum answers.")),
       refuses_history(gauge("refuses_history",
                             "1 if it has met a certified seal that is unsound, or two certified "
                             "histories, since the last recovery.")),

@@ -70,4 +70,19 @@ std::optional<SealsName> parse_seals_name(const Branch& branch, uint64_t group,
   return name;
 }
 
+std::optional<uint64_t> parse_updates_name(const std::string& word) {
+  const auto [version, copy, unused] = numbers_in(word);
+  if (!copy_of(updates_name(version), copy).ends_with('/' + word)) return std::nullopt;
+  return version;
+}
+
+std::vector<SealsName> parse_seals_names(const Branch& branch, uint64_t group,
+                                         const std::vector<std::string>& words) {
+  std::vector<SealsName> names;
+  for (const std::string& word : words) {
+    if (const auto name = parse_seals_name(branch, group, word)) names.push_back(*name);
+  }
+  return names;
+}
+
 }  // namespace pledger::archive

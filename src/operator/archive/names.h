@@ -48,5 +48,9 @@ std::optional<Branch> parse_branch(const std::string& word);
 std::optional<uint64_t> parse_group(const std::string& word);
 std::optional<SealsName> parse_seals_name(const Branch& branch, uint64_t group,
                                           const std::string& word);
+std::optional<uint64_t> parse_updates_name(const std::string& word);  // Its version.
+// Those of the words that are such names.
+std::vector<SealsName> parse_seals_names(const Branch& branch, uint64_t group,
+                                         const std::vector<std::string>& words);
 
 }  // namespace pledger::archive

@@ -32,8 +32,13 @@ Result<std::shared_ptr<Contents>> open_contents(const Config& config,
                                                 const ledger::Charter& charter) {
   auto storage = bucket::open(config.storage);
   PLEDGER_TRY(storage);
-  return Contents::open(to_string(config.storage), std::move(*storage),
-                        discovery::load_set(charter, config.data / kKnownSetFile));
+  // Before the storage is listed, since the archive may be running.
+  const Notes notes = load_notes(config);
+  auto contents = Contents::open(to_string(config.storage), std::move(*storage),
+                                 discovery::load_set(charter, config.data / kKnownSetFile));
+  if (contents && notes.epoch == (*contents)->validators()->epoch())
+    (*contents)->note_written(notes.archived);
+  return contents;
 }
 
 }  // namespace pledger::archive

@@ -17,7 +17,7 @@ Notes load_notes(const Config& config);  // Zeros if there are none.
 Result<> save_notes(const Config& config, const Notes& notes);
 Result<> save_set(const Config& config, const ledger::ValidatorSet& set);
 
-// Opens the storage, with the newest set of validators that the notes have. It changes nothing.
+// Opens the storage, with the newest seal and set of validators that are noted. It changes nothing.
 Result<std::shared_ptr<Contents>> open_contents(const Config& config,
                                                 const ledger::Charter& charter);
 

@@ -25,8 +25,7 @@ Bytes encode_seals(const chain::Run& run) {
   return store::with_checksum(encode_versioned(kObjectVersion, run));
 }
 
-Result<SealsObject> get_seals(bucket::Bucket& bucket, const SealsName& name,
-                              const ledger::ValidatorSet& set) {
+Result<SealsObject> get_unproved_seals(bucket::Bucket& bucket, const SealsName& name) {
   const std::string path = name_of(name);
   const auto bytes = bucket.get(path);
   PLEDGER_TRY(bytes);
@@ -51,10 +50,18 @@ Result<SealsObject> get_seals(bucket::Bucket& bucket, const SealsName& name,
         certificate->seal.hash != hash_of(object.headers.back())) {
       return damaged_object(path, "has the certificate of another seal");
     }
-    if (const Result<> holds = check_past_certificate(set, *certificate); !holds)
-      return damaged_object(path, "is not certified: " + holds.error().message);
   }
   return object;
+}
+
+Result<SealsObject> get_seals(bucket::Bucket& bucket, const SealsName& name,
+                              const ledger::ValidatorSet& set) {
+  auto object = get_unproved_seals(bucket, name);
+  if (!object || !object->run.certificate) return object;
+  const Result<> holds = check_past_certificate(set, *object->run.certificate);
+  if (holds) return object;
+  return fail(holds.error().code == ledger::kEarlierVoters ? kLeftOutObject : kDamagedObject,
+              fmt::format("{} is not certified: {}", name_of(name), holds.error().message));
 }
 
 Result<uint32_t> put_once(bucket::Bucket& bucket, const std::string& name, ByteView content,
@@ -73,12 +80,18 @@ Result<uint32_t> put_once(bucket::Bucket& bucket, const std::string& name, ByteV
 
 Result<Bytes> get_sound(bucket::Bucket& bucket, const std::string& name,
                         const std::function<bool(ByteView)>& is_sound) {
-  for (uint32_t copy = 0;; ++copy) {
-    auto found = bucket.get(copy_of(name, copy));
-    if (!found && copy > 0 && found.error().code == bucket::kNoObject)
-      return damaged_object(name, "is damaged");
-    if (!found || is_sound(*found)) return found;
+  auto first = bucket.get(name);
+  if (first ? is_sound(*first) : first.error().code != bucket::kNoObject) return first;
+  // A gateway may answer for every name with a page of its own, so only a listing ends the search.
+  const size_t word_at = name.rfind('/') + 1;
+  const auto words = bucket.list(name.substr(0, std::max<size_t>(word_at, 1) - 1));
+  PLEDGER_TRY(words);
+  for (const std::string& word : *words) {
+    if (!word.starts_with(name.substr(word_at) + '.')) continue;
+    auto found = bucket.get(name.substr(0, word_at) + word);
+    if (found ? is_sound(*found) : found.error().code != bucket::kNoObject) return found;
   }
+  return first ? damaged_object(name, "is damaged") : first;
 }
 
 Bytes encode_segment(const store::Segment& segment) {
@@ -108,8 +121,10 @@ Result<bool> has_mark(bucket::Bucket& bucket, const ledger::LedgerId& ledger) {
 }
 
 Result<> put_mark(bucket::Bucket& bucket, const ledger::Genesis& genesis) {
-  PLEDGER_TRY(put_once(bucket, kMarkName, as_bytes(mark_of(id_of(genesis.charter)))));
-  return put_once(bucket, kGenesisName, ledger::encode_genesis(genesis)).map([](uint32_t) {});
+  // The mark comes last, since a writer that finds it looks no further.
+  PLEDGER_TRY(put_once(bucket, kGenesisName, ledger::encode_genesis(genesis)));
+  return put_once(bucket, kMarkName, as_bytes(mark_of(id_of(genesis.charter)))).map([](uint32_t) {
+  });
 }
 
 }  // namespace pledger::archive

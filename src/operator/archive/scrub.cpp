@@ -24,6 +24,7 @@ void Scrub::run(const std::stop_token& stop) {
     for (const Result<>& done : {check_suspect(), mend_next(), go_on_with_pass(stop)}) {
       if (!done && !stop.stop_requested()) complaints_.note("check or mend objects", done.error());
     }
+    count_lost();
     rest(stop, kScrubGap);
   }
 }
@@ -97,7 +98,8 @@ Result<> Scrub::mend_next() {
 }
 
 void Scrub::count_lost() {
-  uint64_t seals = 0;
+  const Contents::End end = shared_.contents->end();
+  uint64_t seals = end.written - end.number();  // The follower fetches those.
   for (const SealRange& lost : lost_) seals += lost.last + 1 - lost.first;
   shared_.metrics.seals_lost.Set(static_cast<double>(seals));
 }

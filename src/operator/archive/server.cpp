@@ -89,7 +89,7 @@ class RunningArchive final : public Server {
     const std::string_view path = request.method == "GET" ? request.path() : "";
     if (path == "/livez") return responder.send(text("live\n"));
     if (path == "/readyz") {
-      if (end > 0 && lag < kMostLagWhileReady &&
+      if (end > 0 && shared_.survey.has_been_level() && lag < kMostLagWhileReady &&
           shared_.survey.newest() < end + ledger::kWindowSeals)
         return responder.send(text("ready\n"));
       return responder.send(net::error_reply(503, "unavailable", "it is behind the ledger"));
@@ -145,7 +145,11 @@ Result<std::unique_ptr<Server>> Server::start(const Config& config, ledger::ActC
                     "lost, remove {}, and the archive fills it again",
                     to_string(config.storage), config.data.string()));
   }
-  PLEDGER_TRY(put_mark((*contents)->bucket(), *genesis));
+  // Storage that is full or read-only can still serve a recovery.
+  if (const Result<> marked = put_mark((*contents)->bucket(), *genesis); !marked) {
+    if (end == 0) return fail(marked.error());
+    spdlog::warn("{}; the archive serves what it has", marked.error().message);
+  }
   auto server = std::make_unique<RunningArchive>(config, std::move(*genesis), std::move(*contents),
                                                  std::move(*disk), std::move(check_acts));
   PLEDGER_TRY(server->start());

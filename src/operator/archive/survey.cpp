@@ -43,17 +43,17 @@ void Survey::ask_all() {
   loop_.after(kSurveyGap, [this] { ask_all(); });
   for (auto& [id, asked] : asked_) {
     if (std::exchange(asked.is_awaited, true)) continue;
-    asked.client->request({.target = protocol::kNewestSealPath}, 2 * kClaimLife,
-                          [this, id = id](const Result<net::HttpResponse>& response) {
-                            asked_.at(id).is_awaited = false;
-                            Heard heard{.at = loop_.now()};
-                            const bool is_number =
-                                response &&
-                                absl::SimpleAtoi(std::string(as_text(response->body)), &heard.seal);
-                            const std::lock_guard lock(mutex_);
-                            if (is_number) heard_[id] = heard;
-                            if (!is_number) heard_.erase(id);
-                          });
+    asked.client->request(
+        {.target = protocol::kNewestSealPath}, 2 * kClaimLife,
+        [this, id = id](const Result<net::HttpResponse>& response) {
+          asked_.at(id).is_awaited = false;
+          Heard heard{.at = loop_.now(), .is_in_quorum = response && response->status == 200};
+          const bool is_number =
+              response && absl::SimpleAtoi(std::string(as_text(response->body)), &heard.seal);
+          const std::lock_guard lock(mutex_);
+          if (is_number) heard_[id] = heard;
+          if (!is_number) heard_.erase(id);
+        });
   }
   const std::optional<ledger::SealNumber> seal = newest();
   if (!seal) return;
@@ -69,13 +69,14 @@ std::vector<Survey::Claim> Survey::claims() const {
   const std::lock_guard lock(mutex_);
   std::vector<Claim> claims;
   for (const auto& [id, heard] : heard_) {
-    if (loop_.now() - heard.at < kClaimLife) claims.push_back({id, heard.seal});
+    if (loop_.now() - heard.at < kClaimLife) claims.push_back({id, heard.seal, heard.is_in_quorum});
   }
   return claims;
 }
 
 std::optional<ledger::SealNumber> Survey::newest() const {
   std::vector<Claim> all = claims();
+  std::erase_if(all, [](const Claim& one) { return !one.is_in_quorum; });
   if (all.empty()) return std::nullopt;
   std::ranges::sort(all, std::greater(), &Claim::seal);
   return all[all.size() > 2 ? 1 : 0].seal;
@@ -85,7 +86,12 @@ Duration Survey::lag(ledger::SealNumber archived) {
   const std::lock_guard lock(mutex_);
   for (; !ahead_.empty() && ahead_.front().seal <= archived; ahead_.pop_front())
     level_at_ = ahead_.front().at;
-  return loop_.now() - level_at_;
+  return loop_.now() - level_at_.value_or(started_at_);
+}
+
+bool Survey::has_been_level() const {
+  const std::lock_guard lock(mutex_);
+  return level_at_.has_value();
 }
 
 }  // namespace pledger::archive

@@ -1,5 +1,8 @@
 // Keeps asking every validator for its newest certified seal. The answers tell the archive whom to
 // read from, and how far behind it is. They are only claims, so nothing else rests on them.
+//
+// Only a validator that is in a quorum can say where the ledger ends. Any other may be cut off
+// together with the archive.
 #pragma once
 
 #include <deque>
@@ -17,6 +20,7 @@ class Survey {
   struct Claim {
     ledger::ValidatorId id = 0;
     ledger::SealNumber seal = 0;
+    bool is_in_quorum = false;
   };
 
   Survey(std::vector<net::Address> configured, const ledger::SharedSet& set);
@@ -26,10 +30,11 @@ class Survey {
   net::Address address_of(const ledger::ValidatorSet& set, ledger::ValidatorId id) const;
 
   std::vector<Claim> claims() const;  // Of those that have just answered, by id.
-  // The newest seal that two of them claim, so that one liar raises no alarm.
+  // The newest seal that two of those in a quorum claim, so that one liar raises no alarm.
   std::optional<ledger::SealNumber> newest() const;
-  // How long ago the ledger had no more than `archived`. It also grows while nobody answers.
+  // How long ago the ledger had no more than `archived`. It also grows while that is not known.
   Duration lag(ledger::SealNumber archived);
+  bool has_been_level() const;  // As `lag` has found. If not, that counts from the start.
 
  private:
   struct Asked {
@@ -39,6 +44,7 @@ class Survey {
   struct Heard {
     ledger::SealNumber seal = 0;
     Instant at;
+    bool is_in_quorum = false;
   };
 
   void ask_all();
@@ -50,7 +56,8 @@ class Survey {
   mutable std::mutex mutex_;
   std::map<ledger::ValidatorId, Heard> heard_;
   std::deque<Heard> ahead_;  // What `newest` was when, since the archive last had all of it.
-  Instant level_at_ = loop_.now();
+  const Instant started_at_ = loop_.now();
+  std::optional<Instant> level_at_;
 };
 
 }  // namespace pledger::archive

@@ -89,7 +89,8 @@ class Rig {
   }
 
   Result<> follow(const chain::Sources& sources) {
-    if (const auto updates = sources.front()->updates()) PLEDGER_TRY(follower->learn(*updates));
+    if (const auto updates = sources.front()->updates())
+      PLEDGER_TRY(follower->learn(*updates, *sources.front()));
     Result<bool> has_advanced = true;
     while (has_advanced.value_or(false)) has_advanced = follower->advance(sources);
     return has_advanced.map([](bool) {});

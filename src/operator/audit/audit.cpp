@@ -135,6 +135,11 @@ Result<Report> audit(const ledger::Genesis& genesis, const std::shared_ptr<chain
     if (run->certificate) certified = run->certificate->seal;
     if (progress) progress(auditor.head().number, *newest);
   }
+  if (const auto beyond = source->headers(certified.number + 1, 1); !beyond) {
+    return fail(store::kDamaged,
+                fmt::format("{} does not show that it ends at seal {}: {}", source->name(),
+                            certified.number, beyond.error().message));
+  }
   return auditor.finish().map([&](Report report) {
     report.certified = certified;
     return report;

@@ -21,6 +21,7 @@ class Source {
   // The newest seal of which it has a certificate, or 0.
   virtual Result<ledger::SealNumber> newest() = 0;
   // These two give at most `count`, from `first` on, and none if that seal is beyond its last.
+  // An archive that has lost its last seals fails for those, though `newest` is before them.
   virtual Result<Headers> headers(ledger::SealNumber first, size_t count) = 0;
   virtual Result<std::vector<Bytes>> files(ledger::Part part, ledger::SealNumber first,
                                            size_t count) = 0;

@@ -97,6 +97,7 @@ void Context::broadcast(const Message& message) const {
 
 std::vector<ValidatorId> Context::reachable_peers() const {
   std::vector<ValidatorId> peers;
+  if (!is_in_epoch()) return peers;
   for (const ValidatorId peer : validators_->members()) {
     if (peer != self() && phase_of(peer) != ledger::Phase::joining && transport.reaches(peer)) {
       peers.push_back(peer);

@@ -39,6 +39,7 @@ struct Context {
   void send(ValidatorId to, const Message& message) const;
   void broadcast(const Message& message) const;
   // The reachable peers that hold the ledger, which leaves out those that are still joining.
+  // There are none outside the set's epoch, where it hears nobody and may lack their keys.
   std::vector<ValidatorId> reachable_peers() const;
   // To a majority. A wait for other validators is longer by a multiple of it.
   Duration round_trip() const;

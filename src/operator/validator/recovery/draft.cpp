@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 
+#include "store/identity.h"
 #include "validator/commit/replay.h"
 #include "validator/recovery/drafter.h"
+#include "validator/recovery/new_epoch.h"
 #include "validator/recovery/stale_act.h"
 
 namespace pledger::validator {
@@ -17,6 +19,7 @@ Result<RecoveryAct> Drafter::draft() {
   const Testimonies as_given = testimonies_;
   PLEDGER_TRY(replay_best_log());
   note_seen_requests(as_given);
+  PLEDGER_TRY(note_what_archives_have_lost());
   return write_act();
 }
 
@@ -30,20 +33,70 @@ Result<> Drafter::open() {
   });
 }
 
-Result<> Drafter::open_in_own_epoch() {
-  if (!setup_.validators)
-    setup_.validators = ledger::ValidatorSet::of_founders(setup_.genesis->charter);
+void Drafter::learn_from_archives() {
   for (const auto& source : archives()) {
     if (const auto updates = source->updates())
       setup_.validators = after_hearing(setup_.validators, *updates, setup_.grounds);
   }
+}
+
+Result<> Drafter::open_in_own_epoch() {
+  if (!setup_.validators)
+    setup_.validators = ledger::ValidatorSet::of_founders(setup_.genesis->charter);
+  learn_from_archives();
   newest_epoch_ = known().epoch();
+  PLEDGER_TRY(pass_over_stale_act());
   Result<> opened = open();
   for (; !opened && opened.error().code == kNeedsRecoveryAct; opened = open())
     setup_.validators = known().as_of(known().last_recovery()->update.number);
   newest_epoch_ = std::max(newest_epoch_, known().epoch());
   if (!opened || known().is_member(setup_.self)) return opened;
   return fail("not_a_validator", "this validator has been removed; draft the act at another");
+}
+
+// A blank disk would enter the epoch of any act that it has heard of. But if that epoch has
+// certified nothing, and its act leaves out seals of an archive, the new act must go on from those.
+Result<> Drafter::pass_over_stale_act() {
+  if (known().epoch() == 0) return {};
+  const auto identity = store::load_identity(disk_, known().ledger());
+  const auto own_epoch = epoch_of_disk(disk_);
+  PLEDGER_TRY(identity);
+  PLEDGER_TRY(own_epoch);
+  if (*own_epoch < known().epoch() && !identity->blank) return {};  // It opens in its own epoch.
+  const ledger::SharedSet before = known().as_of(known().last_recovery()->update.number);
+  std::vector<ledger::Certificate> certificates = inquiry_.shown;
+  std::optional<std::string> holder;
+  for (const auto& source : archives()) {
+    const auto newest = newest_certificate_of(*source).value_or(std::nullopt);
+    if (!newest) continue;
+    certificates.push_back(*newest);
+    if (!is_left_out(*source) && newest->seal.electorate.epoch == before->epoch() &&
+        !check_past_certificate(known(), *newest) && may_be_genuine(known(), *newest, {})) {
+      holder = source->name();
+    }
+  }
+  if (!holder) return {};
+  ledger::ValidatorIds witnesses = known().members();
+  std::erase_if(witnesses, [this](ValidatorId id) { return is_named(inquiry_.without, id); });
+  const auto testimonies = ask(witnesses, UINT64_MAX);
+  PLEDGER_TRY(testimonies);
+  for (const auto& [id, testimony] : *testimonies)
+    std::ranges::copy(testimony.certificates, std::back_inserter(certificates));
+  const auto shows_effect = [this](const ledger::Certificate& one) {
+    return one.seal.electorate.epoch == known().epoch() && check_past_certificate(known(), one);
+  };
+  if (std::ranges::any_of(certificates, shows_effect)) return {};
+  if (*own_epoch >= known().epoch()) {
+    return fail(
+        "draft_elsewhere",
+        fmt::format("the archive {0} has seals that the act of epoch {1} leaves out, and this "
+                    "disk has begun from that act. To keep them, move this validator's "
+                    "`data` away and draft again. To give them up, add --without {0}",
+                    *holder, known().epoch()));
+  }
+  setup_.validators = before;
+  learn_from_archives();
+  return {};
 }
 
 Result<> Drafter::check_names() const {

@@ -30,7 +30,9 @@ class Drafter {
 
   // In draft.cpp, it opens the disk, and hears the witnesses and their certificates.
   Result<> open();
+  void learn_from_archives();
   Result<> open_in_own_epoch();
+  Result<> pass_over_stale_act();
   Result<> check_names() const;
   Result<Testimonies> ask(ledger::ValidatorIds witnesses, order::Index sealed) const;
   Result<> hear_witnesses();
@@ -45,6 +47,7 @@ class Drafter {
   Result<std::vector<Offer>> hear_archives_and_relays();
   Result<> add_validators_offers(std::vector<Offer>& offers) const;
   Result<> take_longest_chain();
+  Result<> note_what_archives_have_lost();
   Result<> take_chain_to(const ledger::SealVote& newest, const chain::Sources& sources);
   Result<> set_aside_after(ledger::SealNumber last);
   Result<std::vector<ledger::Record>> records_in(ledger::SealNumber number) const;

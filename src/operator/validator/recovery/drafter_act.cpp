@@ -6,6 +6,23 @@
 #include "validator/recovery/drafter.h"
 
 namespace pledger::validator {
+namespace {
+
+// The banks read from the act how many may vote. A lower bound on old disks that the ledger has had
+// before lowers that number too, and the act has no place to say so.
+Result<> check_promise_to_returning(const RecoveryAct& act, const ledger::Fields& fields) {
+  const ledger::SetUpdate& update = act.link().update;
+  const size_t limit = ledger::growth_limit(update.voters.size(), fields);
+  if (update.members.size() <= limit || limit == act.growth_limit()) return {};
+  return fail(
+      "too_many_returning",
+      fmt::format("those named in --returning could never vote again, since a ledger that "
+                  "goes on with {} validators may grow only to {}. Start more of them before "
+                  "the draft, even on new machines, or name at most {}",
+                  update.voters.size(), limit, limit - update.voters.size()));
+}
+
+}  // namespace
 
 Result<std::vector<crypto::SignerKey>> Drafter::governors_before(
     std::span<const ledger::SealFiles> tail) const {
@@ -157,6 +174,7 @@ Result<RecoveryAct> Drafter::write_act() {
       .governors = *governors};
   std::ranges::copy(before->updates_from(0), std::back_inserter(act.updates));
   act.updates.push_back({update, {}, ledger::EndorsedRecovery{terms}});
+  PLEDGER_TRY(check_promise_to_returning(act, fields));
   return act;
 }
 

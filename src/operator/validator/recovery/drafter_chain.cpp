@@ -75,6 +75,22 @@ Result<> Drafter::take_longest_chain() {
   return take_segments(disk_, ledger::coded_history_of(ledger().sealed_fields()), sources);
 }
 
+// An archive writes only certified seals. If its storage has lost the newest, it has no certificate
+// of them to show, but it does not say that it ends before them.
+Result<> Drafter::note_what_archives_have_lost() {
+  const ledger::SealNumber next = ledger().head().number + 1;
+  for (const auto& source : archives()) {
+    const auto found = source->headers(next, 1);
+    if (found) continue;
+    if (found.error().code == "unavailable") {
+      findings_.unkept = std::max(findings_.unkept, next);
+    } else if (!is_left_out(*source)) {
+      return fail(found.error());
+    }
+  }
+  return {};
+}
+
 Result<> Drafter::take_chain_to(const ledger::SealVote& newest, const chain::Sources& sources) {
   if (is_kept({newest})) return {};
   const auto take = [&] {

@@ -246,6 +246,13 @@ Result<> carry_out_act(store::FileSystem& disk, const ledger::Charter& charter,
       ledger.head().number >= kept.number + 2) {
     return {};
   }
+  // Only `install` asks whether the act is out of date. If disks that have merely heard of it made
+  // its seals, they would sign them too, and one operator could put it beyond recall.
+  if (act.signatures.empty()) {
+    const auto identity = store::load_identity(disk, id_of(charter));
+    PLEDGER_TRY(identity);
+    if (identity->blank) return {};
+  }
   // Peers with empty disks fetch the ledger on the strength of it.
   PLEDGER_TRY(store::CertificateStore::open(disk).and_then([&](const auto& certificates) {
     certificates->add(act.terms().certificate);

@@ -6,6 +6,7 @@
 
 #include "base/parallel.h"
 #include "crypto/hash.h"
+#include "ledger/old_disks.h"
 
 namespace pledger::validator {
 namespace {
@@ -150,6 +151,10 @@ ledger::UpdateHash RecoveryAct::hash(const ledger::LedgerId& ledger) const {
 
 Findings RecoveryAct::declared() const { return signatures.empty() ? Findings{} : findings; }
 
+size_t RecoveryAct::growth_limit() const {
+  return 2 * ledger::needed_for_cold_start(link().update.voters.size(), terms().old_disks);
+}
+
 Bytes encode_recovery_act(const RecoveryAct& act) {
   return encode_versioned(kRecoveryActVersion, act);
 }
@@ -213,7 +218,14 @@ std::string describe(const RecoveryAct& act, const ledger::ValidatorSet& before)
       terms.epoch, terms.kept.number, terms.first_position, terms.certificate.seal.number,
       words_for_losses(act.findings), update.voters.size(), names_of(ever, update.voters),
       terms.old_disks);
-  if (update.members != update.voters) {
+  if (const size_t limit = act.growth_limit(); update.members.size() > limit) {
+    text += fmt::format(
+        "THESE CANNOT ALL VOTE AGAIN: {}. A ledger that goes on with {} validators may grow only "
+        "to "
+        "{}, so none of them votes until the banks have removed {} of them.\n",
+        names_of(ever, update.members, update.voters), update.voters.size(), limit,
+        update.members.size() - limit);
+  } else if (update.members != update.voters) {
     text += fmt::format("These vote again once they are all back: {}.\n",
                         names_of(ever, update.members, update.voters));
   }

@@ -61,6 +61,8 @@ struct RecoveryAct {
   Findings declared() const;
   const ledger::SignedUpdate& link() const { return updates.back(); }
   const ledger::Recovery& terms() const { return link().recovery.value().terms; }
+  // Its voters are the smallest set of their epoch, and so limit its growth as founders do.
+  size_t growth_limit() const;
 };
 
 Bytes encode_recovery_act(const RecoveryAct& act);

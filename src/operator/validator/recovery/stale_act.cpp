@@ -139,21 +139,31 @@ Result<> check_not_stale(const ledger::ValidatorSet& known, const RecoveryAct& a
                   unkept->holder, unkept->what, act.terms().epoch + 1));
 }
 
-// One that does not answer holds nothing up, as with a validator. Nor does one that follows a
-// history which the act gives up, and so has ever newer certificates.
+// One that does not answer holds nothing up, as with a validator. So an archive that follows a
+// history which the banks give up, and has ever newer certificates, must be stopped by a person.
 Result<> check_archive_is_kept(const ledger::ValidatorSet& known, const RecoveryAct& act,
                                chain::Source& archive) {
-  const auto newest = newest_certificate_of(archive).value_or(std::nullopt);
-  if (!newest || act.declared().unkept != 0 || newest->seal.electorate.epoch >= act.terms().epoch ||
-      !is_undeclared(act, newest->seal) || !may_be_genuine(known, *newest, std::nullopt)) {
+  const auto newest = newest_certificate_of(archive);
+  if (!newest) {
+    const ledger::SealNumber claimed = archive.newest().value_or(0);
+    if (claimed <= std::max(act.terms().kept.number, act.declared().unkept)) return {};
+    return fail(
+        "no_testimony",
+        fmt::format("the archive {} says that it has seal {}, which the act does not keep, "
+                    "but cannot show it, and nothing was changed. Mend its storage, or stop "
+                    "it to give up whatever only it holds. Then try again",
+                    archive.name(), claimed));
+  }
+  if (!*newest || (*newest)->seal.electorate.epoch >= act.terms().epoch ||
+      !is_undeclared(act, (*newest)->seal) || !may_be_genuine(known, **newest, std::nullopt)) {
     return {};
   }
   return fail(kLossNotAccepted,
               fmt::format("the act is out of date, and nothing was changed: the archive {} has a "
                           "certificate of seal {}, which the act neither keeps nor declares lost. "
-                          "Start this validator again. If the ledger then commits, it needs no "
-                          "recovery. Otherwise draft a new act, with --epoch {}",
-                          archive.name(), newest->seal.number, act.terms().epoch + 1));
+                          "Follow the runbook's \"An act that is out of date\". A new act needs "
+                          "--epoch {}",
+                          archive.name(), (*newest)->seal.number, act.terms().epoch + 1));
 }
 
 Result<> check_still_not_stale(const ledger::ValidatorSet& known, const RecoveryAct& act,

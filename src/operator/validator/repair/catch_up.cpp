@@ -12,6 +12,7 @@ constexpr size_t kMaxArrivedBytes = 64 << 20;
 // It doubles with each request that times out, so that a slow link still gets somewhere.
 constexpr Duration kLeastPatience = 500ms;
 constexpr Duration kMostPatience = 8s;
+constexpr int kPatiencesBehindBodies = 4;
 constexpr Duration kShunAfterNothing = 200ms;
 constexpr Duration kLeadersWordLasts = 1s;
 constexpr Duration kWaitForSnapshotsCertificate = 2s;
@@ -213,7 +214,12 @@ void CatchUp::tick() {
     const Request& request = entry.second;
     const bool unanswered = request.give_up_at != Instant::max();
     if (unanswered && !context_.transport.reaches(request.peer)) return true;
-    if (std::max(request.give_up_at, context_.bodies_came_at + patience_) > now) return false;
+    if (request.give_up_at > now) return false;
+    // The reply may be queued behind bodies, but on a busy ledger those never stop coming.
+    if (context_.bodies_came_at + patience_ > now &&
+        request.give_up_at + kPatiencesBehindBodies * patience_ > now) {
+      return false;
+    }
     shunned_until_[request.peer] = now + patience_;
     return true;
   });

@@ -48,6 +48,7 @@ class CatchUp {
   // certificate bears it out.
   void want(order::Index index);
   void receive(ValidatorId from, SealCopies copies);
+  void pass_over(ValidatorId peer);  // Its reply is of no use for now, so its requests end.
   void receive(ValidatorId from, const ChainCopy& copy) { hashes_.receive(from, copy.chain); }
   void receive(ValidatorId from, const CatchingUp& news);
   // Part of a reply has come, so the others may be queued behind it on this validator's link.
@@ -70,7 +71,6 @@ class CatchUp {
   void discard_arrived(std::optional<ValidatorId> source);
   std::optional<SealsWanted> next_gap() const;
   bool ask(const SealsWanted& wanted);
-  void pass_over(ValidatorId peer);
   void accept(ValidatorId from, ledger::SealNumber first, Result<std::vector<FetchedSeal>> seals);
 
   Context& context_;

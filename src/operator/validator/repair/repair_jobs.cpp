@@ -43,6 +43,7 @@ RepairJobs::RepairJobs(Context& context, const Storage& storage, const CatchUp::
             return SealRepair::Span{head.coded.through, head.seal.number, head.seal_hash};
           },
           std::bind_front(&RepairJobs::repaired, this)),
+      tail_repair_(context, storage.archive(), [this] { look_at_ = {}; }),
       dead_end_(context, storage.archive(), commits.replay.head(),
                 [this](store::CodingRecord record) {
                   events_.remaking_wanted(
@@ -90,9 +91,10 @@ void RepairJobs::look_at_own_disk() {
       lifetime_.guard([this, head, began = context_.now()](bool can_pass) {
         is_looking_ = false;
         look_at_ = context_.now() + kHistoryPatience + (context_.now() - began);
-        if (can_pass && head == commits_.replay.head().seal.number) {
-          events_.fault({store::kDamaged, "what could not be read can be read again"});
-        }
+        if (head != commits_.replay.head().seal.number) return;
+        if (can_pass)
+          return events_.fault({store::kDamaged, "what could not be read can be read again"});
+        if (awaited_seals_.empty()) tail_repair_.stuck_at(commits_.replay.head().seal);
       }));
 }
 
@@ -162,7 +164,9 @@ bool RepairJobs::note_offer(ValidatorId from, const SealCopies& copies) {
   if (givers_.is_worth_fetching(from, copies.snapshot_end))
     return catch_up_.note_offer(from, copies);
   // Once it has some seals, a snapshot needs the one after them, which may be hard to come by.
-  return catch_up_.is_empty_after_recovery() && givers_.awaits_answers();
+  if (!catch_up_.is_empty_after_recovery() || !givers_.awaits_answers()) return false;
+  catch_up_.pass_over(from);
+  return true;
 }
 
 void RepairJobs::take_snapshot_if_offered() {

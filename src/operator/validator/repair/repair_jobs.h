@@ -8,6 +8,7 @@
 #include "validator/repair/snapshot_givers.h"
 #include "validator/repair/snapshot_server.h"
 #include "validator/repair/spent_auditor.h"
+#include "validator/repair/tail_repair.h"
 
 namespace pledger::validator {
 
@@ -74,6 +75,7 @@ class RepairJobs {
   SnapshotServer snapshot_server_;
   SpentAuditor spent_auditor_;
   SealRepair seal_repair_;
+  TailRepair tail_repair_;
   DeadEnd dead_end_;
   Lifetime lifetime_;
 };

@@ -31,24 +31,28 @@ Result<order::NodeId> find_self(const Config& config, const Secrets& secrets,
   const ledger::Grounds grounds =
       discovery::load_grounds(grounds_file(config)).beginning_with(*validators);
   Result<ledger::SharedSet> asked = validators;
+  // With every disk lost, only the archives know who has joined.
+  std::vector<net::Address> addresses = config.join;
+  std::ranges::copy(config.archives, std::back_inserter(addresses));
   // An act that has only just committed takes a moment to admit its joiners.
-  for (int tries = 0; tries < kTriesToJoin && !config.join.empty() && !validators->find(signer);
+  for (int tries = 0; tries < kTriesToJoin && !addresses.empty() && !validators->find(signer);
        ++tries) {
     if (tries > 0) std::this_thread::sleep_for(kBetweenTries);
-    asked = discovery::require_updates(validators, config.join, grounds);
+    asked = discovery::require_updates(validators, addresses, grounds);
     validators = asked.value_or(validators);
   }
   if (!asked) {
     return fail(asked.error().code,
-                "no validator in `join` answers, so this one cannot learn whether it has been "
-                "admitted: " +
+                "nobody in `join` or `archives` answers, so this validator cannot learn whether it "
+                "has been admitted: " +
                     asked.error().message);
   }
   const auto self = validators->find(signer);
   if (!self || validators->ever()[*self].info.envelope != crypto::exchange_key(secrets.envelope)) {
-    return fail("not_a_validator",
-                "the genesis names no validator with these keys, and those in `join` that answer "
-                "know of no act that admitted one");
+    return fail(
+        "not_a_validator",
+        "the genesis names no validator with these keys, and those in `join` and `archives` "
+        "that answer know of no act that admitted one");
   }
   return *self;
 }

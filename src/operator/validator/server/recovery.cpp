@@ -150,6 +150,14 @@ Result<Testimonies> ask_about(const RecoveryAct& act, const Setup& setup,
   return testimonies_in(known, act, summon(setup, addresses, known, witnesses, UINT64_MAX));
 }
 
+Result<> check_archives_are_kept(const RecoveryAct& act, const Setup& setup,
+                                 const ledger::ValidatorSet& known, const Testimonies& others) {
+  if (has_taken_effect(known, act, others)) return {};
+  for (const auto& archive : setup.policy.history.archives)
+    PLEDGER_TRY(check_archive_is_kept(known, act, *archive));
+  return {};
+}
+
 }  // namespace
 
 Result<RecoveryAct> draft_recovery(const Config& config, std::span<const net::Address> addresses,
@@ -192,10 +200,7 @@ Result<bool> install_recovery(const Config& config, const RecoveryAct& act, bool
   }
   auto others = ask_about(act, member->setup, *addresses, *known);
   PLEDGER_TRY(others);
-  if (!has_taken_effect(*known, act, *others)) {
-    for (const auto& archive : member->setup.policy.history.archives)
-      PLEDGER_TRY(check_archive_is_kept(*known, act, *archive));
-  }
+  PLEDGER_TRY(check_archives_are_kept(act, member->setup, *known, *others));
   PLEDGER_TRY(
       install_act(**disk, member->setup.self, *known, act, std::move(*others), accepts_loss));
   PLEDGER_TRY(save_set_files(config, *member->setup.validators,
@@ -216,7 +221,9 @@ Result<> check_installed_act(const Setup& setup, store::FileSystem& disk) {
   const ledger::SharedSet newest = discovery::ask_for_updates(by_act, *addresses, setup.grounds);
   const ledger::ValidatorSet& known = newest->epoch() == by_act->epoch() ? *newest : *by_act;
   return ask_about(*act, setup, *addresses, known).and_then([&](const Testimonies& others) {
-    return check_still_not_stale(known, *act, others);
+    return check_still_not_stale(known, *act, others).and_then([&] {
+      return check_archives_are_kept(*act, setup, known, others);
+    });
   });
 }
 
