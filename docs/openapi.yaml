@@ -1253,6 +1253,9 @@ paths:
       tags: [hub]
       x-role: enter
       summary: Book a credit, or a part of it, as paybacks.
+      description: >
+        Each needs approval if the credit's whole sum does. The answer is `conflict` if the entry was dismissed, or if
+        it has other paybacks than `after_paybacks` says, unless this clerk has entered just these parts.
       requestBody:
         required: true
         content:
@@ -4127,10 +4130,11 @@ components:
       properties:
         kind: {$ref: "#/components/schemas/BankFileKind"}
         message_id: {type: [string, "null"]}
-        items: {type: integer, description: "The sum of the other counts."}
+        items: {type: integer, description: "The sum of the other counts, without `awaiting_approval`."}
         repeated: {type: integer}
         confirmed: {type: integer}
-        booked: {type: integer}
+        booked: {type: integer, description: "Credits whose paybacks were entered."}
+        awaiting_approval: {type: integer, description: "Those among `booked` that a second clerk has yet to approve."}
         rejected: {type: integer}
         noted: {type: integer, description: "Statuses that changed the status of no order."}
         waiting: {type: integer}

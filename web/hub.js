@@ -93,7 +93,8 @@ function filesCard({ name }, signal) {
   const readFile = async ({ file }, element) => {
     show(result);
     if (!file.name) throw new Error("Choose a file.");
-    const { kind, message_id: _, items, ...counts } = await call("POST", "/v1/bank-files", file);
+    const { kind, message_id: _, items, awaiting_approval: held = 0, ...all } = await call("POST", "/v1/bank-files", file);
+    const counts = { ...all, booked: all.booked - held, "awaiting approval": held };
     const words = Object.entries(counts).filter(([, number]) => number > 0);
     show(result, [`${kind}: ${count(items, "item")}`, ...words.map(([what, number]) => `${count(number)} ${what}`)].join(", "));
     element.reset();
@@ -152,7 +153,7 @@ function entriesCard({ roles }, signal) {
     const book = (part) => send(`/v1/bank-entries/${id}/book`, { parts: [part], after_paybacks: paybacks.length });
     const dismiss = () => send("/v1/bank-entries/dismiss", { ids: [id] });
     return [
-      unbooked !== "0.00" && movement.booked && button("Book", () => askToBook(entry, book)),
+      unbooked !== "0.00" && movement.booked && !["dismissed", "matched"].includes(status) && button("Book", () => askToBook(entry, book)),
       status === "waiting" && button("Dismiss", () => ask("Book nothing more for this entry?", "Dismiss", dismiss)),
     ];
   };

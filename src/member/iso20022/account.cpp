@@ -79,10 +79,16 @@ Result<Account> check_account(Account typed) {
 }
 
 // Only an IBAN is unique among banks. The last three characters of a BIC name a branch.
-bool is_account(const Account& account, std::string_view id, std::string_view bic) {
+bool is_account(const Account& account, std::string_view id, std::string_view bic,
+                std::string_view routing) {
   if (account.id() != plain_id(id)) return false;
-  return !account.iban.empty() || account.bic.empty() || bic.empty() ||
-         account.bic.substr(0, 8) == plain_id(bic).substr(0, 8);
+  if (!account.iban.empty() || (bic.empty() && routing.empty())) return true;
+  const bool have_bics = !account.bic.empty() && !bic.empty();
+  const bool have_numbers = !account.routing.empty() && !routing.empty();
+  if (have_bics && account.bic.substr(0, 8) != plain_id(bic).substr(0, 8)) return false;
+  if (have_numbers && routing != account.routing && routing != "USABA" + account.routing)
+    return false;
+  return have_bics || have_numbers;
 }
 
 }  // namespace pledger::iso20022

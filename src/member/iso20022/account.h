@@ -27,7 +27,14 @@ std::string plain_id(std::string_view text);
 // credit transfer. Fails with `bad_request`.
 Result<Account> check_account(Account typed);
 
-// Whether a statement that gives this id, and perhaps its bank's BIC, means that account.
-bool is_account(const Account& account, std::string_view id, std::string_view bic);
+// Whether a statement that gives this id, and perhaps its bank's BIC or routing number, means that
+// account. If it names the bank, it must do so in a way that the account has too.
+bool is_account(const Account& account, std::string_view id, std::string_view bic,
+                std::string_view routing = "");
+
+// Of two plain ids, either of which may be missing. An IBAN ends with the account's local number.
+inline bool may_be_one_account(std::string_view one, std::string_view other) {
+  return one.ends_with(other) || other.ends_with(one);
+}
 
 }  // namespace pledger::iso20022

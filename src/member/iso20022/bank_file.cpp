@@ -95,12 +95,15 @@ bool Status::is_about_a_duplicate() const {
 
 Result<BankFile> read_bank_file(ByteView file) {
   BankFile read;
+  size_t earlier = 0;  // The movements of earlier messages.
   const auto take = [&](const Element& element, const Element& parent) -> Result<bool> {
     if (element.name == "Ntry") {
       // Those of another message are dropped too, so that its kind is what refuses it.
       if (parent.name == "Stmt" || parent.name == "Ntfctn")
         PLEDGER_TRY(read_entry(element, parent, read.movements));
     } else if (const std::string_view kind = kind_named(element.name); !kind.empty()) {
+      note_page(element, std::span(read.movements).subspan(earlier));
+      earlier = read.movements.size();
       if (kind == "pain.002") PLEDGER_TRY(read_report(element, read.statuses));
       if (read.kind.empty()) read.id = id_at(element, {"GrpHdr/MsgId"});
       if (read.kind.empty()) read.kind = kind;

@@ -50,8 +50,8 @@ struct Movement {
   bool is_credit = false;
   bool is_booked = false;    // Otherwise it is pending, future or only for information.
   bool is_reversal = false;  // Or a return.
-  // It is an entry of several transactions, which the file does not list, or whose amounts do not
-  // add up to it.
+  // It is an entry of several transactions, which the file does not list in full, or whose amounts
+  // do not add up to it.
   bool is_lump = false;
   std::optional<Sum> sum{};           // That it is a part of, if that has a reference.
   std::string instructed_currency{};  // If the sender gave another.
@@ -68,6 +68,22 @@ struct Movement {
   std::vector<std::string> remittance{};  // The sender's free text.
   std::string note{};                     // The bank's.
   bool operator==(const Movement&) const = default;
+};
+
+// A movement, with the rest of what its file says of it. A wallet stores the Movement and makes
+// entries' ids of its fields, so those must be read as they always were.
+struct ListedMovement : Movement {
+  bool is_in_a_notification = false;  // Otherwise it is in a statement.
+  std::string page{};                 // Of its statement, if that has several.
+  std::string entry_ref{};            // NtryRef, which may be unique only within its statement.
+  std::string transaction_id{};       // The first bank's, which the others pass on.
+  std::string party_routing{};        // The number of the party's bank in a clearing system.
+  std::optional<Money> gross{};       // What was sent, if charges have made the entry smaller.
+  // Words, or a code of the bank's own, suggest what `is_reversal` does not say.
+  bool may_be_a_reversal = false;
+  // One of its `invoices` is a document of another kind, such as a purchase order.
+  bool names_other_documents = false;
+  bool operator==(const ListedMovement&) const = default;
 };
 
 // Of a transfer if its ids name one, else of a batch if they name one, and else of a whole message.
@@ -90,7 +106,7 @@ struct Status {
 struct BankFile {
   std::string kind;  // Such as "camt.053".
   std::string id;
-  std::vector<Movement> movements;
+  std::vector<ListedMovement> movements;
   std::vector<Status> statuses;  // The narrowest come first.
 };
 

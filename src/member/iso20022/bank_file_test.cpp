@@ -13,7 +13,8 @@ using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 
 std::vector<Movement> movements_in(const std::string& file) {
-  return read_bank_file(as_bytes(file)).value().movements;
+  const BankFile read = read_bank_file(as_bytes(file)).value();
+  return {read.movements.begin(), read.movements.end()};
 }
 Movement only(const std::string& entry) {
   const std::vector<Movement> all = movements_in(statement(entry));
@@ -134,7 +135,7 @@ TEST(BankFile, ARefusalNamesItsCause) {
       {"", "no element found"},
       {good.substr(0, good.size() - 9), "must be whole XML"},
       {"PK\x03\x04", "not zipped"},
-      {"<?xml version='1.0' encoding='KOI8-R'?>" + good, "unknown encoding"},
+      {"<?xml version='1.0' encoding='NO-SUCH-8'?>" + good, "unknown encoding"},
       {"<!DOCTYPE d [<!ENTITY e SYSTEM 'no-such-file'>]>" + good, "DOCTYPE"},
       {statement(TestEntry{.amount = "1", .text = "&e;"}), "undefined entity"},
       {xml("Document/BkToCstmrAcctRpt/Rpt", TestEntry{"1"}), "camt.052"},

@@ -63,8 +63,37 @@ bool says_it_is_returned(const Element& element) {
          std::ranges::count(kReturns, element.text_at({"BkTxCd/Domn/Fmly/SubFmlyCd"})) > 0;
 }
 
+// Many banks mark a return only as they did in their older formats, or in words.
+bool hints_at_a_return(const Element& element) {
+  static const RE2 kWords(
+      R"((?i)(^|[^\pL\pN])(RETN|RTN|N?RTI|RRTN|REJT|RETURN(ED)?|REJECT(ED|ION)?|REVERS(AL|ED)|)"
+      R"(RECALL(ED)?|UNABLE TO APPLY|RETOUR\pL*|STORNO|DEVOLUCI\pL*|)"
+      R"(R(UE|Ü|U)CK(UEBERW|ÜBERW|UBERW|BUCH|GABE|LEIT)\pL*)($|[^\pL\pN]))");
+  for (const char* path : {"BkTxCd/Prtry/Cd", "AddtlNtryInf", "AddtlTxInf", "RmtInf/Ustrd",
+                           "RmtInf/Strd/AddtlRmtInf"}) {
+    for (const Element* found : element.all(path)) {
+      if (RE2::PartialMatch(found->text, kWords)) return true;
+    }
+  }
+  return false;
+}
+
+// A document of no stated type is taken for an invoice.
+bool names_other_documents(const Element& remittance) {
+  static const RE2 kInvoice("(?i)CINV|MSIN|HIRI|SBIN|AROI|SCOR|RADM|RPIN|ISO|QRR|.*INV.*|");
+  for (const char* path : {"RfrdDocInf", "CdtrRefInf"}) {
+    for (const Element* document : remittance.all(path)) {
+      const std::string type = document->text_at(
+          {"Tp/CdOrPrtry/Cd", "Tp/CdOrPrtry/Prtry", "RfrdDocTp/Cd", "CdtrRefTp/Cd"});
+      if (!RE2::FullMatch(type, kInvoice)) return true;
+    }
+  }
+  return false;
+}
+
 // An amount that stands beside several documents says nothing of any one.
-void add_invoices(const Element& remittance, Movement& movement) {
+void add_invoices(const Element& remittance, ListedMovement& movement) {
+  movement.names_other_documents |= names_other_documents(remittance);
   std::vector<std::string> numbers = remittance.texts_at("RfrdDocInf/Nb");
   if (numbers.empty()) numbers = remittance.texts_at("RfrdDocInf/RfrdDocNb");
   std::ranges::move(remittance.texts_at("AddtlRmtInf"), std::back_inserter(movement.remittance));
@@ -96,8 +125,29 @@ void note_instructed_currency(const Element& element, Movement& movement) {
     movement.instructed_currency = asked->currency;
 }
 
-void add_transaction(const Element& details, Movement& movement) {
+// Each amount that it states in that currency, the most exact first.
+std::vector<const Element*> amounts_in(const Element& details, const std::string& currency) {
+  std::vector<const Element*> amounts;
+  for (const char* path : {"Amt", "AmtDtls/TxAmt/Amt", "AmtDtls/InstdAmt/Amt"}) {
+    const Element* found = details.find(path);
+    if (found && found->currency == currency) amounts.push_back(found);
+  }
+  return amounts;
+}
+
+void note_gross(const Element& element, ListedMovement& movement) {
+  for (const Element* amount : amounts_in(element, movement.money.currency)) {
+    const Result<Money> money = money_in(*amount, movement.money.currency);
+    if (money && smallest_units_of(*money) > smallest_units_of(movement.money))
+      movement.gross = *money;
+  }
+}
+
+void add_transaction(const Element& details, ListedMovement& movement) {
   movement.is_reversal |= says_it_is_returned(details);
+  movement.may_be_a_reversal |= hints_at_a_return(details);
+  movement.transaction_id = id_at(details, {"Refs/TxId"});
+  note_gross(details, movement);
   note_instructed_currency(details, movement);
   add_bank_ref(id_at(details, {"Refs/AcctSvcrRef"}), movement);
   movement.ids = {id_at(details, {"Refs/MsgId"}), id_at(details, {"Refs/PmtInfId"}),
@@ -105,38 +155,39 @@ void add_transaction(const Element& details, Movement& movement) {
                   absl::AsciiStrToLower(id_at(details, {"Refs/UETR"}))};
   const std::string party = movement.is_credit ? "/Dbtr" : "/Cdtr";
   const std::string parties = "RltdPties" + party;
-  const std::string bank = "RltdAgts" + party + "Agt/FinInstnId/BIC";
+  const std::string bank = "RltdAgts" + party + "Agt/FinInstnId/";
   movement.party =
       details.text_at({parties + "/Nm", parties + "/Pty/Nm", parties + "/Agt/FinInstnId/Nm"});
   movement.party_account =
       plain_id(id_at(details, {parties + "Acct/Id/IBAN", parties + "Acct/Id/Othr/Id",
                                parties + "Acct/Id/BBAN", parties + "Acct/Id/PrtryAcct/Id"}));
-  movement.party_bic = plain_id(id_at(details, {bank, bank + "FI"}));
+  movement.party_bic = plain_id(id_at(details, {bank + "BIC", bank + "BICFI"}));
+  movement.party_routing =
+      plain_id(id_at(details, {bank + "ClrSysMmbId/MmbId", bank + "ClrSysMmbId/Id"}));
   movement.remittance = details.texts_at("RmtInf/Ustrd");
   for (const Element* part : details.all("RmtInf/Strd")) add_invoices(*part, movement);
   std::vector<std::string> notes;
   for (const char* path : {"RtrInf/Rsn/Cd", "RtrInf/Rsn/Prtry", "RtrInf/AddtlInf", "AddtlTxInf"})
     std::ranges::move(details.texts_at(path), std::back_inserter(notes));
-  if (!notes.empty()) movement.note = absl::StrJoin(notes, ". ");
+  if (!movement.note.empty() && std::ranges::count(notes, movement.note) == 0)
+    notes.push_back(movement.note);
+  movement.note = absl::StrJoin(notes, ". ");
 }
 
 // Nothing unless their amounts add up to the entry's.
-Result<std::vector<Movement>> split(const Movement& whole, const std::string& entrys_ref,
-                                    std::span<const Element* const> transactions) {
-  std::vector<Movement> parts;
+Result<std::vector<ListedMovement>> split(const ListedMovement& whole,
+                                          const std::string& entrys_ref,
+                                          std::span<const Element* const> transactions) {
+  std::vector<ListedMovement> parts;
   absl::int128 left = smallest_units_of(whole.money);
   for (const Element* details : transactions) {
-    const Element* amount = nullptr;
-    for (const char* path : {"Amt", "AmtDtls/TxAmt/Amt", "AmtDtls/InstdAmt/Amt"}) {
-      const Element* found = amount ? nullptr : details->find(path);
-      if (found && found->currency == whole.money.currency) amount = found;
-    }
-    if (amount == nullptr) return std::vector<Movement>();
-    const Result<Money> money = money_in(*amount, whole.money.currency);
+    const auto amounts = amounts_in(*details, whole.money.currency);
+    if (amounts.empty()) return std::vector<ListedMovement>();
+    const Result<Money> money = money_in(*amounts.front(), whole.money.currency);
     const auto is_credit = details->find("CdtDbtInd") ? is_credit_in(*details) : whole.is_credit;
     PLEDGER_TRY(money);
     PLEDGER_TRY(is_credit);
-    Movement& part = parts.emplace_back(whole);
+    ListedMovement& part = parts.emplace_back(whole);
     part.money = *money;
     part.is_credit = *is_credit;
     add_transaction(*details, part);
@@ -147,10 +198,10 @@ Result<std::vector<Movement>> split(const Movement& whole, const std::string& en
     }
     left -= (*is_credit == whole.is_credit ? 1 : -1) * smallest_units_of(*money);
   }
-  return left == 0 ? parts : std::vector<Movement>();
+  return left == 0 ? parts : std::vector<ListedMovement>();
 }
 
-Result<Movement> whole_of(const Element& entry, const Element& statement) {
+Result<ListedMovement> whole_of(const Element& entry, const Element& statement) {
   constexpr size_t kMaxNoteBytes = 1000;  // Each of its transactions gets a copy.
   constexpr size_t kMostHeadings = 1000;  // They are searched for each entry.
   if (statement.children.size() > kMostHeadings)
@@ -171,14 +222,18 @@ Result<Movement> whole_of(const Element& entry, const Element& statement) {
   PLEDGER_TRY(money);
   PLEDGER_TRY(is_credit);
   PLEDGER_TRY(date);
-  Movement whole{.account = plain_id(account),
-                 .statement = id,
-                 .money = *money,
-                 .is_credit = *is_credit,
-                 .is_booked = status == "BOOK",
-                 .is_reversal = says_it_is_returned(entry),
-                 .date = *date,
-                 .note = cut_to(kMaxNoteBytes, entry.text_at({"AddtlNtryInf"}))};
+  ListedMovement whole{{.account = plain_id(account),
+                        .statement = id,
+                        .money = *money,
+                        .is_credit = *is_credit,
+                        .is_booked = status == "BOOK",
+                        .is_reversal = says_it_is_returned(entry),
+                        .date = *date,
+                        .note = cut_to(kMaxNoteBytes, entry.text_at({"AddtlNtryInf"}))}};
+  whole.is_in_a_notification = statement.name == "Ntfctn";
+  whole.page = id_at(statement, {"StmtPgntn/PgNb", "NtfctnPgntn/PgNb"});
+  whole.entry_ref = id_at(entry, {"NtryRef"});
+  whole.may_be_a_reversal = hints_at_a_return(entry);
   note_instructed_currency(entry, whole);
   return whole;
 }
@@ -187,6 +242,16 @@ bool counts_several(const Element& entry) {
   uint64_t count = 0;
   return absl::SimpleAtoi(entry.text_at({"NtryDtls/Btch/NbOfTxs", "Btch/NbOfTxs"}), &count) &&
          count > 1;
+}
+
+// Charges may make a credit smaller than its only transaction, but nothing makes it larger.
+bool is_more_than(const Element& details, const Movement& whole) {
+  if (!whole.is_credit) return false;
+  if (details.text_at({"CdtDbtInd"}) == "DBIT") return true;
+  return std::ranges::any_of(amounts_in(details, whole.money.currency), [&](const Element* amount) {
+    const Result<Money> money = money_in(*amount, whole.money.currency);
+    return !money || smallest_units_of(*money) < smallest_units_of(whole.money);
+  });
 }
 
 }  // namespace
@@ -205,8 +270,16 @@ std::string id_at(const Element& element, std::initializer_list<std::string_view
   return is_none ? "" : text;
 }
 
-Result<> read_entry(const Element& entry, const Element& statement, std::vector<Movement>& out) {
-  Result<Movement> whole = whole_of(entry, statement);
+void note_page(const Element& message, std::span<ListedMovement> movements) {
+  const std::string page = id_at(message, {"GrpHdr/MsgPgntn/PgNb"});
+  for (ListedMovement& movement : movements) {
+    if (movement.page.empty()) movement.page = page;
+  }
+}
+
+Result<> read_entry(const Element& entry, const Element& statement,
+                    std::vector<ListedMovement>& out) {
+  Result<ListedMovement> whole = whole_of(entry, statement);
   PLEDGER_TRY(whole);
   std::vector<const Element*> transactions = entry.all("NtryDtls/TxDtls");
   if (transactions.empty()) transactions = entry.all("TxDtls");  // As version 1 has them.
@@ -219,7 +292,11 @@ Result<> read_entry(const Element& entry, const Element& statement, std::vector<
     if (!parts->empty()) return {};
   }
   whole->is_lump = transactions.size() > 1 || counts_several(entry);
-  if (transactions.size() == 1) add_transaction(*transactions.front(), *whole);
+  note_gross(entry, *whole);
+  if (transactions.size() == 1) {
+    whole->is_lump |= is_more_than(*transactions.front(), *whole);
+    add_transaction(*transactions.front(), *whole);
+  }
   if (whole->ids.batch.empty())
     whole->ids.batch = id_at(entry, {"NtryDtls/Btch/PmtInfId", "Btch/PmtInfId"});
   if (whole->ids.message.empty())

@@ -6,7 +6,11 @@
 namespace pledger::iso20022 {
 
 // Adds the movements of an Ntry. `statement` has all that came before its entries.
-Result<> read_entry(const Element& entry, const Element& statement, std::vector<Movement>& out);
+Result<> read_entry(const Element& entry, const Element& statement,
+                    std::vector<ListedMovement>& out);
+
+// A page's number may also stand in the header of the message that has these movements.
+void note_page(const Element& message, std::span<ListedMovement> movements);
 
 Error too_many_items();
 

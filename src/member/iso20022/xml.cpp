@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <expat.h>
 #include <fmt/format.h>
+#include <unicode/ucnv.h>
 
 #include <memory>
 
@@ -17,11 +18,30 @@ void collect(const Element& from, std::string_view path, std::vector<const Eleme
   }
 }
 
+// Expat knows UTF-8, UTF-16 and ISO-8859-1. It asks for the table of any other declared encoding.
+int describe_encoding(void* /*unused*/, const char* name, XML_Encoding* encoding) {
+  UErrorCode status = U_ZERO_ERROR;
+  const icu::LocalUConverterPointer converter(ucnv_open(name, &status));
+  if (U_FAILURE(status) || ucnv_getMaxCharSize(converter.getAlias()) != 1) return XML_STATUS_ERROR;
+  ucnv_setToUCallBack(converter.getAlias(), UCNV_TO_U_CALLBACK_STOP, nullptr, nullptr, nullptr,
+                      &status);
+  for (int code = 0; code <= UINT8_MAX; ++code) {
+    const char byte = static_cast<char>(code);
+    const char* next = &byte;
+    status = U_ZERO_ERROR;
+    ucnv_reset(converter.getAlias());
+    const UChar32 character = ucnv_getNextUChar(converter.getAlias(), &next, &byte + 1, &status);
+    encoding->map[code] = U_SUCCESS(status) ? character : -1;
+  }
+  return XML_STATUS_OK;
+}
+
 class TreeBuilder {
  public:
   TreeBuilder(XML_Parser parser, const OnElement& on_element)
       : parser_(parser), on_element_(on_element) {
     XML_SetUserData(parser, this);
+    XML_SetUnknownEncodingHandler(parser, describe_encoding, nullptr);
     XML_SetElementHandler(
         parser,
         [](void* self, const char* name, const char** attributes) {
@@ -145,15 +165,20 @@ Result<Element> read_xml(ByteView file, const OnElement& on_element) {
   const std::unique_ptr<XML_ParserStruct, void (*)(XML_Parser)> parser(XML_ParserCreate(nullptr),
                                                                        XML_ParserFree);
   TreeBuilder builder(parser.get(), on_element);
-  const std::string_view text = as_text(file);
+  std::string_view text = as_text(file);
+  // Some banks send a blank line first, which XML forbids before a declaration.
+  if (const size_t first = text.find_first_not_of(" \t\r\n");
+      first != text.npos && text.substr(first).starts_with("<?xml")) {
+    text.remove_prefix(first);
+  }
   if (XML_Parse(parser.get(), text.data(), static_cast<int>(text.size()), XML_TRUE) ==
       XML_STATUS_OK) {
     return builder.take_root();
   }
   if (builder.fault()) return fail(*builder.fault());
   return fail("bad_document",
-              fmt::format("line {}: {}. The file must be whole XML, in UTF-8, UTF-16 or "
-                          "ISO-8859-1, and not zipped",
+              fmt::format("line {}: {}. The file must be whole XML, in UTF-8, UTF-16 or a declared "
+                          "encoding of single bytes such as ISO-8859-15, and not zipped",
                           XML_GetCurrentLineNumber(parser.get()),
                           XML_ErrorString(XML_GetErrorCode(parser.get()))));
 }

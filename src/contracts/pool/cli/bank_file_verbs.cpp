@@ -41,8 +41,12 @@ void print_bank_file(const json& file) {
     return;
   }
   fmt::print("{}: {} items", text_of(file, "kind"), text_of(file, "items"));
-  for (const char* count : {"confirmed", "booked", "rejected", "noted", "repeated", "waiting"}) {
-    if (file[count] != 0) fmt::print(", {} {}", text_of(file, count), count);
+  json counts = file;
+  counts["awaiting approval"] = file.value("awaiting_approval", 0);
+  counts["booked"] = file.value("booked", 0) - file.value("awaiting_approval", 0);
+  for (const char* count :
+       {"confirmed", "booked", "awaiting approval", "rejected", "noted", "repeated", "waiting"}) {
+    if (counts[count] != 0) fmt::print(", {} {}", text_of(counts, count), count);
   }
   fmt::print("\n");
 }

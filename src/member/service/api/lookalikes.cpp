@@ -64,6 +64,10 @@ bool may_repeat_a_forgotten_one(const wallet::Wallet& wallet, const wallet::Requ
 Result<> check_unlike_others(const Context& context, const wallet::Request& request,
                              const Retry& retry, const IsExcused& is_excused) {
   const wallet::Wallet& wallet = context.wallet;
+  if (Result<> unlike = context.approvals.claims.check_unlike(request); !unlike) {
+    const auto own = wallet.find(request.operation, request.ref);
+    if (!own || retry.starts_afresh(context, *own)) return unlike;
+  }
   auto others = lookalikes_of(wallet, request);
   const auto rows =
       context.plugins.owner_of(request.operation, wallet.catalogue()).unentered_like(request);

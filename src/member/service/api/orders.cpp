@@ -142,6 +142,7 @@ Result<> enter_within_quota(Context& context, const Call& call, const wallet::Re
     return context.approvals.enter(request, clerk, false, patience, std::move(as_first_try));
   }
   const bool is_new = Retry{try_again}.starts_afresh(context, *known);
+  if (is_new) PLEDGER_TRY(context.approvals.claims.check_not_reserved(request));
   const Plugin& owner = context.plugins.owner_of(request.operation, context.wallet.catalogue());
   if (is_new && !call.has_fresh_books && owner.is_taken_only_on_fresh_books(request.operation))
     return fail("old_books", "the wallet may not have read what another copy has done");

@@ -65,6 +65,19 @@ Result<> Approvals::enter(const wallet::Request& request, const std::string& cle
   return wallet_.enter(std::move(order), {.final = std::move(done), .patience = patience});
 }
 
+Result<> Approvals::enter_parts_of(notes::Amount whole, std::span<const wallet::Request> parts,
+                                   const std::string& clerk) {
+  std::vector<wallet::Order> orders;
+  for (const wallet::Request& part : parts) {
+    orders.push_back(order_for(part, clerk, false));
+    orders.back().needs_approval |= needs_approval(whole, threshold_);
+  }
+  if (orders.size() > 1) PLEDGER_TRY(wallet_.check_room_for(orders));
+  for (wallet::Order& order : orders)
+    PLEDGER_TRY(wallet_.enter(std::move(order), {.patience = Duration{}}));
+  return {};
+}
+
 Result<> Approvals::check_room_for(std::span<const wallet::Request> requests,
                                    const std::string& clerk,
                                    const std::vector<bool>& try_again) const {

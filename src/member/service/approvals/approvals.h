@@ -32,12 +32,24 @@ class Approvals {
 
   bool is_needed_for(const wallet::Request& request) const;
 
+  // A plugin that enters requests itself sets these. Both are asked of what a clerk enters anew.
+  struct Claims {
+    using Check = std::function<Result<>(const wallet::Request&)>;
+    Check check_not_reserved = [](const auto&) { return Result<>(); };
+    // Fails with `lookalike` if it may repeat one of the plugin's, under whatever reference.
+    Check check_unlike = [](const auto&) { return Result<>(); };
+  } claims;
+
   // Removes the amount from the storage of a wallet that is not running.
   static Result<> remove_threshold(wallet::Storage& storage);
 
   // `done` gets the request once it is final or held, or else as it stands after `patience`.
   Result<> enter(const wallet::Request& request, const std::string& clerk, bool try_again,
                  Duration patience, Callback<const wallet::Answer&> done, bool is_pair = false);
+  // Enters new requests that are parts of one sum. All of them need approval if that sum would.
+  // They may have reserved references.
+  Result<> enter_parts_of(notes::Amount whole, std::span<const wallet::Request> parts,
+                          const std::string& clerk);
   // For requests that must not be entered in part. `try_again` has an element for each.
   Result<> check_room_for(std::span<const wallet::Request> requests, const std::string& clerk,
                           const std::vector<bool>& try_again) const;

@@ -24,11 +24,14 @@ const Account* Accounts::payee_of(const std::string& borrower) const {
                                                                : &found->second.accounts.front();
 }
 
-std::vector<std::string> Accounts::holders_of(const std::string& id, const std::string& bic) const {
+std::vector<std::string> Accounts::holders_of(const std::string& id, const std::string& bic,
+                                              const std::string& routing) const {
   std::vector<std::string> names;
   for (auto next = holders_.lower_bound({id, ""}); next != holders_.end() && next->first == id;
        ++next) {
-    const auto is_meant = [&](const Account& account) { return is_account(account, id, bic); };
+    const auto is_meant = [&](const Account& account) {
+      return is_account(account, id, bic, routing);
+    };
     if (std::ranges::any_of(all_.at(next->second).accounts, is_meant))
       names.push_back(next->second);
   }

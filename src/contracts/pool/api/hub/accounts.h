@@ -43,7 +43,8 @@ class Accounts {
   const std::map<std::string, Borrower>& all() const { return all_; }
   const Account* payee_of(const std::string& borrower) const;
   // The borrowers that have the account which a statement gives in this way.
-  std::vector<std::string> holders_of(const std::string& id, const std::string& bic) const;
+  std::vector<std::string> holders_of(const std::string& id, const std::string& bic,
+                                      const std::string& routing) const;
 
   // It replaces an earlier proposal. One that would change nothing only ends that.
   void propose(const AccountChange& change, const std::string& clerk);

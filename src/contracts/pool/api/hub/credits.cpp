@@ -16,12 +16,16 @@ namespace {
 using notes::Amount;
 
 // So that one credit cannot take the loop for long.
-constexpr size_t kMostNamesTried = 4 * kMostParts;
+constexpr size_t kMostNamesTried = 16 * kMostParts;
 
 bool is_the_wallets(const Error& error) {
   const auto status = service::error_statuses().find(error.code);
   return status != service::error_statuses().end() && status->second >= 500;
 }
+
+Error too_long() { return {"ambiguous", "Its remittance is too long for the wallet to match."}; }
+
+constexpr auto is_stated = [](const auto& named) { return named.paid.has_value(); };
 
 Error for_a_clerk(const Error& error) {
   if (!service::error_statuses().contains(error.code)) return error;
@@ -40,50 +44,81 @@ Credits::Credits(Hub& hub) : hub_(hub), coming_(hub.context.wallet) {
 void Credits::note_coming(const wallet::Request& payback, bool is_entered) {
   const pool::Details details = pool::unpack_details(payback.details).value();
   for (const pool::Place& loan : details.named_loans()) {
-    under_way_[loan].push_back(
-        {payback.ref, details.value_date, whole_sum_of(pool::from_wallet(payback)), is_entered});
+    under_way_[loan].push_back({payback.ref, whole_sum_of(pool::from_wallet(payback)), is_entered});
   }
 }
 
-Result<Credits::Reading> Credits::read(BankEntry& entry) {
-  auto requests = paybacks_for(entry);
+std::vector<std::pair<std::string, notes::MemberId>> Credits::payers_of(
+    const iso20022::ListedMovement& credit) const {
+  const wallet::SharedSeal head = hub_.context.wallet.follower().head();
+  service::MemberNames names(head->registry());
+  std::vector<std::pair<std::string, notes::MemberId>> payers;
+  for (std::string& holder :
+       hub_.accounts.holders_of(credit.party_account, credit.party_bic, credit.party_routing)) {
+    if (const auto id = names.find(holder)) payers.emplace_back(std::move(holder), *id);
+  }
+  return payers;
+}
+
+Result<bool> Credits::prepare_for(const iso20022::ListedMovement& credit) {
+  if (!others_) PLEDGER_TRY(others_.emplace(hub_).read_open());
+  const Result<pool::Date> day = pool::parse_date(credit.date);
+  if (!day) return false;
+  for (const auto& [name, id] : payers_of(credit)) {
+    if (Result<bool> has_read = others_->read_more(id, *day); !has_read || *has_read)
+      return has_read;
+  }
+  return false;
+}
+
+Result<Credits::Reading> Credits::read(BankEntry& entry, const iso20022::ListedMovement& credit) {
+  auto requests = paybacks_for(entry, credit);
   if (requests) return std::move(*requests);
   if (is_the_wallets(requests.error())) return fail(requests.error());
   return for_a_clerk(requests.error());
 }
 
-Result<std::vector<wallet::Request>> Credits::paybacks_for(BankEntry& entry) {
-  const iso20022::Movement& credit = *entry.movement();
-  const auto holders = hub_.accounts.holders_of(credit.party_account, credit.party_bic);
-  if (holders.empty()) {
-    return fail("unknown_payer", credit.party_account.empty()
-                                     ? "The statement does not say from which account it came."
-                                     : "It came from an account that is no borrower's.");
+// A clerk must hear of a possible repeat whatever else is wrong, so that comes first.
+Result<std::vector<wallet::Request>> Credits::paybacks_for(BankEntry& entry,
+                                                           const iso20022::ListedMovement& credit) {
+  const auto payers = payers_of(credit);
+  if (payers.size() == 1) entry.borrower = payers.front().first;
+  if (payers.empty()) {
+    return fail("unknown_payer",
+                credit.party_account.empty()
+                    ? "The statement does not say from which account it came."
+                    : "No borrower is known to have its account at the bank that it came from.");
   }
-  const wallet::SharedSeal head = hub_.context.wallet.follower().head();
-  service::MemberNames names(head->registry());
-  std::vector<Named> named;
-  for (const std::string& holder : holders) {
-    if (named.empty()) entry.borrower = holders.size() == 1 ? holder : "";
-    auto its = names.find(holder).and_then([&](auto id) { return loans_named(id, credit); });
-    if (!its && (holders.size() == 1 || its.error().code != "unknown_invoice"))
+  const Result<pool::Date> day = pool::parse_date(credit.date);
+  if (!day) return fail("no_date", "The statement gives it no value date that a loan can have.");
+  const auto check_is_new = [&](notes::MemberId borrower, Amount sum) -> Result<> {
+    const Verdict other = others_.value().doubt_about(credit, borrower, *day, sum);
+    return other ? fail(*other) : Result<>();
+  };
+  const Amount amount = amount_of(credit.money).value();
+  for (const auto& [name, id] : payers) {
+    PLEDGER_TRY(check_is_new(id, amount));
+    if (credit.gross) PLEDGER_TRY(check_is_new(id, amount_of(*credit.gross).value_or(amount)));
+  }
+
+  Naming naming;
+  for (const auto& [name, id] : payers) {
+    auto its = loans_named(id, credit);
+    if (!its && (payers.size() == 1 || its.error().code != "unknown_invoice"))
       return fail(its.error());
-    if (!its || its->empty()) continue;
-    if (!named.empty()) {
+    if (!its || its->loans.empty()) continue;
+    if (!naming.loans.empty()) {
       entry.borrower.clear();
       return fail("ambiguous", "It names invoices of several borrowers that share its account.");
     }
-    named = std::move(*its);
-    entry.borrower = holder;
+    naming = std::move(*its);
+    entry.borrower = name;
   }
-  if (named.empty()) return fail("unknown_invoice", "It names no invoice of its payer's.");
-  const Result<pool::Date> day = pool::parse_date(credit.date);
-  if (!day) return fail("no_date", "The statement gives it no value date that a loan can have.");
-  if (named.size() == 1 && !named.front().paid)
-    named.front().rival = ref_like(named.front().loan.ref, credit.remittance);
-  return split(named, amount_of(credit.money).value(), *day).and_then([&](const auto& parts) {
-    return requests_for(hub_.context, entry.id, parts, 0, coming_);
-  });
+  if (naming.loans.empty()) return fail("unknown_invoice", "It names no invoice of its payer's.");
+  const auto parts = split(naming, amount, *day);
+  PLEDGER_TRY(parts);
+  for (const Part& part : *parts) PLEDGER_TRY(check_is_new(part.borrower, part.amount));
+  return requests_for(hub_.context, entry.id, *parts, {}, coming_);
 }
 
 // An invoice that is settled counts too, or its share would go to another that the credit names.
@@ -101,43 +136,55 @@ Result<std::optional<pool::Loan>> Credits::loan_named(notes::MemberId borrower,
   return with_all_instalments(std::move(loans->front()), hub_.context.wallet.store());
 }
 
-Result<std::vector<Credits::Named>> Credits::loans_named(notes::MemberId borrower,
-                                                         const iso20022::Movement& credit) const {
-  std::vector<Named> named;
-  size_t tried = 0;
-  const auto add = [&](const std::vector<std::string>& names) -> Result<> {
-    tried += names.size();
-    if (tried > kMostNamesTried || named.size() > kMostParts)
-      return fail("ambiguous", "Its remittance is too long for the wallet to match.");
-    const size_t first = named.size();
-    for (const std::string& name : names) {
-      auto loan = loan_named(borrower, name);
-      PLEDGER_TRY(loan);
-      const auto is_it = [&](const Named& one) { return one.loan.id == (*loan)->id; };
-      if (*loan && std::ranges::none_of(std::span(named).subspan(first), is_it))
-        named.push_back({std::move(**loan)});
-    }
-    return {};
+Result<Credits::Naming> Credits::loans_named(notes::MemberId borrower,
+                                             const iso20022::ListedMovement& credit) const {
+  if (credit.names_other_documents)
+    return fail("ambiguous", "It names a document that is no invoice, such as an order.");
+  std::map<std::string, std::optional<pool::Loan>> tried;
+  const auto is_a_loan = [&](const std::string& name) -> Result<bool> {
+    if (const auto known = tried.find(name); known != tried.end()) return known->second.has_value();
+    if (tried.size() == kMostNamesTried) return fail(too_long());
+    return loan_named(borrower, name).map([&](std::optional<pool::Loan>&& loan) {
+      return tried.emplace(name, std::move(loan)).first->second.has_value();
+    });
   };
-  std::set<pool::Place> listed;
+  Naming naming;
+  const auto add = [&](const std::string& name) {
+    const pool::Loan& loan = tried.at(name).value();
+    const auto is_it = [&](const Named& one) { return one.loan.id == loan.id; };
+    if (std::ranges::none_of(naming.loans, is_it)) naming.loans.push_back({loan});
+  };
+  const auto unknown = [](const std::string& name) {
+    return fail("unknown_invoice", "It names " + name + ", which is no invoice of its payer's.");
+  };
+
   for (const iso20022::Invoice& invoice : credit.invoices) {
-    PLEDGER_TRY(add(invoice.names));
-    if (named.size() == listed.size()) {
-      return fail("unknown_invoice",
-                  "It names " + invoice.names.front() + ", which is no invoice of its payer's.");
+    const size_t before = naming.loans.size();
+    bool is_known = false;
+    for (const std::string& name : invoice.names) {
+      const Result<bool> is_one = is_a_loan(name);
+      PLEDGER_TRY(is_one);
+      if (*is_one) add(name);
+      is_known |= *is_one;
     }
-    if (named.size() > listed.size() + 1 || !listed.insert(named.back().loan.id).second)
+    if (!is_known) return unknown(invoice.names.front());
+    if (naming.loans.size() != before + 1)
       return fail("ambiguous", "It names an invoice twice, or two in one place.");
-    if (invoice.paid) named.back().paid = amount_of(*invoice.paid);
+    if (invoice.paid) naming.loans.back().paid = amount_of(*invoice.paid);
   }
-  if (named.empty() || !named.front().paid) {  // Otherwise the amounts say all.
-    PLEDGER_TRY(add(possible_refs(credit.remittance)));
-    const auto is_listed = [&](const Named& one) { return listed.contains(one.loan.id); };
-    named.erase(std::remove_if(named.begin() + std::ssize(listed), named.end(), is_listed),
-                named.end());
+  const bool are_stated = !naming.loans.empty() && std::ranges::all_of(naming.loans, is_stated);
+  const Result<NamesInText> text = names_in_text(credit, is_a_loan);
+  PLEDGER_TRY(text);
+  std::ranges::for_each(text->refs, add);
+  if (text->missing && !are_stated) return unknown(*text->missing);
+  if (!are_stated) naming.stray = text->stray;
+  if (naming.loans.empty() && credit.remittance.empty()) {
+    const Result<bool> is_one = is_a_loan(credit.ids.end_to_end);
+    PLEDGER_TRY(is_one);
+    if (*is_one) add(credit.ids.end_to_end);
   }
-  if (named.empty() && credit.remittance.empty()) PLEDGER_TRY(add({credit.ids.end_to_end}));
-  return named;
+  if (naming.loans.size() > kMostParts) return fail(too_long());
+  return naming;
 }
 
 std::vector<Credits::Payback> Credits::under_way_for(const pool::Loan& loan) const {
@@ -153,37 +200,26 @@ std::vector<Credits::Payback> Credits::under_way_for(const pool::Loan& loan) con
   return open;
 }
 
-// A bank may give one wire other references in its notification and its statement, and a clerk may
-// have typed it in, on its day or soon after.
-Result<> Credits::check_is_no_repeat(const pool::Loan& loan, Amount amount, pool::Date day) const {
-  constexpr int kDaysToTypeIn = 7;
-  std::vector<Payback> others = under_way_for(loan);
-  for (const pool::Instalment& one : loan.instalments) {
-    if (!one.undone_ms && !loan.is_waived(one))
-      others.push_back({one.ref, one.value_date, one.paid.sum()});
-  }
-  for (const Payback& other : others) {
-    const std::optional<std::string> entry = entry_of_payback(other.ref);
-    const int later = other.value_date.value_or(day) - day;
-    if (other.amount != amount || later < 0 || later > (entry ? 0 : kDaysToTypeIn) ||
-        (entry && listed_.contains(*entry))) {
-      continue;
-    }
-    return fail("maybe_a_repeat",
-                fmt::format("The payback {} has paid the same sum on {} for that day, "
-                            "so this may be the same wire.",
-                            other.ref, loan.ref));
-  }
-  return {};
+// A payout that comes back has the text that a payback would have, and its bank may not mark it.
+Result<> Credits::check_is_not_the_payout(const pool::Loan& loan, Amount owed,
+                                          pool::Date day) const {
+  const auto order = hub_.orders.find(loan.id);
+  PLEDGER_TRY(order);
+  if (!*order || (*order)->file.empty()) return {};
+  const OrderStage stage = (*order)->stage;
+  const bool is_in_doubt = stage == OrderStage::rejected || (*order)->setback != Setback::none;
+  if (!is_in_doubt && (owed == loan.amount || day - loan.value_date > kDaysApart)) return {};
+  return fail("returned", "It is just what was wired for " + loan.ref +
+                              ", so it may be that wire coming back.");
 }
 
-Result<std::vector<Part>> Credits::split(std::span<const Named> named, Amount amount,
+Result<std::vector<Part>> Credits::split(const Naming& naming, Amount amount,
                                          pool::Date day) const {
-  const bool are_stated =
-      std::ranges::all_of(named, [](const Named& one) { return one.paid.has_value(); });
+  const std::vector<Named>& named = naming.loans;
+  const bool are_stated = std::ranges::all_of(named, is_stated);
   std::vector<Part> parts;
   Amount left = amount;
-  for (const auto& [loan, paid, rival] : named) {
+  for (const auto& [loan, paid] : named) {
     const auto standing = standing_of(loan, {.on = day});
     if (!standing)
       return fail("too_early", "It is dated before the invoice " + loan.ref + " was paid out.");
@@ -198,10 +234,11 @@ Result<std::vector<Part>> Credits::split(std::span<const Named> named, Amount am
     const Amount share = named.size() == 1 ? std::min(amount, paid.value_or(amount))
                          : are_stated      ? *paid
                                            : most;
-    if (rival && share != most)
+    if (naming.stray && share != most) {
       return fail("unknown_invoice",
-                  "It also names " + *rival + ", which is no invoice of its payer's.");
-    PLEDGER_TRY(check_is_no_repeat(loan, share, day));
+                  "Its text also has " + *naming.stray + ", which may be another invoice.");
+    }
+    if (amount == loan.amount) PLEDGER_TRY(check_is_not_the_payout(loan, most, day));
     if (share > Amount() && most == Amount())
       return fail("settled", "It pays the invoice " + loan.ref + ", which owes nothing.");
     left -= share;

@@ -1,4 +1,3 @@
-#include "contracts/pool/api/hub/invoice_names.h"
 #include "contracts/pool/api/hub/test_hub.h"
 
 namespace pledger::service {
@@ -8,10 +7,8 @@ using iso20022::invoice;
 using iso20022::notification;
 using iso20022::statement;
 using iso20022::xml;
-using ::testing::Contains;
 using ::testing::ElementsAre;
 using ::testing::IsEmpty;
-using ::testing::Not;
 
 class Credits : public HubStory {
  protected:
@@ -113,17 +110,24 @@ TEST_F(Credits, WhateverIsInDoubtWaitsForAClerk) {
       {{.amount = "1", .ref = "B9", .text = "INV-7", .date = "2027-01-16"}, "not_bookable"},
       {{.amount = "1", .ref = "B11", .text = "INV-7", .way = "DBIT"}, "unknown_order"}};
   std::string entries;
-  std::vector<std::string> reasons;
+  std::map<std::string, std::string> reasons;  // By the bank's reference.
   for (const auto& [entry, reason] : cases) {
     entries += entry;
-    reasons.push_back(reason);
+    reasons[entry.ref] = reason;
   }
   EXPECT_EQ(read(statement(entries))["waiting"], cases.size());
   EXPECT_EQ(read(statement(entries))["repeated"], cases.size());
   read(statement(TestEntry{.amount = "1", .ref = "B12", .text = "INV-7"}, "S2",
                  iso20022::kMillsIban));
-  reasons.emplace_back("other_account");
-  EXPECT_EQ(waiting(), reasons);
+  reasons["B12"] = "other_account";
+  std::map<std::string, std::string> given;
+  const json page = bank.get("bank-entries?status=waiting");
+  for (const json& entry : page["entries"]) {
+    const json& refs = entry["movement"]["bank_refs"];
+    given[refs.empty() ? "NONREF" : refs[0]] = entry["reason"]["code"];
+  }
+  EXPECT_EQ(given, reasons);
+  EXPECT_EQ(page["entries"].size(), reasons.size());
   EXPECT_EQ(owed(), "100.00 100.00");
 }
 
@@ -277,17 +281,6 @@ TEST_F(Credits, APaybackNeedsTheSameApprovalAsAnyOther) {
   read(statement(TestEntry{.amount = "50", .ref = "B1", .text = "INV-7"}));
   EXPECT_EQ(newest()["paybacks"][0]["status"], "awaiting_approval");
   EXPECT_EQ(newest()["status"], "booking");
-}
-
-TEST(InvoiceNames, AreWholeWordsAndNeverAStrayDigit) {
-  using hub::possible_refs;
-  EXPECT_THAT(possible_refs({"Paying (inv-7)."}), Contains("INV-7"));
-  EXPECT_THAT(possible_refs({"/INV/A1234/ROC/55"}), Contains("A1234"));
-  EXPECT_THAT(possible_refs({"for EXP 2027 15 only"}), Contains("EXP 2027 15"));
-  EXPECT_THAT(possible_refs({"Invoice 15"}), Contains("15"));
-  EXPECT_THAT(possible_refs({"paying INV-1", "23"}), Contains("INV-123"));
-  EXPECT_THAT(possible_refs({"part 1 of INV-9"}), Not(Contains("1")));
-  EXPECT_THAT(possible_refs({"INV-70"}), Not(Contains("INV-7")));
 }
 
 }  // namespace

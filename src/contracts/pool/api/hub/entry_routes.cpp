@@ -2,8 +2,6 @@
 #include "contracts/pool/api/hub/matching.h"
 #include "contracts/pool/api/hub/views.h"
 #include "contracts/pool/api/plugin.h"
-#include "contracts/pool/rules/wire.h"
-#include "contracts/pool/wallet/codes.h"
 
 namespace pledger::hub {
 namespace {
@@ -85,6 +83,7 @@ void match_some(Hub& hub, const Call::Ptr& call, const service::Slots::Slot& slo
                                           {"repeated", counts.repeated},
                                           {"confirmed", counts.confirmed},
                                           {"booked", counts.booked},
+                                          {"awaiting_approval", counts.awaiting_approval},
                                           {"rejected", counts.rejected},
                                           {"noted", counts.noted},
                                           {"waiting", counts.waiting}});
@@ -206,14 +205,25 @@ Result<> check_may_be_booked(const BankEntry& entry) {
   if (!credit->is_booked) return fail("conflict", "the bank has not booked this credit yet");
   if (entry.stage == EntryStage::matched)
     return fail("conflict", "this credit is the sum of other entries: book those");
+  if (entry.stage == EntryStage::dismissed)
+    return fail("conflict", entry.decided_by + " has dismissed this credit, so it is not booked");
   if (!amount_of(credit->money))
     return fail("conflict", "only a credit in whole cents of USD can be booked");
   return {};
 }
 
-bool are_the_same(const wallet::RequestState& entered, const Part& part) {
-  return entered.request.to == part.borrower &&
-         whole_sum_of(pool::from_wallet(entered.request)) == part.amount;
+// Whether this very clerk has entered just these parts, and so is only sending the call again.
+Result<bool> is_a_repeat(const Context& context, const Call& call, std::span<const Part> parts,
+                         std::span<const wallet::RequestState> entered) {
+  if (parts.size() != entered.size()) return false;
+  service::ComingLoans coming(context.wallet);
+  for (size_t at = 0; at < parts.size(); ++at) {
+    if (entered[at].clerk != call.clerk.name) return false;
+    const auto asked = request_for(context, entered[at].request.ref, parts[at], coming);
+    PLEDGER_TRY(asked);
+    if (!context.wallet.catalogue().same_content(*asked, entered[at].request)) return false;
+  }
+  return true;
 }
 
 // The caller says how many paybacks it has seen, so a call that is sent again adds none.
@@ -230,10 +240,12 @@ Result<> book_entry(Hub& hub, const Call::Ptr& call) {
   PLEDGER_TRY(before);
   const auto unseen = std::span(before->all).subspan(std::min(seen, before->all.size()));
   if (seen != before->all.size()) {
-    if (!std::ranges::equal(unseen, *parts, are_the_same)) {
+    const Result<bool> is_again = is_a_repeat(hub.context, *call, *parts, unseen);
+    PLEDGER_TRY(is_again);
+    if (!*is_again) {
       return fail("conflict",
-                  fmt::format("this credit has {} paybacks: look at them, and give that "
-                              "number as `after_paybacks`",
+                  fmt::format("nothing was booked, since this credit has {} paybacks by now: look "
+                              "at them, and give that number as `after_paybacks`",
                               before->all.size()));
     }
     hub.context.reply_when_durable(call, entry_json(hub, *entry));
@@ -247,9 +259,9 @@ Result<> book_entry(Hub& hub, const Call::Ptr& call) {
       return fail("bad_amount", "only " + to_string(unbooked) + " of this credit is not booked");
   }
   service::ComingLoans coming(hub.context.wallet);
-  const auto requests = requests_for(hub.context, entry->id, *parts, seen, coming);
+  const auto requests = requests_for(hub.context, entry->id, *parts, *before, coming);
   PLEDGER_TRY(requests);
-  PLEDGER_TRY(enter_paybacks(hub.context, *call, *requests));
+  PLEDGER_TRY(enter_paybacks(hub, *call, *entry, *requests));
   entry->reason = {};
   entry->decided_by = call->clerk.name;
   hub.entries.put(*entry, std::exchange(entry->stage, EntryStage::booking));

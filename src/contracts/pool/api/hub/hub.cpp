@@ -15,6 +15,7 @@ class HubPlugin final : public service::Plugin {
  public:
   Result<> open(Context& context) override {
     context_ = &context;
+    claim_paybacks(context);
     return {};
   }
 

@@ -1,17 +1,29 @@
-// Finding the references that a payer may have written in free text.
+// Reads the invoices that a payer has named in free text. Each number in the text is the name of a
+// loan, or is plainly something else such as a date, or is reported as not understood.
 #pragma once
+
+#include <absl/functional/function_ref.h>
 
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "iso20022/bank_file.h"
+
 namespace pledger::hub {
 
-// The words, and short runs of words, that could be an invoice's reference. A short number is one
-// only if it is the whole text, or follows a word such as "invoice", since "part 1" names none.
-std::vector<std::string> possible_refs(const std::vector<std::string>& lines);
+struct NamesInText {
+  std::vector<std::string> refs;       // Of loans, each once.
+  std::optional<std::string> missing;  // The text calls it an invoice, and it is no loan.
+  std::optional<std::string> stray;    // A number that may be meant as another invoice.
+};
 
-// One that a line has beside `ref`, and which differs from it only in its numbers.
-std::optional<std::string> ref_like(const std::string& ref, const std::vector<std::string>& lines);
+// It gets a reference as notes::plain_ref spells it.
+using IsALoan = absl::FunctionRef<Result<bool>(const std::string&)>;
+Result<NamesInText> names_in_text(const iso20022::Movement& credit, IsALoan is_a_loan);
+
+// Whether one bank may have made both texts of the same wire: the longer has all the words of the
+// shorter, and no further number.
+bool is_one_text(const std::vector<std::string>& one, const std::vector<std::string>& other);
 
 }  // namespace pledger::hub

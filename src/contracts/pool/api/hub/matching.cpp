@@ -7,6 +7,7 @@
 namespace pledger::hub {
 namespace {
 
+using iso20022::ListedMovement;
 using iso20022::Movement;
 
 // With thousands of paybacks pending, the planner takes a long turn between any two slices.
@@ -44,49 +45,98 @@ Result<bool> Matching::advance() {
   PLEDGER_TRY(hub_.context.restore.check_confirmed());
   PLEDGER_TRY(hub_.context.wallet.losses().check_confirmed());
   if (const auto failure = hub_.context.wallet.store().failure()) return fail(*failure);
-  const size_t movements = file_.movements.size();
-  const size_t all = movements + file_.statuses.size();
-  for (rows_read_ = 0; next_ < all && rows_read_ < kRowsInASlice; ++next_, ++rows_read_) {
-    PLEDGER_TRY(next_ < movements ? take(file_.movements[next_])
-                                  : take(file_.statuses[next_ - movements]));
-    rows_read_ += news_.take_rows_read();
+  if (phase_ == Phase::entering) return enter_some();
+  if (phase_ == Phase::tracing) {
+    if (Result<bool> has_more = traces_.catch_up(); !has_more || *has_more) return has_more;
+    phase_ = Phase::taking;
   }
-  if (rows_read_ > 0) return true;
-  // In the order of their ids, a batch of the store dirties a few pages and not one for each.
-  if (!std::exchange(is_entering_, true))
-    std::ranges::sort(planned_, {}, [](Planned& one) { return std::tie(one.turn, one.entry.id); });
-  for (size_t count = 0; !planned_.empty() && count < kPaybacksInASlice; planned_.pop_front()) {
-    count += planned_.front().paybacks.size();
-    PLEDGER_TRY(enter(std::move(planned_.front())));
-  }
-  return !planned_.empty();
+  return (phase_ == Phase::taking ? take_some() : judge_some()).map([] { return true; });
 }
 
-Result<> Matching::enter(Planned planned) {
-  BankEntry& entry = planned.entry;
-  EntryStage was = entry.stage;
-  if (entry.number != 0) {  // It was waiting, so a clerk may have booked it meanwhile.
+Result<> Matching::take_some() {
+  const size_t movements = file_.movements.size();
+  const size_t all = movements + file_.statuses.size();
+  for (size_t rows = 0; next_ < all && rows < kRowsInASlice; ++next_, ++rows) {
+    PLEDGER_TRY(next_ < movements ? take(file_.movements[next_])
+                                  : take(file_.statuses[next_ - movements]));
+    rows += news_.take_rows_read();  // One item may name a whole file's orders.
+  }
+  if (next_ < all) return {};
+  std::ranges::stable_sort(in_turn_, {}, [](Credit* one) { return std::tie(one->movement->date); });
+  phase_ = Phase::judging;
+  next_ = 0;
+  return {};
+}
+
+Result<> Matching::judge_some() {
+  for (size_t rows = 0; next_ < in_turn_.size(); ++next_) {
+    if (!credits_) credits_.emplace(hub_);
+    const Result<bool> has_read = credits_->prepare_for(*in_turn_[next_]->movement);
+    PLEDGER_TRY(has_read);
+    if (*has_read || ++rows > kRowsInASlice) return {};
+    PLEDGER_TRY(judge(*in_turn_[next_]));
+  }
+  // In the order of their ids, a batch of the store dirties a few pages and not one for each.
+  std::erase_if(in_turn_, [](Credit* one) { return one->paybacks.empty(); });
+  std::ranges::sort(in_turn_, {}, [](Credit* one) { return std::tie(one->turn, one->entry.id); });
+  phase_ = Phase::entering;
+  next_ = 0;
+  return {};
+}
+
+Result<bool> Matching::enter_some() {
+  for (size_t count = 0; next_ < in_turn_.size(); ++next_) {
+    if (count >= kPaybacksInASlice) return true;
+    count += in_turn_[next_]->paybacks.size();
+    PLEDGER_TRY(save(*in_turn_[next_]));
+  }
+  return traces_.note_caught_up().map([] { return false; });
+}
+
+Result<> Matching::save(Credit& credit) {
+  BankEntry& entry = credit.entry;
+  if (entry.number != 0) {  // It was waiting, so a clerk may have decided on it meanwhile.
     const auto saved = hub_.entries.find(entry.id);
     const auto paybacks = paybacks_of(hub_.context, entry.id);
     PLEDGER_TRY(saved);
     PLEDGER_TRY(paybacks);
-    if (!paybacks->all.empty()) return {};
-    was = saved->value().stage;
+    if (!paybacks->all.empty() || saved->value().stage != EntryStage::waiting) {
+      ++counts_.repeated;
+      return {};
+    }
   }
-  PLEDGER_TRY(enter_paybacks(hub_.context, *call_, planned.paybacks));
-  hub_.entries.put(entry, was);
+  if (credit.paybacks.empty()) {
+    ++(credit.is_news ? counts_.waiting : counts_.repeated);
+  } else {
+    PLEDGER_TRY(enter_paybacks(hub_, *call_, entry, credit.paybacks));
+    const wallet::Request& first = credit.paybacks.front();
+    const wallet::RecordView record = hub_.context.wallet.find_unsealed(first.operation, first.ref);
+    if (record && record->state().is_held) ++counts_.awaiting_approval;
+    ++counts_.booked;
+    entry.stage = EntryStage::booking;
+  }
+  hub_.entries.put(entry, EntryStage::waiting);
   return {};
 }
 
-Result<> Matching::take(const Movement& movement) {
+Result<> Matching::take(const ListedMovement& movement) {
   auto found = recognition_.recognise(movement);
   PLEDGER_TRY(found);
   if (!*found) {
     ++counts_.repeated;
     return {};
   }
-  auto& [entry, is_known, doubt] = **found;
-  credits_.note_listed(entry.id);
+  auto& [entry, is_known, doubt, list] = **found;
+  if (const auto earlier = unsaved_.find(entry.id); earlier != unsaved_.end()) {
+    Credit& credit = earlier->second;
+    if (!says_who_pays_what(*credit.movement) && says_who_pays_what(movement) &&
+        movement.is_booked) {
+      credit.entry.what = *(credit.movement = &movement);
+      credit.list = list;
+    }
+    ++counts_.repeated;
+    return {};
+  }
   if (is_known && entry.stage == EntryStage::waiting && movement.is_credit) {
     // Another store may have booked it since.
     const auto paybacks = paybacks_of(hub_.context, entry.id);
@@ -105,13 +155,19 @@ Result<> Matching::take(const Movement& movement) {
   }
   const EntryStage was = entry.stage;
   entry = {entry.id, EntryStage::waiting, entry.number, movement, hub_.context.loop.unix_time_ms()};
-  const Result<Verdict> verdict = match(entry, doubt);
+  const Result<Verdict> verdict = match(entry, movement);
   PLEDGER_TRY(verdict);
+  if (!*verdict && movement.is_credit) {
+    Credit& credit = unsaved_[entry.id] = {entry, &movement, list, doubt, is_news};
+    in_turn_.push_back(&credit);
+    recognition_.note_unsaved(credit.entry);
+    return {};
+  }
   entry.reason = verdict->value_or(Error());
-  ++(!*verdict ? (movement.is_credit ? counts_.booked : counts_.confirmed)
-     : is_news ? counts_.waiting
-               : counts_.repeated);
-  if (entry.stage != EntryStage::booking) hub_.entries.put(entry, was);
+  ++(!*verdict ? counts_.confirmed : is_news ? counts_.waiting : counts_.repeated);
+  if (*verdict && !movement.is_credit && movement.is_booked && entry.order.empty())
+    traces_.note_debit(entry.id, movement);
+  hub_.entries.put(entry, was);
   return {};
 }
 
@@ -122,8 +178,8 @@ Result<> Matching::take(const iso20022::Status& status) {
   });
 }
 
-Result<Verdict> Matching::match(BankEntry& entry, const Verdict& doubt) {
-  const Movement& movement = *entry.movement();
+// With no verdict, it is a debit that has been matched or a credit that is yet to be judged.
+Result<Verdict> Matching::match(BankEntry& entry, const ListedMovement& movement) {
   Result<Verdict> heard = news_.hear(entry, fault_of(movement, hub_.state().own_accounts));
   if (!heard || *heard || entry.stage == EntryStage::matched) return heard;
   if (movement.is_reversal) {
@@ -134,29 +190,32 @@ Result<Verdict> Matching::match(BankEntry& entry, const Verdict& doubt) {
   }
   if (auto fault = fault_in_amount(movement)) return fault;
   if (movement.is_lump) return Error{"lump", "It is the sum of several transfers."};
-  if (recognition_.is_taken_back(movement))
-    return Error{"reversal", "Its file also has a debit that takes it back."};
-  return doubt ? doubt : match_credit(entry);
+  if (movement.may_be_a_reversal)
+    return Error{"returned", "Its words or its code say that it may be a wire coming back."};
+  return std::nullopt;
 }
 
-Result<Verdict> Matching::match_credit(BankEntry& entry) {
-  const Result<Credits::Reading> reading = credits_.read(entry);
+// A clerk must hear of a possible repeat whatever else is wrong, so a doubt is the first reason.
+Result<> Matching::judge(Credit& credit) {
+  Result<Credits::Reading> reading = credits_.value().read(credit.entry, *credit.movement);
   PLEDGER_TRY(reading);
-  if (const Error* reason = std::get_if<Error>(&*reading)) return *reason;
-  const auto& paybacks = std::get<std::vector<wallet::Request>>(*reading);
-  std::vector<pool::Place> loans;
-  for (const wallet::Request& payback : paybacks) {
-    credits_.note_coming(payback, /*is_entered=*/false);
-    const pool::Details details = pool::unpack_details(payback.details).value();
-    std::ranges::copy(details.named_loans(), std::back_inserter(loans));
+  auto* paybacks = std::get_if<std::vector<wallet::Request>>(&*reading);
+  const std::set<pool::Place> loans = paybacks ? loans_of(*paybacks) : std::set<pool::Place>();
+  const Result<Verdict> doubt =
+      credit.doubt
+          ? credit.doubt
+          : recognition_.doubt_about({credit.entry.id, *credit.movement, credit.list, loans});
+  PLEDGER_TRY(doubt);
+  if (*doubt || paybacks == nullptr) {
+    credit.entry.reason = *doubt ? **doubt : std::get<Error>(*reading);
+    return save(credit);
   }
-  size_t turn = 0;
-  for (const pool::Place& loan : loans) turn = std::max(turn, last_turns_[loan] + 1);
-  for (const pool::Place& loan : loans) last_turns_[loan] = turn;
-  entry.stage = EntryStage::booking;
-  planned_.push_back({entry, paybacks, turn});
-  recognition_.note_unsaved(planned_.back().entry);
-  return std::nullopt;
+  credit.paybacks = std::move(*paybacks);
+  for (const wallet::Request& payback : credit.paybacks)
+    credits_.value().note_coming(payback, /*is_entered=*/false);
+  for (const pool::Place& loan : loans) credit.turn = std::max(credit.turn, last_turns_[loan] + 1);
+  for (const pool::Place& loan : loans) last_turns_[loan] = credit.turn;
+  return {};
 }
 
 }  // namespace pledger::hub

@@ -1,14 +1,13 @@
 #include "contracts/pool/api/hub/recognition.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/str_join.h>
-
+#include "contracts/pool/api/hub/invoice_names.h"
 #include "contracts/pool/api/plugin.h"
 #include "crypto/hash.h"
 
 namespace pledger::hub {
 namespace {
 
+using iso20022::ListedMovement;
 using iso20022::Movement;
 
 constexpr std::string_view kAliasesTable = "hub_entry_aliases.1";
@@ -19,37 +18,38 @@ std::string entry_id(const auto&... values) {
                   crypto::hash<std::array<uint8_t, 32>>("pledger.hub.entry", values...));
 }
 
-// A bank may leave a text out of one of its files, cut it short or put its own codes around it.
-bool may_be_one_text(const std::string& one, const std::string& other) {
-  constexpr size_t kShortestCut = 16;  // No network has a shorter field.
-  std::string shorter = iso20022::plain_id(one);
-  std::string longer = iso20022::plain_id(other);
-  if (shorter.size() > longer.size()) shorter.swap(longer);
-  const size_t at = longer.find(shorter);
-  return shorter.empty() ||
-         (at != longer.npos &&
-          (shorter.size() >= kShortestCut || !absl::ascii_isdigit(longer[at + shorter.size()])));
+// A bank may leave any field out of one of its files.
+bool differ(const std::string& one, const std::string& other) {
+  return !one.empty() && !other.empty() && iso20022::plain_id(one) != iso20022::plain_id(other);
 }
 
-bool may_be_one_wire(const Movement& one, const Movement& other) {
-  const auto both = [&](auto text_of) { return may_be_one_text(text_of(one), text_of(other)); };
-  return both([](const Movement& it) { return it.ids.uetr; }) &&
-         both([](const Movement& it) { return it.ids.end_to_end; }) &&
-         both([](const Movement& it) { return it.party_account; }) &&
-         both([](const Movement& it) { return absl::StrJoin(it.remittance, ""); }) &&
-         both([](const Movement& it) {
-           return it.invoices.empty() ? "" : it.invoices[0].names[0];
-         }) &&
-         both([](const Movement& it) { return it.bank_refs.size() < 2 ? "" : it.bank_refs[0]; });
+std::vector<std::string> invoices_of(const Movement& movement) {
+  std::vector<std::string> names;
+  names.reserve(movement.invoices.size());
+  for (const iso20022::Invoice& invoice : movement.invoices) names.push_back(invoice.names.front());
+  return names;
 }
 
-// A reversal may repeat any of the references of what it reverses.
-std::vector<std::string> traces_of(const Movement& movement) {
-  std::vector<std::string> traces = movement.bank_refs;
-  traces.insert(traces.end(), {movement.ids.uetr, movement.ids.end_to_end});
-  std::erase(traces, "");
-  for (std::string& trace : traces) trace = entry_id(movement.account, movement.money, trace);
-  return traces;
+bool differ_in_what_they_pay(const Movement& one, const Movement& other) {
+  const bool have_texts = !one.remittance.empty() && !other.remittance.empty();
+  const bool have_invoices = !one.invoices.empty() && !other.invoices.empty();
+  if (have_texts && !is_one_text(one.remittance, other.remittance)) return true;
+  if (have_invoices) return invoices_of(one) != invoices_of(other);
+  if (have_texts) return false;
+  const auto all_of = [](const Movement& it) {
+    return it.remittance.empty() ? invoices_of(it) : it.remittance;
+  };
+  return !all_of(one).empty() && !all_of(other).empty() && !is_one_text(all_of(one), all_of(other));
+}
+
+bool contradict(const Movement& one, const Movement& other) {
+  const bool have_own_refs = one.bank_refs.size() > 1 && other.bank_refs.size() > 1;
+  return one.date != other.date || differ(one.ids.uetr, other.ids.uetr) ||
+         differ(one.ids.end_to_end, other.ids.end_to_end) ||
+         differ(one.ids.instruction, other.ids.instruction) ||
+         !iso20022::may_be_one_account(one.party_account, other.party_account) ||
+         (have_own_refs && one.bank_refs[0] != other.bank_refs[0]) ||
+         differ_in_what_they_pay(one, other);
 }
 
 }  // namespace
@@ -60,20 +60,7 @@ std::string id_of_its_sum(const Movement& part) {
   return entry_id(entry_id(part.account, sum.is_credit, sum.is_reversal, sum.money), sum.bank_ref);
 }
 
-Recognition::Recognition(Hub& hub, std::span<const Movement> movements) : hub_(hub) {
-  for (const Movement& one : movements) {
-    if (one.is_reversal && one.is_booked && !one.is_credit)
-      std::ranges::move(traces_of(one), std::inserter(reversed_, reversed_.end()));
-  }
-}
-
-bool Recognition::is_taken_back(const Movement& credit) const {
-  return !reversed_.empty() && std::ranges::any_of(traces_of(credit), [&](const auto& trace) {
-    return reversed_.contains(trace);
-  });
-}
-
-Result<std::optional<Recognition::Finding>> Recognition::recognise(const Movement& movement) {
+Result<std::optional<Recognition::Finding>> Recognition::recognise(const ListedMovement& movement) {
   Identity identity = identify(movement);
   auto known = find_same(identity, movement);
   PLEDGER_TRY(known);
@@ -90,11 +77,38 @@ Result<std::optional<Recognition::Finding>> Recognition::recognise(const Movemen
   for (const std::string& id : identity.ids) {
     if (id != own) hub_.context.wallet.store().put(kAliasesTable, encode(id), encode(own));
   }
+  // Some banks give all their statements one id.
+  const auto list = crypto::hash<std::array<uint8_t, 32>>(
+      "pledger.hub.list", movement.is_in_a_notification, movement.statement, identity.particulars);
+  finding.list =
+      lists_
+          .try_emplace({movement.is_in_a_notification, movement.statement, movement.page},
+                       decode<uint64_t>(ByteView(list).first(sizeof(uint64_t))).value())
+          .first->second;
+  if (movement.is_booked) PLEDGER_TRY(note_sighting(finding, identity, movement));
   return finding;
 }
 
+Result<> Recognition::note_sighting(const Finding& finding, const Identity& identity,
+                                    const ListedMovement& movement) {
+  auto sightings = finding.is_known ? traces_.sightings_of(finding.entry.id) : Sightings();
+  PLEDGER_TRY(sightings);
+  std::optional<Sighting>& sighting = sightings->at(movement.is_in_a_notification ? 1 : 0);
+  if (sighting) return {};
+  sighting = {movement.statement, movement.page, movement.entry_ref, movement.transaction_id,
+              identity.particulars};
+  traces_.note_sighting(finding.entry.id, movement, finding.list, *sightings);
+  return {};
+}
+
+Result<Verdict> Recognition::doubt_about(const Traces::Credit& credit) {
+  return traces_.doubt_about(credit, [&](const std::string& other) {
+    return listed_.contains({credit.movement.statement, other});
+  });
+}
+
 // An entry keeps its id from a notification to a statement, and from pending to booked.
-Recognition::Identity Recognition::identify(const Movement& movement) {
+Recognition::Identity Recognition::identify(const ListedMovement& movement) {
   const std::string kind =
       entry_id(movement.account, movement.is_credit, movement.is_reversal, movement.money);
   Identity identity{.particulars =
@@ -123,13 +137,17 @@ Result<std::optional<BankEntry>> Recognition::find(const std::string& id) const 
   return hub_.entries.find(id);
 }
 
-// A restored store may lack the entry, and then has only its paybacks from the ledger.
-Result<std::optional<BankEntry>> Recognition::find(const std::string& id,
-                                                   const Movement& movement) {
+Result<std::optional<BankEntry>> Recognition::find_by_any_id(const std::string& id) const {
   if (auto entry = find(id); !entry || *entry) return entry;
   const auto alias = hub_.context.wallet.store().get_as<std::string>(kAliasesTable, encode(id));
   PLEDGER_TRY(alias);
-  if (auto entry = *alias ? find(**alias) : std::nullopt; !entry || *entry) return entry;
+  return *alias ? find(**alias) : std::nullopt;
+}
+
+// A restored store may lack the entry, and then has only its paybacks from the ledger.
+Result<std::optional<BankEntry>> Recognition::find(const std::string& id,
+                                                   const ListedMovement& movement) {
+  if (auto entry = find_by_any_id(id); !entry || *entry) return entry;
   const auto paybacks = movement.is_credit ? paybacks_of(hub_.context, id) : Paybacks();
   PLEDGER_TRY(paybacks);
   if (paybacks->all.empty()) return std::nullopt;
@@ -142,26 +160,48 @@ Result<std::optional<BankEntry>> Recognition::find(const std::string& id,
                   .read_ms = hub_.context.loop.unix_time_ms(),
                   .borrower = service::engine_of(hub_.context).name_of(first.to.value())};
   follow_paybacks(hub_, entry, *paybacks);
-  return entry;
+  return traces_.note_paybacks_of(id).map([&] { return std::optional(std::move(entry)); });
+}
+
+// Only the same statement again, or another kind of file, may say more or less of a wire.
+Result<bool> Recognition::is_the_same(const BankEntry& known, const Identity& identity,
+                                      const ListedMovement& movement) const {
+  if (contradict(*known.movement(), movement) || listed_.contains({movement.statement, known.id}))
+    return false;
+  return traces_.sightings_of(known.id).map([&](const Sightings& sightings) {
+    for (const std::optional<Sighting>& one : sightings) {
+      if (one && differ(one->transaction_id, movement.transaction_id)) return false;
+    }
+    const std::optional<Sighting>& before = sightings.at(movement.is_in_a_notification ? 1 : 0);
+    if (!before) return true;
+    if (differ(before->entry_ref, movement.entry_ref)) return false;
+    const bool is_that_statement =
+        !movement.statement.empty() && before->statement == movement.statement;
+    return is_that_statement ? !differ(before->page, movement.page)
+                             : before->particulars == identity.particulars;
+  });
 }
 
 // An id that another wire has taken is replaced: first by one for its day, since some banks'
-// references are unique only within a day, and then by one for its particulars.
+// references are unique only within a day, then by one for its particulars, and then by one for its
+// place in its file.
 Result<std::optional<BankEntry>> Recognition::find_same(Identity& identity,
-                                                        const Movement& movement) {
-  constexpr int kMostReplacements = 2;
+                                                        const ListedMovement& movement) {
+  constexpr int kReplacementsWithoutPlace = 2;
   for (std::string& id : identity.ids) {
     for (int replaced = 0;; ++replaced) {
       auto known = find(id, movement);
       PLEDGER_TRY(known);
       if (!*known) break;
       const Movement& before = *(*known)->movement();
-      if (!before.is_booked || !movement.is_booked || replaced == kMostReplacements) return known;
-      if (before.date == movement.date && may_be_one_wire(before, movement) &&
-          !listed_.contains({movement.statement, (*known)->id})) {
-        return known;
-      }
-      id = entry_id(id, before.date != movement.date ? movement.date : identity.particulars);
+      if (!before.is_booked || !movement.is_booked) return known;
+      const Result<bool> is_it = is_the_same(**known, identity, movement);
+      PLEDGER_TRY(is_it);
+      if (*is_it) return known;
+      id = replaced < kReplacementsWithoutPlace
+               ? entry_id(id, before.date != movement.date ? movement.date : identity.particulars)
+               : entry_id(id, identity.particulars, movement.page, movement.entry_ref,
+                          movement.transaction_id);
       identity.doubt = {"maybe_a_repeat",
                         "The bank gave the same reference and amount to the entry " + (*known)->id +
                             " of " + before.date + "."};
@@ -170,7 +210,8 @@ Result<std::optional<BankEntry>> Recognition::find_same(Identity& identity,
   return std::nullopt;
 }
 
-Result<bool> Recognition::is_itemised(const Identity& identity, const Movement& movement) const {
+Result<bool> Recognition::is_itemised(const Identity& identity,
+                                      const ListedMovement& movement) const {
   const bool has_details = !movement.party_account.empty() || !movement.ids.end_to_end.empty();
   if (has_details && !movement.is_lump) return false;
   for (const std::string& id : identity.ids) {
@@ -186,15 +227,16 @@ Result<std::optional<Error>> Recognition::itemise(const Movement& part) {
   if (!part.sum || !part.is_booked) return std::nullopt;
   const std::string id = id_of_its_sum(part);
   if (id == last_sum_.first) return last_sum_.second;
-  auto sum = find(id);
-  const auto paybacks = paybacks_of(hub_.context, id);
+  auto sum = find_by_any_id(id);
   PLEDGER_TRY(sum);
+  const std::string& its_id = *sum ? (*sum)->id : id;
+  const auto paybacks = paybacks_of(hub_.context, its_id);
   PLEDGER_TRY(paybacks);
   hub_.context.wallet.store().put(kItemisedTable, encode(id), encode(part.date));
   last_sum_ = {id, std::nullopt};
-  if (!paybacks->all.empty() || unsaved_.contains(id)) {
-    last_sum_.second = {"maybe_a_repeat",
-                        "It is a part of the entry " + id + ", which has paybacks."};
+  if (!paybacks->all.empty() || unsaved_.contains(its_id)) {
+    last_sum_.second = {"maybe_a_repeat", "It is a part of the entry " + its_id +
+                                              ", which may have been booked as a whole."};
   } else if (*sum && (*sum)->movement()->date == part.date) {
     (*sum)->reason = {};
     hub_.entries.put(**sum, std::exchange((*sum)->stage, EntryStage::matched));

@@ -1,8 +1,12 @@
 // Tells the movements of a bank's file that the wallet has seen from those that it has not. Banks
 // give one wire different references in different files, and one reference to different wires.
+//
+// A movement is a known entry only if they share an id and an amount, and nothing else in them
+// differs. One that only shares those gets an id of its own, and a doubt. The ledger has the ids in
+// the references of paybacks, so the id that a movement gets must never change.
 #pragma once
 
-#include "contracts/pool/api/hub/paybacks.h"
+#include "contracts/pool/api/hub/traces.h"
 
 namespace pledger::hub {
 
@@ -13,16 +17,18 @@ class Recognition {
     BankEntry entry;  // Only its id is set, unless it is known.
     bool is_known = false;
     std::optional<Error> doubt{};  // It may be a wire that the wallet has under another id.
+    Traces::ListId list = 0;
   };
 
-  Recognition(Hub& hub, std::span<const iso20022::Movement> movements);
+  Recognition(Hub& hub, Traces& traces) : hub_(hub), traces_(traces) {}
 
   // Nothing if it is the sum of movements that the wallet has one by one.
-  Result<std::optional<Finding>> recognise(const iso20022::Movement& movement);
+  Result<std::optional<Finding>> recognise(const iso20022::ListedMovement& movement);
   // For an entry that is not saved yet. It must last while movements are recognised.
   void note_unsaved(const BankEntry& entry) { unsaved_.emplace(entry.id, &entry); }
-  // Whether the file also has the debit that reverses it.
-  bool is_taken_back(const iso20022::Movement& credit) const;
+  // Whether it may repeat another entry, or a debit may take it back. It knows only the movements
+  // that have been recognised.
+  Result<Verdict> doubt_about(const Traces::Credit& credit);
 
  private:
   struct Identity {
@@ -31,19 +37,27 @@ class Recognition {
     std::optional<Error> doubt{};
   };
 
-  Identity identify(const iso20022::Movement& movement);
+  Identity identify(const iso20022::ListedMovement& movement);
   Result<std::optional<BankEntry>> find(const std::string& id) const;
-  Result<std::optional<BankEntry>> find(const std::string& id, const iso20022::Movement& movement);
+  Result<std::optional<BankEntry>> find(const std::string& id,
+                                        const iso20022::ListedMovement& movement);
   Result<std::optional<BankEntry>> find_same(Identity& identity,
-                                             const iso20022::Movement& movement);
-  Result<bool> is_itemised(const Identity& identity, const iso20022::Movement& movement) const;
+                                             const iso20022::ListedMovement& movement);
+  Result<bool> is_the_same(const BankEntry& known, const Identity& identity,
+                           const iso20022::ListedMovement& movement) const;
+  Result<> note_sighting(const Finding& finding, const Identity& identity,
+                         const iso20022::ListedMovement& movement);
+  Result<std::optional<BankEntry>> find_by_any_id(const std::string& id) const;
+  Result<bool> is_itemised(const Identity& identity,
+                           const iso20022::ListedMovement& movement) const;
   Result<std::optional<Error>> itemise(const iso20022::Movement& part);
 
   Hub& hub_;
+  Traces& traces_;
   std::map<std::string, const BankEntry*> unsaved_;
   std::map<std::string, uint32_t> occurrences_;
   std::set<std::pair<std::string, std::string>> listed_;  // Statements, and their booked entries.
-  std::set<std::string> reversed_;
+  std::map<std::tuple<bool, std::string, std::string>, Traces::ListId> lists_;
   std::pair<std::string, std::optional<Error>> last_sum_;  // What `itemise` gave for it.
 };
 

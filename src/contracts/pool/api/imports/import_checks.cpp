@@ -181,6 +181,8 @@ class Checks {
 
   void note_new(const sheets::Row& row) {
     std::string problem = lookalikes_->problem_at({row.number, row.request.operation});
+    if (problem.empty())
+      problem = problem_in(context_.approvals.claims.check_unlike(to_wallet(row.request)));
     if (!problem.empty()) alike_.try_emplace(row.number, std::move(problem));
   }
 

@@ -429,7 +429,10 @@ void Imports::turn_away_if_spoilt(const ImportId& id, const sheets::Row& row, bo
   const auto& engine = wallet_.contract<pool::Engine>();
   const wallet::Follower& follower = wallet_.follower();
   if (!wallet_.ready() || follower.self() == nullptr) return;
-  const Result<> fits = engine.check(*follower.head(), *follower.self(), to_wallet(row.request));
+  const wallet::Request request = to_wallet(row.request);
+  const Result<> fits = engine.check(*follower.head(), *follower.self(), request).and_then([&] {
+    return context_.approvals.claims.check_not_reserved(request);
+  });
   if (fits || fits.error().code == "catching_up" || fits.error().code == "storage") return;
   const auto state = look_up(row);
   if (!state) return;
