@@ -3884,6 +3884,9 @@ components:
         declined_by:
           description: Only while it is pending. This clerk has rejected or withdrawn it, which the ledger has yet to record.
           type: string
+        waits:
+          description: Only while it is open after a recovery of the ledger. A sentence that says what holds it back.
+          type: string
     Pair:
       description: Either half of a draw-and-pay has it. History has it in `for_you`, for halves that failed.
       required: [attempt, counterparty, drawn]

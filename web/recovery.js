@@ -8,7 +8,7 @@ const fates = {
   answer: (loss) => `Was ${loss.was}`,
   doubt: () => "May have had an answer",
   transfer: () => "Was received",
-  dropped: () => "Dropped: it needs an act that was lost",
+  dropped: () => "Dropped: it needs an act or a request that was lost",
   act: () => h("strong", {}, "Was enacted. The banks must enact it again"),
   lock: () => h("strong", {}, "Was locked. Its seed works until you lock it again"),
 };

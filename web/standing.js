@@ -82,6 +82,7 @@ export function standingOf(request) {
     const label = `Being ${request.declined_by === request.entered_by ? "withdrawn" : "rejected"}`;
     return { kind: status, label, detail: `By ${request.declined_by}. It awaits the ledger.` };
   }
+  if (request.waits) return { kind: status, label: capitalise(status), detail: request.waits };
   if (request.reversal?.status === "pending") {
     return { kind: "pending", label: "Reversal pending", detail: request.reversal.message };
   }

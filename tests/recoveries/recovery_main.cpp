@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 
 #include "recoveries/busy_history.h"
+#include "recoveries/history_with_acts.h"
 #include "recoveries/random_history.h"
 
 namespace {
@@ -31,22 +32,25 @@ int main(int argc, char** argv) {
   bool tells = false;
   bool recovers_twice = false;
   bool has_servicing = false;
+  bool has_acts = false;
   CLI::App app("Plays random histories, loses their ends in a recovery, and compares the books.");
   app.add_option("first", first, "The first seed")->required();
   app.add_option("count", count, "How many seeds to play (1)");
   app.add_option("--stride", stride, "Play every so many seeds. With 4, all are of one kind");
-  app.add_flag("--tell", tells, "Print the borrower's history before and after each failure");
+  app.add_flag("--tell", tells, "Print warnings, and the borrower's history around each failure");
   app.add_flag("--twice", recovers_twice, "A second recovery comes while the wallets ask again");
   app.add_flag("--servicing", has_servicing, "With credits, waivers and new rates");
+  app.add_flag("--acts", has_acts, "The banks' acts are lost too, and paybacks are long");
   CLI11_PARSE(app, argc, argv);
-  spdlog::set_level(spdlog::level::off);
+  spdlog::set_level(tells ? spdlog::level::warn : spdlog::level::off);
 
   size_t failures = 0;
   for (uint64_t seed = first; seed < first + count * stride; seed += stride) {
     testing::TestPartResultArray results;
     {
       const testing::ScopedFakeTestPartResultReporter reporter(&results);
-      play(seed, recovers_twice, has_servicing);
+      has_acts ? pledger::service::recoveries::HistoryWithActs(seed).play()
+               : play(seed, recovers_twice, has_servicing);
     }
     failures += results.size() > 0 ? 1 : 0;
     for (int index = 0; index < results.size(); ++index) {

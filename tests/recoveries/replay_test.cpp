@@ -626,7 +626,9 @@ TEST_F(Replaying, ADrawWaitsADayForItsGrantAndHoldsNothingUp) {
   EXPECT_EQ(mill.get(big)["status"], "pending");
   loop.set_clock_error(24h);
   loop.run_for(20s);
-  EXPECT_EQ(mill.get(big)["status"], "refused");
+  EXPECT_EQ(mill.get(big)["error"]["code"], "not_found");
+  const json loss = mill.get("/v1/recovery")["lost"].at(0);
+  EXPECT_EQ(std::pair(loss["kind"], loss["ref"]), std::pair(json("dropped"), json("BIG")));
 }
 
 TEST_F(Replaying, NewDrawsLeaveTheRoomOfALostOneAndKeepTheirOwnOrder) {
@@ -739,7 +741,9 @@ TEST_F(Replaying, AStopGoesAheadInTheEndIfThePaymentBeforeItNeverComes) {
   bank.confirm();
   loop.set_clock_error(24h);
   loop.run_for(20s);
-  EXPECT_EQ(bank.get("/v1/requests?operation=accept&ref=" + id)["status"], "rejected");
+  EXPECT_EQ(bank.get("/v1/requests?operation=accept&ref=" + id)["error"]["code"], "not_found");
+  const json loss = bank.get("/v1/recovery")["lost"].at(0);
+  EXPECT_EQ(std::pair(loss["kind"], loss["ref"]), std::pair(json("dropped"), json(id)));
   EXPECT_EQ(bank.get("/v1/requests?operation=stop&ref=S")["status"], "committed");
 }
 

@@ -78,6 +78,15 @@ Result<std::vector<Located>> locate_by_reading(const Inquiry& inquiry, Positions
   return found;
 }
 
+// A light wallet roots a row in a later seal, which a recovery may have lost though it kept the
+// row.
+bool may_have_lost_a_root(const wallet::SealView& head, std::span<const RowProof> proofs,
+                          Positions positions) {
+  const auto is_rooted_later = [](const RowProof& one) { return one.rooted.seal > one.seal; };
+  return positions.front() < ledger::epoch_start_of(head.fields).first_position &&
+         proofs.size() == positions.size() && std::ranges::any_of(proofs, is_rooted_later);
+}
+
 }  // namespace
 
 Located Located::of(const wallet::KeptRow& row, pool::State::Ptr pool) {
@@ -139,7 +148,10 @@ Result<std::vector<Located>> locate_all(const Inquiry& inquiry, std::span<const 
     return fail("false_receipt", "the ledger has no record at this position");
   if (!proofs.empty() && has_index(*inquiry.head)) {
     auto found = locate_by_proofs(inquiry, proofs, positions);
-    if (found || found.error().code != kNotIndexed) return found;
+    const bool needs_reading = !found && (found.error().code == kNotIndexed ||
+                                          (found.error().code == "false_receipt" &&
+                                           may_have_lost_a_root(*inquiry.head, proofs, positions)));
+    if (!needs_reading) return found;
   }
   return locate_by_reading(inquiry, positions);
 }

@@ -28,8 +28,8 @@ Result<std::vector<wallet::KeptRow>> complete_own_rows(
 std::vector<RowProof> proofs_of(const wallet::SealView& head,
                                 std::span<const wallet::KeptRow> rows);
 
-// For the reader. `positions` rise. Without `proofs` it reads the ledger. Fails with
-// `false_receipt` if the ledger has no such rows.
+// For the reader. `positions` rise. Without `proofs`, or if a recovery has lost their roots, it
+// reads the ledger. Fails with `false_receipt` if the ledger has no such rows.
 Result<std::vector<Located>> locate_all(const Inquiry& inquiry, std::span<const RowProof> proofs,
                                         std::span<const ledger::Position> positions);
 

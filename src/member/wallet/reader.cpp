@@ -151,7 +151,12 @@ void Reader::settle(const Decision& decision, const Book::Source& source, Histor
       parts_.recovery.may_have_acted_on(decision.request, entry.about)) {
     record->saved.state.clerk = kUnknownClerk;
   }
-  RequestState state = parts_.book.archive(decision, source);
+  // Whichever copy has asked for a lost request again, those who entered and approved it stay.
+  Book::Source known = source;
+  known.repeats_an_answer =
+      record && parts_.recovery.on_answered(*record, decision) &&
+      (!parts_.book.clerk_acts_on(decision) || record->state().clerk == kUnknownClerk);
+  RequestState state = parts_.book.archive(decision, known);
   if (record && !is_rereading_) {
     parts_.contracts[parts_.catalogue.index_of_contract(decision.request.operation)]->on_settled(
         *record);

@@ -258,8 +258,9 @@ class RunningWallet final : public Wallet, Host {
   bool knows_its_losses() const override { return recovery_.knows_its_losses(); }
   void confirm_losses() override {
     PLEDGER_CHECK(is_ready_);
+    const bool was_stopped = !losses().check_confirmed();
     recovery_.confirm_losses();
-    start_sending();
+    if (was_stopped) start_sending();
   }
   Result<std::optional<ledger::Certificate>> newest_certificate() override {
     save_certificate();

@@ -44,14 +44,15 @@ std::optional<std::string> why_not_taken(const Context& context, const wallet::R
 using MaybeState = std::optional<RequestState>;
 
 // Halves that were two requests have two receipts, and the caller may name either.
-Retry for_both_halves(Retry retry, const MaybeState& draw, const MaybeState& pay) {
+Retry for_both_halves(const Context& context, Retry retry, const MaybeState& draw,
+                      const MaybeState& pay) {
   if (!draw || !pay || status_of(*draw) <= Status::committed ||
       status_of(*pay) <= Status::committed) {
     return retry;
   }
   const bool went_with_draw =
       status_of(*pay) == Status::rejected || status_of(*draw) == Status::rejected;
-  if (went_with_draw && std::min(draw->position, pay->position) <= retry.after_receipt) {
+  if (went_with_draw && (retry.has_seen(context, *draw) || retry.has_seen(context, *pay))) {
     retry.after_receipt = std::max(draw->position, pay->position);
   }
   return retry;
@@ -102,7 +103,7 @@ Result<> enter_checked(Context& context, const Call::Ptr& call, const DrawAndPay
   const auto pay = context.approvals.find(name_of(asked.pay));
   PLEDGER_TRY(draw);
   PLEDGER_TRY(pay);
-  const Retry retry = for_both_halves(asked.retry, *draw, *pay);
+  const Retry retry = for_both_halves(context, asked.retry, *draw, *pay);
   PLEDGER_TRY(retry.check_books(context, *call, *pay));
   const bool is_new_pay = retry.starts_afresh(context, *pay);
   const bool is_new_draw =

@@ -122,7 +122,8 @@ Result<> Engine::open(wallet::Host& host) {
   PLEDGER_TRY(lending_.emplace(host, *book_).load());
   PLEDGER_TRY(windows_.emplace(host.store()).load());
   planner_.set_completer(completing_.emplace(judge_, *open_, *lending_, *windows_));
-  replay_.emplace(PoolReplay::Parts{host, *this, *open_, *lending_,
+  PLEDGER_TRY(listening_.emplace(host.store()).load());
+  replay_.emplace(PoolReplay::Parts{host, *this, *open_, planner_, *listening_, *lending_,
                                     std::bind_front(&Engine::book, this),
                                     std::bind_front(&Engine::sealed, this)});
   PLEDGER_TRY(late_acceptances_.emplace(host, *book_).load());
@@ -133,7 +134,6 @@ Result<> Engine::open(wallet::Host& host) {
   PLEDGER_TRY(other_copies_.emplace(host).load());
   PLEDGER_TRY(stamps_.emplace(host.store()).load());
   PLEDGER_TRY(refusal_keys_.emplace(host.store()).load());
-  PLEDGER_TRY(listening_.emplace(host.store()).load());
   planner_.set_listeners(listening_->listeners());
   PLEDGER_TRY(returned_cash_.emplace(host).load());
   const auto busy_cores = host.store().get_as<uint32_t>(kBusyCoresTable, {0});

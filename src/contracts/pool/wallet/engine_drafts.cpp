@@ -82,7 +82,8 @@ wallet::Draft Engine::begin(const Job& job, const wallet::SealView& head) {
 bool Engine::listens_to(MemberId bank) const {
   constexpr size_t kBusy = 64;
   const wallet::Progress progress = host_->follower().progress();
-  if (progress.is_hosted || !progress.is_light) return progress.is_hosted;
+  if (progress.is_hosted || replay_->expects_a_long_payback_from(bank)) return true;
+  if (!progress.is_light) return false;
   size_t open = book().count_awaiting(/*is_received=*/false) + judge_.docket().waiting();
   for (const auto& [id, job] : planner_.in_flight())
     open += job.receiver == bank ? job.items.size() : 0;

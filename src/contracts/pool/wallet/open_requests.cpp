@@ -125,21 +125,27 @@ bool OpenRequests::awaits_a_person(const wallet::RequestRecord& record) const {
   return record.state().is_held || awaits_held_draw(record) || record.awaits_confirmation();
 }
 
-void OpenRequests::on_settled(const wallet::RequestRecord& record) {
-  const wallet::Request& request = record.request();
-  if (const auto pair = pool::pair_of(record)) remember_half(host_.store(), request, *pair);
+void OpenRequests::forget(const wallet::RequestRecord& record) {
   const auto open = open_.extract(record.ticket());
-  if (!open) return;  // It is the second half of a pair that this wallet sent.
+  if (!open) return;
   uploads_.on_settled(record);
   bindings_.forget(record.ticket());
   count(open.mapped(), -1);
   for (const auto& [rank, lane] : seats_of(record)) judge_.erase(rank);
-  bool was_passed = false;
   if (const std::optional<wallet::Rank> rank = record.saved.rank) {
-    was_passed = judge_.has_been_passed(*rank);
     planner_.settle(*rank);
     ranked_.erase(*rank);
   }
+}
+
+void OpenRequests::on_settled(const wallet::RequestRecord& record) {
+  const wallet::Request& request = record.request();
+  if (const auto pair = pool::pair_of(record)) remember_half(host_.store(), request, *pair);
+  const auto open = open_.find(record.ticket());
+  if (open == open_.end()) return;  // It is the second half of a pair that this wallet sent.
+  const Operation operation = open->second.operation;
+  const bool was_passed = record.saved.rank && judge_.has_been_passed(*record.saved.rank);
+  forget(record);
 
   if (const wallet::RecordView pay = payment_after(record); pay && !pay->saved.ruling) {
     const bool has_failed = record.state().outcome != wallet::Outcome::committed ||
@@ -150,7 +156,6 @@ void OpenRequests::on_settled(const wallet::RequestRecord& record) {
       on_entered(pay);
     }
   }
-  const Operation operation = open.mapped().operation;
   if (operation != Operation::draw && operation != Operation::pay) return;
   for (const Operation half : {Operation::draw, Operation::pay}) {
     const wallet::RecordView left = host_.find_unsealed(to_wallet(half), request.ref);

@@ -26,6 +26,8 @@ class OpenRequests {
   void on_entered(const wallet::RecordView& record);
   void on_seated(const wallet::RecordView& record);
   void on_settled(const wallet::RequestRecord& record);
+  // The judge and the planner forget it, as they do one that is settled.
+  void forget(const wallet::RequestRecord& record);
   // Another store has got this switch through. A resumption or terms is taken only on fresh books,
   // so each one that is open here came before that commit, and is withdrawn if it would undo it.
   // Only terms that were entered beyond the position in the stamp stay.

@@ -211,7 +211,7 @@ void TestLedger::recover(const ledger::ValidatorSet& validators, ledger::SignedU
   const ledger::UpdateHash hash = hash_of(validators.ledger(), link.update, terms);
   endorsements.clear();
   for (const notes::Member& member : state_->registry().members()) {
-    if (member.role != notes::Role::bank) continue;
+    if (member.role != notes::Role::bank || member.retired) continue;
     const crypto::Signer governor = governor_of(key(member.id));
     endorsements.push_back({governor.key(), governor.sign(hash)});
   }

@@ -22,11 +22,16 @@ Duration read_wait(Input& query) {
   return std::chrono::seconds(query.number("wait", 0, kMaxWaitSeconds).value_or(0));
 }
 
+bool Retry::has_seen(const Context& context, const RequestState& state) const {
+  return state.position == after_receipt ||
+         context.wallet.losses().first_receipt_of(state) <= after_receipt;
+}
+
 bool Retry::starts_afresh(const Context& context,
                           const std::optional<RequestState>& earlier) const {
   if (!earlier) return true;
   const size_t contract = context.wallet.catalogue().index_of_contract(earlier->request.operation);
-  return is_asked && earlier->position <= after_receipt &&
+  return is_asked && has_seen(context, *earlier) &&
          context.wallet.contracts()[contract]->takes_another_round(*earlier);
 }
 
@@ -37,7 +42,7 @@ Result<> Retry::check_books(const Context& context, const Call& call,
   const bool knows_the_answer = after_receipt == kAnyReceipt
                                     ? has_given_every_answer
                                     : after_receipt < context.wallet.follower().head()->header.end;
-  const bool may_be_undone = earlier && earlier->outcome && earlier->position <= after_receipt &&
+  const bool may_be_undone = earlier && earlier->outcome && has_seen(context, *earlier) &&
                              !starts_afresh(context, earlier);
   if (knows_the_answer && !may_be_undone) return {};
   return fail("old_books", "the wallet may not have read the failure");

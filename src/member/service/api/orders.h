@@ -20,6 +20,8 @@ struct Retry {
   // sending it again starts no further round.
   ledger::Position after_receipt = kAnyReceipt;
 
+  // Whether the caller has seen this try's answer. A recovery may have given it another receipt.
+  bool has_seen(const Context& context, const RequestState& state) const;
   // Whether the call makes a new request, given the one that holds the reference.
   bool starts_afresh(const Context& context, const std::optional<RequestState>& earlier) const;
   // Fails with `old_books` if the caller may have seen a failure that this wallet has not read. It

@@ -72,7 +72,7 @@ Result<> confirm_recovery(Context& context, const Call::Ptr& call) {
   if (last != context.wallet.losses().last()) {
     return fail("conflict", "`last` is not the number of the last loss: read the list again");
   }
-  if (!context.wallet.losses().check_confirmed()) {
+  if (last > context.wallet.losses().last_confirmed()) {
     context.wallet.confirm_losses();
     context.audit_trail.add(call->event(EventType::recovery_confirmed),
                             "confirmed what a recovery of the ledger had lost");

@@ -45,6 +45,8 @@ json Views::state(const RequestState& state) const {
   view["approved_by"] = text_or_null(state.approver);
   if (!state.outcome && !state.declined_by.empty() && !wallet::means_overtaken(state.declined_by))
     view["declined_by"] = state.declined_by;
+  if (const std::string* why = wallet_.losses().why_it_waits(state.request); why && !state.outcome)
+    view["waits"] = "It waits after a recovery of the ledger: " + *why + ".";
   add_outcome(view, state.request.operation, state.outcome, state.position, state.declined_by);
   for (const auto& plugin : plugins_.all()) plugin->add_present(wallet_, state, view);
   return view;

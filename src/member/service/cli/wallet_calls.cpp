@@ -66,6 +66,7 @@ std::string describe(const json& request) {
   if (has("receipt")) line += ", receipt " + text_of(request["receipt"], "position");
   if (request.value("repeat", false)) line += " (entered before)";
   if (has("reason")) line += ". " + text_of(request["reason"], "message");
+  if (has("waits")) return line + ". " + text_of(request, "waits");
   // A command that fails gives no order to wire.
   if (request.value("conflict", false) && request.value("/wire/by"_json_pointer, "") == "you")
     return line + ". To see who wires it, repeat the acceptance with no value date.";

@@ -269,7 +269,9 @@ void Outbox::begin(Contract& contract, Draft& draft, const SealView& head, Provi
   for (const auto& [view, outcome, completed] : draft.items) {
     const SharedRecord record = parts_.book.find_unsealed(view->request());
     PLEDGER_CHECK(record == view && !record->state().outcome && !record->state().is_held);
-    PLEDGER_CHECK(record->saved.ruling.value_or(outcome) == outcome);
+    // A refusal that can no longer be proved is withdrawn.
+    PLEDGER_CHECK(record->saved.ruling.value_or(outcome) == outcome ||
+                  outcome == Outcome::withdrawn);
     PLEDGER_CHECK(!std::exchange(record->has_attempt, true));
     attempt.items.emplace_back(record, outcome);
     parts_.book.on_drafted(*record, outcome);

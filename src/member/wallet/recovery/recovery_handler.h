@@ -60,6 +60,9 @@ class RecoveryHandler {
   bool may_have_acted_on(const Request& request, const std::string& about) const {
     return reconciliation_.may_have_acted_on(request, about);
   }
+  bool on_answered(const RequestRecord& record, const Decision& decision) {  // As in RequestReplay.
+    return replay_.on_answered(record, decision);
+  }
   void after_rows() { replay_.on_seal(); }
 
   // `is_sole_witness`: no other store of the member's can have had answers that this one lacks.

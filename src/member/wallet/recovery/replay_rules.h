@@ -36,6 +36,8 @@ class Trial {
                        const Past& /*past*/) {
     return true;
   }
+  // Fails if an act of the banks forbids the request for now.
+  virtual Result<> check_no_act_bars(const RequestRecord& /*record*/) const { return {}; }
   // Whether those of which it has said so must be sealed before this one is looked at.
   virtual bool needs_a_new_wave(const RequestRecord& /*record*/, const Past& /*past*/) const {
     return false;
@@ -44,6 +46,10 @@ class Trial {
   virtual void hold(const RequestRecord& /*record*/, const Past& /*past*/) {}
   // Whether the wallet may enter a duty that it has worked out from the ledger, while those wait.
   virtual bool may_derive(const Request& /*duty*/) const { return true; }
+  // Whether it may go ahead even of those that wait to go to the same member.
+  virtual bool may_pass_on_its_line(const RequestRecord& /*record*/, const Past& /*past*/) const {
+    return false;
+  }
   // Whether going ahead of all that wait changes neither their effect nor its own.
   virtual bool may_pass(const RequestRecord& /*record*/) const { return true; }
 };
@@ -83,6 +89,15 @@ class ReplayRules {
   virtual void backdate(Request& /*request*/, uint64_t /*unix_time_ms*/) const {}
   // The same for one that only may have committed then, and that its receiver must know again.
   virtual void mark_as_asked_again(Request& /*request*/, uint64_t /*unix_time_ms*/) const {}
+  // A request that had committed, without what Contract::check limits only for a new one.
+  virtual Request part_to_check(const Request& request) const { return request; }
+  // New ids may be longer than the old ones. This leaves out what the request can do without, and
+  // fails if no transaction can carry the rest for now.
+  virtual Result<> fit_to_a_transaction(Request& /*request*/) const { return {}; }
+  // Whether the contract has no transaction under way. It may then be told to forget a request,
+  // until it hears of that again.
+  virtual bool is_idle() const { return false; }
+  virtual void take_back(const RequestRecord& /*record*/) const {}
   virtual std::unique_ptr<Trial> begin_trial(const LostTransfers& /*transfers*/) const {
     return std::make_unique<Trial>();
   }

@@ -1,5 +1,7 @@
 #include "wallet/recovery/request_replay.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "crypto/random.h"
@@ -12,6 +14,12 @@ constexpr std::string_view kPatienceTable = "replay_patience.1";  // One row, wi
 
 // A prompt step would let a relay link it to the transaction that it waited for.
 constexpr Duration kMeanPauseBetweenLooks = std::chrono::seconds(1);
+constexpr unsigned kIdleLooksOfAStall = 4;
+// A step rests so long for each of its stalls, up to the most. New requests go on meanwhile.
+constexpr Duration kRestAfterAStall = std::chrono::seconds(10);
+constexpr unsigned kMostStalls = 6;
+
+constexpr const char* kBehindAnother = "an earlier request that was lost comes first";
 
 const RequestState& last_state_of(const RequestRecord& record) {
   return (record.second ? *record.second : record).state();
@@ -26,6 +34,7 @@ struct RequestReplay::Pass {
   bool is_patient = false;
   bool has_commits = false;
   bool has_refusals = false;  // Its contract has the last word, so one may yet commit.
+  std::string why{};          // The last obstacle, in words.
   // Of the steps that were passed over.
   std::set<std::string> refs{};
   std::set<MemberId> counterparties{};
@@ -101,7 +110,10 @@ void RequestReplay::hand_over(const SharedRecord& record) {
     if (!step->second.is_in_wave) return;
     if (!std::exchange(record->is_asked_again, true)) wave_.push_back(record);
   } else if (!saved.admission) {  // Or else it may be on its way.
-    if (holds_new_requests() || must_wait(*record)) return void(new_requests_.insert(saved.ticket));
+    if (holds_new_requests() || must_wait(*record)) {
+      parts_.losses.note_wait(*record, kBehindAnother);
+      return void(new_requests_.insert(saved.ticket));
+    }
     withdraw_steps_overruled_by(*record);
   }
   if (!steps_.empty() && !steps_.contains(saved.ticket) && !saved.ruling && !saved.state.is_held &&
@@ -109,6 +121,7 @@ void RequestReplay::hand_over(const SharedRecord& record) {
       has_started_) {
     trial_of(record->request()).commits(*record, last_half_of(*record), {});
   }
+  parts_.losses.end_wait(*record);
   contract_of(record->request()).on_entered(record);
 }
 
@@ -127,19 +140,39 @@ bool RequestReplay::must_wait(const RequestRecord& newer) {
 
 void RequestReplay::start() {
   if (std::exchange(has_started_, true)) return;
+  put_in_order();
+  advance();
+  look_again_later();
+}
+
+void RequestReplay::put_in_order() {
   order_.clear();
   for (const auto& [ticket, step] : steps_) order_.push_back(ticket);
   std::ranges::stable_sort(order_, {}, [this](Ticket ticket) {
     const Step& step = steps_.at(ticket);
     return std::pair(transfers_.turn_of(step.past.position), step.place);
   });
-  advance();
 }
 
 void RequestReplay::on_seal() {
   if (wave_.empty()) return;
   for (; !wave_.empty() && is_sealed(wave_.back()); wave_.pop_back()) erase(wave_.back()->ticket());
   advance();
+}
+
+// Another copy of the wallet, or a contract with no trial, may have refused it after all.
+bool RequestReplay::on_answered(const RequestRecord& record, const Decision& decision) {
+  parts_.losses.end_wait(record);
+  const auto found = steps_.find(record.ticket());
+  if (found == steps_.end()) return false;
+  const Step& step = found->second;
+  if (decision.outcome != Outcome::committed && !record.saved.ruling && repeats(record) &&
+      !is_duty(record)) {
+    parts_.losses.add_dropped(record.state(), step.epoch);
+  }
+  return step.past.position < Past::kUnknown && step.past.outcome == decision.outcome &&
+         record.request().amount == decision.request.amount &&
+         record.request().to == decision.request.to;
 }
 
 void RequestReplay::advance() {
@@ -175,13 +208,63 @@ void RequestReplay::advance() {
   if (steps_.empty() && (is_over() || !pass.is_patient)) {
     transfers_.clear();
     if (std::exchange(patient_until_ms_, std::nullopt)) parts_.store.erase(kPatienceTable, {});
-  } else if (wave_.empty() && !std::exchange(will_look_again_, true)) {
-    loop.after(Duration(crypto::random_below(2 * kMeanPauseBetweenLooks.count())),
-               lifetime_.guard([this] {
-                 will_look_again_ = false;
-                 advance();
-               }));
   }
+  look_again_later();
+}
+
+void RequestReplay::look_again_later() {
+  if ((wave_.empty() && !patient_until_ms_) || std::exchange(will_look_again_, true)) return;
+  const Duration pause(crypto::random_below(2 * kMeanPauseBetweenLooks.count()));
+  parts_.host.loop().after(pause, lifetime_.guard([this] {
+    will_look_again_ = false;
+    if (has_wave_stalled()) take_wave_back();
+    advance();
+    look_again_later();
+  }));
+}
+
+// An act or another copy may have come between a step's trial and its transaction. Its contract
+// then sends nothing for it, since that would be a refusal.
+bool RequestReplay::has_wave_stalled() {
+  const Follower& follower = parts_.host.follower();
+  const auto is_idle = [this](const SharedRecord& record) {
+    return is_sealed(record) ||
+           (!record->is_decided() && contract_of(record->request()).replay_rules().is_idle());
+  };
+  const bool is_still = has_started_ && !wave_.empty() && parts_.host.ready() &&
+                        follower.has_applied_head() && follower.may_name_tip() &&
+                        std::ranges::all_of(wave_, is_idle);
+  idle_looks_ = is_still ? idle_looks_ + 1 : 0;
+  return idle_looks_ >= kIdleLooksOfAStall;
+}
+
+void RequestReplay::take_wave_back() {
+  idle_looks_ = 0;
+  bool is_first = true;
+  for (const SharedRecord& record : std::exchange(wave_, {})) {
+    if (is_sealed(record)) {
+      erase(record->ticket());
+      continue;
+    }
+    contract_of(record->request()).replay_rules().take_back(*record);
+    record->is_asked_again = false;
+    Step& step = steps_.at(record->ticket());
+    step.is_in_wave = false;
+    save(step);
+    if (!std::exchange(is_first, false)) continue;
+    Stalls& stalls = stalls_[step.ticket];
+    stalls.count = std::min(stalls.count + 1, kMostStalls);
+    stalls.next_try = parts_.host.loop().now() + stalls.count * kRestAfterAStall;
+  }
+  put_in_order();
+}
+
+// Once patience has ended it does not rest, but its stalls are soon counted out.
+bool RequestReplay::is_resting(const Step& step, const Pass& pass) const {
+  const auto found = stalls_.find(step.ticket);
+  if (found == stalls_.end()) return false;
+  return pass.is_patient ? parts_.host.loop().now() < found->second.next_try
+                         : found->second.count == kMostStalls;
 }
 
 // Returns false if the wave must be sealed first.
@@ -199,13 +282,16 @@ bool RequestReplay::take_turn(Step& step, const SharedRecord& record, Pass& pass
   Trial& trial = trial_of(request);
   if (may_commit && !wave_.empty() && trial.needs_a_new_wave(*record, step.past)) return false;
   const std::optional<MemberId> to = last_half_of(*record).to;
-  if (pass.refs.contains(request.ref) || (may_commit && to && pass.counterparties.contains(*to)) ||
-      (may_commit && !trial.may_pass(*record))) {
-    pass_over(step, *record, pass);
+  const bool is_behind_on_its_line =
+      to && pass.counterparties.contains(*to) && !trial.may_pass_on_its_line(*record, step.past);
+  if (pass.refs.contains(request.ref) ||
+      (may_commit && (is_behind_on_its_line || !trial.may_pass(*record)))) {
+    pass_over(step, *record, pass, kBehindAnother);
     return true;
   }
 
   Request restated = last_half_of(*record);
+  pass.why = kBehindAnother;
   const Obstacle obstacle = obstacle_to(step, *record, restated, pass);
   step.fits = obstacle == Obstacle::none;
   if (step.fits) {
@@ -222,19 +308,23 @@ bool RequestReplay::take_turn(Step& step, const SharedRecord& record, Pass& pass
   }
   const bool awaits_others =
       is_up_to_others || !pass.refs.empty() || transfers_.awaits_any_before(step.past.position);
+  // What it lacks may be a lost act's, such as a raise, and only the banks know if that will come.
+  const bool would_be_refused = obstacle == Obstacle::refusal && !is_duty(*record);
   if (pass.is_patient && obstacle != Obstacle::hopeless &&
-      (awaits_others || contract.has_duties())) {
-    awaits_duties_ |= !awaits_others;
-    pass_over(step, *record, pass);
+      (awaits_others || contract.has_duties() || (would_be_refused && step.had_committed()))) {
+    awaits_duties_ |= !awaits_others && contract.has_duties();
+    pass_over(step, *record, pass, pass.why);
     return true;
   }
-  obstacle == Obstacle::refusal && !is_duty(*record) ? release(step, record, std::move(restated))
-                                                     : give_up(step, record, obstacle);
+  would_be_refused && !step.had_committed() ? release(step, record, std::move(restated))
+                                            : give_up(step, record, obstacle);
   pass.has_refusals = !wave_.empty();
   return true;
 }
 
-void RequestReplay::pass_over(const Step& step, const RequestRecord& record, Pass& pass) {
+void RequestReplay::pass_over(const Step& step, const RequestRecord& record, Pass& pass,
+                              std::string why) {
+  parts_.losses.note_wait(record, std::move(why));
   pass.refs.insert(record.request().ref);
   if (record.saved.ruling) return;
   if (const auto to = last_half_of(record).to) pass.counterparties.insert(*to);
@@ -242,33 +332,55 @@ void RequestReplay::pass_over(const Step& step, const RequestRecord& record, Pas
 }
 
 RequestReplay::Obstacle RequestReplay::obstacle_to(const Step& step, const RequestRecord& record,
-                                                   Request& restated, const Pass& pass) {
+                                                   Request& restated, Pass& pass) {
+  const auto because = [&pass](Obstacle obstacle, std::string why) {
+    pass.why = std::move(why);
+    return obstacle;
+  };
   const Follower& follower = parts_.host.follower();
-  if (follower.self() == nullptr) return Obstacle::unprovable;
+  if (follower.self() == nullptr)
+    return because(Obstacle::unprovable, "the act that gave this member its key is lost");
   const Contract& contract = contract_of(restated);
+  const ReplayRules& rules = contract.replay_rules();
   // A duty is withdrawn to use up its key, which must be the one that it has now.
   if (!record.saved.ruling || (record.saved.ruling == Outcome::withdrawn && is_duty(record))) {
-    Result<Request> anew = contract.replay_rules().restate(
-        last_state_of(record), pass.is_patient ? step.past.position : 0, transfers_);
+    Result<Request> anew =
+        rules.restate(last_state_of(record), pass.is_patient ? step.past.position : 0, transfers_);
     if (!anew && anew.error().code == "conflict") return Obstacle::hopeless;
-    if (!anew)
-      return anew.error().code == LostTransfers::kAwaited ? Obstacle::awaited : Obstacle::unfit;
+    if (!anew) {
+      const bool is_awaited = anew.error().code == LostTransfers::kAwaited;
+      return because(is_awaited ? Obstacle::awaited : Obstacle::unfit, anew.error().message);
+    }
     restated = std::move(*anew);
-    if (step.past.outcome) contract.replay_rules().backdate(restated, step.past.unix_time_ms);
-    if (step.past.unix_time_ms != 0)
-      contract.replay_rules().mark_as_asked_again(restated, step.past.unix_time_ms);
+    if (step.past.outcome) rules.backdate(restated, step.past.unix_time_ms);
+    if (step.past.unix_time_ms != 0) rules.mark_as_asked_again(restated, step.past.unix_time_ms);
   }
-  const Result<> fit = contract.check(*follower.head(), *follower.self(), restated);
+  const bool must_commit = step.had_committed() && !record.saved.ruling;
+  const Result<> fit = contract.check(*follower.head(), *follower.self(),
+                                      must_commit ? rules.part_to_check(restated) : restated);
   if (!fit && (fit.error().code == "not_deployed" || fit.error().code == "old_format"))
-    return Obstacle::unprovable;
+    return because(Obstacle::unprovable, fit.error().message);
   if (!may_follow_its_earlier_try(record)) return Obstacle::earlier_try;
-  if (record.saved.ruling) return Obstacle::none;
+  constexpr const char* kStalled = "no transaction could be made of it on the present books";
+  if (record.saved.ruling)
+    return is_resting(step, pass) ? because(Obstacle::unprovable, kStalled) : Obstacle::none;
+  if (!fit) {
+    const bool will_pass = fit.error().code == "catching_up";
+    return because(will_pass ? Obstacle::awaited : Obstacle::unfit, fit.error().message);
+  }
   const bool needs_first = !record.second && (step.past.followed_its_first || record.saved.after);
-  if (!fit) return Obstacle::unfit;
   const Obstacle in_first = needs_first ? obstacle_in_first(restated, pass) : Obstacle::none;
   if (in_first != Obstacle::none || !step.was_sent()) return in_first;
-  const bool commits = trial_of(restated).commits(record, restated, step.past);
-  return commits ? Obstacle::none : Obstacle::refusal;
+  if (const Result<> carried = rules.fit_to_a_transaction(restated); !carried)
+    return because(Obstacle::awaited, carried.error().message);
+  Trial& trial = trial_of(restated);
+  if (const Result<> free = trial.check_no_act_bars(record); !free && must_commit)
+    return because(Obstacle::awaited, free.error().message);
+  if (is_resting(step, pass)) return because(Obstacle::unprovable, kStalled);
+  if (trial.commits(record, restated, step.past)) return Obstacle::none;
+  return because(Obstacle::refusal,
+                 "the limit, cash or loan that it had is not back. That may take another member's "
+                 "lost request, or a lost act of the banks");
 }
 
 // Even a refusal must not follow a round that stands, since a clerk could then try once more.
@@ -307,26 +419,36 @@ void RequestReplay::withdraw_steps_overruled_by(const RequestRecord& newer) {
     const SharedRecord older = record_of(ticket);
     if (older && !older->saved.ruling && !step.is_in_wave &&
         (step.was_sent() || ticket < newer.ticket()) && setting_of(*older) == setting_of(newer)) {
+      if (step.had_committed()) list_as_dropped(step, *older);
       parts_.host.rule(*older, Outcome::withdrawn);
     }
   }
 }
 
+// One that no waiting could have helped is withdrawn, since a duty may be waiting for its key.
 void RequestReplay::give_up(Step& step, const SharedRecord& record, Obstacle obstacle) {
-  if (obstacle != Obstacle::unprovable && obstacle != Obstacle::earlier_try && !is_duty(*record)) {
-    parts_.host.rule(*record, Outcome::withdrawn);
-    return release(step, record);
-  }
-  // Like a refusal at the end of its patience, this does not stop the wallet again.
-  if (obstacle == Obstacle::unprovable) {
-    const bool was_confirmed = parts_.losses.check_confirmed().has_value();
-    parts_.losses.add({.kind = Loss::Kind::dropped, .state = record->state(), .epoch = step.epoch});
-    if (was_confirmed) parts_.losses.confirm();
-  }
-  drop(step, record);
+  const bool is_a_loss = step.had_committed() && !record->saved.ruling && !is_duty(*record);
+  if (is_a_loss || obstacle == Obstacle::unprovable) list_as_dropped(step, *record);
+  const bool gets_no_answer = obstacle == Obstacle::unprovable ||
+                              obstacle == Obstacle::earlier_try ||
+                              (is_a_loss && obstacle != Obstacle::hopeless);
+  gets_no_answer ? drop(step, record) : withdraw(step, record);
+}
+
+void RequestReplay::withdraw(Step& step, const SharedRecord& record) {
+  if (is_duty(*record)) return drop(step, record);
+  parts_.host.rule(*record, Outcome::withdrawn);
+  release(step, record);
+}
+
+void RequestReplay::list_as_dropped(const Step& step, const RequestRecord& record) {
+  spdlog::warn("a request that a recovery lost is given up: see `pledger wallet recovery`");
+  parts_.losses.add_dropped(record.state(), step.epoch);
+  if (record.second) parts_.losses.add_dropped(record.second->state(), step.epoch);
 }
 
 void RequestReplay::drop(const Step& step, const SharedRecord& record) {
+  parts_.losses.end_wait(*record);
   parts_.book.drop(record);
   erase(step.ticket);
 }
@@ -344,7 +466,7 @@ void RequestReplay::release(Step& step, const SharedRecord& record, Request rest
   Step anew = step;
   RequestState state = record->state();
   const std::optional<Outcome> ruling = record->saved.ruling;
-  give_up(step, record, Obstacle::unfit);
+  withdraw(step, record);
   const auto rival = parts_.book.find_exactly(restated.operation, restated.ref);
   if (!anew.past.outcome || !rival ||
       (*rival && !contract_of(restated).may_try_again((*rival)->state()))) {
@@ -376,7 +498,15 @@ void RequestReplay::release_new_requests() {
   for (const Ticket ticket : std::exchange(new_requests_, {})) {
     // A contract that knew it while it awaited approval may have taken it up by itself.
     const SharedRecord record = record_of(ticket);
-    if (record && !record->has_attempt && !record->saved.admission) hand_over(record);
+    if (!record) continue;
+    parts_.losses.end_wait(*record);
+    if (record->has_attempt || record->saved.admission) continue;
+    // The first half that it waited for may have been dropped.
+    if (record->saved.after && !record->second && !record->saved.ruling &&
+        obstacle_in_first(record->request(), {}) == Obstacle::unfit) {
+      parts_.host.rule(*record, Outcome::withdrawn);
+    }
+    hand_over(record);
   }
 }
 
@@ -412,6 +542,7 @@ void RequestReplay::save(const Step& step) {
 
 void RequestReplay::erase(Ticket ticket) {
   parts_.store.erase(kStepsTable, ordered_key(ticket.value));
+  stalls_.erase(ticket);
   steps_.erase(ticket);
 }
 

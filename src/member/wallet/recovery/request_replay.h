@@ -1,13 +1,17 @@
 // Asks again for what a recovery has lost, as the history that it was.
 //
+// The rule: what had committed commits again, or waits and says why. When the wallet's patience
+// ends it is given up, and listed as `dropped`. It is never refused.
+//
 // It stands between the book and the contracts. Each request that is open at a recovery becomes a
 // step, of which its contract hears only in its turn. Those that the ledger had taken come first,
 // in its order. They go in waves: as many as would commit one after another on the newest seal.
-// The next wave begins once that one is sealed.
+// The next wave begins once that one is sealed. A wave that stands still is taken back, so that
+// no step can hold the others or the new requests for long.
 //
-// A step that lacks another member's lost request is passed over until that is back, or until the
-// wallet's patience ends. The later steps to the same member wait behind it. So does any request,
-// lost or new, that would take what it needs. New requests also wait for the waves.
+// A step that lacks a lost act, or another member's lost request, is passed over. The later steps
+// to the same member wait behind it. So does any request, lost or new, that would take what it
+// needs. New requests also wait for the waves.
 //
 // The wallet's own duties, such as the release of a cut, are steps like any other, with their old
 // amounts. Whatever else the ledger calls for waits for the steps that it could disturb.
@@ -57,6 +61,9 @@ class RequestReplay {
   void drop_steps_without_contract();
   void start();  // The wallet has caught up, and its losses are confirmed.
   void on_seal();
+  // Call it as a seal gives the record an outcome. Returns whether that only repeats the answer
+  // which this store had, whichever copy of the wallet has asked again.
+  bool on_answered(const RequestRecord& record, const Decision& decision);
 
  private:
   struct Step {
@@ -68,13 +75,19 @@ class RequestReplay {
     bool fits = false;  // So its trial said.
 
     bool was_sent() const { return past.position != Past::kUnsent; }
+    bool had_committed() const { return past.outcome == Outcome::committed; }
+  };
+  // Of a step that was first in a wave which stood still.
+  struct Stalls {
+    unsigned count = 0;
+    Instant next_try;
   };
   struct Pass;
   // What keeps a step from going as it did.
   enum class Obstacle : uint8_t {
     none,
-    awaited,      // It names what another member has yet to ask for again.
-    unprovable,   // The ledger has lost the act that allowed it, and cannot even refuse it.
+    awaited,      // It needs what another member has yet to ask for again, or the banks to enact.
+    unprovable,   // No transaction can be made of it, not even one that refuses it.
     earlier_try,  // The round before it is open, or stands.
     unfit,        // Its contract would not take it.
     hopeless,     // It never will.
@@ -83,16 +96,23 @@ class RequestReplay {
 
   bool is_over() const { return steps_.empty() && !transfers_.awaits_any_before(UINT64_MAX); }
   void give_turn(const Step& step);
+  void put_in_order();
   void advance();
+  void look_again_later();
+  bool has_wave_stalled();
+  void take_wave_back();
   bool take_turn(Step& step, const SharedRecord& record, Pass& pass);
-  void pass_over(const Step& step, const RequestRecord& record, Pass& pass);
+  void pass_over(const Step& step, const RequestRecord& record, Pass& pass, std::string why);
   bool must_wait(const RequestRecord& newer);
   Obstacle obstacle_to(const Step& step, const RequestRecord& record, Request& restated,
-                       const Pass& pass);
+                       Pass& pass);
+  bool is_resting(const Step& step, const Pass& pass) const;
   bool may_follow_its_earlier_try(const RequestRecord& record) const;
   Obstacle obstacle_in_first(const Request& request, const Pass& pass) const;
   void withdraw_steps_overruled_by(const RequestRecord& newer);
   void give_up(Step& step, const SharedRecord& record, Obstacle obstacle);
+  void withdraw(Step& step, const SharedRecord& record);
+  void list_as_dropped(const Step& step, const RequestRecord& record);
   void drop(const Step& step, const SharedRecord& record);
   void release(Step& step, const SharedRecord& record, Request restated);
   void release(Step& step, const SharedRecord& record);
@@ -110,6 +130,8 @@ class RequestReplay {
   std::map<Ticket, Step> steps_;
   std::deque<Ticket> order_;  // It may name steps that are over.
   std::vector<SharedRecord> wave_;
+  unsigned idle_looks_ = 0;  // At the wave, one after another.
+  std::map<Ticket, Stalls> stalls_;
   std::set<Ticket> new_requests_;
   std::map<Ticket, SharedRecord> gone_ahead_;  // New requests that passed a step, until their seal.
   std::map<const Contract*, std::unique_ptr<Trial>> trials_;  // Of the last pass.

@@ -337,7 +337,8 @@ RequestState Book::archive(const Decision& decision, const Source& source) {
     const bool has_committed =
         decision.outcome == Outcome::committed && same_content(request, record->request());
     // This run's own transactions are decided before they are archived.
-    if (!record->state().outcome) correct_clerk(*record, decision, source);
+    if (!record->state().outcome && !source.repeats_an_answer)
+      correct_clerk(*record, decision, source);
     decide(decision, source.position);
     erase_saved(*record);
     unsealed_.erase(record);

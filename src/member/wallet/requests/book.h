@@ -81,7 +81,8 @@ class Book {
     Origin origin;
     ledger::Position position = 0;
     uint64_t unix_time_ms = 0;
-    bool is_overtaken = false;  // As in HistoryLine.
+    bool is_overtaken = false;       // As in HistoryLine.
+    bool repeats_an_answer = false;  // One that this store had, and a recovery lost.
   };
   // Returns the request as it is now kept.
   RequestState archive(const Decision& decision, const Source& source);

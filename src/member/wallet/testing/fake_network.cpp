@@ -109,6 +109,7 @@ void FakeNetwork::recover(ledger::SealNumber kept) {
   ledger::Recovery& terms = link.recovery->terms;
   terms.epoch = epoch;
   terms.first_position = ledger::first_position_after(terms.kept.end, 0, epoch - set_->epoch());
+  ledger_.go_back_to(kept);  // The lost seals may have changed who the banks are.
   terms.governors = ledger::governor_keys(ledger_.fields());
   terms.certificate.seal.governors = ledger::governors_hash(terms.governors);
   for (auto& [signer, signature] : terms.certificate.signatures) {

@@ -131,6 +131,21 @@ class Run::Pass {
            entry.want.rank < entry.lane->last_committed && !entry.want.is_blocked;
   }
 
+  // The ledger takes a refusal for a freeze or a suspension only while that lasts.
+  Verdict verdict_on_a_ruled_bar(Outcome bar) {
+    const Counter standing{Counter::standing};
+    const Cents barred = standing_under(bar);
+    if (in_turn(standing) != barred) return {.outcome = Outcome::withdrawn};
+    Verdict verdict{.outcome = bar};
+    verdict.stakes[standing].bounds = {barred, barred + 1};
+    return verdict;
+  }
+
+  bool repeats_a_commit(const Want& want) {
+    return want.lane == kLostRequests &&
+           in_turn({Counter::is_repeated, number_of(want.request.ref)}) > 0;
+  }
+
   Verdict judge(const Entry& entry) {
     Verdict verdict = judge_untied(entry);
     const Want& want = entry.want;
@@ -152,6 +167,8 @@ class Run::Pass {
 
   Verdict judge_untied(const Entry& entry) {
     const Want& want = entry.want;
+    if (want.ruling && is_barred(uint8_t(*want.ruling)))
+      return verdict_on_a_ruled_bar(*want.ruling);
     if (want.ruling && !(want.is_bound && want.ruling == Outcome::withdrawn))
       return {.outcome = want.ruling};
     if (!want.ruling && want.keeps_a_lack()) return {.outcome = want.kept_refusal};
@@ -159,6 +176,8 @@ class Run::Pass {
         verdict_on(want.request, want.kind, [this](Counter each) { return in_turn(each); });
     if (want.ruling || (want.keeps_a_bar() && !is_barred(verdict.result())))
       return as_withdrawn(verdict);
+    // What had committed before a recovery is never refused. The replay takes it back.
+    if (verdict.outcome != Outcome::committed && repeats_a_commit(want)) verdict.outcome.reset();
     const bool is_bound = want.is_bound || has_lost_its_ground(entry);
     if (!is_bound || !verdict.outcome || succeeds(verdict.result()) || entry.has_never_fitted())
       return verdict;
@@ -431,6 +450,7 @@ class Run::Pass {
                   entry.arrival <= run_.waited_through_});
     has_stopped_ = reply == Reply::stop;
     if (reply != Reply::take) return reply;
+    if (entry.want.ruling) entry.want.ruling = verdict.outcome;  // Its bar may have ended.
     run_.is_apart_ &= is_apart;
     const bool is_firm = note_if_firm(entry, verdict);
     for (Stake& stake : verdict.stakes) {

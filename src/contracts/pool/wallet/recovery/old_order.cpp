@@ -107,7 +107,7 @@ Result<> PoolReplay::put_back_unspent_paybacks() {
 
 void PoolReplay::on_entered(const wallet::RequestRecord& record) {
   const std::optional<ledger::Position> was_at = parts_.host.replay().repeats(record);
-  if (was_at) repeated_refs_.insert(judging::number_of(record.request().ref));
+  if (was_at) repeated_refs_.emplace(judging::number_of(record.request().ref), record.ticket());
   const Operation operation = from_wallet(record.request().operation);
   // After a read that fails the store saves nothing more.
   if (!record.saved.ruling && (operation == Operation::repay || operation == Operation::refund))
@@ -116,7 +116,12 @@ void PoolReplay::on_entered(const wallet::RequestRecord& record) {
 
 void PoolReplay::on_settled(const wallet::RequestRecord& record) {
   if (!repeated_refs_.empty() && !record.second)
-    repeated_refs_.erase(judging::number_of(record.request().ref));
+    repeated_refs_.erase({judging::number_of(record.request().ref), record.ticket()});
+}
+
+void PoolReplay::take_back(const wallet::RequestRecord& record) const {
+  repeated_refs_.erase({judging::number_of(record.request().ref), record.ticket()});
+  parts_.open.forget(record);
 }
 
 ledger::Position PoolReplay::old_position_of(const wallet::Request& request) const {

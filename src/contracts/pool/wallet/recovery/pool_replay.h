@@ -1,6 +1,7 @@
 // What the wallet must know of the pool to ask again for the requests that a recovery has lost.
 #pragma once
 
+#include "contracts/pool/wallet/listening.h"
 #include "contracts/pool/wallet/loans/lending.h"
 #include "contracts/pool/wallet/open_requests.h"
 #include "contracts/pool/wallet/recovery/unspent_paybacks.h"
@@ -14,7 +15,9 @@ class PoolReplay final : public wallet::ReplayRules {
   struct Parts {
     wallet::Host& host;
     const wallet::Contract& engine;
-    const OpenRequests& open;
+    OpenRequests& open;
+    const plan::Planner& planner;
+    const Listening& listening;
     Lending& lending;
     std::function<const LineBook&()> book;
     std::function<judging::Cents(judging::Counter)> sealed;
@@ -32,6 +35,10 @@ class PoolReplay final : public wallet::ReplayRules {
                                   const wallet::LostTransfers& transfers) const override;
   void backdate(wallet::Request& request, uint64_t unix_time_ms) const override;
   void mark_as_asked_again(wallet::Request& request, uint64_t unix_time_ms) const override;
+  wallet::Request part_to_check(const wallet::Request& request) const override;
+  Result<> fit_to_a_transaction(wallet::Request& request) const override;
+  bool is_idle() const override { return parts_.planner.in_flight().empty(); }
+  void take_back(const wallet::RequestRecord& record) const override;
   std::unique_ptr<wallet::Trial> begin_trial(const wallet::LostTransfers& transfers) const override;
   std::optional<wallet::Operation> setting_changed_by(
       const wallet::Request& request) const override;
@@ -44,7 +51,12 @@ class PoolReplay final : public wallet::ReplayRules {
   // Call it before the wallet works out its duties. They must wait if it fails.
   Result<> put_back_unspent_paybacks();
   // See Counter::is_repeated.
-  bool is_repeated(uint64_t ref_number) const { return repeated_refs_.contains(ref_number); }
+  bool is_repeated(uint64_t ref_number) const {
+    const auto next = repeated_refs_.lower_bound({ref_number, {}});
+    return next != repeated_refs_.end() && next->first == ref_number;
+  }
+  // Whether a payback from that bank may come again, and be too long for a scan row by then.
+  bool expects_a_long_payback_from(MemberId bank) const;
 
   // These keep what had come after a lost request from counting against it.
   bool came_after(const Place& payback, const wallet::Request& request) const;
@@ -67,7 +79,7 @@ class PoolReplay final : public wallet::ReplayRules {
 
   Parts parts_;
   mutable UnspentPaybacks unspent_paybacks_{parts_.host.store()};
-  std::set<uint64_t> repeated_refs_;
+  mutable std::set<std::pair<uint64_t, wallet::Ticket>> repeated_refs_;
 };
 
 }  // namespace pledger::pool

@@ -49,6 +49,19 @@ class PoolReplay::PoolTrial final : public wallet::Trial {
     return true;
   }
 
+  Result<> check_no_act_bars(const wallet::RequestRecord& record) const override {
+    const Operation operation = from_wallet(record.request().operation);
+    const Cents standing = rules_.sealed({Counter::standing});
+    if (standing == judging::standing_under(std::nullopt) ||
+        (operation != Operation::draw && operation != Operation::grant)) {
+      return {};
+    }
+    return fail(wallet::LostTransfers::kAwaited,
+                standing == judging::standing_under(Outcome::frozen)
+                    ? "the pool is frozen, and the banks must reopen it"
+                    : "this member is suspended, and the banks must reinstate it");
+  }
+
   // Only a seal tells whose cash was spent, what a release is named, and which credits are due.
   bool needs_a_new_wave(const wallet::RequestRecord& record,
                         const wallet::Past& past) const override {
@@ -102,6 +115,8 @@ class PoolReplay::PoolTrial final : public wallet::Trial {
       held.all += own;
     }
     const wallet::Request& request = record.request();
+    if (request.operation != to_wallet(Operation::grant))
+      lines_with_more_than_grants_.insert((record.second ? *record.second : record).request().to);
     if (const std::optional<Place> payback = payback_behind(request))
       paybacks_held_.insert(payback);
     holds_a_spender_ |= request.operation == to_wallet(Operation::repay)
@@ -110,6 +125,14 @@ class PoolReplay::PoolTrial final : public wallet::Trial {
     if (effect.loans_of)
       only_opens_loans_.try_emplace(*effect.loans_of, true).first->second &=
           effect.only_opens_a_loan;
+  }
+
+  // A grant may wait a day for a lost act. Only a cut that had come after it needs it.
+  bool may_pass_on_its_line(const wallet::RequestRecord& record,
+                            const wallet::Past& past) const override {
+    const Operation operation = from_wallet(record.request().operation);
+    return (operation == Operation::stop || (operation == Operation::cut && !past.outcome)) &&
+           !lines_with_more_than_grants_.contains(record.request().to);
   }
 
   bool may_pass(const wallet::RequestRecord& record) const override {
@@ -304,6 +327,7 @@ class PoolReplay::PoolTrial final : public wallet::Trial {
   // Of the requests that wait and had committed: their lines, and whether any takes room or cash.
   std::set<MemberId> lines_on_record_;
   bool has_funds_on_record_ = false;
+  std::set<std::optional<MemberId>> lines_with_more_than_grants_;  // Among those that wait.
   bool may_have_dipped_ = false;
   bool holds_any_ = false;
   bool holds_a_spender_ = false;  // Of whatever cash there is.
