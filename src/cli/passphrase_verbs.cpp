@@ -40,8 +40,13 @@ void add_change_of_seeds_passphrase(
     return load(file)
         .and_then(
             [&](const service::Config& config) { return service::change_passphrase(config, old); })
-        .map([](size_t backups) {
-          fmt::print("The new passphrase opens the seed. Backups changed: {}.\n", backups);
+        .map([](const service::PassphraseChange& done) {
+          fmt::print("The new passphrase opens the seed. Backups changed: {}.\n",
+                     done.backups_changed);
+          for (const std::filesystem::path& backup : done.closed) {
+            fmt::print("Left alone, since this user cannot open it with either passphrase: {}\n",
+                       backup.string());
+          }
         });
   };
   add_passphrase_change(

@@ -1,6 +1,10 @@
 """Passphrases that come from a command, and changes of them, on real processes."""
 
 import os
+import re
+import shutil
+import subprocess
+import tempfile
 import unittest
 from contextlib import closing
 from pathlib import Path
@@ -34,6 +38,68 @@ class WrappedKeysTest(unittest.TestCase):
         cluster = self.enterContext(running_cluster(exporters=1))
         page = (SOURCE / "docs/integrators/wrapped-keys.md").read_text()
         self.assertEqual(*play_beside(cluster, page))
+
+    def test_the_manuals_commands_serve_settings_that_name_no_command(self) -> None:
+        """SAFE-1. Release 0.6 wrote such files."""
+        cluster = self.enterContext(running_cluster(exporters=1))
+        for config in ("wallets/bank-01/wallet.toml", "validators/00/validator.toml"):
+            path = cluster.folder / config
+            path.write_text(re.sub(r"(?m)^passphrase_command = .*\n", "", path.read_text()))
+        page = (SOURCE / "docs/integrators/wrapped-keys.md").read_text()
+        self.assertEqual(*play_beside(cluster, page))
+
+    def test_no_block_of_the_manual_removes_a_passphrase_after_a_failed_change(self) -> None:
+        """SAFE-1. Every program but `sed` and `rm` is a stand-in, and the change fails."""
+        top = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        (folder := top / "run/wallets/bank-01").mkdir(parents=True)
+        stand_ins = ('pledger() { [ "$2" != change-passphrase ]; }; softhsm2-util() { :; }\n'
+                     f"pkcs11-tool() {{ cat; }}; bank={folder}\n")
+        blocks = [block for page in SOURCE.glob("docs/**/*.md")
+                  for block in re.findall(r"(?s)```sh\n(.*?)```", page.read_text())
+                  if "--old-passphrase-file" in block]
+        self.assertEqual(len(blocks), 2)
+        for block in blocks:
+            for name in ("passphrase", "wallet.toml"):
+                (folder / name).write_text("passphrase_file = 'passphrase'\n")
+            subprocess.run(["bash", "-c", stand_ins + block], cwd=top, stdin=subprocess.DEVNULL,
+                           capture_output=True, check=False)
+            self.assertTrue((folder / "passphrase").exists(), block)
+
+    def test_a_change_moves_every_backup_of_its_seed_or_else_nothing(self) -> None:
+        """SAFE-1."""
+        cluster = self.enterContext(closing(LocalCluster(1, validators=1)))
+        folder = cluster.login_file(EXPORTER).parent
+        config, old = folder / "wallet.toml", folder / "passphrase"
+        seed_file = folder / "data/seed.sealed"
+        (backups := cluster.folder.parent / "backups").mkdir()
+        configure(config, backup_folder=str(backups))
+        cluster.run("start")
+        eventually(lambda: list(backups.glob("2*")), "a scheduled backup")
+        cluster.run("stop")
+        (backup,) = backups.glob("2*")
+        shutil.copytree(backup, away := cluster.folder.parent / "kept-elsewhere")
+        (anothers := backups / "anothers").mkdir()
+        shutil.copy(cluster.login_file("bank-01").parent / "data/seed.sealed", anothers)
+        pledger("wallet", "reset-admin", "--beside", "--config", config)  # It seals the seed afresh.
+        before = seed_file.read_bytes()
+        use_command(config)
+
+        backups.rename(unmounted := backups.with_name("unmounted"))
+        backups.mkdir()
+        self.assertIn("may not be mounted", change("wallet", config, old, exits=1))
+        unmounted.replace(backups)
+        (unreadable := backups / "unreadable/seed.sealed").mkdir(parents=True)
+        self.assertIn("Nothing was changed", change("wallet", config, old, exits=1))
+        unreadable.rmdir()
+        self.assertEqual(seed_file.read_bytes(), before)
+
+        said = change("wallet", config, old)
+        self.assertIn("changed: 1", said)
+        self.assertIn(f"either passphrase: {anothers}", said)
+        late = away.rename(backups / "brought-back")
+        self.assertIn("changed: 1", change("wallet", config, old))
+        for each in (backup, late):
+            pledger("wallet", "check", "--config", config, "--backup", each)
 
     def test_a_wallet_its_backups_and_a_validator_go_on_under_a_new_passphrase(self) -> None:
         cluster = self.enterContext(closing(LocalCluster(1, validators=1)))

@@ -1,6 +1,9 @@
 #include "service/folder/passphrase_change.h"
 
 #include <fcntl.h>
+#include <unistd.h>
+
+#include <map>
 
 #include "base/descriptor.h"
 #include "base/files.h"
@@ -39,22 +42,26 @@ Result<> check_is_stopped(const fs::path& data) {
   return {};
 }
 
+// The folders that have a seed, by its bytes. Those that this user may not read have none.
+using Copies = std::map<Bytes, std::vector<fs::path>>;
+
 // A wallet's backups each have the seed, and a host's have it once, at their top.
-Result<std::vector<fs::path>> copies_in_backups(const Config& config, const Bytes& sealed) {
-  const fs::path& place = config.backups.folder;
-  if (std::error_code missing; !place.empty() && !fs::is_directory(place, missing)) {
-    return fail("storage",
-                place.string() + " is missing, so its backups would keep the old passphrase");
-  }
-  std::vector<fs::path> copies;
-  for (const fs::path& top : {config.data / "backups", place}) {
-    if (top.empty()) continue;
-    auto folders = entries_in(top);
-    PLEDGER_TRY(folders);
-    folders->push_back(top);
-    for (const fs::path& folder : *folders) {
-      if (read_file(folder / kSeedFile) == sealed) copies.push_back(folder / kSeedFile);
+Result<Copies> copies_in(const fs::path& top) {
+  auto folders = entries_in(top);
+  PLEDGER_TRY(folders);
+  folders->push_back(top);
+  Copies copies;
+  for (const fs::path& folder : *folders) {
+    const fs::path file = folder / kSeedFile;
+    const int refusal = ::access(file.c_str(), R_OK) == 0 ? 0 : errno;
+    if (refusal == ENOENT || refusal == ENOTDIR) continue;
+    const Result<Bytes> sealed = refusal == EACCES ? Bytes() : read_file(file);
+    if (!sealed) {
+      return fail("storage", sealed.error().message +
+                                 ". Nothing was changed. Run this again, and move that backup away "
+                                 "if it never reads");
     }
+    copies[*sealed].push_back(folder);
   }
   return copies;
 }
@@ -68,31 +75,77 @@ Result<> replace_keeping_time(const fs::path& file, const Bytes& sealed) {
   return {};
 }
 
+// A wallet knows its backups by these bytes. So a second run, and the other members of its group,
+// must arrive at the same ones.
+Bytes sealed_again(const OpenedSeed& opened, const std::string& next) {
+  const auto digest = crypto::hash<crypto::KeyBytes>("pledger.seed.next_salt", opened.seed.reveal(),
+                                                     opened.sealed);
+  passphrase::Salt salt;
+  std::copy_n(digest.bytes.begin(), salt.bytes.size(), salt.bytes.begin());
+  return seal_seed(opened.seed, next, salt);
+}
+
+// What is to be written, and what is left alone.
+class Plan {
+ public:
+  // The new passphrase is the first.
+  Plan(std::vector<std::string> passphrases, const notes::Seed& seed)
+      : passphrases_(std::move(passphrases)), seed_(seed) {}
+
+  // Says whether any of them has this seed.
+  bool add(const Copies& copies) {
+    bool has_own = false;
+    for (const auto& [sealed, folders] : copies) {
+      const Result<OpenedSeed> opened = unseal_seed(sealed, passphrases_);
+      if (!opened) std::ranges::copy(folders, std::back_inserter(closed));
+      if (!opened || opened->seed.reveal() != seed_.reveal()) continue;
+      has_own = true;
+      if (opened->passphrase == passphrases_.front()) continue;
+      const Bytes next = sealed_again(*opened, passphrases_.front());
+      for (const fs::path& folder : folders) writes.emplace_back(folder / kSeedFile, next);
+    }
+    return has_own;
+  }
+
+  std::vector<std::pair<fs::path, Bytes>> writes;
+  std::vector<fs::path> closed;
+
+ private:
+  std::vector<std::string> passphrases_;
+  const notes::Seed& seed_;
+};
+
 }  // namespace
 
-Result<size_t> change_passphrase(const Config& config, const passphrase::Source& old) {
+Result<PassphraseChange> change_passphrase(const Config& config, const passphrase::Source& old) {
   PLEDGER_TRY(check_user_owns(config));
   PLEDGER_TRY(check_is_stopped(config.data));
   const Result<std::string> next = passphrase::read_to_seal(passphrase_of(config));
   PLEDGER_TRY(next);
-  Config before = config;
-  std::tie(before.passphrase_file, before.passphrase_command) = std::tie(old.file, old.command);
-  const Result<OpenedSeed> opened = open_seed(before);
-  if (!opened) return load_seed(config) ? Result<size_t>(0) : fail(opened.error());
-  if (opened->passphrase == *next) return 0;
+  auto passphrases = spellings_of(old);
+  PLEDGER_TRY(passphrases);
+  passphrases->insert(passphrases->begin(), *next);
+  const auto own = read_sealed_seed(config).and_then(
+      [&](const Bytes& sealed) { return unseal_seed(sealed, *passphrases); });
+  if (!own && own.error().code == "wrong_passphrase") return fail(wrong_passphrase(config, old));
+  PLEDGER_TRY(own);
 
-  // A wallet knows its backups by these bytes. So a second run, and the other members of its group,
-  // must arrive at the same ones.
-  const auto digest = crypto::hash<crypto::KeyBytes>("pledger.seed.next_salt",
-                                                     opened->seed.reveal(), opened->sealed);
-  passphrase::Salt salt;
-  std::copy_n(digest.bytes.begin(), salt.bytes.size(), salt.bytes.begin());
-  const Bytes sealed = seal_seed(opened->seed, *next, salt);
-  const auto copies = copies_in_backups(config, opened->sealed);
-  PLEDGER_TRY(copies);
-  for (const fs::path& copy : *copies) PLEDGER_TRY(replace_keeping_time(copy, sealed));
-  // Last, since only the old bytes show which backups are left to do.
-  return replace_keeping_time(config.data / kSeedFile, sealed).map([&] { return copies->size(); });
+  Plan plan(*passphrases, own->seed);
+  PLEDGER_TRY(copies_in(config.data / "backups").map([&](const Copies& all) { plan.add(all); }));
+  if (const fs::path& place = config.backups.folder; !place.empty()) {
+    const Result<Copies> copies = copies_in(place);
+    PLEDGER_TRY(copies);
+    if (!plan.add(*copies)) {
+      return fail("storage",
+                  place.string() +
+                      " has no backup of this seed, so it may not be mounted. Nothing was changed. "
+                      "If it has never had one, leave `backup_folder` empty for this command");
+    }
+  }
+  PassphraseChange change{plan.writes.size(), plan.closed};
+  plan.add({{own->sealed, {config.data}}});
+  for (const auto& [file, sealed] : plan.writes) PLEDGER_TRY(replace_keeping_time(file, sealed));
+  return change;
 }
 
 }  // namespace pledger::service

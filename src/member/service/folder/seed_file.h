@@ -27,6 +27,11 @@ Result<> save_seed(const Config& config, const notes::Seed& seed);
 // Fails with `wrong_passphrase`, among others.
 Result<notes::Seed> load_seed(const Config& config);
 Result<OpenedSeed> open_seed(const Config& config);
+// The steps of that, for a caller with several files or passphrases.
+Result<Bytes> read_sealed_seed(const Config& config);
+Result<std::vector<std::string>> spellings_of(const passphrase::Source& source);
+Result<OpenedSeed> unseal_seed(const Bytes& sealed, std::span<const std::string> passphrases);
+Error wrong_passphrase(const Config& config, const passphrase::Source& source);
 // Gives the file other bytes, so that the wallet takes no earlier backup for its own.
 Result<> seal_afresh(const Config& config, const OpenedSeed& opened);
 // For a command that writes the wallet's files. It refuses root if the wallet is another user's.
