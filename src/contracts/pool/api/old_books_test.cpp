@@ -1,4 +1,5 @@
 // Answers that books which lag would get wrong. The test ledger acts as the party's other copy.
+#include "crypto/random.h"
 #include "service/testing/story.h"
 
 namespace pledger::service::old_books_test {
@@ -162,6 +163,20 @@ TEST_F(Denial, OfAPaymentOrLoanWaitsForTheSealsThatMayHoldIt) {
               AllOf(HasSubstr("\"index\":2,\"status\":202"), Not(HasSubstr("error"))));
   const json unknown{{"operation", "accept"}, {"ref", "P999-0"}};
   EXPECT_EQ(call("enterer", "POST /v1/requests", unknown).code(), "not_found");
+}
+
+// MAIL-2
+TEST_F(Denial, OfAMemberWaitsForTheActThatAdmitsIt) {
+  cut_off_feed(true);
+  ledger.enact(consortium::Admit{
+      .members = {{"newcomer",
+                   {crypto::random<notes::Address>(), crypto::random<crypto::ExchangeKey>()}}}});
+  json order{{"operation", "grant"}, {"ref", "G"}, {"amount", "1"}, {"counterparty", "newcomer"}};
+  EXPECT_EQ(call("enterer", "POST /v1/requests", order).code(), "catching_up");
+  loop.after(1s, [this] { cut_off_feed(false); });
+  EXPECT_EQ(call("enterer", "POST /v1/requests?wait=30", order).json()["status"], "committed");
+  order.update({{"ref", "H"}, {"counterparty", "nobody"}});
+  EXPECT_EQ(call("enterer", "POST /v1/requests", order).code(), "bad_counterparty");
 }
 
 TEST_F(Denial, ThatMustWaitHoldsNoOtherRequestOfItsCallBack) {

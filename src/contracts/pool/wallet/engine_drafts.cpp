@@ -57,6 +57,7 @@ std::optional<wallet::Draft> Engine::next_or_replace(const wallet::SealView& hea
       host_->wake();
     }));
   }
+  if (job && mail_->may_change(*job)) judge_.demand_confirming(job->id);
   open_->save_admissions();  // Turns may have been taken back, though nothing starts.
   return job ? std::optional(begin(*job, head)) : std::nullopt;
 }

@@ -1,5 +1,6 @@
 // What a light wallet's requests wait for while its mail is unread.
 #include "contracts/pool/wallet/test_light.h"
+#include "contracts/pool/wallet/test_lines.h"
 #include "testing/known_bug.h"
 
 namespace pledger::pool::light_mail_test {
@@ -32,6 +33,25 @@ TEST_F(LightMail, ADrawHeedsACutThatIsStillUnread) {
   ledger.commit(kAlder, {Operation::cut, "CUT", {10'000}, kMill});
   loop.run_for(1s);
   EXPECT_EQ(mill.ask(draw("D", 75'000)).outcome(), Outcome::no_room);
+}
+
+// MAIL-1. The wallet knew of no mail when they came, and had a transaction for only some of them.
+TEST_F(LightMail, DrawsFromAnOutageHeedACutThatCameBeforeThem) {
+  for (auto& relay : network.relays) relay.refuses = true;
+  loop.run_for(5s);
+  keep_granting(kMill, 10s);
+  ledger.commit(kAlder, {Operation::cut, "CUT", book_of(mill).borrowed_from(kAlder).limit, kMill});
+  keep_granting(consortium::kPress, 20s);
+  std::vector<SharedTold> draws;
+  for (int count = 0; count < 60; ++count) {
+    draws.push_back(mill.enter(draw("D" + std::to_string(count), 100)));
+    if (count < 10) loop.run_for(300ms);
+  }
+  for (auto& relay : network.relays) relay = {.drops_calls = true};  // The feed is back first.
+  loop.run_for(5s);
+  for (auto& relay : network.relays) relay = {};
+  ASSERT_TRUE(loop.run_until([&] { return std::ranges::all_of(draws, [](auto& one) { return one->final.has_value(); }); }, 10min));
+  EXPECT_EQ(std::ranges::count(draws, Outcome::committed, &Told::outcome), 0);
 }
 
 TEST_F(LightMail, UnderEndlessMailAPairWaitsOnlyForTheRowsBeforeIt) {

@@ -27,6 +27,7 @@ class Listening {
   // For each transaction from this exporter to the bank `other`, or from `other` to this bank.
   void on_said(MemberId other, bool listens, ledger::SealNumber seal) {
     if (listens == listeners_.contains(other)) return;
+    if (listens && !expects_from(other, seal)) begun_in_[other] = seal;
     // The bank's transactions that name an earlier root may still commit.
     const Line line{other, listens ? kForGood : seal + ledger::kWindowSeals + 1};
     keep(line);
@@ -38,10 +39,12 @@ class Listening {
   // At an exporter. An attachment counts only then, whether or not this copy has its detail row.
   bool expects_from(MemberId bank, ledger::SealNumber seal) const {
     const auto found = last_seals_.find(bank);
-    return found != last_seals_.end() && seal <= found->second;
+    const auto begun = begun_in_.find(bank);
+    return found != last_seals_.end() && seal <= found->second &&
+           (begun == begun_in_.end() || seal > begun->second);
   }
   bool expects_any(ledger::SealNumber seal) const {
-    return std::ranges::any_of(last_seals_, [&](const auto& line) { return seal <= line.second; });
+    return std::ranges::any_of(last_seals_, [&](const auto& line) { return expects_from(line.first, seal); });
   }
 
  private:
@@ -61,6 +64,9 @@ class Listening {
 
   wallet::Store& store_;
   std::map<MemberId, ledger::SealNumber> last_seals_;
+  // A bank has not read the seal in which its borrower begins to listen when it adds to that seal,
+  // and the borrower has fetched it without details. This is not saved, since no seal is half read.
+  std::map<MemberId, ledger::SealNumber> begun_in_;
   Batch::Listeners listeners_;
 };
 

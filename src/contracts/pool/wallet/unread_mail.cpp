@@ -28,10 +28,21 @@ bool UnreadMail::may_cut_open_requests() const {
 bool UnreadMail::holds_up(const judging::Run::Offer& offer) const {
   if (!is_unread() || open_.at(offer.want->rank)->mail_end <= host_.follower().head()->header.end)
     return false;
-  const Operation operation = offer.want->request.operation;
-  const bool may_pass =
-      operation == Operation::draw || (operation == Operation::repay && leaves_cash_);
-  return !may_pass || !leaves_room_ || offer.outcome != Outcome::committed;
+  return !commits_anyway(*offer.want, offer.outcome);
+}
+
+bool UnreadMail::may_change(const plan::Job& job) const {
+  return is_unread() && std::ranges::any_of(job.items, [this](const plan::Job::Item& item) {
+           const judging::Want& want = judge_.entry_of(item.rank).want;
+           const bool is_a_duty = open_.at(item.rank)->state().clerk == wallet::kWalletsOwnName;
+           return !want.ruling && !is_a_duty && !commits_anyway(want, item.outcome);
+         });
+}
+
+bool UnreadMail::commits_anyway(const judging::Want& want, Outcome outcome) const {
+  const Operation operation = want.request.operation;
+  return outcome == Outcome::committed && leaves_room_ &&
+         (operation == Operation::draw || (operation == Operation::repay && leaves_cash_));
 }
 
 }  // namespace pledger::pool

@@ -77,6 +77,8 @@ class Judge {
   // Save each as withdrawn, and enter it again if it was blocked.
   std::vector<Withdrawal> take_withdrawn() { return std::exchange(withdrawn_, {}); }
 
+  // It may not be sent before `on_confirmed` or `confirm_if_known`, whatever its requests are.
+  void demand_confirming(JobId id) { jobs_.at(id).needs_confirming = true; }
   // The wallet has read all that a quorum had committed when the job started.
   void on_confirmed(JobId id);
   // Lets an earlier confirmation do for the job, if all its requests had come by then. A light
