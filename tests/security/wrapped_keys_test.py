@@ -80,7 +80,7 @@ class WrappedKeysTest(unittest.TestCase):
         shutil.copytree(backup, away := cluster.folder.parent / "kept-elsewhere")
         (anothers := backups / "anothers").mkdir()
         shutil.copy(cluster.login_file("bank-01").parent / "data/seed.sealed", anothers)
-        pledger("wallet", "reset-admin", "--beside", "--config", config)  # It seals the seed afresh.
+        pledger("wallet", "reset-admin", "--beside", "--config", config)  # It seals afresh.
         before = seed_file.read_bytes()
         use_command(config)
 

@@ -50,7 +50,9 @@ TEST_F(LightMail, DrawsFromAnOutageHeedACutThatCameBeforeThem) {
   for (auto& relay : network.relays) relay = {.drops_calls = true};  // The feed is back first.
   loop.run_for(5s);
   for (auto& relay : network.relays) relay = {};
-  ASSERT_TRUE(loop.run_until([&] { return std::ranges::all_of(draws, [](auto& one) { return one->final.has_value(); }); }, 10min));
+  ASSERT_TRUE(loop.run_until(
+      [&] { return std::ranges::all_of(draws, [](auto& one) { return one->final.has_value(); }); },
+      10min));
   EXPECT_EQ(std::ranges::count(draws, Outcome::committed, &Told::outcome), 0);
 }
 

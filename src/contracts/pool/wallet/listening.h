@@ -44,7 +44,8 @@ class Listening {
            (begun == begun_in_.end() || seal > begun->second);
   }
   bool expects_any(ledger::SealNumber seal) const {
-    return std::ranges::any_of(last_seals_, [&](const auto& line) { return expects_from(line.first, seal); });
+    return std::ranges::any_of(last_seals_,
+                               [&](const auto& line) { return expects_from(line.first, seal); });
   }
 
  private:

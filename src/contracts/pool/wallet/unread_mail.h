@@ -7,8 +7,8 @@
 namespace pledger::pool {
 
 // A request waits for the rows that came before it, unless it is a draw or a repayment that commits
-// whatever their watermarks leave open. The wallet may have known of none of those rows at its entry,
-// as in an outage. So any other also waits for a position that a quorum has confirmed since.
+// whatever their watermarks leave open. The wallet may have known of none of those rows at its
+// entry, as in an outage. So any other also waits for a position that a quorum has confirmed since.
 class UnreadMail final : public plan::Mail {
  public:
   UnreadMail(wallet::Host& host, judging::Judge& judge, const OpenRequests& open)

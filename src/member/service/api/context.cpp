@@ -191,7 +191,8 @@ Result<> check_fresh(const Context& context, const Call& call) {
 }
 
 bool needs_fresh_books(const Call& call, const Result<>& handled) {
-  constexpr std::array kDenials{"old_books", "not_found", "conflict", "over_line", "bad_counterparty", "not_allowed", "not_deployed", "old_format"};
+  constexpr std::array kDenials{"old_books",        "not_found",   "conflict",     "over_line",
+                                "bad_counterparty", "not_allowed", "not_deployed", "old_format"};
   return !handled && !call.has_fresh_books &&
          std::ranges::count(kDenials, handled.error().code) > 0;
 }

@@ -78,8 +78,8 @@ Result<> replace_keeping_time(const fs::path& file, const Bytes& sealed) {
 // A wallet knows its backups by these bytes. So a second run, and the other members of its group,
 // must arrive at the same ones.
 Bytes sealed_again(const OpenedSeed& opened, const std::string& next) {
-  const auto digest = crypto::hash<crypto::KeyBytes>("pledger.seed.next_salt", opened.seed.reveal(),
-                                                     opened.sealed);
+  const auto digest =
+      crypto::hash<crypto::KeyBytes>("pledger.seed.next_salt", opened.seed.reveal(), opened.sealed);
   passphrase::Salt salt;
   std::copy_n(digest.bytes.begin(), salt.bytes.size(), salt.bytes.begin());
   return seal_seed(opened.seed, next, salt);
