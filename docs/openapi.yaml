@@ -1129,7 +1129,7 @@ paths:
       x-role: administer
       summary: Say what became of orders, all or none.
       description: >
-        `send` needs an approver's consent. An order that has changed since its `revision` is left alone, so
+        `send` needs an approver's consent, and so does `not_wired` for what another store accepted. An order that has changed since its `revision` is left alone, so
         the call may be sent twice.
       requestBody:
         required: true
@@ -1152,8 +1152,8 @@ paths:
       summary: Take up to 1,000 orders that are ready, as a pain.001.001.09 file.
       description: >
         Send the call again until it gets 200. Another clerk's `ref` gets `conflict`. `undone` says that a
-        restore or a recovery came while the file was being made, or that an administrator took an order back, so go on with a
-        new `ref`.
+        restore, a recovery, an administrator or the bank's news has put one of its orders in doubt, or that a restore has lost
+        the file, so go on with a new `ref`.
       requestBody:
         required: true
         content:
@@ -3973,7 +3973,7 @@ components:
       type: object
       required: [code, message]
       properties:
-        code: {enum: [no_account, called_off, closed, lost]}
+        code: {enum: [no_account, called_off, closed, lost, withheld]}
         message: {type: string}
       additionalProperties: false
     WireOrder:
@@ -3982,7 +3982,7 @@ components:
       properties:
         id: {type: string, description: "Its EndToEndId. It is the same in every store, and after a recovery."}
         status: {$ref: "#/components/schemas/WireOrderStatus"}
-        revision: {type: integer, description: "Rises with each change of status."}
+        revision: {type: integer, description: "Rises with each change of status, and with each thing that the bank says of it."}
         payment: {type: string}
         member: {type: string}
         ref: {type: string, description: "The payment's."}
@@ -4029,6 +4029,7 @@ components:
       required: [ref]
       properties:
         ref: {type: string, description: "The hub's own name for the file."}
+        must_be_new: {type: boolean, description: "For a person: refuse with `conflict` a `ref` under which a file has been given. A program leaves it out, so that it can repeat its call."}
       additionalProperties: false
     WireFile:
       type: object
@@ -4238,7 +4239,7 @@ components:
         code:
           description: "`overtaken` comes with the status `rejected`, but nobody said no: send the request again with `try_again`."
           enum: [no_room, no_debt, no_cash, frozen, suspended, rejected, withdrawn, overtaken, conflict,
-                 auction_closed, auction_full, not_allowed, no_change, accepted_by_another, cancelled,
+                 auction_closed, auction_full, not_allowed, no_change, accepted_by_another, paid_out_before, cancelled,
                  wired_by_hub, closed, not_entered]
         message: {type: string}
         overtaken:

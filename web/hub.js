@@ -9,8 +9,9 @@ import { pagedList } from "./pages.js";
 // What needs a person.
 export async function wiresDue() {
   if ((await get("/v1/hub")).accounts.length === 0) return 0;
-  const orders = (await get("/v1/wires", { limit: 1 })).counts;
-  return orders.unknown + orders.rejected + (await get("/v1/bank-entries", { limit: 1 })).counts.waiting;
+  const { counts, orders: ready } = await get("/v1/wires", { status: "ready" });
+  const heldBack = ready.filter(({ attention }) => attention).length;
+  return counts.unknown + counts.rejected + heldBack + (await get("/v1/bank-entries", { limit: 1 })).counts.waiting;
 }
 
 // The first of the statuses is shown at first, and an empty one stands for all.
@@ -33,7 +34,7 @@ function listByStatus(signal, id, path, statuses, draw) {
 const findings = [
   { as: "wired", label: "It was wired", from: ["sent", "unknown", "rejected"], effect: "It will never go to the hub again." },
   { as: "not_wired", label: "It was not wired", from: ["sent", "unknown", "confirmed"], effect: "It can then be sent again, or its acceptance undone." },
-  { as: "send", label: "Send", from: ["unknown", "rejected"], effect: "Ask the hub first that it has not gone. An approver must consent, and you then do this again." },
+  { as: "send", label: "Send", from: ["unknown", "rejected"], effect: "Ask the hub and the clerks first that it has not gone. An approver must consent, and you then do this again." },
 ];
 
 function ordersCard({ roles }, signal) {
@@ -70,15 +71,15 @@ function ordersCard({ roles }, signal) {
 function filesCard({ name }, signal) {
   const problem = problemBox();
   const result = h("p", { class: "done", role: "status" });
-  const take = async (ref) => {
+  const take = async (which) => {
     show(result);
-    const file = await sendDecision("/v1/wire-files", { ref }).finally(list.showNewest);
+    const file = await sendDecision("/v1/wire-files", which).finally(list.showNewest);
     if (file.xml) saveAs(new Blob([file.xml], { type: "application/xml" }), `${file.message_id}.xml`);
     show(result, `${file.ref} has ${count(file.count, "order")}, for ${money(file.total)} in all.`);
   };
   const again = ({ ref, taken_by: clerk, status }) => {
     const warning = hint("It is the same file. Give it to the hub only if the hub has not had it.");
-    const save = () => ask(`Save ${ref} again?`, "Save", () => problem.attempt(() => take(ref)), warning);
+    const save = () => ask(`Save ${ref} again?`, "Save", () => problem.attempt(() => take({ ref })), warning);
     return status === "withheld" ? "Withheld" : clerk === name && button("Save again", save);
   };
   const columns = [
@@ -103,8 +104,8 @@ function filesCard({ name }, signal) {
     "Files",
     form(
       { id: "take", class: "fields" },
-      ({ ref }, element) => take(ref).then(() => element.reset()),
-      field("A new name for the file, such as today's date", input("ref")),
+      ({ ref }, element) => take({ ref, must_be_new: true }).then(() => element.reset()),
+      field("A new name for the file, such as the date and the time", input("ref")),
       submitButton("Take the orders that are ready"),
     ),
     form(

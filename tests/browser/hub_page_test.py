@@ -67,6 +67,11 @@ class HubPageTest(ClerkCase):
         eventually(lambda: list(self.page.downloads.glob("*.xml")), "the file")
         first, second = read_initiation(next(self.page.downloads.glob("*.xml")).read_text())
 
+        self.page.fill("#take", ref="monday\n")
+        self.page.expect("A file was taken as MONDAY at .*, so choose another name", "#take")
+        self.assertNotIn("MONDAY has 2 orders", self.page.text("main"))
+        self.assertEqual(len(list(self.page.downloads.glob("*.xml"))), 1)
+
         today = datetime.now(timezone.utc).date()
         self.upload(b"<html/>", "of another kind")
         self.upload(rejection(second, "AC04"), "1 rejected")
@@ -91,6 +96,14 @@ class HubPageTest(ClerkCase):
         self.page.click("Send", "#orders")
         self.assertIn("for INV-8", self.page.agree())
         self.page.expect("1 ready", "#orders")
+
+        self.become("olga")
+        self.page.click("Propose to remove", "#accounts")
+        self.page.expect("From olga", "#accounts")
+        self.become("admin")
+        self.page.click("Approve", "#accounts")
+        self.page.agree()
+        self.page.expect("has no account that two clerks", "#orders")
 
 
 if __name__ == "__main__":

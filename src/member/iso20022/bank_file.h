@@ -94,14 +94,20 @@ struct Status {
   Scope scope{};
   SendersIds ids;
   std::string code;                    // Such as ACCP or RJCT.
-  std::vector<std::string> reasons{};  // Their codes, or else those of its batch or message.
+  std::vector<std::string> reasons{};  // Their codes, and those of its batch and message.
   std::string note{};
   bool operator==(const Status&) const = default;
 
   bool is_rejection() const { return code == "RJCT" || code == "CANC"; }
   // The bank says that it has had the same before, so the first may well have been paid.
   bool is_about_a_duplicate() const;
+  // It says that a credit transfer will not be paid, for a reason that rules out that it has been.
+  bool is_plain_rejection() const;
+  // It says that a credit transfer is on its way, or has been paid.
+  bool is_progress() const;
 };
+
+inline bool means_paid(std::string_view code) { return code == "ACSC" || code == "ACCC"; }
 
 struct BankFile {
   std::string kind;  // Such as "camt.053".

@@ -17,6 +17,10 @@ constexpr const char* kDeclarationTable = "marks_declaration.1";
 constexpr const char* kRestoredTable = "restored_at.1";
 constexpr const char* kForHeldTable = "mark_for_held.1";
 constexpr const char* kDraftedTable = "marks_drafted.1";
+constexpr const char* kOthersTable = "marks_last_of_others.1";
+constexpr const char* kNamesTable = "marks_names.1";
+constexpr const char* kLostTable = "marks_lost.1";  // By store and nonce.
+constexpr const char* kLostStoresTable = "marks_lost_stores.1";
 const Bytes kOnlyRow = {0};
 
 struct Mark {
@@ -73,11 +77,18 @@ Masked with_pad(const notes::SpendingKey& key, const Nonce& nonce, const Check& 
 struct Said {
   Mark mark;
   std::optional<CopyId> replaces;
+  Nonce nonce{};
 };
 
+// Two clones would draft the same salt for one name, so such a mark records nothing by itself. An
+// ordinary one follows it.
+Nonce nonce_for(const notes::SpendingKey& key, StoreId store, const std::string& name) {
+  return derive<Nonce>("pledger.wallet.mark.name", key, store, name);
+}
+
 ledger::Salt salt_of(const notes::SpendingKey& key, const Said& said) {
-  const auto& [mark, replaces] = said;
-  const Nonce nonce = replaces ? nonce_for(key, mark, *replaces) : crypto::random<Nonce>();
+  const auto& [mark, replaces, given] = said;
+  const Nonce nonce = replaces ? nonce_for(key, mark, *replaces) : given;
   const Check check = check_of(key, nonce, mark, replaces.has_value());
   return decode<ledger::Salt>(encode(nonce, check, with_pad(key, nonce, check, encode(mark))))
       .value();
@@ -86,7 +97,7 @@ ledger::Salt salt_of(const notes::SpendingKey& key, const Said& said) {
 std::optional<Said> said_in(const notes::SpendingKey& key, const ledger::Salt& salt) {
   const auto [nonce, check, masked] = decode<SaltParts>(encode(salt)).value();
   const Mark mark = decode<Mark>(with_pad(key, nonce, check, masked)).value();
-  if (check == check_of(key, nonce, mark, false)) return Said{mark, std::nullopt};
+  if (check == check_of(key, nonce, mark, false)) return Said{mark, std::nullopt, nonce};
   if (check != check_of(key, nonce, mark, true)) return std::nullopt;
   return Said{mark, CopyId{number_in(nonce) ^ pad_for_copy(key, mark)}};
 }
@@ -116,6 +127,12 @@ Result<> Marks::open(Host& host) {
   const auto drafted = host.store().get_as<std::vector<Drafted>>(kDraftedTable, kOnlyRow);
   PLEDGER_TRY(drafted);
   drafted_ = drafted->value_or(std::vector<Drafted>());
+  const auto of_others = host.store().get_as<ledger::Position>(kOthersTable, kOnlyRow);
+  PLEDGER_TRY(of_others);
+  last_of_others_ = of_others->value_or(0);
+  const auto names = host.store().get_as<std::vector<std::string>>(kNamesTable, kOnlyRow);
+  PLEDGER_TRY(names);
+  names_ = names->value_or(std::vector<std::string>());
   return host.store().get_as<Saved>(kTable, kOnlyRow).map([&](const std::optional<Saved>& saved) {
     saved_ = saved.value_or(Saved());
     if (saved_.store != 0) return;
@@ -129,6 +146,24 @@ uint32_t Marks::want() {
   save();
   host_->wake();
   return saved_.wanted;
+}
+
+void Marks::want_named(const std::string& name) {
+  names_.push_back(name);
+  save_names();
+  want();
+}
+
+Result<bool> Marks::has_lost_one_named(const std::string& name) const {
+  const auto stores = host_->store().list_as<StoreId>(kLostStoresTable);
+  PLEDGER_TRY(stores);
+  for (const StoreId store : *stores) {
+    const auto row =
+        host_->store().get(kLostTable, encode(store, nonce_for(host_->key(), store, name)));
+    PLEDGER_TRY(row);
+    if (*row) return true;
+  }
+  return false;
 }
 
 Result<> Marks::change_saved(Storage& storage, void (*change)(Saved&)) {
@@ -169,6 +204,8 @@ void Marks::become_another_store() {
   save();
   // A trial must send nothing, and a confirmation has a mark of its own.
   wanted_for_held_ = 0;
+  names_.clear();
+  save_names();
   host_->store().erase(kForHeldTable, kOnlyRow);
 }
 
@@ -180,9 +217,11 @@ std::optional<Draft> Marks::next(const SealView& head) {
   save();
   const bool declares_again =
       !replaces_ && declaration_.is_lost && declaration_.store == saved_.store;
-  const ledger::Salt salt =
-      salt_of(host_->key(),
-              {{saved_.store, saved_.drafted}, declares_again ? declaration_.replaces : replaces_});
+  const Nonce nonce = names_.empty() ? crypto::random<Nonce>()
+                                     : nonce_for(host_->key(), saved_.store, names_.front());
+  const ledger::Salt salt = salt_of(
+      host_->key(),
+      {{saved_.store, saved_.drafted}, declares_again ? declaration_.replaces : replaces_, nonce});
   drafted_.push_back({saved_.drafted, salt});
   host_->store().put(kDraftedTable, kOnlyRow, encode(drafted_));
   // Like a request's, the tries for one mark share their nullifiers and keys.
@@ -214,7 +253,20 @@ void Marks::heed(const Finding& finding, std::optional<Draft::Id> draft) {
   const bool is_a_clones =
       drafted != drafted_.end() && drafted->salt != finding.scan->delivery.salt;
   const bool is_forgotten = is_own && (said->mark.number > saved_.drafted || is_a_clones);
-  if (draft || (is_own && !is_forgotten)) on_recorded(said->mark.number);
+  if (!draft && (!is_own || is_forgotten)) {
+    on_others(finding.position);
+    const bool is_catching_up = restored_ms_ != 0 && declaration_.store != saved_.store;
+    if (!said->replaces && (is_forgotten || is_catching_up)) {
+      host_->store().put(kLostStoresTable, encode(said->mark.store), encode(said->mark.store));
+      host_->store().put(kLostTable, encode(said->mark.store, said->nonce), encode(true));
+    }
+  } else if (!names_.empty() && !said->replaces &&
+             said->nonce == nonce_for(host_->key(), said->mark.store, names_.front())) {
+    names_.erase(names_.begin());
+    save_names();
+  } else if (names_.empty() || said->mark.number < saved_.wanted) {
+    on_recorded(said->mark.number);
+  }
   if (is_own && said->replaces) save({saved_.store, *said->replaces});
   // A draft may be from before the store took another id, and then says nothing about it.
   if (is_own || !draft)
@@ -249,6 +301,13 @@ void Marks::save(const Declaration& declaration) {
 }
 
 void Marks::save() { host_->store().put(kTable, kOnlyRow, encode(saved_)); }
+
+void Marks::save_names() { host_->store().put(kNamesTable, kOnlyRow, encode(names_)); }
+
+void Marks::on_others(ledger::Position position) {
+  last_of_others_ = position;
+  host_->store().put(kOthersTable, kOnlyRow, encode(position));
+}
 
 void Marks::on_read(ledger::Position position) {
   last_read_ = position;

@@ -46,9 +46,14 @@ class Marks final : public Contract {
   void observe(Observer observer) { observer_ = std::move(observer); }
 
   // Has a mark made for this task's writes, as soon as the ledger allows, and across restarts.
-  // It gives a number for `has`.
+  // It gives a number for `awaits`.
   uint32_t want();
-  // The same, in the storage of a wallet that is not running.
+  // The same, for writes that are known by a name. A store that was put back to before them can
+  // then tell that name from a new one. It takes a second transaction.
+  void want_named(const std::string& name);
+  // It is wrong for about one name in 16 million for each mark that this store has lost.
+  Result<bool> has_lost_one_named(const std::string& name) const;
+  // The same as `want`, in the storage of a wallet that is not running.
   static Result<> want(Storage& storage);
   // Gives a new store its id before it runs, so that an image of it knows its own marks.
   static Result<> name_new_store(Storage& storage);
@@ -56,8 +61,11 @@ class Marks final : public Contract {
   // way. Nobody waits for that mark.
   void want_for_held();
   // Whether the ledger holds every mark that `want` asked for.
-  bool are_recorded() const { return has(saved_.wanted); }
-  bool has(uint32_t wanted) const { return saved_.recorded >= wanted; }
+  bool are_recorded() const { return saved_.recorded >= saved_.wanted; }
+  // A store that is carried to a new key numbers its marks afresh, and so awaits no earlier one.
+  bool awaits(uint32_t wanted) const { return saved_.recorded < wanted && wanted <= saved_.wanted; }
+  // The position of the newest mark that another store made, or that this one has forgotten.
+  ledger::Position last_of_others() const { return last_of_others_; }
   // Tells `done` whether the marks wanted so far were recorded within `patience`.
   void when_recorded(Duration patience, Callback<bool> done);
   // For a store that was put back. Its original may still be running, or be put back in turn, and
@@ -116,6 +124,8 @@ class Marks final : public Contract {
   void save();
   void save(const Declaration& declaration);
   void heed(const Finding& finding, std::optional<Draft::Id> draft);
+  void save_names();
+  void on_others(ledger::Position position);
   void on_read(ledger::Position position);
   void on_recorded(uint32_t number);
   void answer(uint64_t waiter);
@@ -130,6 +140,8 @@ class Marks final : public Contract {
   std::optional<CopyId> replaces_;
   Declaration declaration_;         // The last that this store has made.
   ledger::Position last_read_ = 0;  // Of the member's newest mark, whichever store made it.
+  ledger::Position last_of_others_ = 0;
+  std::vector<std::string> names_;  // Those that have no mark yet.
   uint32_t wanted_for_held_ = 0;
   bool is_in_flight_ = false;
   std::map<uint64_t, Waiter> waiters_;

@@ -128,11 +128,11 @@ std::optional<std::vector<std::string>> Reader::optional_texts(const std::string
   return std::nullopt;
 }
 
-std::vector<Reader> Reader::objects(const std::string& name, size_t most) {
+std::vector<Reader> Reader::objects(const std::string& name, size_t most, size_t least) {
   Json value = take(name);
   std::vector<Reader> objects;
-  if (!value.is_array() || value.empty() || value.size() > most) {
-    complain(name, fmt::format(" must be a list of 1 to {} objects", most));
+  if (!value.is_array() || value.size() < least || value.size() > most) {
+    complain(name, fmt::format(" must be a list of {} to {} objects", least, most));
     return objects;
   }
   for (Json& item : value) objects.emplace_back(std::move(item), code_);

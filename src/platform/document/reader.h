@@ -49,7 +49,7 @@ class Reader {
   std::optional<uint64_t> time_ms(const std::string& name);
   // An empty object if it is absent.
   Json object(const std::string& name);
-  std::vector<Reader> objects(const std::string& name, size_t most);
+  std::vector<Reader> objects(const std::string& name, size_t most, size_t least = 1);
 
   // The value of `result`, whose error counts as a fault of the named value.
   template <class T>

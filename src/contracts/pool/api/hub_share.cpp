@@ -1,12 +1,9 @@
 #include "contracts/pool/api/hub_share.h"
 
-#include "contracts/pool/wallet/codes.h"
-
 namespace pledger::service {
 namespace {
 
-constexpr std::string_view kHubShareTable = "hub_share.1";     // One row, with no key.
-constexpr std::string_view kWithHubTable = "hub_given_out.1";  // By payment.
+constexpr std::string_view kHubShareTable = "hub_share.1";  // One row, with no key.
 
 }  // namespace
 
@@ -31,24 +28,8 @@ HubShare::Taker HubShare::taker_of(const Context& context, ledger::Position acce
   const bool may_have_moved =
       acceptance < ledger::epoch_start_of(context.wallet.follower().head()->fields).first_position;
   // Until the mark has committed, an image could still give it to the hub.
-  const bool is_early = acceptance >= periods.front().first && !context.marks.has(mark_of_end);
+  const bool is_early = acceptance >= periods.front().first && context.marks.awaits(mark_of_end);
   return may_have_moved || is_early ? Taker::in_doubt : Taker::clerk;
-}
-
-void set_is_with_hub(wallet::Store& store, const pool::Place& payment, bool is_with_hub) {
-  is_with_hub ? store.put(kWithHubTable, encode(payment), encode(true))
-              : store.erase(kWithHubTable, encode(payment));
-}
-
-Result<> check_hub_allows(const wallet::Store& store, const wallet::Request& request) {
-  if (request.operation != to_wallet(pool::Operation::cancel)) return {};
-  const std::optional<pool::Place> payment = pool::parse_place(request.ref);
-  const auto row = payment ? store.get(kWithHubTable, encode(*payment)) : std::nullopt;
-  PLEDGER_TRY(row);
-  if (!*row) return {};
-  return fail("conflict", "the payment hub has wired " + request.ref +
-                              ", or may have. It can be cancelled once its wire order is rejected, "
-                              "or an administrator has said that it was not wired");
 }
 
 }  // namespace pledger::service

@@ -2,7 +2,6 @@
 // the pool's API knows of the folder hub/. See journal/wire-orders.md.
 #pragma once
 
-#include "contracts/pool/rules/place.h"
 #include "service/api/context.h"
 
 namespace pledger::service {
@@ -26,10 +25,5 @@ struct HubShare {
   bool has(ledger::Position acceptance) const;
   Taker taker_of(const Context& context, ledger::Position acceptance) const;
 };
-
-// While an order may have been wired, its acceptance cannot be cancelled.
-void set_is_with_hub(wallet::Store& store, const pool::Place& payment, bool is_with_hub);
-// Fails with `conflict` for a new request that would do that.
-Result<> check_hub_allows(const wallet::Store& store, const wallet::Request& request);
 
 }  // namespace pledger::service

@@ -2,7 +2,6 @@
 
 #include "contracts/list.h"
 #include "contracts/pool/api/aftermath.h"
-#include "contracts/pool/api/hub_share.h"
 #include "contracts/pool/api/loan_requests.h"
 #include "contracts/pool/api/pair_views.h"
 #include "contracts/pool/api/wiring.h"
@@ -90,7 +89,7 @@ Result<> PoolPlugin::complete(const Context& context, Input& details, const Retr
   ComingLoans coming(context.wallet);
   PLEDGER_TRY(complete_about_loans(context, details, retry, coming, request));
   if (const Result<> in_turn = imports->check_awaits_no_row(request).and_then(
-          [&] { return check_hub_allows(context.wallet.store(), request); });
+          [&] { return engine_of(context).cancellations().check(request); });
       !in_turn) {
     const auto known = context.wallet.find(request.operation, request.ref);
     if (!known || !*known || retry.starts_afresh(context, *known)) return in_turn;

@@ -100,7 +100,9 @@ std::optional<Wiring> wiring_if_called_off(const Context& context, const std::st
 
 // What another copy has accepted is no order of this one's.
 std::optional<Wiring> wiring_if_not_a_clerks(const Context& context, const RequestState& state) {
-  if (state.outcome != wallet::Outcome::committed || state.clerk.empty()) return std::nullopt;
+  if (state.outcome != wallet::Outcome::committed || state.clerk.empty() ||
+      maker_of(context, state) == Maker::another_copy)
+    return std::nullopt;
   const auto share = HubShare::load(context.wallet.store());
   const auto taker = share ? share->taker_of(context, state.position) : HubShare::Taker::in_doubt;
   if (taker == HubShare::Taker::clerk) return std::nullopt;
@@ -111,6 +113,8 @@ std::optional<Wiring> wiring_if_not_a_clerks(const Context& context, const Reque
                 "in a minute, and then ask an administrator."};
 }
 
+constexpr std::string_view kWrittenOff = "written off";
+
 // A loan that was set off as it was accepted is no sign that its money has gone out.
 std::optional<std::string_view> how_closed(const pool::Engine& engine, const pool::Place& id) {
   const auto book = engine.lending().loans();
@@ -120,7 +124,7 @@ std::optional<std::string_view> how_closed(const pool::Engine& engine, const poo
   if (!loan || !*loan || (*loan)->cancelled_ms) return std::nullopt;
   const pool::LoanStanding standing = final_standing(**loan);
   if (standing.outstanding > impairment_of(**loan, {}, standing).written_off) return std::nullopt;
-  if (standing.outstanding > notes::Amount{}) return "written off";
+  if (standing.outstanding > notes::Amount{}) return kWrittenOff;
   const auto is_paybacks = [&](const pool::Instalment& one) {
     return !one.undone_ms && one.step != (*loan)->step;
   };
@@ -137,6 +141,19 @@ bool is_opening(const wallet::Request& acceptance) {
 
 bool is_closed(const Context& context, const pool::Place& payment) {
   return how_closed(engine_of(context), payment).has_value();
+}
+
+bool is_written_off(const Context& context, const pool::Place& payment) {
+  return how_closed(engine_of(context), payment) == kWrittenOff;
+}
+
+Maker maker_of(const Context& context, const RequestState& acceptance) {
+  if (context.restore.is_unconfirmed() ||
+      context.audit_trail.was_restored_since(acceptance.entered_ms))
+    return Maker::in_doubt;
+  if (!acceptance.clerk.empty() && acceptance.clerk != wallet::kUnknownClerk)
+    return Maker::this_store;
+  return context.restore.is_only_copy() ? Maker::in_doubt : Maker::another_copy;
 }
 
 bool is_called_off(const Context& context, const std::string& payment_id) {

@@ -35,6 +35,13 @@ bool is_never_wired(const Context& context, const std::string& payment_id);
 // That changes only for the loans in LoanBook::closings.
 bool is_closed(const Context& context, const pool::Place& payment);
 
+bool is_written_off(const Context& context, const pool::Place& payment);
+
+// Which store made an acceptance. One that has been restored since cannot tell, and nor can the
+// party's only copy if it does not know the clerk: a clone may have made that one.
+enum class Maker : uint8_t { this_store, another_copy, in_doubt };
+Maker maker_of(const Context& context, const RequestState& acceptance);
+
 // Whether another person may now have the name that a clerk had at that time.
 bool may_have_changed_hands(const Context& context, std::string_view clerk, uint64_t since_ms);
 

@@ -121,7 +121,8 @@ Result<> Engine::open(wallet::Host& host) {
   PLEDGER_TRY(book_.emplace(host.store()).load());
   PLEDGER_TRY(lending_.emplace(host, *book_).load());
   PLEDGER_TRY(windows_.emplace(host.store()).load());
-  planner_.set_completer(completing_.emplace(judge_, *open_, *lending_, *windows_));
+  completing_.emplace(judge_, *open_, *lending_, *windows_);
+  planner_.set_completer(cancellations_.emplace(host, judge_, *open_, *completing_));
   PLEDGER_TRY(listening_.emplace(host.store()).load());
   replay_.emplace(PoolReplay::Parts{host, *this, *open_, planner_, *listening_, *lending_,
                                     std::bind_front(&Engine::book, this),

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "contracts/pool/wallet/booking_windows.h"
+#include "contracts/pool/wallet/cancellation_gate.h"
 #include "contracts/pool/wallet/completing.h"
 #include "contracts/pool/wallet/giving_way.h"
 #include "contracts/pool/wallet/holdings.h"
@@ -57,6 +58,8 @@ class Engine final : public wallet::Contract {
   Lending& lending() { return *lending_; }
   const Lending& lending() const { return *lending_; }
   const LateAcceptances& late_acceptances() const { return *late_acceptances_; }
+  CancellationGate& cancellations() { return *cancellations_; }
+  const CancellationGate& cancellations() const { return *cancellations_; }
   // The largest payment that the bank's line could take, whatever becomes of open requests.
   Amount most_on_line(MemberId bank) const;
   // The largest payback that an exporter's line would take, after the transactions in flight.
@@ -169,6 +172,7 @@ class Engine final : public wallet::Contract {
   std::optional<OpenRequests> open_;
   std::optional<UnreadMail> mail_;
   std::optional<Completing> completing_;
+  std::optional<CancellationGate> cancellations_;
   std::optional<GivingWay> giving_way_;
   std::optional<PoolReplay> replay_;
   State::Ptr judged_under_;

@@ -106,6 +106,13 @@ void Views::add_outcome(json& view, wallet::Operation operation, std::optional<O
          "a later one, which had gone ahead. It had no effect: try it again."}};
     return;
   }
+  if (declined_by == wallet::kMayHaveBeenWired) {
+    view["reason"] = {{"code", "withdrawn"},
+                      {"message",
+                       "The wallet withdrew it, since its payment has been wired, or may have "
+                       "been. Look at that payment's wire order."}};
+    return;
+  }
   // A wallet that was restored from its seed knows no clerks' names.
   const std::string by = declined_by.empty() ? "." : " by " + declined_by + ".";
   view["reason"] = outcome == Outcome::withdrawn

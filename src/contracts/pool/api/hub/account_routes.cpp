@@ -132,7 +132,7 @@ Result<> reject_accounts(Hub& hub, const Call::Ptr& call) {
 
 Result<std::vector<Account>> read_accounts(Input& input) {
   const bool is_given = input.has("accounts");
-  std::vector<Input> stated = input.objects("accounts", kMostAccounts);
+  std::vector<Input> stated = input.objects("accounts", kMostAccounts, /*least=*/0);
   PLEDGER_TRY(input.check());
   if (!is_given) return fail("bad_request", "`accounts` is missing");
   std::vector<Account> accounts;

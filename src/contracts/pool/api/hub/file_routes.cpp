@@ -1,5 +1,9 @@
 // Giving orders to the hub. A file is saved first, then a mark commits, and only then does the hub
-// see the file. So any store that lacks the file finds out from the ledger that it is out of date.
+// see the file. So any store that lacks the file finds out from the ledger that it is out of date,
+// and that the file's reference is used up.
+//
+// The hub may have lost any answer, so each giving counts as the first: it needs every order in the
+// file to be current. Otherwise the file is withheld, and its other orders wait for a person.
 #include "contracts/pool/api/hub/views.h"
 #include "contracts/pool/api/plugin.h"
 #include "crypto/hash.h"
@@ -27,7 +31,7 @@ json file_json(const Hub& /*hub*/, const WireFile& file) {
           {"total", to_string(file.total)}};
 }
 
-Result<std::vector<Order>> orders_to_take(const Hub& hub) {
+Result<std::vector<Order>> orders_to_take(Hub& hub) {
   std::vector<Order> taken;
   notes::Amount total;
   for (uint64_t after = 0;;) {
@@ -39,6 +43,8 @@ Result<std::vector<Order>> orders_to_take(const Hub& hub) {
       if (hub.accounts.payee_of(order.borrower) == nullptr) continue;  // It is the cheapest test.
       const auto obstacle = hub.obstacle_to(order);
       PLEDGER_TRY(obstacle);
+      if (*obstacle && (*obstacle)->code == "closed")  // Unlike the others, it will not pass.
+        hub.orders.move(order, OrderStage::rejected, (*obstacle)->message);
       if (*obstacle) continue;
       total += order.amount;
       if (taken.size() == kMostAtOnce || !in_range(total)) return taken;
@@ -83,7 +89,7 @@ void put_in_file(Hub& hub, std::vector<Order> orders, WireFile& file) {
   hub.files.put(file, file.stage);
   save_contents(hub.context.wallet.store(), file, ids, write_initiation(initiation));
   hub.note_message(file);
-  hub.context.marks.want();
+  hub.context.marks.want_named(file.id);
 }
 
 Result<std::optional<WireFile>> find_file(const Hub& hub, const std::string& ref) {
@@ -92,15 +98,42 @@ Result<std::optional<WireFile>> find_file(const Hub& hub, const std::string& ref
                         : hub.context.wallet.store().get_as<WireFile>(kEmptyTable, encode(ref));
 }
 
-Result<> give(Hub& hub, const Call::Ptr& call, const WireFile& file) {
+// A bank that has debited or rejected a transfer shows that the hub has had its file. A
+// cancellation that is still open does not count, since it will be withdrawn.
+bool is_current(const Hub& hub, const WireFile& file, const Order& order) {
+  if (order.file != file.id) return false;
+  if (file.stage == WireFile::Stage::unmarked && !order.is_unheard_of()) return false;
+  if (order.stage == OrderStage::confirmed) return !order.debit.empty();
+  if (order.stage == OrderStage::unknown || order.tenure != hub.state().tenures) return false;
+  return order.stage != OrderStage::sent ||
+         !service::is_never_wired(hub.context, to_string(order.payment));
+}
+
+Result<> check_is_current(Hub& hub, const WireFile& file) {
+  const auto orders = hub.orders_of(file);
+  PLEDGER_TRY(orders);
+  if (file.stage != WireFile::Stage::withheld &&
+      std::ranges::all_of(*orders, std::bind_front(is_current, std::cref(hub), std::cref(file))))
+    return {};
+  PLEDGER_TRY(hub.withhold(file.id));
+  PLEDGER_TRY(hub.doubt_orders_of(file));
+  return fail("undone",
+              "this file is withheld, since a restore, a recovery, an administrator or a bank's "
+              "news has put one of its orders in doubt. Go on with a new reference");
+}
+
+Result<> give(Hub& hub, const Call::Ptr& call, WireFile file) {
   if (file.clerk != call->clerk.name) {
     return fail("conflict", file.clerk + " took the file with this reference, and wires it");
   }
-  if (file.stage == WireFile::Stage::withheld) {
-    return fail("undone",
-                "this file is withheld: a restore or a recovery came while it was being made, or "
-                "an administrator has taken one of its orders back. Go on with a new reference");
+  // The hub asks for it no more after this refusal, so what it changes must last.
+  if (Result<> current = check_is_current(hub, file); !current) {
+    hub.context.wallet.store().when_durable(
+        [call, error = std::move(current.error())] { call->send_error(error); });
+    return {};
   }
+  if (file.stage == WireFile::Stage::unmarked)
+    hub.files.put(file, std::exchange(file.stage, WireFile::Stage::given));
   PLEDGER_TRY(check_not_removed(hub.context, *call));
   const auto orders = orders_in(hub.context.wallet.store(), file);
   const auto xml = xml_of(hub.context.wallet.store(), file);
@@ -117,14 +150,12 @@ Result<> give_if_marked(Hub& hub, const Call::Ptr& call, const std::string& ref,
   PLEDGER_TRY(hub.heed_tenure());
   auto file = hub.files.find(ref);
   PLEDGER_TRY(file);
-  WireFile& found = file->value();
+  const WireFile& found = file->value();
   if (found.stage == WireFile::Stage::unmarked && !is_marked) {
     return fail(
         "catching_up",
         "the file is saved, and leaves once the ledger has a mark of it: send the call again");
   }
-  if (found.stage == WireFile::Stage::unmarked)
-    hub.files.put(found, std::exchange(found.stage, WireFile::Stage::given));
   return give(hub, call, found);
 }
 
@@ -141,10 +172,15 @@ Result<> answer_with(Hub& hub, const Call::Ptr& call, const WireFile& file) {
 }
 
 // Another copy of the wallet may have cancelled an acceptance, so it takes only on fresh books.
-Result<> take_on_fresh_books(Hub& hub, const Call::Ptr& call, const std::string& ref) {
+Result<> take_on_fresh_books(Hub& hub, const Call::Ptr& call, const std::string& ref,
+                             bool must_be_new) {
   Context& context = hub.context;
   const auto known = find_file(hub, ref);
   PLEDGER_TRY(known);
+  if (*known && must_be_new && (*known)->stage != WireFile::Stage::unmarked) {
+    return fail("conflict", fmt::format("a file was taken as {} at {}, so choose another name", ref,
+                                        service::time_text((*known)->taken_ms)));
+  }
   if (*known) return answer_with(hub, call, **known);
   PLEDGER_TRY(context.restore.check_confirmed());
   PLEDGER_TRY(context.wallet.losses().check_confirmed());
@@ -152,6 +188,13 @@ Result<> take_on_fresh_books(Hub& hub, const Call::Ptr& call, const std::string&
   PLEDGER_TRY(context.wallet.follower().check_key());
   PLEDGER_TRY(context.wallet.clock().check_is_sure());
   PLEDGER_TRY(check_not_removed(context, *call));
+  const Result<bool> is_lost = context.marks.has_lost_one_named(ref);
+  PLEDGER_TRY(is_lost);
+  if (*is_lost) {
+    return fail("undone",
+                "a file was taken under this reference after the backup from which the wallet was "
+                "restored. Go on with a new reference");
+  }
   auto orders = orders_to_take(hub);
   PLEDGER_TRY(orders);
   WireFile file{.id = ref, .clerk = call->clerk.name, .taken_ms = context.wallet.clock().now_ms()};
@@ -167,13 +210,14 @@ Result<> take_on_fresh_books(Hub& hub, const Call::Ptr& call, const std::string&
 Result<> take_file(Context& context, const Call::Ptr& call) {
   Input body = body_of(*call);
   const Result<std::string> ref = notes::normalise_ref(body.text("ref")).map(notes::plain_ref);
+  const bool must_be_new = body.flag("must_be_new");
   PLEDGER_TRY(body.check());
   PLEDGER_TRY(ref);
   const Result<Hub*> hub = hub_of(context);
   PLEDGER_TRY(hub);
   PLEDGER_TRY((*hub)->check_was_set_up());
-  context.fresh_books.await(call, [hub = *hub, call, ref = *ref] {
-    hub->when_up_to_date(call, [=] { return take_on_fresh_books(*hub, call, ref); });
+  context.fresh_books.await(call, [hub = *hub, call, ref = *ref, must_be_new] {
+    hub->when_up_to_date(call, [=] { return take_on_fresh_books(*hub, call, ref, must_be_new); });
   });
   return {};
 }

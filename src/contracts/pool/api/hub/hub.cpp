@@ -16,6 +16,10 @@ class HubPlugin final : public service::Plugin {
   Result<> open(Context& context) override {
     context_ = &context;
     claim_paybacks(context);
+    context.wallet.contract<pool::Engine>().cancellations().set_check(
+        [&context](const pool::Place& payment) {
+          return hub_of(context).and_then([&](Hub* hub) { return hub->check_may_cancel(payment); });
+        });
     return {};
   }
 
@@ -34,6 +38,7 @@ class HubPlugin final : public service::Plugin {
 
   // If this fails, the next listing of the entries does the same.
   void on_outcome(const wallet::RequestState& state) override {
+    if (state.request.operation == to_wallet(pool::Operation::cancel)) return on_cancelled(state);
     const bool is_reversal = state.request.operation == to_wallet(pool::Operation::reverse);
     if (!is_reversal && state.request.operation != to_wallet(pool::Operation::pay)) return;
     const std::optional<std::string> id = entry_of_payback(state.request.ref);
@@ -49,6 +54,13 @@ class HubPlugin final : public service::Plugin {
   }
 
  private:
+  // A store with no hub reads no history, and has orders only for what others have accepted.
+  void on_cancelled(const wallet::RequestState& state) {
+    const Result<Hub*> loaded = hub();
+    if (loaded && (*loaded)->share().periods.empty() && state.outcome == wallet::Outcome::committed)
+      (void)(*loaded)->take_cancellation(state.request);
+  }
+
   Context* context_ = nullptr;
   std::unique_ptr<Hub> hub_;
 };
@@ -136,7 +148,7 @@ Result<> Hub::heed_tenure() {
   const Tenure now = present_tenure();
   if (state_.tenure == now) return {};
   const bool is_restored = state_.tenure.store != now.store;
-  PLEDGER_TRY(doubt_orders(is_restored ? "The wallet was restored" : "The ledger was recovered"));
+  PLEDGER_TRY(doubt_orders(is_restored));
   if (is_restored) accounts.doubt_all();
   state_.next_sequences = {};  // Entries may have moved, and another store's may now be in doubt.
   state_.tenure = now;
@@ -145,35 +157,55 @@ Result<> Hub::heed_tenure() {
   return {};
 }
 
-Result<> Hub::doubt_orders(const std::string& cause) {
-  const std::string why = cause + ", so it cannot tell whether the hub was given this order.";
-  // Another store may have sent a rejected order again.
-  for (const OrderStage stage : {OrderStage::ready, OrderStage::rejected}) {
+// Another store may have sent a rejected order again. The one that this replaces may also have
+// taken back a file that the hub never had, so nobody would ask for its orders any more.
+Result<> Hub::doubt_orders(bool is_restored) {
+  const std::string why =
+      std::string(is_restored ? "The wallet was restored" : "The ledger was recovered") +
+      ", so it cannot tell whether the hub was given this order.";
+  for (const OrderStage stage : {OrderStage::ready, OrderStage::rejected, OrderStage::sent}) {
+    if (stage == OrderStage::sent && !is_restored) continue;
     auto doubtful = orders.table().oldest(stage, 0, UINT32_MAX);
     PLEDGER_TRY(doubtful);
     for (Order& order : *doubtful) orders.move(order, OrderStage::unknown, why);
   }
   const auto unmarked = files.oldest(WireFile::Stage::unmarked, 0, UINT32_MAX);
   PLEDGER_TRY(unmarked);
-  for (const WireFile& file : *unmarked) PLEDGER_TRY(withhold(file.id, why));
+  for (const WireFile& file : *unmarked) PLEDGER_TRY(withhold(file.id));
   return {};
 }
 
-Result<> Hub::withhold(const std::string& ref, const std::string& why) {
+Result<> Hub::withhold(const std::string& ref) {
   auto found = files.find(ref);
   PLEDGER_TRY(found);
   WireFile& file = found->value();
-  const bool is_unseen = file.stage == WireFile::Stage::unmarked;
-  const auto ids = is_unseen ? orders_in(context.wallet.store(), file) : std::vector<std::string>();
+  if (file.stage == WireFile::Stage::unmarked) PLEDGER_TRY(doubt_orders_of(file));
+  files.put(file, std::exchange(file.stage, WireFile::Stage::withheld));
+  return {};
+}
+
+Result<> Hub::doubt_orders_of(const WireFile& file) {
+  return orders_of(file).map([&](std::vector<Order>&& listed) {
+    for (Order& order : listed) {
+      if (order.file == file.id && order.is_unheard_of()) {
+        orders.move(order, OrderStage::unknown,
+                    "Its file " + file.id + " was withheld, so the hub may never have had it.");
+      }
+    }
+  });
+}
+
+Result<std::vector<Order>> Hub::orders_of(const WireFile& file) const {
+  const auto ids = orders_in(context.wallet.store(), file);
   PLEDGER_TRY(ids);
+  std::vector<Order> listed;
   for (const std::string& id : *ids) {
     auto order = orders.find(id);
     PLEDGER_TRY(order);
-    if ((*order)->stage == OrderStage::sent && (*order)->file == ref)
-      orders.move(**order, OrderStage::unknown, why);
+    if (!*order) return fail(wallet::damaged_store());
+    listed.push_back(std::move(**order));
   }
-  files.put(file, std::exchange(file.stage, WireFile::Stage::withheld));
-  return {};
+  return listed;
 }
 
 Result<std::optional<pool::Payment>> Hub::payment_of(const Order& order) const {
@@ -195,8 +227,10 @@ Result<std::optional<Error>> Hub::obstacle_to(const Order& order) const {
   if (service::is_called_off(context, to_string(order.payment)))
     return Error{"called_off", "Its acceptance is cancelled, or a clerk has asked for that."};
   PLEDGER_TRY(service::engine_of(context).lending().loans_of({true, (*payment)->line.borrower}));
-  if (service::is_closed(context, order.payment))
-    return Error{"closed", "Its loan has been repaid or written off."};
+  // A loan that is repaid or set off proves nothing: the borrower may have paid for money that it
+  // never got.
+  if (!order.goes_if_written_off && service::is_written_off(context, order.payment))
+    return Error{"closed", "Its loan has been written off, so it goes only if it is sent again."};
   if (accounts.payee_of(order.borrower) == nullptr)
     return Error{"no_account", "Its borrower has no account that two clerks have agreed on."};
   return std::nullopt;

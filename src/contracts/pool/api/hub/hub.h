@@ -7,6 +7,7 @@
 #include "contracts/pool/api/hub/orders.h"
 #include "contracts/pool/api/hub/wire_files.h"
 #include "contracts/pool/api/hub_share.h"
+#include "contracts/pool/api/wiring.h"
 #include "contracts/pool/wallet/payments.h"
 
 namespace pledger::hub {
@@ -49,7 +50,11 @@ class Hub {
   Result<> check_was_set_up() const;
 
   // The hub gets this file no more. If it has never had it, the file's orders are put in doubt.
-  Result<> withhold(const std::string& ref, const std::string& why);
+  Result<> withhold(const std::string& ref);
+  // Puts in doubt the orders of a withheld file that only the hub could say it has had.
+  Result<> doubt_orders_of(const WireFile& file);
+  // All that it was made with, as they stand now.
+  Result<std::vector<Order>> orders_of(const WireFile& file) const;
   // So that a status report can name a whole file.
   void note_message(const WireFile& file);
   Result<std::optional<WireFile>> file_of_message(const std::string& message_id) const;
@@ -60,6 +65,13 @@ class Hub {
   // Runs `answer` once every acceptance that the wallet has shown has its order. It answers the
   // call, or returns the error that refuses it.
   void when_up_to_date(const Call::Ptr& call, std::function<Result<>()> answer);
+
+  // As pool::CancellationGate::Check. It first brings this one payment's order up to date.
+  Result<> check_may_cancel(const pool::Place& payment);
+  Result<> take_cancellation(const wallet::Request& request);
+  // The order's acceptance is cancelled, and it may have been wired after all. So no later payment
+  // of that invoice goes unasked.
+  Result<> doubt_retries_of(const Order& order);
 
   // The order's payment, unless a recovery has lost that or its acceptance.
   Result<std::optional<pool::Payment>> payment_of(const Order& order) const;
@@ -78,14 +90,23 @@ class Hub {
   Tenure present_tenure() const;
   ledger::Position next_acceptance() const;
   void save_state();
-  Result<> doubt_orders(const std::string& cause);
+  Result<> doubt_orders(bool is_restored);
 
   // These are in order_intake.cpp.
   void read_history(size_t kind, const Call::Ptr& call, const std::function<Result<>()>& answer);
-  Result<> take_acceptance(const wallet::HistoryEntry& entry, const wallet::Request& request);
-  Result<> take_cancellation(const wallet::Request& request);
+  Result<std::optional<Order>> take_acceptance(const wallet::RequestState& acceptance,
+                                               uint64_t sealed_ms);
+  Result<std::string> doubt_about(const Order& fresh, const pool::Payment& payment,
+                                  service::Maker maker) const;
+  Result<std::vector<Order>> others_for_the_invoice(const Order& order) const;
+  Result<std::optional<Order>> current_order(const pool::Payment& payment);
+  Order order_for(const pool::Payment& payment) const;
   Result<std::optional<Order>> find_or_name(const pool::Payment& payment, Order& fresh) const;
 
+  // This is in order_upgrade.cpp. It does a slice of the work, and gives whether any is left.
+  Result<bool> index_old_rows();
+
+  bool are_old_rows_indexed_ = false;
   State state_;
   service::HubShare share_;
 };

@@ -1,111 +1,184 @@
 #include "contracts/pool/api/hub/order_news.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
 #include <fmt/format.h>
+#include <re2/re2.h>
 
 #include "contracts/pool/api/hub/recognition.h"
+#include "crypto/hash.h"
 
 namespace pledger::hub {
 namespace {
 
 using iso20022::Movement;
 
-// A bank debits a batch without the transfers that it has rejected.
+constexpr std::string_view kHeardTable = "hub_words_heard.1";  // By a hash of what was said.
+
+// A bank debits a batch without the transfers that it has rejected, which may have gone again.
 void drop_rejected(std::vector<Order>& batch, const Movement& debit) {
-  const auto is_rejected = [](const Order& order) { return order.setback == Setback::rejected; };
+  const auto is_rejected = [&](const Order& order) {
+    return order.setback == Setback::rejected || attempt_of(order, debit.ids) == Attempt::earlier;
+  };
   notes::Amount rest;
   for (const Order& order : batch) rest += is_rejected(order) ? notes::Amount() : order.amount;
   if (rest > notes::Amount() && rest == amount_of(debit.money)) std::erase_if(batch, is_rejected);
 }
 
-}  // namespace
-
-Result<Verdict> OrderNews::hear(BankEntry& entry, const Verdict& fault) {
-  if (fault) return fault;
-  const Movement& movement = *entry.movement();
-  auto orders = orders_named(movement.ids);
-  PLEDGER_TRY(orders);
-  if (orders->size() == 1) entry.order = orders->front().id;
-  // A borrower may quote an order's id when it pays back, so only the bank's word makes a return.
-  if (movement.is_reversal && movement.is_credit && orders->size() == 1)
-    return match_return(entry, orders->front());
-  if (movement.is_reversal) return std::nullopt;
-  if (!movement.is_credit) return match_debit(entry, std::move(*orders));
-  if (orders->empty() || fault_in_amount(movement)) return std::nullopt;
-  return Error{"returned", "It has the id of a wire order, so it may be that wire coming back."};
-}
-
-Result<Verdict> OrderNews::match_return(BankEntry& entry, Order& order) {
-  if (order.stage != OrderStage::cancelled &&
-      may_be_present_attempt(order, entry.movement()->ids)) {
-    order.setback = Setback::returned;
-    hub_.orders.move(order, OrderStage::unknown,
-                     fmt::format("The statement's entry {} says that {} {} came back.", entry.id,
-                                 entry.movement()->money.amount, entry.movement()->money.currency));
-  }
-  return Error{"returned", "It returns the wire " + order.id + ", which an administrator settles."};
-}
-
-// Money has gone under the orders' ids, so even in doubt none of them may go out again.
-Result<Verdict> OrderNews::match_debit(BankEntry& entry, std::vector<Order> orders) {
+// Why a booked debit does not confirm the orders that it names.
+Verdict misfit_of(const BankEntry& entry, std::span<const Order> orders) {
   const Movement& debit = *entry.movement();
-  if (orders.empty()) return Error{"unknown_order", "It names no wire order of this wallet."};
-  drop_rejected(orders, debit);
   notes::Amount sum;
-  Verdict verdict = fault_in_amount(debit);
   for (const Order& order : orders) {
     sum += order.amount;
     if (order.stage == OrderStage::cancelled)
-      verdict = {"called_off",
-                 "The acceptance of " + order.id + " was cancelled: recall the money."};
+      return Error{"called_off",
+                   "The acceptance of " + order.id + " was cancelled: recall the money."};
     if (!order.debit.empty() && order.debit != entry.id && order.debit != id_of_its_sum(debit)) {
-      verdict = {"second_debit", fmt::format("The entry {} has already confirmed {}. Ask the bank "
-                                             "whether it went twice.",
-                                             order.debit, order.id)};
+      return Error{"second_debit",
+                   fmt::format("The entry {} has already confirmed {}. Ask the bank whether it "
+                               "went twice.",
+                               order.debit, order.id)};
     }
   }
-  if (!verdict && sum != amount_of(debit.money))
-    verdict = {"other_amount", "What it names was for " + to_string(sum) + "."};
+  if (auto fault = fault_in_amount(debit)) return fault;
+  if (sum != amount_of(debit.money))
+    return Error{"other_amount", "What it names was for " + to_string(sum) + "."};
+  for (const Order& order : orders) {
+    if (attempt_of(order, debit.ids) == Attempt::earlier)
+      return Error{"earlier_attempt", "It may be of an earlier attempt at " + order.id + "."};
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Result<Verdict> OrderNews::hear(BankEntry& entry, const Verdict& fault) {
+  const Movement& movement = *entry.movement();
+  auto orders = orders_named(movement.ids);
+  PLEDGER_TRY(orders);
+  if (orders->empty() && movement.is_credit) {
+    PLEDGER_TRY(order_quoted_in(movement).map([&](std::optional<Order>&& quoted) {
+      if (quoted) orders->push_back(std::move(*quoted));
+    }));
+  }
+  if (orders->size() == 1) entry.order = orders->front().id;
+  if (!movement.is_credit && !movement.is_reversal)
+    return hear_debit(entry, std::move(*orders), fault);
+  if (fault || orders->empty()) return fault;
+  if (movement.is_reversal) return hear_reversal(entry, std::move(*orders));
+  // A borrower may quote an order's id when it pays back, so only the bank's word makes a return.
+  return Error{"returned", "It has the id of a wire order, so it may be that wire coming back."};
+}
+
+// Money has gone under the orders' ids, so even in doubt none of them may go out again.
+Result<Verdict> OrderNews::hear_debit(BankEntry& entry, std::vector<Order> orders,
+                                      const Verdict& fault) {
+  using enum BanksWord::Kind;
+  const Movement& movement = *entry.movement();
+  if (orders.empty()) {
+    hub_.orders.note_stray(movement.ids);
+    return fault.value_or(Error{"unknown_order", "It names no wire order of this wallet."});
+  }
+  drop_rejected(orders, movement);
+  Verdict verdict = fault ? fault : misfit_of(entry, orders);
+  if (verdict) {
+    const auto is_new = is_news(crypto::hash<Hash>("pledger.hub.debit", entry.id, verdict->code));
+    PLEDGER_TRY(is_new);
+    if (!*is_new) return verdict;
+  } else {
+    entry.stage = EntryStage::matched;
+  }
+  const BanksWord word{.kind = !verdict             ? debit
+                               : movement.is_booked ? doubt
+                                                    : pending_debit,
+                       .sentence = "The debit " + entry.id + " names it.",
+                       .entry = entry.id};
+  return tell(orders, movement.ids, word).map([&] { return verdict; });
+}
+
+Result<Verdict> OrderNews::hear_reversal(const BankEntry& entry, std::vector<Order> orders) {
+  const Movement& movement = *entry.movement();
+  const auto is_new = is_news(crypto::hash<Hash>("pledger.hub.reversal", entry.id));
+  PLEDGER_TRY(is_new);
+  const BanksWord word{
+      .kind = movement.is_credit ? BanksWord::Kind::came_back : BanksWord::Kind::doubt,
+      .sentence = fmt::format("The statement's entry {} says that {} {} {}.", entry.id,
+                              movement.money.amount, movement.money.currency,
+                              movement.is_credit ? "came back" : "did not come back after all")};
+  if (*is_new) PLEDGER_TRY(tell(orders, movement.ids, word));
+  if (!movement.is_credit) return std::nullopt;
+  return Error{"returned",
+               "It returns the wire " + orders.front().id + ", which an administrator settles."};
+}
+
+// The hub may have lost its answer, and still be asking for the file of an order that has now been
+// put in doubt, or whose earlier attempt may be what was paid. Withholding a file changes its other
+// orders, so that comes last.
+Result<> OrderNews::tell(std::span<Order> orders, const iso20022::SendersIds& ids, BanksWord word) {
+  std::set<std::string> files;
+  std::vector<const Order*> revived;
   for (Order& order : orders) {
-    if (verdict && (order.stage == OrderStage::ready || order.stage == OrderStage::rejected)) {
-      hub_.orders.move(order, OrderStage::unknown, "The debit " + entry.id + " names it.");
-    } else if (!verdict && may_be_present_attempt(order, debit.ids)) {
-      order.debit = entry.id;
-      order.setback == Setback::returned ? hub_.orders.save(order)
-                                         : hub_.orders.move(order, OrderStage::confirmed, "");
-    } else if (!verdict) {
-      verdict = {"earlier_attempt", "It may be of an earlier attempt at " + order.id + "."};
-      if (order.stage == OrderStage::ready)
-        hub_.orders.move(order, OrderStage::unknown, "The debit " + entry.id + " names it.");
-    }
+    word.attempt = attempt_of(order, ids);
+    const OrderStage was = order.stage;
+    heed(hub_.orders, order, word, hub_.state().tenures);
+    if (was == OrderStage::sent && order.stage != was &&
+        (order.stage == OrderStage::unknown || word.attempt != Attempt::present))
+      files.insert(order.file);
+    if (was == OrderStage::cancelled && order.stage != was) revived.push_back(&order);
   }
-  if (!verdict) entry.stage = EntryStage::matched;
-  return verdict;
+  for (const Order* order : revived) PLEDGER_TRY(hub_.doubt_retries_of(*order));
+  for (const std::string& file : files) PLEDGER_TRY(hub_.withhold(file));
+  return {};
+}
+
+Result<bool> OrderNews::is_news(const Hash& hash) {
+  wallet::Store& store = hub_.context.wallet.store();
+  return store.get(kHeardTable, encode(hash)).map([&](const std::optional<Bytes>& row) {
+    if (!row) store.put(kHeardTable, encode(hash), encode(true));
+    return !row;
+  });
 }
 
 Result<std::vector<Order>> OrderNews::orders_named(const iso20022::SendersIds& ids) {
   std::vector<Order> orders;
   if (!ids.end_to_end.empty() || !ids.instruction.empty() || !ids.uetr.empty()) {
-    return hub_.orders.find_transfer(ids.end_to_end, ids.instruction).map([&](auto&& found) {
+    return hub_.orders.find_transfer(ids).map([&](auto&& found) {
       if (found) orders.push_back(std::move(*found));
       return orders;
     });
   }
-  const bool is_whole_file = ids.batch.empty();
-  const std::string message =
-      is_whole_file ? ids.message : ids.batch.substr(0, ids.batch.rfind('-'));
+  // A batch that the hub has made by itself may have any part of the file.
+  const std::string message = message_named_by(ids);
+  if (!ids.batch.empty() && !ids.batch.starts_with(message)) return orders;
   const auto file = message.empty() ? std::nullopt : hub_.file_of_message(message);
   PLEDGER_TRY(file);
   if (!*file) return orders;
-  const auto listed = orders_in(hub_.context.wallet.store(), **file);
+  auto listed = hub_.orders_of(**file);
   PLEDGER_TRY(listed);
-  for (const std::string& id : *listed) {
-    auto order = hub_.orders.find(id);
-    ++rows_read_;
-    PLEDGER_TRY(order);
-    if ((*order)->file == (*file)->id && (is_whole_file || (*order)->batch == ids.batch))
-      orders.push_back(std::move(**order));
+  rows_read_ += listed->size();
+  // One that has been taken back no longer says which batch had it.
+  std::erase_if(*listed, [&](const Order& order) {
+    return order.file == (*file)->id && !ids.batch.empty() && order.batch != ids.batch;
+  });
+  return listed;
+}
+
+// A bank may cut a text anywhere, so its lines are searched as one.
+Result<std::optional<Order>> OrderNews::order_quoted_in(const Movement& credit) const {
+  static const RE2 kId("(PW[0-9A-Z]{20})|([0-9A-F]{8}(?:-[0-9A-F]{4}){3}-[0-9A-F]{12})");
+  std::string said = absl::StrJoin(credit.remittance, "") + "|" + credit.note + "|" +
+                     credit.ids.end_to_end + "|" + credit.ids.instruction;
+  for (const iso20022::Invoice& invoice : credit.invoices)
+    said += "|" + absl::StrJoin(invoice.names, "|");
+  said = iso20022::plain_id(said);
+  re2::StringPiece rest = said;
+  for (iso20022::SendersIds ids; RE2::FindAndConsume(&rest, kId, &ids.end_to_end, &ids.uetr);) {
+    absl::AsciiStrToLower(&ids.uetr);
+    auto order = hub_.orders.find_transfer(ids);
+    if (!order || *order) return order;
   }
-  return orders;
+  return std::nullopt;
 }
 
 }  // namespace pledger::hub

@@ -1,7 +1,9 @@
-// What a bank's file says of wire orders.
+// Finds the orders that a bank's file speaks of, and says what it says of each: see order_words.h.
+// What the wallet has heard before changes nothing, so an old file cannot unsettle a later attempt.
 #pragma once
 
 #include "contracts/pool/api/hub/hub.h"
+#include "contracts/pool/api/hub/order_words.h"
 
 namespace pledger::hub {
 
@@ -21,14 +23,28 @@ class OrderNews {
   size_t take_rows_read() { return std::exchange(rows_read_, 0); }
 
  private:
-  Result<Verdict> match_return(BankEntry& entry, Order& order);
-  Result<Verdict> match_debit(BankEntry& entry, std::vector<Order> orders);
-  bool apply(const iso20022::Status& status, Order& order);
+  using Hash = std::array<uint8_t, 32>;
+
+  Result<Verdict> hear_debit(BankEntry& entry, std::vector<Order> orders, const Verdict& fault);
+  Result<Verdict> hear_reversal(const BankEntry& entry, std::vector<Order> orders);
   Result<std::vector<Order>> orders_named(const iso20022::SendersIds& ids);
+  Result<std::optional<Order>> order_quoted_in(const iso20022::Movement& credit) const;
+  // Fills in the word's attempt for each order.
+  Result<> tell(std::span<Order> orders, const iso20022::SendersIds& ids, BanksWord word);
+  // Whether the wallet hears this for the first time.
+  Result<bool> is_news(const Hash& hash);
+
+  // These are in statuses.cpp.
+  BanksWord word_in(const iso20022::Status& status);
+  Result<Effect> keep_for_a_clerk(const iso20022::Status& status, const Hash& hash,
+                                  std::span<const Order> orders);
 
   Hub& hub_;
   size_t rows_read_ = 0;
   std::set<std::string> have_own_status_;  // So that of their batch or file is not theirs.
+  // The messages of which a narrower status has told of a setback, and of a duplicate.
+  std::set<std::string> have_a_setback_;
+  std::set<std::string> have_a_duplicate_;
 };
 
 }  // namespace pledger::hub

@@ -37,17 +37,27 @@ constexpr std::array kRulings{
     Ruling{"not_wired", OrderStage::rejected, "found that it was not wired"},
     Ruling{"send", OrderStage::ready, "had it given to the hub afresh"}};
 
+bool is_cancelled(const Hub& hub, const Order& order) {
+  const std::optional<pool::Payment> payment = hub.payment_of(order).value_or(std::nullopt);
+  return payment && payment->cancelled_ms;
+}
+
 // Gives whether the ruling has yet to be applied.
-Result<bool> is_due(const Order& order, uint64_t revision, const Ruling& ruling) {
+Result<bool> is_due(const Hub& hub, const Order& order, uint64_t revision, const Ruling& ruling) {
   if (revision > order.revision) return fail("conflict", order.id + " has no such revision");
-  const bool is_as_ruled = order.stage == ruling.stage ||
-                           (ruling.stage == OrderStage::ready && revision < order.revision &&
-                            order.stage <= OrderStage::confirmed);
+  const bool is_as_ruled =
+      order.stage == ruling.stage ||
+      (ruling.stage == OrderStage::ready && revision < order.revision &&
+       order.stage <= OrderStage::confirmed) ||
+      (ruling.stage == OrderStage::rejected && order.stage == OrderStage::cancelled);
   if (is_as_ruled) return false;
   if (revision < order.revision)
     return fail("conflict", order.id + " has changed since that revision: look at it again");
-  if (order.stage == OrderStage::cancelled)
+  if (order.stage == OrderStage::cancelled ||
+      (ruling.stage == OrderStage::ready && is_cancelled(hub, order)))
     return fail("conflict", "the acceptance of " + order.id + " was cancelled");
+  if (order.is_anothers && ruling.stage == OrderStage::ready)
+    return fail("conflict", order.id + " is for the store that accepted it to wire");
   if (order.stage == OrderStage::confirmed && ruling.stage == OrderStage::ready) {
     return fail("conflict", order.id +
                                 " was wired. If the money has come back, say first that it "
@@ -76,14 +86,20 @@ std::string words_for(std::span<const Order> orders) {
 void apply(Hub& hub, Order& order, const Ruling& ruling, const std::string& administrator) {
   if (order.stage == OrderStage::confirmed) order.setback = Setback::returned;
   if (ruling.stage == OrderStage::ready) {
+    order.may_reuse_ids |= order.setback == Setback::none || order.tenure != hub.state().tenures;
     if (std::exchange(order.setback, Setback::none) != Setback::none) ++order.attempt;
+    hub.orders.index_uetrs(order);
+    order.goes_if_written_off = service::is_written_off(hub.context, order.payment);
+    order.has_pending_debit = false;
     order.bank_status.clear();
     order.debit.clear();
     order.file.clear();
     order.batch.clear();
     order.account.reset();
   }
-  hub.orders.move(order, ruling.stage, fmt::format("{} {}.", administrator, ruling.words));
+  const bool is_over = ruling.stage == OrderStage::rejected && is_cancelled(hub, order);
+  hub.orders.move(order, is_over ? OrderStage::cancelled : ruling.stage,
+                  fmt::format("{} {}.", administrator, ruling.words));
 }
 
 Result<> resolve(Hub& hub, const Call::Ptr& call) {
@@ -105,26 +121,25 @@ Result<> resolve(Hub& hub, const Call::Ptr& call) {
     PLEDGER_TRY(order);
     if (!views.emplace(order->id, order_json(hub, *order)).second)
       return fail("bad_request", "`orders` has " + order->id + " twice");
-    PLEDGER_TRY(is_due(*order, revision, *ruling).map([&](bool is) {
+    PLEDGER_TRY(is_due(hub, *order, revision, *ruling).map([&](bool is) {
       if (is) due.push_back(*order);
     }));
   }
   const std::string words = words_for(due);
   if (!due.empty() && ruling->stage == OrderStage::ready)
     PLEDGER_TRY(hub.context.consents.require(call->clerk.name, "have the hub wire " + words));
+  if (ruling->stage == OrderStage::rejected && std::ranges::any_of(due, &Order::is_anothers)) {
+    PLEDGER_TRY(hub.context.consents.require(
+        call->clerk.name, "record that no store of this wallet has wired " + words));
+  }
+  // The hub may still be asking for an order's file, whatever the ruling.
   std::set<std::string> files;
   for (Order& order : due) {
-    // The hub may still be asking for its file, unless the bank has spoken of it.
-    const bool may_be_on_its_way =
-        order.bank_status.empty() && order.debit.empty() && order.setback == Setback::none;
-    if (ruling->stage != OrderStage::confirmed && !order.file.empty() && may_be_on_its_way)
-      files.insert(order.file);
+    if (!order.file.empty()) files.insert(order.file);
     apply(hub, order, *ruling, call->clerk.name);
     views[order.id] = order_json(hub, order);
   }
-  for (const std::string& file : files)
-    PLEDGER_TRY(
-        hub.withhold(file, "Its file never left, since another of its orders was taken back."));
+  for (const std::string& file : files) PLEDGER_TRY(hub.withhold(file));
   json reply{{"orders", json::array()}};
   for (auto& [id, view] : views) reply["orders"].push_back(std::move(view));
   due.empty() ? hub.context.reply_when_recorded(call, std::move(reply))
@@ -139,8 +154,13 @@ std::optional<Error> attention_for(const Hub& hub, const Order& order) {
   const auto payment = hub.payment_of(order);
   if (!payment || !order.may_have_been_wired()) return std::nullopt;
   if (!*payment) return Error{"lost", "A recovery lost its acceptance, which has not come back."};
-  if (!(*payment)->cancelled_ms) return std::nullopt;
-  return Error{"called_off", "Its acceptance was cancelled, so recall the money if it has gone."};
+  if ((*payment)->cancelled_ms)
+    return Error{"called_off", "Its acceptance was cancelled, so recall the money if it has gone."};
+  if (!order.is_unheard_of()) return std::nullopt;
+  const std::optional<WireFile> file = hub.files.find(order.file).value_or(std::nullopt);
+  if (!file || file->stage != WireFile::Stage::withheld) return std::nullopt;
+  return Error{"withheld",
+               "Its file is given out no more. If the hub never had that, send it again."};
 }
 
 }  // namespace

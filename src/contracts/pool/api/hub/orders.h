@@ -2,6 +2,7 @@
 // `ready` can be put in a file, and only a new acceptance or an administrator makes one so.
 #pragma once
 
+#include "base/growing_row.h"
 #include "contracts/pool/api/hub/staged_table.h"
 #include "contracts/pool/rules/date.h"
 #include "contracts/pool/rules/place.h"
@@ -30,8 +31,8 @@ struct Order {
   notes::Amount amount;
   std::optional<pool::Date> value_date{};  // If its acceptance names one.
   uint64_t accepted_ms = 0;
-  // It rises with each change of stage. An administrator restates it, so that a decision which is
-  // sent again cannot apply to a later attempt.
+  // It rises with each change of stage and each word of the bank's. An administrator restates it,
+  // and a consent covers it, so neither outlives what it was based on.
   uint32_t revision = 0;
   // A bank refuses ids that it has seen, which is a last defence against wiring twice. So an order
   // gets new ones only once the bank has said that it will not pay under the old.
@@ -45,7 +46,20 @@ struct Order {
   std::optional<iso20022::Account> account{};
   std::string bank_status{};  // The last in a status report, such as ACCP.
   std::string debit{};        // The id of the statement's entry.
+  bool has_pending_debit = false;
+  // An administrator has sent it again under ids that the bank may have had before: the same ones,
+  // or those of an attempt that a restore has lost.
+  bool may_reuse_ids = false;
+  bool goes_if_written_off = false;  // The administrator who sent it knew of the write-off.
+  // Another store accepted it, and would wire it. This one has the order only so that two people
+  // can say that nothing was wired, before the acceptance is cancelled here.
+  bool is_anothers = false;
 
+  bool is_sent_again() const { return may_reuse_ids || attempt > 0; }
+  // It is in a file, and nothing shows that the hub has had that.
+  bool is_unheard_of() const {
+    return stage == OrderStage::sent && bank_status.empty() && !has_pending_debit;
+  }
   std::string instruction_id() const { return id + "-" + std::to_string(attempt + 1); }
   std::string uetr() const;
   bool may_have_been_wired() const {
@@ -53,6 +67,8 @@ struct Order {
            stage == OrderStage::unknown;
   }
 };
+
+inline bool read_custom(Decoder& in, Order& order) { return read_as_far_as_stored(in, order); }
 
 // An id comes from what a payment says, and not from its place. So every store gives the same one,
 // before and after a recovery, and the banks that carry the wire cannot find it in the ledger.
@@ -64,10 +80,8 @@ std::string order_id(const ledger::LedgerId& ledger, const std::string& bank, co
 std::string short_id(std::string_view prefix, const std::array<uint8_t, 32>& hash);
 bool is_short_id(std::string_view prefix, std::string_view text);
 
-// Whether what a bank says under these ids, which name the order, is about its present attempt.
-bool is_present_attempt(const Order& order, const iso20022::SendersIds& ids);
-// The same unless they name another. Many statements give only the id that all attempts share.
-bool may_be_present_attempt(const Order& order, const iso20022::SendersIds& ids);
+// The MsgId that these ids give, by itself or as the start of a batch's id.
+std::string message_named_by(const iso20022::SendersIds& ids);
 
 class Orders {
  public:
@@ -79,8 +93,14 @@ class Orders {
   // The last order that had this payment.
   Result<std::optional<Order>> find(const pool::Place& payment) const;
   // The order of a file's transfer, by any id that a bank may give it back under.
-  Result<std::optional<Order>> find_transfer(const std::string& end_to_end,
-                                             const std::string& instruction) const;
+  Result<std::optional<Order>> find_transfer(const iso20022::SendersIds& ids) const;
+  // Lets `find_transfer` know the order by the UETRs of its attempts so far.
+  void index_uetrs(const Order& order);
+
+  // A bank has spoken of a transfer that has no order here. A restore and a recovery together may
+  // have lost that order, which then comes back under the same ids.
+  void note_stray(const iso20022::SendersIds& ids);
+  Result<bool> was_a_stray(const Order& order) const;
 
   void save(Order& order) { move(order, order.stage, order.why); }
   void move(Order& order, OrderStage stage, std::string why);

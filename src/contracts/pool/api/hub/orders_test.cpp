@@ -1,4 +1,4 @@
-#include "contracts/pool/api/hub/test_hub.h"
+#include "contracts/pool/api/hub/test_orders.h"
 #include "service/testing/second_copy.h"
 
 namespace pledger::service {
@@ -9,18 +9,6 @@ using iso20022::status_report;
 using iso20022::transfer_status;
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
-
-class WireOrders : public HubStory {
- protected:
-  json wirer_of(const std::string& id) {
-    return bank.get("requests?operation=accept&ref=" + id).at("wire").at("by");
-  }
-  Response cancel(const std::string& id) {
-    return bank.call("enterer", "POST /v1/requests?wait=30",
-                     {{"operation", "cancel"}, {"ref", id}});
-  }
-  json count_taken(const std::string& ref) { return bank.take(ref).json().value("count", json()); }
-};
 
 TEST_F(WireOrders, TheHubGetsEachAcceptanceOnceAndNoClerkDoes) {
   const std::string id = ask("INV-7");
@@ -152,7 +140,7 @@ TEST_F(WireOrders, AFileWhoseOrderIsTakenBackIsGivenOutNoMore) {
   ASSERT_EQ(bank.resolve(order(id), "send").status, 200);
   EXPECT_EQ(bank.take("ANSWER-LOST").code(), "undone");
   EXPECT_EQ(bank.take("F").json()["orders"], json::array({order(id)["id"]}));
-  EXPECT_EQ(order(other)["status"], "sent");
+  EXPECT_EQ(order(other)["status"], "unknown");
 }
 
 TEST_F(WireOrders, ARejectionAsADuplicateIsNoProofThatNothingWent) {

@@ -1,4 +1,4 @@
-// What a status report does to orders. It can only reject one: a debit is what confirms it.
+// What a status report says of orders. It confirms none: only a debit does.
 #include <absl/strings/str_join.h>
 #include <fmt/format.h>
 
@@ -10,80 +10,82 @@ namespace pledger::hub {
 
 using iso20022::Status;
 
-namespace {
-
-bool says_it_is_paid(const std::string& code) { return code == "ACSC" || code == "ACCC"; }
-
-// An administrator may have had it put in another file under the same ids.
-bool is_of_another_file(const Status& status, const Order& order) {
-  return is_short_id(kMessagePrefix, status.ids.message) && !order.batch.empty() &&
-         !order.batch.starts_with(status.ids.message);
-}
-
-}  // namespace
-
-// Gives whether it has rejected the order.
-bool OrderNews::apply(const Status& status, Order& order) {
-  if (!is_present_attempt(order, status.ids) || is_of_another_file(status, order)) return false;
-  if (order.stage == OrderStage::rejected && says_it_is_paid(status.code))
-    hub_.orders.move(order, OrderStage::unknown, "The bank has also reported it as paid.");
-  const bool is_open = order.stage == OrderStage::sent || order.stage == OrderStage::unknown;
-  if (!is_open || order.bank_status == status.code) return false;
-  const bool was_paid = says_it_is_paid(order.bank_status);
-  if (!was_paid || status.is_rejection()) order.bank_status = status.code;
-  if (!status.is_rejection()) {
-    hub_.orders.save(order);
-    return false;
-  }
+// A file's statuses come narrowest first.
+BanksWord OrderNews::word_in(const Status& status) {
+  using enum BanksWord::Kind;
   std::vector<std::string> words = status.reasons;
   if (!status.note.empty()) words.push_back(status.note);
   const std::string why = words.empty() ? "no reason given" : absl::StrJoin(words, ", ");
-  if (was_paid || status.is_about_a_duplicate()) {
-    hub_.orders.move(
-        order, OrderStage::unknown,
-        fmt::format("The bank rejected it {}, so it may have gone before ({}).",
-                    was_paid ? "after it had reported it as paid" : "as a duplicate", why));
-    return true;
+  const auto word = [&](BanksWord::Kind kind, const std::string& said) {
+    return BanksWord{.kind = kind, .sentence = "The bank " + said + ".", .status = status.code};
+  };
+  const std::string& message = status.ids.message;
+  const bool is_wide = status.scope != Status::Scope::transfer;
+  // The rest of a batch is on its way if the report says which of its transfers are not.
+  if (status.is_progress() ||
+      (is_wide && status.code == "PART" && have_a_setback_.contains(message))) {
+    return word(progress, fmt::format("has reported it as {} ({})",
+                                      iso20022::means_paid(status.code) ? "paid" : "on its way",
+                                      status.code));
   }
-  if (order.setback == Setback::none) order.setback = Setback::rejected;
-  if (order.stage == OrderStage::unknown) {
-    hub_.orders.move(order, order.stage, order.why + " The bank rejected it once (" + why + ").");
-  } else if (order.tenure != hub_.state().tenures) {
-    hub_.orders.move(order, OrderStage::unknown,
-                     "The bank rejected it (" + why +
-                         "), but it may have been sent again before a "
-                         "restore or a recovery.");
-  } else {
-    hub_.orders.move(order, OrderStage::rejected, "The bank rejected it (" + why + ").");
-  }
-  return true;
+  if (!is_wide || status.is_rejection() || status.code == "PART") have_a_setback_.insert(message);
+  if (status.is_about_a_duplicate()) have_a_duplicate_.insert(message);
+  if (status.is_about_a_duplicate() || (is_wide && have_a_duplicate_.contains(message)))
+    return word(doubt, "speaks of a duplicate (" + why + "), so it may have gone before");
+  if (status.is_plain_rejection()) return word(rejection, "rejected it (" + why + ")");
+  return word(doubt, fmt::format("has reported {} ({}), which does not prove that it is unpaid",
+                                 status.code.empty() ? "no status" : status.code, why));
 }
 
 Result<OrderNews::Effect> OrderNews::hear(const Status& status, const std::string& file_id) {
   const bool is_of_transfer = status.scope == Status::Scope::transfer;
-  const bool names_one = !status.ids.end_to_end.empty() || !status.ids.instruction.empty();
-  const bool lacks_its_id = is_of_transfer
-                                ? !names_one
-                                : status.scope == Status::Scope::batch && status.ids.batch.empty();
-  auto orders = lacks_its_id ? std::vector<Order>() : orders_named(status.ids);
+  const iso20022::SendersIds& ids = status.ids;
+  const bool lacks_its_id =
+      is_of_transfer ? ids.end_to_end.empty() && ids.instruction.empty() && ids.uetr.empty()
+                     : status.scope == Status::Scope::batch && ids.batch.empty();
+  auto orders = lacks_its_id ? std::vector<Order>() : orders_named(ids);
   PLEDGER_TRY(orders);
-  bool has_rejected = false;
-  bool is_gainsaid = false;
-  for (Order& order : *orders) {
-    if (!have_own_status_.insert(order.id).second && !is_of_transfer) continue;
-    has_rejected |= apply(status, order);
-    is_gainsaid |= order.stage == OrderStage::confirmed && is_present_attempt(order, status.ids);
+  const Hash hash = crypto::hash<Hash>("pledger.hub.status", file_id, status);
+  const BanksWord word = word_in(status);
+  const bool is_progress = word.kind == BanksWord::Kind::progress;
+  if (orders->empty()) {
+    hub_.orders.note_stray(ids);
+    return is_progress ? Effect::noted : keep_for_a_clerk(status, hash, {});
   }
-  if (has_rejected || !status.is_rejection() || (!orders->empty() && !is_gainsaid)) {
-    return has_rejected ? Effect::rejected : Effect::noted;
-  }
-  const auto hash = crypto::hash<std::array<uint8_t, 32>>("pledger.hub.status", file_id, status);
+  std::erase_if(*orders, [&](const Order& order) {
+    const bool has_own = !have_own_status_.insert(order.id).second;
+    if (is_of_transfer) return false;
+    // An earlier report has taken it out of the batch, and this one is about the rest.
+    const bool was_rejected = order.setback == Setback::rejected ||
+                              (order.attempt > 0 && attempt_of(order, ids) == Attempt::earlier);
+    return has_own || (was_rejected && !iso20022::means_paid(status.code) &&
+                       (is_progress || status.code == "PART"));
+  });
+  const auto is_new = is_news(hash);
+  PLEDGER_TRY(is_new);
+  if (!*is_new) return Effect::repeated;
+  const std::vector<Order> before = *orders;
+  PLEDGER_TRY(tell(*orders, ids, word));
+  if (is_progress) return Effect::noted;
+  const auto is_gainsaid = [&](const Order& order) {
+    return order.stage == OrderStage::confirmed && attempt_of(order, ids) != Attempt::earlier;
+  };
+  if (status.is_rejection() && std::ranges::any_of(*orders, is_gainsaid))
+    return keep_for_a_clerk(status, hash, *orders);
+  const bool has_changed =
+      !std::ranges::equal(before, *orders, {}, &Order::revision, &Order::revision);
+  return has_changed && status.is_rejection() ? Effect::rejected : Effect::noted;
+}
+
+Result<OrderNews::Effect> OrderNews::keep_for_a_clerk(const Status& status, const Hash& hash,
+                                                      std::span<const Order> orders) {
+  if (!status.is_rejection()) return Effect::noted;
   BankEntry entry{.id = short_id(kEntryPrefix, hash),
                   .what = status,
                   .read_ms = hub_.context.loop.unix_time_ms(),
                   .reason = {"unknown_order", "It rejects what is no wire order of this wallet."}};
-  if (is_gainsaid) entry.reason = {"gainsaid", "It rejects an order that is confirmed."};
-  if (orders->size() == 1) entry.order = orders->front().id;
+  if (!orders.empty()) entry.reason = {"gainsaid", "It rejects an order that is confirmed."};
+  if (orders.size() == 1) entry.order = orders.front().id;
   return hub_.entries.find(entry.id).map([&](const std::optional<BankEntry>& known) {
     if (!known) hub_.entries.put(entry, entry.stage);
     return known ? Effect::repeated : Effect::waiting;

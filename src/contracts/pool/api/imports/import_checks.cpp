@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "contracts/pool/api/hub_share.h"
 #include "contracts/pool/api/imports/import_lookalikes.h"
 #include "contracts/pool/api/loan_requests.h"
 #include "contracts/pool/files/loan_details.h"
@@ -156,7 +155,7 @@ class Checks {
     if (request.details != row.request.details)
       (completed_[row.number] = whole).details = request.details;
     if (state && pool::vocabulary().same_content(request, state->request)) return {};
-    PLEDGER_TRY(check_hub_allows(context_.wallet.store(), request));
+    PLEDGER_TRY(engine_.cancellations().check(request));
     return engine_.lending().check(*context_.wallet.follower().head(), whole,
                                    /*is_for_later=*/true);
   }

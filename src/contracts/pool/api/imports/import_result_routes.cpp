@@ -98,6 +98,11 @@ json result_of(const Context& context, const Call& call, const WholeRow& row) {
     const char* code = wiring->by == Wirer::hub ? "wired_by_hub" : "accepted_by_another";
     view["reason"] = {{"code", wiring->is_called_off ? "cancelled" : code},
                       {"message", wiring->message}};
+  } else if (row.row.request.operation == pool::Operation::accept &&
+             row.ending() == Ending::committed && is_opening(row.state->request)) {
+    // It is no setback, but a row with no reason would be wired.
+    view["reason"] = {{"code", "paid_out_before"},
+                      {"message", wiring_of(context, call, *row.state).message}};
   }
   return view;
 }
