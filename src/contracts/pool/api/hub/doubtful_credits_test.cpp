@@ -135,6 +135,26 @@ TEST_F(DoubtfulCredits, WhatMayBeAReturnWaits) {
   EXPECT_THAT(reasons(), ElementsAre("returned", "returned", "returned"));
 }
 
+TEST_F(DoubtfulCredits, AnOrdersIdAsTheTransactionsMakesACreditWait) {
+  const std::string refs = xml("TxId", order(first).at("id"));
+  read(statement(TestEntry{.amount = "10", .ref = "B1", .text = "INV-7", .refs = refs}));
+  EXPECT_THAT(reasons(), ElementsAre("returned"));
+}
+
+TEST_F(DoubtfulCredits, AnUnmarkedCreditOfJustThePayoutWaitsIfItsLoanOwesMore) {
+  const json terms{{"operation", "terms"},
+                   {"ref", "T"},
+                   {"counterparty", "mill"},
+                   {"details", {{"rate", "6"}, {"fee", "1"}}}};
+  ASSERT_EQ(bank.call("enterer", "POST /v1/requests?wait=30", terms).json()["status"], "committed");
+  lend("INV-8");
+  ASSERT_EQ(bank.take("F").status, 200);
+  read(statement(std::string(TestEntry{"100", "B1", "INV-8"}) +
+                 std::string(TestEntry{"100", "B2", "INV-7"})));
+  EXPECT_THAT(reasons(), ElementsAre("returned"));
+  EXPECT_EQ(owed(), "0.00 100.00");
+}
+
 TEST_F(DoubtfulCredits, ACreditThatAnyDebitMayTakeBackWaits) {
   const auto back = [](const char* amount, const char* ref, std::string refs, bool is_marked) {
     return std::string(TestEntry{.amount = amount,
@@ -224,6 +244,19 @@ TEST_F(DoubtfulCredits, OnlyItsEntryBooksAPaybackAgain) {
   const std::string next = std::string(entries()[0]["id"]) + "-3";
   EXPECT_EQ(type_in(next, {{"wired", "5"}}).code(), "conflict");
   EXPECT_EQ(bank.get("approvals")["requests"].size(), 1U);
+}
+
+TEST_F(DoubtfulCredits, NoFileBooksACreditAgain) {
+  read(statement(TestEntry{"20", "B1", "INV-7"}));
+  const auto upload = [&](const std::string& ref) {
+    const std::string file = "reference,operation,amount,counterparty\n" + ref + ",pay,20,mill\n";
+    Response reply = alder.send(TestService::request_by("enterer", "POST /v1/imports", file));
+    alder.loop.run_for(10s);
+    return reply;
+  };
+  EXPECT_THAT(upload("WIRE-1").text, ::testing::HasSubstr("has booked"));
+  upload(std::string(entries()[0]["id"]) + "-2");
+  EXPECT_EQ(owed(), "80.00 100.00");
 }
 
 TEST_F(DoubtfulCredits, ARestoredCreditKnowsThePartAfterAGap) {

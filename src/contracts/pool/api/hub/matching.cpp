@@ -192,7 +192,13 @@ Result<Verdict> Matching::match(BankEntry& entry, const ListedMovement& movement
   if (movement.is_lump) return Error{"lump", "It is the sum of several transfers."};
   if (movement.may_be_a_reversal)
     return Error{"returned", "Its words or its code say that it may be a wire coming back."};
-  return std::nullopt;
+  // The first bank may have passed the order's id on as its own.
+  if (movement.transaction_id.empty()) return std::nullopt;
+  return hub_.orders.find(iso20022::plain_id(movement.transaction_id)).map([](const auto& order) {
+    return order ? Verdict({"returned", "It has the id of the wire order " + order->id +
+                                            ", so it may be that wire coming back."})
+                 : std::nullopt;
+  });
 }
 
 // A clerk must hear of a possible repeat whatever else is wrong, so a doubt is the first reason.

@@ -35,7 +35,7 @@ class Checks {
       const bool is_paired =
           sheets::begins_pair(rows, index) || (index > 0 && sheets::begins_pair(rows, index - 1));
       if (is_paired || is_marked(row) || is_answer(row.request.operation) || is_a_switch(row) ||
-          is_about_loans(row) ||
+          is_about_loans(row) || is_a_banks_payback(row) ||
           !lookalikes_->problem_at({row.number, row.request.operation}).empty()) {
         chosen.push_back(row);
       }
@@ -95,6 +95,13 @@ class Checks {
 
   bool is_about_loans(const sheets::Row& row) const {
     return row.request.is_about_loans() || sheet_.wires.contains(row.number);
+  }
+
+  // A statement may have booked it.
+  bool is_a_banks_payback(const sheets::Row& row) const {
+    const notes::Member* self = context_.wallet.follower().self();
+    return row.request.operation == pool::Operation::pay && self != nullptr &&
+           self->role == notes::Role::bank;
   }
 
   bool is_marked(const sheets::Row& row) const {
