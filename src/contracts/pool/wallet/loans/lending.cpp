@@ -76,7 +76,8 @@ void Lending::apply(const LineBook::Occasion& occasion, std::span<wallet::Histor
   }
   lines_.apply(occasion, lines, [this](Posting posting) {
     if (posting.kind == Posting::payback && !posting.account.is_lent && posting.id) {
-      payback_cash_.add(*posting.id, posting.account.other, posting.amount);
+      // Between banks, only what it sets off against a debt is paid back. The rest is a new loan.
+      payback_cash_.add(*posting.id, posting.account.other, -posting.change_of_loans());
     }
     rely_on_the_date_if(posting.after);
     return upgrade_.has_reached(posting) ? loans_.apply(std::move(posting)) : std::nullopt;

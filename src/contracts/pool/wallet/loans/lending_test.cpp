@@ -136,6 +136,26 @@ TEST_F(Loans, AReversalDrawsAgainJustWhatWasRepaidWithThatCash) {
   }
 }
 
+// DEBT-8
+TEST_F(Loans, ABankRepaysUnaskedOnlyWhatAnotherBankHasSetOffAgainstItsDebt) {
+  TestParty birch(world, kBirch);
+  const auto borrow = [&](TestParty& borrower, TestParty& lender, MemberId from, int64_t cents) {
+    Order pair = send(pay, "DEAL", cents, from);
+    pair.is_pair = true;
+    commit(lender, send(accept, to_string(commit(borrower, pair)), cents,
+                        from == kAlder ? kBirch : kAlder));
+  };
+  commit(alder, send(grant, "LINE", 9'000, kBirch));
+  commit(birch, send(grant, "LINE", 9'000, kAlder));
+  commit(birch, pool::draw("OWN", 8'000));
+  lending_of(birch).set_repays_unasked(true);
+  borrow(birch, alder, kAlder, 2'000);
+  const Amount drawn = birch.on_ledger().drawn;
+  borrow(alder, birch, kBirch, 6'000);
+  rest();
+  EXPECT_EQ(birch.on_ledger().drawn, drawn - Amount{2'000});
+}
+
 // BOOK-40. The refund could pass it with other cash, and would then count as the next payback's.
 TEST_F(Loans, ARefundAwaitsItsDrawThoughAnotherPaybackComesMeanwhile) {
   lend("INV", 9'000);
