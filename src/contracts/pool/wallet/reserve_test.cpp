@@ -31,6 +31,49 @@ TEST(Reserve, OfTwoCopiesThatSpendTheSameCashOneIsRefused) {
   EXPECT_EQ(book_of(alder).reserve().cash, Amount{});
 }
 
+// TURN-7. The bank has two cores, and gets eight payments a second that nobody decides.
+class ReserveInAStream : public ::testing::Test {
+ protected:
+  void receive_for(Duration time, const SharedTold& until = nullptr) {
+    for (const Instant end = world.loop.now() + time;
+         world.loop.now() < end && !(until && until->final); world.loop.run_for(250ms)) {
+      for (int count = 0; count < 2; ++count, ++sent)
+        world.ledger.commit(kMill, {pay, "SMALL " + std::to_string(sent), {5 + sent % 11}, kAlder});
+    }
+  }
+  void accept_all_from(int64_t least_cents) {
+    SharedTold told;
+    for (const auto open = book_of(alder).payments().open(); const auto& [id, payment] : open) {
+      if (payment.amount.cents >= least_cents) told = alder.enter(answer(accept, payment));
+    }
+    receive_for(20s, told);
+  }
+  void expect_payback_within(int64_t cents, Duration time) {
+    const SharedTold told = alder.enter(send(pay, "WIRE", cents, kMill));
+    receive_for(time, told);
+    EXPECT_EQ(told->outcome(), Outcome::committed);
+  }
+
+  TestWorld world{consortium::sample_consortium(), /*slots=*/2};
+  TestParty alder{world, kAlder};
+  int64_t sent = 0;
+};
+
+TEST_F(ReserveInAStream, LetsAPaybackHaveTheCashOfOneLargePayment) {
+  receive_for(10s);
+  world.ledger.commit(kMill, {pay, "LARGE", {1'000}, kAlder});
+  receive_for(1s);
+  accept_all_from(1'000);
+  expect_payback_within(600, 20s);
+}
+
+TEST_F(ReserveInAStream, LetsAPaybackHaveTheCashOfManySmallOnes) {
+  receive_for(10s);
+  accept_all_from(0);
+  receive_for(10s);
+  expect_payback_within(600, 60s);
+}
+
 // Three copies pay out and repay what they can, while payments come and are accepted or returned.
 TEST(Reserve, CopiesNeverSpendIt) {
   for (const uint32_t seed : test_seeds(1, 8)) {

@@ -240,8 +240,10 @@ Choice choose(const Run& run, const Scope& scope, Supply supply) {
   Packing& packing = is_shorter ? *shorter : whole;
   const Purse& purse = packing.purse();
   Sums awaited;
+  Sums::Cents cash_lacked = 0;
   std::vector<Rank> stuck;
   for (const auto& [rank, need] : packing.stuck()) {
+    if (cash_lacked == 0) cash_lacked = need[2];
     awaited += need;
     stuck.push_back(rank);
   }
@@ -250,10 +252,11 @@ Choice choose(const Run& run, const Scope& scope, Supply supply) {
   if (merge && (purse.offers().empty() || scope.may_merge_first)) {
     Choice choice = merge_for(stuck.front(), std::move(*merge), run, scope, supply);
     choice.stuck = std::move(stuck);
+    if (sum_of(choice.job->inputs)[2] > 0) choice.cash_lacked = cash_lacked;
     return choice;
   }
   if (purse.offers().empty()) {
-    return {std::move(packing.run()), std::nullopt, std::move(stuck), awaited[2] > 0};
+    return {std::move(packing.run()), std::nullopt, std::move(stuck), cash_lacked};
   }
 
   Job job = purse.job();

@@ -8,9 +8,9 @@ namespace pledger::pool::plan {
 
 struct Choice {
   Run run;
-  std::optional<Job> job;     // With no id. None if the requests do best to wait.
-  std::vector<Rank> stuck{};  // The requests that lacked only notes.
-  bool lacks_cash = false;    // Some of them do.
+  std::optional<Job> job;       // With no id. None if the requests do best to wait.
+  std::vector<Rank> stuck{};    // The requests that lacked only notes.
+  Sums::Cents cash_lacked = 0;  // By the first of them, if the job is none or a merge of cash.
 };
 
 struct Scope {

@@ -237,7 +237,12 @@ std::optional<Choice> Planner::choose_once(const Capacity& capacity, size_t core
       return Choice{judge_.begin(), std::move(merge)};
   }
   if (auto both = supersede(choice, young, capacity, cores)) return both;
-  if (!choice.job && choice.lacks_cash) choice.job = till_.merge_of_reserve();
+  // With no merge to make, it may only be waiting for its change.
+  if (till_.reserved_notes() > (choice.job ? kInputs : kInputs * kInputs) &&
+      !till_.can_spend(choice.cash_lacked)) {
+    std::optional<Job> merge = till_.merge_towards(choice.cash_lacked);
+    if (merge || !jobs_.empty()) choice = {judge_.begin(), std::move(merge)};
+  }
   if (!choice.job || judge_.is_too_soon(choice.run)) return std::nullopt;
   // Where commits are slow, more jobs in a chain would only be thinner ones.
   const size_t most_held_back = choice.job->is_full ? cores : 2;

@@ -1,6 +1,13 @@
 #include "contracts/pool/wallet/plan/till.h"
 
+#include <ranges>
+
 namespace pledger::pool::plan {
+namespace {
+
+constexpr size_t kCashPart = 2;  // Of Sums.
+
+}  // namespace
 
 void Till::add(const Piece& piece) {
   const bool is_behind_reserved = !reserved_.empty() && reserved_.begin()->first < piece.id;
@@ -51,15 +58,29 @@ void Till::make_whole(Job& job) const {
   }
 }
 
-std::optional<Job> Till::merge_of_reserve() const {
-  if (reserved_.size() <= kInputs * kInputs) return std::nullopt;
-  Pieces oldest;
-  for (const auto& [id, note] : reserved_) {
-    if (note.cash == note.piece.balances.cash && free_.contains(note.piece))
-      oldest.push_back(note.piece);
-    if (oldest.size() == kInputs) return merge({.inputs = oldest, .is_full = true});
+bool Till::can_spend(Sums::Cents cash) const {
+  return sum_of(spendable_.largest(kCashPart, kInputs))[kCashPart] >= cash;
+}
+
+std::optional<Job> Till::merge_towards(Sums::Cents cash) const {
+  Pieces notes = free_.largest(kCashPart, kInputs);
+  const bool has_one = !notes.empty() && notes.front().balances.cash.cents >= cash;
+  if (has_one) {
+    notes.clear();
+    const auto add_if_older = [&](const Piece& piece) {
+      if (!free_.contains(piece)) return true;
+      if (piece.balances.cash.cents >= cash) return false;
+      if (std::ranges::count(notes, piece) == 0) notes.push_back(piece);
+      return notes.size() < kInputs;
+    };
+    if (std::ranges::all_of(std::views::values(with_other_cash_), add_if_older))
+      std::ignore =
+          std::ranges::all_of(std::views::values(reserved_), add_if_older, &Reserved::piece);
   }
-  return std::nullopt;
+  if (notes.size() < (has_one ? 1 : 2)) return std::nullopt;
+  Job job = merge({.inputs = std::move(notes)});
+  job.is_merge = job.is_full = true;
+  return job;
 }
 
 Amount Till::reserved_in(const Piece& piece) const {

@@ -28,9 +28,12 @@ class Till {
   const Stock& spendable() const { return spendable_; }
   // Gives a job that was chosen from those its real inputs, and their reserved cash as change.
   void make_whole(Job& job) const;
-  // Of the six oldest free notes with reserved cash, if it lies in very many. A merged note is the
-  // newest, so it can be spent only once the reserve's smaller ones have been merged too.
-  std::optional<Job> merge_of_reserve() const;
+  size_t reserved_notes() const { return reserved_.size(); }
+  bool can_spend(Sums::Cents cash) const;  // In one transaction.
+  // A merged note is the newest, so under a reserve in many notes, merging spendable ones only
+  // makes them reserved. This makes one note that holds `cash`, and then leaves it alone and merges
+  // all the older ones, until it is the oldest. Payments that come meanwhile do not delay that.
+  std::optional<Job> merge_towards(Sums::Cents cash) const;
 
  private:
   struct Reserved {
