@@ -2929,6 +2929,7 @@ paths:
       tags: [host]
       x-role: operator
       summary: Set the member's store aside, and take its newest whole backup.
+      description: A group gives `not_allowed` while any of its machines may have a sound store.
       responses:
         "200":
           description: The wallet now counts as restored.
@@ -2993,7 +2994,7 @@ paths:
                   no_link_to: {type: array, items: {type: integer}, description: The members to which this one has no connection.}
                   no_relay_at: {type: array, items: {type: integer}, description: The members that are not known to reach a relay.}
                   cannot_open_at: {type: array, items: {type: integer}, description: The members that are not known to be able to open the wallet.}
-                  fetching_at: {type: array, items: {type: integer}, description: "The machines of a host that have stores yet to check or to fetch, which they do by themselves."}
+                  fetching_at: {type: array, items: {type: integer}, description: "The members that have a store yet to check or to fetch. They do not count towards `may_fail`."}
                   others: {type: array, items: {type: string}}
                 additionalProperties: false
         "503": *group

@@ -65,7 +65,8 @@ Result<> form(const fs::path& file, const GroupOptions& options) {
 Result<> replace(const fs::path& file, const GroupOptions& options) {
   if (options.addresses.size() != 1) return fail("bad_option", "give one --address");
   const auto replaced =
-      group::replace(file, options.member, {options.addresses[0], options.into}, options.kind);
+      group::replace(file, options.member, {options.addresses[0], options.into}, options.kind,
+                     options.accepts_loss ? group::Loss::accepted : group::Loss::refused);
   PLEDGER_TRY(replaced);
   fmt::print(
       "The old member {} is shut out. Move {} to {}, and start it there.\n"
@@ -106,6 +107,7 @@ Result<> go_alone(const fs::path& file, const GroupOptions& options) {
                                          absl::UTCTimeZone()));
   if (&options.kind == &host::hosts()) {
     fmt::print(
+        "A member that is named above has less.\n"
         "Every wallet counts as restored: start the host, and tell each\n"
         "firm to set a new password with its recovery sheet, and to confirm its clerks.\n"
         "The operator's new token is in {}.\n",
@@ -153,6 +155,10 @@ void add_verbs_of(const group::Kind& kind, CLI::App& parent) {
   add_addresses(*verb, "--address", options->addresses, "Where clerks will reach the new one")
       ->required();
   verb->add_option("--into", options->into, "The new folder")->required();
+  if (is_host) {
+    verb->add_flag("--accept-loss", options->accepts_loss,
+                   "Give up any store that only the dead one may have");
+  }
 
   add("go-alone", "While it is stopped, make this member a " + kind.noun() + " on one machine",
       go_alone)

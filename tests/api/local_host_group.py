@@ -159,12 +159,19 @@ class HostGroup:
             self.leader()
             self.start()
 
-    def replace(self, lost: LocalHost) -> LocalHost:
+    def lose_store_of(self, label: str) -> None:
+        """On all three."""
+        self.close()
+        for member in self.members:
+            lose_store(member, label)
+        self.start()
+
+    def replace(self, lost: LocalHost, *options: str) -> LocalHost:
         seat = self.members.index(lost)
         shutil.rmtree(lost.folder)
         new = self.machine_like(lost, lost.home.name + "-successor")
         pledger("host", "group", "replace", "--config", self.leader().folder / "host.toml",
-                "--member", str(seat), "--address", new.listen, "--into", new.folder)
+                "--member", str(seat), "--address", new.listen, "--into", new.folder, *options)
         self.members[seat] = new
         return new
 
@@ -180,3 +187,8 @@ def store_of(member: LocalHost, label: str) -> Path:
     (store,) = [file for file in member.folder.glob(f"data/members/{label}*/data/wallet.db")
                 if file.parts[-3].partition(".")[0] == label and ".until-" not in file.parts[-3]]
     return store
+
+
+def lose_store(member: LocalHost, label: str) -> None:
+    for file in store_of(member, label).parent.glob("wallet.db*"):
+        file.unlink()

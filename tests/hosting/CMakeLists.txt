@@ -7,6 +7,7 @@ if(PLEDGER_TESTS)
   pledger_python_test(host_backups_test)
   pledger_python_test(host_faults_test)
   pledger_python_test(host_group_test)
+  pledger_python_test(host_group_holdings_test)
   pledger_python_test(host_group_recovery_test)
   set_tests_properties(host_group_recovery_test PROPERTIES ENVIRONMENT_MODIFICATION
                        PYTHONPATH=path_list_append:${PROJECT_SOURCE_DIR}/tests/bugs)

@@ -2,7 +2,6 @@
 
 import csv
 import json
-import re
 import shutil
 import signal
 import socket
@@ -10,53 +9,11 @@ import unittest
 from contextlib import closing
 
 from described import Client
-from host_case import PASSWORD, HostCase, statement_of
+from group_case import GroupCase
+from host_case import PASSWORD, statement_of
 from local_cluster import eventually, pledger
-from local_host import LocalHost, order, stranger_at
-from local_host_group import Clerk, HostGroup, Machine, call, command, store_of, through
-
-
-class GroupCase(HostCase):
-    settings = {"backup_interval_ms": 1000}
-    kind = Machine
-    group: HostGroup
-    founder: Client
-
-    @classmethod
-    def setUpClass(cls) -> None:
-        super().setUpClass()
-        cls.founder = cls.host.add("founder", cls.host.seed_of_founder(next(cls.unused)))
-        assert cls.founder("enterRequest", order("ALONE"), wait=60)["status"] == "committed"
-        cls.host.close()
-        cls.group = cls.enterClassContext(closing(HostGroup(cls.host)))
-
-    def setUp(self) -> None:
-        self.group.start()
-
-    def new_member(self, label: str) -> Client:
-        self.seed = self.host.seed_of_founder(next(self.unused))
-        return self.group.leader().add(label, self.seed)
-
-    def confirm_restore(self, client: Client) -> None:
-        self.assertEqual(client.refusal("enterRequest", order("TOO-SOON"))["code"], "restored")
-        command("wallet", "confirm-restore", "--yes", "--login", client.login_file)
-        self.assertFalse(client("showSession")["restored"])
-
-    def drawn(self, machine: LocalHost, client: Client) -> str:
-        return str(through(machine, client)("showBalances")["drawn"])
-
-    def kill_leader(self) -> LocalHost:
-        self.group.leader().kill()
-        return self.group.leader()
-
-    def term(self) -> int:
-        return int(self.group.status(self.group.leader())["term"])
-
-    def resignations(self) -> int:
-        """Without those that a stall of the one machine that runs all three can cause."""
-        logs = "".join(member.log() for member in self.group.members)
-        ends = re.findall("gave up the lead, since (?!it has heard from no|its work on)", logs)
-        return len(ends) - len(re.findall(r"and member \d may, so it resigns", logs))
+from local_host import order, stranger_at
+from local_host_group import Clerk, HostGroup, call, store_of, through
 
 
 class Failures(GroupCase):
@@ -139,11 +96,7 @@ class Failures(GroupCase):
         self.commit(client, "BACKED-UP")
         self.host = self.group.leader()
         self.await_no_lag()
-        self.group.close()
-        for member in self.group.members:
-            for file in store_of(member, "kiln").parent.glob("wallet.db*"):
-                file.unlink()
-        self.group.start()
+        self.group.lose_store_of("kiln")
         leader = self.kill_leader()
         self.assertEqual(self.drawn(leader, self.founder), "1.00")
         eventually(lambda: through(leader, client).refusal("showBalances")["code"] == "storage",

@@ -87,8 +87,9 @@ class CopyTaker {
     uint64_t offset = 0;
     size_t part_bytes = 0;
     bool is_writing = false;
-    unsigned turns = 0;  // Since the last part.
-    bool was_refused = false;
+    unsigned turns = 0;  // These three are since the last part.
+    unsigned lacked_too = 0;
+    bool is_unusable = false;
   };
 
   // What a copy must reach, or 0 if none is wanted now.

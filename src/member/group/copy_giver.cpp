@@ -13,10 +13,12 @@ constexpr Duration kKeepUnwanted = std::chrono::seconds(10);  // Twice a taker's
 constexpr Duration kAfterFailedCopy = std::chrono::seconds(10);
 // Besides a copy, the disk must have room for the log and the store to grow while it is given.
 constexpr uint64_t kSpareBytes = 16 << 20;
+constexpr const char* kStoreHasNoFile = "store_has_no_file";
 
 Result<> check_room(StoreFiles& files, store::FileSystem& folder) {
   const Result<uint64_t> size = files.store_bytes();
-  PLEDGER_TRY(size);
+  if (size.value_or(0) == 0)
+    return fail(kStoreHasNoFile, size ? "its file is empty" : size.error().message);
   const Result<uint64_t> free = folder.free_bytes();
   PLEDGER_TRY(free);
   const uint64_t needed = *size + *size / 8 + kSpareBytes;
@@ -82,8 +84,8 @@ void CopyGiver::on_wanted(NodeId taker, const CopyWanted& wanted) {
   gift.wanted_at = gift.asked_at[taker] = ports_.loop.now();
   alarm_.ring_by(gift.wanted_at + kKeepUnwanted);
   if (gift.copy && gift.copy->reaches >= wanted.needed) return send_part(taker, gift, wanted);
-  if (ports_.applier.sides().lacked().contains(store))
-    return ports_.send(taker, CopyNotice{store, CopyNotice::Kind::lacked_too});
+  if (const auto refusal = ports_.applier.sides().refusal_of(store))
+    return ports_.send(taker, CopyNotice{store, *refusal});
   if (!gift.is_busy && gift.wanted_at >= gift.paused_until) make_if_able(store, wanted.needed);
   if (!gift.is_busy || store == kMainStore) return;
   gift.unanswered[taker] = wanted;
@@ -123,6 +125,8 @@ void CopyGiver::make(StoreId store, order::Index reaches,
         alarm_.ring_by(gift.wanted_at + kKeepUnwanted);
         if (!size) {
           gift.paused_until = gift.wanted_at + kAfterFailedCopy;
+          if (size.error().code == kStoreHasNoFile)
+            ports_.applier.sides().doubt(store, size.error());
           return spdlog::error("cannot copy the store for another member: {}",
                                size.error().message);
         }

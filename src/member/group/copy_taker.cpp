@@ -120,18 +120,20 @@ void CopyTaker::on_silence() {
   fetch_side_stores();
 }
 
-// A member that is only cut off hears no refusal, and so takes no store for lost.
+// A member that is only cut off hears no refusal, and so gives up on no store.
 void CopyTaker::turn_to_other(StoreId store) {
   Fetch& fetch = fetches_.at(store);
   fetch.giver = next_after(fetch.giver, self_);
   fetch.turned_at = fetch.heard_at = ports_.loop.now();
   if (store == kMainStore || ++fetch.turns < kMembers - 1) return ask(store);
   resting_until_[store] = ports_.loop.now() + kRestAfterRefusals;
-  const bool is_lost = fetch.was_refused;
-  finish(store);
-  if (is_lost) {
-    ports_.loop.post(lifetime_.guard([this, store] { ports_.applier.sides().note_lost(store); }));
+  SideStores& sides = ports_.applier.sides();
+  if (fetch.is_unusable) {
+    sides.note_answers(store, Answers::unusable);
+  } else if (fetch.lacked_too > 0) {
+    sides.note_answers(store, fetch.lacked_too == 1 ? Answers::one_lacks : Answers::both_lack);
   }
+  finish(store);
 }
 
 void CopyTaker::finish(StoreId store) {
@@ -143,11 +145,13 @@ void CopyTaker::on_notice(NodeId giver, const CopyNotice& notice) {
   const auto found = fetches_.find(notice.store);
   if (found == fetches_.end() || found->second.giver != giver || found->second.is_writing) return;
   Fetch& fetch = found->second;
-  if (notice.kind == CopyNotice::Kind::lacked_too) {
-    fetch.was_refused = true;
+  if (notice.kind != CopyNotice::Kind::being_made) {
+    notice.kind == CopyNotice::Kind::lacked_too ? void(++fetch.lacked_too)
+                                                : void(fetch.is_unusable = true);
     turn_to_other(notice.store);
     fetch_side_stores();
   } else if (ports_.loop.now() < fetch.turned_at + kLongestMaking) {
+    ports_.applier.sides().note_answers(notice.store, Answers::one_gives);
     fetch.heard_at = ports_.loop.now();
   }
 }
@@ -177,7 +181,9 @@ void CopyTaker::on_part(NodeId giver, CopyPart part) {
     giver_of_sides_ = giver;
   }
   fetch.heard_at = fetch.turned_at = ports_.loop.now();
-  fetch.turns = 0;
+  fetch.turns = fetch.lacked_too = 0;
+  fetch.is_unusable = false;
+  ports_.applier.sides().note_answers(store, Answers::one_gives);
   fetch.is_writing = true;
   fetch.copy = part.copy;
   const CopyPart without_bytes{part.copy, part.reaches, part.size, part.offset};

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/parallel.h"
+#include "group/kept_batches.h"
 #include "store/identity.h"
 
 namespace pledger::group {
@@ -60,7 +61,31 @@ struct SideTail {
   SideRecord record;  // Before those steps.
   BatchAssembler assembler{};
   std::vector<Step> steps{};
+  bool has_kept = false;  // Batches that come before those.
 };
+
+// It leaves alone a store that is missing, damaged, unreadable or too far behind.
+Result<> apply_tail(Disk& disk, const GroupId& group, const crypto::Key& key, SideTail& tail) {
+  const StoreId store = tail.record.store;
+  const auto files = disk.side_store(store, tail.record.address);
+  if (tail.record.last > 0 && files->store_bytes().value_or(0) == 0) return {};
+  const auto storage = files->open_store();
+  if (!storage)
+    return storage.error().code == kStoreStaysClosed ? Result<>() : fail(storage.error());
+  const auto write = [&]() -> Result<> {
+    auto applied = Applied::load(**storage, group);
+    if (applied && tail.has_kept)
+      applied = apply_kept_batches(disk.folder(), store, **storage, key, *applied);
+    PLEDGER_TRY(applied);
+    if (applied->point.index < tail.record.last) return {};
+    std::erase_if(tail.steps,
+                  [&](const Step& step) { return step.point.index <= applied->point.index; });
+    PLEDGER_TRY(applied->advance(**storage, key, tail.steps));
+    return (*storage)->sync();
+  };
+  const Result<> written = write();
+  return (*storage)->damage() ? Result<>() : written;
+}
 
 // It takes the bytes of the side stores' batches out of `steps`.
 Result<> apply_to_side_stores(Disk& disk, wallet::Storage& main, const GroupId& group,
@@ -88,21 +113,14 @@ Result<> apply_to_side_stores(Disk& disk, wallet::Storage& main, const GroupId& 
   }
   std::vector<SideTail> changed;
   for (auto& [store, tail] : tails) {
-    if (!tail.steps.empty()) changed.push_back(std::move(tail));
+    const Result<bool> has_kept = has_kept_batches(disk.folder(), store);
+    PLEDGER_TRY(has_kept);
+    tail.has_kept = *has_kept;
+    if (tail.has_kept || !tail.steps.empty()) changed.push_back(std::move(tail));
   }
   std::vector<Result<>> results(changed.size());
   for_each_index(changed.size(), 0, [&](size_t index) {
-    SideTail& tail = changed[index];
-    const auto storage = disk.side_store(tail.record.store, tail.record.address)->open_store();
-    const auto applied =
-        storage.and_then([&](const auto& opened) { return Applied::load(*opened, group); });
-    if (!applied || applied->point.index < tail.record.last) return;
-    std::erase_if(tail.steps,
-                  [&](const Step& step) { return step.point.index <= applied->point.index; });
-    const Result<> written = applied->advance(**storage, key, tail.steps).and_then([&](auto&&) {
-      return (*storage)->sync();
-    });
-    if (!(*storage)->damage()) results[index] = written;
+    results[index] = apply_tail(disk, group, key, changed[index]);
   });
   for (const Result<>& result : results) PLEDGER_TRY(result);
   return {};

@@ -191,7 +191,7 @@ void Replica::drain() {
   notice_damage();
   core_.set_host_busy_since(busy_since());
   core_.set_may_lead(may_lead(now));
-  core_.set_shuns_lead(shuns_lead_ || applier_.sides().lacked_alone() > kMostLackedByLeader);
+  core_.set_shuns_lead(shuns_lead_ || applier_.sides().coming() > kMostLackedByLeader);
   order::Output output = core_.drain(now);
   if (output.why_lead_ended) spdlog::info("gave up the lead, since {}", *output.why_lead_ended);
   wake_at_ = output.wake_at;
@@ -222,7 +222,7 @@ void Replica::drain() {
 // wallet, so it leaves the lead to others. But its log may be the only one that could be elected,
 // and the others' stores may be too far behind to copy. So if nobody else leads, it takes a turn.
 bool Replica::may_lead(Instant now) const {
-  if (applier_.applied().index >= status().base && (runs_wallet_ || applier_.sides().is_whole()))
+  if (applier_.applied().index >= status().base && (runs_wallet_ || applier_.sides().may_serve()))
     return true;
   const std::optional<NodeId> leader = known_leader_.second;
   if (!leader) return now - leader_changed_at_ >= kLongestElection;
@@ -287,7 +287,7 @@ void Replica::on_applied() {
   }
   // An entry of its own term follows all that earlier leaders committed.
   if (!runs_wallet_ && core_.leader() == setup_.self && applied.term == core_.term() &&
-      !applier_.is_adopting() && !applier_.is_damaged() && applier_.sides().is_whole()) {
+      !applier_.is_adopting() && !applier_.is_damaged() && applier_.sides().may_serve()) {
     runs_wallet_ = true;
     side_writes_.emplace(applier_.sides(), std::bind_front(&Replica::propose, this));
     events_.on_lead(applier_.storage());

@@ -83,6 +83,9 @@ class Replica {
   order::Term term() const { return core_.term(); }
   order::Status status() const { return core_.status(ports_.loop.now()); }
   bool needs_copy() const { return taker_.is_needed() || !applier_.sides().is_whole(); }
+  // What this member says of itself: it has seen that it holds every store that is not lost. Only
+  // such members count towards `may_fail`, or make up for one that is replaced.
+  bool holds_all() const { return !needs_copy() && applier_.sides().has_checked_all(); }
   // A member with a log and no store votes, but could not run the wallet.
   // `seen` is its status, once the caller has allowed for missing links.
   NodeId may_fail(const order::Status& seen) const {

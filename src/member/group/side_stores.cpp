@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/parallel.h"
+#include "group/kept_batches.h"
 
 namespace pledger::group {
 namespace {
@@ -15,6 +16,8 @@ constexpr Duration kLongestRetry = std::chrono::minutes(5);
 constexpr size_t kCheckedAtOnce = 16;
 constexpr size_t kSideBytesAtOnce = 4 << 20;  // Passed by one batch at most.
 constexpr size_t kMostBacklogBytes = 512 << 20;
+// No wallet runs on a store that the leader lacks, so the leader never needs more than a few.
+constexpr size_t kMostKeptFiles = 64;
 constexpr uint64_t kLeastFreeBytes = 64 << 20;
 
 }  // namespace
@@ -104,7 +107,6 @@ void SideStores::end(Side& side) {
   side.waiting.clear();
   side.assembler = {};
   set_trouble(side, Trouble::none);
-  lost_.erase(side.record.store);
   answer(side);
 }
 
@@ -146,14 +148,18 @@ void SideStores::lend(StoreId store, Borrower borrower) {
   work_on(*side);
 }
 
+Error SideStores::why_not_lent(const Side& side) const {
+  if (side.has_ended || lost_.contains(side.record.store))
+    return {kStoreIsLost, "no member of the group has this store whole"};
+  if (out_of_reach_.contains(side.record.store))
+    return {kStoreIsOutOfReach, "no member that answers can use this store"};
+  return {kStoreIsComing, "this member is fetching the store from another"};
+}
+
 void SideStores::answer(Side& side) {
   if (side.borrowers.empty()) return;
   Result<std::shared_ptr<wallet::Storage>> lent = side.storage;
-  if (side.has_ended || side.trouble != Trouble::none) {
-    lent = side.has_ended || lost_.contains(side.record.store)
-               ? fail(kStoreIsLost, "no member of the group has this store whole")
-               : fail(kStoreIsComing, "this member is fetching the store from another");
-  }
+  if (side.has_ended || side.trouble != Trouble::none) lent = fail(why_not_lent(side));
   for (; !side.borrowers.empty(); side.borrowers.pop_front()) {
     auto& [index, borrower] = side.borrowers.front();
     if (lent && index > side.applied->point.index) break;
@@ -162,10 +168,20 @@ void SideStores::answer(Side& side) {
   }
 }
 
+// Batches do nothing for a store that is behind, but any other may come to work again.
+std::deque<SideStores::Batch>::const_iterator SideStores::first_to_keep(const Side& side) {
+  const bool may_recover = side.trouble == Trouble::failed || side.trouble == Trouble::damaged;
+  if (!may_recover || side.kept_files == kMostKeptFiles) return side.waiting.end();
+  return std::ranges::upper_bound(side.waiting, side.kept, {},
+                                  [](const Batch& batch) { return batch.step->point.index; });
+}
+
 void SideStores::hold_main_store(Side& side) {
+  const auto first =
+      lacked_.contains(side.record.store) ? first_to_keep(side) : side.waiting.cbegin();
   std::optional<order::Index> from =
-      side.waiting.empty() ? side.assembler.began_at() : side.waiting.front().began_at;
-  if (lacked_.contains(side.record.store)) from.reset();
+      first == side.waiting.end() ? side.assembler.began_at() : first->began_at;
+  if (side.trouble == Trouble::behind) from.reset();
   const std::optional<order::Index> before = std::exchange(side.holds_from, from);
   if (before == from) return;
   if (before) holds_.erase({*before, side.record.store});
@@ -198,7 +214,11 @@ void SideStores::work_on(Side& side) {
     if (!is_lent) close(side);
   } else if (side.trouble != Trouble::none) {
     const bool may_retry = side.trouble != Trouble::behind && parts_.loop.now() >= side.retry_at;
-    if (!is_lent && (side.is_adopting || may_retry)) open(side);
+    if (first_to_keep(side) != side.waiting.end() && parts_.loop.now() >= side.keep_at) {
+      keep(side);
+    } else if (!is_lent && (side.is_adopting || may_retry)) {
+      open(side);
+    }
   } else if (!side.storage) {
     if (!side.waiting.empty() || !side.borrowers.empty() || side.is_being_checked) open(side);
   } else if (!side.waiting.empty()) {
@@ -245,21 +265,22 @@ void SideStores::run(Side& side, Work work, Done done) {
 // Closing a database removes its side files by name, so it must be closed before the next opens.
 void SideStores::open(Side& side) {
   auto work = [old = std::move(side.storage), files = side.files, group = parts_.group,
-               adopts = side.is_adopting, was_damaged = side.trouble == Trouble::damaged,
-               is_new = side.needed == 0]() mutable -> Result<Opened> {
+               key = parts_.key, &folder = parts_.disk.folder(), store = side.record.store,
+               adopts = side.is_adopting, trouble = side.trouble,
+               needed = side.needed]() mutable -> Result<Opened> {
     old.reset();
     if (adopts) PLEDGER_TRY(files->adopt_copy());
-    if (!is_new && files->store_bytes().value_or(0) == 0) return Opened{nullptr, {group}};
+    if (needed > 0 && files->store_bytes().value_or(0) == 0) return Opened{nullptr, {group}};
     const auto storage =
-        was_damaged && !adopts ? files->open_store_if_whole() : files->open_store();
+        trouble == Trouble::damaged && !adopts ? files->open_store_if_whole() : files->open_store();
     PLEDGER_TRY(storage);
-    return Applied::load(**storage, group).map([&](const Applied& applied) {
-      return Opened{*storage, applied};
-    });
+    auto applied = Applied::load(**storage, group);
+    if (applied && (trouble != Trouble::none || applied->point.index < needed))
+      applied = apply_kept_batches(folder, store, **storage, key, *applied);
+    return applied.map([&](const Applied& reached) { return Opened{*storage, reached}; });
   };
   run(side, std::move(work), [this, &side, adopts = side.is_adopting](Opened opened) {
     if (adopts) side.is_adopting = false;
-    if (adopts) lost_.erase(side.record.store);
     on_opened(side, std::move(opened));
   });
 }
@@ -272,7 +293,7 @@ void SideStores::on_opened(Side& side, Opened opened) {
   if (index < side.needed) return set_trouble(side, Trouble::behind);
   side.is_adopting = false;  // A copy that came meanwhile may hold less.
   skip_to(side, index);
-  if (side.waiting.empty()) lost_.erase(side.record.store);
+  side.kept = side.kept_files = 0;
   set_trouble(side, Trouble::none);
 }
 
@@ -297,11 +318,36 @@ void SideStores::sync(Side& side) {
       [storage = side.storage, index = side.applied->point.index] {
         return storage->sync().map([index] { return index; });
       },
-      [this, &side](order::Index index) {
+      [&side](order::Index index) {
         skip_to(side, index);
         side.pause = {};
-        lost_.erase(side.record.store);
       });
+}
+
+// Until it succeeds, the main store waits.
+void SideStores::keep(Side& side) {
+  side.job_began = parts_.loop.now();
+  std::vector<Step> batches;
+  for (auto next = first_to_keep(side); next != side.waiting.end(); ++next)
+    batches.push_back(*next->step);
+  const order::Index last = batches.back().point.index;
+  offload(
+      *options_.threads, parts_.loop,
+      [&folder = parts_.disk.folder(), store = side.record.store,
+       follows = std::max(side.needed, side.kept),
+       batches = std::move(batches)] { return keep_batches(folder, store, follows, batches); },
+      lifetime_.guard([this, &side, last](const Result<>& kept) {
+        side.job_began.reset();
+        if (kept) {
+          side.kept = last;
+          ++side.kept_files;
+        } else {
+          spdlog::error("cannot keep a store's last writes: {}", kept.error().message);
+          side.keep_at = parts_.loop.now() + kFirstRetry;
+        }
+        work_on(side);
+        parts_.on_synced();
+      }));
 }
 
 // One that has ended is also set aside. If that fails, its files only take room.
@@ -313,7 +359,10 @@ void SideStores::close(Side& side) {
       [old = std::move(side.storage), &disk = parts_.disk, record = side.record,
        has_ended]() mutable {
         old.reset();
-        return has_ended ? disk.set_aside(record.store, record.address) : Result<>();
+        if (!has_ended) return Result<>();
+        return disk.set_aside(record.store, record.address).and_then([&] {
+          return remove_kept_batches(disk.folder(), record.store);
+        });
       },
       lifetime_.guard([this, &side, has_ended](const Result<>& closed) {
         if (!closed) spdlog::warn("cannot set a store aside: {}", closed.error().message);
@@ -331,14 +380,22 @@ void SideStores::set_trouble(Side& side, Trouble trouble, const Error& cause) {
   side.pause = is_full ? kFirstRetry : side.pause;
   if (is_lacked) side.pause = std::clamp(2 * side.pause, kFirstRetry, kLongestRetry);
   side.retry_at = parts_.loop.now() + side.pause;
+  side.may_be_sound =
+      trouble == Trouble::failed || cause.message == wallet::unreadable_store().message;
   if (trouble == before) return;
   if (is_lacked && trouble != Trouble::behind)
     spdlog::error("store {:016x} cannot be used, so a copy is fetched: {}", store, cause.message);
   if (is_full && !failure_) spdlog::error("cannot write a store: {}", cause.message);
   suspects_unchecked_ |= trouble == Trouble::behind;
   is_lacked ? void(lacked_.insert(store)) : void(lacked_.erase(store));
+  if (!is_lacked) out_of_reach_.erase(store);
+  if (!is_lacked) lost_.erase(store);
   is_full ? void(without_room_.insert(store)) : void(without_room_.erase(store));
   if (is_full || without_room_.empty()) failure_ = is_full ? std::optional(cause) : std::nullopt;
+  report(store);
+}
+
+void SideStores::report(StoreId store) {
   parts_.loop.post(lifetime_.guard([this, store] {
     options_.on_trouble(store);
     parts_.on_change();
@@ -392,14 +449,9 @@ void SideStores::bound_backlog() {
   }
 }
 
-size_t SideStores::lacked_alone() const {
-  return lacked_.size() -
-         std::ranges::count_if(lost_, [this](StoreId store) { return lacked_.contains(store); });
-}
-
-// If most stores seem lost, the member that has them is only away.
-bool SideStores::is_whole() const {
-  return lacked_alone() == 0 && 2 * lost_.size() <= sides_.size() &&
+// If most stores are out of reach, it waits for the member that has them.
+bool SideStores::may_serve() const {
+  return coming() == 0 && 2 * out_of_reach_.size() <= sides_.size() &&
          (has_checked_all() || !suspects_unchecked_);
 }
 
@@ -436,11 +488,31 @@ void SideStores::adopt_copy(StoreId store) {
   work_on(side);
 }
 
-void SideStores::note_lost(StoreId store) {
-  if (!lacked_.contains(store) || !lost_.insert(store).second) return;
-  spdlog::error("no member that answers has store {:016x} whole", store);
-  options_.on_trouble(store);
-  parts_.on_change();
+void SideStores::doubt(StoreId store, const Error& cause) {
+  Side* side = find(store);
+  if (side != nullptr && side->trouble == Trouble::none && !side->job_began)
+    set_trouble(*side, Trouble::failed, cause);
+}
+
+std::optional<CopyNotice::Kind> SideStores::refusal_of(StoreId store) const {
+  if (needed_by(store) == 0) return std::nullopt;
+  return sides_.at(store).may_be_sound ? CopyNotice::Kind::unusable : CopyNotice::Kind::lacked_too;
+}
+
+// A member that has said that it lacks a lost store does not take that back by falling silent.
+void SideStores::note_answers(StoreId store, Answers answers) {
+  if (!lacked_.contains(store)) return;
+  const bool was_lost = lost_.contains(store);
+  const bool is_lost =
+      refusal_of(store) == CopyNotice::Kind::lacked_too &&
+      (answers == Answers::both_lack || (answers == Answers::one_lacks && was_lost));
+  const bool is_out_of_reach = !is_lost && answers != Answers::one_gives;
+  if (is_lost == was_lost && is_out_of_reach == out_of_reach_.contains(store)) return;
+  is_lost ? void(lost_.insert(store)) : void(lost_.erase(store));
+  is_out_of_reach ? void(out_of_reach_.insert(store)) : void(out_of_reach_.erase(store));
+  if (is_lost || is_out_of_reach)
+    spdlog::error("store {:016x}: {}", store, why_not_lent(sides_.at(store)).message);
+  report(store);
 }
 
 }  // namespace pledger::group

@@ -49,11 +49,13 @@ struct CopyPart {
 // Only about side stores, of which thousands may be copied in a row.
 struct CopyNotice {
   enum class Kind : uint8_t {
-    being_made,  // These two are from the giver.
-    lacked_too,
-    taken,
+    being_made,
+    lacked_too,  // The giver's own is missing, behind or damaged.
+    taken,       // Only this one is from the taker.
+    // The giver cannot read or write its own, which may be sound. To release 0.7 this is silence.
+    unusable,
   };
-  friend constexpr Kind last_value(Kind) { return Kind::taken; }
+  friend constexpr Kind last_value(Kind) { return Kind::unusable; }
 
   StoreId store = kMainStore;
   Kind kind = Kind::being_made;

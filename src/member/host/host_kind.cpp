@@ -1,4 +1,5 @@
 // What the commands that form and dissolve a group do for a host.
+#include <absl/time/time.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
@@ -56,9 +57,19 @@ Result<> move_store(const fs::path& from, const fs::path& to) {
   return rename_durably(from, to);
 }
 
-// A store that this member lacks, or that is damaged, is left for `pledger host restore`.
+// How far the member's store has come. Nothing if it is missing, damaged or cannot be read.
+std::optional<group::Applied> reach_of_store(const MemberFolder& folder, const notes::Seed& seed) {
+  if (!service::check_store_is_there(folder.data())) return std::nullopt;
+  const auto applied = service::open_store_file(folder.data(), seed).and_then([](const auto& own) {
+    return group::Applied::load_any(*own);
+  });
+  return applied && applied->point.index > 0 ? std::optional(*applied) : std::nullopt;
+}
+
+// A store that has not reached entry `last` is named. It is served only if no backup is newer.
+// Any other is left for `pledger host restore`.
 Result<> bring_out_member(const Config& config, const notes::Seed& host_seed,
-                          const RegisterRows& rows, const std::string& label) {
+                          const RegisterRows& rows, const std::string& label, order::Index last) {
   const DataFolder data(config.common.data);
   const MemberFolder folder(config, host_seed, label);
   const fs::path place = (data.root() / rows.stores.at(label).file).parent_path();
@@ -75,8 +86,17 @@ Result<> bring_out_member(const Config& config, const notes::Seed& host_seed,
   folder.set(MemberFolder::Flag::awake);
   const auto seed = folder.read_seed();
   PLEDGER_TRY(seed);
-  if (service::check_store_is_there(folder.data()) &&
-      service::mark_as_backup(folder.data(), seed->seed)) {
+  const std::optional<group::Applied> reach = reach_of_store(folder, seed->seed);
+  const bool is_old = reach && reach->point.index < last;
+  if (is_old && folder.last_backup_ms().value_or(0) > reach->unix_time_ms) {
+    const fs::path store = folder.data() / service::kStoreFile;
+    PLEDGER_TRY(move_store(store, fs::path(store).concat(".old")));
+  } else if (reach && service::mark_as_backup(folder.data(), seed->seed)) {
+    if (!is_old) return {};
+    spdlog::warn("member {}: its store has its changes only up to {}, and no backup is newer",
+                 label,
+                 absl::FormatTime("%Y-%m-%d %H:%M:%S UTC",
+                                  absl::FromUnixMillis(reach->unix_time_ms), absl::UTCTimeZone()));
     return {};
   }
   spdlog::warn("member {0}: its store is not whole here. Run `pledger host restore {0}`", label);
@@ -191,10 +211,15 @@ class HostKind final : public group::Kind {
   // It lays the data folder out as a lone host's.
   Result<> mark_as_restored(const Source& source) const override {
     const auto config = config_of(source);
-    auto rows = open_main_as_it_is(source).and_then(
-        [](const auto& storage) { return RegisterRows::load(*storage); });
+    const auto main = open_main_as_it_is(source);
     PLEDGER_TRY(config);
+    PLEDGER_TRY(main);
+    auto rows = RegisterRows::load(**main);
+    const auto records = group::load_side_records(**main);
     PLEDGER_TRY(rows);
+    PLEDGER_TRY(records);
+    std::map<group::StoreId, order::Index> last_entries;
+    for (const group::SideRecord& record : *records) last_entries[record.store] = record.last;
     const DataFolder data(source.config.data);
     const auto mail = rows->stores.extract(kOwnerOfMail);
     PLEDGER_TRY(move_store(data.root() / mail.mapped().file, data.root() / kMailFile));
@@ -207,7 +232,8 @@ class HostKind final : public group::Kind {
     const auto keys = std::views::keys(rows->stores);
     const std::vector<std::string> labels(keys.begin(), keys.end());
     PLEDGER_TRY(first_error_of(labels.size(), [&](size_t index) {
-      return bring_out_member(*config, source.seed, *rows, labels[index]);
+      const order::Index last = last_entries.at(rows->stores.at(labels[index]).store);
+      return bring_out_member(*config, source.seed, *rows, labels[index], last);
     }));
     PLEDGER_TRY(take_backups_over(*rows, source.seed));
     for (const fs::path& file : own_small_files(data.root())) {

@@ -22,12 +22,13 @@ Premises::Premises(Config config, service::Materials materials, std::shared_ptr<
   while (lanes.size() < threads) lanes.emplace_back("wallets");
 }
 
-// The ledger has all that the mail had.
+// The ledger has all that the mail had, so no member waits for a machine that is down.
 Result<std::shared_ptr<wallet::Storage>> Premises::borrow_mail() {
   Register& group = *data.of_group();
   auto mail = group.borrow(kOwnerOfMail);
-  if (!mail && mail.error().code == "storage") {
-    spdlog::warn("no machine has mail.db whole, so the host reads the ledger again");
+  if (!mail && (mail.error().code == kStoreIsLost.code ||
+                mail.error().message == kStoreIsOutOfReach.message)) {
+    spdlog::warn("no machine can give mail.db, so the host reads the ledger again");
     PLEDGER_TRY(group.import(kOwnerOfMail, {}, [](const auto&) { return Result<>(); }, {}));
     mail = group.borrow(kOwnerOfMail);
   }

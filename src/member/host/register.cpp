@@ -21,10 +21,9 @@ wallet::WriteBatch batch_of(const Register::Files& files) {
 }
 
 Error in_hosts_words(const Error& error) {
-  if (error.code == group::kStoreIsComing)
-    return {"catching_up", "the host is fetching this wallet's store; try again in a moment"};
-  if (error.code != group::kStoreIsLost) return error;
-  return {"storage", "its store is damaged or missing on every machine that answers"};
+  if (error.code == group::kStoreIsComing) return kStoreIsComing;
+  if (error.code == group::kStoreIsOutOfReach) return kStoreIsOutOfReach;
+  return error.code == group::kStoreIsLost ? kStoreIsLost : error;
 }
 
 }  // namespace

@@ -13,6 +13,15 @@ class Tenure;
 
 namespace pledger::host {
 
+// Why a store is not lent, in the host's words. group/side_stores.h has the rule.
+inline const Error kStoreIsComing{
+    "catching_up", "the host is fetching this wallet's store; try again in a moment"};
+inline const Error kStoreIsOutOfReach{
+    "catching_up",
+    "this wallet's store is at a machine of the host that is down, or cannot use it for now; tell "
+    "the host's operator"};
+inline const Error kStoreIsLost{"storage", "its store is damaged or missing on every machine"};
+
 // Thread-safe. After `end` nothing is written, calls that wait fail, and so do reads of the stores
 // that it has lent. Only the reading calls may outlast the tenure.
 class Register {

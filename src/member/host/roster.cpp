@@ -7,6 +7,7 @@
 #include "base/clocks.h"
 #include "base/parallel.h"
 #include "crypto/random.h"
+#include "host/register.h"
 
 namespace pledger::host {
 namespace {
@@ -199,7 +200,40 @@ void Roster::shut(const Account& account, Error why) {
 Result<bool> Roster::restore(const std::string& label) {
   PLEDGER_TRY(check_label(label));
   const auto turn = turn_of(label);
+  PLEDGER_TRY(check_group_cannot_serve(label));
   return restore_in_turn(label);
+}
+
+// A restore replaces the store on all three machines. So it needs the group's word that the store
+// is lost, or a store that is whole and that its wallet still cannot run on.
+Result<> Roster::check_group_cannot_serve(const std::string& label) const {
+  Register* group = premises_.data.of_group();
+  if (group == nullptr || !group->placement_of(label)) return {};
+  const auto refusal = [](const std::string& why) {
+    return fail("not_allowed",
+                "nothing was changed, since a restore would replace this member's "
+                "store on all three machines, and " +
+                    why);
+  };
+  const auto lent = group->borrow(label);
+  if (!lent && lent.error().message == kStoreIsLost.message) return {};
+  if (!lent && lent.error().message == kStoreIsOutOfReach.message) {
+    return refusal(
+        "it may be sound at one that is down, or that cannot read or write it. Start, mend or "
+        "replace that machine");
+  }
+  if (!lent && lent.error().message != kStoreIsComing.message) return fail(lent.error());
+  if (!lent || (*lent)->damage())
+    return refusal("the leader is fetching it from another. Wait until its problem has changed");
+  const Account::Ptr account = find(label);
+  if (!account) return {};  // Its seed cannot be read.
+  const std::scoped_lock lock(account->mutex);
+  const std::optional<Error>& problem = account->problem;
+  if (problem && problem->message != kStoreIsLost.message &&
+      (problem->code == "storage" || problem->code == "internal")) {
+    return {};
+  }
+  return refusal("that store is whole");
 }
 
 Result<> Roster::bring_back(const std::string& label) {

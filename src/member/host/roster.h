@@ -54,6 +54,7 @@ class Roster {
   };
 
   std::unique_lock<std::mutex> turn_of(const std::string& label);
+  Result<> check_group_cannot_serve(const std::string& label) const;
   Result<bool> restore_in_turn(const std::string& label);
   Result<> unseat(const std::string& label);
   Result<> seat(const std::string& label) { return seat(label, read_arrival(label)); }

@@ -27,8 +27,12 @@ Member Tenant::member_for(Premises& premises, const Account::Ptr& account,
                           const MakePlugins& make_plugins) {
   const auto hide = [account](const Error& cause) {
     // A group's leader is fetching the store, or has just been replaced.
-    if (cause.code == "catching_up" || cause.code == "no_answer")
-      return Error{"catching_up", cause.message};
+    if (cause.code == "catching_up" || cause.code == "no_answer") {
+      const Error passing{"catching_up", cause.message};
+      if (cause.code == passing.code)
+        note_problem(*account, passing, cause.message == kStoreIsOutOfReach.message);
+      return passing;
+    }
     note_problem(*account, Error{"storage", cause.message}, true);
     return kStoreDoesNotOpen;
   };
@@ -85,6 +89,7 @@ Result<> Tenant::open(service::Plugins plugins, wallet::Ports ports) {
   if (Register* group = premises_.data.of_group()) {
     replication_ = group->replication_for(account_->label, loop_);
     ports.replication = replication_.get();
+    lent_ = ports.storage;
   }
   const auto check_quota = [this]() -> Result<> {
     if (account_->folder.store_bytes() >> 20 < premises_.config.member_store_mib) return {};
@@ -104,7 +109,7 @@ Result<> Tenant::open(service::Plugins plugins, wallet::Ports ports) {
        .check_quota = check_quota,
        .identity_providers = service::sign_on::ProviderList{premises_.config.identity_providers}},
       std::move(plugins), std::move(ports));
-  PLEDGER_TRY(service);
+  if (!service) return fail(as_problem(service.error()));
   service_ = std::move(*service);
   // Even a call that only reads may leave an entry, which the backups must get.
   service_->context().audit_trail.set_observer([account = account_] { account->note_change(); });
@@ -125,6 +130,11 @@ bool Tenant::is_in_use() const {
   return std::ranges::any_of(context.plugins.all(), &service::Plugin::has_work);
 }
 
+// A group replaces a store that is damaged at this machine. Only the group can say that it is lost.
+Error Tenant::as_problem(const Error& fault) const {
+  return lent_ && lent_->damage() ? kStoreIsComing : fault;
+}
+
 void Tenant::report_now_and_then() {
   report_ = service_->context().loop.start_timer(std::chrono::seconds(2), [this] {
     report();
@@ -134,6 +144,7 @@ void Tenant::report_now_and_then() {
 
 void Tenant::report() {
   std::optional<Error> problem = wallet().fault();
+  if (problem) problem = as_problem(*problem);
   const bool is_for_operator =
       problem && problem->code != "locked" && problem->code != "catching_up";
   for (const Result<>& confirmed :

@@ -35,6 +35,7 @@ class Tenant final : public Guest {
 
  private:
   Result<> open(service::Plugins plugins, wallet::Ports ports);
+  Error as_problem(const Error& fault) const;
   void report_now_and_then();
   void report();
 
@@ -47,6 +48,7 @@ class Tenant final : public Guest {
   ContainedWorkers contained_sheets_{loop_, sheets_};
   const std::shared_ptr<void> holders_ = std::make_shared<bool>();
   std::unique_ptr<wallet::Replication> replication_;  // In a group.
+  std::shared_ptr<const wallet::Storage> lent_;       // Likewise.
   std::unique_ptr<service::Service> service_;
   Account::Meter reported_;
   Timer report_;

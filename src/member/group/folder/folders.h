@@ -36,10 +36,14 @@ struct Replaced {
   bool is_host_certified = false;
 };
 
+// Of the side stores that only the replaced member may hold.
+enum class Loss : uint8_t { refused, accepted };
+
 // Writes a folder for a new machine in seat `id`, unless the old one answers. The member of
 // `config_file`, which may be running, then shuts the old machine out and tells the third member.
 Result<Replaced> replace(const std::filesystem::path& config_file, NodeId id,
-                         const NewMember& member, const Kind& kind = wallets());
+                         const NewMember& member, const Kind& kind = wallets(),
+                         Loss loss = Loss::refused);
 
 enum class Repaired : uint8_t {
   made,

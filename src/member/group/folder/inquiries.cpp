@@ -44,6 +44,28 @@ auto refusal_for_blank(const Source& source, NodeId blank, NodeId replaced) {
                                    0 + 1 + 2 - blank - replaced));
 }
 
+// By what member `id` last said to the one whose status this is.
+bool is_fetching(const nlohmann::json& status, NodeId id) {
+  if (status.at("member") == id && status.value("state", "") == "copying") return true;
+  return std::ranges::count(status.value("fetching_at", std::vector<NodeId>()), id) > 0;
+}
+
+auto refusal_for_stores(const Source& source, NodeId replaced) {
+  if (&source.kind == &wallets()) {
+    return fail("alone", fmt::format("both other members need a copy of the store, which only "
+                                     "member {0} can give, so nothing was changed. Bring member "
+                                     "{0} back. If it is lost, restore a backup",
+                                     replaced));
+  }
+  return fail("alone",
+              fmt::format("neither other member says that it holds every store, and only member "
+                          "{0} may have some, so nothing was changed. Wait until `fetching_at` in "
+                          "/groupz no longer lists both, or bring member {0} back. If it is lost, "
+                          "give --accept-loss, and restore the wallets whose problem is then "
+                          "`storage`",
+                          replaced));
+}
+
 Result<LogExtent> ask_extent(const Source& source, const Seat& seat) {
   return tls_for_asking()
       .and_then([&](const net::Tls& tls) { return ask(tls, seat.address, kExtentPath); })
@@ -107,7 +129,8 @@ Result<> check_is_gone(const Roster& roster, NodeId id) {
                                    id, to_string(address)));
 }
 
-Result<> check_two_are_left(const Source& source, const Member& survivor, NodeId replaced) {
+Result<> check_two_are_left(const Source& source, const Member& survivor, NodeId replaced,
+                            Loss loss) {
   // Its address in the roster may lead here only from other machines.
   Roster roster = survivor.roster;
   roster.seats[survivor.self].address = service::local_address(source.config.listen);
@@ -131,12 +154,10 @@ Result<> check_two_are_left(const Source& source, const Member& survivor, NodeId
   PLEDGER_TRY(status);
   const bool third_answers = !status->is_null();
   if ((*status)["blank"] == true) return refusal_for_blank(source, third, replaced);
-  if ((*own)["state"] == "copying" && (*status)["state"] == "copying") {
-    return fail("alone",
-                fmt::format("both other members need a copy of the store, which only "
-                            "member {0} can give, so nothing was changed. Bring member {0} "
-                            "back. If it is lost, restore a backup",
-                            replaced));
+  const bool is_third_known = third_answers || !(*own)["leader"].is_null();  // Despite a firewall.
+  if (loss == Loss::refused && is_third_known && is_fetching(*own, survivor.self) &&
+      is_fetching(third_answers ? *status : *own, third)) {
+    return refusal_for_stores(source, replaced);
   }
   if ((*own)["state"] == "copying" && third_answers) {
     PLEDGER_TRY(check_can_give_copy(source, roster, third, survivor.self));
@@ -144,7 +165,7 @@ Result<> check_two_are_left(const Source& source, const Member& survivor, NodeId
   if ((*status)["state"] == "copying") {
     PLEDGER_TRY(check_can_give_copy(source, roster, survivor.self, third));
   }
-  if (third_answers || !(*own)["leader"].is_null()) return {};  // A firewall may hide it.
+  if (is_third_known) return {};
   return fail("alone", fmt::format("member {} does not answer either, and a new member needs both "
                                    "others, so nothing was changed. Start that member. If it is "
                                    "lost too, run `pledger {} group go-alone`",

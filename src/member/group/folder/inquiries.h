@@ -8,6 +8,8 @@ namespace pledger::group {
 // Fails with `alive` if member `id` answers.
 Result<> check_is_gone(const Roster& roster, NodeId id);
 // A new member's disk is blank, so it counts only once the other two have elected a leader.
-Result<> check_two_are_left(const Source& source, const Member& survivor, NodeId replaced);
+// One of them must also say that it holds every store, unless the loss of some is accepted.
+Result<> check_two_are_left(const Source& source, const Member& survivor, NodeId replaced,
+                            Loss loss);
 
 }  // namespace pledger::group

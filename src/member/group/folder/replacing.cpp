@@ -5,8 +5,8 @@
 
 namespace pledger::group {
 
-Result<Replaced> replace(const fs::path& config_file, NodeId id, const NewMember& member,
-                         const Kind& kind) {
+Result<Replaced> replace(const std::filesystem::path& config_file, NodeId id,
+                         const NewMember& member, const Kind& kind, Loss loss) {
   const auto source = Source::open(config_file, kind);
   PLEDGER_TRY(source);
   const MemberFile file(source->config.data, source->seed);
@@ -20,7 +20,7 @@ Result<Replaced> replace(const fs::path& config_file, NodeId id, const NewMember
   PLEDGER_TRY(check_is_free(member.folder));
   Roster& roster = survivor->roster;
   PLEDGER_TRY(check_is_gone(roster, id));
-  PLEDGER_TRY(check_two_are_left(*source, *survivor, id));
+  PLEDGER_TRY(check_two_are_left(*source, *survivor, id, loss));
   const net::Identity authority = fill_seat(roster, id, member.address);
   ++roster.seats[id].replacements;
   PLEDGER_TRY(check_addresses(roster, kind.ports()));

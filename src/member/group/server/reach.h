@@ -58,7 +58,7 @@ class Reach {
   // Each member also tells the others whether it could open the wallet, if it were elected.
   void set_can_open(bool can_open) { can_open_[self_] = can_open; }
   std::vector<NodeId> unable_to_open() const;
-  // And whether it has side stores yet to check or to fetch, which needs nobody's help.
+  // And whether it has stores yet to check or to fetch.
   void set_is_fetching(bool is_fetching) { has_all_stores_[self_] = !is_fetching; }
   std::vector<NodeId> fetching() const;
   // How many could run the wallet, by all these signs.

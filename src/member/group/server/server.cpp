@@ -140,8 +140,8 @@ class Process final : public service::Server {
     if (*waiting && (*waiting)->is_restore) links_->spread(**waiting);
     PLEDGER_TRY(links_->open());
     reach_->set_is_home(config_.is_home);
-    reach_->start();
     watch_links();
+    reach_->start();
     note_generation_later();
     watch_ledger_of_store();
     roster_search_.emplace(loop_, *links_, self_, key_of_group(materials_.seed));
@@ -153,6 +153,7 @@ class Process final : public service::Server {
     loop_.after(std::chrono::milliseconds(50), [this] { watch_links(); });
     link_watch_->tick(loop_.now());
     replica_->set_round_trip(links_->round_trip());
+    reach_->set_is_fetching(!replica_->holds_all());
     if (const auto home = reach_->home_to_return_to(); home && tenure_)
       replica_->hand_over_to(*home);
     if (replica_->applier().is_damaged()) judge_early_calls();
@@ -188,9 +189,7 @@ class Process final : public service::Server {
           if (is_wrong && !std::exchange(has_told_of_charter_, true))
             spdlog::error("this member's charter is of another ledger than the group's {}",
                           charge_.noun);
-          const SideStores& sides = replica_->applier().sides();
           reach_->set_can_open(!is_wrong && !has_failed_to_open_);
-          reach_->set_is_fetching(!sides.is_whole() || !sides.has_checked_all());
           again();
         });
   }
@@ -292,7 +291,6 @@ class Process final : public service::Server {
                       [this](bool has_opened) {
                         has_failed_to_open_ = !has_opened;
                         reach_->set_can_open(has_opened);
-                        reach_->set_is_fetching(false);
                       },
                       links_->restores(), links_->is_vouched_for(), [this] { links_->vouch(); }},
         std::move(storage));
