@@ -125,18 +125,13 @@ class OpenBugOfOrder : public Story {
   }
 };
 
-TEST_F(OpenBugOfOrder, ARepeatOfACommittedRepaymentIsCommittedThoughALaterTryWasRejected) {
+TEST_F(OpenBugOfOrder, ACallThatIsSentAgainMakesNoSecondTry) {
   finance_in_vain();
-  ASSERT_EQ(enter(repayment("INV", "90")).json()["status"], "committed");
   finance_in_vain();
-  require_approval_above("10");
-  json again = repayment("INV", "90");
-  again["try_again"] = true;
-  ASSERT_EQ(enter(again).json()["status"], "awaiting_approval");
-  ASSERT_EQ(decide("approver", "reject", repayment("INV", "90")).status, 200);
-  loop.run_for(3s);
+  const json tried = get("/v1/requests?operation=pay&ref=INV")["receipt"];
+  finance_in_vain();  // As a program does whose last call timed out.
   const KnownBug mark("TURN-5");
-  EXPECT_EQ(enter(repayment("INV", "90")).json()["status"], "committed");
+  EXPECT_EQ(get("/v1/requests?operation=pay&ref=INV")["receipt"], tried);
 }
 
 TEST_F(OpenBugOfOrder, ARepeatOfARowBehindAnApprovalHoldsUpNoneOfAClerksRequests) {

@@ -169,6 +169,23 @@ TEST_F(RetriedPair, AnotherAmountDrawsNothingWhileTheCashIsThere) {
   EXPECT_EQ(finance("300")["pay"]["repeat"], true);
 }
 
+// TURN-5
+TEST_F(RetriedPair, ARepeatOfACommittedRepaymentIsCommittedWhateverBecomesOfALaterTry) {
+  have_returned("400");
+  const json repayment = order("repay", "INV", "400");
+  const json receipt = enter(repayment).json()["receipt"];
+  have_returned("400");
+  require_approval_above("10");
+  json again = repayment;
+  again["try_again"] = true;
+  ASSERT_EQ(enter(again).json()["status"], "awaiting_approval");
+  EXPECT_EQ(enter(repayment).json()["receipt"], receipt);
+  ASSERT_EQ(decide("approver", "reject", repayment).status, 200);
+  loop.run_for(3s);
+  const json repeat = enter(repayment).json();
+  EXPECT_EQ(json({repeat["status"], repeat["receipt"]}), json({"committed", receipt}));
+}
+
 TEST_F(RetriedPair, EachDrawThatComesBackCanBeRepaidOnceUnderItsReference) {
   commit(order("draw", "OTHER", "450"));
   json repayment = order("repay", "INV", "400");

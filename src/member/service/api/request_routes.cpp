@@ -27,14 +27,17 @@ Result<Duration> wait_of(const Call& call) {
   return query.check().map([&] { return wait; });
 }
 
-// The commit that a request repeats, if a later round has given its reference other content.
+// The commit that a request repeats, unless that is the newest round of its reference.
 Result<std::optional<RequestState>> find_replaced_commit(const Context& context,
                                                          const wallet::Request& request) {
   if (!context.wallet.catalogue().commits_last(request.operation)) return std::nullopt;
   const auto newest = context.approvals.find(name_of(request));
   PLEDGER_TRY(newest);
-  if (!*newest || context.wallet.catalogue().same_content(request, (*newest)->request))
+  if (!*newest || (*newest)->request.round == 0) return std::nullopt;
+  if ((*newest)->outcome == wallet::Outcome::committed &&
+      context.wallet.catalogue().same_content(request, (*newest)->request)) {
     return std::nullopt;
+  }
   return context.wallet.find_lasting_commit(request);
 }
 

@@ -16,7 +16,7 @@ namespace {
 using nlohmann::json;
 
 // An older wallet would take some calls, and mean something else by them.
-constexpr std::string_view kOldestWallet = "0.6";
+constexpr std::string_view kOldestWallet = "0.7";
 constexpr std::chrono::minutes kTimeout{5};          // Time for the longest statement.
 constexpr size_t kMaxAnswerBytes = size_t{2} << 30;  // Room for the longest statement.
 constexpr std::chrono::milliseconds kPause{250};
