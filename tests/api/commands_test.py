@@ -125,7 +125,7 @@ class OldWalletTest(unittest.TestCase):
         login.write_text(f"wallet = '127.0.0.1:{server.server_port}'\n"
                          "authority = 'authority.pem'\ntoken = 'any'\n")
         rows.write_text("reference,operation,amount\nA,draw,1\n")
-        sessions: list[dict[str, str]] = [{}, {"release": "0.5.0"}]  # 0.2 does not name itself.
+        sessions: list[dict[str, str]] = [{}, {"release": "0.6.0"}]  # 0.2 does not name itself.
         for session in sessions:
             for said in (pledger("wallet", "accept", "P9-0", "--login", login, exits=1),
                          pledger("wallet", "draw", "A", "1", "--login", login, exits=1),
@@ -133,7 +133,7 @@ class OldWalletTest(unittest.TestCase):
                          pledger("import", rows, "--login", login, exits=1)):
                 self.assertIn("earlier release", said.stderr)
         self.assertEqual(posted, [])
-        session = {"release": "0.6.0"}
+        session = {"release": "0.7.0"}
         pledger("wallet", "accept", "P9-0", "--login", login, exits=1)
         self.assertEqual(posted, ["/v1/payments/accept"])
 
