@@ -31,7 +31,8 @@ net::HttpReply reply_of(net::HttpResponse response) {
   if (response.status == 403 || response.status == 429) return unreachable();
   net::HttpReply reply{response.status, {}, {net::share(std::move(response.body))}};
   if (reply.status != 200) reply.headers.emplace_back("Content-Type", "application/json");
-  for (const char* name : {protocol::kFaultHeader, protocol::kPaceHeader}) {
+  for (const char* name :
+       {protocol::kFaultHeader, protocol::kPaceHeader, protocol::kLinksFullHeader}) {
     if (const auto value = net::find_header(response.headers, name))
       reply.headers.emplace_back(name, *value);
   }
@@ -118,8 +119,11 @@ void Calls::on_probed(ValidatorId id, const Result<net::HttpResponse>& response)
   const Instant probed_at = *std::exchange(watch.probed_at, std::nullopt);
   if (!response) {
     const bool is_only_slow = response.error().code == "timeout" && watch.heard_at > probed_at;
-    if (!is_only_slow) lose(id, response.error().message);
-    return;
+    if (is_only_slow) return;
+    lose(id, response.error().message);
+    // A connection that outlived an outage would stall until its next retransmission, which can
+    // come as long after the outage as that lasted. So each failed probe starts a new one.
+    return upstream_.hang_up(id);
   }
   watch.heard_at = now;
   const Roster::Standing before = roster_.standing_of(id);
@@ -144,17 +148,16 @@ void Calls::lose_those_overtaken(Instant answered_probe_at) {
     if (!standing.is_lost && standing.round_trip &&
         answered_probe_at > *watch.probed_at + *standing.round_trip + kProbeSlack) {
       lose(id, "it is silent while others answer");
+      // On a long link that may be a queue or a lost packet, which a handshake would only add to.
+      if (*standing.round_trip < protocol::kAsNear) upstream_.hang_up(id);
     }
   }
 }
 
-// A connection that outlived an outage would stall until its next retransmission, which can come as
-// long after the outage as that lasted. So each failed probe starts a new one.
 void Calls::lose(ValidatorId id, std::string_view reason) {
   const Roster::Standing before = roster_.standing_of(id);
   if (!before.is_lost) spdlog::warn("validator {} is lost: {}", id, reason);
   roster_.set_standing(id, {.is_lost = true, .round_trip = before.round_trip}, loop_.now());
-  upstream_.hang_up(id);
 }
 
 }  // namespace pledger::relay

@@ -1,6 +1,7 @@
 #include "relay/canvass.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "fanout/known_updates.h"
 
@@ -12,6 +13,7 @@ using namespace std::chrono_literals;
 constexpr size_t kMostHedges = 3;
 constexpr Duration kPauseAfterFailure = 20ms;
 constexpr Duration kLongestSilence = 3s;
+constexpr Duration kLongestWaitAtHome = 4s;
 constexpr Duration kLongestTransfer = 2min;
 
 }  // namespace
@@ -47,7 +49,7 @@ void Canvass::fill() {
     const auto id = ports_.roster.choose([this](ValidatorId other) {
       return asks_.contains(other) || plan_.heard.contains(other) || failed_.contains(other);
     });
-    if (id) {
+    if (id && !would_crowd_links(*id)) {
       ask(*id);
     } else if (failed_.empty()) {
       return;
@@ -55,6 +57,19 @@ void Canvass::fill() {
       failed_.clear();
     }
   }
+}
+
+// Full links make the near validators late. A copy from afar would take the room that they need to
+// catch up, and a second copy the room of the first.
+bool Canvass::would_crowd_links(ValidatorId id) const {
+  const Instant now = ports_.loop.now();
+  const auto is_far = [this](ValidatorId one) {
+    return ports_.roster.standing_of(one).round_trip >= protocol::kAsNear;
+  };
+  if (!ports_.roster.are_links_full(now) || now > began_ + kLongestWaitAtHome || !is_far(id))
+    return false;
+  const size_t far_asks = std::ranges::count_if(asks_ | std::views::keys, is_far);
+  return !ports_.roster.is_near(id) || far_asks >= plan_.at_once;
 }
 
 void Canvass::ask(ValidatorId id) {

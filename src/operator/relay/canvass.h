@@ -49,6 +49,7 @@ class Canvass {
   };
 
   void fill();
+  bool would_crowd_links(ValidatorId id) const;
   void ask(ValidatorId id);
   void on_response(ValidatorId id, Result<net::HttpResponse> response);
   void review();
@@ -56,6 +57,7 @@ class Canvass {
   const FeedPorts ports_;
   Plan plan_;
   OnReply on_reply_;
+  const Instant began_ = ports_.loop.now();
   bool is_stopped_ = false;
   size_t hedges_ = 0;
   std::map<ValidatorId, Ask> asks_;

@@ -610,6 +610,30 @@ TEST_F(RelayCoreTest, AValidatorThatIsSilentWhileOthersAnswerIsLostWithItsCalls)
   EXPECT_EQ(call(2), 200);
 }
 
+TEST_F(RelayCoreTest, ItKeepsItsConnectionToAFarValidatorWhoseProbesMeetAQueue) {
+  validators[2].delay = 100ms;
+  start();
+  validators[2].delay = 900ms;
+  loop.run_for(5s);
+  EXPECT_EQ(hang_ups, 0);
+}
+
+TEST_F(RelayCoreTest, OnFullLinksItWaitsSomeSecondsForFilesThatAreLateNearby) {
+  for (const uint32_t far : {2, 3, 4}) validators[far].delay = 100ms;
+  start();
+  expect_true_files({feed.close_seal()});
+  for (const uint32_t far : {2, 3, 4}) validators[far].delay = 200ms;
+  loop.run_for(1s);
+  const auto asked_abroad_with = [&](Duration lateness) {
+    for (const uint32_t near : {0, 1}) validators[near].detail_delay = lateness;
+    expect_true_files({feed.close_seal(2)});
+    loop.run_for(5s);
+    return validators[2].details_asked + validators[3].details_asked + validators[4].details_asked;
+  };
+  EXPECT_EQ(asked_abroad_with(2s), 0);
+  EXPECT_GT(asked_abroad_with(1h), 0);
+}
+
 TEST_F(RelayCoreTest, NobodyIsBlamedForALateFeedOrForTheRelaysOwnDelay) {
   start();
   validators[1].feed_delay = 1h;

@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kLongestElection = 1500ms;
 constexpr Duration kDistancePeriod = 10s;
+constexpr Duration kQueueOfFullLink = 40ms;
+constexpr Duration kLinksStayFull = 10s;
 constexpr Duration kUnknownDistance = 1min;
 
 }  // namespace
@@ -36,12 +38,22 @@ void Roster::on_measured(ValidatorId id, Duration round_trip, Duration time_abro
   const std::scoped_lock lock(mutex_);
   Distance& distance = distances_.at(id);
   if (now >= distance.period_began + kDistancePeriod) {
-    distance = {.period_began = now, .least_before = distance.least};
+    distance = {
+        .period_began = now, .least_before = distance.least, .was_queued = distance.was_queued};
   }
+  const Duration least = std::min({distance.least, distance.least_before, round_trip});
+  const bool is_queued = least >= protocol::kAsNear && round_trip > least + kQueueOfFullLink;
+  if (std::exchange(distance.was_queued, is_queued) && is_queued)
+    links_full_until_ = now + kLinksStayFull;
   if (round_trip >= distance.least && time_abroad == distance.time_abroad) return;
   distance.least = std::min(distance.least, round_trip);
   distance.time_abroad = time_abroad;
   rewrite_detours();
+}
+
+bool Roster::are_links_full(Instant now) const {
+  const std::scoped_lock lock(mutex_);
+  return now < links_full_until_;
 }
 
 void Roster::rewrite_detours() {

@@ -36,6 +36,9 @@ class Roster {
   // Whether that word gives it a detour.
   bool is_in_another_site(ValidatorId id) const;
 
+  // Whether probes of a far validator have lately met a queue.
+  bool are_links_full(Instant now) const;
+
   Counts counts() const;
   // Whether some validator has been in a quorum lately. That outlasts an election, unless too few
   // are in reach to hold one.
@@ -54,6 +57,7 @@ class Roster {
     Duration least = Duration::max();
     Duration least_before = Duration::max();
     Duration time_abroad{};
+    bool was_queued = false;  // The last probe.
   };
 
   void rewrite_detours();
@@ -65,6 +69,7 @@ class Roster {
   std::vector<Distance> distances_;  // Likewise.
   protocol::Detours detours_;
   std::optional<Instant> ready_at_;
+  Instant links_full_until_ = Instant::min();
 };
 
 }  // namespace pledger::relay

@@ -6,6 +6,12 @@
 #include "crypto/random.h"
 
 namespace pledger::validator {
+namespace {
+
+// It keeps a validator that is cut off from taking calls for more than five seconds.
+constexpr Duration kLongestRoundTrip = 900ms;
+
+}  // namespace
 
 Context::Context(Setup given, const Ports& ports)
     : setup(std::move(given)),
@@ -106,9 +112,12 @@ std::vector<ValidatorId> Context::reachable_peers() const {
   return peers;
 }
 
-// The limit keeps a validator that is cut off from taking calls for more than five seconds.
 Duration Context::round_trip() const {
-  return std::min<Duration>(distances.to_majority(validators_->voters()), 900ms);
+  return std::min(distances.to_majority(validators_->voters()), kLongestRoundTrip);
+}
+
+Duration Context::round_trip_with_queues() const {
+  return std::min(round_trip() + distances.queue(), kLongestRoundTrip);
 }
 
 void Context::refuse(ValidatorId from, const Error& error) {

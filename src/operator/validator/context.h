@@ -43,6 +43,7 @@ struct Context {
   std::vector<ValidatorId> reachable_peers() const;
   // To a majority. A wait for other validators is longer by a multiple of it.
   Duration round_trip() const;
+  Duration round_trip_with_queues() const;  // For waits that would end in an election.
   void refuse(ValidatorId from, const Error& error);
 
   const Setup setup;

@@ -15,6 +15,8 @@ constexpr Duration kPingGapInDoubt = 250ms;
 constexpr size_t kDoubtedInTick = 6;
 constexpr size_t kRoundTripsKept = 8;
 constexpr size_t kRoundTripsToKnow = 3;
+constexpr size_t kRoundTripsForQueue = 4;
+constexpr Duration kSteadyRoute = 3ms;
 constexpr size_t kUnansweredKept = Distances::kLongest / kPingGapInDoubt;
 constexpr Duration kPingJitter = 10ms;
 constexpr Duration kPatienceForPong = 1s;
@@ -83,6 +85,30 @@ Duration Distances::jitter() const {
   return *middle;
 }
 
+// The longest first. None until there are enough.
+std::vector<Duration> Distances::Peer::last_few() const {
+  if (round_trips.size() < kRoundTripsForQueue) return {};
+  std::vector<Duration> last(round_trips.end() - kRoundTripsForQueue, round_trips.end());
+  std::ranges::sort(last, std::greater{});
+  return last;
+}
+
+// Two of a peer's last few pings must have waited, since one may have been lost and sent again.
+// Two that took equally long show a longer route, as no queue stands so still.
+Duration Distances::measure_queue() const {
+  std::vector<Duration> queues;
+  for (const Peer& peer : peers_) {
+    const std::vector<Duration> last = peer.last_few();
+    if (last.empty()) continue;
+    queues.push_back(last[0] - last[1] <= kSteadyRoute / 4 ? Duration{}
+                                                           : last[1] - peer.unqueued.get());
+  }
+  if (queues.empty()) return {};
+  const auto quartile = queues.begin() + std::ssize(queues) / 4;
+  std::ranges::nth_element(queues, quartile, std::greater{});
+  return std::clamp(*quartile, Duration{}, kPatienceForPong);
+}
+
 bool Distances::is_serving(ValidatorId id) const {
   return id == self_ ? is_serving_ : to(id) && peers_[id].report.is_serving;
 }
@@ -116,6 +142,7 @@ std::vector<std::pair<ValidatorId, Ping>> Distances::tick(std::span<const Valida
   for (ValidatorId id = 0; id < static_cast<ValidatorId>(peers_.size()); ++id) {
     if (peers_[id].pinged_at && !std::ranges::binary_search(reachable, id)) peers_[id] = {};
   }
+  queue_ = measure_queue();
   std::vector<std::pair<ValidatorId, Ping>> pings;
   std::vector<ValidatorId> due;
   for (const ValidatorId id : reachable) {
@@ -149,6 +176,10 @@ void Distances::receive(ValidatorId from, const Pong& pong) {
   if (sent == peer.unanswered.end()) return;
   if (peer.round_trips.size() == kRoundTripsKept) peer.round_trips.pop_front();
   peer.round_trips.push_back(std::min(loop_.now() - sent->at, kLongest));
+  if (const auto last = peer.last_few();
+      !last.empty() && last.front() - last.back() <= kSteadyRoute)
+    peer.unqueued.forget();
+  peer.unqueued.add(peer.round_trips.back(), loop_.now());
   peer.unanswered.erase(peer.unanswered.begin(), sent + 1);
   peer.is_avoided = false;
 }

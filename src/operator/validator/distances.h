@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "validator/messages.h"
+#include "validator/recent_least.h"
 
 namespace pledger::validator {
 
@@ -17,12 +18,17 @@ class Distances {
  public:
   // Nothing beyond this is waited for, and no two places are farther apart.
   static constexpr Duration kLongest = std::chrono::seconds(3);
+  static constexpr Duration kQueueOfFullLink = std::chrono::milliseconds(40);
 
   Distances(const Loop& loop, ValidatorId self, size_t id_limit, const crypto::Key& secret)
       : loop_(loop), self_(self), secret_(secret), peers_(id_limit) {}
 
   // The least of the last few round trips, which leaves out queues. None if the peer is silent.
   std::optional<Duration> to(ValidatorId peer) const;
+  // The least of a longer time, for a link whose queue never drains. It is kLongest at first.
+  Duration without_queues(ValidatorId peer) const {
+    return std::min(peers_[peer].unqueued.get(), kLongest);
+  }
   // The longer of what the two ends report, so that one cannot pass for nearer than it is.
   std::optional<Duration> between(ValidatorId one, ValidatorId other) const;
   // Those of `peers` that are about as near as the nearest, in their order.
@@ -32,6 +38,10 @@ class Distances {
   // By how much a usual round trip exceeds the least. Where that is much, even the least has
   // queues.
   Duration jitter() const;
+  // How long pings have lately waited in queues, to the quarter of the peers where that is longest.
+  // So a full link to one region shows, and one slow peer among many does not.
+  Duration queue() const { return queue_; }
+  bool are_links_full() const { return queue_ >= kQueueOfFullLink; }
   // The last round trip, queues included. It is long for a peer that has not answered.
   Duration expected(ValidatorId peer) const;
   // Makes `expected` long, until that peer answers another ping.
@@ -55,12 +65,16 @@ class Distances {
   struct Peer {
     std::deque<Duration> round_trips;  // The newest last.
     std::deque<Sent> unanswered;       // Likewise.
+    RecentLeast unqueued{std::chrono::seconds(10)};
     std::optional<Instant> pinged_at;
     bool is_avoided = false;
     DistanceReport report;
+
+    std::vector<Duration> last_few() const;
   };
 
   Duration overdue(const Peer& peer) const;
+  Duration measure_queue() const;
   Duration gap_for(const Peer& peer) const;
   std::optional<Duration> reported(ValidatorId by, ValidatorId of) const;
   Ping ping(Peer& peer);
@@ -71,6 +85,7 @@ class Distances {
   uint64_t pings_ = 0;
   std::vector<Peer> peers_;
   Instant ticked_at_;
+  Duration queue_{};
   bool is_serving_ = false;
 };
 

@@ -37,6 +37,7 @@ class Replica {
   NamedSeal cross_checked_seal() const {
     return is_trusted() ? commits_.held_results.newest_released() : NamedSeal{};
   }
+  std::optional<double> use_of_links() const { return intake_.intake.use_of_links(); }
   const ProofChecks& proof_checks() const { return batches_.checks; }
   Status status() const;
 

@@ -147,6 +147,7 @@ class TlsMesh final : public Mesh, MeshLink::Owner {
     }
 
     // The first that has room, so that a steady load keeps few windows open, and those wide.
+    // On a full link another window would carry no more, and only push the votes out.
     MeshLink& link_for(Lane lane, size_t frame_bytes) const {
       const std::span<const Link> choices = links_of(lane);
       if (choices.size() == 1 && is_open(choices.front())) return *choices.front();
@@ -155,6 +156,7 @@ class TlsMesh final : public Mesh, MeshLink::Owner {
       for (const Link& one : choices) {
         if (most_room >= 0) break;
         const int64_t room = is_open(one) ? one->room_after(frame_bytes) : INT64_MIN;
+        if (is_open(one) && one->is_link_full()) return *one;
         if (room > most_room) std::tie(best, most_room) = std::pair(one.get(), room);
       }
       return *best;

@@ -23,4 +23,11 @@ Duration read_pace(std::string_view header);
 std::string encrypt_pace(const crypto::Key& reply_key, Duration pace);
 Duration open_pace(const crypto::Key& reply_key, std::string_view header);
 
+// On a validator's reply to a call, while its links to the others limit what it takes. Whatever a
+// wallet sent to another region, or read from one, would cross those links too, so it stays at
+// home. It is encrypted as the pace is.
+inline constexpr const char* kLinksFullHeader = "Pledger-Links-Full";
+std::string encrypt_links_full(const crypto::Key& reply_key);
+bool open_links_full(const crypto::Key& reply_key, std::string_view header);
+
 }  // namespace pledger::protocol

@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 // A call passes a relay twice, and a ping once. The third is for the validator's own time.
 constexpr int kQueuesOfACall = 3;
 constexpr uint32_t kCopiesByOneRoute = 3;
+constexpr uint32_t kCopiesForOneAbroad = 8;
 constexpr Duration kPatienceForWord = 2s;  // By then a true position is in the feed.
 
 // With no more records out than this, the loop has time to encrypt, and a hand-over adds a wait.
@@ -191,7 +192,7 @@ void Client::send_again(CallId id, OpenCall& open) {
   const bool is_cut_off = routes_->is_down(open.last_route);
   const Duration until_lost = retry_times_.lost_after(now) - waited;
   if (is_out && kind_of(*open.call) == CallKind::record && until_lost > 0s && !is_cut_off) {
-    if (may_hedge(id, open)) return send_copy(id, open);
+    if (!stays_home(open) && may_hedge(id, open)) return send_copy(id, open);
     return send_after(id, open, std::min(until_lost, std::max(kMoment, waited / 4)));
   }
   if (is_cut_off) {
@@ -288,6 +289,7 @@ void Client::send_copy(CallId id, OpenCall& open) {
   open.last_sent = now;
   open.last_route = route;
   open.met_busy_validator = false;
+  open.held_by.reset();
   ++counts_.envelopes;
   if (!open.waiting_on.empty()) ++counts_.hedges;
   open.waiting_on.push_back(validator);
@@ -304,11 +306,25 @@ void Client::send_copy(CallId id, OpenCall& open) {
 uint32_t Client::next_validator(OpenCall& open, const protocol::Detours& detours) const {
   if (open.copies == 0 && open.first == First::any) return picker_.explore(loop_.now());
   if (open.copies == 0 && open.first == First::near) return picker_.explore(loop_.now(), detours);
+  if (stays_home(open)) {
+    // Any other would send the record over the links a second time.
+    if (open.held_by && set_->is_member(*open.held_by)) return *open.held_by;
+    std::vector<uint32_t> abroad(set_->voters().begin(), set_->voters().end());
+    std::erase_if(abroad, [&](uint32_t id) { return detours.of(id) == Duration{}; });
+    return picker_.choose(loop_.now(), detours, abroad, open.waiting_on);
+  }
   if (!picker_.has_untried(open.waiting_on, open.tried)) {
     open.tried.clear();
     open.has_tried_all = true;
   }
   return picker_.choose(loop_.now(), detours, open.waiting_on, open.tried);
+}
+
+// While the links between regions are full, a copy abroad or a hedge would only fill them more. But
+// those at home may be at fault too, so a record that has waited long also tries elsewhere.
+bool Client::stays_home(const OpenCall& open) const {
+  return routes_->are_links_full() && kind_of(*open.call) == CallKind::record &&
+         (loop_.now() - open.began < kShortMemory || open.copies % kCopiesForOneAbroad != 0);
 }
 
 // Whether the relay that took a call's last copy has done anything since to deserve the next. At
@@ -326,8 +342,8 @@ bool Client::shows_life(const OpenCall& open) const {
 // would count as that region's own load, and push its wallets aside.
 uint32_t Client::next_route(OpenCall& open) const {
   if (open.copies == 0) return routes_->best();
-  const bool is_excused =
-      open.met_busy_validator || (open.copies % kCopiesByOneRoute != 0 && shows_life(open));
+  const bool is_excused = open.met_busy_validator || stays_home(open) ||
+                          (open.copies % kCopiesByOneRoute != 0 && shows_life(open));
   if (is_excused && !routes_->is_down(open.last_route)) return open.last_route;
   if (std::ranges::count(open.tried_routes, open.last_route) == 0)
     open.tried_routes.push_back(open.last_route);

@@ -133,6 +133,7 @@ class Client {
     uint32_t failures = 0;
     uint32_t busy_answers = 0;
     bool met_busy_validator = false;  // With its newest copy.
+    std::optional<uint32_t> held_by;  // It answered `unknown` to the newest copy.
     uint32_t searches = 0;            // Confirms before this one that found only slow validators.
     uint64_t timer = 0;               // Only the newest timer counts.
     Timer waking;
@@ -164,6 +165,7 @@ class Client {
   void send_oldest_first(CallId id, OpenCall& open);
   void send_copy(CallId id, OpenCall& open);
   uint32_t next_validator(OpenCall& open, const protocol::Detours& detours) const;
+  bool stays_home(const OpenCall& open) const;
   bool shows_life(const OpenCall& open) const;
   uint32_t next_route(OpenCall& open) const;
   Duration hedge_delay(const OpenCall& open) const;

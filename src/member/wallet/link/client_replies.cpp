@@ -45,6 +45,8 @@ void Client::on_response(const Copy& copy, const crypto::Key& reply_key, const R
   }
   routes_->on_reply(copy.route);
   routes_->hear_detours(copy.route, response);
+  if (protocol::open_links_full(reply_key, response.links_full))
+    routes_->on_links_full(copy.validator);
   const Duration pace = protocol::open_pace(reply_key, response.pace);
   if (const auto call = calls_.find(copy.call);
       call != calls_.end() && call->second.carries && is_final(copy.kind, reply->answer)) {
@@ -59,6 +61,7 @@ void Client::on_response(const Copy& copy, const crypto::Key& reply_key, const R
   if (const auto call = calls_.find(copy.call);
       call != calls_.end() && call->second.waiting_on.back() == copy.validator) {
     call->second.met_busy_validator = reply->answer == Answer::busy;
+    if (reply->answer == Answer::unknown) call->second.held_by = copy.validator;
   }
   on_copy_failed(copy, reply->answer == Answer::busy);
 }
@@ -155,6 +158,7 @@ void Client::on_copy_failed(const Copy& copy, bool is_busy) {
   if (!was_newest) return;  // A later copy has already taken its place.
   if (is_busy && copy.kind == CallKind::record) refused_.insert(copy.call);
   const Duration age = now - open.began;
+  if (stays_home(open)) return send_after(copy.call, open, RetryTimes::delay_for_full_links(age));
   send_after(copy.call, open,
              is_busy ? RetryTimes::busy_delay(++open.busy_answers, age, pace_of_validators())
                      : RetryTimes::retry_delay(++open.failures, age));

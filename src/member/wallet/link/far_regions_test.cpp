@@ -122,6 +122,71 @@ TEST_F(FarRegions, WhenTheValidatorsAtHomeRefuseARecordGoesToTheNextRegion) {
   }
 }
 
+class FullLinksAbroad : public FarRegions {
+ protected:
+  void fill_links() {
+    for (FakeNetwork::Validator& validator : network.validators) validator.are_links_full = true;
+    for (int request = 0; request < 8; ++request) enter_request();
+    network.called.clear();
+  }
+
+  void set_health_at_home(FakeNetwork::Health health) {
+    for (uint32_t id = 0; id < 60; ++id) {
+      if (view.region_of_validator[id] == kHome) network.validators[id].health = health;
+    }
+  }
+
+  bool has_called_abroad() const {
+    return std::ranges::any_of(network.called,
+                               [&](uint32_t id) { return view.region_of_validator[id] != kHome; });
+  }
+};
+
+TEST_F(FullLinksAbroad, ARecordWaitsItsTurnAtHomeButNotForEver) {
+  start_wallet();
+  fill_links();
+  set_health_at_home(FakeNetwork::Health::busy);
+  bool is_answered = false;
+  client->submit(draw, [&](const auto&) { is_answered = true; });
+  loop.run_for(9s);
+  EXPECT_FALSE(has_called_abroad());
+  EXPECT_LT(network.called.size(), 20);
+  EXPECT_TRUE(loop.run_until([&] { return is_answered; }, 2min));
+}
+
+TEST_F(FullLinksAbroad, ASlowRecordIsNotHedged) {
+  start_wallet();
+  fill_links();
+  network.commit_time = 900ms;
+  client->submit(draw, [](const auto&) {});
+  loop.run_for(2s);
+  EXPECT_EQ(network.called.size(), 1);
+}
+
+TEST_F(FullLinksAbroad, OneValidatorsWordIsNotEnough) {
+  start_wallet();
+  enter_request();
+  network.validators[origin].are_links_full = true;
+  for (int request = 0; request < 30; ++request) {
+    enter_request();
+    EXPECT_FALSE(client->routes().are_links_full());
+  }
+}
+
+TEST_F(FullLinksAbroad, TheFeedIsReadAbroadOnlyOnceItIsFarBehindAtHome) {
+  start_wallet();
+  fill_links();
+  FeedSources& sources = client->feed_sources();
+  const std::vector<uint32_t> at_home{kHome, kHome + kRegions, kHome + 2 * kRegions};
+  sources.on_delivered(kHome);
+  sources.on_reached(client->newest_seal());
+  EXPECT_FALSE(sources.best_besides(at_home));
+  loop.run_for(3s);
+  EXPECT_FALSE(sources.best_besides(at_home));
+  loop.run_for(3s);
+  EXPECT_TRUE(sources.best_besides(at_home));
+}
+
 // Only the relay at home can tell validators abroad that the call comes from afar.
 TEST_F(FarRegions, ARecordThatMeetsBusyValidatorsKeepsToItsRelay) {
   start_wallet();

@@ -19,6 +19,7 @@ constexpr uint32_t kLongestLaneSeconds = 240;
 // A relay that is merely full delivers something within this time. It is far less than a root
 // lasts.
 constexpr Duration kLately = 3s;
+constexpr ledger::SealNumber kSealsLateAtHome = 16;
 constexpr Duration kJoinedFor = 25s;  // A little less than an idle connection is kept.
 constexpr Duration kBetweenJoins = 10s;
 constexpr Duration kSearchesAfter = 2s;  // With no seal from anywhere, it tries every source.
@@ -47,9 +48,19 @@ bool FeedSources::was_just_overtaken(uint32_t source) const {
   return standings_[source].overtaken_at > loop_.now() - kMoment;
 }
 
+// Full links make the seals late at home. If every wallet there then read them abroad, they would
+// be later still, and stay so. But the sources at home may not hold a wallet back by much.
+bool FeedSources::is_beyond_full_links(uint32_t source) const {
+  if (routes_ == nullptr || !routes_->are_links_full() || detour_of(source) == Duration{})
+    return false;
+  return delivered_at_ > loop_.now() - kAvoidedFor &&
+         routes_->newest_seal.get(loop_.now(), false) <= reached_ + kSealsLateAtHome;
+}
+
 // Wallets that turned to the relays for calls whenever the feed was short would fill those links
 // too, and slow every clerk. So they do only if the feed's own relays cannot fill both lanes.
 bool FeedSources::is_spared(uint32_t source) const {
+  if (is_beyond_full_links(source)) return true;
   if (!is_for_calls(source)) return false;
   // One that is being avoided has had no chance to answer.
   const auto is_alive = [this, since = loop_.now() - kLately - kAvoidedFor](uint32_t other) {

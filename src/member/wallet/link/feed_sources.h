@@ -16,7 +16,8 @@ struct Backlog {
 // seals show whether the other is late, and neither can hold the wallet back by itself.
 // Where some relays serve only the feed, the others are kept for calls: see `is_spared`.
 // While seals come at all, it seldom turns to a source that it has no connection to: see
-// `is_rationed`. Used from one loop.
+// `is_rationed`. While the links between regions are full, it reads only at home. Used from one
+// loop.
 class FeedSources {
  public:
   static constexpr size_t kLanes = 2;
@@ -48,6 +49,7 @@ class FeedSources {
   void hear(uint32_t source, const Response& response);
   void on_asked(uint32_t source);
   void on_delivered(uint32_t source);
+  void on_reached(ledger::SealNumber seal) { reached_ = seal; }  // By the last delivery.
   // Another source was asked later, and delivered first.
   void on_overtaken(uint32_t source);
   void on_failed(uint32_t source);
@@ -72,6 +74,7 @@ class FeedSources {
 
   bool is_pinged(uint32_t source) const;
   bool is_for_calls(uint32_t source) const;
+  bool is_beyond_full_links(uint32_t source) const;
   bool is_spared(uint32_t source) const;
   bool is_rationed(uint32_t source) const;
   bool has_run_out(const Lane& lane, const Lane& other) const;
@@ -92,6 +95,7 @@ class FeedSources {
   std::vector<std::weak_ptr<std::optional<Backlog>>> backlogs_;
   Hearsay<Duration> pace_;
   Instant delivered_at_ = Instant::min();  // By any source.
+  ledger::SealNumber reached_ = 0;
   Instant may_join_at_ = Instant::min();
   Instant paused_until_ = Instant::min();
 };

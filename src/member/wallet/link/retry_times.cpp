@@ -104,4 +104,8 @@ Duration RetryTimes::busy_delay(uint32_t busy_answers, Duration age, Duration pa
   return jittered(std::clamp(age, 2 * kLeastRetryDelay, longest));
 }
 
+Duration RetryTimes::delay_for_full_links(Duration age) {
+  return jittered(std::clamp(age, 2 * kMoment, 2 * kStall));
+}
+
 }  // namespace pledger::wallet

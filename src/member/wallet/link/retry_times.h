@@ -46,6 +46,8 @@ class RetryTimes {
   static Duration retry_delay(uint32_t failures, Duration age);
   // After the call's n-th `busy`.
   static Duration busy_delay(uint32_t busy_answers, Duration age, Duration pace);
+  // After either, while the links between regions are full.
+  static Duration delay_for_full_links(Duration age);
 
  private:
   Latencies records_;

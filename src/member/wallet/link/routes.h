@@ -69,6 +69,10 @@ class Routes {
   // A call that first went by `first`, and then by the `others`, was answered by way of `last`.
   void on_answer(uint32_t first, uint32_t last, std::span<const uint32_t> others = {});
 
+  // Whether two validators have lately said so. See protocol::kLinksFullHeader.
+  bool are_links_full() const { return links_full_.get(loop_.now(), false); }
+  void on_links_full(uint32_t validator) { links_full_.add(validator, loop_.now(), true); }
+
   // What validators have said by these routes. A host's quiet wallet has heard none itself.
   Hearsay<ledger::SealNumber> newest_seal;
   Latencies verdict_times;
@@ -117,6 +121,7 @@ class Routes {
   Observers observers_;
   std::vector<Route> routes_;
   Distances distances_;
+  Hearsay<bool> links_full_;
   std::shared_ptr<RouteLots> lots_;
   std::vector<uint32_t> kept_;
   Instant replaced_at_ = Instant::min();

@@ -21,7 +21,8 @@ Response Response::of(net::HttpResponse response) {
           header(protocol::kFeedSignatureHeader),
           header(protocol::kPaceHeader),
           {},
-          header(protocol::kDetoursHeader)};
+          header(protocol::kDetoursHeader),
+          header(protocol::kLinksFullHeader)};
 }
 
 }  // namespace pledger::wallet

@@ -24,9 +24,10 @@ struct Response {
   int status = kNone;
   Bytes body;
   std::string feed_signature;
-  std::string pace;       // As in protocol::kPaceHeader, or empty.
-  Error failure;          // With kNone: the cause, if it is known.
-  std::string detours{};  // As in protocol::kDetoursHeader, or empty.
+  std::string pace;          // As in protocol::kPaceHeader, or empty.
+  Error failure;             // With kNone: the cause, if it is known.
+  std::string detours{};     // As in protocol::kDetoursHeader, or empty.
+  std::string links_full{};  // As in protocol::kLinksFullHeader, or empty.
 
   static Response of(net::HttpResponse response);
 };

@@ -431,6 +431,7 @@ void FileStream::keep(Requests::iterator request, const Delivery& delivery) {
   const uint32_t count = request->second.count;
   const uint32_t silences = request->second.silences;
   sources_.on_delivered(asked.source);
+  sources_.on_reached(first + files.size() * seals_in_a_file - 1);
   for (const Ask& loser : request->second.asks) on_lost(loser, asked);
   offer_to_earlier_polls(request, asked.source);
   requests_.erase(request);

@@ -164,7 +164,9 @@ void FakeNetwork::take_call(uint32_t validator, size_t bytes, const protocol::Op
     respond(pending, one_way,
             {.status = Response::kOk,
              .body = protocol::encrypt_reply(key, reply),
-             .pace = pace > 0s ? protocol::encrypt_pace(key, pace) : ""});
+             .pace = pace > 0s ? protocol::encrypt_pace(key, pace) : "",
+             .links_full =
+                 validators[validator].are_links_full ? protocol::encrypt_links_full(key) : ""});
   });
 }
 

@@ -31,6 +31,7 @@ class FakeNetwork final : public Transport {
     std::function<void(protocol::Reply&)> lie = nullptr;
     std::optional<Duration> false_pace;
     std::function<void(protocol::Fetched&)> lie_in_fetch = nullptr;
+    bool are_links_full = false;
   };
   struct Relay {
     bool silent = false;

@@ -16,6 +16,7 @@ constexpr size_t kMaxWaitingForCheck = 4;
 
 constexpr size_t kAsksRemembered = 16 * kMaxIdsInMessage;
 constexpr Duration kAskRememberedFor = 10s;
+constexpr unsigned kMostQueuesWaited = 4;
 constexpr Duration kLongestSurplusGap = 150ms;
 
 // Unpacking this much takes less than waking a helper, and being woken by it.
@@ -123,8 +124,19 @@ void BodyRefusal::renew() {
   context_.broadcast(BodiesWanted{});
 }
 
+// Each copy that has been asked for lengthens the queues that the first is waiting in.
+bool BodyExchange::may_be_queued(const BodyId& id) const {
+  const auto ask = asks_.find(id);
+  return ask != asks_.end() &&
+         context_.now() - ask->second.at <
+             std::min(ask->second.copies + 1, kMostQueuesWaited) * context_.distances.queue();
+}
+
 void BodyExchange::fetch(ValidatorId holder, std::vector<BodyId> ids) {
-  std::erase_if(ids, [&](const BodyId& id) { return store_.holds(id) || checking_.contains(id); });
+  const bool is_far = context_.distances.to(holder) > width_of_region(context_);
+  std::erase_if(ids, [&](const BodyId& id) {
+    return store_.holds(id) || checking_.contains(id) || (is_far && may_be_queued(id));
+  });
   if (ids.empty()) return;
   ids.resize(std::min(ids.size(), kMaxIdsInMessage));
   context_.metrics.bodies_fetched.Increment(ids.size());

@@ -24,7 +24,7 @@ class BodyExchange {
   void when_checked(const BodyId& id, Task task);
   bool is_checking(const BodyId& id) const { return checking_.contains(id); }
 
-  // Asks for those of `ids` that are neither held nor being checked.
+  // Asks for those of `ids` that are neither held, nor being checked, nor on their way.
   void fetch(ValidatorId holder, std::vector<BodyId> ids);
   // Tells the origin of a body that had to be asked for, so that it can choose another way.
   void report_late(const BodyId& id);
@@ -37,6 +37,7 @@ class BodyExchange {
     unsigned copies = 0;  // That may still come after the first, as answers or from the origin.
   };
 
+  bool may_be_queued(const BodyId& id) const;
   void note_ask(const BodyId& id);
   void note_surplus(const BodyId& id);
   void unpack(Bringer from, const BodyCopy& copy, Instant arrived);

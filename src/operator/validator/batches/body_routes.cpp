@@ -44,7 +44,8 @@ void BodyRoutes::add_region(const Region& region, Route& route) const {
   if (has_leaders_help && (has(region, route.leader) || is_quicker_by(*route.leader, courier)))
     return route.legs_by_leader.push_back(std::move(leg));
   route.legs.push_back(leg);
-  if (context_.now() >= couriers_[courier].doubled_until) return;
+  if (context_.now() >= couriers_[courier].doubled_until || context_.distances.are_links_full())
+    return;
   Route::Leg second = leg_to(region, route.leader, courier);
   if (has_leaders_help) {
     route.legs_by_leader.push_back(second.empty() ? std::move(leg) : std::move(second));
@@ -89,7 +90,8 @@ bool BodyRoutes::is_quicker_by(ValidatorId leader, ValidatorId courier) const {
 void BodyRoutes::was_late(ValidatorId courier, Instant sent_at) {
   const Instant now = context_.now();
   Record& record = couriers_[courier];
-  if (sent_at <= record.late_at) return;  // Many followers tell of one fault.
+  if (context_.distances.are_links_full()) return;  // That is no courier's fault.
+  if (sent_at <= record.late_at) return;            // Many followers tell of one fault.
   record.late_at = now;
   if (now < record.doubled_until) return;
   if (now >= record.doubted_until) {

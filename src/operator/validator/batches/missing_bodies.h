@@ -30,6 +30,7 @@ class MissingBodies {
   };
 
   void postpone_those_behind_arrivals(const std::vector<BodyId>& missing);
+  std::optional<ValidatorId> fetcher_of_region() const;
   std::optional<ValidatorId> draw_holder(bool is_near) const;
 
   Context& context_;

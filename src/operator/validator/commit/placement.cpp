@@ -51,7 +51,8 @@ void Placement::look() {
   is_looking_ = true;
   offload(
       context_.threads.helpers, context_.threads.loop,
-      [ids, table = std::move(table), majority, own, jitter = distances.jitter()] {
+      [ids, table = std::move(table), majority, own,
+       jitter = std::max(distances.jitter(), distances.queue())] {
         std::vector<ValidatorId> better;
         for (const size_t row : better_places(table, majority, own, jitter))
           better.push_back(ids[row]);

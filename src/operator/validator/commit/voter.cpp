@@ -70,7 +70,7 @@ void Voter::tick() {
   context_.metrics.observe(Stage::loop_lag, lag);
   context_.metrics.body_bytes.Set(bodies_.store.bytes());
   ordering_.tell().timer_was_late(lag);
-  ordering_.tell().set_round_trip(context_.round_trip());
+  ordering_.tell().set_round_trip(context_.round_trip_with_queues());
   if (!ordering_.is_silent()) {
     links_.tick(now);
     ordering_.ack_routes().tick();

@@ -70,9 +70,10 @@ void Calls::on_judged(Duration held) {
 
 void Calls::note_load(const Replica& replica) {
   const ProofChecks& checks = replica.proof_checks();
-  pace_.on_call(context_.now(), {checks.share_in_use(), checks.backlog()});
+  const double of_links = replica.use_of_links().value_or(0);
+  pace_.on_call(context_.now(), {std::max(checks.share_in_use(), of_links), checks.backlog()});
   pace_for_near_.on_call(context_.now(),
-                         {checks.share_in_use() * share_of_near_,
+                         {std::max(checks.share_in_use() * share_of_near_, of_links),
                           std::chrono::round<Duration>(checks.backlog() * share_of_near_)});
   context_.metrics.pace_seconds.Set(pace_.pace() / std::chrono::duration<double>(1));
 }
@@ -96,17 +97,21 @@ Respond Calls::encrypting_replies(const crypto::Key& key, bool is_transaction, b
                           .receipt = outcome.receipt,
                           .held_us = static_cast<uint32_t>(held.count()),
                           .usual_wait_us = static_cast<uint32_t>(usual_wait().count())};
+    bool are_links_full = false;
     if (const Replica* replica = supervisor_.replica()) {
       const NamedSeal seal = replica->cross_checked_seal();
       reply.seal = seal.number;
       reply.seal_hash = seal.hash;
       reply.state_seal = replica->head().state_seal;
+      are_links_full = replica->use_of_links().has_value();
     }
     context_.metrics.count(outcome.answer);
     net::HttpReply http{200, {}, {net::share(protocol::encrypt_reply(key, reply))}};
     if (const Duration pace = (is_from_afar ? pace_ : pace_for_near_).pace(); pace > Duration{}) {
       http.headers.emplace_back(protocol::kPaceHeader, protocol::encrypt_pace(key, pace));
     }
+    if (are_links_full)
+      http.headers.emplace_back(protocol::kLinksFullHeader, protocol::encrypt_links_full(key));
     respond(outcome.answer == Answer::invalid ? marked_as_fault(std::move(http)) : std::move(http));
   };
 }

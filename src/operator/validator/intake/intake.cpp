@@ -58,6 +58,12 @@ void Intake::consider(Submission submission, Respond respond, Instant give_up_at
     early_.push_back({std::move(submission), std::move(respond), give_up_at});
     return;
   }
+  if (are_links_full()) {
+    if (context_.now() >= give_up_at || waiting_for_links_.size() >= 2 * *window_.limit())
+      return respond({Answer::busy});
+    waiting_for_links_.push_back({std::move(submission), std::move(respond), give_up_at});
+    return;
+  }
   Pending& pending = pending_[submission.key] = {context_.now(), submission.bytes, submission.cost};
   pending_cost_ += submission.cost;
   pending_bytes_ += submission.bytes;
@@ -86,6 +92,10 @@ void Intake::settle(const SubmissionKey& key, const Outcome& outcome) {
   PLEDGER_CHECK(pending_cost_ >= pending.cost && pending_bytes_ >= pending.bytes);
   // The answers `busy` and `unavailable` promise that the record was not passed on.
   PLEDGER_CHECK(outcome.answer != Answer::busy && outcome.answer != Answer::unavailable);
+  if (outcome.answer == Answer::judged) {
+    window_.on_judged(context_.now(), pending.taken_at, pending.cost,
+                      {context_.distances.queue(), pending_cost_});
+  }
   pending_cost_ -= pending.cost;
   pending_bytes_ -= pending.bytes;
   if (outcome.answer == Answer::judged) {
@@ -93,6 +103,23 @@ void Intake::settle(const SubmissionKey& key, const Outcome& outcome) {
     context_.metrics.observe(Stage::total, context_.now() - pending.taken_at);
   }
   pending.answer(outcome);
+  take_those_waiting();
+}
+
+void Intake::take_those_waiting() {
+  while (!waiting_for_links_.empty() &&
+         (!are_links_full() || waiting_for_links_.front().give_up_at <= context_.now())) {
+    Early first = std::move(waiting_for_links_.front());
+    waiting_for_links_.pop_front();
+    consider(std::move(first.submission), std::move(first.respond), first.give_up_at);
+  }
+}
+
+std::optional<double> Intake::use_of_links() const {
+  const std::optional<size_t> limit = window_.limit();
+  if (!limit) return std::nullopt;
+  return std::min(static_cast<double>(pending_cost_ + waiting_for_links_.size()) / (2 * *limit + 2),
+                  1.0);
 }
 
 void Intake::seal_reached() {
@@ -104,9 +131,13 @@ void Intake::seal_reached() {
 void Intake::tick() {
   const Instant now = context_.now();
   const bool ready = conditions_().ready;
+  Instant oldest = now;
   for (auto& [key, pending] : pending_) {
+    oldest = std::min(oldest, pending.taken_at);
     if (!ready || now >= pending.answer_by) pending.answer({Answer::unknown});
   }
+  window_.tick(now, oldest, {context_.distances.queue(), pending_cost_});
+  take_those_waiting();
   target_wait_ = kTargetWait + 2 * context_.round_trip();
   while (!settled_lately_.empty() && settled_lately_.front() < now - target_wait_) {
     settled_lately_.pop_front();

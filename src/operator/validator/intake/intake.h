@@ -4,6 +4,7 @@
 #include <map>
 
 #include "validator/context.h"
+#include "validator/intake/link_window.h"
 #include "validator/intake/submission.h"
 
 namespace pledger::validator {
@@ -27,6 +28,8 @@ class Intake {
 
   void seal_reached();
   void tick();
+  // The share of its window that is asked for. None while the links set no limit.
+  std::optional<double> use_of_links() const;
 
  private:
   struct Pending {
@@ -39,7 +42,7 @@ class Intake {
     void answer(const Outcome& outcome);
   };
 
-  // A call that names a seal which this validator has not reached yet.
+  // A call that names a seal which this validator has not reached yet, or waits for the links.
   struct Early {
     Submission submission;
     Respond respond;
@@ -49,6 +52,8 @@ class Intake {
   void consider(Submission submission, Respond respond, Instant give_up_at);
   void hold(Pending& pending, Respond respond) const;
   bool is_full_for(const Submission& submission) const;
+  bool are_links_full() const { return pending_cost_ >= window_.limit().value_or(SIZE_MAX); }
+  void take_those_waiting();
 
   Context& context_;
   std::function<Conditions()> conditions_;
@@ -58,6 +63,8 @@ class Intake {
   size_t pending_bytes_ = 0;
   size_t pending_cost_ = 0;
   std::vector<Early> early_;
+  LinkWindow window_{context_.size()};
+  std::deque<Early> waiting_for_links_;
   std::deque<Instant> settled_lately_;
 };
 

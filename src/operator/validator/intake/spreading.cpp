@@ -79,7 +79,7 @@ void Spreading::give_up(Instant fetched_at) { give_up_those_before(fetched_at); 
 void Spreading::tick() {
   give_up_those_before(context_.now() - kPatience);
   const ValidatorId leader = ordering_.core().leader().value_or(context_.self());
-  remind_leader_of_those_before(context_.now() - kReminderGap -
+  remind_leader_of_those_before(context_.now() - kReminderGap - 2 * context_.distances.queue() -
                                 context_.distances.to(leader).value_or(0s));
 }
 

@@ -18,6 +18,7 @@ class CongestionChoice {
   void review(int socket, Instant now) {
     if (now >= review_at_) choose(socket, now);
   }
+  bool is_lossy() const { return is_for_losses_.value_or(false); }
 
  private:
   void choose(int socket, Instant now);

@@ -36,6 +36,8 @@ class MeshLink final : public Channel {
   void send_frame(SharedBytes frame);
   // The packets that TCP would still send at once after such a frame. Below zero, it would wait.
   int64_t room_after(size_t frame_bytes);
+  // As of that call. A full send buffer shows a wide link, which one connection cannot fill.
+  bool is_link_full() const { return room_.is_link_full && queued_bytes() < kLeastBacklogBytes; }
   // Silence is counted in ticks, so a process that was itself paused does not blame its peers.
   void tick();
 
@@ -46,6 +48,8 @@ class MeshLink final : public Channel {
   uint32_t version() const { return version_; }
 
  private:
+  static constexpr size_t kLeastBacklogBytes = 256 << 10;
+
   void on_established() override;
   size_t on_data(ByteView bytes) override;
   void on_closed(const Error& reason) override;

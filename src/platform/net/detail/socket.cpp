@@ -174,6 +174,9 @@ SendRoom Socket::send_room() const {
   const bool was_idle = tcp.tcpi_unacked == 0 && tcp.tcpi_last_data_sent > tcp.tcpi_rto / 1000;
   SendRoom room{was_idle ? std::min(tcp.tcpi_snd_cwnd, kFirstWindow) : tcp.tcpi_snd_cwnd,
                 std::max(tcp.tcpi_snd_mss, 1U)};
+  constexpr uint32_t kQueueOfFullLinkUs = 20'000;
+  room.is_link_full =
+      state_->congestion.is_lossy() && tcp.tcpi_rtt > info.min_rtt_us + kQueueOfFullLinkUs;
   if (info.peers_window_bytes > 0)
     room.packets = std::min<int64_t>(room.packets, info.peers_window_bytes / room.packet_bytes);
   room.packets -= tcp.tcpi_unacked + room.packets_for(info.notsent_bytes);

@@ -13,6 +13,7 @@ namespace pledger::net {
 struct SendRoom {
   int64_t packets = 0;  // Below zero if some are waiting already.
   uint32_t packet_bytes = 1;
+  bool is_link_full = false;  // Its packets meet a queue, and some have lately been lost.
 
   int64_t packets_for(size_t bytes) const { return (bytes + packet_bytes - 1) / packet_bytes; }
 };
