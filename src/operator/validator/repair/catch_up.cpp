@@ -13,6 +13,7 @@ constexpr size_t kMaxArrivedBytes = 64 << 20;
 constexpr Duration kLeastPatience = 500ms;
 constexpr Duration kMostPatience = 8s;
 constexpr int kPatiencesBehindBodies = 4;
+constexpr Duration kLongestQueueOfRuns = 500ms;
 constexpr Duration kShunAfterNothing = 200ms;
 constexpr Duration kLeadersWordLasts = 1s;
 constexpr Duration kWaitForSnapshotsCertificate = 2s;
@@ -144,6 +145,12 @@ void CatchUp::learn_from_reply(const SealCopies& copies) {
   patience_ = std::clamp(took, patience_, kMostPatience);
   const ledger::SealNumber after = copies.first + copies.seals.size();
   const Duration in_queues = std::max(took - 2 * context_.round_trip(), Duration{});
+  if (const ValidatorId peer = request->second.peer; sources_.is_far(peer)) {
+    const Duration on_link = took - context_.distances.without_queues(peer);
+    const double change = std::min(1.0 * kLongestQueueOfRuns / std::max(on_link, Duration(1)), 2.0);
+    longest_far_run_ =
+        std::max<uint32_t>(change * copies.seals.size(), change > 1 ? longest_far_run_ : 1);
+  }
   const bool is_narrow = aim_ > 0 || in_queues > Sealing::kSealGap;
   if (!is_narrow || after <= aim_ || after > copies.last + 1) return;
   const uint64_t lag = copies.last + 1 - after + in_queues / Sealing::kSealGap;
@@ -308,7 +315,7 @@ std::optional<SealsWanted> CatchUp::next_gap() const {
   return gap;
 }
 
-bool CatchUp::ask(const SealsWanted& wanted) {
+bool CatchUp::ask(SealsWanted wanted) {
   const Instant now = context_.now();
   std::vector<ValidatorId> peers = context_.reachable_peers();
   std::erase_if(peers, [&](ValidatorId peer) { return shunned_until_[peer] > now; });
@@ -318,8 +325,11 @@ bool CatchUp::ask(const SealsWanted& wanted) {
   if (best.empty()) return false;
   const auto preferred = std::ranges::find(best, std::exchange(next_peer_, std::nullopt));
   const ValidatorId peer = preferred != best.end() ? *preferred : any_of(best);
-  requests_[wanted.first] = {wanted.count, peer,
-                             now + patience_ + context_.distances.to(peer).value_or(0s), now};
+  if (sources_.is_far(peer)) wanted.count = std::min(wanted.count, longest_far_run_);
+  requests_[wanted.first] = {
+      wanted.count, peer,
+      now + patience_ + context_.distances.to(peer).value_or(0s) + 2 * context_.distances.queue(),
+      now};
   asked_.insert(peer);
   context_.send(peer, wanted);
   return true;

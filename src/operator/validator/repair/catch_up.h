@@ -70,7 +70,7 @@ class CatchUp {
   void give_up_uncertified();
   void discard_arrived(std::optional<ValidatorId> source);
   std::optional<SealsWanted> next_gap() const;
-  bool ask(const SealsWanted& wanted);
+  bool ask(SealsWanted wanted);
   void accept(ValidatorId from, ledger::SealNumber first, Result<std::vector<FetchedSeal>> seals);
 
   Context& context_;
@@ -94,6 +94,8 @@ class CatchUp {
   size_t arrived_bytes_ = 0;
   Instant arrived_at_;
   uint32_t run_length_ = 1;
+  // So that what it has asked for is soon through its link, where votes and certificates wait too.
+  uint32_t longest_far_run_ = 1;
   Duration patience_;
   std::optional<Instant> awaited_until_;  // For the certificate of a snapshot that is offered.
   std::vector<Instant> shunned_until_;

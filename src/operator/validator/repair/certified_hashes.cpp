@@ -75,7 +75,8 @@ void CertifiedHashes::ask(const ChainWanted& wanted) {
   }
   ++fruitless_asks_;
   asked_.insert(awaited_.emplace(any_of(peers)));
-  ask_at_ = context_.now() + patience_ + context_.distances.to(*awaited_).value_or(0s);
+  ask_at_ = context_.now() + patience_ + context_.distances.to(*awaited_).value_or(0s) +
+            2 * context_.distances.queue();
   context_.send(*awaited_, wanted);
 }
 

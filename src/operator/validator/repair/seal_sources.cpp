@@ -9,9 +9,9 @@ constexpr Duration kNewsGap = 250ms;
 constexpr Duration kNewsLasts = 4 * kNewsGap;
 // One that is further behind than this is not waited for.
 constexpr ledger::SealNumber kSealsOfHeadStart = 64;
-// That is twice as many as a busy ledger closes meanwhile.
 constexpr Duration kReviewGap = 3s;
-constexpr ledger::SealNumber kLeastSealsInReview = 24;
+constexpr ledger::SealNumber kLeastSealsInReview =
+    12;  // As many as a busy ledger closes meanwhile.
 constexpr Duration kAloneFor = 4 * kReviewGap;
 
 }  // namespace
@@ -23,6 +23,8 @@ bool SealSources::is_far(ValidatorId peer) const {
 void SealSources::tick(bool is_behind) {
   const Instant now = context_.now();
   if (!is_behind && !review_at_) return;
+  if (!review_at_ || told_ != head_.number) gained_at_ = now;
+  if (context_.distances.are_links_full()) links_full_until_ = now + 2 * kReviewGap;
   if (!is_behind || told_ != head_.number || now >= tell_at_) {
     told_ = head_.number;
     tell_at_ = now + kNewsGap;
@@ -34,8 +36,10 @@ void SealSources::tick(bool is_behind) {
   }
   if (!is_behind) return review_at_.reset();
   if (review_at_ && now < *review_at_) return;
-  if (review_at_ && now >= alone_until_ && head_.number < head_at_review_ + kLeastSealsInReview)
-    alone_until_ = now + kAloneFor;
+  const bool gains_little = review_at_ && head_.number < head_at_review_ + kLeastSealsInReview;
+  // On a full link, a second fetch from abroad would only take its share from the first.
+  const bool waits_for_link = now < links_full_until_ && now < gained_at_ + kAloneFor;
+  if (gains_little && now >= alone_until_ && !waits_for_link) alone_until_ = now + kAloneFor;
   head_at_review_ = head_.number;
   review_at_ = now + kReviewGap;
 }

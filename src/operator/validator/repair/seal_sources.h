@@ -9,7 +9,8 @@ namespace pledger::validator {
 // form a tree by their ids. Only its root goes abroad, so each seal crosses once, and each of the
 // others copies from its parent, so none has more than two to serve.
 //
-// Nothing rests on what they say. One that gains too little from its neighbours asks anyone.
+// Nothing rests on what they say. One that gains too little from its neighbours asks anyone,
+// unless the links are full and it still gains some.
 class SealSources {
  public:
   SealSources(const Context& context, const ledger::SealHeader& head)
@@ -38,6 +39,8 @@ class SealSources {
   Instant tell_at_;
   ledger::SealNumber head_at_review_ = 0;
   std::optional<Instant> review_at_;  // While it is behind.
+  Instant gained_at_;
+  Instant links_full_until_ = Instant::min();
   Instant alone_until_;
 };
 
