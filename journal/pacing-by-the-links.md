@@ -37,6 +37,7 @@ With three validators of 0.7 among the seven, it was 62 to 81.
 ## What is left
 
 - With nine validators, 40 firms and links of 4 Mbit/s, all 500 requests a second were answered, but the links were only 55 to 65% full, and the usual wait was 1.3 s. The machine had twice as much work as cores. We have not found out whether the pace or that held it back.
+- On links of 3 Mbit/s, 250 requests a second were all answered within about a second. But the rate sank from 201 transactions a second to 109, on links 60% full, as wallets made fuller ones.
 - A queue that pings cannot see gives no sign: one shorter than 40 ms, or one that stands still to within 3 ms.
 - The first two seconds or so of a peak are taken whole, and wallets' thin transactions from then must drain before fuller ones follow.
 - A region outside the majority that is too narrow for the peak falls behind until the peak ends.
