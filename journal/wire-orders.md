@@ -39,6 +39,8 @@ A store now keeps the salts of the marks that it has drafted, and a mark with it
 
 ## What is left
 
+Both of these were fixed for 0.8: see [ORDER-6](bugs/ORDER-6-clerks-were-told-to-wire-again.md) and [ORDER-2](bugs/ORDER-2-another-copy-cancelled-a-wired-payment.md).
+
 - **A clerk's `you` after an unannounced image and a recovery together.** If the recovery loses every trace of what the lost store did, and nobody runs `reset-admin --restored`, a clerk can accept the payment again and be told to wire. That is as it was before the hub, and [no store can know it](what-one-disk-cannot-know.md). With the hub on in the image, rule 5 covers it.
 - **A cancellation at another copy** cannot be refused, since that copy has no orders. The order then shows that the money must be recalled.
 
@@ -128,3 +130,19 @@ What is left is the debits, whose orders and entries still lie far apart.
 So slices are now longer, 256 rows and 2,048 paybacks in place of 32 and 512, and the planner gets fewer turns. On the shared machine, at a load of 110 to 160, that file took 6.0 and 5.7 s, and 14.9 s in the run between them with the old slices. The first statement took 4.1 and 3.9 s against 4.8, and a colleague waited up to 0.67 s against 0.50. The quiet machine has not timed this step.
 
 The first listing of entries after 20,000 credits took about 11 s, since it was what followed their paybacks to their outcomes. Each outcome now does that. The gain was not measured.
+
+## Where a cancellation is checked against its wire order
+
+[ORDER-1](bugs/ORDER-1-a-wired-payment-could-be-cancelled.md) had eight scripts, each with another way round a check at entry. We needed one place that all ways pass, and an order that is current there.
+
+| Question | Option | Why not, or why |
+| --- | --- | --- |
+| Where | At each door: approvals, retries, rows, replays | The next door would be forgotten, and news can come between any door and the sending |
+| | A counter in the judge's rules | The judge would need to hear of each change of an order, and its refusals are proved on the ledger, which has no outcome for this. A new one would need a format |
+| | **At the review before a transaction is sent** | It is the last moment, and is repeated for each new proof. `withdrawn` exists in every format, and the judge already withdraws what is on its way |
+| How the order is current | Read the history at the start and after each seal | Every acceptance pays for it, and a cancellation waits for all orders, which after a restore is the whole history |
+| | **Make or rebind that one order, with the function that the history's reader uses** | It needs no waiting and no state. An order is the same whenever it is made, since a restore or a recovery in between makes it `unknown` either way |
+
+Only the chosen options were built. The others were weighed by reading, so there are no timings to compare.
+
+The price is that a late cancellation is proved twice, once in vain and once as withdrawn, and that only the store which withdrew it knows why.

@@ -21,6 +21,8 @@ constexpr const char* kOthersTable = "marks_last_of_others.1";
 constexpr const char* kNamesTable = "marks_names.1";
 constexpr const char* kLostTable = "marks_lost.1";  // By store and nonce.
 constexpr const char* kLostStoresTable = "marks_lost_stores.1";
+constexpr const char* kAnnouncementsTable = "marks_announcements.1";
+constexpr const char* kAnnouncement = "";  // The name of its mark.
 const Bytes kOnlyRow = {0};
 
 struct Mark {
@@ -133,6 +135,9 @@ Result<> Marks::open(Host& host) {
   const auto names = host.store().get_as<std::vector<std::string>>(kNamesTable, kOnlyRow);
   PLEDGER_TRY(names);
   names_ = names->value_or(std::vector<std::string>());
+  const auto announcements = host.store().get_as<Announcements>(kAnnouncementsTable, kOnlyRow);
+  PLEDGER_TRY(announcements);
+  announcements_ = announcements->value_or(Announcements());
   return host.store().get_as<Saved>(kTable, kOnlyRow).map([&](const std::optional<Saved>& saved) {
     saved_ = saved.value_or(Saved());
     if (saved_.store != 0) return;
@@ -152,6 +157,12 @@ void Marks::want_named(const std::string& name) {
   names_.push_back(name);
   save_names();
   want();
+}
+
+void Marks::announce() {
+  if (announcements_.made_as == saved_.store) return;
+  save(Announcements{saved_.store, announcements_.has_another});
+  want_named(kAnnouncement);
 }
 
 Result<bool> Marks::has_lost_one_named(const std::string& name) const {
@@ -255,6 +266,8 @@ void Marks::heed(const Finding& finding, std::optional<Draft::Id> draft) {
   const bool is_forgotten = is_own && (said->mark.number > saved_.drafted || is_a_clones);
   if (!draft && (!is_own || is_forgotten)) {
     on_others(finding.position);
+    if (said->nonce == nonce_for(host_->key(), said->mark.store, kAnnouncement))
+      save(Announcements{announcements_.made_as, /*has_another=*/true});
     const bool is_catching_up = restored_ms_ != 0 && declaration_.store != saved_.store;
     if (!said->replaces && (is_forgotten || is_catching_up)) {
       host_->store().put(kLostStoresTable, encode(said->mark.store), encode(said->mark.store));
@@ -267,14 +280,15 @@ void Marks::heed(const Finding& finding, std::optional<Draft::Id> draft) {
   } else if (names_.empty() || said->mark.number < saved_.wanted) {
     on_recorded(said->mark.number);
   }
-  if (is_own && said->replaces) save({saved_.store, *said->replaces});
+  if (is_own && said->replaces) save(Declaration{saved_.store, *said->replaces});
   // A draft may be from before the store took another id, and then says nothing about it.
   if (is_own || !draft)
     observer_({finding.position, is_own, is_forgotten, said->replaces, said->mark.store});
 }
 
 Result<> Marks::forget_feed() {
-  save({declaration_.store, declaration_.replaces, /*is_lost=*/true});
+  save(Declaration{declaration_.store, declaration_.replaces, /*is_lost=*/true});
+  if (announcements_.made_as != 0) save(Announcements{0, announcements_.has_another});
   want();
   return {};
 }
@@ -286,7 +300,7 @@ void Marks::read_again(const Finding& finding) {
   if (finding.sender != host_->follower().self()->id) return;
   const std::optional<Said> said = said_in(host_->key(), finding.scan->delivery.salt);
   if (said && said->mark.store == saved_.store && said->replaces)
-    save({saved_.store, *said->replaces});
+    save(Declaration{saved_.store, *said->replaces});
 }
 
 Result<> Marks::skip_to(const Store& as_then) {
@@ -301,6 +315,11 @@ void Marks::save(const Declaration& declaration) {
 }
 
 void Marks::save() { host_->store().put(kTable, kOnlyRow, encode(saved_)); }
+
+void Marks::save(const Announcements& announcements) {
+  announcements_ = announcements;
+  host_->store().put(kAnnouncementsTable, kOnlyRow, encode(announcements_));
+}
 
 void Marks::save_names() { host_->store().put(kNamesTable, kOnlyRow, encode(names_)); }
 

@@ -53,6 +53,10 @@ class Marks final : public Contract {
   void want_named(const std::string& name);
   // It is wrong for about one name in 16 million for each mark that this store has lost.
   Result<bool> has_lost_one_named(const std::string& name) const;
+  // Tells the party's other stores that this one gives money out with no clerk's asking. It makes
+  // one named mark for each store and epoch, however often it is called.
+  void announce();
+  bool has_another_announced() const { return announcements_.has_another; }
   // The same as `want`, in the storage of a wallet that is not running.
   static Result<> want(Storage& storage);
   // Gives a new store its id before it runs, so that an image of it knows its own marks.
@@ -115,6 +119,10 @@ class Marks final : public Contract {
     CopyId replaces{};
     bool is_lost = false;  // By a recovery, so the next mark makes it again.
   };
+  struct Announcements {
+    StoreId made_as = 0;
+    bool has_another = false;
+  };
   struct Waiter {
     uint32_t wanted = 0;
     Callback<bool> done;
@@ -124,6 +132,7 @@ class Marks final : public Contract {
   void save();
   void save(const Declaration& declaration);
   void heed(const Finding& finding, std::optional<Draft::Id> draft);
+  void save(const Announcements& announcements);
   void save_names();
   void on_others(ledger::Position position);
   void on_read(ledger::Position position);
@@ -142,6 +151,7 @@ class Marks final : public Contract {
   ledger::Position last_read_ = 0;  // Of the member's newest mark, whichever store made it.
   ledger::Position last_of_others_ = 0;
   std::vector<std::string> names_;  // Those that have no mark yet.
+  Announcements announcements_;
   uint32_t wanted_for_held_ = 0;
   bool is_in_flight_ = false;
   std::map<uint64_t, Waiter> waiters_;

@@ -8,7 +8,8 @@ namespace pledger::pool {
 Result<> CancellationGate::check(const wallet::Request& request) const {
   if (!check_ || request.operation != to_wallet(Operation::cancel)) return {};
   const std::optional<Place> payment = parse_place(request.ref);
-  return payment ? check_(*payment) : Result<>();
+  Result<> allowed = payment ? check_(*payment) : Result<>();
+  return allowed || allowed.error().code == "conflict" ? allowed : Result<>();
 }
 
 wallet::Review CancellationGate::review(const plan::Job& job, const plan::Jobs& in_flight) {
@@ -17,8 +18,8 @@ wallet::Review CancellationGate::review(const plan::Job& job, const plan::Jobs& 
     if (item.outcome != Outcome::committed || want.request.operation != Operation::cancel) continue;
     const wallet::RequestRecord& record = *open_.at(item.rank);
     // One that had committed before a recovery passed then, and its clerk has been told so.
-    if (host_.replay().repeats(record)) continue;
-    const Result<> allowed = check(record.request());
+    if (!check_ || host_.replay().repeats(record)) continue;
+    const Result<> allowed = check_(parse_place(want.request.ref).value());
     if (allowed) continue;
     if (allowed.error().code != "conflict") return wallet::Review::wait;
     host_.rule(record, wallet::Outcome::withdrawn, wallet::kMayHaveBeenWired);

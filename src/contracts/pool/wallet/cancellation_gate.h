@@ -20,7 +20,7 @@ class CancellationGate final : public plan::Completer {
       : host_(host), judge_(judge), open_(open), next_(next) {}
 
   void set_check(Check check) { check_ = std::move(check); }
-  // It passes any other request. Entry asks too, so that a clerk hears at once.
+  // For entry, so that a clerk hears at once what is known already. It passes all else.
   Result<> check(const wallet::Request& request) const;
 
   bool amend(const plan::Job& job, const plan::Jobs& in_flight) override {

@@ -4,6 +4,17 @@
 #include "wallet/sync/ledger_clock.h"
 
 namespace pledger::service {
+namespace {
+
+// A recovery can lose every sign that a store is an image. So a bank, whose clerks wire on its
+// word, counts as having seen all that was lost only if its process ran all through.
+bool is_sole_witness(const Context& context) {
+  const notes::Member* self = context.wallet.follower().self();
+  const bool is_bank = self != nullptr && self->role == notes::Role::bank;
+  return context.restore.is_only_copy() && (!is_bank || context.restore.has_caught_up());
+}
+
+}  // namespace
 
 Result<std::unique_ptr<Service>> Service::open(Setup setup, Plugins plugins, wallet::Ports ports) {
   std::unique_ptr<Service> service(new Service(std::move(plugins)));
@@ -19,7 +30,7 @@ Result<> Service::start(Setup setup, wallet::Ports ports) {
       setup.seed, setup.validators, plugins_.make_contracts(), std::move(ports),
       {.max_pending = setup.max_pending,
        .check_may_act = [this] { return context_->restore.check_confirmed(); },
-       .is_only_copy = [this] { return context_->restore.is_only_copy(); },
+       .is_only_copy = [this] { return is_sole_witness(*context_); },
        .may_send = [this] { return !context_->restore.is_on_trial(); },
        .feed = setup.feed},
       {.on_outcome = [this](const wallet::RequestState& state) { on_outcome(state); },

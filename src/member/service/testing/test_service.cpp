@@ -139,7 +139,13 @@ void TestService::wait_until_ready() {
 }
 
 void TestService::open() {
-  const auto reopen = [this] { loop.post([this] { cut_power_and_restart(); }); };
+  const auto reopen = [this] {
+    loop.post([this] {
+      const bool had_caught_up = context().restore.has_caught_up();
+      cut_power_and_restart();
+      if (had_caught_up) context().restore.note_had_caught_up();
+    });
+  };
   service_ =
       Service::open({.seed = ledger.genesis().seeds.at(member_),
                      .charter = ledger.genesis().genesis.charter,

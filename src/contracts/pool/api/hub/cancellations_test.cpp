@@ -151,6 +151,20 @@ TEST_F(Cancellations, ALateDebitKeepsTheBorrowersRetryBack) {
   EXPECT_EQ(status_of_order(id), "cancelled");
 }
 
+// The hub could take its file while the cancellation is on its way.
+TEST(CancellationsAtACopy, NeedTwoPeopleBeforeAnyFileOnlyIfThereIsAHub) {
+  for (const bool has_a_hub : {false, true}) {
+    HubDesk desk;
+    if (has_a_hub) desk.bank.switch_on();
+    TestService copy(consortium::kAlder, desk.alder);
+    start_with_staff_as_a_copy(copy);
+    const json cancellation{{"operation", "cancel"}, {"ref", desk.lend("A")}};
+    desk.alder.loop.run_for(2s);
+    EXPECT_EQ(copy.call("enterer", "POST /v1/requests", cancellation).code(),
+              has_a_hub ? "conflict" : "");
+  }
+}
+
 TEST(CancellationsWithNoHub, ABackupFromBeforeTheHubKnowsThatItCannotTell) {
   HubDesk desk;
   const BankWallet::Image backup = desk.bank.image();

@@ -1,5 +1,6 @@
 // A file is given only while all its orders are current, and no order is left where nobody looks.
 #include "contracts/pool/api/hub/test_orders.h"
+#include "contracts/pool/api/hub_share.h"
 
 namespace pledger::service {
 namespace {
@@ -95,6 +96,59 @@ TEST_F(Giving, TheResultOfAFileSaysNotToWireALoanThatItOpened) {
   const std::string path = "/v1/imports/" + std::string(upload.json().at("id"));
   EXPECT_THAT(bank.call("enterer", "GET " + path + "/result").text,
               ::testing::HasSubstr("Do not wire it"));
+}
+
+TEST_F(Giving, WhatAnotherCopyAcceptsDuringARestartGetsNoOrder) {
+  TestService second(consortium::kAlder, alder);
+  start_with_staff_as_a_copy(second);
+  const std::string id = ask("A");
+  const BankWallet::Image disk = bank.image();
+  Provenance provenance = Provenance::load(*disk.storage).value();
+  provenance.succession.has_met_other_copy = true;
+  ASSERT_TRUE(provenance.save(*disk.storage));
+  const json acceptance{{"operation", "accept"}, {"ref", id}};
+  ASSERT_EQ(second.call("enterer", "POST /v1/requests?wait=30", acceptance).json()["wire"]["by"],
+            "you");
+  alder.loop.run_for(5s);
+  bank.start_on(disk);
+  alder.wait_until_ready();
+  EXPECT_NE(wirer_of(id), "hub");
+  EXPECT_EQ(bank.get("wires").at("orders"), json::array());
+}
+
+// A store that is carried to a new key keeps its hub's settings, and leaves its marks behind.
+TEST_F(Giving, NoClerkWaitsForAMarkOfAnEarlierKey) {
+  ASSERT_EQ(bank.with_consent("DELETE /v1/hub").status, 200);
+  wallet::Store& store = alder.context().wallet.store();
+  HubShare share = HubShare::load(store).value();
+  share.mark_of_end += 100;
+  share.save(store);
+  EXPECT_EQ(wirer_of(lend("A")), "you");
+}
+
+// Gives who is told to wire a payment that awaited its bank when a recovery came.
+json wirer_after_a_recovery(bool is_an_image) {
+  HubDesk desk;
+  const std::string id = desk.ask("A");
+  const BankWallet::Image image = desk.bank.image();
+  const ledger::SealNumber kept = desk.alder.ledger.anchor().seal;
+  if (is_an_image) {
+    EXPECT_EQ(desk.accept(id)["wire"]["by"], "you");
+    for (auto& relay : desk.alder.network.relays) relay = {.refuses = true};
+    desk.bank.start_on(image);
+  } else {
+    desk.alder.call("enterer", "POST /v1/requests?wait=30", draw("LOST", "1"));
+  }
+  recover_ledger(desk.alder, kept);
+  desk.alder.loop.run_for(60s);
+  confirm_recovery(desk.alder);
+  desk.alder.loop.run_for(30s);
+  return desk.accept(id)["wire"]["by"];
+}
+
+TEST(GivingToAClerk, OnlyAWalletThatRanThroughARecoveryKnowsThatNobodyHasWired) {
+  EXPECT_EQ(wirer_after_a_recovery(/*is_an_image=*/true), "unknown");
+  EXPECT_EQ(wirer_after_a_recovery(/*is_an_image=*/false), "you");
 }
 
 }  // namespace

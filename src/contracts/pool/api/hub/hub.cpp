@@ -100,6 +100,7 @@ ledger::Position Hub::next_acceptance() const {
 void Hub::switch_on(std::vector<Account> own_accounts, std::optional<uint64_t> doubts_since_ms) {
   if (!share_.is_on()) share_.periods.push_back({next_acceptance()});
   share_.save(context.wallet.store());
+  if (!context.restore.is_unconfirmed()) context.marks.announce();
   state_.own_accounts = std::move(own_accounts);
   if (doubts_since_ms && *doubts_since_ms < state_.doubts_since_ms) {
     state_.doubts_since_ms = *doubts_since_ms;

@@ -41,12 +41,13 @@ Result<wallet::RequestState> acceptance_in(const Context& context,
 }
 
 // A hub's file leaves only after a mark. A store that this one has replaced can make no more of
-// those, but another copy may at any moment.
+// those, but another copy that has a hub may at any moment.
 bool may_another_have_wired(const Context& context, const wallet::RequestState& acceptance) {
   if (pool::state_of(*context.wallet.follower().head())->format() < ledger::Format::v4 ||
       service::maker_of(context, acceptance) == service::Maker::this_store)
     return false;
-  return !context.restore.is_only_copy() || context.marks.last_of_others() > acceptance.position;
+  return context.marks.last_of_others() > acceptance.position ||
+         (!context.restore.is_only_copy() && context.marks.has_another_announced());
 }
 
 std::string why_a_retry_is_in_doubt(const Order& earlier) {
@@ -80,6 +81,7 @@ void Hub::read_history(size_t kind, const Call::Ptr& call,
       context.in_next_slice(call, [=, this] { return read_history(0, call, answer), Result<>(); });
     }));
   }
+  if (share_.is_on() && !context.restore.is_unconfirmed()) context.marks.announce();
   const wallet::Operation operation = to_wallet(kFollowed.at(kind));
   const bool has_doubts = state_.doubts_since_ms != UINT64_MAX;
   const ledger::Position first = share_.periods.front().first;
