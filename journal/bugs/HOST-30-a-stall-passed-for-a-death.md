@@ -20,3 +20,5 @@ On the way we found that a client which sends many calls over one connection sta
 **Test.** `AStalledMember.KeepsACallThatNobodyWillSendAgain`. `Hosting.AClerkWaitsForAWalletThatOnlyASlowDisk…` has the longer wait. The longer timeouts have none.
 
 A second reader found our first change of the test too weak, since it also excused a leader that hung, and a neighbour that was turned away. Excusing an election only if the test's own thread saw a stall would have missed a stall of one process.
+
+**In 0.8** the case of the damaged store has one try again, and the term must stay the same. The test's clients send a call again only if the term has changed: since the group was last whole for `no_leader` and `no_answer`, and since the case began for `catching_up`.

@@ -5,18 +5,27 @@ import json
 import re
 import shutil
 import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
-from typing import Any
+from typing import Any, ClassVar
 
 import local_host
 from described import Client, Refusal
 from local_cluster import eventually, pledger
 from local_host import LocalHost, reserve_for_host
+from promises.crew import wait_until
 from promises.program import PLEDGER
 
 # A busy machine may hold an election at any moment, and a call then gets one of these.
 PASSING = {"catching_up", "no_leader", "no_answer"}
 PASSING_WORDS = re.compile("try again|may or may not|is catching up|is restarting")
+ELECTION_S = 20
+
+
+def is_excused(code: str) -> bool:
+    """Whether to send the call again. Within `HostGroup.judging`, only a new term excuses it."""
+    return code in PASSING and (not HostGroup.judge or HostGroup.judge.has_new_term_for(code))
 
 
 class Clerk(Client):
@@ -34,7 +43,7 @@ class Clerk(Client):
                 codes.append(refusal.error["code"])
                 if codes[-1] == "name_taken" and "no_answer" in codes:
                     answers.append(None)
-                elif codes[-1] not in PASSING:
+                elif not is_excused(codes[-1]):
                     raise
             return bool(answers)
         eventually(is_answered, f"an answer to {operation_id}")
@@ -52,7 +61,7 @@ def call(client: Client, method: str, path: str, body: object = None) -> tuple[i
 
     def is_answered() -> bool:
         replies.append(local_host.call(client, method, path, body))
-        return replies[-1][0] < 500 or replies[-1][1]["error"]["code"] not in PASSING
+        return replies[-1][0] < 500 or not is_excused(replies[-1][1]["error"]["code"])
     eventually(is_answered, f"an answer to {path}")
     return replies[-1]
 
@@ -63,7 +72,9 @@ def command(*words: str | Path) -> tuple[subprocess.CompletedProcess[str], bool]
 
     def is_answered() -> bool:
         tries.append(subprocess.run([PLEDGER, *words], input="", capture_output=True, text=True))
-        return tries[-1].returncode != 1 or not PASSING_WORDS.search(tries[-1].stderr)
+        said = tries[-1].stderr
+        code = "no_answer" if re.search("leader|may or may not", said) else "catching_up"
+        return tries[-1].returncode != 1 or not (PASSING_WORDS.search(said) and is_excused(code))
     eventually(is_answered, f"an answer to {words}")
     return tries[-1], any("may or may not" in each.stderr for each in tries)
 
@@ -97,6 +108,9 @@ class Machine(LocalHost):
 
 class HostGroup:
     """Formed from a host that has run, and is stopped. Each member is a LocalHost."""
+
+    judge: ClassVar["HostGroup | None"] = None
+    whole_in = judged_from = 0  # Terms.
 
     def __init__(self, first: LocalHost, name: str = "member") -> None:
         self.members = [first, *(self.machine_like(first, f"{name}-{seat}") for seat in (1, 2))]
@@ -137,6 +151,26 @@ class HostGroup:
         eventually(lambda: all(self.status(member).get("may_fail") == 1
                                and member.watch("/readyz") == "ready\n"
                                for member in self.members), "the group to be whole")
+        self.whole_in = self.term()
+
+    def term(self) -> int:
+        """0 if no machine runs as one of a group."""
+        texts = "".join(member.watch("/groupz") for member in self.running())
+        return max(map(int, re.findall(r'"term": ?(\d+)', texts)), default=0)
+
+    @contextmanager
+    def judging(self) -> Iterator[None]:
+        before, HostGroup.judge, self.judged_from = HostGroup.judge, self, self.whole_in
+        try:
+            yield
+        finally:
+            HostGroup.judge = before
+
+    def has_new_term_for(self, code: str) -> bool:
+        """A wallet may open long after a takeover, and a call may fail before the election ends."""
+        if code == "catching_up":
+            return self.term() != self.judged_from
+        return wait_until(lambda: self.term() != self.whole_in, ELECTION_S)
 
     def leader(self, must_be_ready: bool = True) -> LocalHost:
         found: list[LocalHost] = []

@@ -25,6 +25,7 @@ class GroupCase(HostCase):
 
     def setUp(self) -> None:
         self.group.start()
+        self.enterContext(self.group.judging())
 
     def new_member(self, label: str) -> Client:
         self.seed = self.host.seed_of_founder(next(self.unused))
@@ -41,9 +42,6 @@ class GroupCase(HostCase):
     def kill_leader(self) -> LocalHost:
         self.group.leader().kill()
         return self.group.leader()
-
-    def term(self) -> int:
-        return int(self.group.status(self.group.leader())["term"])
 
     def resignations(self) -> int:
         """Without those that a stall of the one machine that runs all three can cause."""

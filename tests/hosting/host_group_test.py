@@ -13,7 +13,7 @@ from group_case import GroupCase
 from host_case import PASSWORD, statement_of
 from local_cluster import eventually, pledger
 from local_host import order, stranger_at
-from local_host_group import Clerk, HostGroup, call, store_of, through
+from local_host_group import Clerk, HostGroup, call, is_excused, lose_store, through
 
 
 class Failures(GroupCase):
@@ -62,34 +62,23 @@ class Failures(GroupCase):
             self.assertEqual(self.drawn(member, self.founder), "1.00")
 
     def test_a_store_that_is_damaged_at_the_leader_is_copied_and_no_leader_changes(self) -> None:
-        """A busy machine may hold an election of its own meanwhile, but hardly each time."""
-        neighbour = self.new_member("forge")
-        self.assertTrue(any(self.keeps_the_lead_through_damage(f"loom-{each}", neighbour)
-                            for each in range(3)))
-
-    def keeps_the_lead_through_damage(self, label: str, neighbour: Client) -> bool:
-        client = self.new_member(label)
+        neighbour, client = self.new_member("forge"), self.new_member("loom")
         self.commit(client, "FIRST")
         before = statement_of(client)
         self.group.start()
-        leader, term, resignations = self.group.leader(), self.term(), self.resignations()
-        store = store_of(leader, label)
-        for file in store.parent.glob("wallet.db*"):
-            file.unlink()
+        self.enterContext(self.group.judging())
+        leader, resignations = self.group.leader(), self.resignations()
+        lose_store(leader, "loom")
         Client(client.login_file).refusal("enterRequest", order("MEETS-IT"), wait=0)
-        impatient = through(leader, Client(neighbour.login_file))
-        refusal = impatient.refusal("enterRequest", order(label), wait=60)
-        self.commit(neighbour, label)
-        eventually(store.exists, "a copy")
+        self.commit(through(leader, neighbour), "MEANWHILE")
+        eventually(lambda: list(leader.folder.glob("data/members/loom.*/data/wallet.db"))
+                   and not client.refusal("showBalances")["code"], "a copy")
         self.commit(client, "MEETS-IT")
         self.assertEqual(statement_of(client)[:len(before)], before)
         self.assertEqual(client("showBalances")["drawn"], "2.00")
         self.assertEqual(self.resignations(), resignations)
         eventually(lambda: leader.metric("group_may_fail") == 1, "the margin that alerts watch")
-        if self.term() != term:
-            return False
-        self.assertEqual(refusal, {"code": None})
-        return True
+        self.assertEqual(self.group.term(), self.group.whole_in)
 
     def test_a_store_that_every_machine_has_lost_stops_only_its_member(self) -> None:
         client = self.new_member("kiln")
@@ -184,7 +173,7 @@ class BehindAProxy(GroupCase):
 
         def is_answered() -> bool:
             statuses.append(sign_in("192.0.2.8", PASSWORD))
-            return statuses[-1] < 500
+            return statuses[-1] < 500 or not is_excused("no_leader")
         eventually(is_answered, "a leader")
         self.assertEqual(statuses[-1], 200)
         with self.assertRaises(OSError):
@@ -214,6 +203,7 @@ class LastMember(GroupCase):
         last.close()
         with closing(HostGroup(last, "again")) as again:
             again.start()
+            self.enterContext(again.judging())
             again.leader().kill()
             self.assertEqual(self.drawn(again.leader(), Clerk(login)), "2.00")
             self.assertEqual(json.loads(again.leader().operate("members", "--json"))
