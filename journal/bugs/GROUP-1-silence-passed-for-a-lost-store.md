@@ -22,4 +22,4 @@
 
 **Cost.** A member whose store is out of reach waits for a machine or for the operator, where it used to be offered a restore. A store in trouble costs up to 64 small synced files, and the register waits for each. The links keep their version. Release 0.7 cannot read the notice `unusable`, logs that, and takes it for silence. A machine of 0.7 still says too early that it has every store, so the count is true once all three run 0.8.
 
-**Tests.** `Holdings.*` in `group/holdings_test.cpp`, and `host_group_holdings_test.py`, whose four cases fail on 0.7.
+**Tests.** `Holdings.*` in `group/holdings_test.cpp`, of which six fail on 0.7, and `host_group_holdings_test.py`, whose four cases fail on 0.7.

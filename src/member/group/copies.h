@@ -105,6 +105,8 @@ class CopyTaker {
   order::Index needed_ = 0;
   std::map<StoreId, Fetch> fetches_;  // The main store's is always here.
   NodeId giver_of_sides_;
+  size_t first_part_bytes_;  // For a side store, by how the last parts came.
+  StoreId last_begun_ = kMainStore;
   std::map<StoreId, Instant> resting_until_;  // After neither other member gave a copy.
   Alarm alarm_;
   Lifetime lifetime_;

@@ -15,6 +15,10 @@ constexpr size_t kMostPartBytes = 4 << 20;
 constexpr Duration kQuickPart = 500ms;
 // Together their parts fill under half of what a link may have queued.
 constexpr size_t kSideStoresAtOnce = 28;
+// On a slow link their parts shrink, until all of them together take a second or two.
+constexpr size_t kLeastSidePartBytes = 16 << 10;
+constexpr size_t kFirstSidePartBytes = 64 << 10;
+constexpr Duration kQuickSidePart = 1s;
 constexpr Duration kAskAgain = 250ms;
 constexpr Duration kAskAgainForSideStore = 1s;  // Its giver answers unasked once it has a copy.
 constexpr Duration kLongestPart = 8s;           // The giver may be sending something else.
@@ -43,6 +47,7 @@ CopyTaker::CopyTaker(CopyPorts ports, NodeId self)
       self_(self),
       fetches_{{kMainStore, {next_after(self, self), kAskAgain}}},
       giver_of_sides_(next_after(self, self)),
+      first_part_bytes_(kFirstSidePartBytes),
       alarm_(ports_.loop, [this] { on_silence(); }) {}
 
 void CopyTaker::need(order::Index index, std::optional<NodeId> leader) {
@@ -72,11 +77,17 @@ void CopyTaker::fetch_side_stores() {
   SideStores& sides = ports_.applier.sides();
   const Instant now = ports_.loop.now();
   std::erase_if(resting_until_, [now](const auto& rest) { return rest.second <= now; });
-  for (const StoreId store : sides.lacked()) {
-    if (fetches_.size() > kSideStoresAtOnce) break;
+  // They take turns, so that those which nobody gives keep no other waiting.
+  const std::set<StoreId>& lacked = sides.lacked();
+  auto next = lacked.upper_bound(last_begun_);
+  for (size_t left = lacked.size(); left > 0 && fetches_.size() <= kSideStoresAtOnce; --left) {
+    if (next == lacked.end()) next = lacked.begin();
+    const StoreId store = *next++;
     if (fetches_.contains(store) || resting_until_.contains(store) || least_reach(store) == 0)
       continue;
     fetches_[store] = {giver_of_sides_, kAskAgainForSideStore, now, now};
+    fetches_[store].part_bytes = first_part_bytes_;
+    last_begun_ = store;
     sides.set_is_fetched(store, true);
     ask(store);
   }
@@ -97,7 +108,8 @@ void CopyTaker::ask(StoreId store) {
   if (fetch.is_writing || least_reach(store) == 0) return;
   fetch.asked_at = ports_.loop.now();
   const size_t share = kSideStoresAtOnce * kLeastPartBytes / fetches_.size();
-  fetch.part_bytes = std::max(kLeastPartBytes, std::min({fetch.part_bytes, share, kMostPartBytes}));
+  fetch.part_bytes = std::max(store == kMainStore ? kLeastPartBytes : kLeastSidePartBytes,
+                              std::min({fetch.part_bytes, share, kMostPartBytes}));
   ports_.send(fetch.giver, CopyWanted{least_reach(store), fetch.copy, fetch.offset, store,
                                       static_cast<uint32_t>(fetch.part_bytes)});
 }
@@ -159,12 +171,15 @@ void CopyTaker::on_notice(NodeId giver, const CopyNotice& notice) {
 void CopyTaker::receiving_from(NodeId peer) {
   const Instant now = ports_.loop.now();
   for (auto& [store, fetch] : fetches_) {
+    // Padding comes also from a giver that can make no copy.
+    if (store != kMainStore && now >= fetch.turned_at + kLongestMaking) continue;
     if (peer == fetch.giver && now < fetch.asked_at + kLongestPart) fetch.heard_at = now;
   }
 }
 
 void CopyTaker::on_part(NodeId giver, CopyPart part) {
   const StoreId store = part.store;
+  if (store != kMainStore) receiving_from(giver);
   const auto found = fetches_.find(store);
   if (found == fetches_.end()) return;
   Fetch& fetch = found->second;
@@ -174,11 +189,14 @@ void CopyTaker::on_part(NodeId giver, CopyPart part) {
     return;
   }
   const Duration took = ports_.loop.now() - fetch.asked_at;
-  fetch.part_bytes = took < kQuickPart ? 2 * fetch.part_bytes : fetch.part_bytes / 2;
   if (store == kMainStore) {
+    fetch.part_bytes = took < kQuickPart ? 2 * fetch.part_bytes : fetch.part_bytes / 2;
     fetch.patience = std::clamp(2 * took, kAskAgain, kAskAgainForSideStore);
-  } else if (fetch.turns > 0) {
-    giver_of_sides_ = giver;
+  } else {
+    if (took < kQuickSidePart) fetch.part_bytes *= 2;
+    if (took > 2 * kQuickSidePart) fetch.part_bytes /= 2;
+    first_part_bytes_ = std::min(fetch.part_bytes, kLeastPartBytes);
+    if (fetch.turns > 0) giver_of_sides_ = giver;
   }
   fetch.heard_at = fetch.turned_at = ports_.loop.now();
   fetch.turns = fetch.lacked_too = 0;

@@ -58,16 +58,19 @@ Links::Links(net::EventLoop& loop, MemberFile file, Member member, std::string l
 // A small call or answer waits for no copy.
 bool Links::has_room_for(NodeId to, const Slice& slice) const {
   if (!can_reach(to)) return false;
+  const bool is_large = slice.bytes.size() > kSmallParcelBytes;
+  if (is_large && !padded_.empty() && !padded_[to].has_room()) return false;
   const size_t queued =
       mesh_->queued_bytes(to) + (padded_.empty() ? 0 : padded_[to].waiting_bytes());
-  return queued < (slice.bytes.size() > kSmallParcelBytes ? kQueuedBeforeParcels
-                                                          : kQueuedBeforeSmallParcels);
+  return queued < (is_large ? kQueuedBeforeParcels : kQueuedBeforeSmallParcels);
 }
 
 void Links::set_leads(bool leads) {
-  leads_ = leads;
-  for (PaddedLink& link : padded_)
+  const bool led = std::exchange(leads_, leads);
+  for (PaddedLink& link : padded_) {
     link.set_cell_bytes(leads ? kLeadersCellBytes : kFollowersCellBytes);
+    if (led && !leads) link.drop_those_without_room();  // Its votes would wait for its old log.
+  }
 }
 
 void Links::measure() {
@@ -157,7 +160,8 @@ bool Links::send_frame(NodeId to, const Frame& frame) {
     return mesh_->send(to, net::share(encode(frame)),
                        leads_ ? net::Lane::background : net::Lane::bulk);
   if (padded_.empty()) return mesh_->send(to, net::share(encode(frame)));
-  padded_[to].send(encode(frame));
+  const bool is_of_log = message != nullptr && std::holds_alternative<order::Message>(*message);
+  is_of_log ? padded_[to].send_when_room(encode(frame)) : padded_[to].send(encode(frame));
   return true;
 }
 

@@ -12,6 +12,9 @@ constexpr Duration kLongestGap = std::chrono::seconds(3);  // As long as the mes
 constexpr size_t kMostUnansweredTicks = std::chrono::seconds(1) / PaddedLink::kTick;
 constexpr size_t kNarrowCellBytes = 1 << 10;
 constexpr Duration kNarrowSpell = std::chrono::seconds(30);
+// Beyond the window, and more than a slice of a parcel, so that no upload holds up a vote.
+constexpr size_t kBytesOnlyForLog = 256 << 10;
+constexpr size_t kMostBytesWithoutRoom = 64 << 20;
 
 }  // namespace
 
@@ -40,6 +43,25 @@ void PaddedLink::reset() {
 void PaddedLink::send(Bytes frame) {
   waiting_bytes_ += kBytesOfEmptyPiece + waiting_.emplace_back(std::move(frame)).size();
   if (waiting_bytes_ > kCellsBeforeBurst * cell_bytes()) burst_.ring_soon();
+}
+
+void PaddedLink::send_when_room(Bytes frame) {
+  if (held_bytes_ > kMostBytesWithoutRoom) return;
+  held_bytes_ += held_.emplace_back(std::move(frame)).size();
+  admit_held();
+}
+
+void PaddedLink::admit_held() {
+  for (; !held_.empty() && bytes_under_way() < unconfirmed_.window() + kBytesOnlyForLog;
+       held_.pop_front()) {
+    held_bytes_ -= held_.front().size();
+    send(std::move(held_.front()));
+  }
+}
+
+void PaddedLink::drop_those_without_room() {
+  held_.clear();
+  held_bytes_ = 0;
 }
 
 // Ticks keep to one beat, so a late one says nothing of what the loop did before it.
@@ -73,6 +95,7 @@ void PaddedLink::send_cell(size_t bytes) {
     if (ends) waiting_.pop_front();
   }
   cell.padding.resize(room);
+  unconfirmed_.on_sent(sent_, bytes, loop_.now());
   ports_.send_cell(encode(cell));
 }
 
@@ -84,6 +107,8 @@ void PaddedLink::receive(ByteView bytes) {
     ports_.on_broken();
   }
   while (!unanswered_.empty() && unanswered_.front() <= cell->received) unanswered_.pop_front();
+  unconfirmed_.on_confirmed(cell->received, loop_.now());
+  admit_held();
   if (early_.empty() || cell->number == received_ + 1) gap_since_ = loop_.now();
   if (cell->number > received_) early_.emplace(cell->number, std::move(cell->pieces));
   while (const auto next = early_.extract(received_ + 1)) {
@@ -98,6 +123,8 @@ void PaddedLink::receive(ByteView bytes) {
 void PaddedLink::begin_epoch(uint32_t epoch) {
   epoch_ = epoch;
   waiting_.clear();
+  drop_those_without_room();
+  unconfirmed_ = {};
   unanswered_.clear();
   early_.clear();
   arriving_.clear();

@@ -7,6 +7,7 @@
 
 #include "base/alarm.h"
 #include "base/bytes.h"
+#include "group/server/unconfirmed_bytes.h"
 
 namespace pledger::group {
 
@@ -17,7 +18,10 @@ namespace pledger::group {
 // Cells may take several connections, since one cannot carry a busy host's log over a long way. So
 // they are put back in order. If one is lost, the link *breaks* at both ends, as a connection does.
 // A link that falls a second behind gets small cells for a while, or padding could crowd all else
-// off it. Used from one loop.
+// off it.
+//
+// A frame waits for all that is under way before it. So bulk enters only while the link has room,
+// by what the other end has confirmed, and small frames pass it. Used from one loop.
 class PaddedLink {
  public:
   static constexpr Duration kTick = std::chrono::milliseconds(20);
@@ -33,6 +37,11 @@ class PaddedLink {
 
   void set_cell_bytes(size_t bytes) { cell_bytes_ = bytes; }
   void send(Bytes frame);
+  // For the log. These frames keep their order among themselves, and take room before other bulk.
+  // One is lost if too many wait.
+  void send_when_room(Bytes frame);
+  void drop_those_without_room();
+  bool has_room() const { return bytes_under_way() < unconfirmed_.window(); }
   size_t waiting_bytes() const { return waiting_bytes_; }
   void receive(ByteView cell);
   // For both ends, when their connections have been made anew.
@@ -52,6 +61,8 @@ class PaddedLink {
   };
 
   size_t cell_bytes() const;
+  size_t bytes_under_way() const { return waiting_bytes_ + unconfirmed_.count(); }
+  void admit_held();
   void on_tick();
   void send_cell(size_t bytes);
   void begin_epoch(uint32_t epoch);
@@ -63,6 +74,9 @@ class PaddedLink {
   std::deque<Bytes> waiting_;
   size_t offset_ = 0;  // Within the first of those.
   size_t waiting_bytes_ = 0;
+  std::deque<Bytes> held_;  // Until there is room.
+  size_t held_bytes_ = 0;
+  UnconfirmedBytes unconfirmed_;
   uint64_t sent_ = 0;
   std::deque<uint64_t> unanswered_;  // The numbers of ticks' cells.
   Instant narrow_until_ = Instant::min();

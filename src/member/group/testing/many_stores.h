@@ -70,6 +70,7 @@ class ManyStores : public ::testing::Test {
     if (machines[from].is_cut_off || machines[to].is_cut_off) return;
     const auto* wanted = std::get_if<CopyWanted>(&message);
     if (wanted != nullptr && wanted->store != kMainStore && loses_side_copies) return;
+    if (const auto* part = std::get_if<CopyPart>(&message)) bytes_of_copies += part->bytes.size();
     Instant& free_at = link_free_at[from][to];
     free_at = std::max(free_at, loop.now()) +
               time_for_each_kb * static_cast<int64_t>(encoded_size(message) >> 10);
@@ -146,6 +147,7 @@ class ManyStores : public ::testing::Test {
   Duration latency = 1ms;
   Duration time_for_each_kb{};
   bool loses_side_copies = false;
+  size_t bytes_of_copies = 0;
   uint64_t last_sequence = 0;
   std::map<StoreId, std::vector<uint64_t>> confirmed;
 };
