@@ -65,7 +65,7 @@ class Holdings(GroupCase):
         leader = self.group.leader()
         eventually(lambda: leader.members()["kiln"]["problem"] == "storage", "the loss")
         leader.operate("restore", "kiln")
-        self.assertEqual(leader.members()["kiln"]["problem"], "restored")
+        eventually(lambda: leader.members()["kiln"]["problem"] == "restored", "the restore")
 
     def test_damage_at_the_leader_alone_neither_asks_for_a_restore_nor_allows_one(self) -> None:
         client = self.member_with_a_clerk("loom")
