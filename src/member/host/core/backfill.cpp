@@ -13,10 +13,17 @@ Backfill::Backfill(const ReadingPorts& ports, wallet::Store& store, Order order,
       search_(ports.loop, ports.workers, std::max<size_t>(1, ports.threads / 2)) {
   const SealView& present = *order_.until;
   const notes::Member* eldest = nullptr;
-  for (const auto& [seat, key] : order_.members) {
-    const notes::Member* member = present.registry().find(addresses_[seat] = address_of(key));
+  const auto search_with = [&](Seat seat, const notes::ViewingKey& key) {
+    const notes::Member* member = present.registry().find(address_of(key));
     if (member != nullptr && (eldest == nullptr || member->id < eldest->id)) eldest = member;
     search_.add(seat, key);
+  };
+  for (const auto& [seat, keys] : order_.lent_keys) {
+    for (const notes::ViewingKey& key : keys) search_with(seat, key);
+  }
+  for (const auto& [seat, key] : order_.members) {
+    addresses_[seat] = address_of(key);
+    search_with(seat, key);
     // If they do not unwrap, the member's own wallet says so.
     const auto earlier = earlier_keys_of(present.fields, present.registry(), key);
     for (const auto& [number, old] : earlier.value_or(notes::EarlierKeys())) search_.add(seat, old);

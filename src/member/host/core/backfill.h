@@ -23,8 +23,9 @@ class Backfill {
  public:
   struct Order {
     std::map<Seat, notes::ViewingKey> members;
-    std::set<ledger::SealNumber> stops;  // Beside those with mail.
-    SharedSeal until;                    // It must be a stop already.
+    std::map<Seat, std::vector<notes::ViewingKey>> lent_keys;  // As in Mailroom.
+    std::set<ledger::SealNumber> stops;                        // Beside those with mail.
+    SharedSeal until;                                          // It must be a stop already.
   };
 
   // `done` may destroy it. It gets wallet::kUncertified if the order should be given again.

@@ -10,8 +10,7 @@ Host::Host(const Ports& ports, const Options& options)
       mailroom_(ports.reading, ports.disk, ports.mail, std::bind_front(&Host::on_post, this),
                 ports.mail_replication),
       cores_(std::in_place, ports.provers) {
-  const auto collect = [this](Seat seat, const ledger::SealHeader& cursor,
-                              Callback<Result<Bundle>> done) {
+  const auto collect = [this](Seat seat, const Claim& claim, Callback<Result<Bundle>> done) {
     auto answer = [&loop = loop_of(seat), done = std::move(done)](Result<Bundle> bundle) mutable {
       loop.post([done = std::move(done), bundle = std::move(bundle)]() mutable {
         done(std::move(bundle));
@@ -19,7 +18,7 @@ Host::Host(const Ports& ports, const Options& options)
     };
     reading_loop_.post(lifetime_.guard([=, this, answer = std::move(answer)]() mutable {
       add_newcomers();
-      mailroom_.collect(seat, cursor, std::move(answer));
+      mailroom_.collect(seat, claim, std::move(answer));
     }));
   };
   const auto on_rest = [this](Seat seat, ledger::SealNumber read) {

@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "consortium/member_keys.h"
 #include "contracts/pool/wallet/test_party.h"
 
 namespace pledger::pool {
@@ -659,6 +660,94 @@ TEST_F(Hosting, AWalletIsNeitherAtRestNorAtFaultWhileItLeavesARivalHistory) {
     loop.run_for(300ms);
   }
   EXPECT_EQ(*losses, 5U);
+}
+
+// The mill runs a new key at the host, and a recovery loses the act that gave it.
+class LostNewKey : public Hosting {
+ protected:
+  LostNewKey() {
+    ledger.commit(kMill, {Operation::draw, "KEPT", {100}});
+    const ledger::SealNumber kept = ledger.anchor().seal;
+    renewed = ledger.renew(kMill);
+    host.add(renewed);
+    loop.run_for(5s);
+    EXPECT_EQ(host.ask(renewed, draw("LOST", 20)), Outcome::committed);
+    loop.run_for(1s);
+    network.recover(kept);
+    loop.run_for(20s);
+  }
+
+  void pass_the_act_again() {
+    const notes::Member& mill = ledger.state()->registry().members().at(kMill);
+    consortium::NewKey change = consortium::new_key_of(mill.name, mill.role, ledger.key(renewed),
+                                                       viewing_key(ledger.key(kMill)));
+    const auto consent = consortium::consent_to(ledger.view(), change, ledger.key(kMill));
+    change.consent = prove(ledger.prover(), *ledger.state(), consent.value()).value();
+    ledger.enact(change);
+  }
+
+  void grant(int64_t cents) {
+    const Order order = send(Operation::grant, std::to_string(cents), cents, kMill);
+    TestParty alder(*this, kAlder);
+    alder.wait_until_ready();
+    EXPECT_EQ(alder.ask(order).outcome(), Outcome::committed);
+  }
+
+  TestHost host{*this, {}};
+  MemberId renewed = 0;
+};
+
+// REPLAY-5
+TEST_F(LostNewKey, TheWalletKeepsItsBooksAndGetsItsOldKeysMail) {
+  Wallet& wallet = host.wallet_of(renewed);
+  ASSERT_EQ(wallet.losses().all().size(), 1U);
+  wallet.confirm_losses();
+  grant(900);
+  loop.run_for(5s);
+  EXPECT_EQ(standing_of(host.wallet_of(renewed)).value().balances,
+            TestParty(*this, kMill).balances());
+  pass_the_act_again();
+  loop.run_for(30s);
+  EXPECT_EQ(host.wallet_of(renewed).losses().all().size(), 1U);
+  EXPECT_EQ(host.ask(renewed, draw("LOST", 20)), Outcome::committed);
+  TestParty alone(*this, renewed);
+  EXPECT_EQ(standing_of(host.wallet_of(renewed)).value().balances, alone.balances());
+}
+
+TEST_F(LostNewKey, AWalletThatSleepsThroughARestartAndTheSecondActMissesNothing) {
+  host.wallet_of(renewed).confirm_losses();
+  grant(50);
+  host.wait_until_all_sleep();
+  host.cut_power_and_restart(60s);
+  grant(900);
+  loop.run_for(5s);
+  const Balances before = TestParty(*this, kMill).balances();
+  pass_the_act_again();
+  loop.run_for(60s);
+  const Balances after = TestParty(*this, renewed).balances();
+  EXPECT_EQ(after.drawn.cents, before.drawn.cents + 20) << "it wakes for its lost draw";
+  EXPECT_EQ(standing_of(host.wallet_of(renewed)).value().balances, after);
+}
+
+// REPLAY-9
+TEST_F(Hosting, AHostThatAForkHadStoppedGoesOnAfterTheRecovery) {
+  TestHost host(*this);
+  host.ask(kMill, draw("KEPT", 100));
+  loop.run_for(3s);
+  const ledger::SealNumber common = ledger.anchor().seal;
+  host.ask(kMill, draw("LOST", 1));
+  loop.run_for(3s);
+  for (auto& relay : network.relays) relay = {.refuses = true};
+  loop.run_for(5s);
+  ledger.go_back_to(common);
+  for (int number = 0; number < 5; ++number) from_alder(Operation::grant, kPress, 1 + number);
+  for (auto& relay : network.relays) relay = {};
+  ASSERT_TRUE(loop.run_until([&] { return host->mailroom().status().failure.has_value(); }, 120s));
+  network.recover(ledger.anchor().seal);
+  loop.run_for(120s);
+  ASSERT_FALSE(host->mailroom().status().failure);
+  host.wallet_of(kMill).confirm_losses();
+  EXPECT_EQ(host.ask(kMill, draw("LOST", 1)), Outcome::committed);
 }
 
 TEST_F(Hosting, TheMailsUndoLogLastsADay) {

@@ -173,6 +173,10 @@ class HostedFollower final : public wallet::Follower, Window::Addressee {
     return dated(*window_.head(), header, *ports_.client.validators().set(), epoch_);
   }
 
+  Claim claim_after(const ledger::SealHeader& cursor) const {
+    return {cursor, {keyring_.keys().begin(), keyring_.keys().end() - 1}};
+  }
+
   void on_recovery() {
     stop();
     ports_.loop.post(
@@ -193,7 +197,7 @@ class HostedFollower final : public wallet::Follower, Window::Addressee {
     std::optional<wallet::DryStart> start = ports_.next_start();
     if (!start) start = ports_.next_start();
     try_next_start_after(kPatienceForMail);
-    window_.collect(seat_, start ? start->cursor : ledger::SealHeader(),
+    window_.collect(seat_, claim_after(start ? start->cursor : ledger::SealHeader()),
                     trying_.emplace().guard([this](const Result<Bundle>& bundle) {
                       if (!bundle) return try_next_start_after(kPauseForHost);
                       next_try_ = {};
@@ -245,9 +249,10 @@ class HostedFollower final : public wallet::Follower, Window::Addressee {
   void collect() {
     if (is_stopped_ || failure_ || collecting_) return;
     collecting_.emplace();
-    window_.collect(seat_, cursor_, collecting_->guard([this](const Result<Bundle>& bundle) {
-      ports_.loop.contain([&] { on_collected(bundle); });
-    }));
+    window_.collect(seat_, claim_after(cursor_),
+                    collecting_->guard([this](const Result<Bundle>& bundle) {
+                      ports_.loop.contain([&] { on_collected(bundle); });
+                    }));
   }
 
   void on_collected(const Result<Bundle>& bundle) {

@@ -5,6 +5,7 @@
 
 #include "base/numbered.h"
 #include "ledger/validator_set.h"
+#include "notes/keys.h"
 #include "wallet/sync/seal_view.h"
 #include "wallet/sync/sparse_tree.h"
 
@@ -45,6 +46,12 @@ struct Post {
   std::vector<SharedSeal> lost_heads;  // Those that recoveries have taken back, oldest first.
   std::optional<Error> failure;        // Why no more will come.
   bool is_in_outage = false;
+};
+
+// What a wallet says when it asks for its mail.
+struct Claim {
+  ledger::SealHeader cursor;
+  std::vector<notes::ViewingKey> earlier_keys;  // The ledger may lack the act that names them.
 };
 
 // A member's mail after some seal.

@@ -145,6 +145,25 @@ void Mailroom::save(const Enrolment& enrolment) {
   store_.put(kEnrolments, encode(enrolment.address), encode(enrolment));
 }
 
+void Mailroom::search_with_lent_keys(Seat seat, const Member& member) {
+  for (const notes::ViewingKey& key : member.lent_keys) {
+    search_->add(seat, key);
+    search_->stop_saving_for(address_of(key));
+  }
+}
+
+// The act may bring no mail, and a sleeping wallet may have lost requests that waited for it.
+void Mailroom::wake_former_strangers(const SealView& before) {
+  if (before.members == head_->members) return;
+  for (const auto& [seat, member] : members_) {
+    const Enrolment& enrolment = member.enrolment;
+    if (enrolment.was_stranger && before.registry().find(enrolment.address) == nullptr &&
+        head_->registry().find(enrolment.address) != nullptr) {
+      note_mail(seat, std::nullopt);
+    }
+  }
+}
+
 void Mailroom::note_mail(Seat seat, std::optional<Parcel> parcel) {
   unposted_[seat] = std::move(parcel);
   Enrolment& enrolment = members_.at(seat).enrolment;
@@ -184,6 +203,7 @@ void Mailroom::read_on() {
     search_.emplace(ports_.loop, ports_.workers, ports_.threads, &store_, std::move(saved_keys_));
     for (auto& [seat, member] : members_) {
       search_->add(seat, member.key);
+      search_with_lent_keys(seat, member);
       member.enrolment.since = std::min(member.enrolment.since, head_->header.number);
     }
     search_->find(head_, [this](const auto&) {
@@ -242,6 +262,7 @@ void Mailroom::publish(Parcels newest) {
     const bool is_alone = before->header.number + 1 == seal->header.number;
     note_mail(seat, is_alone ? std::optional(std::move(newest.at(seat))) : std::nullopt);
   }
+  if (before) wake_former_strangers(*before);
   if (!before) {
     read_on();
     stop_at_head();
@@ -332,6 +353,8 @@ void Mailroom::heed_recovery(bool is_contradicted) {
 void Mailroom::go_on_after_recovery(bool has_left_seals) {
   is_recovering_ = false;
   if (saved_.epoch < ports_.validators->set()->epoch()) return on_recovery(false);
+  // The recovery has settled a fork. If it has not, reading on meets the contradiction again.
+  if (is_stopped_by_a_fork()) failure_.reset();
   confirm();
   read_on();
   if (has_left_seals && head_ && !failure_) {
@@ -355,7 +378,10 @@ Result<> Mailroom::leave_lost_seals() {
       kLostHeads, wallet::ordered_key(lost_heads_.size()),
       encode(ledger::PublicState{lost->header, lost->tree.frontier(), lost->fields.entries()}));
   lost_heads_.push_back(lost);
-  for (auto& [seat, member] : members_) member.last_mail = 0;
+  for (auto& [seat, member] : members_) {
+    member.last_mail = 0;
+    member.has_past_of_lent_keys = false;
+  }
   return {};
 }
 
@@ -394,7 +420,8 @@ Result<> Mailroom::start_over() {
 
 // A store that saves nothing more never calls back those who wait for it.
 void Mailroom::watch_store() {
-  if (failure_) return;
+  if (failure_ && !is_stopped_by_a_fork()) return;
+  if (failure_) ask_for_recovery();
   if (store_.storage()->damage()) return stop(fault_of_mail());
   const std::optional<Error> failure = store_.failure();
   if (!std::exchange(was_store_failing_, failure.has_value()) && failure) {
@@ -405,6 +432,17 @@ void Mailroom::watch_store() {
   }
   if (head_ && has_posted_outage_ != client_.obstacle().has_value()) post();
   ports_.loop.after(kBetweenLooksAtStore, lifetime_.guard([this] { watch_store(); }));
+}
+
+bool Mailroom::is_stopped_by_a_fork() const {
+  return failure_ && failure_->code == wallet::contradiction({}).code;
+}
+
+// It reads no feed that would tell it of one, and all its wallets may be asleep.
+void Mailroom::ask_for_recovery() {
+  ports_.validators->ask(ports_.transport, crypto::random_below(ports_.transport.sources()),
+                         ports_.loop.now());
+  client_.follow_validators();
 }
 
 void Mailroom::stop(Error error) {

@@ -4,6 +4,10 @@
 // from before, a Backfill fetches that. An empty store first reads up to the present with no
 // search, and enrols everyone there. So a new host and a lost store take one path. After a
 // recovery the mailroom undoes the lost seals, and takes that path only if its undo log cannot.
+//
+// An enrolment covers the member's own key. The rows of its earlier keys are here only once a
+// Backfill has searched with those, and it takes them from the ledger. If the ledger lacks the act
+// that names them, as after a recovery, the wallet *lends* them for this run.
 #pragma once
 
 #include "host/core/backfill.h"
@@ -49,9 +53,9 @@ class Mailroom {
   void observe(Observer observer) { observer_ = std::move(observer); }
   Result<> start();
 
-  // Gives the member's mail after `cursor`. The answer comes in a later task, once that
+  // Gives the member's mail after the cursor. The answer comes in a later task, once that
   // mail is here, and falls in order among the posts. A later call replaces this one.
-  void collect(Seat seat, const ledger::SealHeader& cursor, Callback<Result<Bundle>> done);
+  void collect(Seat seat, const Claim& claim, Callback<Result<Bundle>> done);
   // The member's wallet has closed with nothing left to do, after reading up to this seal.
   void on_rest(Seat seat, ledger::SealNumber read);
   // Drops the member's mail up to this seal. A wallet that needs it after all waits for a Backfill.
@@ -64,7 +68,7 @@ class Mailroom {
  private:
   struct Enrolment {
     notes::Address address;
-    ledger::SealNumber since = 0;  // All its mail after this seal is here.
+    ledger::SealNumber since = 0;  // All its mail after this seal is here. Not 0 while a stranger.
     bool was_stranger = false;     // At that seal.
     bool has_unread_mail = false;
     bool has_dropped_mail = false;
@@ -73,13 +77,15 @@ class Mailroom {
     notes::ViewingKey key;
     Enrolment enrolment;
     ledger::SealNumber last_mail = 0;  // In this run.
+    std::vector<notes::ViewingKey> lent_keys{};
+    bool has_past_of_lent_keys = false;
   };
   struct Saved {
     ledger::Epoch epoch = 0;  // The newest that it has heeded.
     ledger::Position last_stop = 0;
   };
   struct Caller {
-    ledger::SealHeader cursor;
+    Claim claim;
     Callback<Result<Bundle>> done;
     bool has_had_backfill = false;
     bool awaits_turn = false;
@@ -90,6 +96,8 @@ class Mailroom {
   Result<> load_enrolments();
   void enrol(Member& member);
   void save(const Enrolment& enrolment);
+  void search_with_lent_keys(Seat seat, const Member& member);
+  void wake_former_strangers(const SealView& before);
   void note_mail(Seat seat, std::optional<Parcel> parcel);
 
   void read_on();
@@ -109,12 +117,16 @@ class Mailroom {
   Result<> start_over();
   void go_on_after_recovery(bool has_left_seals);
   void watch_store();
+  bool is_stopped_by_a_fork() const;
+  void ask_for_recovery();
   void stop(Error error);
 
   Result<std::optional<Bundle>> bundle_for(const Member& member, ledger::SealNumber after,
                                            ledger::Position from);
   Result<std::optional<ledger::Position>> start_for(const Member& member,
                                                     const ledger::SealHeader& cursor);
+  void borrow_keys(Seat seat, const Claim& claim);
+  bool lacks_past_of_earlier_keys(const Member& member) const;
   bool is_kept_after(const Member& member, ledger::SealNumber seal) const;
   void serve(Seat seat);
   void serve_all();

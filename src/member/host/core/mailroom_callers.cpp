@@ -14,10 +14,10 @@ constexpr Duration kGatheringForBackfill = std::chrono::milliseconds(200);
 
 }  // namespace
 
-void Mailroom::collect(Seat seat, const ledger::SealHeader& cursor, Callback<Result<Bundle>> done) {
+void Mailroom::collect(Seat seat, const Claim& claim, Callback<Result<Bundle>> done) {
   if (!members_.contains(seat)) return;
   client_.follow_validators();
-  callers_[seat] = {cursor, std::move(done)};
+  callers_[seat] = {claim, std::move(done)};
   lacking_past_.erase(seat);
   serve_in_turn(seat);
 }
@@ -53,12 +53,11 @@ void Mailroom::serve(Seat seat) {
     callers_.extract(caller).mapped().done(std::move(bundle));
   };
   if (failure_) return answer(fail(*failure_));
-  const ledger::SealHeader& cursor = caller->second.cursor;
+  if (!head_ || is_recovering_) return;
+  borrow_keys(seat, caller->second.claim);
+  const ledger::SealHeader& cursor = caller->second.claim.cursor;
   const Member& member = members_.at(seat);
-  if (!head_ || is_recovering_ ||
-      head_->header.number < std::max(cursor.number, member.enrolment.since)) {
-    return;
-  }
+  if (head_->header.number < std::max(cursor.number, member.enrolment.since)) return;
   const auto start = start_for(member, cursor);
   auto bundle = start.and_then([&](const auto& from) {
     return from ? bundle_for(member, cursor.number, *from) : std::nullopt;
@@ -77,12 +76,31 @@ void Mailroom::serve(Seat seat) {
   answer(std::move(**bundle));
 }
 
-bool Mailroom::is_kept_after(const Member& member, ledger::SealNumber seal) const {
+void Mailroom::borrow_keys(Seat seat, const Claim& claim) {
+  Member& member = members_.at(seat);
+  const bool is_stranger = head_->registry().find(member.enrolment.address) == nullptr;
+  if (is_stranger && member.lent_keys.empty() && !claim.earlier_keys.empty()) {
+    member.lent_keys = claim.earlier_keys;
+    search_with_lent_keys(seat, member);
+    enrol(member);
+  } else if (!is_stranger && std::exchange(member.has_past_of_lent_keys, false)) {
+    member.enrolment.since = 0;
+    save(member.enrolment);
+  }
+}
+
+// A key that was a stranger's may be an old member's new one.
+bool Mailroom::lacks_past_of_earlier_keys(const Member& member) const {
   const Enrolment& enrolment = member.enrolment;
-  if (enrolment.since <= seal) return true;
-  // A key that was a stranger's may have become an old member's new one.
+  if (member.has_past_of_lent_keys) return false;
   const notes::Member* record = head_->registry().find(enrolment.address);
-  return enrolment.was_stranger && (record == nullptr || record->number_of(enrolment.address) == 0);
+  if (record == nullptr) return !member.lent_keys.empty();
+  return enrolment.was_stranger && enrolment.since > 0 && record->number_of(enrolment.address) != 0;
+}
+
+bool Mailroom::is_kept_after(const Member& member, ledger::SealNumber seal) const {
+  if (lacks_past_of_earlier_keys(member)) return false;
+  return member.enrolment.was_stranger || member.enrolment.since <= seal;
 }
 
 // Where the first bridge begins. None if the shelves lack something.
@@ -130,6 +148,11 @@ void Mailroom::drop_mail(Seat seat, ledger::SealNumber last) {
       (backfill_ && backfill_->order().members.contains(seat))) {
     return;
   }
+  const Member& member = members_.at(seat);
+  if (member.has_past_of_lent_keys || lacks_past_of_earlier_keys(member) ||
+      head_->registry().find(member.enrolment.address) == nullptr) {
+    return;
+  }
   Enrolment& enrolment = members_.at(seat).enrolment;
   auto seals = shelves_.seals_with_mail(enrolment.address, 0, kParcelsInABundle);
   if (!seals) return stop(seals.error());
@@ -155,10 +178,12 @@ void Mailroom::backfill() {
     Backfill::Order order{.until = head_};
     for (const auto& [seat, member] : members_) {
       const bool waits = lacking_past_.contains(seat);
-      if (waits) order.stops.insert(callers_.at(seat).cursor.number);
+      if (waits) order.stops.insert(callers_.at(seat).claim.cursor.number);
       const bool may_ask = !member.enrolment.has_dropped_mail && !is_kept_after(member, 0) &&
                            member.enrolment.since <= head_->header.number;
-      if (waits || may_ask) order.members.emplace(seat, member.key);
+      if (!waits && !may_ask) continue;
+      order.members.emplace(seat, member.key);
+      if (!member.lent_keys.empty()) order.lent_keys.emplace(seat, member.lent_keys);
     }
     spdlog::info("reading the ledger's past for {} members", order.members.size());
     backfill_.emplace(ports_, store_, std::move(order),
@@ -177,11 +202,19 @@ void Mailroom::on_backfilled(const Result<>& result) {
   const Backfill::Order& order = backfill_->order();
   for (const auto& [seat, key] : order.members) {
     if (!members_.contains(seat)) continue;
-    members_.at(seat).enrolment.since = 0;
-    save(members_.at(seat).enrolment);
+    Member& member = members_.at(seat);
+    if (order.until->registry().find(member.enrolment.address) != nullptr) {
+      member.enrolment.since = 0;
+    } else if (order.lent_keys.contains(seat) || member.lent_keys.empty()) {
+      member.enrolment.was_stranger = true;
+      member.has_past_of_lent_keys = order.lent_keys.contains(seat);
+    } else {
+      continue;  // Its wallet has lent keys meanwhile.
+    }
+    save(member.enrolment);
     if (lacking_past_.erase(seat) == 0) continue;
     Caller& caller = callers_.at(seat);
-    caller.has_had_backfill = order.stops.contains(caller.cursor.number);
+    caller.has_had_backfill = order.stops.contains(caller.claim.cursor.number);
   }
   backfill_.reset();
   store_.when_durable([this] { serve_all(); });

@@ -31,7 +31,7 @@ class Window {
   static Bridge bridge_from(const Edge& edge);
 
   // As Mailroom::collect, with the answer on this loop.
-  using Collect = std::function<void(Seat, const ledger::SealHeader&, Callback<Result<Bundle>>)>;
+  using Collect = std::function<void(Seat, const Claim&, Callback<Result<Bundle>>)>;
   explicit Window(Collect collect) : collect(std::move(collect)) {}
 
   // Returns the members that have mail and no addressee.

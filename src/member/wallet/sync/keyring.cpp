@@ -53,9 +53,11 @@ Result<> Keyring::load() {
 
 bool Keyring::lacks_keys(const SealView& seal) const {
   const notes::Member* member = member_in(seal);
-  return member != nullptr && (member->keys_at(0).address != first_address_ ||
-                               (member->key_number() >= own_number() &&
-                                member->keys_at(own_number()).address != own_address_));
+  // A recovery has lost the earlier keys, and the banks have admitted this one without them.
+  if (member == nullptr) return keys_.size() > 1 && seal.registry().find(own_address_) != nullptr;
+  return member->keys_at(0).address != first_address_ ||
+         (member->key_number() >= own_number() &&
+          member->keys_at(own_number()).address != own_address_);
 }
 
 Result<> Keyring::learn(const SealView& seal) {
