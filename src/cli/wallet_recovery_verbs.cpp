@@ -38,7 +38,8 @@ std::string fate_of(const json& loss) {
   if (kind == "doubt") return "may have had an answer";
   if (kind == "dropped") return "is dropped, since it needs an act or a request that was lost";
   if (kind == "act") return "was enacted. THE BANKS MUST ENACT IT AGAIN";
-  if (kind == "lock") return "its seed works again. LOCK IT AGAIN with `pledger member lock`";
+  if (kind == "lock")
+    return "its seed works again. LOCK IT AGAIN with `pledger member lock` at that seed's wallet";
   return fmt::format("was {}, receipt {}", text_of(loss, "was"),
                      loss["receipt"]["position"].dump());
 }

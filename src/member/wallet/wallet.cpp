@@ -108,7 +108,7 @@ class RunningWallet final : public Wallet, Host {
          .epoch = recovery_.epoch(),
          .on_recovery = [this] { recovery_.on_recovery(); },
          .source = feed == FeedMode::light ? light_source : scan_source,
-         .on_tip = [this] { outbox_->on_tip(); },
+         .on_tip = [this] { on_tip(); },
          .next_start = [this] { return recovery_.next_start(); },
          .reads_attachments =
              [this](ledger::SealNumber seal) {
@@ -368,6 +368,11 @@ class RunningWallet final : public Wallet, Host {
     const auto& newest = client_.seal_check().newest();
     if (!newest || std::exchange(saved_certificate_, newest->seal) == newest->seal) return;
     store_.put(kCertificateTable, {}, encode(*newest));
+  }
+
+  void on_tip() {
+    recovery_.on_tip();
+    outbox_->on_tip();
   }
 
   void on_stall() {

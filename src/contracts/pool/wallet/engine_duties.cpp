@@ -32,6 +32,7 @@ void Engine::cancel_late_acceptances() {
 }
 
 bool Engine::has_duties() const {
+  if (host_->follower().self() == nullptr) return false;
   return !due_unasked(1).empty() || lending_->awaits_an_act() ||
          !holdings_->under_keys_before(host_->follower().self()->key_number()).empty();
 }

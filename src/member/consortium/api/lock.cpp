@@ -40,6 +40,17 @@ void submit_lock(Context& context, const Call::Ptr& call, const ledger::Transact
       {}, wallet::Client::First::any);
 }
 
+// The wallet must know of the lock after a crash, to list it if a recovery loses it. A disk that
+// fails must not keep the answer back, though.
+void answer_once_saved(Context& context, const Call::Ptr& call, const std::string& member) {
+  constexpr std::chrono::seconds kPatienceForDisk{2};
+  const auto answer = [call = std::make_shared<Call::Ptr>(call), member] {
+    if (*call) std::exchange(*call, nullptr)->reply({{"locked", member}});
+  };
+  context.wallet.store().when_durable(context.lifetime.guard(answer));
+  context.loop.after(kPatienceForDisk, context.lifetime.guard(answer));
+}
+
 Result<> try_to_lock(Context& context, const Call::Ptr& call) {
   const auto slot = context.ledger_slots.take();
   PLEDGER_TRY(slot);
@@ -51,9 +62,15 @@ Result<> try_to_lock(Context& context, const Call::Ptr& call) {
     const wallet::SealView& tip = *context.wallet.follower().tip();
     const notes::SpendingKey key = notes::spending_key(context.setup.seed);
     const Result<notes::Membership> self = tip.registry().membership(key);
+    if (!self && context.wallet.follower().self() != nullptr) {
+      return fail("not_a_member",
+                  "the ledger lacks the act that gave this member this wallet's key, so only the "
+                  "old seed can lock it. Start the old seed's wallet, or restore one from that "
+                  "seed, and run this command there. Then propose the new key there again");
+    }
     PLEDGER_TRY(self);
     if (self->member.locked) {
-      call->reply({{"locked", self->member.name}});
+      answer_once_saved(context, call, self->member.name);
       return {};
     }
     return build_lock(pool::state_of(tip), key, tip.anchor()).map([&](pool::Unproved&& built) {

@@ -53,7 +53,7 @@ LostTransfers::Turn LostTransfers::turn_of(ledger::Position position) const {
   return {found != lost_by_.end() ? -int64_t{found->second} : 0, position};
 }
 
-void LostTransfers::on_arrived(ledger::Position position, const Transfer& transfer,
+bool LostTransfers::on_arrived(ledger::Position position, const Transfer& transfer,
                                const std::function<Transfer(const Transfer& lost)>& as_then) {
   const Spot spot = advance(last_arrived_, position);
   const Likeness likeness = likeness_of(transfer);
@@ -71,23 +71,48 @@ void LostTransfers::on_arrived(ledger::Position position, const Transfer& transf
     arrive(lost);
     came_from_[spot] = lost.was;
     save(lost);
-    awaited_in_order_.erase(oldest->second);
-    awaited_by_sender_.erase({transfer.from, oldest->second});
-    awaited_.erase(oldest);
+    end_wait_for(lost);
   } else if (const auto late = late_.lower_bound(likeness);
              late != late_.end() && late->first == likeness) {
     arrive(late->second);
     store_.erase(kLateTable, ordered_key(late->second.was.position, late->second.was.index));
     late_.erase(late);
+  } else {
+    return false;
   }
+  return true;
+}
+
+void LostTransfers::stop_awaiting(MemberId from,
+                                  absl::FunctionRef<bool(const Transfer&)> is_meant) {
+  for (auto next = awaited_by_sender_.lower_bound({from, kFirstTurn});
+       next != awaited_by_sender_.end() && next->first == from;) {
+    const Name name = name_of(next++->second);
+    const Lost& lost = lost_.at(name);
+    if (!is_meant(lost.transfer)) continue;
+    end_wait_for(lost);
+    store_.erase(kArrivalsTable, encode(lost.was, lost.epoch));
+    keep_as_late(lost);
+    lost_.erase(name);
+  }
+}
+
+void LostTransfers::end_wait_for(const Lost& lost) {
+  const InTurn turn = in_turn({lost.was, lost.epoch});
+  awaited_.erase({likeness_of(lost.transfer), turn});
+  awaited_in_order_.erase(turn);
+  awaited_by_sender_.erase({lost.transfer.from, turn});
+}
+
+void LostTransfers::keep_as_late(const Lost& lost) {
+  store_.put(kLateTable, ordered_key(lost.was.position, lost.was.index), encode(lost));
+  late_.emplace(likeness_of(lost.transfer), lost);
 }
 
 void LostTransfers::clear() {
   for (const auto& [name, lost] : std::exchange(lost_, {})) {
     store_.erase(kArrivalsTable, encode(lost.was, lost.epoch));
-    if (lost.now) continue;
-    store_.put(kLateTable, ordered_key(lost.was.position, lost.was.index), encode(lost));
-    late_.emplace(likeness_of(lost.transfer), lost);
+    if (!lost.now) keep_as_late(lost);
   }
   awaited_.clear();
   awaited_in_order_.clear();

@@ -43,10 +43,13 @@ class LostTransfers {
   // A position that no recovery has lost comes after all that were lost, but for position 0.
   Turn turn_of(ledger::Position position) const;
   // `as_then` gives the transfer with the ids by which a lost one had named the same things.
-  void on_arrived(ledger::Position position, const Transfer& transfer,
+  // Returns whether it is one that was lost.
+  bool on_arrived(ledger::Position position, const Transfer& transfer,
                   const std::function<Transfer(const Transfer& lost)>& as_then);
   // From then on none is awaited, but one that does come is still known for what it is.
   void clear();
+  // The same for those of one member's of which `is_meant` holds.
+  void stop_awaiting(MemberId from, absl::FunctionRef<bool(const Transfer&)> is_meant);
 
   // Where the transfer that was there is now. One that was never lost has not moved. Fails with
   // kAwaited, or with `conflict` if it has come back with other details.
@@ -89,6 +92,8 @@ class LostTransfers {
   InTurn first_at(ledger::Position position) const { return {turn_of(position).first, {position}}; }
   static Spot advance(std::optional<Spot>& last, ledger::Position position);
   void index(Lost lost);
+  void end_wait_for(const Lost& lost);
+  void keep_as_late(const Lost& lost);
   void save(const Lost& lost);
 
   Store& store_;

@@ -274,15 +274,22 @@ Transfer Reconciliation::lasting_form(const HistoryEntry& entry) const {
   return contract_of({transfer.operation}).replay_rules().lasting_form(transfer, entry.about);
 }
 
+void Reconciliation::note_arrival(const HistoryEntry& entry) {
+  LostTransfers& transfers = parts_.replay.transfers();
+  const Transfer arrived = lasting_form(entry);
+  const ReplayRules& rules = contract_of({arrived.operation}).replay_rules();
+  const bool was_lost = transfers.on_arrived(entry.position, arrived, [&](const Transfer& lost) {
+    return rules.with_old_ids(arrived, lost, parts_.losses);
+  });
+  // What the recovery has kept was sent before its sender knew of any loss.
+  if (was_lost || is_rereading()) return;
+  transfers.stop_awaiting(arrived.from,
+                          [&](const Transfer& lost) { return rules.overrules(arrived, lost); });
+}
+
 void Reconciliation::on_entry(HistoryEntry& entry) {
-  if (parts_.replay.transfers().lacks_any() && std::holds_alternative<Transfer>(entry.what)) {
-    const Transfer arrived = lasting_form(entry);
-    parts_.replay.transfers().on_arrived(entry.position, arrived, [&](const Transfer& lost) {
-      return contract_of({arrived.operation})
-          .replay_rules()
-          .with_old_ids(arrived, lost, parts_.losses);
-    });
-  }
+  if (parts_.replay.transfers().lacks_any() && std::holds_alternative<Transfer>(entry.what))
+    note_arrival(entry);
   if (std::holds_alternative<Opening>(entry.what)) return;
   const bool is_transfer = std::holds_alternative<Transfer>(entry.what);
   const auto claim =
@@ -310,6 +317,11 @@ bool Reconciliation::on_seal(const SealView& seal) {
   parts_.store.erase(kOldMembersTable, {});
   review_open_requests(seal);
   return true;
+}
+
+void Reconciliation::on_tip() {
+  const Follower& follower = parts_.host.follower();
+  if (follower.self() != nullptr) seen_acts_.on_tip(*follower.tip(), follower.self()->id);
 }
 
 void Reconciliation::review_open_requests(const SealView& head) {

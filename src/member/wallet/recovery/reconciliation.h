@@ -70,6 +70,7 @@ class Reconciliation {
   bool may_have_acted_on(const Request& request, const std::string& about) const;
   // Call it before each seal's rows are read. Returns whether the wallet must reopen after them.
   bool on_seal(const SealView& seal);
+  void on_tip();
 
  private:
   struct Saved {
@@ -87,6 +88,7 @@ class Reconciliation {
   Result<> take_back(std::span<const RequestState> lost);
   Result<std::vector<RequestState>> kept_rounds(std::span<const RequestState> lost) const;
   void review_open_requests(const SealView& head);
+  void note_arrival(const HistoryEntry& entry);
   Transfer lasting_form(const HistoryEntry& entry) const;
   Loss loss_of(Loss::Kind kind, const RequestState& state, std::string about = {}) const;
   void insist(const Result<>& done) const;

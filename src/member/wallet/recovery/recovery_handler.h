@@ -44,9 +44,10 @@ class RecoveryHandler {
   // It has read lost seals, and is looking for a place from which to read again.
   bool stands_still() const { return stands_still_; }
 
-  // These three are for FollowerPorts.
+  // These four are for FollowerPorts.
   ledger::Epoch epoch() const { return reconciliation_.epoch(); }
   void on_recovery();
+  void on_tip() { reconciliation_.on_tip(); }
   std::optional<DryStart> next_start();
 
   // These are for the Reader, and are as in Reconciliation.

@@ -105,6 +105,11 @@ class ReplayRules {
   virtual std::optional<Operation> setting_changed_by(const Request& /*request*/) const {
     return std::nullopt;
   }
+  // Whether a new transfer shows that its sender has given a lost one up. Both are in their lasting
+  // form.
+  virtual bool overrules(const Transfer& /*arrived*/, const Transfer& /*lost*/) const {
+    return false;
+  }
   // Whether the transfer that the request answers may have had an answer in lost seals, though this
   // store lists none. It may not know of those to transfers from before `blind_end`.
   virtual bool may_have_been_answered(const Request& /*request*/,

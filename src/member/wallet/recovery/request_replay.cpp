@@ -81,7 +81,7 @@ std::optional<ledger::Position> RequestReplay::repeats(const RequestRecord& reco
 }
 
 bool RequestReplay::may_derive(const Request& duty) const {
-  if (holds_new_requests()) return false;
+  if (holds_new_requests() || is_stranger()) return false;
   if (awaits_duties_ || parts_.host.loop().unix_time_ms() >= patient_until_ms_) return true;
   const auto trial = trials_.find(&contract_of(duty));
   return trial != trials_.end()
@@ -118,7 +118,7 @@ void RequestReplay::hand_over(const SharedRecord& record) {
   }
   if (!steps_.empty() && !steps_.contains(saved.ticket) && !saved.ruling && !saved.state.is_held &&
       saved.state.clerk != kWalletsOwnName && gone_ahead_.emplace(saved.ticket, record).second &&
-      has_started_) {
+      has_started_ && !is_stranger()) {
     trial_of(record->request()).commits(*record, last_half_of(*record), {});
   }
   parts_.losses.end_wait(*record);
@@ -132,6 +132,7 @@ bool RequestReplay::must_wait(const RequestRecord& newer) {
       saved.after && (steps_.contains(*saved.after) || new_requests_.contains(*saved.after));
   if (steps_.empty() || saved.ruling || newer.state().clerk == kWalletsOwnName)
     return follows_a_held_one;
+  if (is_stranger()) return true;
   Trial& trial = trial_of(newer.request());
   if (!follows_a_held_one && trial.may_pass(newer)) return false;
   trial.hold(newer, {});
@@ -189,8 +190,9 @@ void RequestReplay::advance() {
   std::erase_if(gone_ahead_, [this](const auto& one) {
     return steps_.empty() || one.second->saved.ruling || is_sealed(one.second);
   });
-  for (const auto& [ticket, record] : gone_ahead_)
-    trial_of(record->request()).commits(*record, last_half_of(*record), {});
+  for (const auto& [ticket, record] : gone_ahead_) {
+    if (!is_stranger()) trial_of(record->request()).commits(*record, last_half_of(*record), {});
+  }
   Pass pass{.is_patient = loop.unix_time_ms() < patient_until_ms_};
   std::vector<Ticket> passed_over;
   for (; !order_.empty(); order_.pop_front()) {
@@ -267,8 +269,22 @@ bool RequestReplay::is_resting(const Step& step, const Pass& pass) const {
                          : found->second.count == kMostStalls;
 }
 
+bool RequestReplay::is_stranger() const {
+  const Result<> key = parts_.host.follower().check_key();
+  return !key && key.error().code == "not_a_member";
+}
+
+void RequestReplay::await_own_key(Step& step, const SharedRecord& record, const Pass& pass) {
+  if (!pass.is_patient) return give_up(step, record, Obstacle::unprovable);
+  parts_.losses.note_wait(*record, "the act that gave this member its key is lost");
+}
+
 // Returns false if the wave must be sealed first.
 bool RequestReplay::take_turn(Step& step, const SharedRecord& record, Pass& pass) {
+  if (is_stranger()) {
+    await_own_key(step, record, pass);
+    return true;
+  }
   if (!step.was_sent() && !wave_.empty()) return false;
   const Request& request = record->request();
   const Contract& contract = contract_of(request);
@@ -338,8 +354,6 @@ RequestReplay::Obstacle RequestReplay::obstacle_to(const Step& step, const Reque
     return obstacle;
   };
   const Follower& follower = parts_.host.follower();
-  if (follower.self() == nullptr)
-    return because(Obstacle::unprovable, "the act that gave this member its key is lost");
   const Contract& contract = contract_of(restated);
   const ReplayRules& rules = contract.replay_rules();
   // A duty is withdrawn to use up its key, which must be the one that it has now.

@@ -11,7 +11,8 @@
 //
 // A step that lacks a lost act, or another member's lost request, is passed over. The later steps
 // to the same member wait behind it. So does any request, lost or new, that would take what it
-// needs. New requests also wait for the waves.
+// needs. New requests also wait for the waves. While the ledger lacks the wallet's key, all steps
+// wait, and no contract is asked about them.
 //
 // The wallet's own duties, such as the release of a cut, are steps like any other, with their old
 // amounts. Whatever else the ledger calls for waits for the steps that it could disturb.
@@ -101,6 +102,8 @@ class RequestReplay {
   void look_again_later();
   bool has_wave_stalled();
   void take_wave_back();
+  bool is_stranger() const;
+  void await_own_key(Step& step, const SharedRecord& record, const Pass& pass);
   bool take_turn(Step& step, const SharedRecord& record, Pass& pass);
   void pass_over(const Step& step, const RequestRecord& record, Pass& pass, std::string why);
   bool must_wait(const RequestRecord& newer);

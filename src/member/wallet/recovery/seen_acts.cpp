@@ -29,11 +29,7 @@ Result<> SeenActs::on_seal(const SealView& seal, const notes::Member* self, ledg
     save();
   }
   if (self == nullptr) return {};
-  if (self->locked && saved_.locked_key < self->key_number()) {
-    saved_.locked_key = self->key_number();
-    save();
-    store_.when_durable([] {});
-  }
+  note_lock_of(*self);
   if (self->role != notes::Role::bank || !describe_) return {};
   for (const ledger::ActNotice& act : seal.acts) {
     const auto trace = std::ranges::find_if(seal.changes, [&](const ledger::FieldChange& change) {
@@ -44,6 +40,22 @@ Result<> SeenActs::on_seal(const SealView& seal, const notes::Member* self, ledg
                encode(SeenAct{act.position, *trace, describe_(act)}));
   }
   return {};
+}
+
+// A lock of an epoch whose first seal is still to be read would seem lost there.
+void SeenActs::on_tip(const SealView& tip, MemberId self) {
+  const notes::Member* member = tip.registry().find(self);
+  if (member != nullptr && member->locked &&
+      ledger::epoch_start_of(tip.fields).epoch <= saved_.checked) {
+    note_lock_of(*member);
+  }
+}
+
+void SeenActs::note_lock_of(const notes::Member& self) {
+  if (!self.locked || saved_.locked_key >= self.key_number()) return;
+  saved_.locked_key = self.key_number();
+  save();
+  store_.when_durable([] {});
 }
 
 Result<> SeenActs::list_lost(const SealView& seal, const notes::Member* self) {

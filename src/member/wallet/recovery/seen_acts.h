@@ -19,6 +19,8 @@ class SeenActs {
   // Call it for each seal. `self` is the member's record there, or null, and `epoch` is the newest
   // that the wallet has heeded.
   Result<> on_seal(const SealView& seal, const notes::Member* self, ledger::Epoch epoch);
+  // A light wallet shows a lock as soon as its tip has it, long before it may read that seal.
+  void on_tip(const SealView& tip, MemberId self);
 
  private:
   struct Saved {
@@ -27,6 +29,7 @@ class SeenActs {
   };
 
   Result<> list_lost(const SealView& seal, const notes::Member* self);
+  void note_lock_of(const notes::Member& self);
   void save();
 
   Store& store_;

@@ -424,7 +424,8 @@ void Lending::add_credits(std::vector<wallet::Request>& requests, Amount& cash, 
 
 bool Lending::may_draw() const {
   const wallet::Follower& follower = host_.follower();
-  return !bar(state_of(*follower.head())->terms().frozen, *follower.self(), Operation::draw);
+  return follower.self() != nullptr &&
+         !bar(state_of(*follower.head())->terms().frozen, *follower.self(), Operation::draw);
 }
 
 bool Lending::awaits_an_act() const {

@@ -64,7 +64,9 @@ Result<wallet::Request> LostDuties::restate(const wallet::Request& duty,
   }
   wallet::Request anew = duty;
   PLEDGER_TRY(new_ref_of(duty).map([&](std::string&& ref) { anew.ref = std::move(ref); }));
-  PLEDGER_TRY(fit_to_its_cause(anew));
+  // A clerk's release may have overtaken it, and left less of the cut. While the wallet is patient,
+  // all the cuts before it are back.
+  if (was_at == 0 || !is_named_after_an_open_cut(duty)) PLEDGER_TRY(fit_to_its_cause(anew));
   if (anew.ref == duty.ref) return anew;
   // A repayment that has been withdrawn stays so, since a refund may count on its cash.
   const auto rival = host.find_record(anew.operation, anew.ref);
@@ -87,6 +89,14 @@ Result<std::string> LostDuties::new_ref_of(const wallet::Request& duty) const {
     word = to_string(Place{now->position, now->index});
   }
   return absl::StrJoin(words, " ");
+}
+
+// Whether it is the release of a cut that is on the ledger, and has had no release in its name.
+bool LostDuties::is_named_after_an_open_cut(const wallet::Request& duty) const {
+  if (duty.operation != to_wallet(Operation::release)) return false;
+  const Place was = parse_place(duty.ref.substr(duty.ref.find(' ') + 1)).value();
+  const auto now = transfers.find({was.position, was.index});
+  return now && book.borrowed_from(*duty.to).cut_since == Place{now->position, now->index};
 }
 
 Result<> LostDuties::fit_to_its_cause(wallet::Request& duty) const {

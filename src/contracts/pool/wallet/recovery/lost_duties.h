@@ -27,6 +27,7 @@ struct LostDuties {
 
  private:
   Result<std::string> new_ref_of(const wallet::Request& duty) const;
+  bool is_named_after_an_open_cut(const wallet::Request& duty) const;
   Result<> fit_to_its_cause(wallet::Request& duty) const;
   Result<> fit_to_its_credit(wallet::Request& duty) const;
 };

@@ -26,12 +26,19 @@ bool PoolReplay::awaits_its_line(const LedgerRequest& request, ledger::Position 
   using enum Operation;
   if (!request.to) return false;
   const bool is_bank = parts_.host.follower().self()->role == notes::Role::bank;
+  const bool is_between_banks = is_bank && sealed({judging::Counter::is_bank, *request.to}) != 0;
   const auto comes_first = [&](const wallet::TransferSpot& was, const wallet::Transfer& lost) {
     const Operation theirs = from_wallet(lost.operation);
     // These change nothing that the line can take, and may come back in another form.
     if (theirs == return_release || (theirs == accept && !is_bank)) return false;
     if (theirs == grant && is_routine(request.operation)) return false;  // Its trial will tell.
     if (!is_routine(theirs) || !is_routine(request.operation)) return true;
+    // Between banks an acceptance is also a payback on the other line. So the order decides which
+    // is a loan and which a set-off, and what is left to write off.
+    if (is_between_banks && (theirs == accept || request.operation == accept)) {
+      const Operation other = theirs == accept ? request.operation : theirs;
+      if (other != pay && other != return_payment) return true;
+    }
     // A payment that had been over the line would fit after a later payback or return, and take
     // the room of a later one.
     return theirs == pay && (request.operation == pay || request.operation == return_payment) &&

@@ -183,6 +183,16 @@ std::optional<wallet::Operation> PoolReplay::setting_changed_by(
   return operation == Operation::terms ? std::optional(request.operation) : std::nullopt;
 }
 
+// A wallet works out a due release only when it has none left to ask for again. In its lasting form
+// such a release has no reference.
+bool PoolReplay::overrules(const wallet::Transfer& arrived, const wallet::Transfer& lost) const {
+  if (const auto setting = setting_changed_by({arrived.operation}))
+    return setting == setting_changed_by({lost.operation});
+  return std::ranges::all_of(std::array{&arrived, &lost}, [](const wallet::Transfer* one) {
+    return one->operation == to_wallet(Operation::release) && one->ref.empty();
+  });
+}
+
 // Only its payer's word says that a payment had come before its line expired.
 bool PoolReplay::may_have_been_answered(const wallet::Request& request,
                                         ledger::Position blind_end) const {

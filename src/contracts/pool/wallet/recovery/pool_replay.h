@@ -42,6 +42,7 @@ class PoolReplay final : public wallet::ReplayRules {
   std::unique_ptr<wallet::Trial> begin_trial(const wallet::LostTransfers& transfers) const override;
   std::optional<wallet::Operation> setting_changed_by(
       const wallet::Request& request) const override;
+  bool overrules(const wallet::Transfer& arrived, const wallet::Transfer& lost) const override;
   bool may_have_been_answered(const wallet::Request& request,
                               ledger::Position blind_end) const override;
 
