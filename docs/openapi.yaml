@@ -1406,6 +1406,15 @@ paths:
                   new_totals: {$ref: "#/components/schemas/Totals"}
                   entered_before: {type: integer, minimum: 0}
                   conflicts: {type: integer, minimum: 0}
+                  corrected:
+                    description: The rows that give other content to a reference whose request came to nothing. Only a retry enters them.
+                    type: integer
+                  corrected_totals: {$ref: "#/components/schemas/Totals"}
+                  past_due: {type: integer, description: The new and corrected rows whose due date has passed.}
+                  date_orders:
+                    description: By column, the order in which dates are read, if an answer and not the file settled it.
+                    type: object
+                    additionalProperties: {enum: [day-first, month-first, year-first]}
                   ref_to_check:
                     description: >-
                       A reference that looks garbled, as if the file were not UTF-8. If there is
@@ -1478,9 +1487,10 @@ paths:
       operationId: listSetbacks
       x-role: view
       summary: The rows that now stand refused, rejected, in conflict, returned or not kept, or whose line was switched back.
-      parameters: &page-of-rows
-        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 200000}}
-        - {name: after, in: query, description: The last row of a page., schema: {type: integer}}
+      parameters:
+        - &most-rows {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 200000}}
+        - &after-row {name: after, in: query, description: The last row of a page., schema: {type: integer}}
+        - {name: rows, in: query, description: Only those that a retry with the same `rows` would take., schema: {type: string}}
       responses: &listed-rows
         "200":
           description: In the file's order.
@@ -1497,7 +1507,7 @@ paths:
       operationId: listImportApprovals
       x-role: view
       summary: The uploader's own rows that await approval, to decide on them together.
-      parameters: *page-of-rows
+      parameters: [*most-rows, *after-row]
       responses: *listed-rows
   /v1/imports/{id}/result:
     parameters: *import
@@ -3834,7 +3844,7 @@ components:
           description: That of its request. Only a preview has `new`.
           enum: [new, conflict, awaiting_approval, pending, committed, refused, rejected]
         may_try_again:
-          description: Only in a conflict. The request that holds the reference came to nothing.
+          description: Only in a conflict. The request that holds the reference came to nothing, and no later try or upload has stated it otherwise.
           type: boolean
         payment: {$ref: "#/components/schemas/PaymentNow"}
         undone: {$ref: "#/components/schemas/Undone"}

@@ -1,5 +1,5 @@
 // Building elements. Strings only ever become text, so nothing that a user wrote is read as markup.
-import { sentence } from "./format.js";
+import { requireDay, sentence, UNREADABLE_DAY } from "./format.js";
 
 function fill(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) {
@@ -89,11 +89,22 @@ export function dayField(label, name, value) {
   return field(label, input(name, { type: "date", value }));
 }
 
-// Those of the fields' values that are not empty. A day that is half typed would read as empty.
+// Every date is read through this, and then passes `requireDay` or `periodOf`.
+export function valueOf(control) {
+  const { badInput, customError } = control.validity;
+  return badInput || customError ? UNREADABLE_DAY : control.value;
+}
+
+export function valuesOfForm(element) {
+  const values = Object.fromEntries(new FormData(element));
+  for (const day of element.querySelectorAll("[type=date]:enabled")) values[day.name] = valueOf(day);
+  return values;
+}
+
+// Those of the fields' values that are not empty.
 export function valuesIn(fields) {
-  const controls = [...fields.querySelectorAll("[name]")];
-  if (controls.some(({ validity }) => validity.badInput)) throw new Error("Give the whole day.");
-  const pairs = controls.map(({ name, value }) => [name, value.trim()]);
+  const read = (control) => (control.type === "date" ? requireDay(valueOf(control)) : control.value);
+  const pairs = [...fields.querySelectorAll("[name]")].map((one) => [one.name, read(one).trim()]);
   return Object.fromEntries(pairs.filter(([, value]) => value));
 }
 
@@ -149,7 +160,7 @@ export function form(attributes, submit, ...children) {
     event.preventDefault();
     if (busy) return;
     busy = true;
-    await problem.attempt(() => submit(Object.fromEntries(new FormData(element)), element));
+    await problem.attempt(() => submit(valuesOfForm(element), element));
     busy = false;
   };
   const element = h("form", { ...attributes, onsubmit }, children, problem.element);

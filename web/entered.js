@@ -5,7 +5,7 @@ import { column, describe, hasAmount, particulars, status, wholeSum } from "./co
 import { deliver, readAgain } from "./delivery.js";
 import { ask } from "./dialog.js";
 import { button, h, show } from "./dom.js";
-import { money, parseAmount, requireAmount, sentence } from "./format.js";
+import { money, parseAmount, requireAmount, requireDay, sentence } from "./format.js";
 import { letOrdersLapse } from "./orders_to_wire.js";
 import { retryButton } from "./retry.js";
 import { canBeRetried, earlierEntryOf, hasFailed, isOpen, mayBeUndone } from "./standing.js";
@@ -111,6 +111,7 @@ function differentButton(line, list, typed, error) {
 
 // What was typed is an order with its amount and due date as the clerk wrote them.
 function orderOf({ due, amount, ...rest }) {
+  requireDay(due, "due date");
   return { ...rest, amount: requireAmount(amount), ...(due && { details: { due } }) };
 }
 

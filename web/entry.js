@@ -1,8 +1,8 @@
 // The form for one request.
-import { card, dayField, field, form, h, input, show, submitButton } from "./dom.js";
+import { card, dayField, field, form, h, input, show, submitButton, valuesOfForm } from "./dom.js";
 import { enteredBy } from "./entered.js";
 import { memberField } from "./filters.js";
-import { capitalise, money, parseAmount } from "./format.js";
+import { capitalise, money, parseAmount, UNREADABLE_DAY } from "./format.js";
 
 function operationChoice(operations) {
   const choice = (value, index) =>
@@ -31,14 +31,22 @@ export function entryCard(session, notice, onAnswer) {
     due.hidden = entry.elements.due.disabled = !borrows;
     const parsed = parseAmount(amount.value);
     show(submit, capitalise(operation.value), parsed && ` ${money(parsed)}`);
-    entered.draft = Object.fromEntries(new FormData(entry));
+    entered.draft = valuesOfForm(entry);
   };
   const load = (values) => {
     for (const [name, value] of Object.entries(values)) {
       if (entry.elements[name]) entry.elements[name].value = value ?? "";
     }
+    markDue(values.due === UNREADABLE_DAY);
+  };
+  // A browser cannot show an unreadable day again. Its empty field goes on counting as one, until
+  // the clerk types or deletes in it.
+  const markDue = (isUnreadable) => {
+    entry.elements.due.setCustomValidity(isUnreadable ? "Give the due date again." : "");
     adjust();
   };
+  due.oninput = () => markDue(false);
+  due.onkeyup = ({ key }) => (["Backspace", "Delete"].includes(key) ? markDue(false) : adjust());
   // Clerks type on without looking. So even a bad entry leaves the form, for the list below it,
   // and the next keys always start the next entry.
   const enter = (values, { elements }) => {
@@ -54,7 +62,7 @@ export function entryCard(session, notice, onAnswer) {
     entry.elements.ref.select();
   };
   const entry = form(
-    { class: "stack", id: "entry", oninput: adjust },
+    { class: "stack", id: "entry", novalidate: true, oninput: adjust },
     enter,
     operationChoice(["draw", "repay", isBank ? "grant" : "draw-and-pay", "release", "pay"]),
     counterparty,

@@ -1,6 +1,6 @@
 // A screen's filters. They are kept in the address, so that they outlast a reload.
 import { get, withQuery } from "./api.js";
-import { field, h, input, select, show } from "./dom.js";
+import { field, h, input, select, show, valuesOfForm } from "./dom.js";
 import { capitalise, sentence } from "./format.js";
 
 const MOST_SUGGESTED = 50;
@@ -22,14 +22,16 @@ export function filterForm(onChange, ...fields) {
     clearTimeout(timer);
     timer = setTimeout(apply, 200);
   };
+  const onKeyInDay = ({ target }) => target.type === "date" && oninput();
   const onsubmit = (event) => event.preventDefault();
   const element = h(
     "form",
-    { class: "fields", role: "search", oninput, onchange: oninput, onsubmit },
+    // No input is reported while a day goes from empty to unreadable, or back.
+    { class: "fields", role: "search", novalidate: true, oninput, onchange: oninput, onkeyup: onKeyInDay, onsubmit },
     fields,
   );
   const values = () =>
-    Object.fromEntries([...new FormData(element)].map(([name, text]) => [name, `${text}`.trim()]));
+    Object.fromEntries(Object.entries(valuesOfForm(element)).map(([name, text]) => [name, `${text}`.trim()]));
   for (const [name, value] of new URLSearchParams(kept)) {
     if (element.elements[name]) element.elements[name].value = value;
   }

@@ -89,9 +89,19 @@ export function dueWords(due, time) {
   return `Due ${due}${hasPassed(due, time) ? ", which has already passed" : ""}`;
 }
 
+// A browser gives no value for a day that is half typed or does not exist. This stands in for it,
+// so that it is never taken for no day.
+export const UNREADABLE_DAY = "unreadable";
+
+export function requireDay(day, noun = "day") {
+  if (day !== UNREADABLE_DAY) return day;
+  throw new Error(`Give the whole ${noun}, and one that exists.`);
+}
+
 // The API's period for two days of the clerk's own calendar, both included. Either may be empty.
 // Every screen and file takes the end of a day from here, so that their figures agree.
 export function periodOf(firstDay, lastDay) {
+  for (const day of [firstDay, lastDay]) requireDay(day);
   const isFarOff = (day) => day && !(parseInt(day, 10) > 1970 && parseInt(day, 10) < 3000);
   if ([firstDay, lastDay].some(isFarOff)) throw new Error("Give each day a year from 1971 to 2999.");
   if (firstDay && lastDay && firstDay > lastDay) throw new Error("The first day is after the last.");

@@ -2,7 +2,7 @@
 import { call, download, get, keepFresh } from "./api.js";
 import { column } from "./columns.js";
 import { ask } from "./dialog.js";
-import { button, card, h, live, problemBox, table } from "./dom.js";
+import { button, card, h, hint, live, problemBox, table } from "./dom.js";
 import { count } from "./format.js";
 import { retryButton, statusColumn } from "./retry.js";
 
@@ -101,10 +101,11 @@ async function readUploads(pages) {
   return uploads;
 }
 
-// A row stays in conflict once another try of its reference has committed, and then has no retry.
+// A row stays in conflict once another try of its reference has committed, or a clerk has stated
+// it otherwise since. It then has no retry.
 async function addMayCorrect(upload) {
-  const { rows } = await get(`/v1/imports/${upload.id}/setbacks`, { limit: setbacksAtOnce });
-  upload.has_corrected = rows.length === setbacksAtOnce || rows.some((row) => row.may_try_again);
+  const { rows } = await get(`/v1/imports/${upload.id}/setbacks`, { rows: "corrected", limit: 1 });
+  upload.has_corrected = rows.length > 0;
 }
 
 export function importsCard(signal) {
@@ -112,13 +113,31 @@ export function importsCard(signal) {
   const setbacks = setbacksPanel(problem);
   let pages = 1;
 
-  const retry = (upload, kind) => {
-    const rows = kind === "corrected" ? "corrected rows" : count(upload[retries[kind]], `${kind} row`);
-    ask(`Try the ${rows} of ${upload.name} again?`, "Try again", async () => {
-      await problem.attempt(() => call("POST", `/v1/imports/${upload.id}/retry?rows=${kind}`));
-      refresh();
+  // The wallet says which rows it would take, so the clerk sees what she is about to enter.
+  const retry = (upload, kind) =>
+    problem.attempt(async () => {
+      const { rows } = await get(`/v1/imports/${upload.id}/setbacks`, { rows: kind, limit: setbacksAtOnce + 1 });
+      if (rows.length === 0) {
+        refresh();
+        throw new Error(
+          `${upload.name} has no ${kind} row to try again. A row that was corrected since is tried from the later upload.`,
+        );
+      }
+      const isWhole = rows.length <= setbacksAtOnce;
+      const which = isWhole ? count(rows.length, `${kind} row`) : `${kind} rows`;
+      const send = async () => {
+        await problem.attempt(() => call("POST", `/v1/imports/${upload.id}/retry?rows=${kind}`));
+        refresh();
+      };
+      const { row, operation, ref, amount } = column;
+      ask(
+        `Try the ${which} of ${upload.name} again?`,
+        "Try again",
+        send,
+        table([row, operation, ref, amount], rows.slice(0, setbacksAtOnce)),
+        !isWhole && hint(`These are the first ${count(setbacksAtOnce)}. The upload's result has them all.`),
+      );
     });
-  };
   const actions = (upload) => {
     const link = (label, action) => button(label, action, { class: "link" });
     return [

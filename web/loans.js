@@ -18,7 +18,7 @@ import {
 } from "./dom.js";
 import { enteredBy } from "./entered.js";
 import { filterForm, memberField, reportReader } from "./filters.js";
-import { capitalise, count, money, periodOf, sumOf, when } from "./format.js";
+import { capitalise, count, money, periodOf, requireDay, sumOf, when } from "./format.js";
 import { askForExtension, askForPayback, undoButton } from "./loan_dialogs.js";
 import { askForRepricing, askForWaiver, askForWriteOff } from "./servicing_dialogs.js";
 
@@ -167,6 +167,7 @@ export function loansScreen(session, signal) {
   // A coming day shows the loans as they will stand if nothing more is entered.
   const queries = (id = idSought) => {
     const { day, status, side, member, ref, ...rest } = filters.values();
+    for (const due of [rest.due_from, rest.due_until]) requireDay(due);
     const whole = { side, member, as_of: periodOf("", day).until };
     const named = ref === id ? { id } : { ref };
     const listed = { ...whole, ...rest, ...named, status: status === "any" ? "" : status };

@@ -69,6 +69,23 @@ function drawSum([plural, { count: number, total }]) {
   return h("div", { class: "tile" }, h("dt", {}, label), h("dd", {}, money(total)));
 }
 
+function drawSums(totals) {
+  return h("dl", { class: "tiles" }, Object.entries(totals).filter(([, sum]) => sum.count > 0).map(drawSum));
+}
+
+function drawCorrected({ corrected, corrected_totals: totals }) {
+  const words = `${count(corrected, "row")} corrected after a failure, to be entered by a retry under Uploads:`;
+  return corrected > 0 && h("div", { id: "corrected" }, h("p", { class: "notice" }, words), drawSums(totals));
+}
+
+function drawDates({ date_orders: orders, past_due: late }) {
+  const notice = (words) => h("p", { class: "notice" }, words);
+  return [
+    Object.entries(orders).map(([name, order]) => notice(`The dates under ${name} are read ${order}.`)),
+    late > 0 && notice(`The due date has already passed in ${count(late, "row")}.`),
+  ];
+}
+
 function drawReading(preview) {
   const { rows, first_rows: first, sheet, ignored_columns: ignored } = preview;
   return hint([
@@ -96,7 +113,8 @@ function drawNovelty({ entered_before: before, conflicts, new: fresh }) {
 
 function drawChoice(preview, enter, confirmEncoding) {
   const { earlier } = preview;
-  if (earlier) {
+  // To upload a file again makes its rows the last word on their references.
+  if (earlier && preview.corrected === 0) {
     const upload = `${earlier.entered_by} uploaded these rows on ${when(earlier.entered_at)}`;
     const hasFailures = earlier.committed < earlier.rows || earlier.payments_returned > 0;
     const advice = hasFailures ? " Not all have gone through: see that upload below." : "";
@@ -104,20 +122,21 @@ function drawChoice(preview, enter, confirmEncoding) {
     return h("p", { class: hasFailures ? "notice" : "done" }, words);
   }
   if (preview.ref_to_check) return drawDoubt(preview, confirmEncoding);
-  const label = preview.new > 0 ? `Enter ${count(preview.new, "request")}` : "Add to uploads";
+  const label = preview.new > 0 && !earlier ? `Enter ${count(preview.new, "request")}` : "Add to uploads";
   return button(label, enter, { class: "primary" });
 }
 
 export function drawPreview(preview, { enter, confirmEncoding, operationOfAll }) {
   const isAllNew = preview.new === preview.rows;
   const { row, operation, ref, amount, status } = column;
-  const sums = Object.entries(preview.new_totals).filter(([, sum]) => sum.count > 0);
   return [
     drawLeftOut(preview),
     drawUnit(preview),
+    drawDates(preview),
     drawOperation(operationOfAll, preview),
     !isAllNew && drawNovelty(preview),
-    h("dl", { class: "tiles" }, sums.map(drawSum)),
+    drawSums(preview.new_totals),
+    drawCorrected(preview),
     table([row, operation, ref, amount, ...(isAllNew ? [] : [status])], preview.first_rows),
     drawSkipped(preview),
     drawReading(preview),

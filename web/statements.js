@@ -14,6 +14,7 @@ import {
   show,
   submitButton,
   table,
+  valueOf,
   valuesIn,
 } from "./dom.js";
 import { memberField } from "./filters.js";
@@ -117,7 +118,7 @@ export function statementsScreen(session) {
   const result = h("div", { id: "statement" });
   const [first, last] = ["first", "last"].map((name) => input(name, { type: "date" }));
   const problem = problemBox();
-  const period = () => periodOf(first.value, last.value);
+  const period = () => periodOf(valueOf(first), valueOf(last));
   // The wallet would name it by days in UTC, which may not be the clerk's.
   const fileName = (format) => {
     const today = dayOf(new Date());
@@ -131,6 +132,8 @@ export function statementsScreen(session) {
       ),
     );
   const onPeriod = () => show(result);
+  // No input is reported while a day goes from empty to unreadable.
+  const onKeyInDay = ({ target }) => target.validity?.badInput && onPeriod();
   const choose = (months, back) => {
     [first.value, last.value] = span(months, back);
     onPeriod();
@@ -143,7 +146,7 @@ export function statementsScreen(session) {
     "section",
     { class: "card" },
     form(
-      { class: "stack", oninput: onPeriod },
+      { class: "stack", novalidate: true, oninput: onPeriod, onkeyup: onKeyInDay },
       display,
       h(
         "div",

@@ -38,3 +38,12 @@ As second reader: the tests that go through `sheet_of`, and `changed_files_test.
 - It asks about neither, and draws the first.
 
 A longer list of words only moves the pair to the next wording or language. We chose the second, because the clerk has said that the column may be ignored, and an expected total catches the row. So a fix exists, but only by ending unattended uploads of any file with free text. `Profiles.ARemarkAmongOthersThatAreAllNewKeepsItsRowOut` is expected to fail.
+
+## In 0.8
+
+**Fixed, by the first of those two choices.** Once a clerk has vouched for a column of remarks, every remark that no earlier file had is asked about. More than 12 are one question, whose answer holds for that file alone. The same goes for free text under a heading that the wallet does not know, but for names with a legal form.
+The clerk, and not the wallet, now chooses unattended uploads: `ignore-column` ends the questions. After that answer, and under a heading of names such as Customer, a remark is caught only if it stands out or has a known word.
+
+**Cost.** A file with new remarks needs an answer until a clerk has said `ignore-column`, also where 0.7 asked nothing.
+
+**Tests.** `Profiles.ARemarkAmongOthersThatAreAllNewKeepsItsRowOut` has lost its mark, and `ScopeOfAnswers.ManyNewRemarksAreOneQuestionThatHoldsForItsFileAlone` is new. Six tests of other doubts had new remarks in a later file and expected no question. They now reuse known remarks, or expect exactly this question.

@@ -1,5 +1,6 @@
 if(PLEDGER_TESTS)
   pledger_python_test(as_it_is_test)
+  pledger_python_test(as_stated_test)
   pledger_python_test(audit_trail_test)
   pledger_python_test(bank_day_test)
   pledger_python_test(catching_up_page_test)

@@ -52,7 +52,11 @@ class SavedAnswersTest(ClerkCase):
         file = self.folder / "next.csv"
         file.write_text(IN_DOLLARS.replace("K-1", "K-2"))
         self.command("import", file, exits=1)
-        self.assertIn("in cents", self.command("import", file, "--unit=cents"))
+        # Its title was last read in dollars, so another unit needs the clerk's word on that.
+        asked = self.api().refusal("previewImport", file.read_bytes(), unit="cents")
+        self.assertIn("another unit than cents", asked["questions"][0]["text"])
+        self.assertIn("in cents", self.command("import", file, "--unit=cents", "--answers=1=yes",
+                                               "--confirm", asked["confirm"]))
         self.assertEqual(self.balances()["drawn"], "17049.45")
 
     def test_a_unit_in_a_column_can_be_chosen(self) -> None:

@@ -105,6 +105,23 @@ std::optional<std::pair<size_t, std::string>> order_spelt_out_in(std::string_vie
   return std::pair(size_t(found - words.begin()), *found);
 }
 
+// The one cell that leaves a column a single order may be a slip, if another column rules that out.
+std::optional<DoubtId> doubt_if_disputed(std::span<const DetailCell* const> cells,
+                                         DateOrders ruled_out, const DateOrder::Locale& locale,
+                                         Topic topic, const Layout& layout, Doubts& doubts) {
+  size_t order = 0;
+  while (order < ruled_out.size() && ruled_out[order]) ++order;
+  const auto ambiguous = std::ranges::find_if(cells, is_ambiguous);
+  if (order == ruled_out.size() || locale.against[order].empty() || ambiguous == cells.end())
+    return std::nullopt;
+  return doubts.raise(doubts.of_this_file(topic), [&] {
+    Doubt doubt = doubt_of_date(**ambiguous, orders_ruled_out_by((*ambiguous)->text), layout);
+    doubt.fact = fmt::format("One column suggests {} dates, which {} contradicts. {}",
+                             kDateOrders[order], locale.against[order], doubt.fact);
+    return doubt;
+  });
+}
+
 }  // namespace
 
 void DateOrder::Locale::look_at(std::string_view cell, size_t row) {
@@ -172,8 +189,17 @@ DateOrder::DateOrder(std::span<const DetailCell* const> cells, const Layout& lay
   while (old < against.size() && (against[old].empty() || !is_in_question(old))) ++old;
   if (old == against.size()) {
     const auto unclear = first_unclear(ruled_out_);
-    if (unclear == as_text.end()) return;
-    doubt_ = doubts.raise(topic, [&] { return doubt_of_date(**unclear, ruled_out_, layout); });
+    if (unclear == as_text.end()) {
+      doubt_ = doubt_if_disputed(as_text, ruled_out_, locale, topic, layout, doubts);
+      return;
+    }
+    const bool has_had_two = orders_in(saved).count() > 1;
+    doubt_ = doubts.raise(has_had_two ? doubts.of_this_file(topic) : topic, [&] {
+      Doubt doubt = doubt_of_date(**unclear, ruled_out_, layout);
+      if (has_had_two) doubt.fact.insert(0, "Earlier files have had two orders of dates. ");
+      return doubt;
+    });
+    doubts.save_also_as(*doubt_, doubts.of_this_file(topic));
     return;
   }
   // If the old order stands, the cells that rule it out are slips, and their rows are bad.
@@ -192,6 +218,8 @@ DateOrder::DateOrder(std::span<const DetailCell* const> cells, const Layout& lay
     return doubt;
   });
   doubts.save_also_as(*doubt_, topic);
+  if (orders_in(saved)[old])
+    doubts.remember(topic_of("earlier order", kDateOrders[old]), kDateOrders[old]);
   for (unsigned written = 0; written <= (kUnpadded | kShortYear); ++written) {
     if (written != style) doubts.forget(topic_for(written));
   }

@@ -25,10 +25,13 @@ class DateOrder {
   };
 
   // The column's own cells settle it, or else a clerk does. An answer holds for dates that are
-  // written alike. A file that contradicts it asks again, and every such file does.
+  // written alike. A file that contradicts it, or itself, asks again, and every such file does.
+  // Once the headings have had two orders, no answer holds for a later file.
   DateOrder(std::span<const DetailCell* const> cells, const Layout& layout, const Locale& locale,
             Doubts& doubts);
 
+  // The one whose answer is the order, unless the cells settle it.
+  std::optional<DoubtId> doubt() const { return doubt_; }
   // For once the doubts are settled. The error's message goes on from the cell's text.
   Result<std::string> read(const DetailCell& cell, const Doubts& doubts) const;
 

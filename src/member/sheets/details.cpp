@@ -4,6 +4,7 @@
 #include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <re2/re2.h>
 
 #include "sheets/lines.h"
@@ -80,7 +81,11 @@ void DetailColumns::Found::drop_from(std::vector<Line>& lines) const {
 
 DetailColumns::DetailColumns(const Layout& layout, char separator, const Rules& rules,
                              Doubts& doubts)
-    : layout_(layout), rules_(rules), doubts_(doubts), locale_{separator} {
+    : layout_(layout),
+      rules_(rules),
+      doubts_(doubts),
+      words_(*layout.form, layout.mapping),
+      locale_{separator} {
   for (const Detail& detail : layout.form->details) find(detail);
   const bool amounts_have_own_unit = std::ranges::any_of(layout.amounts, [&](const auto& column) {
     return may_give_a_unit(layout.headings[column.first].substr(0, kMaxReadCellBytes));
@@ -169,16 +174,18 @@ void DetailColumns::look_at(const Record& record, Line& line) {
       cell.flaw = flaw_of_cell(column.place, record.row, look, use_as(*column.detail));
     }
   }
-  std::erase_if(near_, [&](const Near& column) {
+  const Verb* verb = near_.empty() ? nullptr : words_.find(line.operation);
+  for (Near& column : near_) {
     const std::string_view text = record.cell(column.place).substr(0, kMaxReadCellBytes);
     const bool is_lost =
-        (column.detail->uses & uses) != 0 && has_digit(text) &&
+        (column.detail->uses & uses) != 0 && !column.asked_for.contains(verb) && has_digit(text) &&
         !rules_.knows(record, column.place, line) &&
         std::ranges::count(line.details, column.detail, &DetailCell::detail) == 0 &&
         (column.detail->kind != Detail::date || !is_a_sum(text, record.look(column.place)));
-    if (is_lost) doubt_unread(*column.detail, column.place, text);
-    return is_lost;
-  });
+    if (!is_lost) continue;
+    column.asked_for.insert(verb);
+    doubt_unread(*column.detail, column.place, text, verb);
+  }
 }
 
 void DetailColumns::look_for_dates(const Record& record) {
@@ -193,6 +200,17 @@ bool DetailColumns::takes(const Line& line, size_t column) const {
   });
 }
 
+std::optional<size_t> DetailColumns::adds_to(const Line& line, const Record& record) const {
+  for (const Found& column : columns_) {
+    const std::string_view cell = record.cell(column.place).substr(0, kMaxReadCellBytes);
+    const Detail::Kind kind = column.detail->kind;
+    const bool has_one = kind == Detail::money ? is_a_number(cell) && !is_nil(cell)
+                                               : kind == Detail::text && has_digit(cell);
+    if (has_one && (column.detail->uses & rules_.uses_of(line)) != 0) return column.place;
+  }
+  return std::nullopt;
+}
+
 bool DetailColumns::knows(const Line& line, size_t column) const {
   return std::ranges::count(line.details, column, &DetailCell::column) > 0 ||
          std::ranges::any_of(columns_, [&](const Found& found) {
@@ -201,15 +219,18 @@ bool DetailColumns::knows(const Line& line, size_t column) const {
          });
 }
 
-void DetailColumns::doubt_unread(const Detail& detail, size_t place, std::string_view cell) {
-  doubts_.raise(topic_of("unread detail", layout_.key_of(place)), [&] {
-    return Doubt{.fact = fmt::format("Column {} has {}, which is not read", layout_.name_of(place),
-                                     in_quotes(cell)),
-                 .question = fmt::format("If it is the {0}, head the column \"{0}\" instead. Are "
-                                         "the rows to be entered without it?",
-                                         noun_of(detail)),
-                 .choices = {kIgnore},
-                 .is_of_file = true};
+void DetailColumns::doubt_unread(const Detail& detail, size_t place, std::string_view cell,
+                                 const Verb* verb) {
+  const std::string scope = scope_of_ignoring(verb);
+  doubts_.raise(topic_of("unread detail", layout_.key_of(place), scope), [&] {
+    return Doubt{
+        .fact = fmt::format("Column {} has {}{}, which is not read", layout_.name_of(place),
+                            in_quotes(cell), scope.empty() ? "" : " for " + scope),
+        .question = fmt::format("If it is the {0}, head the column \"{0}\" instead. Are "
+                                "the rows to be entered without it?",
+                                noun_of(detail)),
+        .choices = {kIgnore},
+        .is_of_file = true};
   });
 }
 
@@ -222,7 +243,10 @@ void DetailColumns::doubt_sums(const Found& column, std::vector<Line>& lines) {
   const std::vector<const DetailCell*> cells = column.cells_in(lines);
   const auto is_sum = [](const DetailCell* cell) { return is_a_sum(cell->text, cell->look); };
   if (cells.empty() || !std::ranges::all_of(cells, is_sum)) return;
-  doubt_unread(detail, column.place, cells[0]->text);
+  for (Line& line : lines) {
+    if (const DetailCell* cell = column.cell_in(line))
+      doubt_unread(detail, column.place, cell->text, words_.find(line.operation));
+  }
   column.drop_from(lines);
 }
 
@@ -267,21 +291,44 @@ void DetailColumns::doubt_splits(const Found& column, std::vector<Line>& lines) 
 void DetailColumns::doubt_meaning(Found& column, std::vector<Line>& lines) {
   const Detail& detail = *column.detail;
   const std::string& key = layout_.key_of(column.place);
-  const auto line = std::ranges::find_if(lines, [&](Line& each) {
-    return column.cell_in(each) != nullptr && (column.place == layout_.reference ||
-                                               (rules_.uses_of(each) & detail.doubtful_uses) != 0);
-  });
-  if (line == lines.end()) return;
-  const std::string fact = fmt::format("Column {} has {}", layout_.name_of(column.place),
-                                       in_quotes(column.cell_in(*line)->text));
-  column.whether_to_read = doubts_.raise(topic_of("detail", key), [&] {
-    return Doubt{.fact = fact,
+  const auto topic_for = [&](std::string_view verbs) { return topic_of("detail for", key, verbs); };
+  const auto name_for = [](const Verb* verb) { return verb != nullptr ? verb->name : "?"; };
+  std::map<const Verb*, std::string> examples;
+  for (Line& line : lines) {
+    const DetailCell* cell = column.cell_in(line);
+    if (cell != nullptr &&
+        (column.place == layout_.reference || (rules_.uses_of(line) & detail.doubtful_uses) != 0)) {
+      examples.try_emplace(words_.find(line.operation), cell->text);
+    }
+  }
+  if (examples.empty()) return;
+  const auto has = [&](const std::string& what) {
+    return fmt::format("Column {} has {}", layout_.name_of(column.place), what);
+  };
+  // One question serves all the operations that have no saved answer.
+  std::vector<std::string> names;
+  std::vector<std::string> shown;
+  for (const auto& [verb, cell] : examples) {
+    if (layout_.known.answers.contains(topic_for(name_for(verb)))) continue;
+    names.push_back(name_for(verb));
+    shown.push_back(fmt::format("{} for {}", in_quotes(cell), names.back()));
+  }
+  const auto describe = [&] {
+    return Doubt{.fact = has(fmt::format("{}", fmt::join(shown, ", and "))),
                  .question = fmt::format(
                      "Is that to be booked as the {}?{}", noun_of(detail),
                      detail.kind == Detail::money ? " It is then paid on top of the amount." : ""),
                  .choices = {kYes, "no"},
                  .is_of_file = true};
-  });
+  };
+  const Topic of_new = topic_for(fmt::format("{}", fmt::join(names, " ")));
+  for (const auto& [verb, cell] : examples) {
+    const Topic own = topic_for(name_for(verb));
+    const DoubtId id = doubts_.raise(layout_.known.answers.contains(own) ? own : of_new, describe);
+    doubts_.save_also_as(id, own);
+    column.whether_to_read[verb] = id;
+  }
+  const std::string fact = has(in_quotes(examples.begin()->second));
   if (column.place != layout_.reference) return;
   doubts_.raise(topic_of("detail as reference", key), [&] {
     return Doubt{.fact = fact + ", which would be the row's own reference",
@@ -337,14 +384,25 @@ void DetailColumns::read(std::vector<Line>& lines, Unit unit) const {
   for (Line& line : lines) {
     if (line.details.empty()) continue;
     const unsigned uses = rules_.uses_of(line);  // An answer may have given it its operation.
+    const Verb* verb = words_.find(line.operation);
     for (const Found& column : columns_) {
+      const auto asked = column.whether_to_read.find(verb);
       if ((column.detail->uses & uses) == 0 ||
-          (column.whether_to_read && doubts_.answer_to(*column.whether_to_read) != kYes)) {
+          (asked != column.whether_to_read.end() && doubts_.answer_to(asked->second) != kYes)) {
         std::erase_if(line.details, std::bind_front(&Found::has, &column));
       }
       if (DetailCell* cell = column.cell_in(line)) read(column, *cell, unit, line);
     }
   }
+}
+
+std::map<std::string, std::string> DetailColumns::answered_date_orders() const {
+  std::map<std::string, std::string> orders;
+  for (const Found& column : columns_) {
+    const std::optional<DoubtId> asked = column.dates ? column.dates->doubt() : std::nullopt;
+    if (asked) orders[layout_.name_of(column.place)] = doubts_.answer_to(*asked);
+  }
+  return orders;
 }
 
 std::string flaw_of_detail(const DetailCell& cell, const Layout& layout, std::string_view why) {

@@ -23,12 +23,16 @@ class DetailColumns {
   // Gives the line its cells. It takes the lines that have no flaw so far, in order.
   void look_at(const Record& record, Line& line);
   bool takes(const Line& line, size_t column) const;
+  // A column in which the record has a loan or a sum that the line would take as its own.
+  std::optional<size_t> adds_to(const Line& line, const Record& record) const;
   // Whether the line's cell is read, or is known to be of no account.
   bool knows(const Line& line, size_t column) const;
 
   void doubt(std::vector<Line>& lines);
   // For once the doubts are settled. It leaves only sums of money unread, which `read_rows` reads.
   void read(std::vector<Line>& lines, Unit unit) const;
+  // The orders that answers give to dates with two readings, by their columns' names.
+  std::map<std::string, std::string> answered_date_orders() const;
 
  private:
   // One heading may be that of several details, and one detail may have several columns.
@@ -39,7 +43,7 @@ class DetailColumns {
     bool has_own_unit = false;  // Its heading or that of the amounts may give one.
     std::optional<SplitFinder> splits{};
     std::optional<DecimalCommaFinder> commas{};
-    std::optional<DoubtId> whether_to_read{};
+    std::map<const Verb*, DoubtId> whether_to_read{};  // An answer covers its operation alone.
     std::optional<DateOrder> dates{};
     std::optional<Percentages> rates{};
 
@@ -52,10 +56,11 @@ class DetailColumns {
   struct Near {
     const Detail* detail = nullptr;
     size_t place = 0;
+    std::set<const Verb*> asked_for{};
   };
 
   void find(const Detail& detail);
-  void doubt_unread(const Detail& detail, size_t place, std::string_view cell);
+  void doubt_unread(const Detail& detail, size_t place, std::string_view cell, const Verb* verb);
   void doubt_sums(const Found& column, std::vector<Line>& lines);
   void doubt_rival(const Found& best, const Found& rival, std::vector<Line>& lines);
   void doubt_splits(const Found& column, std::vector<Line>& lines);
@@ -65,9 +70,10 @@ class DetailColumns {
   const Layout& layout_;
   const Rules& rules_;
   Doubts& doubts_;
+  Words words_;
   DateOrder::Locale locale_;
   std::vector<Found> columns_;  // Those of one detail are together, and the best is first.
-  std::vector<Near> near_;      // Until each is asked about.
+  std::vector<Near> near_;
 };
 
 // `why` goes on from the cell's text, as "is not a number" does.

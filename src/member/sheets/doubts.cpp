@@ -12,6 +12,9 @@ namespace pledger::sheets {
 namespace {
 
 constexpr size_t kMaxQuestions = 100;
+constexpr std::string_view kAboutIgnoring =
+    " If this column never keeps a row out, one ignore-column answers for all its values, in later "
+    "files too.";
 
 uint64_t short_hash(std::string_view domain, const auto&... values) {
   const Bytes hash = encode(crypto::hash<Digest<struct TopicTag>>(domain, values...));
@@ -47,6 +50,10 @@ Topic topic_of(std::string_view kind, std::string_view column, std::string_view 
       short_hash("pledger.sheets.topic", as_bytes(kind), as_bytes(column), as_bytes(text))};
 }
 
+std::string scope_of_ignoring(const Verb* verb) {
+  return verb != nullptr && !verb->is_routine ? verb->name : "";
+}
+
 Doubt doubt_of_value(const Layout& layout, size_t column, std::string_view shown,
                      std::vector<std::string> choices) {
   Doubt doubt{.fact = fmt::format("Column {} has {}", layout.name_of(column), shown),
@@ -54,11 +61,17 @@ Doubt doubt_of_value(const Layout& layout, size_t column, std::string_view shown
               .choices = std::move(choices)};
   if (doubt.choices.back() != kIgnore) return doubt;
   if (doubt.choices.size() == 1) doubt.question = "Too many differ to ask about each.";
-  doubt.question +=
-      " If this column never keeps a row out, one ignore-column answers for all its values, in "
-      "later files too.";
+  doubt.question += kAboutIgnoring;
   doubt.column = topic_of("column", layout.key_of(column));
   return doubt;
+}
+
+void keep_to_its_value(Doubt& doubt) {
+  if (!std::exchange(doubt.column, std::nullopt)) return;
+  doubt.question.resize(doubt.question.size() - kAboutIgnoring.size());
+  doubt.question +=
+      " This column may give a currency or a unit, so even ignore-column answers only for this "
+      "value.";
 }
 
 Topic Doubts::of_this_file(Topic topic) const {

@@ -1,5 +1,6 @@
 // Whatever the reader cannot account for is a doubt. Each is settled by an answer in the layout's
-// profile, or else becomes a question, and no file is read while one is open.
+// profile, or else becomes a question, and no file is read while one is open. A saved answer covers
+// only the values and the operation that it was given for.
 #pragma once
 
 #include <set>
@@ -18,6 +19,11 @@ inline constexpr const char* kIgnore = "ignore-column";
 
 // A topic names the evidence that an answer rests on, so a file with other evidence asks again.
 Topic topic_of(std::string_view kind, std::string_view column, std::string_view text = "");
+
+// Part of the topic of an answer that a column may be ignored. It is empty for the operations that
+// whole exports have. Each other one has its own, since a cell that an acceptance can do without
+// may be what keeps a repricing to one loan.
+std::string scope_of_ignoring(const Verb* verb);
 
 struct Doubt {
   std::string fact;      // What the file has. It also says why rows were skipped.
@@ -38,6 +44,9 @@ struct Doubt {
 // About the rows that have something in a column that says what kind they are.
 Doubt doubt_of_value(const Layout& layout, size_t column, std::string_view shown,
                      std::vector<std::string> choices = {kEnter, kSkip, kIgnore});
+
+// No answer about the column's other values then settles such a doubt.
+void keep_to_its_value(Doubt& doubt);
 
 struct Question {
   std::string text;

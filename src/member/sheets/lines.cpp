@@ -92,7 +92,8 @@ class LineReader {
         line.flaw = kOtherHeadings;
         line.flaw_spoils_others = true;
       } else if (line.flaw.empty() && is_a_note(record, line)) {
-        return read_note(record);
+        if (!refuse_if_more_details(record)) read_note(record);
+        return;
       } else if (needs_amounts() && figures_in(line.reference).empty()) {
         refuse_if_a_label(record, line);
       }
@@ -105,6 +106,7 @@ class LineReader {
     for (SplitFinder& splits : splits_) splits.look_at(record);
     if (separator_ != 0) shifts_.look_at(record, line);
     if (separator_ != 0 && has_digit(line.amount)) misfits_.look_at(record);
+    last_request_ = found_.lines.size();
     found_.lines.push_back(std::move(line));
   }
 
@@ -165,6 +167,21 @@ class LineReader {
            (words > (has_digit(line.reference) ? 1 : 0) ||
             RE2::FullMatch(line.reference, kCount)) &&
            needs_amounts();
+  }
+
+  // A grouped report may give a wire's further invoices rows of their own. Leaving those out would
+  // enter the wire for other loans.
+  bool refuse_if_more_details(const Record& record) {
+    if (!last_request_ || !is_blank(record.cell(layout_.reference))) return false;
+    const Line& above = found_.lines[*last_request_];
+    const std::optional<size_t> column = details_.adds_to(above, record);
+    if (!column) return false;
+    refuse(record,
+           fmt::format("it has {} under {}, but is no request: move that into the cell of "
+                       "row {}, with semicolons between loans, or delete it",
+                       in_quotes(record.cell(column)), layout_.name_of(*column), above.number))
+        .flaw_spoils_others = true;
+    return true;
   }
 
   bool needs_amounts() const {
@@ -336,6 +353,7 @@ class LineReader {
   std::vector<std::string> folded_headings_;
   std::vector<SplitFinder> splits_;
   Lines found_;
+  std::optional<size_t> last_request_;  // Among its lines.
 };
 
 }  // namespace

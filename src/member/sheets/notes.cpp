@@ -77,6 +77,7 @@ void Notes::note_plain_title(const std::string& where, std::string_view text,
                              const std::vector<std::string>& words) {
   note_operations(where, text);
   if (words.empty()) return;
+  if (std::ranges::any_of(words, is_dollars)) units_.doubt_dollars(where, text);
   const Topic topic = topic_of("title", "", fmt::format("{}", fmt::join(words, " ")));
   const DoubtId id = units_.doubt({topic, fmt::format("{} says {}", where, in_quotes(text)), true});
   doubts_[id].is_presumed = true;

@@ -23,7 +23,8 @@ struct ReadOptions {
   std::string sheet;
   std::optional<NumberFormat> number_format;
   std::optional<Unit> unit;
-  std::string operation;  // That of every row.
+  bool unit_is_tried = false;  // Nobody has stated it, and an expected total is to bear it out.
+  std::string operation;       // That of every row.
   bool leaves_out_bad_rows = false;
   RowRanges different_rows;  // These are requests of their own, whichever others they look like.
   Mapping mapping;

@@ -19,6 +19,18 @@ std::vector<size_t> columns_that_differ(const Line& one, const Line& other) {
   return columns;
 }
 
+// Such rows ask for different things, so to skip one would lose a request. Dates are asked about.
+bool differ_in_details(const Line& one, const Line& other) {
+  const auto cells_of = [](const Line& line) {
+    std::map<size_t, std::string_view> cells;
+    for (const DetailCell& cell : line.details) {
+      if (cell.detail->kind != Detail::date) cells[cell.column] = cell.text;
+    }
+    return cells;
+  };
+  return cells_of(one) != cells_of(other);
+}
+
 // By the columns in which a row differs from the one above it.
 enum class Repeat : uint8_t { as_confirmed, likely, unlikely };
 
@@ -79,7 +91,7 @@ void doubt_repeats(std::vector<Line>& lines, const Layout& layout, Doubts& doubt
     // Each row has its own part of the amount, so two equal parts are no repeat either.
     if (line.amount != above.amount) return;
     std::vector<size_t> columns = columns_that_differ(line, above);
-    if (line.texts != above.texts || columns.empty()) continue;
+    if (line.texts != above.texts || columns.empty() || differ_in_details(line, above)) continue;
     std::erase_if(columns, [&](size_t each) { return by_column[each] == Repeat::as_confirmed; });
     Repeat kind = Repeat::as_confirmed;
     for (const size_t column : columns) kind = std::max(kind, by_column[column]);

@@ -165,6 +165,7 @@ Result<> account_for(const Grid& grid, bool is_guessed, const ReadOptions& optio
   return units.settle(table.lines, profile).map([&](Unit unit) {
     reading.unit = unit;
     reading.has_words_against_dollars = units.has_words_against_dollars();
+    reading.date_orders = details.answered_date_orders();
     details.read(table.lines, unit);
   });
 }

@@ -20,8 +20,10 @@ struct Reading {
   NumberFormat number_format{};
   Unit unit{};
   bool has_words_against_dollars = false;  // Such as "in thousands".
-  Profile profile;                         // To be saved once the file is entered.
-  Profile known;                           // What it had before.
+  // By column, where an answer and not the file gave it.
+  std::map<std::string, std::string> date_orders;
+  Profile profile;   // To be saved once the file is entered.
+  Profile known;     // What it had before.
   size_t notes = 0;  // Rows such as titles, which have text and cannot be requests.
   Skipped skipped;
   std::vector<std::string> headings;  // The first few.

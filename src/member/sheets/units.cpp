@@ -13,14 +13,18 @@ namespace {
 constexpr const char* kWhenNotToConfirm =
     "currency than US dollars, says that rows are no requests, or is one itself.";
 
-// An export may gain or lose a column or two, and keep its unit.
+// An export may gain, lose or rename a column or two, and keep its unit.
 bool are_about_the_same(const std::vector<std::string>& one,
                         const std::vector<std::string>& other) {
   constexpr size_t kSharedForEachChange = 4;
-  const auto& [fewer, more] = std::minmax(
-      one, other, [](const auto& left, const auto& right) { return left.size() < right.size(); });
-  return std::ranges::includes(more, fewer) &&
-         more.size() - fewer.size() <= std::max<size_t>(1, fewer.size() / kSharedForEachChange);
+  std::vector<std::string> shared;
+  std::ranges::set_intersection(one, other, std::back_inserter(shared));
+  return std::max(one.size(), other.size()) - shared.size() <=
+         std::max<size_t>(1, shared.size() / kSharedForEachChange);
+}
+
+Topic topic_of_unit_read_for(Topic words) {
+  return topic_of("read in", std::to_string(uint64_t(words)));
 }
 
 // For a reply that was enough to enter this very file, and is sent again after a lost answer.
@@ -61,29 +65,54 @@ Units::Units(const Layout& layout, const ReadOptions& options, Doubts& doubts)
       earlier_(other_unit_of(options.profiles, layout.keys)),
       given_(options.unit) {}
 
+std::optional<Unit> Units::unit_read_for(Topic words) const {
+  for (const Topic topic : {topic_of_unit_read_for(words), words}) {
+    const auto saved = layout_.known.answers.find(topic);
+    if (saved != layout_.known.answers.end()) return unit_named(saved->second);
+  }
+  return std::nullopt;
+}
+
+DoubtId Units::ask_to_read_anyway(Topic topic, const Words& words) {
+  return doubts_.raise(topic, [&] {
+    return Doubt{.fact = words.fact,
+                 .question = fmt::format(
+                     "Are the rows to be read all the same? Do not confirm if this "
+                     "gives another {}{}",
+                     given_ ? fmt::format("unit than {}, another ", name_of(*given_)) : "",
+                     kWhenNotToConfirm),
+                 .choices = {kYes},
+                 .proposal = words.seem_harmless && layout_.known.answers.empty() ? kYes : "",
+                 .is_of_file = true,
+                 .takes_any_saved_answer = true};
+  });
+}
+
 DoubtId Units::doubt(const Words& words) {
   const Topic topic =
       words.figures.empty()
           ? words.topic
           : topic_of("figures", std::to_string(uint64_t(words.topic)), words.figures);
-  const auto saved = layout_.known.answers.find(topic);
-  has_words_against_dollars_ = has_words_against_dollars_ ||
-                               says_a_multiple_of_dollars(fold(words.text)) ||
-                               (saved != layout_.known.answers.end() &&
-                                is_another_unit(saved->second) && may_name_a_multiple(words.text));
+  const bool is_plain = says_a_multiple_of_dollars(fold(words.text));
+  const bool names_a_unit = is_plain || may_name_a_multiple(words.text);
+  const std::optional<Unit> read_in = unit_read_for(topic);
+  // Release 0.7 saved only a yes for words that came with a stated unit.
+  const auto saved = layout_.known.answers.find(words.topic);
+  const bool has_only_a_yes = saved != layout_.known.answers.end() && saved->second == kYes;
+  has_words_against_dollars_ |=
+      is_plain || (names_a_unit && (read_in ? read_in != Unit::dollars : has_only_a_yes));
   if (given_ || earlier_) {
-    return doubts_.raise(words.topic, [&] {
-      return Doubt{.fact = words.fact,
-                   .question = fmt::format(
-                       "Are the rows to be read all the same? Do not confirm if this "
-                       "gives another {}{}",
-                       given_ ? fmt::format("unit than {}, another ", name_of(*given_)) : "",
-                       kWhenNotToConfirm),
-                   .choices = {kYes},
-                   .proposal = words.seem_harmless && layout_.known.answers.empty() ? kYes : "",
-                   .is_of_file = true,
-                   .takes_any_saved_answer = true};
-    });
+    const bool is_stated = options_.unit && !options_.unit_is_tried;
+    const bool must_ask =
+        names_a_unit && (is_stated ? read_in != given_ : !read_in && !words.was_seen);
+    const Topic for_unit = topic_of("words against", std::to_string(uint64_t(topic)),
+                                    is_stated ? name_of(*given_) : "");
+    const DoubtId id =
+        ask_to_read_anyway(must_ask ? doubts_.of_this_file(for_unit) : words.topic, words);
+    if (must_ask) doubts_.remember(words.topic);
+    if (names_a_unit && !must_ask && read_in) doubts_[id].is_presumed = true;
+    if (names_a_unit) naming_a_unit_[topic] = id;
+    return id;
   }
   const DoubtId id = doubts_.raise(topic, [&] {
     return Doubt{
@@ -96,20 +125,33 @@ DoubtId Units::doubt(const Words& words) {
         .is_of_file = true};
   });
   doubts_.save_also_as(id, words.topic);
+  if (names_a_unit) naming_a_unit_[topic] = id;
   of_file_.insert(id);
   return id;
 }
 
 DoubtId Units::doubt_cell(size_t column, std::string_view cell) {
-  const DoubtId id = doubt(
-      {topic_of("unit in a cell", layout_.key_of(column), fold(cell)),
-       fmt::format("Column {} says {}", layout_.name_of(column), in_quotes(cell)), false, cell});
+  const std::string& key = layout_.key_of(column);
+  const std::string text = fold(cell);
+  // Release 0.7 saved a yes for such a cell unasked, so only an answer about its rows counts.
+  const bool was_seen = layout_.known.answers.contains(topic_of("value", key, text));
+  const DoubtId id =
+      doubt({.topic = topic_of("unit in a cell", key, text),
+             .fact = fmt::format("Column {} says {}", layout_.name_of(column), in_quotes(cell)),
+             .text = cell,
+             .was_seen = was_seen});
   doubts_[id].is_of_file = false;
-  // Such a layout is asked for its unit anyway, unless the call says dollars in spite of the cell.
-  doubts_[id].is_presumed = earlier_ && given_ != Unit::dollars;
+  // Unless the call states one, such a layout is asked for its unit anyway.
+  doubts_[id].is_presumed |= was_seen && earlier_ && (!options_.unit || options_.unit_is_tried);
   of_file_.erase(id);
   of_cells_[id] = column;
   return id;
+}
+
+void Units::doubt_dollars(const std::string& where, std::string_view text) {
+  if (options_.unit.value_or(Unit::dollars) == Unit::dollars || options_.unit_is_tried) return;
+  ask_to_read_anyway(topic_of("dollars against", name_of(*options_.unit), pattern_of(text)),
+                     {.fact = fmt::format("{} says {}", where, in_quotes(text))});
 }
 
 void Units::doubt_layout(const std::vector<Line>& lines) {
@@ -177,6 +219,11 @@ Result<Unit> Units::settle(const std::vector<Line>& lines, Profile& profile) con
   if (*unit != Unit::dollars || earlier_) PLEDGER_TRY(check_all_rows_agree(lines));
   const std::optional<Unit> other = *unit != Unit::dollars ? *unit : earlier_;
   if (other) profile.answers[topic_of("other unit", "")] = name_of(*other);
+  for (const auto& [words, id] : naming_a_unit_) {
+    const auto has_it = [id = id](const Line& line) { return std::ranges::count(line.doubts, id); };
+    if (!of_cells_.contains(id) || std::ranges::any_of(lines, has_it))
+      profile.answers[topic_of_unit_read_for(words)] = name_of(*unit);
+  }
   return unit;
 }
 

@@ -1,6 +1,7 @@
 // What a file's amounts count. Dollars are the only unit that a saved answer gives a later file.
 // Once a layout has had another, each upload states its unit or is asked for it, since no reader
-// can tell which of a file's words gave the clerk that unit.
+// can tell which of a file's words gave the clerk that unit. The profile keeps the unit in which
+// words that name one were last read, and a call that states another is asked about them.
 #pragma once
 
 #include "sheets/doubts.h"
@@ -25,10 +26,13 @@ class Units {
     bool seem_harmless = false;
     std::string_view text{};
     std::string figures{};  // Those that may give the unit, as in "Scaling factor: 3".
+    bool was_seen = true;   // By a clerk, if an answer is saved for the topic.
   };
   DoubtId doubt(const Words& words);
   // The same for a cell in a column that is not read. The caller gives the doubt to its rows.
   DoubtId doubt_cell(size_t column, std::string_view cell);
+  // For words that say plain dollars, which a call may contradict. `where` is such as "Row 2".
+  void doubt_dollars(const std::string& where, std::string_view text);
   // Call it once all lines are read.
   void doubt_layout(const std::vector<Line>& lines);
 
@@ -40,6 +44,8 @@ class Units {
   Result<Unit> settle(const std::vector<Line>& lines, Profile& profile) const;
 
  private:
+  std::optional<Unit> unit_read_for(Topic words) const;
+  DoubtId ask_to_read_anyway(Topic topic, const Words& words);
   Result<Unit> unit_in_answers(const std::vector<Line>& lines) const;
   Result<> check_all_rows_agree(const std::vector<Line>& lines) const;
 
@@ -49,6 +55,7 @@ class Units {
   std::optional<Unit> earlier_;  // The layout's other unit.
   std::optional<Unit> given_;    // By the call, and not by an answer to a doubt.
   bool has_words_against_dollars_ = false;
+  std::map<Topic, DoubtId> naming_a_unit_;
   std::set<DoubtId> of_file_;
   std::map<DoubtId, size_t> of_cells_;  // Each with its column.
 };

@@ -57,6 +57,18 @@ bool speaks_of_more(std::string_view remark, const std::string& reference) {
           pattern_of(remark).find(pattern_of(reference)) != remark.npos);
 }
 
+// As "euro" and "japanese yen" do.
+bool is_a_currencys_name(const std::string& text) {
+  static const RE2 kShort(R"((?:[a-z]+ )?([a-z]{3,}))");
+  std::string last;
+  return RE2::FullMatch(text, kShort, &last) && (last == "eur" || is_a_foreign_currency(last));
+}
+
+bool mentions_dollars(const std::string& text) {
+  static const RE2 kDollars(R"(\busd\b|\bdollars?\b)");
+  return RE2::PartialMatch(text, kDollars);
+}
+
 bool says_no(const std::string& text) {
   static const RE2 kNo("no?|false|[0.,]+");
   return RE2::FullMatch(text, kNo);
@@ -70,7 +82,11 @@ Values::Values(const Layout& layout, Doubts& doubts, Traits& traits, Units& unit
       traits_(traits),
       units_(units),
       words_(*layout.form, layout.mapping) {
-  for (const std::string& key : layout.keys) columns_.push_back({what_heading_says(key)});
+  static const RE2 kOfCurrencies("currency|cr?cy|^curr?$");
+  for (const std::string& key : layout.keys) {
+    Seen& seen = columns_.emplace_back(Seen{what_heading_says(key)});
+    seen.has_currencies = seen.headed == Headed::kinds && RE2::PartialMatch(key, kOfCurrencies);
+  }
   for (const Column& stated : layout.form->columns) {
     if (!layout.mapping.contains(stated.option())) continue;
     for (size_t column = 0; column < columns_.size(); ++column) {
@@ -98,12 +114,14 @@ DoubtId Values::alarm_of(size_t column, std::string_view cell) {
 
 // A report may give a currency or a type only on the first row of each group.
 void Values::look_at_gap(size_t column, Line& line) {
-  const Seen& seen = columns_[column];
+  Seen& seen = columns_[column];
   if (seen.above.empty() || !*seen.is_first_filled) return;
   const Topic topic = topic_of("gap", layout_.key_of(column), fold(seen.above));
   line.doubts.push_back(doubts_.raise(topic, [&] {
     return doubt_of_value(layout_, column, "gaps that may stand for " + in_quotes(seen.above));
   }));
+  seen.of_gaps.insert(line.doubts.back());
+  if (is_other_currency(seen.above)) seen.of_units.insert(line.doubts.back());
 }
 
 void Values::look_at_remark(size_t column, std::string_view cell, Line& line) {
@@ -114,16 +132,26 @@ void Values::look_at_remark(size_t column, std::string_view cell, Line& line) {
   const Topic topic = topic_of("remark", layout_.key_of(column), pattern_of(cell));
   const auto answer = saved.find(topic);
   const bool is_new = answer == saved.end();
-  ++(is_new ? seen.rows_with_new_remarks : seen.rows_with_known_remarks);
   if (is_new && saved.size() < kMostAnswers && seen.remarks_remembered < kMostRemembered)
     seen.remarks_remembered += doubts_.remember(topic, kEnter) ? 1 : 0;
-  if (is_new ? seen.new_remarks.size() > kMostKinds : answer->second != kSkip) return;
+  if (!is_new && answer->second != kSkip) return;
+  if (is_new) {
+    if (!seen.all_new_remarks) {
+      const Topic all = doubts_.of_this_file(topic_of("remarks", layout_.key_of(column)));
+      seen.all_new_remarks = doubts_.raise(
+          all, [&] { return doubt_of_value(layout_, column, "", {kEnter, kIgnore}); });
+      doubts_.remember(all, kEnter);
+    }
+    line.doubts.push_back(*seen.all_new_remarks);
+    if (seen.new_remarks.size() > kMostKinds) return;
+  }
   line.doubts.push_back(doubts_.raise(topic, [&] {
     Doubt doubt = doubt_of_value(layout_, column, in_quotes(cell));
-    doubt.question.insert(0, "Earlier files had the other rows' remarks, but not this one. ");
+    doubt.question.insert(0, "No earlier file had this remark. ");
     return doubt;
   }));
-  if (is_new) seen.new_remarks.insert(line.doubts.back());
+  if (is_new && seen.new_remarks.insert(line.doubts.back()).second)
+    seen.first_new_remarks.push_back(in_quotes(cell));
 }
 
 void Values::look_at(const Record& record, size_t column, bool is_unused, Line& line) {
@@ -139,6 +167,8 @@ void Values::look_at(const Record& record, size_t column, bool is_unused, Line& 
   seen.above.clear();
   if (seen.headed != Headed::names && says_a_multiple_of_dollars(text))
     line.doubts.push_back(units_.doubt_cell(column, cell));
+  if (!is_free_text(seen.headed) && is_dollars(text) && !std::exchange(seen.says_dollars, true))
+    units_.doubt_dollars(fmt::format("Column {}", layout_.name_of(column)), cell);
   const bool is_currency = is_other_currency(cell) && seen.headed != Headed::names;
   const bool is_free = is_free_text(seen.headed);
   const bool is_figure = is_a_figure(text, is_free ? Headed::unknown : seen.headed);
@@ -147,7 +177,8 @@ void Values::look_at(const Record& record, size_t column, bool is_unused, Line& 
       !is_a_filler(text) && !is_dollars(text);
   const bool is_alarming =
       may_unmake_a_row(text) ||
-      (is_remark && (speaks_of_more(cell, line.reference) || counts_in_a_currency(text)));
+      (is_remark && (speaks_of_more(cell, line.reference) || counts_in_a_currency(text))) ||
+      (is_remark && seen.headed == Headed::remarks && is_a_currencys_name(text));
   if (is_currency || (is_alarming && !is_a_firm(cell))) {
     if (is_currency) seen.above = cell;
     return line.doubts.push_back(alarm_of(column, cell));
@@ -155,14 +186,19 @@ void Values::look_at(const Record& record, size_t column, bool is_unused, Line& 
   if (is_figure && seen.headed == Headed::unknown)
     traits_.note_figure(column, cell, record.look(column), line);
   if (is_remark) traits_.note_remark(column, cell, line);
-  if (is_remark && is_unused && seen.headed == Headed::remarks) look_at_remark(column, cell, line);
+  const bool is_a_name =
+      is_remark && seen.headed == Headed::unknown && (is_a_firm(cell) || is_an_address(text));
+  if (is_remark && is_unused && !is_a_name) look_at_remark(column, cell, line);
   const auto note_unused = [&](bool passes) {
     if (!is_unused || (seen.is_passed_over && is_figure)) return;
     seen.has_passed |= passes;
-    seen.is_beside_names |= !std::ranges::all_of(line.texts, &std::string::empty);
-    if (seen.examples.size() < (is_remark ? kMostRemarksShown : 1) &&
-        std::ranges::count(seen.examples, in_quotes(cell)) == 0) {
-      seen.examples.push_back(in_quotes(cell));
+    const bool is_beside_names = !std::ranges::all_of(line.texts, &std::string::empty);
+    const std::string scope = is_beside_names ? scope_of_ignoring(words_.find(line.operation)) : "";
+    seen.is_beside_names |= is_beside_names && scope.empty();
+    std::vector<std::string>& examples = seen.examples[scope];
+    if (examples.size() < (is_remark ? kMostRemarksShown : 1) &&
+        std::ranges::count(examples, in_quotes(cell)) == 0) {
+      examples.push_back(in_quotes(cell));
     }
   };
   if (seen.has_too_many || is_figure) return note_unused(is_figure);
@@ -182,13 +218,15 @@ void Values::look_at(const Record& record, size_t column, bool is_unused, Line& 
   note_unused(false);
   auto found = seen.values.find(text);
   if (found == seen.values.end()) {
-    seen.has_too_many |= seen.values.size() == (is_free ? kMostKinds + 1 : kMostKindsAskedAbout);
+    seen.has_too_many |= !seen.has_currencies &&
+                         seen.values.size() == (is_free ? kMostKinds + 1 : kMostKindsAskedAbout);
     if (seen.has_too_many) return;
     const DoubtId id = doubts_.raise(topic_of("value", layout_.key_of(column), text), [&] {
       return doubt_of_value(layout_, column, in_quotes(cell));
     });
     found = seen.values.emplace(text, id).first;
     if (!is_free && may_name_a_multiple(cell)) seen.multiples.emplace(id, cell);
+    if (!is_free && (mentions_dollars(text) || may_name_a_unit(cell))) seen.of_units.insert(id);
     if (is_a_kind(text)) seen.of_kinds.push_back(found->second);
   }
   seen.kinds += std::ranges::count(seen.of_kinds, found->second);
@@ -215,11 +253,8 @@ void Values::finish(size_t column, std::vector<DoubtId>& dropped) {
       !has_many && (was_asked || (seen.kinds > (seen.rows > 2 ? 1 : 0) && seen.values.size() > 1));
   const bool is_of_names = seems_free || (is_free_text(seen.headed) && !has_kinds);
   if (!is_of_names) doubt_multiples(column);
-  // If most remarks are new, to ask about each would be to have the clerk read the whole file.
-  if (!is_of_names || seen.new_remarks.size() > kMostKinds ||
-      seen.rows_with_known_remarks < 2 * seen.rows_with_new_remarks) {
-    dropped.insert(dropped.end(), seen.new_remarks.begin(), seen.new_remarks.end());
-  }
+  if (!is_of_names) keep_answers_to_their_values(column);
+  finish_remarks(column, is_of_names, dropped);
   seen.has_passed |= is_of_names && !seen.examples.empty();
   if (!is_of_names || (seems_free && has_firms)) traits_.forget_remarks(column);
   if (seen.has_too_many && !is_of_names) {
@@ -237,6 +272,52 @@ void Values::finish(size_t column, std::vector<DoubtId>& dropped) {
     if (is_of_names || !is_uniform || !*seen.is_first_filled || may_give_a_unit(value)) continue;
     doubts_[id].proposal = kEnter;
   }
+}
+
+// The first file's remarks are shown by the question about unused columns.
+void Values::finish_remarks(size_t column, bool is_free, std::vector<DoubtId>& dropped) {
+  const Seen& seen = columns_[column];
+  if (!seen.all_new_remarks) return;
+  const Answers& saved = layout_.known.answers;
+  const std::string& key = layout_.key_of(column);
+  const auto is_vouched_for = [&](const auto& each) {
+    return saved.contains(topic_of_unused(column, each.first));
+  };
+  const bool asks = is_free && std::ranges::any_of(seen.examples, is_vouched_for) &&
+                    !saved.contains(doubts_.of_this_file(topic_of("remarks", key)));
+  const bool has_many = seen.new_remarks.size() > kMostKinds;
+  if (!asks || has_many)
+    dropped.insert(dropped.end(), seen.new_remarks.begin(), seen.new_remarks.end());
+  if (!asks || !has_many) dropped.push_back(*seen.all_new_remarks);
+  Doubt& all = doubts_[*seen.all_new_remarks];
+  all.fact += fmt::format("remarks that no earlier file had: {} and perhaps more",
+                          fmt::join(seen.first_new_remarks, ", "));
+  all.question.replace(0, all.question.find('?') + 1,
+                       "Read them in the file. Are all those rows requests to enter? If not, "
+                       "delete the others first.");
+}
+
+// A column has currencies or units if its heading says so, or if it has ever named dollars.
+void Values::keep_answers_to_their_values(size_t column) {
+  const Seen& seen = columns_[column];
+  const Topic topic = topic_of("of money", layout_.key_of(column));
+  const bool names_dollars =
+      seen.says_dollars || std::ranges::any_of(seen.values, [](const auto& value) {
+        return mentions_dollars(value.first);
+      });
+  if (names_dollars && !is_free_text(seen.headed)) doubts_.remember(topic);
+  for (const DoubtId id : seen.of_units) keep_to_its_value(doubts_[id]);
+  if (is_free_text(seen.headed) ||
+      (!seen.has_currencies && !names_dollars && !layout_.known.answers.contains(topic))) {
+    return;
+  }
+  for (const auto& [value, id] : seen.values) keep_to_its_value(doubts_[id]);
+  for (const DoubtId id : seen.of_gaps) keep_to_its_value(doubts_[id]);
+}
+
+Topic Values::topic_of_unused(size_t column, const std::string& scope) const {
+  const char* of_routine_rows = columns_[column].is_beside_names ? "beside names" : "";
+  return topic_of("unused", layout_.key_of(column), scope.empty() ? of_routine_rows : scope);
 }
 
 // Among several types or statuses, a word such as "Milestone" is no unit.
@@ -260,14 +341,17 @@ void Values::doubt_unused_columns() {
     const Seen& seen = columns_[column];
     if (!seen.has_passed) continue;
     const std::string& key = layout_.key_of(column);
-    const Topic topic = topic_of("unused", key, seen.is_beside_names ? "beside names" : "");
-    if (saved.contains(topic) || saved.contains(topic_of("column", key))) continue;
-    doubts_.remember(topic);
-    topics += fmt::format("{} ", uint64_t(topic));
-    if (shown.size() == kMostUnusedColumnsShown) shown.emplace_back("and more");
-    if (shown.size() > kMostUnusedColumnsShown) continue;
-    shown.push_back(
-        fmt::format("{} (as in {})", layout_.name_of(column), fmt::join(seen.examples, ", ")));
+    for (const auto& [scope, examples] : seen.examples) {
+      const Topic topic = topic_of_unused(column, scope);
+      if (saved.contains(topic) || (scope.empty() && saved.contains(topic_of("column", key))))
+        continue;
+      doubts_.remember(topic);
+      topics += fmt::format("{} ", uint64_t(topic));
+      if (shown.size() == kMostUnusedColumnsShown) shown.emplace_back("and more");
+      if (shown.size() > kMostUnusedColumnsShown) continue;
+      shown.push_back(fmt::format("{} (as in {}{})", layout_.name_of(column),
+                                  fmt::join(examples, ", "), scope.empty() ? "" : " for " + scope));
+    }
   }
   if (shown.empty()) return;
   doubts_.raise(topic_of("unused columns", "", topics), [&] {

@@ -1,7 +1,8 @@
 // Accounting for the cells that a request is not read from. Figures and remarks are only compared
 // with their neighbours, and names pass. Any other word may be a type, a status or a unit, and so
-// is a doubt. A clerk confirms once that the columns whose cells pass may be ignored. Where a
-// column's remarks recur from file to file, one that no clerk has seen is a doubt too.
+// is a doubt. A clerk confirms once that the columns whose cells pass may be ignored. From then on
+// a remark that no clerk has seen is a doubt too, until one answers `ignore-column`. That answer
+// never covers a new value in a column that gives a currency or a unit.
 #pragma once
 
 #include "sheets/traits.h"
@@ -34,11 +35,15 @@ class Values {
     bool has_plain_value = false;
     bool is_passed_over = false;  // Its heading is known, and a clerk chose another column instead.
     bool has_passed = false;      // An unused cell gets no question of its own.
-    bool is_beside_names = false;       // Such rows take details, so the column may matter anew.
-    std::vector<std::string> examples;  // Of the unused cells that say something.
+    bool is_beside_names = false;  // Such rows take details, so the column may matter anew.
+    bool has_currencies = false;   // By its heading.
+    bool says_dollars = false;
+    std::map<std::string, std::vector<std::string>> examples;  // Of unused cells, by their scope.
+    std::set<DoubtId> of_units;  // Values that may name a currency or a multiple.
+    std::set<DoubtId> of_gaps;
     std::set<DoubtId> new_remarks;
-    size_t rows_with_new_remarks = 0;
-    size_t rows_with_known_remarks = 0;
+    std::optional<DoubtId> all_new_remarks;  // It stands in for those, if they are too many.
+    std::vector<std::string> first_new_remarks;
     size_t remarks_remembered = 0;
     size_t rows = 0;
     size_t kinds = 0;  // Cells such as "Invoice", so that its other values may be kinds too.
@@ -51,6 +56,9 @@ class Values {
   void look_at_remark(size_t column, std::string_view cell, Line& line);
   void look_at_gap(size_t column, Line& line);
   void finish(size_t column, std::vector<DoubtId>& dropped);
+  void finish_remarks(size_t column, bool is_free, std::vector<DoubtId>& dropped);
+  void keep_answers_to_their_values(size_t column);
+  Topic topic_of_unused(size_t column, const std::string& scope) const;
   void doubt_multiples(size_t column);
   void doubt_unused_columns();
 

@@ -108,7 +108,7 @@ std::vector<std::string> unknown_words_in_title(std::string_view title) {
 
 // Short words come and go with the date, as in "Wed 31st".
 std::vector<std::string> telling_words_in(std::string_view title) {
-  static const RE2 kTelling(R"((\pL{4,}|usd|\$))");
+  static const RE2 kTelling(R"((\pL{4,}|\busd\b|\$))");
   std::vector<std::string> words =
       all_of(kTelling, pattern_of(with_words_apart(without_names(title))));
   std::erase_if(words, [](const std::string& word) { return !unknown_words_in(word).empty(); });

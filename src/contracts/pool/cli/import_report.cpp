@@ -98,6 +98,13 @@ void print_reading(std::FILE* out, const json& preview) {
   if (preview.value("unit", "dollars") != "dollars") {
     fmt::print(out, "The file's amounts are in {}.\n", text_of(preview, "unit"));
   }
+  const json date_orders = preview.value("date_orders", json::object());
+  for (const auto& [column, order] : date_orders.items()) {
+    fmt::print(out, "The dates under {} are read {}.\n", column, order.get<std::string>());
+  }
+  if (preview.value("past_due", 0) != 0) {
+    fmt::print(out, "Rows whose due date has already passed: {}.\n", text_of(preview, "past_due"));
+  }
   for (const json& rows : preview.value("not_requests", json::array())) {
     fmt::print(out, "Skipped {} {}: {}.\n", rows["count"] == 1 ? "row" : "rows",
                text_of(rows, "rows"), text_of(rows, "reason"));

@@ -312,8 +312,10 @@ TEST(DueDates, ASavedOrderEndsOnceAFileContradictsIt) {
   EXPECT_EQ(asked(file("03/25", "06/03"), known), "");
   EXPECT_THAT(insisted_on(file("25/03", "03/06"), known), HasSubstr("day-first"));
   EXPECT_THAT(insisted_on(file("21/02", "23/03"), known), HasSubstr("day-first"));
-  EXPECT_THAT(details_in(file("01/03", "03/06"),
-                         having_entered(file("25/03", "03/06"), "day-first", known)),
+  const ReadOptions turned = having_entered(file("25/03", "03/06"), "day-first", known);
+  const std::string unclear = file("01/03", "03/06");
+  EXPECT_THAT(insisted_on(unclear, turned), HasSubstr("two orders of dates"));
+  EXPECT_THAT(details_in(unclear, answering({"day-first"}, unclear, turned)),
               ElementsAre(HasSubstr("2028-06-03")));
 }
 

@@ -42,8 +42,8 @@ std::vector<Detail> loan_details() {
            kOnALoan,
            {"invoice", "invoicenumber", "invoiceno"},
            kInBooks | kInWriteOff},
-          {"loans", text, kInPayback | kInWire, {"loanids", "loans"}, kInBooks},
-          {"invoices", text, kInPayback | kInWire, {"invoices"}, kInBooks},
+          {"loans", text, kOnALoan, {"loanids", "loans"}, kInBooks | kInWriteOff},
+          {"invoices", text, kOnALoan, {"invoices"}, kInBooks | kInWriteOff},
           {"new_rate", percent, kInRepricing, {"newrate"}, 0, 25},
           {"interest", money, kInPayback, {"interest"}, kInBooks},
           {"fees", money, kInPayback, {"fees", "fee"}, kInBooks},
@@ -93,6 +93,10 @@ Result<Bytes> pack_stated(std::span<const StatedDetail> stated, const Order& ord
   for (const auto& [name, value] : stated) {
     object[name] = name == "tenor" ? document::parse_untrusted(value) : document::Json(value);
     if (name == "loans") object[name] = items_in(value);
+    if ((name == "loans" || name == "invoices") && operation != pool::Operation::pay &&
+        items_in(value).size() > 1) {
+      return fail("bad_request", "only a payback can name several loans: give each a row");
+    }
   }
   if (order.is_opening) object["opening"] = true;
   if (operation == pool::Operation::terms && !object.contains("rate")) {

@@ -135,7 +135,7 @@ TEST(OddRows, WhatAConfirmedFileShowedToBeCommonIsNoExceptionLater) {
   for (const auto& [first, next] : std::vector<std::pair<Strings, Strings>>{
            {{"Age", "29", "22", "20"}, {"Age", "7", "7", "3"}},
            {{"PO", "PO-7", "PO-8", ""}, {"PO", "", "", "PO-9"}},
-           {{"Memo", "Cloth", "Rice", "Tea"}, {"Memo", "Silk", "Silk", "Jute"}}}) {
+           {{"Memo", "Cloth", "Rice", "Tea"}, {"Memo", "Rice", "Rice", "Tea"}}}) {
     EXPECT_EQ(code_of(with_cells(next), having_said("", "Avoimet laskut\n" + with_cells(first))),
               "accepted")
         << first[0];
@@ -150,7 +150,10 @@ TEST(OddRows, ASavedSkipHoldsAmongAnyNumberOfOtherRemarks) {
   }
   cells.emplace_back("Refund");
   const ReadOptions known = having_said("1=skip", with_cells({"Notes", "", "", "Refund"}));
-  EXPECT_EQ(read(with_cells(cells), known).size(), 1'500);
+  const std::string file = with_cells(cells);
+  EXPECT_THAT(failure(file, known).questions.list,
+              ElementsAre(::testing::Field(&Question::text, HasSubstr("no earlier file had"))));
+  EXPECT_EQ(read(file, answering({kEnter}, file, known)).size(), 1'500);
 }
 
 TEST(OddRows, ManyDifferentExceptionsAreOneQuestion) {

@@ -151,8 +151,13 @@ TEST(Ordinary, ATypeOrAStatusIsNoticedUnderAHeadingOfFreeTextOrBehindANumber) {
 TEST(Ordinary, NamesStayNamesInAMonthWithFewOfThem) {
   std::string busy = "Avoimet laskut\nRef,Amount,Asiakas\n";
   for (char name = 'a'; name < 'p'; ++name) busy += fmt::format("A-{0:d},5.00,Koivu{0}\n", name);
-  EXPECT_EQ(code_of(beside({"Asiakas", "Tammi", "Kuusi", "Tammi"}), once_confirmed(busy)),
-            "accepted");
+  const ReadOptions known = once_confirmed(busy);
+  EXPECT_EQ(code_of(beside({"Asiakas", "Koivua", "Koivub", "Koivua"}), known), "accepted");
+  // Under a heading that the wallet does not know, new names may as well be remarks.
+  const std::string few = beside({"Asiakas", "Tammi", "Kuusi", "Tammi"});
+  EXPECT_THAT(failure(few, known).questions.list,
+              ElementsAre(::testing::Field(&Question::text, HasSubstr("had this remark")),
+                          ::testing::Field(&Question::text, HasSubstr("had this remark"))));
 }
 
 TEST(Ordinary, AGuessPassesOverRowNumbersAndNamesTheOtherAmounts) {

@@ -1,6 +1,5 @@
 // What the reader cannot account for is asked about once, and the answers hold for the layout.
 #include "contracts/pool/files/reading_test.h"
-#include "testing/known_bug.h"
 
 namespace pledger::sheets {
 namespace {
@@ -117,7 +116,8 @@ TEST(Profiles, LinesOfOneInvoiceCountOnceOnlyIfEachHasTheWholeAmount) {
   const std::string top = "Ref,Type,Amount,Description\nA-1,draw,5,Cloth\n";
   const ReadOptions known = after({}, top + "A-1,draw,5,Freight");
   EXPECT_THAT(read(top + "A-1,draw,5,Tea", known), ElementsAre("draw A-1 5.00"));
-  EXPECT_THAT(failure(top + "A-1,draw,6,Tea", known).bad_rows, ElementsAre(is_bad(3, "repeats")));
+  EXPECT_THAT(failure(top + "A-1,draw,6,Freight", known).bad_rows,
+              ElementsAre(is_bad(3, "repeats")));
 }
 
 TEST(Profiles, AnEqualInstalmentIsNoLineOfAnInvoice) {
@@ -178,8 +178,9 @@ TEST(Profiles, EveryFilledColumnThatIsNotUsedIsAskedAboutOnce) {
   EXPECT_THAT(questions("A-1,draw,5,-,\n"), ElementsAre());
   EXPECT_THAT(questions(rows), is_about("already paid"));
   const ReadOptions known = after({}, top + rows);
-  EXPECT_THAT(questions("A-4,draw,5,Jute,\n", known), ElementsAre());
-  EXPECT_THAT(questions("A-4,draw,5,Jute,2027-03-02\n", known), is_about("Shipped"));
+  EXPECT_THAT(questions("A-4,draw,5,Tea,\n", known), ElementsAre());
+  EXPECT_THAT(questions("A-4,draw,5,Jute,\n", known), is_about("had this remark"));
+  EXPECT_THAT(questions("A-4,draw,5,Tea,2027-03-02\n", known), is_about("Shipped"));
 }
 
 TEST(Profiles, AnEmptyAmountNeverMakesDocumentNumbersTheAmounts) {
@@ -308,7 +309,7 @@ TEST(Profiles, ARemarkInALaterFileKeepsItsRowOut) {
   const ReadOptions known = after({}, file("Wool"));
   EXPECT_THAT(held_back(file("already paid"), known), ElementsAre(3));
   const ReadOptions told = after({kSkip}, file("already paid"), known);
-  EXPECT_THAT(read("Ref,Type,Amount,Remarks\nA-4,draw,5,Jute\nA-5,draw,6,already paid", told),
+  EXPECT_THAT(read("Ref,Type,Amount,Remarks\nA-4,draw,5,Tea\nA-5,draw,6,already paid", told),
               ElementsAre("draw A-4 5.00"));
   EXPECT_EQ(code_of(file("disputed"), after({kIgnore}, file("Jute"), known)), "accepted");
 }
@@ -316,7 +317,6 @@ TEST(Profiles, ARemarkInALaterFileKeepsItsRowOut) {
 TEST(Profiles, ARemarkAmongOthersThatAreAllNewKeepsItsRowOut) {
   const std::string top = "Ref,Type,Amount,Remarks\n";
   const ReadOptions known = after({}, top + "A-1,draw,5,Cloth\nA-2,draw,6,Wool\nA-3,draw,8,Tea");
-  const testing::KnownBug bug("CELL-5");
   EXPECT_THAT(held_back(top + "A-4,draw,5,Jute\nA-5,draw,6,already paid\nA-6,draw,8,Rice", known),
               ::testing::Contains(3));
 }

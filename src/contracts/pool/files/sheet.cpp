@@ -284,6 +284,7 @@ tl::expected<Sheet, ReadError> read_unsettled(ByteView file, const ReadOptions& 
     return sheet;
   }
   ReadOptions stated = options;
+  stated.unit_is_tried = true;
   for (const char* name : kUnitNames) {
     stated.unit = unit_named(name);
     auto in_unit = read_once(file, stated, members);

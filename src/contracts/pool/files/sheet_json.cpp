@@ -80,6 +80,7 @@ nlohmann::json preview_json(const Sheet& sheet) {
   if (sheet.known.keeps_operation) view["remembered"]["operation"] = sheet.known.operation;
   view["was_confirmed"] = !sheet.known.answers.empty();
   view["unit"] = name_of(sheet.unit);
+  view["date_orders"] = sheet.date_orders;
   view["not_requests"] = nlohmann::json::array();
   for (const auto& [reason, rows] : sheet.skipped) {
     view["not_requests"].emplace_back(rows_json(rows))["reason"] = reason;

@@ -133,7 +133,18 @@ class Checks {
     return problem_in(check_answer(engine_.book(), to_wallet(row.request)));
   }
 
+  // A row that corrects a failed try would be entered afresh, so it owes nothing to that try.
   Result<> complete(const sheets::Row& row, const MaybeState& state) {
+    Result<> as_repeat = complete(row, state, Retry{});
+    if (!state || !engine_.may_try_again(*state)) return as_repeat;
+    const auto whole = completed_.find(row.number);
+    const pool::LedgerRequest& asked = whole != completed_.end() ? whole->second : row.request;
+    if (as_repeat && ending_of(asked, *state) != Ending::conflict) return {};
+    completed_.erase(row.number);
+    return complete(row, state, Retry{.is_asked = true});
+  }
+
+  Result<> complete(const sheets::Row& row, const MaybeState& state, const Retry& retry) {
     pool::Details details = pool::unpack_details(row.request.details).value();
     details.payback.reset();
     nlohmann::json stated = details_json(details);
@@ -150,7 +161,7 @@ class Checks {
       if (wire->second.holds_surplus) stated["hold_surplus"] = true;
     }
     Input in(std::move(stated));
-    PLEDGER_TRY(complete_about_loans(context_, in, {}, coming_, request));
+    PLEDGER_TRY(complete_about_loans(context_, in, retry, coming_, request));
     // A call may omit a correction's amount, but a row always states it, even if it is 0.00.
     if (request.amount != row.request.amount) {
       return fail("conflict",
@@ -158,7 +169,7 @@ class Checks {
                               to_string(request.amount), to_string(row.request.amount)));
     }
     const pool::LedgerRequest whole = pool::from_wallet(request);
-    PLEDGER_TRY(check_names_one_loan(row.number, whole));
+    PLEDGER_TRY(check_names_the_same_loans(row.number, whole));
     if (request.details != row.request.details)
       (completed_[row.number] = whole).details = request.details;
     if (state && pool::vocabulary().same_content(request, state->request)) return {};
@@ -167,22 +178,38 @@ class Checks {
                                    /*is_for_later=*/true);
   }
 
-  // A result has both columns, so a clerk may correct one and leave the other.
-  Result<> check_names_one_loan(uint32_t row, const pool::LedgerRequest& whole) const {
+  // A result has columns for both, so a clerk may correct the invoices and leave the loans.
+  Result<> check_names_the_same_loans(uint32_t row, const pool::LedgerRequest& whole) const {
     const auto stated = sheet_.details.find(row);
-    const std::optional<pool::Place> loan = pool::unpack_details(whole.details).value().loan;
-    if (!loan || stated == sheet_.details.end()) return {};
-    const auto invoice = std::ranges::find(stated->second, "invoice", &sheets::StatedDetail::name);
-    if (invoice == stated->second.end()) return {};
-    const auto ref = notes::normalise_ref(invoice->value).map(notes::plain_ref);
-    const auto payment = engine_.book().payments().find(*loan);
-    PLEDGER_TRY(ref);
-    PLEDGER_TRY(payment);
-    if (!*payment || notes::plain_ref((*payment)->ref) == *ref) return {};
-    return fail("bad_request",
-                fmt::format("the loan {} is for the invoice {}, and not {}: clear one of the two",
-                            to_string(*loan), sheets::in_quotes((*payment)->ref),
-                            sheets::in_quotes(invoice->value)));
+    const std::vector<pool::Place> loans = pool::unpack_details(whole.details)->named_loans();
+    if (loans.empty() || stated == sheet_.details.end()) return {};
+    for (const auto& [name, cell] : stated->second) {
+      if (name == "invoice") PLEDGER_TRY(check_are_for({cell}, loans));
+      if (name == "invoices") PLEDGER_TRY(check_are_for(sheets::items_in(cell), loans));
+    }
+    return {};
+  }
+
+  Result<> check_are_for(const std::vector<std::string>& invoices,
+                         std::span<const pool::Place> loans) const {
+    if (invoices.size() != loans.size()) {
+      return fail("bad_request",
+                  fmt::format("its loans and its invoices differ in number, {} and {}: clear one "
+                              "of the two",
+                              loans.size(), invoices.size()));
+    }
+    for (size_t at = 0; at < loans.size(); ++at) {
+      const auto ref = notes::normalise_ref(invoices[at]).map(notes::plain_ref);
+      const auto payment = engine_.book().payments().find(loans[at]);
+      PLEDGER_TRY(ref);
+      PLEDGER_TRY(payment);
+      if (!*payment || notes::plain_ref((*payment)->ref) == *ref) continue;
+      return fail("bad_request",
+                  fmt::format("the loan {} is for the invoice {}, and not {}: clear one of the two",
+                              to_string(loans[at]), sheets::in_quotes((*payment)->ref),
+                              sheets::in_quotes(invoices[at])));
+    }
+    return {};
   }
 
   void note_new(const sheets::Row& row) {

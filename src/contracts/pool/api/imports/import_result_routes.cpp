@@ -1,6 +1,7 @@
 // The progress and result of uploads, and trying their refused rows again.
 #include <absl/strings/str_split.h>
 
+#include "contracts/pool/api/imports/import_corrections.h"
 #include "contracts/pool/api/imports/import_replies.h"
 #include "contracts/pool/api/imports/import_result_file.h"
 #include "contracts/pool/api/pair_views.h"
@@ -104,7 +105,51 @@ json result_of(const Context& context, const Call& call, const WholeRow& row) {
     view["reason"] = {{"code", "paid_out_before"},
                       {"message", wiring_of(context, call, *row.state).message}};
   }
+  if (view.value("may_try_again", false) &&
+      !has_last_word(imports_of(context).tables(), row.row, *row.state)) {
+    view["may_try_again"] = false;
+    view["reason"]["message"] =
+        "The reference has been stated otherwise since. To go back to this row, upload its file "
+        "again.";
+  }
   return view;
+}
+
+using Kinds = std::set<std::string, std::less<>>;
+
+Result<Kinds> kinds_in(const std::string& stated) {
+  Kinds kinds = absl::StrSplit(stated, ',');
+  if (std::ranges::includes(Kinds{"corrected", "refused", "rejected", "returned"}, kinds))
+    return kinds;
+  return fail("bad_request", "`rows` lists any of refused, rejected, returned and corrected");
+}
+
+// The round that a retry of these kinds of row would follow, if it takes this one.
+std::optional<uint16_t> round_to_follow(const Context& context, const Kinds& kinds,
+                                        const WholeRow& whole) {
+  const auto& [row, is_pair, state, why_turned_away] = whole;
+  std::optional<RequestState> holder = state;
+  if (why_turned_away) {
+    holder = context.approvals.find(filing_name(to_wallet(row.request))).value_or(std::nullopt);
+  } else if (state && is_answer(row.request.operation)) {
+    // What holds the reference of a failed answer to a payment may be the other answer.
+    holder = context.approvals.find(name_of(state->request)).value_or(state);
+  }
+  if (!why_turned_away && (!holder || !came_to_nothing(context, *holder))) return std::nullopt;
+  if (holder && !has_last_word(imports_of(context).tables(), row, *holder)) return std::nullopt;
+  const auto if_asked_for = [&](std::string_view kind) {
+    const uint16_t round = holder ? holder->request.round : 0;
+    return kinds.contains(kind) ? std::optional(round) : std::nullopt;
+  };
+  if (holder && ending_of(row.request, *holder) == Ending::conflict)
+    return if_asked_for("corrected");
+  if (why_turned_away) return if_asked_for("refused");
+  const Status status = status_of(*holder);
+  // Nobody said no to one that was overtaken, so it goes with the refused ones too.
+  const bool is_overtaken =
+      status == Status::rejected && wallet::means_overtaken(holder->declined_by);
+  if (is_overtaken && kinds.contains("refused")) return if_asked_for("refused");
+  return if_asked_for(status == Status::committed ? "returned" : to_string(status));
 }
 
 bool is_setback(const Context& context, const Call& call, const Reading& file,
@@ -126,11 +171,13 @@ struct RowList {
   bool (*is_wanted)(const Context&, const Call&, const Reading&, const WholeRow&) = nullptr;
   uint64_t after = 0;
   uint64_t limit = 0;
+  std::optional<Kinds> to_retry{};
   uint64_t listed = 0;
 
   bool visit(const Reading& file, const WholeRow& row) {
     if (row.row.number <= after || (!row.state && !row.ending()) ||
-        !is_wanted(context, *caller, file, row))
+        !is_wanted(context, *caller, file, row) ||
+        (to_retry && !round_to_follow(context, *to_retry, row)))
       return true;
     download.add(result_of(context, *caller, row));
     return ++listed < limit;
@@ -151,7 +198,10 @@ Result<> list_rows(Context& context, const Call::Ptr& call) {
                kIsWanted,
                query.number("after", 0, UINT32_MAX).value_or(0),
                query.number("limit", 1, sheets::kMaxRows).value_or(sheets::kMaxRows)};
+  const auto kinds = kIsWanted == is_setback ? query.optional_text("rows") : std::nullopt;
   PLEDGER_TRY(query.check());
+  if (kinds)
+    PLEDGER_TRY(kinds_in(*kinds).map([&](Kinds each) { list.to_retry = std::move(each); }));
   return answer_from_rows(context, call, std::move(list));
 }
 
@@ -207,48 +257,22 @@ Result<> download(Context& context, const Call::Ptr& call) {
                           ResultRows{context, call, std::move(source->left_out), std::move(file)});
 }
 
-// The name by which a retry asks for the row, if the row can be asked afresh at all.
-std::optional<std::string_view> kind_of_retry(const Context& context, const sheets::Row& row,
-                                              const RequestState& state) {
-  if (!came_to_nothing(context, state)) return std::nullopt;
-  if (ending_of(row.request, state) == Ending::conflict) return "corrected";
-  return status_of(state) == Status::committed ? "returned" : to_string(status_of(state));
-}
-
 // The chosen rows become an import of their own, which keeps their order across a restart. Its id
 // comes from their failures, so two clerks who ask at once make one retry.
 struct RetriedRows {
   Context& context;
-  std::set<std::string, std::less<>> kinds;
+  Kinds kinds;
   std::vector<sheets::Row> rows;
   std::vector<uint16_t> rounds;
   std::optional<ImportId> under_way{};  // Another retry that has one of the rows.
 
   bool visit(const Reading& file, const WholeRow& whole) {
-    const auto& [row, is_pair, state, why_turned_away] = whole;
-    if (why_turned_away) {
-      const auto holder = context.approvals.find(filing_name(to_wallet(row.request)));
-      const bool is_taken =
-          holder && *holder && ending_of(row.request, **holder) == Ending::conflict;
-      if (kinds.contains(is_taken ? "corrected" : "refused"))
-        add(whole, holder && *holder ? (*holder)->request.round : 0);
-      return true;
-    }
-    if (!state) return false;  // The rows below it would overtake it.
+    if (!whole.state && !whole.why_turned_away) return false;  // Later rows would overtake it.
     if (!under_way && !whole.ending()) {
-      under_way = imports_of(context).retry_that_awaits(*state);
+      under_way = imports_of(context).retry_that_awaits(*whole.state);
       if (under_way == file.import.id) under_way.reset();
     }
-    // What holds the reference of a failed answer to a payment may be the other answer.
-    const RequestState holder =
-        is_answer(row.request.operation)
-            ? context.approvals.find(name_of(state->request)).value_or(state).value()
-            : *state;
-    const auto kind = kind_of_retry(context, row, holder);
-    // Nobody said no to one that was overtaken, so it goes with the refused ones too.
-    const bool is_overtaken = kind == "rejected" && wallet::means_overtaken(holder.declined_by);
-    if (kind && (kinds.contains(*kind) || (is_overtaken && kinds.contains("refused"))))
-      add(whole, holder.request.round);
+    if (const auto round = round_to_follow(context, kinds, whole)) add(whole, *round);
     return true;
   }
 
@@ -302,11 +326,9 @@ Result<> retry(Context& context, const Call::Ptr& call) {
   Input query = query_of(*call);
   const std::string stated = query.optional_text("rows").value_or("refused");
   PLEDGER_TRY(query.check());
-  RetriedRows retry{context, absl::StrSplit(stated, ',')};
-  const std::set<std::string, std::less<>> known = {"corrected", "refused", "rejected", "returned"};
-  if (!std::ranges::includes(known, retry.kinds)) {
-    return fail("bad_request", "`rows` lists any of refused, rejected, returned and corrected");
-  }
+  const Result<Kinds> kinds = kinds_in(stated);
+  PLEDGER_TRY(kinds);
+  RetriedRows retry{context, *kinds};
   if (retry.kinds.contains("returned") && !call->has_fresh_books) {
     return fail("old_books", "the wallet may not have read a return");
   }

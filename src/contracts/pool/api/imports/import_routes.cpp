@@ -1,5 +1,6 @@
 // Previewing and uploading a spreadsheet.
 #include "contracts/pool/api/imports/import_checks.h"
+#include "contracts/pool/api/imports/import_corrections.h"
 #include "contracts/pool/api/imports/import_profiles.h"
 #include "contracts/pool/api/imports/import_replies.h"
 #include "contracts/pool/files/lookalikes.h"
@@ -291,6 +292,9 @@ struct Forecast {
   size_t new_rows = 0;
   size_t entered_before = 0;
   size_t conflicts = 0;
+  std::vector<sheets::Sum> corrected_sums;
+  size_t corrected = 0;
+  size_t past_due = 0;
   size_t need_approval = 0;
   json first_rows = json::array();
 
@@ -299,13 +303,30 @@ struct Forecast {
     return draw && *draw && status_of(**draw) <= Status::committed;
   }
 
+  // In every time zone.
+  bool is_past_due(const pool::LedgerRequest& request) const {
+    constexpr uint64_t kLatestOffsetMs = 12 * 3'600'000;
+    if (request.details.empty()) return false;
+    const auto due = pool::unpack_details(request.details).value_or(pool::Details()).due;
+    const uint64_t now_ms = std::max(engine_of(context).lending().now_ms(), kLatestOffsetMs);
+    return due && *due < date_at(now_ms - kLatestOffsetMs, pool::UtcOffset{});
+  }
+
   bool visit(const WholeRow& whole) {
     const auto& [row, is_pair, state, why_turned_away] = whole;
     if (first_rows.size() < kPreviewRows) first_rows.push_back(row_json(context, whole, "new"));
     if (state) {
-      ++(ending_of(row.request, *state) == Ending::conflict ? conflicts : entered_before);
+      const bool is_conflict = ending_of(row.request, *state) == Ending::conflict;
+      ++(is_conflict ? conflicts : entered_before);
+      if (came_to_nothing(context, *state) &&
+          (is_conflict || !has_last_word(imports_of(context).tables(), row, *state))) {
+        ++corrected;
+        add_to(corrected_sums, row.request);
+        past_due += is_past_due(row.request) ? 1 : 0;
+      }
       return true;
     }
+    past_due += is_past_due(row.request) ? 1 : 0;
     ++new_rows;
     if (is_pair && !has_standing_draw(row.request.ref))
       add_to(new_sums, {pool::Operation::draw, row.request.ref, row.request.amount});
@@ -320,6 +341,9 @@ struct Forecast {
             {"new_totals", sheets::totals_json(new_sums)},
             {"entered_before", entered_before},
             {"conflicts", conflicts},
+            {"corrected", corrected},
+            {"corrected_totals", sheets::totals_json(corrected_sums)},
+            {"past_due", past_due},
             {"need_approval", need_approval},
             {"first_rows", first_rows}};
   }
@@ -351,10 +375,9 @@ Result<> preview(Context& context, const Call::Ptr& call, Upload upload) {
   return {};
 }
 
-Result<> begin(Context& context, const Call::Ptr& call, Upload upload) {
+Result<> save(Context& context, const Call::Ptr& call, Upload upload) {
   sheets::Sheet& sheet = upload.sheet;
   PLEDGER_TRY(check_not_removed(context, *call));
-  PLEDGER_TRY(check_encoding_is_sure(sheet));
   PLEDGER_TRY(ImportProfiles(context.wallet.store())
                   .remember(std::move(sheet.profile), upload.forgets_profiles));
   const uint64_t entered_ms = context.audit_trail.date_entry_by(call->clerk.name);
@@ -363,6 +386,23 @@ Result<> begin(Context& context, const Call::Ptr& call, Upload upload) {
              std::move(sheet.rows),
              {sheet.encoding.empty(), std::move(sheet.left_out), sheet.detail_names},
              std::make_shared<std::pair<Slots::Slot, Slots::Slot>>(upload.turn, upload.offered));
+  return {};
+}
+
+Result<> begin(Context& context, const Call::Ptr& call, Upload upload) {
+  PLEDGER_TRY(check_not_removed(context, *call));
+  PLEDGER_TRY(check_encoding_is_sure(upload.sheet));
+  Imports& imports = imports_of(context);
+  Imports::Rows rows = Imports::rows_in(upload.sheet.rows);
+  imports.walk(
+      call, std::move(rows), Imports::Pairs::whole,
+      [&imports](const WholeRow& row) {
+        give_last_word(imports.tables(), row);
+        return true;
+      },
+      [&context, call, upload = std::move(upload)]() mutable {
+        return save(context, call, std::move(upload));
+      });
   return {};
 }
 

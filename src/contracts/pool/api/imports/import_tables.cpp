@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "notes/ref.h"
+
 namespace pledger::service {
 namespace {
 
@@ -19,6 +21,7 @@ constexpr const char* kCellsTable = "import_left_out_cells.1";  // By import and
 constexpr const char* kEnteredTable = "import_entered.1";
 constexpr const char* kTurnedAwayTable = "import_turned_away.1";    // By import and row.
 constexpr const char* kDifferentTable = "import_different_rows.1";  // By import and range.
+constexpr const char* kCorrectionsTable = "import_corrections.1";   // By operation and reference.
 constexpr const char* kDoneTable = "import_done.2";                 // By import, epoch and slice.
 
 // SQLite reads a whole value whenever it compares another key with that value's key. So one large
@@ -44,6 +47,10 @@ struct SavedBadRow {
   std::string problem;
   bool spoils_others = false;
 };
+
+Bytes key_of_correction(const pool::LedgerRequest& row) {
+  return encode(filing_name(to_wallet(row)).first, notes::plain_ref(row.ref));
+}
 
 }  // namespace
 
@@ -160,6 +167,19 @@ Result<uint64_t> ImportTables::stated_different_at(const ImportId& id, uint32_t 
     }
     return latest;
   });
+}
+
+void ImportTables::put(const Correction& correction) {
+  store_.put(kCorrectionsTable, key_of_correction(correction.request), encode(correction));
+}
+
+Result<std::optional<ImportTables::Correction>> ImportTables::correction_of(
+    const pool::LedgerRequest& row) const {
+  return store_.get_as<Correction>(kCorrectionsTable, key_of_correction(row));
+}
+
+void ImportTables::erase_correction_of(const pool::LedgerRequest& row) {
+  store_.erase(kCorrectionsTable, key_of_correction(row));
 }
 
 void ImportTables::put(const TurnedAway& row) {

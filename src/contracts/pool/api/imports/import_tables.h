@@ -41,6 +41,15 @@ class ImportTables {
   void note_different(const ImportId& id, const sheets::RowRanges& rows, uint64_t unix_ms);
   Result<uint64_t> stated_different_at(const ImportId& id, uint32_t row) const;  // Or 0.
 
+  // What an upload last stated under a reference that had other content, and in which round.
+  struct Correction {
+    pool::LedgerRequest request;
+    uint16_t round = 0;
+  };
+  void put(const Correction& correction);
+  Result<std::optional<Correction>> correction_of(const pool::LedgerRequest& row) const;
+  void erase_correction_of(const pool::LedgerRequest& row);
+
   // A row that the wallet could no longer take when its turn came.
   struct TurnedAway {
     ImportId import;

@@ -1,0 +1,19 @@
+// Which row has the last word on a reference. A file's retry takes only such rows, so it never
+// enters what a clerk has since corrected, in a file or by hand.
+//
+// A request's newest try has the last word, until an upload states other content for it. That
+// correction has it until the next try or upload. Every upload counts, also of a file that came
+// before, so a clerk can go back to an earlier version by uploading it again.
+#pragma once
+
+#include "contracts/pool/api/imports/imports.h"
+
+namespace pledger::service {
+
+// Call it for each row of an upload.
+void give_last_word(ImportTables& tables, const WholeRow& row);
+
+// `holder` holds the row's reference. It is false too if the store cannot be read.
+bool has_last_word(const ImportTables& tables, const sheets::Row& row, const RequestState& holder);
+
+}  // namespace pledger::service
