@@ -1,4 +1,4 @@
-// A recovery loses a member's admission, or its lock.
+// A recovery loses a member's admission, its reinstatement or its lock.
 #include "recoveries/history_with_acts.h"
 
 namespace pledger::service::recoveries {
@@ -78,6 +78,26 @@ TEST_F(LostAdmission, EveryReadIsAnswered) {
     EXPECT_NE(answer->status, 500) << route.path;
   }
   EXPECT_EQ(the_draw()["status"], "pending");
+}
+
+class LostReinstatement : public ::testing::Test, public GovernedLine {};
+
+// REPLAY-1
+TEST_F(LostReinstatement, APledgeWaitsForIt) {
+  enact(consortium::Deploy{"pledge/2"});
+  enact(consortium::SetSuspended{"mill", true});
+  const ledger::SealNumber kept = now();
+  enact(consortium::SetSuspended{"mill", false});
+  const json order{{"amount", "4"}, {"counterparty", "alder"}};
+  ASSERT_EQ(mill.enter("pledge", "INV", order)["status"], "committed");
+  recover(kept);
+  mill.confirm();
+  loop.run_for(30s);
+  const auto pledge = [&] { return mill.get("/v1/requests?operation=pledge&ref=INV"); };
+  EXPECT_THAT(pledge().value("waits", ""), HasSubstr("suspended"));
+  enact(consortium::SetSuspended{"mill", false});
+  loop.run_for(30s);
+  EXPECT_EQ(pledge()["status"], "committed");
 }
 
 // REPLAY-6

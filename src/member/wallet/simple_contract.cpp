@@ -43,13 +43,16 @@ Result<> SimpleContract::check(const SealView& head, const notes::Member& self,
   return fail(std::string(reason.name), std::string(reason.message));
 }
 
-Result<Request> SimpleContract::restate(const RequestState& state, ledger::Position /*was_at*/,
+Result<Request> SimpleContract::restate(const RequestState& state, ledger::Position was_at,
                                         const LostTransfers& /*transfers*/) const {
   const Request& request = state.request;
   const Follower& follower = host_->follower();
-  const Result<> fit = check_request(*follower.head(), *follower.self(), request);
-  if (!fit && fit.error().code == "not_found")
+  const Result<> fit = check(*follower.head(), *follower.self(), request);
+  // What the ledger once allowed may lack only an act of the banks, such as a reinstatement.
+  if (!fit && (fit.error().code == "not_found" ||
+               (fit.error().code == "not_allowed" && was_at < Past::kUnknown))) {
     return fail(LostTransfers::kAwaited, fit.error().message);
+  }
   return request;
 }
 
