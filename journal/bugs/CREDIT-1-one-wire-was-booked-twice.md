@@ -11,3 +11,5 @@
 **What is left.** A clerk who books an entry that has been waiting is not told of a payback that a colleague typed in meanwhile. A wire that is typed in the seconds between a long file's matching and its booking is compared with neither.
 
 **Tests.** `CreditsModel`, and in `DoubtfulCredits` the stories from `AWireThatAClerkHasTypedIn…` to `ADismissedCreditIsNotBooked`. `credits_page_test` has the page's item.
+
+**What is still open** shows in `OpenBugOfCredits.AClerkWhoBooksAWaitingCreditIsToldOfAPaybackThatWasTypedInMeanwhile`, which is expected to fail.

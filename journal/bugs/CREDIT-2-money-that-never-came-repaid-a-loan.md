@@ -18,3 +18,5 @@
 **What is left.** A return with no id, word or code, of a loan that owes just its principal, reads exactly like its repayment, and is booked.
 
 **Tests.** `CreditsModel`, and in `DoubtfulCredits` the stories from `WhatMayBeAReturnWaits` to `TheSameNumberAtAnotherBankIsAStrangers`.
+
+**What is still open** shows in `OpenBugOfCredits.APayoutThatComesBackUnmarkedRepaysNoLoan`, which is expected to fail.

@@ -11,3 +11,5 @@
 **What is left.** Other encodings of several bytes, and the misspelt name `utf8`, are still refused, with a message that names the cause.
 
 **Tests.** `Xml.ADeclaredEncodingOfSingleBytesIsRead` and `ABlankLineMayComeFirst`.
+
+**What is still open** shows in `OpenBugOfCredits.AStatementMayCallItsEncodingUtf8`, which is expected to fail.

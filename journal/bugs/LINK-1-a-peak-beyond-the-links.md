@@ -21,3 +21,5 @@ The last three showed only once the first were mended.
 **Cost.** Nothing changes until pings wait 40 ms in queues. While they do, a lost leader or body is noticed later, by up to twice that wait. While a wallet keeps to its region, a silent validator costs it a second or more in place of a hedge. A relay does not hang up on a lost far validator for two seconds, so calls that were out to it fail that much later.
 
 **Tests.** `FullLinks.*`, `FullLinksAbroad.*`, `RelayCoreTest.ItKeepsItsConnectionToAFarValidatorWhoseProbesMeetAQueue` and `RelayCoreTest.OnFullLinksItWaitsSomeSecondsForFilesThatAreLateNearby`. All failed without the fix, but for `OneValidatorsWordIsNotEnough`, which guards the fix itself. The mesh's rule against spilling onto a full link was run only on real processes, and has no test of its own.
+
+**What is still open** shows in `OpenBugOfValidators.ARegionOutsideTheMajorityKeepsUpInAPeakBeyondItsLink`, which is expected to fail.

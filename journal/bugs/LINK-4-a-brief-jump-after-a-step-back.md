@@ -15,3 +15,5 @@
 **Not built.** To follow up to the seal's time plus the steady clock's progress since. On a ledger that had once been dated ahead, each later brief jump would then have moved it further.
 
 **What stays.** A majority that *starts* with fast clocks is believed. Nothing on a machine shows how long it was off, so such a start looks exactly like one after a long outage, which has to go on unattended.
+
+**What is still open** shows in `OpenBugOfValidators.AMajorityThatStartsWithFastClocksDoesNotDateTheLedgerForGood`, which is expected to fail.

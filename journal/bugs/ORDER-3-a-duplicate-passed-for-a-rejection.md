@@ -15,3 +15,5 @@ The wallet remembers what it has heard, so that an old report which is read agai
 **What stays.** A listed code, such as `FF01`, with words for "duplicate" that the reader does not know, is still plain.
 
 **Tests.** `hub/order_words_test.cpp`, all of which fails on 0.7. `tests/fixtures/wire_orders_test.py` opens a store of 0.7 with an order in each state, and reads its files again.
+
+**What is still open** shows in `OpenBugOfOrders.ARejectionThatCallsTheWireADuplicateInOtherWordsIsNoPlainOne`, which is expected to fail.

@@ -22,3 +22,5 @@ One mark could carry both the hash and the chance by which two clones tell their
 **What stays.** A reference whose file was empty has no mark. After a restore it can give a file, which the hub must wire like any other. The same holds if a recovery has lost the mark too.
 
 **Tests.** `hub/giving_test.cpp`, `hub/order_words_test.cpp` and `tests/browser/hub_page_test.py`, which fail on 0.7.
+
+**What is still open** shows in `OpenBugOfOrders.AReferenceWhoseFileWasEmptyGivesNoNewFileAfterARestore`, which is expected to fail.

@@ -30,3 +30,5 @@
 **Still open.** An auction has no trial, so a lost bid whose auction has closed is refused, though it is now listed. A borrower of release 0.7 does not start to listen. Its bank then leaves out the payback's shares, and if the names alone are too long, the payback waits a day and is listed.
 
 **Tests.** `tests/recoveries/lost_acts_test.cpp`, and `recovery_sim --acts`. Two stories of `replay_test.cpp` expected a refusal and a withdrawal at the end of patience, and now expect a listed drop. The model found that the tests' own ledger signed a recovery with the banks of the lost seals, which is mended.
+
+**What is still open** shows in `OpenBugOfRecoveries.ALostBidIsNotDroppedThoughItsAuctionHasClosedMeanwhile`, which is expected to fail.

@@ -16,3 +16,5 @@
 **Cost.** While a step keeps stalling, new requests are held for about four seconds in each minute.
 
 **Tests.** `ARefusalWhoseBarHasEndedIsWithdrawnAndHoldsNothing`, `SoDoesOneWhoseSharesFilledItsRow` and `AFreezeBetweenADrawsTrialAndItsCommitOnlyDelaysIt` in `tests/recoveries/lost_acts_test.cpp`.
+
+**What is still open** shows in `OpenBugOfRecoveries.ALostStopDoesNotWaitBehindALostAcceptance`, which is expected to fail.

@@ -15,3 +15,5 @@ A path cannot be cut back to the row's own seal, since a sibling to its right ma
 **Still open.** A store that never had the lost refusal, such as one restored since, cannot tell its old receipt from an earlier try's. It answers with the refusal and its new receipt, with which the retry works.
 
 **Tests.** `ARetryMayNameAReceiptThatWasLost` and `AStoreKeepsItsClerkThoughAnotherCopyAsksAgainFirst` in `tests/recoveries/lost_acts_test.cpp`, and `tests/bugs/lost_root_bugs_test.py`.
+
+**What is still open** shows in `OpenBugOfRecoveries.ARestoredWalletTakesARetryThatNamesALostReceipt`, which is expected to fail.

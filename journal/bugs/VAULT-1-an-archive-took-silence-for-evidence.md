@@ -32,3 +32,5 @@
 **What remains.** An archive that returns after a majority has started from the act is too late, even if commits have not resumed. A blank validator of release 0.7 still signs for an act that it has only heard of. If the newest objects are deleted and the archive's `data` is lost too, nothing shows it.
 
 **Tests.** `archive/evidence_test.cpp`, `bucket/s3_replies_test.cpp` and `tests/archive/past_test.py`. Each test of them failed with the fixes taken out. Two of them spoil each call of a check, and of a filling, in turn.
+
+**What is still open** shows in `OpenBugOfArchives.OneThatIsDownDuringARecoveryHasItsSealsKept`, which is expected to fail.

@@ -33,3 +33,5 @@
 **Cost.** Seven validators that recover with three or four have six afterwards. To keep seven, five must answer the draft, and blank machines count.
 
 **The script** `returning_validators_never_vote_again` can no longer set its case up, since it needs the false sentence. The tester's notes allow this outcome. `ReturningValidators.VoteAgainJustAsTheActSays` holds the act to its word for three, four and five voters, and `AreRefusedIfAnEarlierBoundWouldMakeTheActsWordFalse` covers the refusal.
+
+**What is still open** shows in `OpenBugOfValidators.AllSevenVoteAgainAfterARecoveryByFour`, which is expected to fail.

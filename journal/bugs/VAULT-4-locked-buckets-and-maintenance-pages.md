@@ -13,3 +13,5 @@ Two parts of VAULT-5 went with it. A call that meets a 503 or a cut is tried thr
 **Cost.** MD5 of each object that is written, and one listing for each object other than seals that is missing or damaged. A call to storage that keeps failing takes half a second longer.
 
 **Tests.** `bucket/s3_replies_test.cpp` and `AMaintenancePage.EndsTheSearchForASoundCopy` failed without the fixes. MinIO accepts the signed header.
+
+**What is still open of VAULT-5** shows in `OpenBugOfArchives.MendingFromAnArchiveThatBeganLateReadsEachHeaderOnlyAFewTimes`, which is expected to fail.
