@@ -39,6 +39,7 @@ void Reader::on_seal(const SealView& seal, std::span<const Finding> findings) {
     for (const Finding& finding : findings) record(seal, finding, read(seal, finding));
   }
   record_history(seal);
+  withdraw_lookalikes();
   if (must_reopen) return parts_.reopen();
   parts_.recovery.after_rows();
   const bool has_requests = !parts_.book.pending().empty();
@@ -146,6 +147,11 @@ Book::Source Reader::source_of(const SealView& seal, const Finding& finding,
 void Reader::settle(const Decision& decision, const Book::Source& source, HistoryEntry& entry) {
   const SharedRecord record = parts_.book.find_unsealed(decision.request);
   if (record) outbox_->drop_rival(*record);
+  const bool was_known =
+      record &&
+      (record->state().outcome || parts_.catalogue.may_be_one(record->request(), decision.request));
+  if (!was_known && decision.outcome == Outcome::committed && !parts_.book.pending().empty())
+    unforeseen_.push_back(decision.request);
   // No clerk is named, so none is told to act a second time.
   if (record && parts_.book.clerk_acts_on(decision) &&
       parts_.recovery.may_have_acted_on(decision.request, entry.about)) {
@@ -164,6 +170,23 @@ void Reader::settle(const Decision& decision, const Book::Source& source, Histor
   entry.clerk = std::move(state.clerk);
   entry.approver = std::move(state.approver);
   entry.declined_by = std::move(state.declined_by);
+}
+
+// Once all rows are read, since a later one may answer the lookalike itself. What moves no money is
+// put in order by its contract, and a recovery's steps were taken once already.
+void Reader::withdraw_lookalikes() {
+  for (const Request& commit : std::exchange(unforeseen_, {})) {
+    if (parts_.catalogue.whole_sum_of(commit) == Amount{}) continue;
+    for (const SharedRecord& record : parts_.book.pending_like(commit)) {
+      if (record->saved.ruling || record->state().clerk == kWalletsOwnName ||
+          parts_.host.replay().is_step(*record)) {
+        continue;
+      }
+      const bool is_free = outbox_->recall(record);
+      if (!record->saved.ruling) parts_.book.rule(*record, Outcome::withdrawn, kAsLookalike);
+      if (is_free && !is_rereading_) parts_.recovery.hand_over(record);
+    }
+  }
 }
 
 void Reader::record_history(const SealView& seal) {

@@ -38,6 +38,7 @@ class Reader final : public Listener {
                          std::span<const HistoryLine> lines) const;
   void record(const SealView& seal, const Finding& finding, std::vector<HistoryLine> lines);
   void settle(const Decision& decision, const Book::Source& source, HistoryEntry& entry);
+  void withdraw_lookalikes();
   void record_history(const SealView& seal);
 
   Parts parts_;
@@ -48,6 +49,8 @@ class Reader final : public Listener {
   // gives a wallet only the seals with its mail, that seal has its first row after the recovery.
   bool has_read_seal_before_ = false;
   HistoryBuilder history_;
+  // Commits of the seal at hand that this wallet's clerks could not be asked about.
+  std::vector<Request> unforeseen_;
   std::optional<Error> fault_;
   Lifetime lifetime_;
 };

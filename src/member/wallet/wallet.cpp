@@ -10,6 +10,7 @@
 #include "wallet/sync/light_source.h"
 #include "wallet/sync/scan_source.h"
 #include "wallet/upgrade/left_host.h"
+#include "wallet/upgrade/old_references.h"
 #include "wallet/upgrade/tables.h"
 
 namespace pledger::wallet {
@@ -88,6 +89,7 @@ class RunningWallet final : public Wallet, Host {
     PLEDGER_TRY(left_host_.open(*last_writer));
     const auto unanswered = book_.load();
     PLEDGER_TRY(unanswered);
+    PLEDGER_TRY(old_references_.start());
     PLEDGER_TRY(outage_.load());
     PLEDGER_TRY(recovery_.load());
     const auto may_hear = [this] { return !is_closing_ && outage_.may_hear(); };
@@ -121,7 +123,7 @@ class RunningWallet final : public Wallet, Host {
     PLEDGER_TRY(recovery_.open(*follower_));
     clock_.emplace(ports_.loop, client_, *follower_, [this] { outbox_->wake(); });
     outbox_.emplace(Outbox::Parts{ports_, contracts_, store_, client_, *follower_, *clock_, book_,
-                                  counters_, observers_, notes::viewing_key(key_)});
+                                  counters_, observers_, notes::viewing_key(key_), is_only_copy_});
     PLEDGER_TRY(reader_.open(*ports_.storage, *outbox_, *follower_));
     for (const auto& contract : contracts_) PLEDGER_TRY(contract->open(*this));
     for (const auto& [ticket, record] : *unanswered) {
@@ -197,9 +199,9 @@ class RunningWallet final : public Wallet, Host {
     PLEDGER_TRY(check_can_show());
     return book_.find_lasting_commit(asked);
   }
-  Result<std::vector<std::string>> refs_like(Operation operation,
-                                             const std::string& ref) const override {
-    return book_.refs_like(operation, ref);
+  Result<std::vector<std::string>> refs_like(const Request& request) const override {
+    if (!old_references_.is_done()) return catching_up();
+    return book_.index().refs_like(request);
   }
   Result<std::vector<RequestState>> latest_tries(Operation operation,
                                                  const std::string& ref) const override {
@@ -270,6 +272,7 @@ class RunningWallet final : public Wallet, Host {
   std::optional<Error> fault() const override {
     if (has_feed_failed()) return follower_->failure();
     if (store_.failure()) return store_.failure();
+    if (old_references_.failure()) return old_references_.failure();
     if (const Result<> usable = follower_->check_key();
         is_ready_ && !usable && usable.error().code == "locked") {
       return usable.error();
@@ -329,6 +332,8 @@ class RunningWallet final : public Wallet, Host {
   // Those who waited run in this task, so that what they carry over comes before any new order.
   void on_ready() {
     if (is_closing_) return;
+    if (!old_references_.is_done())
+      return old_references_.when_done([this] { follower_->catch_up([this] { on_ready(); }); });
     if (!knows_its_losses()) return follower_->catch_up([this] { on_ready(); });
     if (left_host_.on_caught_up()) return reopen();
     clock_->start();
@@ -451,6 +456,7 @@ class RunningWallet final : public Wallet, Host {
   Marks* marks_;  // Or null.
   Catalogue catalogue_;
   Book book_;
+  OldReferences old_references_{store_, book_};
   Outage outage_{store_, book_,
                  [this](const SharedRecord& record) { recovery_.hand_over(record); }};
   RecoveryHandler recovery_{{*this, ports_.loop, ports_.disk, store_, client_, ports_.commons,

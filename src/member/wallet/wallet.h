@@ -157,9 +157,8 @@ class Wallet {
   // `ref` is as the wallet spells it.
   virtual Result<std::vector<RequestState>> latest_tries(Operation operation,
                                                          const std::string& ref) const = 0;
-  // References that are like this one, as notes::Forms has it, and that `find` may know.
-  virtual Result<std::vector<std::string>> refs_like(Operation operation,
-                                                     const std::string& ref) const = 0;
+  // As LikeIndex::refs_like.
+  virtual Result<std::vector<std::string>> refs_like(const Request& request) const = 0;
   // Waits for the outcome of a request that an answer or `find` gave. When patience runs out,
   // `done` gets the request as it stands.
   virtual Result<> when_final(const Request& request, Duration patience,

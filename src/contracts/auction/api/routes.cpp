@@ -186,7 +186,7 @@ Result<> list(Context& context, const Call::Ptr& call) {
     PLEDGER_TRY(face_value);
     wallet::Request listing = auction::list_request({0, *invoice, *face_value, max_bids});
     // A listing of any amount is a lookalike, so a try again has had its question.
-    if (!is_different) PLEDGER_TRY(check_unlike_others(context, listing, /*retry=*/{}));
+    PLEDGER_TRY(check_unlike_unless(is_different, context, listing, /*retry=*/{}));
     return listing;
   });
 }

@@ -155,10 +155,8 @@ Result<> check_and_enter(Context& context, const Call::Ptr& call, DrawAndPay ask
     return fail("bad_counterparty", "name the bank that is to pay out");
   }
   asked.draw = {to_wallet(Operation::draw), pay.ref, pay.amount};
-  if (!is_different) {
-    PLEDGER_TRY(check_unlike_others(context, asked.draw, asked.retry));
-    PLEDGER_TRY(check_unlike_others(context, pay, asked.retry));
-  }
+  PLEDGER_TRY(check_unlike_unless(is_different, context, asked.draw, asked.retry));
+  PLEDGER_TRY(check_unlike_unless(is_different, context, pay, asked.retry));
   return enter_checked(context, call, asked);
 }
 

@@ -87,6 +87,13 @@ std::vector<Likeness> likenesses_in_other_encodings(const std::string& reference
 void Lookalikes::add(uint32_t row, const pool::LedgerRequest& request,
                      std::span<const Likeness> other_cells) {
   if (is_answer(request.operation)) return;  // It cannot take effect twice.
+  add_as_it_is(row, request, other_cells);
+  if (const notes::Amount sum = whole_sum_of(request); sum != request.amount)
+    add_as_it_is(row, {request.operation, request.ref, sum, request.to}, other_cells);
+}
+
+void Lookalikes::add_as_it_is(uint32_t row, const pool::LedgerRequest& request,
+                              std::span<const Likeness> other_cells) {
   has_only_stops_ &= request.operation == pool::Operation::stop;
   has_other_cells_ |= !other_cells.empty();
   const Place place{row, request.operation};

@@ -46,6 +46,8 @@ class Lookalikes {
   enum class Role : uint8_t { exact, reference, other };
   using Mark = std::pair<uint64_t, Place>;
 
+  void add_as_it_is(uint32_t row, const pool::LedgerRequest& request,
+                    std::span<const Likeness> other_cells);
   void compare_as_it_is(const pool::LedgerRequest& known);
   std::span<const Mark> find(const pool::LedgerRequest& request, Role role, uint64_t text) const;
 

@@ -23,21 +23,18 @@ bool repeats(const wallet::Request& asked, const wallet::Request& held) {
          may_be_completed_as(from_wallet(asked), from_wallet(held));
 }
 
-bool are_one_wire(const wallet::Request& one, const wallet::Request& other) {
-  return one.operation == other.operation && one.to == other.to && one.amount == other.amount &&
-         is_wire(from_wallet(one)) != is_wire(from_wallet(other)) &&
-         as_one_sum(from_wallet(one)).details == as_one_sum(from_wallet(other)).details;
-}
-
 wallet::Vocabulary make_vocabulary() {
   wallet::Vocabulary words{"pool", contract()};
   words.same_content = repeats;
-  words.may_be_one = are_one_wire;
+  words.whole_sum = [](const wallet::Request& one) {
+    return one.details.empty() ? one.amount : whole_sum_of(from_wallet(one));
+  };
   for (uint8_t code = 0; is_pools(wallet::Operation{code}); ++code) {
     words.operations.push_back({wallet::Operation{code}, to_string(Operation{code})});
     words.operations.back().clerk_acts_on_it = Operation{code} == Operation::accept;
     if (is_answer(Operation{code})) {
       words.operations.back().shares_refs_with = to_wallet(Operation::accept);
+      words.operations.back().has_lookalikes = false;
     }
   }
   words.operations.at(size_t(Operation::pay)).follows = to_wallet(Operation::draw);

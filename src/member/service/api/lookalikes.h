@@ -1,16 +1,15 @@
 // A clerk who is unsure whether an entry went through types it again, and not always alike.
+//
+// Two requests are lookalikes if Catalogue::may_be_one holds of them, and their references are
+// alike as notes::Forms has it. A search that cannot finish fails, and never says that there is
+// none.
 #pragma once
 
 #include "service/api/orders.h"
 
 namespace pledger::service {
 
-// The requests with the same content whose references are like this one's, as notes::Forms has it.
-Result<std::vector<RequestState>> lookalikes_of(const wallet::Wallet& wallet,
-                                                const wallet::Request& request);
-
-// Its clerk could not be asked about a request that a restored store had forgotten. Such a one has
-// no clerk.
+// Its clerk could not be asked about a request that a restored store had forgotten.
 bool may_repeat_a_forgotten_one(const wallet::Wallet& wallet, const wallet::Request& request);
 
 // Fails with `lookalike` if the request has one, and is new or a try again that no clerk has been
@@ -20,8 +19,14 @@ using IsExcused = std::function<bool(const RequestState&)>;
 Result<> check_unlike_others(const Context& context, const wallet::Request& request,
                              const Retry& retry, const IsExcused& is_excused = {});
 
-// For a request that awaits approval. Another copy of the wallet may have entered a lookalike
-// meanwhile, whose clerk could not know of this one.
-Result<> check_unlike_unseen_others(const wallet::Wallet& wallet, const wallet::Request& held);
+// The same, unless the clerk has stated that it is different. That is then saved, so that it also
+// covers what another copy of the wallet has entered and this one has yet to read.
+Result<> check_unlike_unless(bool is_different, const Context& context,
+                             const wallet::Request& request, const Retry& retry);
+
+// For a request that has awaited approval or its turn in a file. Another copy of the wallet may
+// have entered a lookalike meanwhile, whose clerk could not know of this one.
+Result<> check_unlike_unseen_others(const wallet::Wallet& wallet, const wallet::Request& held,
+                                    const IsExcused& is_excused = {});
 
 }  // namespace pledger::service

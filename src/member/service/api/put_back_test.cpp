@@ -46,8 +46,14 @@ class PutBack : public Story {
   }
   // Its transaction is on its way when the machine fails, and arrives after the delay.
   void send_slowly(net::HttpRequest request, Duration delay = 20s) {
-    for (auto& validator : network.validators) validator.extra_delay = delay;
+    const bool is_order = request.target == "/v1/requests";
     begin(std::move(request));
+    // One of several copies sends no request before it has had a confirmation.
+    if (is_order && !context().restore.is_only_copy()) {
+      const size_t calls = network.envelopes.size();
+      ASSERT_TRUE(loop.run_until([&] { return network.envelopes.size() > calls; }, 1s));
+    }
+    for (auto& validator : network.validators) validator.extra_delay = delay;
     loop.run_for(2s);
     for (auto& validator : network.validators) validator.extra_delay = {};
   }

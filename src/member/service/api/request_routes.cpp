@@ -52,7 +52,7 @@ Result<> enter_from(Context& context, const Call::Ptr& call, Input body, Duratio
     return context.plugins.owner_of(request->operation, catalogue)
         .enter_pair(context, call, *request, retry, is_different, wait);
   }
-  if (!is_different) PLEDGER_TRY(check_unlike_others(context, *request, retry));
+  PLEDGER_TRY(check_unlike_unless(is_different, context, *request, retry));
   const auto earlier = retry.is_asked ? find_answer(context, name_of(*request))
                                       : find_replaced_commit(context, *request);
   PLEDGER_TRY(earlier);

@@ -3,6 +3,7 @@
 #include <absl/time/time.h>
 
 #include "service/api/event_id.h"
+#include "wallet/requests/like_index.h"
 #include "wallet/requests/overtaken.h"
 
 namespace pledger::service {
@@ -111,6 +112,14 @@ void Views::add_outcome(json& view, wallet::Operation operation, std::optional<O
                       {"message",
                        "The wallet withdrew it, since its payment has been wired, or may have "
                        "been. Look at that payment's wire order."}};
+    return;
+  }
+  if (declined_by == wallet::kAsLookalike) {
+    view["reason"] = {
+        {"code", "withdrawn"},
+        {"message",
+         "Another copy of the wallet had entered the same under nearly the same reference. If "
+         "this one is different, try it again and state that."}};
     return;
   }
   // A wallet that was restored from its seed knows no clerks' names.

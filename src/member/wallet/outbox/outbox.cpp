@@ -290,6 +290,14 @@ void Outbox::begin(Contract& contract, Draft& draft, const SealView& head, Provi
   counters.housekeeping_proofs += draft.items.empty() ? 1 : 0;
   counters.most_proofs_at_once = std::max<uint64_t>(
       counters.most_proofs_at_once, pacer_.on_start(parts_.ports.loop.now(), draft.is_full));
+  // One of those may be a lookalike of its requests, which no key on the ledger would stop.
+  if (!draft.items.empty() && !parts_.is_only_copy()) {
+    attempt.awaits_other_copies = true;
+    confirmer_.join(with_attempt(id, [this](Attempt& informed) {
+      informed.awaits_other_copies = false;
+      wake();
+    }));
+  }
   confirm_later(id);
 
   auto on_built = [this, id, anchor = head.anchor(),
@@ -348,6 +356,7 @@ void Outbox::free_prover(Proving::Core core) {
 
 void Outbox::review(Attempt& attempt) {
   PLEDGER_CHECK(attempt.stage == Stage::proved);
+  if (attempt.awaits_other_copies) return void(in_review_.insert(attempt.id));
   switch (attempt.contract->review(attempt.draft)) {
     case Review::send:
       return send(attempt);
@@ -568,24 +577,38 @@ void Outbox::drop_rivals(const ledger::Nullifiers& spent) {
   for (const Id id : beaten) drop(id);
 }
 
-void Outbox::drop_rival(const RequestRecord& answered) {
-  if (!answered.has_attempt) return;
-  const auto rival = std::ranges::find_if(attempts_, [&](const auto& entry) {
+Outbox::Attempt& Outbox::attempt_of(const RequestRecord& record) {
+  const auto found = std::ranges::find_if(attempts_, [&](const auto& entry) {
     return std::ranges::any_of(entry.second.items,
-                               [&](const auto& item) { return item.first.get() == &answered; });
+                               [&](const auto& item) { return item.first.get() == &record; });
   });
-  PLEDGER_CHECK(rival != attempts_.end());
-  drop(rival->first);
+  PLEDGER_CHECK(found != attempts_.end());
+  return found->second;
+}
+
+void Outbox::drop_rival(const RequestRecord& answered) {
+  if (answered.has_attempt) drop(attempt_of(answered).id);
+}
+
+bool Outbox::recall(const SharedRecord& record) {
+  if (!record->has_attempt) return true;
+  Attempt& attempt = attempt_of(*record);
+  const bool may_commit = has_left(attempt.stage);
+  may_commit ? attempt.recalled.push_back(record) : drop(attempt.id);
+  return !may_commit;
 }
 
 void Outbox::drop(Id id) {
   ++parts_.counters.proofs_again;
   const Attempt attempt = remove(id);
-  if (attempt.states_before.empty()) return attempt.contract->on_dropped(attempt.draft);
-  spdlog::error("a validator's quick answer was false; its requests are pending again");
+  const bool had_receipt = !attempt.states_before.empty();
+  if (had_receipt)
+    spdlog::error("a validator's quick answer was false; its requests are pending again");
   for (size_t item = 0; const RequestState& before : attempt.states_before)
     parts_.book.undecide(attempt.items[item++].first, before);
   attempt.contract->on_dropped(attempt.draft);
+  for (const SharedRecord& record : attempt.recalled) attempt.contract->on_entered(record);
+  if (!had_receipt) return;
   for (const auto& [record, outcome] : attempt.items) {
     if (parts_.book.keep_refused_if_replaced(*record)) attempt.contract->on_entered(record);
   }

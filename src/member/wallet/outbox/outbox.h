@@ -30,6 +30,7 @@ class Outbox {
     Counters& counters;
     const Observers& observers;
     notes::ViewingKey key;
+    std::function<bool()> is_only_copy;  // As in Options.
   };
   // A row of the feed that one of the attempts made.
   struct Made {
@@ -61,6 +62,9 @@ class Outbox {
   // Another transaction of the member's has committed. These drop the attempts that it has beaten.
   void drop_rivals(const ledger::Nullifiers& spent);
   void drop_rival(const RequestRecord& answered);
+  // The request is about to be withdrawn. This drops its attempt, unless that may still commit. It
+  // then returns false, and tells the contract of the ruling if the attempt fails.
+  bool recall(const SharedRecord& record);
 
   // The records that hold every outcome given so far end here.
   ledger::Position committed_end() const;
@@ -92,6 +96,9 @@ class Outbox {
     std::optional<HintTurn> unused_turn;  // Until it is sent.
     ledger::TreeHash leaf;                // Once it is built.
     bool is_stand_in = false;
+    // It stays until the wallet has read what other copies had committed when it began.
+    bool awaits_other_copies = false;
+    std::vector<SharedRecord> recalled{};
   };
 
   // A callback that runs `step(attempt, arguments...)` if the attempt is still here.
@@ -106,6 +113,7 @@ class Outbox {
   void tell_of_those_ahead();
   bool reaches_those_ahead() const;
   void tend_parked();
+  Attempt& attempt_of(const RequestRecord& record);
   std::vector<Draft::Id> young_drafts(const Contract& contract) const;
   void abandon(const Contract& contract, Draft::Id draft);
   void confirm_later(Id id);

@@ -13,9 +13,6 @@ namespace {
 constexpr std::string_view kLeavesTable = "attempt_leaves.1";  // By ticket, from release 0.3.
 // By operation and ref: the last round that failed, of an operation that shares its references.
 constexpr std::string_view kFailuresTable = "shared_failures.1";
-// By operation, ref and round: each commit that lasts, once a later round has taken its answer's
-// row.
-constexpr std::string_view kLastingTable = "lasting_commits.1";
 constexpr std::string_view kRefusalsTable = "drafted_refusals.1";  // By ticket.
 constexpr std::string_view kClerksSeatsTable = "clerks_seats.1";   // By ticket.
 constexpr std::string_view kClocksTable = "clock_corrections.1";   // By ticket, unless it is zero.
@@ -127,10 +124,10 @@ Result<SharedRecord> Book::find(Operation operation, const std::string& ref) con
   if (!record || *record) return record;
   const std::string plain = notes::plain_ref(ref);
   if (plain != ref) return find(operation, plain);
-  const auto others = spellings_.guarded_forms_of(operation, plain);
+  const auto others = index_.guarded_forms_of(operation, plain);
   PLEDGER_TRY(others);
   for (const std::string& other : *others) {
-    if (notes::plain_ref(other) == plain) record = find_exactly(operation, other);
+    record = find_exactly(operation, other);
     if (!record || *record) break;
   }
   return record;
@@ -219,6 +216,7 @@ SharedRecord Book::add(OpenRequest request, bool has_rank, int64_t clock_correct
   if (has_rank) request.saved.rank = Rank{next_ticket_.value};
   SharedRecord record = remember(std::move(request));
   record->clock_correction_ms = clock_correction_ms;
+  for_each_half(*record, [&](const auto& saved) { index_.add(saved.state.request); });
   save(*record);
   return record;
 }
@@ -297,6 +295,7 @@ void Book::decide(const Decision& decision, ledger::Position position) {
   RequestState& state = record->saved.state;
   unlist(record->ticket());
   if (record->saved.ruling != decision.outcome) state.declined_by.clear();
+  if (!same_content(state.request, decision.request)) index_.add(decision.request);
   state.request.amount = decision.request.amount;
   state.request.details = decision.request.details;
   state.is_held = false;
@@ -340,11 +339,12 @@ RequestState Book::archive(const Decision& decision, const Source& source) {
     if (!record->state().outcome && !source.repeats_an_answer)
       correct_clerk(*record, decision, source);
     decide(decision, source.position);
+    if (record->restating) index_.add(request);
     erase_saved(*record);
     unsealed_.erase(record);
     if (other_half && !other_half->state().outcome) go_on_alone(other_half, *record, has_committed);
   } else {
-    spellings_.remember(request.operation, request.ref);
+    index_.add(request);
     record = std::make_shared<RequestRecord>();
     record->was_beaten = true;
     record->saved.state = others_entry(decision, source);
@@ -468,14 +468,12 @@ void Book::unlist(Ticket ticket) {
 SharedRecord Book::remember(RequestRecord::Saved saved) {
   auto record = std::make_shared<RequestRecord>(
       RequestRecord{.saved = std::move(saved), .pending_since = loop_.now()});
-  spellings_.remember(record->request().operation, record->request().ref);
   PLEDGER_CHECK(unsealed_.insert(record).second);
   return record;
 }
 
 // For a request that was answered by a transaction which this run did not make.
-void Book::correct_clerk(RequestRecord& record, const Decision& decision,
-                         const Source& source) const {
+void Book::correct_clerk(RequestRecord& record, const Decision& decision, const Source& source) {
   RequestState& state = record.saved.state;
   const bool may_be_own =
       record.is_from_earlier_run && catalogue_.same_request(state.request, decision.request);
@@ -483,6 +481,7 @@ void Book::correct_clerk(RequestRecord& record, const Decision& decision,
       source.origin.authorship == Authorship::unclear) {
     record.was_beaten = true;
     const bool is_held = state.is_held;
+    if (!same_content(state.request, decision.request)) index_.add(decision.request);
     state = others_entry(decision, source);
     state.is_held = is_held;
     // An earlier run of this store may have made it, with entries that a restore has lost.

@@ -5,8 +5,8 @@
 
 #include "wallet/requests/authorship.h"
 #include "wallet/requests/catalogue.h"
+#include "wallet/requests/like_index.h"
 #include "wallet/requests/record.h"
-#include "wallet/requests/spellings.h"
 
 namespace pledger::wallet {
 
@@ -44,8 +44,11 @@ class Book {
   Result<SharedRecord> find_round_before(Request request) const;  // Or null.
   // The rounds under exactly this reference that are not sealed, after the last one that is.
   Result<std::vector<RequestState>> latest_tries(Operation operation, const std::string& ref) const;
-  // The other references that may be in use, and are like this one.
-  Result<std::vector<std::string>> refs_like(Operation operation, const std::string& ref) const;
+  LikeIndex& index() { return index_; }
+  const LikeIndex& index() const { return index_; }
+  // The pending requests with no ruling that may repeat this one, and whose clerks have not said
+  // that they are different. A pair is given as its first half.
+  std::vector<SharedRecord> pending_like(const Request& request) const;
   // Requests with no outcome: those that await approval, and all the others.
   const ByTicket& held() const { return held_; }
   const ByTicket& pending() const { return pending_; }
@@ -68,7 +71,7 @@ class Book {
 
   // Whether somebody who is told of this decision then parts with real money.
   bool clerk_acts_on(const Decision& decision) const;
-  // The ledger committed this decision. Nothing is written: a restart reads it from the feed.
+  // The ledger committed this decision. It is not saved: a restart reads it from the feed.
   void decide(const Decision& decision, ledger::Position position);
   // That rested on a false receipt. The request is pending again, as it would be after a restart.
   void undecide(const SharedRecord& record, RequestState before);
@@ -131,7 +134,7 @@ class Book {
   void list(const SharedRecord& record);
   void unlist(Ticket ticket);
   void go_on_alone(const SharedRecord& half, RequestRecord& other, bool has_other_committed);
-  void correct_clerk(RequestRecord& record, const Decision& decision, const Source& source) const;
+  void correct_clerk(RequestRecord& record, const Decision& decision, const Source& source);
   RequestState others_entry(const Decision& decision, const Source& source) const;
   void end_hold(const SharedRecord& record);
   void save(const RequestRecord& record);
@@ -143,7 +146,7 @@ class Book {
   Callback<SharedRecord> on_outcome_;
   std::function<void(const RequestState&)> on_hold_ended_;
   absl::btree_set<SharedRecord, ByIdentity> unsealed_{ByIdentity(catalogue_)};
-  Spellings spellings_{store_};
+  LikeIndex index_{store_, catalogue_};
   ByTicket held_;
   ByTicket pending_;
   std::array<size_t, 2> rows_{};

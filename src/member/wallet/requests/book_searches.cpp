@@ -1,6 +1,8 @@
 // The look-ups that give several requests.
 #include <algorithm>
 
+#include "notes/likeness.h"
+#include "notes/ref.h"
 #include "wallet/requests/book.h"
 #include "wallet/requests/book_tables.h"
 
@@ -20,26 +22,27 @@ Result<std::vector<RequestState>> Book::latest_tries(Operation operation,
   return tries;
 }
 
-Result<std::vector<std::string>> Book::refs_like(Operation operation,
-                                                 const std::string& ref) const {
-  using Next = Result<std::optional<std::string>>;
-  const Operation refs = catalogue_.refs_of(operation);
-  const auto among_unsealed = [&](const std::string& from) -> Next {
-    const auto next = unsealed_.lower_bound(Identity{refs, from, 0});
-    if (next == unsealed_.end() || catalogue_.refs_of((*next)->request().operation) != refs)
-      return std::nullopt;
-    return (*next)->request().ref;
+std::vector<SharedRecord> Book::pending_like(const Request& request) const {
+  std::vector<SharedRecord> found;
+  if (pending_.empty()) return found;
+  const std::string plain = notes::plain_ref(request.ref);
+  const notes::Forms forms = notes::forms_of(plain);
+  const auto compare = [&](const SharedRecord& half) {
+    if (!half || !catalogue_.may_be_one(request, half->request())) return;
+    const SharedRecord whole = half->first.expired() ? half : half->first.lock();
+    if (whole->is_decided() || whole->state().is_held || whole->saved.ruling) return;
+    const std::string other = notes::plain_ref(half->request().ref);
+    if (other != plain && forms.is_like(notes::forms_of(other)) &&
+        !is_stated_different(store_, half->request()).value_or(false)) {
+      found.push_back(whole);
+    }
   };
-  // The keys are in the order of their lengths, and end with the reference.
-  const auto among_sealed = [&](const std::string& from) -> Next {
-    const auto rows = store_.range(
-        kAnswersTable, {encode(refs, from), encode(refs, std::string(from.size(), '\xFF'))}, 1);
-    PLEDGER_TRY(rows);
-    if (rows->empty()) return std::nullopt;
-    return std::string(as_text(ByteView(rows->front().key).last(from.size())));
-  };
-  return spellings_.like(operation, ref,
-                         std::array<Spellings::Seek, 2>{among_unsealed, among_sealed});
+  if (const auto refs = index_.refs_like(request)) {
+    for (const std::string& ref : *refs) compare(find_unsealed(request.operation, ref));
+  } else {
+    std::ranges::for_each(unsealed_, compare);
+  }
+  return found;
 }
 
 }  // namespace pledger::wallet

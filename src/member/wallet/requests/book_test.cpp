@@ -3,8 +3,10 @@
 #include <gtest/gtest.h>
 
 #include "testing/virtual_loop.h"
+#include "wallet/requests/book_tables.h"
 #include "wallet/store/memory_storage.h"
 #include "wallet/testing/old_draws.h"
+#include "wallet/upgrade/old_references.h"
 #include "wallet/upgrade/old_rows.h"
 #include "wallet/upgrade/tables.h"
 
@@ -16,6 +18,11 @@ class References : public ::testing::Test {
   std::string holder_of(const std::string& ref) {
     const SharedRecord record = book.find({}, ref).value();
     return record ? record->request().ref : "none";
+  }
+
+  void upgrade() {
+    ASSERT_TRUE(upgrade_tables(store));
+    ASSERT_TRUE(OldReferences(store, book).start());
   }
 
   testing::VirtualLoop loop;
@@ -34,7 +41,7 @@ TEST_F(References, ThoseInAReleasedStoreAreFoundByAnyOther) {
   store.put("wallet_format", {0}, {1});
   loop.run_for(2 * Store::kLinger);
   ASSERT_TRUE(rewrite_old_rows(*storage));
-  ASSERT_TRUE(upgrade_tables(store));
+  upgrade();
 
   for (const char* ref : {"'007", "007", "=\"007\""}) EXPECT_EQ(holder_of(ref), "'007");
   EXPECT_EQ(holder_of("A\u20101-2"), "A-1\u20132");
@@ -42,12 +49,13 @@ TEST_F(References, ThoseInAReleasedStoreAreFoundByAnyOther) {
   EXPECT_EQ(holder_of("7"), "none");
 }
 
-TEST_F(References, AStoreThatKeptNoPatternsGetsThemFromItsAnswers) {
-  store.put("answers", encode(Operation{}, std::string("INV 17")), {});
+TEST_F(References, AStoreThatKeptNoIndexGetsOneFromItsAnswers) {
+  store.put("answers", encode(Operation{}, std::string("INV 17")),
+            encode_versioned(kAnswerVersion, RequestState{{.ref = "INV 17"}}));
   store.put("wallet_format", {0}, {3});
   loop.run_for(2 * Store::kLinger);
-  ASSERT_TRUE(upgrade_tables(store));
-  EXPECT_EQ(book.refs_like({}, "INV-17").value(), std::vector<std::string>{"INV 17"});
+  upgrade();
+  EXPECT_EQ(book.index().refs_like({.ref = "INV-17"}).value(), std::vector<std::string>{"INV 17"});
 }
 
 TEST_F(References, ThoseReadFromTheLedgerAfterARestoreAreFoundToo) {

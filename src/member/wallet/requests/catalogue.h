@@ -23,6 +23,8 @@ struct Vocabulary {
     std::string_view name_of_pair{};
     // A round that has committed stays in effect, though a later round may follow it.
     bool commits_last = false;
+    // False if its reference is an id from the ledger, so that it cannot take effect twice.
+    bool has_lookalikes = true;
   };
   struct Reason {
     Outcome code{};  // Unique within the contract.
@@ -40,8 +42,11 @@ struct Vocabulary {
   std::vector<ledger::ContractId> earlier_ids = {};
   // A contract that completes a request in its turn must know it again in its completed form.
   bool (*same_content)(const Request& asked, const Request& held) = wallet::same_content;
-  // Whether two with other content may still be one piece of business, entered in two ways.
-  bool (*may_be_one)(const Request& one, const Request& other) = wallet::same_content;
+  // Whether two of one operation may be one piece of business, though their amounts or
+  // counterparties differ. Leave it out if they never are, which makes the search quicker.
+  bool (*may_be_one)(const Request& one, const Request& other) = nullptr;
+  // The amount with all that the details add to it. A clerk may state either.
+  Amount (*whole_sum)(const Request& request) = [](const Request& one) { return one.amount; };
 };
 
 // Immutable, so any thread may use it. The vocabularies must outlive it.
@@ -77,12 +82,18 @@ class Catalogue {
     return knows(asked.operation) ? contract_of(asked.operation).same_content(asked, held)
                                   : wallet::same_content(asked, held);
   }
-  bool may_be_one(const Request& one, const Request& other) const {
-    return knows(one.operation) && contract_of(one.operation).may_be_one(one, other);
-  }
   // The same, of one round under one reference.
   bool same_request(const Request& asked, const Request& held) const {
     return asked.ref == held.ref && asked.round == held.round && same_content(asked, held);
+  }
+  // Whether two are lookalikes if their references are alike: they have one operation and one
+  // counterparty, and an amount or a whole sum in common. Other details do not count.
+  bool may_be_one(const Request& one, const Request& other) const;
+  // For an index: two of one operation that may be one share a group. They are in order.
+  std::vector<Bytes> groups_of(const Request& request) const;
+  Amount whole_sum_of(const Request& request) const {
+    return knows(request.operation) ? contract_of(request.operation).whole_sum(request)
+                                    : request.amount;
   }
   // Null for `committed`, `rejected` and `withdrawn`.
   const Vocabulary::Reason* refusal(Operation operation, Outcome outcome) const;
@@ -96,6 +107,7 @@ class Catalogue {
     std::optional<Operation> follows;
     std::string_view name_of_pair;
     bool commits_last = false;
+    bool has_lookalikes = true;
   };
 
   const Entry& entry_of(Operation operation) const;

@@ -2,8 +2,8 @@
 
 #include "wallet/requests/book_tables.h"
 #include "wallet/requests/record.h"
-#include "wallet/requests/spellings.h"
 #include "wallet/sync/bookmark.h"
+#include "wallet/upgrade/old_references.h"
 #include "wallet/upgrade/old_retries.h"
 #include "wallet/upgrade/version1.h"
 #include "wallet/upgrade/version3.h"
@@ -14,28 +14,7 @@ namespace {
 constexpr std::string_view kFormatTable = "wallet_format";
 // An earlier release refuses a later version. So raise it whenever the wallet saves something that
 // the last release would misread or overlook, even in a new table.
-constexpr uint8_t kTablesVersion = 6;
-
-Result<> remember_spellings_of_answers(Store& store) {
-  constexpr size_t kKeysAtOnce = 10'000;
-  struct Key {
-    Operation operation{};
-    std::string ref;
-  };
-  Spellings spellings(store);
-  for (Bytes first;;) {
-    const auto keys = store.saved_keys(kAnswersTable, first, kKeysAtOnce);
-    PLEDGER_TRY(keys);
-    if (keys->empty()) return {};
-    for (const Bytes& bytes : *keys) {
-      const auto key = decode<Key>(bytes);
-      PLEDGER_TRY(key);
-      spellings.remember(key->operation, key->ref);
-    }
-    first = keys->back();
-    first.push_back(0);
-  }
-}
+constexpr uint8_t kTablesVersion = 7;
 
 Result<> upgrade_pending(Store& store) {
   struct Pending {
@@ -100,9 +79,9 @@ Result<> upgrade_tables(Store& store) {
     PLEDGER_TRY(store.clear({"spellings"}));
     PLEDGER_TRY(version3::upgrade_open_requests(store));
   }
-  if (*version < encode(uint8_t{6})) {
-    PLEDGER_TRY(remember_spellings_of_answers(store));
-    PLEDGER_TRY(store.clear({"ref_patterns.1"}));
+  if (*version < encode(uint8_t{7})) {
+    OldReferences::mark_as_unindexed(store);
+    PLEDGER_TRY(store.clear({"ref_patterns.1", "ref_patterns.2"}));
   }
   if (*version < encode(uint8_t{5})) {
     PLEDGER_TRY(restore_standing_draws(store));

@@ -91,10 +91,10 @@ TEST(TablesVersion, AnOpenedStoreIsClosedToEarlierReleasesAndALaterOneIsRefused)
   };
   Store earlier(loop, loop, at_version(2));
   ASSERT_TRUE(upgrade_tables(earlier));
-  EXPECT_EQ(earlier.get("wallet_format", Bytes{0}).value(), Bytes{6});
+  EXPECT_EQ(earlier.get("wallet_format", Bytes{0}).value(), Bytes{7});
   EXPECT_TRUE(upgrade_tables(earlier));
 
-  Store later(loop, loop, at_version(7));
+  Store later(loop, loop, at_version(8));
   EXPECT_FALSE(upgrade_tables(later));
 }
 

@@ -6,10 +6,12 @@
 #include "base/check.h"
 #include "contracts/pool/api/upgrade/imports_upgrade.h"
 #include "contracts/pool/api/wiring.h"
+#include "contracts/pool/rules/wire.h"
 #include "contracts/pool/wallet/engine.h"
 #include "notes/ref.h"
 #include "service/api/lookalikes.h"
 #include "service/api/orders.h"
+#include "wallet/requests/like_index.h"
 
 namespace pledger::service {
 namespace {
@@ -29,8 +31,18 @@ Result<std::vector<sheets::Row>> whole_slice(const Imports::Rows& rows, size_t f
   return slice;
 }
 
-notes::LikenessKeys keys_of(const std::string& ref) {
-  return notes::keys_of(notes::forms_of(notes::plain_ref(ref)));
+// Only requests that may be one share a key.
+notes::LikenessKeys keys_of(const pool::LedgerRequest& request) {
+  const notes::LikenessKeys forms = notes::keys_of(notes::forms_of(notes::plain_ref(request.ref)));
+  notes::LikenessKeys keys;
+  for (const notes::Amount sum : std::set{request.amount, whole_sum_of(request)}) {
+    const auto with_content = [&](uint64_t key) {
+      return absl::HashOf(key, request.operation, sum.cents, request.to);
+    };
+    std::ranges::transform(forms.filed, std::back_inserter(keys.filed), with_content);
+    std::ranges::transform(forms.sought, std::back_inserter(keys.sought), with_content);
+  }
+  return keys;
 }
 
 }  // namespace
@@ -39,17 +51,17 @@ void Imports::Index::add(std::span<const sheets::Row> rows, size_t first) {
   for (const sheets::Row& row : rows) {
     if (const auto line = pool::judging::line_switched_by(row.request))
       last_switches[{row.request.operation, *line}] = first;
-    for (const uint64_t key : keys_of(row.request.ref).filed) by_likeness.emplace(key, first);
+    for (const uint64_t key : keys_of(row.request).filed) by_likeness.emplace(key, first);
     ++first;
   }
 }
 
 std::vector<uint32_t> Imports::Index::find(const notes::LikenessKeys& keys, size_t from) const {
-  constexpr size_t kMostPlaces = 1'024;  // All rows may have one year among their remains.
   std::vector<uint32_t> places;
   for (const uint64_t key : keys.sought) {
-    for (auto at = by_likeness.lower_bound(key);
-         at != by_likeness.end() && at->first == key && places.size() < kMostPlaces; ++at) {
+    for (auto at = by_likeness.lower_bound(key); at != by_likeness.end() && at->first == key &&
+                                                 places.size() <= wallet::LikeIndex::kMostHits;
+         ++at) {
       if (at->second >= from) places.push_back(at->second);
     }
   }
@@ -175,8 +187,10 @@ std::vector<ImportId> Imports::being_entered() const {
 Result<std::vector<wallet::Request>> Imports::unentered_like(const wallet::Request& request) const {
   std::vector<wallet::Request> found;
   if (announced_.empty() && entering_.empty()) return found;
-  const notes::LikenessKeys keys = keys_of(request.ref);
+  const notes::LikenessKeys keys = keys_of(pool::from_wallet(request));
+  size_t hits = 0;
   const auto add_if_alike = [&](const pool::LedgerRequest& row) {
+    ++hits;
     if (notes::plain_ref(request.ref) != notes::plain_ref(row.ref)) found.push_back(to_wallet(row));
   };
   for (const auto& each : announced_) {
@@ -184,8 +198,6 @@ Result<std::vector<wallet::Request>> Imports::unentered_like(const wallet::Reque
     if (!upload) continue;
     for (const uint32_t at : upload->index.find(keys)) add_if_alike(upload->rows[at].request);
   }
-  // Their details are not complete until they have been checked, so any may turn out the same.
-  for (wallet::Request& row : found) row.details = request.details;
   for (const auto& [id, file] : entering_) {
     for (const uint32_t at : file.index.find(keys, file.entered)) {
       const auto rows = tables_.slice(id, at);
@@ -193,8 +205,10 @@ Result<std::vector<wallet::Request>> Imports::unentered_like(const wallet::Reque
       add_if_alike(rows->at(0).request);
     }
   }
-  std::erase_if(found, [&](const auto& row) { return row.operation != request.operation; });
-  return found;
+  if (hits <= wallet::LikeIndex::kMostHits) return found;
+  return fail("lookalike",
+              "this may repeat one of very many rows of a file whose references are nearly the "
+              "same: use the right reference, or state that this one is different");
 }
 
 // The judge lets a request wait only for one that reached the desk first.
@@ -391,15 +405,17 @@ Result<uint64_t> Imports::stated_different_at(const ImportId& id, uint32_t row) 
 }
 
 // An old image sought the file's lookalikes in books that lacked some requests. And a clerk may
-// have entered a row that was turned away or corrected, spelt otherwise, before its retry.
+// have entered a row that was turned away or corrected, spelt otherwise, before its retry. And
+// another copy of the wallet may have got one through since the upload.
 void Imports::turn_away_if_alike(const Entering& file, std::span<const sheets::Row> halves,
                                  bool try_again) {
   const Import& import = file.import;
-  if (!import.is_retry && !context_.audit_trail.was_restored_since(import.entered_ms)) return;
+  const bool was_restored = context_.audit_trail.was_restored_since(import.entered_ms);
+  if (!import.is_retry && !was_restored && context_.restore.is_only_copy()) return;
   for (const sheets::Row& half : halves) {
     const auto state = look_up(half);
     if (!state) continue;
-    if (!import.is_retry) {
+    if (!import.is_retry && was_restored) {
       if (*state || !may_repeat_a_forgotten_one(wallet_, to_wallet(half.request))) continue;
       turn_away(
           import.id, half,
@@ -414,12 +430,20 @@ void Imports::turn_away_if_alike(const Entering& file, std::span<const sheets::R
         return rows && same_content(to_wallet(rows->at(0).request), other.request) &&
                notes::plain_ref(rows->at(0).request.ref) == notes::plain_ref(other.request.ref);
       };
-      return std::ranges::any_of(file.index.find(keys_of(other.request.ref)), is_it) ||
+      return std::ranges::any_of(file.index.find(keys_of(pool::from_wallet(other.request))),
+                                 is_it) ||
              (other.entered_ms > 0 &&
               other.entered_ms <= stated_different_at(import.id, half.number).value_or(0));
     };
-    const Result<> unlike =
-        check_unlike_others(context_, to_wallet(half.request), {try_again}, is_excused);
+    const wallet::Request asked = to_wallet(half.request);
+    if (!import.is_retry) {
+      if (*state || check_unlike_unseen_others(wallet_, asked, is_excused)) continue;
+      turn_away(import.id, half,
+                "it may repeat a request that another copy of the wallet has entered, whose "
+                "reference is nearly the same");
+      continue;
+    }
+    const Result<> unlike = check_unlike_others(context_, asked, {try_again}, is_excused);
     if (!unlike) turn_away(import.id, half, unlike.error().message);
   }
 }
