@@ -179,6 +179,23 @@ TEST_F(Denial, OfAMemberWaitsForTheActThatAdmitsIt) {
   EXPECT_EQ(call("enterer", "POST /v1/requests", order).code(), "bad_counterparty");
 }
 
+TEST_F(Denial, OfAMemberInAFileWaitsForTheActThatAdmitsIt) {
+  cut_off_feed(true);
+  ledger.enact(consortium::Admit{
+      .members = {{"newcomer",
+                   {crypto::random<notes::Address>(), crypto::random<crypto::ExchangeKey>()}}}});
+  const auto grant_to = [this](const std::string& name, const std::string& query) {
+    return send(request_by("enterer", "POST /v1/imports" + query,
+                           "ref,type,amount,to\nG-1,draw,1,\nG-2,grant,1," + name));
+  };
+  EXPECT_EQ(grant_to("newcomer", "").code(), "catching_up");
+  EXPECT_EQ(grant_to("newcomer", "?bad_rows=leave_out").code(), "catching_up");
+  cut_off_feed(false);
+  loop.run_for(5s);
+  EXPECT_EQ(grant_to("newcomer", "").status, 202);
+  EXPECT_EQ(grant_to("nobody", "").code(), "bad_rows");
+}
+
 TEST_F(Denial, ThatMustWaitHoldsNoOtherRequestOfItsCallBack) {
   set_validators(Validator::silent);
   const json orders{{{"operation", "accept"}, {"ref", "P999-0"}}, service::draw("D", "1")};

@@ -28,6 +28,7 @@ struct Upload {
   std::shared_ptr<const Imports::Offered> offered;  // Null in a preview.
   sheets::RowRanges different_rows;
   Slots::Slot turn;
+  bool needs_fresh_books = false;  // It has not been read, since old books deny a member.
 };
 
 // What the call and the wallet say of how to take the file.
@@ -236,10 +237,21 @@ Result<> with_upload(Context& context, const Call::Ptr& call) {
   if (size != "long") return fail("bad_request", "`size` can only be long");
   terms->read.is_abandoned = [call] { return !call->is_wanted(); };
   if (name.size() > kMaxNameBytes) return fail("bad_request", "`name` is over 255 bytes");
-  const auto read = [call, name, previewed, terms = *terms]() -> std::optional<Upload> {
+  // An act that the wallet has yet to read may admit the member.
+  const auto is_denied = std::make_shared<bool>(false);
+  if (!call->has_fresh_books) {
+    terms->members.address = [call, is_denied, address = terms->members.address](
+                                 pool::LedgerRequest& request, std::string_view member) {
+      Result<> done = address(request, member);
+      *is_denied |= !done && needs_fresh_books(*call, done);
+      return done;
+    };
+  }
+  const auto read = [call, name, previewed, is_denied, terms = *terms]() -> std::optional<Upload> {
     if (!call->is_wanted()) return std::nullopt;
     auto sheet =
         sheets::read_unsettled(call->request.body, terms.read, terms.members, terms.figures.total);
+    if (*is_denied) return Upload{.needs_fresh_books = true};
     if (!sheet) {
       send_read_error(*call, sheet.error());
       return std::nullopt;
@@ -255,6 +267,12 @@ Result<> with_upload(Context& context, const Call::Ptr& call) {
   };
   const auto go_on = [&context, call, terms = *terms](std::optional<Upload> read) -> Result<> {
     if (!read) return {};
+    if (read->needs_fresh_books) {
+      return deny_only_on_fresh_books(context, call, [&context, call]() -> Result<> {
+        if (!call->has_fresh_books) return fail("old_books", "the wallet may not know a member");
+        return with_upload<kThen, kEnters>(context, call);
+      });
+    }
     const auto slot = imports_of(context).check_slots.take();
     PLEDGER_TRY(slot);
     const auto upload = std::make_shared<Upload>(std::move(*read));
