@@ -3163,6 +3163,7 @@ components:
                 properties: {name: {type: string}, test: {type: boolean}}
               release: {type: string, description: "The wallet's, such as 0.6.0."}
               signs_on: {type: boolean, description: The identity provider vouches for this clerk.}
+              namesake_removed_at: {type: string, format: date-time, description: "When an earlier clerk of this name was removed, if one was."}
               restored: {type: boolean, description: A restore awaits confirmation.}
               hosted: {type: boolean, description: A host runs this wallet.}
               recovered: {type: boolean, description: The losses of a recovery await confirmation.}
@@ -3961,6 +3962,7 @@ components:
       properties:
         accounts: {type: array, items: {$ref: "#/components/schemas/Account"}}
         by: {type: string, description: "A clerk, or `(restore)` for those that a restored store had."}
+        revision: {type: integer, description: "Given if one of these IBANs or numbers has also been proposed with another bank or holder. It names this proposal and no other."}
       additionalProperties: false
     Borrower:
       type: object

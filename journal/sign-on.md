@@ -22,7 +22,7 @@ This list came before the code. `sign_on_test.cpp` plays each row.
 | Enter a request, take another name at the provider, and approve it | A subject keeps its first name for good, even after a removal |
 | Sign on under a local approver's name | Refused. Adopting the local clerk would be handier, but users can often edit that claim |
 | Sign in with no second factor, and wait until the clerk becomes an approver | Gaining a role ends the clerk's sessions, and an access token never has more than its own groups give |
-| Approve with a local password or token, which shows no second factor | Those lose `approve` once passwords are ended |
+| Approve with a local password or token, which shows no second factor | Those lose `approve` once a second factor is required (in 0.7, only once passwords were ended too) |
 | Put back a backup or an image with an older mapping | A restore pauses sign-on until the settings are saved again. An image adds no clerk and no role before it has caught up, which shows it the mark of the later change |
 | Finish under new settings a sign-in that began under the old | Its state depends on the settings |
 

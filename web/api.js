@@ -11,8 +11,14 @@ export function currentSession() {
   return session;
 }
 
-export function isSignedInAs(name) {
-  return session?.name === name;
+// A name passes to somebody else once its clerk has been removed, so this says who is meant.
+export function clerkIn({ name, namesake_removed_at }) {
+  return `${name} ${namesake_removed_at ?? ""}`;
+}
+
+// `clerk` comes from `clerkIn`.
+export function isSignedInAs(clerk) {
+  return session !== null && clerkIn(session) === clerk;
 }
 
 export function useSession(current) {

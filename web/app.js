@@ -93,10 +93,10 @@ function dueCount({ due, dueEveryMs }, signal) {
 
 // Only the wallet can end a session. Until it has, the page shows nothing, even after a reload.
 async function signOut() {
-  const { name } = session;
+  const ended = session;
   const why = h("p", { class: "notice", role: "status" }, "Signing out…");
   localStorage.setItem(signingOutKey, "yes");
-  enteredBy(name).draft = {};
+  enteredBy(ended).draft = {};
   session = null;
   beginVisit();
   show(document.body, h("main", { class: "sign-in" }, why));
@@ -106,7 +106,7 @@ async function signOut() {
     show(why, `${sentence(error.message)} Your session ends as soon as it answers.`);
   }
   localStorage.removeItem(signingOutKey);
-  leave(undefined, name);
+  leave(undefined, ended);
 }
 
 // The browser's Back may bring up the address of another clerk's search.
@@ -237,13 +237,13 @@ function resume(oldSession) {
 
 // `why` is given if the clerk did not choose to. Filters may hold references, so they leave the
 // address with their clerk.
-function leave(why, clerk = session?.name) {
-  if (clerk) history.replaceState(null, "", location.hash.split("?")[0]);
+function leave(why, ended = session) {
+  if (ended) history.replaceState(null, "", location.hash.split("?")[0]);
   useSession((session = null));
   beginVisit();
   hooks.onTrouble();
   document.title = "Sign in · pledger";
-  show(document.body, signInScreen(enter, why, clerk ? countUnsaved(clerk) : 0));
+  show(document.body, signInScreen(enter, why, ended ? countUnsaved(ended) : 0));
   document.querySelector("input").focus();
 }
 
@@ -251,7 +251,7 @@ hooks.onSignedOut = ({ code, message }) =>
   session && leave(code === "bad_csrf_token" ? signedInElsewhere : sentence(message));
 restoreHooks.onConfirmed = () => followSession(visit.signal);
 retryHooks.enter = (order) => {
-  const entered = enteredBy(session.name);
+  const entered = enteredBy(session);
   entered.add(order);
   if (!entered.element.isConnected) location.hash = "#overview";
 };

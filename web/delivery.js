@@ -1,5 +1,5 @@
 // Getting a clerk's orders to the wallet, in the order of entry, and reading what became of them.
-import { call, get, isSignedInAs, newestEntry, pause } from "./api.js";
+import { call, currentSession, get, isSignedInAs, newestEntry, pause } from "./api.js";
 import { isOpen } from "./standing.js";
 
 const queues = new Map(); // By clerk: a promise that settles once the last order has an answer.
@@ -41,8 +41,8 @@ async function withRetryBound(order) {
 async function sendUntilAnswered(clerk, order, onTrouble) {
   let before;
   let mayBeSaved = false;
-  const isOwnTry = (request) =>
-    mayBeSaved && request.entered_by === clerk && request.entered_at !== before?.entered_at;
+  const isOwnTry = (request, name) =>
+    mayBeSaved && request.entered_by === name && request.entered_at !== before?.entered_at;
   for (; ; await pause(1000)) {
     let isSent = false;
     try {
@@ -50,9 +50,10 @@ async function sendUntilAnswered(clerk, order, onTrouble) {
       order = await withRetryBound(order);
       if (before === undefined) before = await find(order.operation, order.ref);
       if (!isSignedInAs(clerk)) continue;
+      const { name } = currentSession();
       isSent = true;
       const request = await send(order);
-      return { ...request, repeat: request.repeat && !isOwnTry(request) };
+      return { ...request, repeat: request.repeat && !isOwnTry(request, name) };
     } catch (error) {
       if (!error.passes) throw Object.assign(error, { mayBeSaved });
       mayBeSaved ||= isSent;

@@ -1,6 +1,6 @@
 // What a clerk entered on this page, each followed to its final answer. A list outlasts changes
 // of screen, and rests while its clerk is signed out.
-import { isSignedInAs, pause, withQuery } from "./api.js";
+import { clerkIn, isSignedInAs, pause, withQuery } from "./api.js";
 import { column, describe, hasAmount, particulars, status, wholeSum } from "./columns.js";
 import { deliver, readAgain } from "./delivery.js";
 import { ask } from "./dialog.js";
@@ -161,13 +161,14 @@ function newList(clerk) {
   return list;
 }
 
-export function enteredBy(clerk) {
+export function enteredBy(session) {
+  const clerk = clerkIn(session);
   if (!lists.has(clerk)) lists.set(clerk, newList(clerk));
   return lists.get(clerk);
 }
 
 // How many entries the clerk has typed or entered that the wallet has not saved.
-export function countUnsaved(clerk) {
-  const { element, draft } = enteredBy(clerk);
+export function countUnsaved(session) {
+  const { element, draft } = enteredBy(session);
   return element.querySelectorAll(".not_saved_yet").length + (draft.ref || draft.amount ? 1 : 0);
 }

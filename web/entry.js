@@ -18,7 +18,7 @@ function operationChoice(operations) {
 // `notice` is shown between the form and the answers.
 export function entryCard(session, notice, onAnswer) {
   const isBank = session.party?.role === "bank";
-  const entered = enteredBy(session.name);
+  const entered = enteredBy(session);
   entered.onAnswer = onAnswer;
   const counterparty = memberField("To", "counterparty", session.party);
   const due = dayField("Due, if it has a date", "due");

@@ -201,7 +201,7 @@ function lentCard(isBank, actionColumn, saveButton, onChange) {
 
 export function linesScreen(session, signal) {
   const isBank = session.party?.role === "bank";
-  const entered = enteredBy(session.name);
+  const entered = enteredBy(session);
   const problem = problemBox();
   const action = (line) => (operation) =>
     button(actions[operation].label, () => askFor(operation, line, entered.add), {

@@ -156,7 +156,7 @@ function filterFields({ party }) {
 }
 
 export function loansScreen(session, signal) {
-  const entered = enteredBy(session.name);
+  const entered = enteredBy(session);
   const problem = problemBox();
   let after;
   const turnTo = (place) => {

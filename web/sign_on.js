@@ -102,6 +102,7 @@ function settingsForm({ settings, has_secret }, onChanged) {
     field("Groups, such as: treasury = enter, approve", h("textarea", { name: "groups", rows: 4 }, groups.join("\n"))),
     field("The provider's authority, unless it is a public one", h("textarea", { name: "authority" }, now.authority)),
     h("label", {}, h("input", { type: "checkbox", name: "keep_passwords", checked: now.keep_passwords }), "Keep clerks' passwords working"),
+    hint("If a second factor is required, nobody can approve with a password or a token of the wallet's."),
     submitButton("Save the sign-on"),
   );
 }

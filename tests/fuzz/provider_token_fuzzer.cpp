@@ -13,19 +13,22 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     const Result<Claims> claims = keys->verify(token);
     PLEDGER_CHECK(claims ? !keys->lacks_key_of(token) : claims.error().code == "bad_credentials");
   }
-  const Settings settings{.issuer = "https://login.example",
-                          .client_id = "pledger",
-                          .groups = {{"a", {service::Role::view}}},
-                          .approvers_amr = {"mfa"},
-                          .audience = "wallet"};
+  Settings settings{.issuer = "https://login.example",
+                    .client_id = "pledger",
+                    .groups = {{"a", {service::Role::view}}},
+                    .approvers_amr = {"mfa"},
+                    .audience = "wallet"};
   constexpr uint64_t kNowMs = 1'000'000;
   if (!json.is_object() || (!check_id_token(json, settings, "n", kNowMs) &&
                             !check_access_token(json, settings, kNowMs))) {
     return 0;
   }
   for (const char* groups_claim : {"scope", "/realm/roles"}) {
-    const Identity identity = identity_in(json, settings, groups_claim);
-    PLEDGER_CHECK(!identity.subject.empty() && identity.expires_ms > kNowMs);
+    settings.groups_claim = groups_claim;
+    for (const auto identity_in : {identity_in_id_token, identity_in_access_token}) {
+      const Identity identity = identity_in(json, settings);
+      PLEDGER_CHECK(!identity.subject.empty() && identity.expires_ms > kNowMs);
+    }
   }
   return 0;
 }

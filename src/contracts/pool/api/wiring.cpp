@@ -171,7 +171,7 @@ Wirer who_wires(const Context& context, const Call& call, std::string_view clerk
     return Wirer::another;
   }
   if (may_have_changed_hands(context, clerk, entered_ms)) return Wirer::unknown;
-  if (clerk != call.clerk.name || !check_not_removed(context, call)) return Wirer::another;
+  if (clerk != call.clerk.name || !call.check_rights_hold()) return Wirer::another;
   return call.has_fresh_books ? Wirer::you : Wirer::you_if_fresh;
 }
 

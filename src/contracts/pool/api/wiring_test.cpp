@@ -276,18 +276,21 @@ TEST_F(RemovedDuringACall, ASlowDownloadDoesNotShowHerNamesakesAcceptanceAsHers)
   const auto download =
       bank.begin(TestService::request_by(leaver, "GET /v1/imports/" + file + "/result"));
   download->unread.emplace();
+  bank.loop.run_for(5s);
+  ASSERT_EQ(download->status, 200U);
+  ASSERT_FALSE(download->is_over);
   fire();
   const std::string namesake = hire();
   bank.call(namesake, "POST /v1/payments/accept",
             {{"ids", json::array({id})}, {"try_again", true}});
   bank.loop.run_for(10s);
   ASSERT_EQ(accept_as_namesake(namesake)["wire"]["by"], "you");
-  ASSERT_FALSE(download->is_whole);
 
   download->unread.reset();
   bank.loop.run_for(5s);
-  ASSERT_TRUE(download->is_whole);
-  EXPECT_NE(download->text.find("Do not wire it. You have been removed"), std::string::npos);
+  ASSERT_TRUE(download->is_over);
+  EXPECT_FALSE(download->is_whole);
+  EXPECT_EQ(download->text.find(id), std::string::npos);
 }
 
 }  // namespace

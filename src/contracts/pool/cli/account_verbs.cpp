@@ -90,6 +90,10 @@ void print_borrowers(const json& list) {
     if (const json& proposal = one["proposal"]; !proposal.is_null()) {
       fmt::print("  awaits approval, from {}: {}\n", text_of(proposal, "by"),
                  accounts_in_words(proposal["accounts"]));
+      if (proposal.contains("revision")) {
+        fmt::print("  it differs from an earlier one in its bank or holder: --revision {}\n",
+                   proposal["revision"].dump());
+      }
     }
   }
   if (list["borrowers"].empty()) fmt::print("no accounts\n");
@@ -101,6 +105,7 @@ struct AccountOptions {
   TypedAccount account;
   bool is_none = false;
   std::vector<std::string> ids;
+  std::optional<uint32_t> revision;
   bool are_restored = false;
 
   CLI::Option_group& add_to(CLI::App& verb) {
@@ -159,6 +164,14 @@ Result<json> decision_in(const Caller& caller, const AccountOptions& options, bo
                 "give each IBAN or number that was proposed, in order, from your own source. These "
                 "differ from the proposal");
   }
+  // The message has no number, since that stands for having seen this very proposal.
+  const json revision = proposal.is_null() ? json() : proposal.value("revision", json());
+  if (must_restate && !proposal.is_null() &&
+      revision != (options.revision ? json(*options.revision) : json())) {
+    return fail("not_awaiting_approval",
+                "this account has been proposed with more than one bank or holder. Check the "
+                "present proposal in `accounts list`, and give the --revision that it shows");
+  }
   return json{{"changes", json::array({change_of(options.member, accounts)})}};
 }
 
@@ -191,6 +204,7 @@ void add_accounts(CLI::App& wallet) {
   options->add_to(approve).add_flag("--restored", options->are_restored,
                                     "Or up to 1,000 whose accounts a restore has put in doubt");
   approve.add_option("ids", options->ids, "Each IBAN or number that the borrower is to have");
+  approve.add_option("--revision", options->revision, "The proposal's, if the list shows one");
   post(approve,
        [](const auto& caller, const auto& typed) { return decision_in(caller, typed, true); });
   CLI::App& reject = *parent.add_subcommand("reject", "Turn a proposal down");

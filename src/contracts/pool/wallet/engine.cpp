@@ -188,13 +188,15 @@ Amount Engine::stake(const wallet::Request& request) const {
   // So is whatever changes a loan with no wire.
   const Details details = unpack_details(request.details).value_or(Details{});
   if (is_correction(operation) || operation == Operation::terms || details.cause != Cause::wire ||
-      details.is_opening || (operation == Operation::write_off && details.loan)) {
+      details.is_opening || operation == Operation::write_off) {
     return notes::kMaxAmount + Amount{1};
   }
   if (operation == Operation::pay) return whole_sum_of(from_wallet(request));
   if (!is_switch(operation) || !request.to) return request.amount;
   const CreditLine line = book().lent_to(*request.to);
-  return std::max(line.limit, line.paid_out);
+  // A resumption opens whatever the grants ahead of it add. A stop must not wait for their sake.
+  const judging::Cents coming = operation == Operation::resume ? open_->granting(*request.to) : 0;
+  return std::max(in_range(line.limit.cents + coming), line.paid_out);
 }
 
 // What a bank accepts from another is set off against what it has borrowed there.

@@ -303,9 +303,10 @@ void OpenRequests::list(const wallet::RecordView& record) {
 }
 
 void OpenRequests::count(const Open& open, int sign) {
-  if (open.operation == Operation::accept) {
-    accepting_[*open.to] += sign * judging::Cents(open.amount.cents);
-    if (accepting_[*open.to] == 0) accepting_.erase(*open.to);
+  if (open.to && (open.operation == Operation::accept || open.operation == Operation::grant)) {
+    auto& sums = open.operation == Operation::accept ? accepting_ : granting_;
+    sums[*open.to] += sign * judging::Cents(open.amount.cents);
+    if (sums[*open.to] == 0) sums.erase(*open.to);
   } else if (open.operation == Operation::release || is_stamped(open.operation)) {
     const std::tuple change(open.operation, open.to.value(), open.record->ticket());
     sign > 0 ? void(line_changes_.insert(change)) : void(line_changes_.erase(change));
@@ -328,6 +329,11 @@ bool OpenRequests::awaits_held_draw(const wallet::RequestRecord& pay) const {
   const auto draw =
       pay.saved.after && !pay.saved.ruling ? open_.find(*pay.saved.after) : open_.end();
   return draw != open_.end() && draw->second.is_held;
+}
+
+judging::Cents OpenRequests::granting(MemberId borrower) const {
+  const auto found = granting_.find(borrower);
+  return found != granting_.end() ? found->second : 0;
 }
 
 judging::Cents OpenRequests::accepting(MemberId borrower) const {

@@ -45,6 +45,8 @@ class OpenRequests {
   bool awaits_held_draw(const wallet::RequestRecord& pay) const;
   // The sum of the open acceptances of a borrower's payments.
   judging::Cents accepting(MemberId borrower) const;
+  // The sum of the open grants to it, with those that await approval.
+  judging::Cents granting(MemberId borrower) const;
   // Whether a release, a stop or a resumption with a later rank is on its way to that member.
   bool has_under_way(Operation operation, MemberId to,
                      std::optional<wallet::Rank> after = {}) const;
@@ -85,6 +87,7 @@ class OpenRequests {
   // These follow from it.
   absl::btree_map<wallet::Rank, wallet::RecordView> ranked_;
   std::map<MemberId, judging::Cents> accepting_;
+  std::map<MemberId, judging::Cents> granting_;
   absl::btree_set<std::tuple<Operation, MemberId, wallet::Ticket>> line_changes_;
 };
 

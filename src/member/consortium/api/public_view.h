@@ -16,14 +16,12 @@ inline consortium::PublicView public_view(const Context& context) {
 
 const wallet::PeriodEnds& period_ends_of(const Context& context);
 
-// As with_fresh_seal, for `answer(view)`. That may sign for the party, and the wait may be long, so
-// the call's clerk must still have the right.
+// As with_fresh_seal, for `answer(view)`.
 template <class Answer>
 Result<> with_fresh_view(Context& context, const Call::Ptr& call, Answer answer) {
   return with_fresh_seal(
       context, call,
-      [&context, call, answer = std::move(answer)](const wallet::SealView&) mutable -> Result<> {
-        PLEDGER_TRY(check_rights_hold(context.staff, call->clerk));
+      [&context, answer = std::move(answer)](const wallet::SealView&) mutable -> Result<> {
         return answer(public_view(context));
       });
 }

@@ -55,6 +55,10 @@ class Call {
   // False once the caller has gone, so that long work for it can stop.
   bool is_wanted() const { return channel_->is_open(); }
 
+  // Whatever lets a call wait asks this before the call goes on, so no route needs to. Its error
+  // ends the call. Only the wallet's loop may use it.
+  Result<> check_may_resume() const { return is_owed_an_answer ? Result<>() : check_rights_hold(); }
+
   // For the security log: this clerk did such a thing, by this call.
   SecurityEvent event(EventType type, std::string subject = "") const;
 
@@ -62,7 +66,11 @@ class Call {
   std::string route;      // Its method and its pattern, such as "GET /v1/loans/{id}".
   std::string parameter;  // What stood for the route's {placeholder}.
   Clerk clerk;            // As of the call's arrival. Nameless on a route that is open to anyone.
-  uint64_t audit_entries_at_arrival = 0;
+  // Fails once that clerk has been removed, has lost the route's role, or has other credentials
+  // than the call showed. Another may have its name by then.
+  std::function<Result<>()> check_rights_hold = [] { return Result<>(); };
+  // All that is left is to say what the call has done. An error would say that it did nothing.
+  bool is_owed_an_answer = false;
   uint64_t position_at_arrival = 0;  // The wallet had read the ledger no further than this.
   // The wallet has read all that had committed when the call arrived. Only its loop may use this.
   bool has_fresh_books = false;

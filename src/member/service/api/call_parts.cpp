@@ -59,7 +59,7 @@ Call::Ptr CallParts::part(size_t index) const {
   }
   auto part = std::make_shared<Call>(std::move(head), std::make_unique<Line>(lines_, index));
   part->clerk = whole.clerk;
-  part->audit_entries_at_arrival = whole.audit_entries_at_arrival;
+  part->check_rights_hold = whole.check_rights_hold;
   part->has_fresh_books = whole.has_fresh_books;
   return part;
 }

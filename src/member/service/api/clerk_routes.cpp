@@ -102,13 +102,7 @@ Result<> prepare(Context& context, const Call::Ptr& call, const Change& change, 
   return context.offload(
       context.setup.hashing, context.password_slots, call,
       [change] { return change.password ? hash_password(*change.password) : ""; },
-      [&context, call, change, then](const std::string& hash) -> Result<> {
-        // The caller may have been removed meanwhile, or a restore may have come to light.
-        const auto caller = context.authenticator.identify(call->request);
-        PLEDGER_TRY(caller);
-        if (!caller->may(Role::administer)) {
-          return fail("forbidden", "you are no longer an administrator");
-        }
+      [change, then](const std::string& hash) -> Result<> {
         return then([&](Clerk clerk) {
           if (change.roles) clerk.roles = *change.roles;
           if (change.password) clerk.password_hash = hash;

@@ -83,7 +83,7 @@ Context::Context(Setup setup, Loop& loop, wallet::Wallet& wallet, wallet::Provin
       backups(loop, wallet, restore, this->setup.workers, this->setup.seed, this->setup.data,
               this->setup.backups),
       fresh_seal(loop, wallet.client(), wallet.follower()),
-      approvals(loop, wallet,
+      approvals(loop, wallet, staff, audit_trail,
                 [this](wallet::Operation operation, const std::string& clerk) {
                   const Plugin& owner = this->plugins.owner_of(operation, this->wallet.catalogue());
                   return owner.leaves_its_clerk_a_duty(operation)
@@ -113,7 +113,8 @@ void Context::in_next_slice(Call::Ptr call, Slice slice) {
                               in_next_slice(call, std::move(slice));
                             }));
         }
-        if (const Result<> done = slice(); !done) call->send_error(done.error());
+        const Result<> done = call->check_may_resume().and_then([&] { return slice(); });
+        if (!done) call->send_error(done.error());
       }));
 }
 
@@ -175,13 +176,6 @@ void Context::reply_when_recorded(Call::Ptr call, nlohmann::json body, unsigned 
                       });
 }
 
-Result<> check_not_removed(const Context& context, const Call& call) {
-  if (context.audit_trail.was_removed_after_entry(call.clerk.name, call.audit_entries_at_arrival)) {
-    return fail("not_signed_in", "an administrator removed your access while this call waited");
-  }
-  return {};
-}
-
 Result<> check_caught_up(const Context& context) {
   return context.wallet.ready() ? Result<>() : fail(why_behind(context));
 }
@@ -225,7 +219,8 @@ Result<> with_fresh_seal(Context& context, const Call::Ptr& call, SealAnswer ans
   context.wallet.catch_up(context.lifetime.guard([&context, waiter, slot] {
     if (!waiter->call) return;
     waiter->call->has_fresh_books = true;
-    const Result<> handled = waiter->answer(*context.wallet.follower().head());
+    const Result<> handled = waiter->call->check_may_resume().and_then(
+        [&] { return waiter->answer(*context.wallet.follower().head()); });
     if (!handled) waiter->call->send_error(handled.error());
     *waiter = {};
   }));

@@ -97,8 +97,8 @@ struct Context {
         workers, loop, [work = std::move(work)]() mutable { return attempt_to_get(work); },
         lifetime.guard([slot = std::move(*slot), call = std::move(call),
                         done = std::move(done)](auto result) mutable {
-          const Result<> handled =
-              result ? Result<>(done(std::move(*result))) : fail(result.error());
+          const Result<> handled = call->check_may_resume().and_then(
+              [&] { return result ? Result<>(done(std::move(*result))) : fail(result.error()); });
           if (!handled) call->send_error(handled.error());
         }));
     return {};
@@ -138,10 +138,6 @@ struct Context {
   SlowCalls slow_calls{loop, setup.hosting.value_or(Hosting()).slow_calls};
   Lifetime lifetime;
 };
-
-// Fails with `not_signed_in` if the call's clerk has been removed since it arrived. Another may
-// have the name by now, and whatever is entered under it from then on would pass for theirs.
-Result<> check_not_removed(const Context& context, const Call& call);
 
 // Fails with `catching_up` until the wallet is ready.
 Result<> check_caught_up(const Context& context);

@@ -12,9 +12,14 @@ void FreshBooks::await(const Call::Ptr& call, Task done) {
   const Duration fetching =
       time_to_fetch(std::min(wallet_.follower().progress().waiting_rows, kMostRowsAwaited));
   loop_.after(kLongestWait + fetching, lifetime_.guard([this, id] {
-    if (auto late = waiters_.extract(id)) late.mapped().done();
+    if (auto late = waiters_.extract(id)) late.mapped().resume();
   }));
   ask();
+}
+
+void FreshBooks::Waiter::resume() {
+  const Result<> allowed = call->check_may_resume();
+  allowed ? done() : call->send_error(allowed.error());
 }
 
 // An answer says nothing of what committed after its question, so later calls need the next one.
@@ -30,7 +35,7 @@ void FreshBooks::release_before(uint64_t end) {
   while (!waiters_.empty() && waiters_.begin()->first < end) {
     Waiter waiter = std::move(waiters_.extract(waiters_.begin()).mapped());
     waiter.call->has_fresh_books = !waiter.credentials->have_ended;
-    waiter.done();
+    waiter.resume();
   }
   is_asking_ = false;
   ask();

@@ -17,7 +17,8 @@ class FreshBooks {
 
   // Runs `done` once `call->has_fresh_books`, which may be at once. If that takes some seconds, or
   // the ledger is known to be out of reach, `done` runs without it. So it does if those books
-  // show a restore, since the caller may have been removed.
+  // show a restore, since the caller may have been removed. It never runs for a call that may not
+  // resume, which gets that error.
   void await(const Call::Ptr& call, Task done);
 
  private:
@@ -25,6 +26,8 @@ class FreshBooks {
     Call::Ptr call;
     Task done;
     std::shared_ptr<const Restore::Credentials> credentials;
+
+    void resume();
   };
 
   void ask();

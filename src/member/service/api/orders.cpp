@@ -120,10 +120,11 @@ Result<> check_quota_for(const Context& context, const wallet::Request& request,
   return Retry{try_again}.starts_afresh(context, *known) ? quota : Result<>();
 }
 
-Result<> enter_within_quota(Context& context, const Call& call, const wallet::Request& request,
+Result<> enter_within_quota(Context& context, Call& call, const wallet::Request& request,
                             bool try_again, Duration patience, Callback<const wallet::Answer&> done,
                             bool is_pair = false) {
-  PLEDGER_TRY(check_not_removed(context, call));
+  PLEDGER_TRY(call.check_rights_hold());
+  call.is_owed_an_answer = true;
   const std::string& clerk = call.clerk.name;
   const auto known = context.approvals.find(name_of(request));
   PLEDGER_TRY(known);
@@ -159,7 +160,7 @@ Result<> enter_within_quota(Context& context, const Call& call, const wallet::Re
 
 }  // namespace
 
-Result<> enter_and_wait(Context& context, const Call& call, const wallet::Request& request,
+Result<> enter_and_wait(Context& context, Call& call, const wallet::Request& request,
                         bool try_again, Duration patience, Callback<const wallet::Answer&> done,
                         bool is_pair) {
   PLEDGER_TRY(check_quota_for(context, request, try_again));

@@ -51,7 +51,7 @@ nlohmann::json view_for(const Context& context, const Call& call, const RequestS
 
 // Enters a request in the name of the call's clerk. `done` gets it once it is final or awaits
 // approval, or else as it stands after `patience`. It is saved by then. `is_pair` is as in Order.
-Result<> enter_and_wait(Context& context, const Call& call, const wallet::Request& request,
+Result<> enter_and_wait(Context& context, Call& call, const wallet::Request& request,
                         bool try_again, Duration patience, Callback<const wallet::Answer&> done,
                         bool is_pair = false);
 

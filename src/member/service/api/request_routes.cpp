@@ -113,6 +113,7 @@ Result<> enter_many(Context& context, const Call::Ptr& call) {
   PLEDGER_TRY(body.check());
   // The member that holds the call then waits for the new leader to catch up.
   if (net::find_header(call->request.headers, kInDoubtHeader)) PLEDGER_TRY(current_seal(context));
+  call->is_owed_an_answer = true;  // Each part is refused by itself.
   const auto entries = std::make_shared<Entries>(
       Entries{call, CallParts(context.loop, call, bodies.size()), std::move(bodies), *wait});
   return enter_a_slice(context, entries);

@@ -106,13 +106,32 @@ Duration patience_with_disk(const Route& route, const Call& call) {
   return wait > Duration{} || needs_disk(route) ? wait : kLongestWithoutDisk;
 }
 
+// A provider's token that expires meanwhile, or a session that its clerk ends, stops no call.
+std::function<Result<>()> check_of_rights(const Context& context, const Route& route,
+                                          const Call& call) {
+  if (call.clerk.name.empty() || call.clerk.name == kSeedsHolder) return [] { return Result<>(); };
+  const bool has_wallets_token = bearer_token_in(call.request) && !call.clerk.signs_on();
+  return [&context, need = route.need, has_wallets_token, then = call.clerk,
+          entries = context.audit_trail.count()]() -> Result<> {
+    const Clerk* now = context.staff.find(then.name);
+    if (now == nullptr || context.audit_trail.was_removed_after_entry(then.name, entries))
+      return fail("not_signed_in", "an administrator removed your access while this call waited");
+    if (has_wallets_token ? now->token != then.token : now->password_hash != then.password_hash)
+      return fail("not_signed_in", "your credentials ended while this call waited");
+    const Role* role = std::get_if<Role>(&need);
+    if (role == nullptr || context.sign_on.as_allowed(*now).may(*role)) return {};
+    return fail("forbidden",
+                fmt::format("you lost the role `{}` while this call waited", to_string(*role)));
+  };
+}
+
 Result<> admit(Context& context, const Route& route, Call& call) {
   auto clerk = context.authenticator.authorise(route, call.request);
   PLEDGER_TRY(clerk);
   call.clerk = std::move(*clerk);
   call.route = route.method + " " + route.path;
   note_answer(call, context.audit_trail.intake());
-  call.audit_entries_at_arrival = context.audit_trail.count();
+  call.check_rights_hold = check_of_rights(context, route, call);
   if (const auto& tip = context.wallet.follower().tip()) call.position_at_arrival = tip->header.end;
   if (const size_t limit = body_limit(route, call.request); call.request.body.size() > limit) {
     return fail("body_too_large", fmt::format("the body is over {} KiB", limit >> 10));

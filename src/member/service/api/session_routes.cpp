@@ -38,6 +38,8 @@ json session_json(const Context& context, const Clerk& clerk,
       {"feed", context.wallet.follower().progress().is_light ? "light" : "full"},
       {"behind", lag ? json(*lag) : json()},
       {"csrf_token", secret ? json(Sessions::csrf_token(*secret)) : json()}};
+  if (const uint64_t removed_ms = context.audit_trail.last_removed_ms(clerk.name))
+    shown["namesake_removed_at"] = time_text(removed_ms);
   if (clerk.signs_on()) shown["signs_on"] = true;
   return shown;
 }

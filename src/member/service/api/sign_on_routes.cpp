@@ -34,19 +34,19 @@ Result<> require_consent_if_guarded(Context& context, const Call& call, const st
 // With a wrong setting nobody could then consent to putting it right.
 Result<> check_keeps_an_approver(const Context& context, const Call& call,
                                  const sign_on::Settings& wanted) {
-  if (wanted.keep_passwords || context.sign_on.has_approvers() ||
+  if ((wanted.keep_passwords && !wanted.needs_second_factor()) || context.sign_on.has_approvers() ||
       !has_safeguard(context).value_or(true) ||
       !has_local_approver_besides(context, call.clerk.name)) {
     return {};
   }
   return fail("not_allowed",
-              "this would end the approvers' passwords before any approver has signed on. Keep the "
-              "passwords until one has");
+              "no password could then approve, and no approver has signed on yet. Keep the "
+              "passwords, and require no second factor, until one has");
 }
 
 // It runs once the provider has answered, by when anything may have changed.
 Result<> check_may_set(Context& context, const Call& call, const sign_on::Settings& wanted) {
-  PLEDGER_TRY(check_rights_hold(context.staff, call.clerk));
+  PLEDGER_TRY(call.check_rights_hold());
   PLEDGER_TRY(check_caught_up(context));
   PLEDGER_TRY(context.restore.check_confirmed());
   const Clerk* local = context.staff.find(kFirstAdministrator);

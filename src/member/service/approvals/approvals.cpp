@@ -50,7 +50,7 @@ wallet::Order Approvals::order_for(const wallet::Request& request, const std::st
 void Approvals::apply_rules(wallet::Order& order) const {
   const std::optional<uint64_t> dated = dater_(order.operation, order.clerk);
   if (!order.entered_ms) order.entered_ms = dated;
-  order.needs_approval = is_needed_for(order.request());
+  order.needs_approval |= is_needed_for(order.request());
 }
 
 bool Approvals::is_needed_for(const wallet::Request& request) const {
@@ -119,7 +119,7 @@ Result<> Approvals::enter_withdrawn(std::vector<wallet::Order> orders, wallet::F
 Result<> Approvals::approve(std::span<const Restated> requests, const Clerk& approver) {
   const auto held = find_held(requests, approver);
   PLEDGER_TRY(held);
-  if (!held->own.empty()) {
+  if (held->may_be_own) {
     return fail("own_request", "you entered this request, so another clerk must approve it");
   }
   PLEDGER_TRY(check_covers_exactly(requests, held->others));
@@ -191,7 +191,11 @@ Result<Approvals::Held> Approvals::find_held(std::span<const Restated> restated,
                   "what awaits approval under this reference has another amount or counterparty, "
                   "or other details; see the list of approvals");
     }
-    ((*found)->clerk == clerk.name ? held.own : held.others).push_back((*found)->request);
+    const RequestState& state = **found;
+    const bool has_name = state.clerk == clerk.name;
+    const bool is_own = has_name && !trail_.was_removed_since(state.clerk, state.entered_ms);
+    held.may_be_own |= has_name || staff_.is_one_person(state.clerk, clerk.name);
+    (is_own ? held.own : held.others).push_back(state.request);
   }
   return held;
 }

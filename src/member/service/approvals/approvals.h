@@ -2,7 +2,8 @@
 #pragma once
 
 #include "service/approvals/status.h"
-#include "service/clerks/clerk.h"
+#include "service/clerks/audit_trail.h"
+#include "service/clerks/staff.h"
 #include "wallet/wallet.h"
 
 namespace pledger::service {
@@ -20,8 +21,9 @@ class Approvals {
   // The time of entry for a clerk's request, if it is not simply the clock's.
   using Dater = std::function<std::optional<uint64_t>(wallet::Operation, const std::string& clerk)>;
 
-  Approvals(Loop& loop, wallet::Wallet& wallet, Dater dater)
-      : loop_(loop), wallet_(wallet), dater_(std::move(dater)) {}
+  Approvals(Loop& loop, wallet::Wallet& wallet, const Staff& staff, const AuditTrail& trail,
+            Dater dater)
+      : loop_(loop), wallet_(wallet), staff_(staff), trail_(trail), dater_(std::move(dater)) {}
 
   Result<> load();
 
@@ -53,7 +55,8 @@ class Approvals {
   // For requests that must not be entered in part. `try_again` has an element for each.
   Result<> check_room_for(std::span<const wallet::Request> requests, const std::string& clerk,
                           const std::vector<bool>& try_again) const;
-  // Rows of a file, in order. `find` tells what each became.
+  // Rows of a file, in order. One that needs approval already goes on needing it. `find` tells what
+  // each became.
   Result<> enter_many(std::vector<wallet::Order> orders, wallet::FileId file);
   // Those of its rows that are entered from now on are withdrawn in the administrator's name.
   void withdraw_rest_of(wallet::FileId file, const std::string& administrator);
@@ -76,6 +79,9 @@ class Approvals {
   struct Held {
     std::vector<wallet::Request> own;
     std::vector<wallet::Request> others;
+    // Whether any is its own, or may be the same person's: a removed namesake's, or one under a
+    // former name.
+    bool may_be_own = false;
   };
 
   wallet::Order order_for(const wallet::Request& request, const std::string& clerk,
@@ -91,6 +97,8 @@ class Approvals {
 
   Loop& loop_;
   wallet::Wallet& wallet_;
+  const Staff& staff_;
+  const AuditTrail& trail_;
   Dater dater_;
   std::optional<notes::Amount> threshold_;
   Lifetime lifetime_;

@@ -79,6 +79,11 @@ void AuditTrail::note(const Entry& entry) {
   last_ms = std::max(last_ms, entry.unix_time_ms);
 }
 
+uint64_t AuditTrail::last_removed_ms(std::string_view name) const {
+  const auto found = last_removed_ms_.find(name);
+  return found != last_removed_ms_.end() ? found->second : 0;
+}
+
 bool AuditTrail::was_removed_since(std::string_view name, uint64_t unix_time_ms) const {
   const auto found = last_removed_ms_.find(name);
   return found != last_removed_ms_.end() && found->second >= unix_time_ms;

@@ -54,6 +54,8 @@ class AuditTrail {
   // The time to give a request or a file that the next two will be asked about. It is the clock's,
   // unless that has stepped back, and always falls on the right side of each removal and restore.
   uint64_t date_entry_by(std::string_view name);
+  // When the last clerk of this name was removed, or 0. With the name, it says who is meant.
+  uint64_t last_removed_ms(std::string_view name) const;
   // Whether the clerk who had this name at that time has been removed. Another may have it now.
   bool was_removed_since(std::string_view name, uint64_t unix_time_ms) const;
   // The same, for the moment at which `count` gave this number. No clock has a part in it.

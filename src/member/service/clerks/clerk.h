@@ -47,11 +47,15 @@ struct Clerk {
   std::optional<TokenHash> token;
 
   bool signs_on() const { return password_hash.starts_with(kSignOnCredential); }
+  // A password, or a person at the provider. A restore sets both aside.
+  bool has_credential() const {
+    return !password_hash.empty() && password_hash != kSignOnCredential;
+  }
   // Whoever may enter, approve or settle may also view. Administering and auditing give no other
   // right.
   bool may(Role role) const;
   // Whether the clerk has the role, and also a way to sign in.
-  bool can_act_as(Role role) const { return may(role) && (token || !password_hash.empty()); }
+  bool can_act_as(Role role) const { return may(role) && (token || has_credential()); }
 };
 
 // Lower case, so that no two clerks' names differ only in case.

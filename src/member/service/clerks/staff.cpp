@@ -7,13 +7,30 @@ namespace {
 
 constexpr const char* kTable = "clerks.1";
 constexpr const char* kSuspendedTable = "suspended_passwords.1";
+constexpr const char* kFormerNamesTable = "clerks_former_names.1";
+
+struct FormerName {
+  std::string former;
+  std::string present;
+};
 
 }  // namespace
 
 Result<> Staff::load() {
   const auto stored = store_.list_as<Clerk>(kTable);
   PLEDGER_TRY(stored);
-  for (const Clerk& clerk : *stored) remember(clerk);
+  for (Clerk clerk : *stored) {
+    // Release 0.7 cleared such a clerk's credential in a restore, and would then give it a token.
+    const auto suspended = store_.get_as<std::string>(kSuspendedTable, encode(clerk.name));
+    PLEDGER_TRY(suspended);
+    if (suspended->value_or("").starts_with(kSignOnCredential))
+      clerk.password_hash = kSignOnCredential;
+    if (clerk.signs_on()) clerk.token.reset();
+    remember(clerk);
+  }
+  const auto names = store_.list_as<FormerName>(kFormerNamesTable);
+  PLEDGER_TRY(names);
+  for (const auto& [former, present] : *names) same_persons_.emplace(former, present);
   return {};
 }
 
@@ -64,14 +81,19 @@ Result<> Staff::remove(const std::string& name) {
   return {};
 }
 
+void Staff::note_one_person(const std::string& former, const std::string& present) {
+  const Bytes row = encode(FormerName{former, present});
+  if (same_persons_.emplace(former, present).second) store_.put(kFormerNamesTable, row, row);
+}
+
 std::vector<std::string> Staff::suspend_all_but(std::string_view kept) {
   std::vector<std::string> names;
   for (const auto& [name, clerk] : ByName(clerks_)) {
     if (name == kept) continue;
-    if (!clerk.password_hash.empty()) {
+    if (clerk.has_credential()) {
       store_.put(kSuspendedTable, encode(name), encode(clerk.password_hash));
     }
-    save({.name = name, .roles = clerk.roles});
+    save({name, clerk.roles, std::string(clerk.signs_on() ? kSignOnCredential : "")});
     names.push_back(name);
   }
   return names;
@@ -82,8 +104,7 @@ Result<std::vector<std::string>> Staff::awaiting_passwords() const {
   for (const auto& [name, clerk] : clerks_) {
     const auto suspended = store_.get_as<std::string>(kSuspendedTable, encode(name));
     PLEDGER_TRY(suspended);
-    if (*suspended && !(*suspended)->starts_with(kSignOnCredential) && clerk.password_hash.empty())
-      names.push_back(name);
+    if (*suspended && clerk.password_hash.empty()) names.push_back(name);
   }
   return names;
 }
@@ -93,7 +114,7 @@ Result<> Staff::return_passwords() {
     const auto suspended = store_.get_as<std::string>(kSuspendedTable, encode(name));
     PLEDGER_TRY(suspended);
     store_.erase(kSuspendedTable, encode(name));
-    if (clerk.password_hash.empty()) clerk.password_hash = suspended->value_or("");
+    if (!clerk.has_credential()) clerk.password_hash = suspended->value_or("");
     save(clerk);
   }
   return {};

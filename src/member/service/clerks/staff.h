@@ -2,6 +2,7 @@
 
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "service/clerks/clerk.h"
 #include "wallet/store/store.h"
@@ -44,7 +45,14 @@ class Staff {
   Result<> update(const Clerk& clerk);
   Result<> remove(const std::string& name);
 
-  // Ends the other clerks' tokens and sets their passwords aside. Returns their names.
+  // One person has been the clerk `former`, and is now `present`.
+  void note_one_person(const std::string& former, const std::string& present);
+  bool is_one_person(const std::string& former, const std::string& present) const {
+    return same_persons_.contains({former, present});
+  }
+
+  // Ends the other clerks' tokens and sets their passwords aside. Returns their names. A clerk
+  // who signs on stays one, with a credential that is nobody's.
   std::vector<std::string> suspend_all_but(std::string_view kept);
   // Gives each password back, unless its clerk has been removed or given another.
   Result<> return_passwords();
@@ -60,6 +68,7 @@ class Staff {
   mutable std::mutex changing_;
   ByName clerks_;
   std::map<TokenHash, std::string> names_by_token_;
+  std::set<std::pair<std::string, std::string>> same_persons_;
 };
 
 }  // namespace pledger::service

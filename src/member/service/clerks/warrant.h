@@ -18,7 +18,4 @@ struct Warrant {
   bool operator==(const Warrant&) const = default;
 };
 
-// For a call that has waited since `clerk` was identified. Fails if it would now have less right.
-Result<> check_rights_hold(const Staff& staff, const Clerk& clerk);
-
 }  // namespace pledger::service

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <set>
 
 #include "crypto/hash.h"
 
@@ -11,16 +12,42 @@ namespace pledger::service::sign_on {
 namespace {
 
 constexpr const char* kPersonsTable = "clerks_sign_on_persons.1";  // By credential. Never erased.
+constexpr const char* kTiesTable = "clerks_sign_on_ties.1";  // By an id, in a credential's form.
 
 struct Person {
   std::string name;
   uint64_t roles_as_of_ms = 0;  // An older token does not change them.
 };
 
-std::string credential_of(const Settings& settings, const Identity& identity) {
+struct Tie {
+  std::string credential;
+  bool is_from_sign_in = false;
+};
+
+std::string credential_of(const Settings& settings, const std::string& id) {
   return std::string(kSignOnCredential) +
-         to_hex(
-             crypto::hash<TokenHash>("pledger.sign_on.person", settings.issuer, identity.subject));
+         to_hex(crypto::hash<TokenHash>("pledger.sign_on.person", settings.issuer, id));
+}
+
+std::vector<std::string> ids_in(const Settings& settings, const Identity& identity) {
+  std::vector ids{credential_of(settings, identity.subject)};
+  if (!identity.person.empty()) ids.insert(ids.begin(), credential_of(settings, identity.person));
+  return ids;
+}
+
+// The roles of an access token that is tied to nobody.
+Result<std::vector<Role>> roles_with_no_tie(const Identity& identity, bool is_enrolled) {
+  std::set<Role> roles(identity.roles.begin(), identity.roles.end());
+  const bool would_approve = roles.erase(Role::approve) > 0;
+  if (would_approve) roles.insert(Role::view);
+  // A person whom release 0.7 enrolled by her token keeps that clerk until she signs in.
+  const bool is_new_person = identity.holder == Identity::Holder::person && !is_enrolled;
+  if (identity.holder == Identity::Holder::program || (!would_approve && !is_new_person))
+    return std::vector(roles.begin(), roles.end());
+  return fail("forbidden",
+              "the wallet cannot tell which person holds this token: sign in once on its page. "
+              "Both of your tokens must have the same `sub`, `oid` or `uid`, and Entra ID needs "
+              "the scope `profile` for that. A program gets no group that approves");
 }
 
 }  // namespace
@@ -30,9 +57,57 @@ Clerk narrowed(Clerk clerk, const std::vector<Role>& granted) {
   return clerk;
 }
 
+Result<Enrolment::Known> Enrolment::look_up(const Settings& settings,
+                                            const Identity& identity) const {
+  Known known{credential_of(settings, identity.subject)};
+  std::vector<std::string> candidates{known.credential};
+  for (const std::string& id : ids_in(settings, identity)) {
+    const auto tie = store_.get_as<Tie>(kTiesTable, encode(id));
+    PLEDGER_TRY(tie);
+    if (!*tie) continue;
+    const bool decides = (*tie)->is_from_sign_in && !std::exchange(known.has_signed_in, true);
+    candidates.insert(decides ? candidates.begin() : candidates.end(), (*tie)->credential);
+  }
+  if (known.has_signed_in) known.credential = candidates.front();
+  for (const std::string& candidate : candidates) {
+    const auto person = store_.get_as<Person>(kPersonsTable, encode(candidate));
+    PLEDGER_TRY(person);
+    if (!*person) continue;
+    if (!std::exchange(known.is_enrolled, true)) known.credential = candidate;
+    if (candidate != known.credential) known.twins.emplace((*person)->name, candidate);
+  }
+  return known;
+}
+
+// An access token's `sub` may be a login, which passes to others, so only a sign-in's is tied.
+Result<> Enrolment::tie(const Settings& settings, const Identity& identity, const Known& known,
+                        const std::string& name, SecurityEvent occasion) {
+  const bool signs_in = identity.holder == Identity::Holder::signs_in;
+  std::vector<std::string> ids = ids_in(settings, identity);
+  if (!signs_in) ids.resize(known.has_signed_in ? 0 : ids.size() - 1);
+  for (const std::string& id : ids) {
+    const Bytes row = encode(Tie{known.credential, signs_in});
+    if (store_.get(kTiesTable, encode(id)) != row) store_.put(kTiesTable, encode(id), row);
+  }
+  occasion.type = EventType::clerk_removed;
+  occasion.clerk = name;
+  for (const auto& [twin, credential] : known.twins) {
+    if (twin == name) continue;
+    staff_.note_one_person(twin, name);
+    const Clerk* held = staff_.find(twin);
+    if (held == nullptr || held->password_hash != credential) continue;
+    PLEDGER_TRY(staff_.remove(twin));
+    sessions_.end_all_of(twin, "you are the clerk " + name);
+    occasion.subject = twin;
+    trail_.add(occasion, std::string(AuditTrail::kRemoved) + twin);
+  }
+  return {};
+}
+
 Result<std::string> Enrolment::name_of(const Settings& settings, const Identity& identity) const {
-  const auto person =
-      store_.get_as<Person>(kPersonsTable, encode(credential_of(settings, identity)));
+  const auto person = look_up(settings, identity).and_then([&](const Known& known) {
+    return store_.get_as<Person>(kPersonsTable, encode(known.credential));
+  });
   PLEDGER_TRY(person);
   if (*person) return (*person)->name;
   return normalise_clerk_name(identity.name).map_error([&](const Error& error) {
@@ -47,7 +122,12 @@ Result<Clerk> Enrolment::admit(const Settings& settings, const Identity& identit
                                const Result<>& may_gain, SecurityEvent occasion) {
   const Result<std::string> name = name_of(settings, identity);
   PLEDGER_TRY(name);
-  const Clerk stated{*name, identity.roles, credential_of(settings, identity)};
+  const Result<Known> known = look_up(settings, identity);
+  PLEDGER_TRY(known);
+  const bool is_tied = identity.holder == Identity::Holder::signs_in || known->has_signed_in;
+  const auto roles = is_tied ? identity.roles : roles_with_no_tie(identity, known->is_enrolled);
+  PLEDGER_TRY(roles);
+  const Clerk stated{*name, *roles, known->credential};
   if (stated.may(Role::approve) && settings.needs_second_factor() && !identity.has_second_factor) {
     return fail("forbidden",
                 "approvers must show a second factor at the identity provider: sign "
@@ -64,11 +144,12 @@ Result<Clerk> Enrolment::admit(const Settings& settings, const Identity& identit
   PLEDGER_TRY(person);
   const bool is_news = identity.issued_ms >= person->value_or(Person()).roles_as_of_ms;
   if (is_news && stated.roles != (held != nullptr ? held->roles : std::vector<Role>())) {
-    PLEDGER_TRY(save(stated, may_gain, std::move(occasion)));
+    PLEDGER_TRY(save(stated, may_gain, occasion));
     store_.put(kPersonsTable, key, encode(Person{*name, identity.issued_ms}));
   }
-  Clerk clerk = narrowed(staff_.copy_of(*name).value_or(Clerk()), identity.roles);
-  if (!clerk.roles.empty()) return clerk;
+  Clerk clerk = narrowed(staff_.copy_of(*name).value_or(Clerk()), *roles);
+  if (!clerk.roles.empty())
+    return tie(settings, identity, *known, *name, std::move(occasion)).map([&] { return clerk; });
   return fail("forbidden", fmt::format("none of the groups in the provider's claim `{}` has a role "
                                        "here: ask an administrator",
                                        settings.groups_claim));

@@ -1,6 +1,11 @@
 // Those whom the provider vouches for are clerks like any other, so that approvals, consents,
 // duties and restores need no second kind. Only their roles and their credential come from
 // elsewhere.
+//
+// One person is one clerk. A sign-in on the page ties each of her ids to that clerk, and an access
+// token is hers if it has one of those. A token with no such tie never approves. It is refused
+// if it may be a person's second face: if it shows a person, or has an approver's groups and does
+// not show a program. See journal/bugs/CLERK-1-one-person-was-two-clerks.md.
 #pragma once
 
 #include "service/clerks/audit_trail.h"
@@ -32,6 +37,17 @@ class Enrolment {
   Result<> remove_all(SecurityEvent occasion);
 
  private:
+  struct Known {
+    std::string credential;      // Of the clerk that it is, or would be.
+    bool has_signed_in = false;  // On the page, before now.
+    bool is_enrolled = false;    // It has been a clerk.
+    // Other clerks that release 0.7 made of the same person, each with its credential.
+    std::map<std::string, std::string> twins{};
+  };
+
+  Result<Known> look_up(const Settings& settings, const Identity& identity) const;
+  Result<> tie(const Settings& settings, const Identity& identity, const Known& known,
+               const std::string& name, SecurityEvent occasion);
   Result<> save(const Clerk& clerk, const Result<>& may_gain, SecurityEvent occasion);
 
   wallet::Store& store_;

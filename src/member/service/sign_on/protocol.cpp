@@ -163,7 +163,7 @@ Result<Identity> Conversation::redeem(const Metadata& metadata, const Attempt& a
   PLEDGER_TRY(claims);
   PLEDGER_TRY(check_id_token(*claims, settings_, attempt.nonce, now_ms));
   PLEDGER_TRY(add_userinfo(*claims, metadata, access_token));
-  return identity_in(*claims, settings_, settings_.groups_claim);
+  return identity_in_id_token(*claims, settings_);
 }
 
 // In the code flow, a provider may leave the name and the groups out of the ID token.
@@ -180,8 +180,8 @@ Result<> Conversation::add_userinfo(Claims& claims, const Metadata& metadata,
   if ((*more)["sub"] != claims["sub"]) {
     return fail("provider_failed", "the identity provider described another user");
   }
-  // Only the ID token says how this sign-in went.
-  for (const char* name : {"amr", "acr"}) more->erase(name);
+  // Only the ID token says who signed in, and how.
+  for (const char* name : {"oid", "amr", "acr"}) more->erase(name);
   more->update(claims);
   claims = std::move(*more);
   return {};

@@ -47,17 +47,32 @@ Provider::Published Provider::metadata_for(std::string_view token) const {
   return may_fetch && published_->keys.lacks_key_of(token) ? nullptr : published_;
 }
 
+bool Provider::is_due() const {
+  const std::scoped_lock lock(mutex_);
+  return loop_.now() - published_at_ > kFreshFor / 2 &&
+         (!tried_at_ || loop_.now() - *tried_at_ >= kBetweenFetches);
+}
+
+uint64_t Provider::withdrawals() const {
+  const std::scoped_lock lock(mutex_);
+  return withdrawals_;
+}
+
 void Provider::with_metadata(std::string_view token, Callback<Result<Published>> done) {
   const bool may_fetch =
       !is_fetching_ && (!tried_at_ || loop_.now() - *tried_at_ >= kBetweenFetches);
-  // No call waits for a mere refresh, so a provider that hangs does not slow programs down.
-  if (Published known = metadata_for(token)) {
-    if (may_fetch && loop_.now() - published_at_ > kFreshFor) fetch();
+  // A provider that has just failed is not waited for again, so one that hangs slows few calls.
+  const bool has_been_asked = tried_at_ && loop_.now() - *tried_at_ <= kFreshFor;
+  if (Published known = metadata_for(token); known && has_been_asked) {
+    if (may_fetch && is_due()) fetch();
     return done(std::move(known));
   }
   if (!is_fetching_ && !may_fetch) return done(fail(last_failure_));
   if (waiting_.size() >= kMaxWaiting) return done(fail(kTooManySignIns));
-  waiting_.push_back(std::move(done));
+  waiting_.push_back([known = metadata_for(token),
+                      done = std::move(done)](const Result<Published>& fetched) mutable {
+    done(fetched || !known ? fetched : known);
+  });
   if (may_fetch) fetch();
 }
 
@@ -79,6 +94,7 @@ void Provider::on_fetched(Result<Metadata> fetched) {
   {
     const std::scoped_lock lock(mutex_);
     tried_at_ = loop_.now();
+    if (result && published_ && !(*result)->keys.has_all_of(published_->keys)) ++withdrawals_;
     if (result) std::tie(published_, published_at_) = std::pair(*result, loop_.now());
   }
   // A callback may end this provider's life.

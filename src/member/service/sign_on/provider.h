@@ -12,8 +12,8 @@ class Provider {
  public:
   using Published = std::shared_ptr<const Metadata>;
 
-  // The first use after this long has the keys fetched again. The old ones serve until that
-  // succeeds.
+  // Keys are fetched again at the first use after half this time. After all of it, calls wait for
+  // that fetch, and the old keys serve only once it has failed.
   static constexpr std::chrono::minutes kFreshFor{10};
   static constexpr std::chrono::hours kUsableFor{24};
   // Strangers can ask for a fetch, by a token with an unknown key.
@@ -32,6 +32,10 @@ class Provider {
 
   // For any thread. Null unless these keys can judge the token with no fetch.
   Published metadata_for(std::string_view token) const;
+  // These too. Whether the next use would have the keys fetched again.
+  bool is_due() const;
+  // It rises whenever a fetch lacks a key that the one before it had.
+  uint64_t withdrawals() const;
 
   const Settings settings;
 
@@ -55,10 +59,11 @@ class Provider {
   Error last_failure_;
   size_t redeeming_ = 0;
 
-  mutable std::mutex mutex_;  // The loop holds it to change these three.
+  mutable std::mutex mutex_;  // The loop holds it to change these four.
   Published published_;
   Instant published_at_;
   std::optional<Instant> tried_at_;
+  uint64_t withdrawals_ = 0;
   Lifetime lifetime_;
 };
 

@@ -116,13 +116,12 @@ Result<> SignOn::admit_token(std::string_view token, const Metadata& metadata,
   const Result<Claims> claims = metadata.keys.verify(token);
   PLEDGER_TRY(claims);
   PLEDGER_TRY(check_access_token(*claims, *settings(), now_ms));
-  const std::string& own_claim = settings()->token_groups_claim;
-  const Identity identity =
-      identity_in(*claims, *settings(), own_claim.empty() ? settings()->groups_claim : own_claim);
-  if (const auto name = name_of(identity);
-      name && trail_.was_removed_since(*name, identity.issued_ms)) {
+  const Identity identity = identity_in_access_token(*claims, *settings());
+  // The provider dates its tokens by its own clock, which may be ahead.
+  const uint64_t earliest_ms = identity.issued_ms - std::min(identity.issued_ms, kClockSlackMs);
+  if (const auto name = name_of(identity); name && trail_.was_removed_since(*name, earliest_ms)) {
     return fail("bad_credentials",
-                "an administrator has removed this clerk since the token was issued");
+                "this clerk was removed after the token was issued, or in the minute before");
   }
   Result<Clerk> clerk = admit(identity, may_gain, std::move(occasion));
   PLEDGER_TRY(clerk);
@@ -130,7 +129,8 @@ Result<> SignOn::admit_token(std::string_view token, const Metadata& metadata,
   if (grants_.size() >= kMaxGrants) grants_.clear();
   // A token with only a moment left must still serve the call that brought it.
   const std::chrono::milliseconds left(std::max<uint64_t>(identity.expires_ms - now_ms, 1000));
-  grants_[hash_token(token)] = {std::move(*clerk), loop_.now() + left, restore_.credentials()};
+  grants_[hash_token(token)] = {std::move(*clerk), loop_.now() + left, restore_.credentials(),
+                                provider_->withdrawals()};
   return {};
 }
 
@@ -140,7 +140,8 @@ std::optional<Clerk> SignOn::clerk_of(const TokenHash& token) const {
   if (found == grants_.end()) return std::nullopt;
   const Grant& grant = found->second;
   const std::optional<Clerk> held = staff_.copy_of(grant.clerk.name);
-  if (loop_.now() >= grant.expiry || grant.credentials->have_ended || !held ||
+  if (loop_.now() >= grant.expiry || grant.credentials->have_ended ||
+      grant.withdrawals != provider_->withdrawals() || !held ||
       held->password_hash != grant.clerk.password_hash) {
     return std::nullopt;
   }
@@ -154,9 +155,10 @@ void SignOn::end_tokens_of(const std::string& name) {
 }
 
 bool SignOn::is_unchecked(std::string_view token) const {
-  if (!looks_like_jwt(token) || clerk_of(hash_token(token))) return false;
+  if (!looks_like_jwt(token)) return false;
+  const bool is_known = clerk_of(hash_token(token)).has_value();
   const std::scoped_lock lock(mutex_);
-  return provider_ && !settings()->audience.empty();
+  return provider_ && !settings()->audience.empty() && (!is_known || provider_->is_due());
 }
 
 SignOn::Glance SignOn::glance_at(std::string_view token) const {
@@ -179,7 +181,7 @@ void SignOn::fetch_keys_for(std::string token) {
 Clerk SignOn::as_allowed(Clerk clerk) const {
   if (clerk.signs_on() || !clerk.may(Role::approve)) return clerk;
   const std::scoped_lock lock(mutex_);
-  if (provider_ && settings()->needs_second_factor() && !settings()->keep_passwords) {
+  if (provider_ && settings()->needs_second_factor()) {
     std::ranges::replace(clerk.roles, Role::approve, Role::view);
   }
   return clerk;

@@ -56,7 +56,8 @@ class SignOn {
 
   // Any thread may use the rest.
   std::optional<Clerk> clerk_of(const TokenHash& token) const;
-  // Whether the token may be one of the provider's that has not been admitted.
+  // Whether the token may be one of the provider's that has not been admitted, or was by keys
+  // that are due to be fetched again.
   bool is_unchecked(std::string_view token) const;
   enum class Glance : uint8_t { forged, genuine, needs_keys };
   Glance glance_at(std::string_view token) const;  // It changes nothing.
@@ -69,6 +70,7 @@ class SignOn {
     Clerk clerk;
     Instant expiry;
     std::shared_ptr<const Restore::Credentials> credentials;
+    uint64_t withdrawals = 0;  // The provider's count then. A withdrawn key may have signed it.
   };
 
   std::unique_ptr<Provider> provider_for(Settings settings) const;

@@ -16,7 +16,6 @@ using document::Json;
 constexpr size_t kMaxTokenBytes = 16 << 10;
 constexpr size_t kMaxKeys = 100;
 constexpr size_t kLeastRsaBits = 2048;
-constexpr uint64_t kClockSlackMs = 60'000;
 
 tl::unexpected<Error> refuse_token(const std::string& why) {
   return fail("bad_credentials", "the provider's token was refused: " + why);
@@ -128,6 +127,44 @@ bool has_any_of(const Claims& claims, const char* name, const std::vector<std::s
   return std::ranges::find_first_of(shown, wanted) != shown.end();
 }
 
+Identity identity_in(const Claims& claims, const Settings& settings,
+                     const std::string& groups_claim) {
+  std::vector<std::string> groups = texts_in(find_claim(claims, groups_claim));
+  if (groups.size() == 1 && (groups_claim == "scope" || groups_claim == "scp")) {
+    groups = absl::StrSplit(std::string(groups.front()), ' ');
+  }
+  std::set<Role> roles;
+  for (const std::string& group : groups) {
+    const auto mapped = settings.groups.find(group);
+    if (mapped != settings.groups.end()) roles.insert(mapped->second.begin(), mapped->second.end());
+  }
+  const std::string subject = text_in(claims, "sub");
+  const std::vector<std::string> names = texts_in(find_claim(claims, settings.name_claim));
+  return {.subject = subject,
+          .name = names.empty() ? subject : names.front(),
+          .roles = {roles.begin(), roles.end()},
+          .has_second_factor = has_any_of(claims, "amr", settings.approvers_amr) ||
+                               has_any_of(claims, "acr", settings.approvers_acr),
+          .issued_ms = time_ms_in(claims, "iat").value_or(0),
+          .expires_ms = time_ms_in(claims, "exp").value_or(0)};
+}
+
+// A client that acts for itself is its own subject (RFC 9068, 2.2). Only a person has an id in the
+// directory beside her subject, or has signed in at some time by some method.
+Identity::Holder holder_of_access_token(const Claims& claims) {
+  const auto is_subject = [&](const char* name) {
+    return text_in(claims, name) == text_in(claims, "sub");
+  };
+  const auto is_given = [&](const char* name) { return claims.contains(name); };
+  if (text_in(claims, "idtyp") == "app" ||
+      std::ranges::any_of(std::array{"client_id", "cid", "azp", "oid"}, is_subject)) {
+    return Identity::Holder::program;
+  }
+  return std::ranges::any_of(std::array{"oid", "uid", "auth_time", "amr"}, is_given)
+             ? Identity::Holder::person
+             : Identity::Holder::unknown;
+}
+
 }  // namespace
 
 std::string to_base64url(ByteView bytes) {
@@ -156,6 +193,12 @@ bool KeySet::lacks_key_of(std::string_view token) const {
   const Json header = header_of(token);
   return !key_type_for(text_in(header, "alg")).empty() &&
          std::ranges::none_of(keys_, [&](const Json& key) { return fits(key, header); });
+}
+
+bool KeySet::has_all_of(const KeySet& other) const {
+  return std::ranges::all_of(other.keys_, [&](const Json& old) {
+    return std::ranges::count(keys_, public_part_of(old), public_part_of) > 0;
+  });
 }
 
 Result<Claims> KeySet::verify(std::string_view token) const {
@@ -204,26 +247,22 @@ const Json* find_claim(const Claims& claims, const std::string& name) {
   return value;
 }
 
-Identity identity_in(const Claims& claims, const Settings& settings,
-                     const std::string& groups_claim) {
-  std::vector<std::string> groups = texts_in(find_claim(claims, groups_claim));
-  if (groups.size() == 1 && (groups_claim == "scope" || groups_claim == "scp")) {
-    groups = absl::StrSplit(std::string(groups.front()), ' ');
-  }
-  std::set<Role> roles;
-  for (const std::string& group : groups) {
-    const auto mapped = settings.groups.find(group);
-    if (mapped != settings.groups.end()) roles.insert(mapped->second.begin(), mapped->second.end());
-  }
-  const std::string subject = text_in(claims, "sub");
-  const std::vector<std::string> names = texts_in(find_claim(claims, settings.name_claim));
-  return {.subject = subject,
-          .name = names.empty() ? subject : names.front(),
-          .roles = {roles.begin(), roles.end()},
-          .has_second_factor = has_any_of(claims, "amr", settings.approvers_amr) ||
-                               has_any_of(claims, "acr", settings.approvers_acr),
-          .issued_ms = time_ms_in(claims, "iat").value_or(0),
-          .expires_ms = time_ms_in(claims, "exp").value_or(0)};
+// Entra ID gives a person another `sub` for each application, and one `oid` in all of them.
+Identity identity_in_id_token(const Claims& claims, const Settings& settings) {
+  Identity identity = identity_in(claims, settings, settings.groups_claim);
+  identity.holder = Identity::Holder::signs_in;
+  identity.person = text_in(claims, "oid");
+  return identity;
+}
+
+// Okta's `sub` is her login here, and its `uid` is the `sub` of her ID token.
+Identity identity_in_access_token(const Claims& claims, const Settings& settings) {
+  const std::string& own_claim = settings.token_groups_claim;
+  Identity identity =
+      identity_in(claims, settings, own_claim.empty() ? settings.groups_claim : own_claim);
+  identity.holder = holder_of_access_token(claims);
+  identity.person = text_in(claims, claims.contains("oid") ? "oid" : "uid");
+  return identity;
 }
 
 }  // namespace pledger::service::sign_on

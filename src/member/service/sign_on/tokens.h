@@ -8,6 +8,9 @@ namespace pledger::service::sign_on {
 
 using Claims = document::Json;
 
+// By how much the provider's clock may be ahead of the wallet's.
+inline constexpr uint64_t kClockSlackMs = 60'000;
+
 std::string to_base64url(ByteView bytes);
 bool looks_like_jwt(std::string_view token);
 
@@ -18,6 +21,7 @@ class KeySet {
 
   // Whether the token names a key that is not here, as it does once the provider has new ones.
   bool lacks_key_of(std::string_view token) const;
+  bool has_all_of(const KeySet& other) const;
   // The claims, if one of the keys signed them.
   Result<Claims> verify(std::string_view token) const;
 
@@ -27,7 +31,13 @@ class KeySet {
 
 // Whom the provider vouches for.
 struct Identity {
+  // What the token shows of its holder. Only an ID token is sure to be a person's.
+  enum class Holder : uint8_t { signs_in, person, program, unknown };
+
+  Holder holder = Holder::unknown;
   std::string subject;
+  // The person's id in the directory, where the provider gives her several subjects. Else empty.
+  std::string person;
   std::string name;  // As the provider has it, so it may not do as a clerk's.
   std::vector<Role> roles;
   bool has_second_factor = false;
@@ -45,7 +55,7 @@ Result<> check_access_token(const Claims& claims, const Settings& settings, uint
 // Null if it is absent. A name that starts with a slash is a path into nested objects.
 const document::Json* find_claim(const Claims& claims, const std::string& name);
 // The claims must have passed a check above.
-Identity identity_in(const Claims& claims, const Settings& settings,
-                     const std::string& groups_claim);
+Identity identity_in_id_token(const Claims& claims, const Settings& settings);
+Identity identity_in_access_token(const Claims& claims, const Settings& settings);
 
 }  // namespace pledger::service::sign_on

@@ -15,7 +15,7 @@ constexpr std::array<std::pair<const char*, std::string Account::*>, 7> kAccount
      {"town", &Account::town},
      {"country", &Account::country}}};
 
-json borrower_json(const Borrower& borrower) {
+json borrower_json(const Borrower& borrower, std::optional<uint32_t> revision) {
   json view{{"member", borrower.name},
             {"accounts", accounts_json(borrower.accounts)},
             {"proposed_by", text_or_null(borrower.proposed_by)},
@@ -23,6 +23,7 @@ json borrower_json(const Borrower& borrower) {
             {"proposal", nullptr}};
   if (const auto& proposal = borrower.proposal)
     view["proposal"] = {{"accounts", accounts_json(proposal->accounts)}, {"by", proposal->clerk}};
+  if (revision) view["proposal"]["revision"] = *revision;
   return view;
 }
 
@@ -36,9 +37,9 @@ Result<std::string> name_of_member(const Hub& hub, service::MemberNames& names,
   return follower.head()->registry().members().at(*member).name;
 }
 
-Result<std::vector<AccountChange>> read_changes(const Hub& hub, const Call& call) {
+Result<std::vector<AccountChange>> read_changes(Hub& hub, const Call& call) {
   PLEDGER_TRY(hub.check_is_a_banks());
-  PLEDGER_TRY(check_not_removed(hub.context, call));
+  hub.accounts.forget_lapsed();
   Input body = body_of(call);
   std::vector<Input> stated = body.objects("changes", kMostAtOnce);
   PLEDGER_TRY(body.check());
@@ -64,8 +65,9 @@ json borrowers_after(const Hub& hub, std::span<const AccountChange> changes) {
   json views = json::array();
   for (const AccountChange& change : changes) {
     const auto found = hub.accounts.all().find(change.borrower);
-    views.push_back(borrower_json(found != hub.accounts.all().end() ? found->second
-                                                                    : Borrower{change.borrower}));
+    views.push_back(
+        borrower_json(found != hub.accounts.all().end() ? found->second : Borrower{change.borrower},
+                      hub.accounts.revision_of(change.borrower)));
   }
   return {{"borrowers", std::move(views)}};
 }
@@ -79,14 +81,16 @@ Result<> list_accounts(Hub& hub, const Call::Ptr& call) {
   service::MemberNames names(hub.context.wallet.follower().head()->registry());
   const Result<std::string> only = typed ? name_of_member(hub, names, *typed) : "";
   PLEDGER_TRY(only);
-  std::vector<Borrower> found;
+  hub.accounts.forget_lapsed();
+  std::vector<std::pair<Borrower, std::optional<uint32_t>>> found;
   for (const auto& [name, borrower] : hub.accounts.all()) {
-    if ((!typed || name == *only) && (!status || borrower.proposal)) found.push_back(borrower);
+    if ((!typed || name == *only) && (!status || borrower.proposal))
+      found.emplace_back(borrower, hub.accounts.revision_of(name));
   }
   const size_t count = found.size();
   hub.context.reply_with_list(
       call, "borrowers", count,
-      [found = std::move(found)](size_t index) { return borrower_json(found[index]); },
+      [found = std::move(found)](size_t index) { return std::apply(borrower_json, found[index]); },
       json::object());
   return {};
 }

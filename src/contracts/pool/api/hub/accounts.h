@@ -1,10 +1,12 @@
 // Where each borrower gets its money, and from where it pays back. Whoever could change that alone
-// could steal, so one clerk proposes a change and another approves it.
+// could steal, so one clerk proposes a change and another approves it. A proposal lapses with its
+// clerk.
 #pragma once
 
 #include <map>
 
 #include "iso20022/account.h"
+#include "service/clerks/audit_trail.h"
 #include "wallet/store/store.h"
 
 namespace pledger::hub {
@@ -37,7 +39,7 @@ struct AccountChange {
 
 class Accounts {
  public:
-  explicit Accounts(wallet::Store& store) : store_(store) {}
+  Accounts(wallet::Store& store, service::AuditTrail& trail) : store_(store), trail_(trail) {}
   Result<> load();
 
   const std::map<std::string, Borrower>& all() const { return all_; }
@@ -46,6 +48,12 @@ class Accounts {
   std::vector<std::string> holders_of(const std::string& id, const std::string& bic,
                                       const std::string& routing) const;
 
+  // The number of the borrower's proposal, if its IBANs and numbers alone do not say which one is
+  // meant. That is so once one of them has been proposed with other particulars.
+  std::optional<uint32_t> revision_of(const std::string& borrower) const;
+
+  // Ends the proposals of removed clerks. Call it before any proposal is shown or decided.
+  void forget_lapsed();
   // It replaces an earlier proposal. One that would change nothing only ends that.
   void propose(const AccountChange& change, const std::string& clerk);
   // These take all the changes or none, and pass over one that has had its effect. Errors are
@@ -57,12 +65,24 @@ class Accounts {
   void doubt_all();
 
  private:
+  // All that was ever proposed for a borrower.
+  struct Past {
+    std::string borrower;
+    uint32_t proposals = 0;
+    uint64_t last_proposed_ms = 0;  // As the audit trail dates it.
+    std::vector<Account> accounts{};
+  };
+
+  void remember_accounts(const std::string& borrower, std::span<const Account> accounts);
   const Borrower::Proposal* proposal_of(const AccountChange& change) const;
   void save(Borrower borrower);
   void index(Borrower borrower);
 
   wallet::Store& store_;
+  service::AuditTrail& trail_;
+  std::optional<uint64_t> entries_heeded_;  // Of the trail.
   std::map<std::string, Borrower> all_;
+  std::map<std::string, Past> pasts_;
   std::set<std::pair<std::string, std::string>> holders_;  // An account's id, and a borrower.
 };
 

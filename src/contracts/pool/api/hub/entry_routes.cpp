@@ -72,7 +72,8 @@ void match_some(Hub& hub, const Call::Ptr& call, const service::Slots::Slot& slo
                 const std::shared_ptr<Matching>& matching) {
   wallet::Store& store = hub.context.wallet.store();
   Task slice = hub.context.lifetime.guard([=, &hub] {
-    const Result<bool> has_more = matching->advance();
+    const Result<bool> has_more =
+        call->check_may_resume().and_then([&] { return matching->advance(); });
     if (!has_more) return call->send_error(has_more.error());
     if (*has_more) return match_some(hub, call, slot, matching);
     const iso20022::BankFile& file = matching->file();
@@ -273,7 +274,6 @@ Result<> dismiss_entries(Hub& hub, const Call::Ptr& call) {
   Input body = body_of(*call);
   const auto ids = body.optional_texts("ids").value_or(std::vector<std::string>());
   PLEDGER_TRY(body.check());
-  PLEDGER_TRY(check_not_removed(hub.context, *call));
   if (ids.empty() || ids.size() > kMostAtOnce)
     return fail("bad_request", "`ids` lists from 1 to 1,000 entries");
   std::map<std::string, BankEntry> entries;

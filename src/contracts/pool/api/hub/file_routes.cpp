@@ -18,6 +18,8 @@ namespace {
 // The references under which there was nothing to take. A call that was delayed must not take
 // orders under one, once the hub has been told that it has none.
 constexpr std::string_view kEmptyTable = "hub_empty_files.1";
+// By reference: when its clerk took the file, as the audit trail dates it. Release 0.7 wrote none.
+constexpr std::string_view kTakenTable = "hub_files_taken.1";
 
 constexpr std::array kFileStages{"unmarked", "given", "withheld"};
 
@@ -126,15 +128,22 @@ Result<> give(Hub& hub, const Call::Ptr& call, WireFile file) {
   if (file.clerk != call->clerk.name) {
     return fail("conflict", file.clerk + " took the file with this reference, and wires it");
   }
+  const auto taken_ms = hub.context.wallet.store().get_as<uint64_t>(kTakenTable, encode(file.id));
+  PLEDGER_TRY(taken_ms);
+  if (hub.context.audit_trail.was_removed_since(file.clerk, taken_ms->value_or(file.taken_ms))) {
+    return fail("conflict",
+                "an earlier clerk of your name took the file with this reference: go on with a "
+                "new one");
+  }
   // The hub asks for it no more after this refusal, so what it changes must last.
   if (Result<> current = check_is_current(hub, file); !current) {
     hub.context.wallet.store().when_durable(
         [call, error = std::move(current.error())] { call->send_error(error); });
     return {};
   }
+  PLEDGER_TRY(call->check_may_resume());  // It may have waited for the mark.
   if (file.stage == WireFile::Stage::unmarked)
     hub.files.put(file, std::exchange(file.stage, WireFile::Stage::given));
-  PLEDGER_TRY(check_not_removed(hub.context, *call));
   const auto orders = orders_in(hub.context.wallet.store(), file);
   const auto xml = xml_of(hub.context.wallet.store(), file);
   PLEDGER_TRY(orders);
@@ -187,7 +196,6 @@ Result<> take_on_fresh_books(Hub& hub, const Call::Ptr& call, const std::string&
   PLEDGER_TRY(check_fresh(context, *call));
   PLEDGER_TRY(context.wallet.follower().check_key());
   PLEDGER_TRY(context.wallet.clock().check_is_sure());
-  PLEDGER_TRY(check_not_removed(context, *call));
   const Result<bool> is_lost = context.marks.has_lost_one_named(ref);
   PLEDGER_TRY(is_lost);
   if (*is_lost) {
@@ -198,6 +206,8 @@ Result<> take_on_fresh_books(Hub& hub, const Call::Ptr& call, const std::string&
   auto orders = orders_to_take(hub);
   PLEDGER_TRY(orders);
   WireFile file{.id = ref, .clerk = call->clerk.name, .taken_ms = context.wallet.clock().now_ms()};
+  context.wallet.store().put(kTakenTable, encode(ref),
+                             encode(context.audit_trail.date_entry_by(file.clerk)));
   if (orders->empty()) {
     file.stage = WireFile::Stage::given;
     context.wallet.store().put(kEmptyTable, encode(ref), encode(file));

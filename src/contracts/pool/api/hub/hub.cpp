@@ -31,9 +31,12 @@ class HubPlugin final : public service::Plugin {
     return all;
   }
 
-  // Or else an administrator could make both of the clerks who change an account.
+  // Or else an administrator could make both of the clerks who change an account. It lasts
+  // beyond `hub off`, since orders still go out, any can be sent again, and the hub can come back.
   Result<bool> has_safeguard(const Context& context) const override {
-    return service::HubShare::load(context.wallet.store()).map(&service::HubShare::is_on);
+    return service::HubShare::load(context.wallet.store()).map([](const service::HubShare& share) {
+      return !share.periods.empty();
+    });
   }
 
   // If this fails, the next listing of the entries does the same.
@@ -69,7 +72,7 @@ class HubPlugin final : public service::Plugin {
 
 Hub::Hub(Context& context)
     : context(context),
-      accounts(context.wallet.store()),
+      accounts(context.wallet.store(), context.audit_trail),
       orders(context.wallet.store()),
       files(context.wallet.store(), "hub_files"),
       entries(context.wallet.store(), "hub_entries") {}

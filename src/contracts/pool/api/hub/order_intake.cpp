@@ -75,7 +75,7 @@ void Hub::read_history(size_t kind, const Call::Ptr& call,
     if (!done) call->send_error(done.error());
   };
   if (const Result<> heeded = heed_tenure(); !heeded || kind == kFollowed.size())
-    return or_refuse(heeded.and_then(answer));
+    return or_refuse(heeded.and_then([&] { return call->check_may_resume(); }).and_then(answer));
   if (const Result<bool> has_more = index_old_rows(); !has_more || *has_more) {
     return or_refuse(has_more.map([&](bool) {
       context.in_next_slice(call, [=, this] { return read_history(0, call, answer), Result<>(); });

@@ -66,21 +66,21 @@ Result<bool> is_due(const Hub& hub, const Order& order, uint64_t revision, const
   return true;
 }
 
-// A consent holds for these words, so they cover each order as it stands.
+// A consent holds for these words, so they show every order, and cover each as it stands.
 std::string words_for(std::span<const Order> orders) {
-  constexpr size_t kMostNamed = 5;
   std::vector<std::string> named;
+  __int128_t total = 0;  // A thousand amounts may not fit in one.
   Bytes all;
   for (const Order& order : orders) {
     append_encoded(all, order.id, order.revision);
-    if (named.size() < kMostNamed)
-      named.push_back(
-          fmt::format("{} ({} to {})", order.id, to_string(order.amount), order.borrower));
+    total += order.amount.cents;
+    named.push_back(fmt::format("{} ({} to {}, now {}{})", order.id, to_string(order.amount),
+                                order.borrower, kOrderStages.at(static_cast<size_t>(order.stage)),
+                                order.debit.empty() ? "" : ", though a statement has its debit"));
   }
-  if (orders.size() > named.size())
-    named.push_back(fmt::format("{} more", orders.size() - named.size()));
   const auto digest = crypto::hash<std::array<uint8_t, 32>>("pledger.hub.ruling", all);
-  return fmt::format("{} [{}]", fmt::join(named, ", "), short_id("", digest));
+  return fmt::format("{}.{:02} in all: {} [{}]", total / 100, total % 100, fmt::join(named, "; "),
+                     short_id("", digest));
 }
 
 void apply(Hub& hub, Order& order, const Ruling& ruling, const std::string& administrator) {
@@ -107,7 +107,6 @@ Result<> resolve(Hub& hub, const Call::Ptr& call) {
   const std::string finding = body.text("as");
   std::vector<Input> stated = body.objects("orders", kMostAtOnce);
   PLEDGER_TRY(body.check());
-  PLEDGER_TRY(check_not_removed(hub.context, *call));
   const auto* ruling = std::ranges::find(kRulings, finding, &Ruling::name);
   if (ruling == kRulings.end()) return fail("bad_request", "`as` is wired, not_wired or send");
   if (stated.empty()) return fail("bad_request", "`orders` lists from 1 to 1,000 orders");

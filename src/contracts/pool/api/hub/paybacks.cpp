@@ -199,7 +199,6 @@ Result<std::vector<wallet::Request>> requests_for(const Context& context, const 
 Result<> enter_paybacks(Hub& hub, const Call& call, const BankEntry& entry,
                         std::span<const wallet::Request> requests) {
   Context& context = hub.context;
-  PLEDGER_TRY(check_not_removed(context, call));
   PLEDGER_TRY(context.setup.check_quota());
   const notes::Amount whole = amount_of(entry.movement()->money).value();
   PLEDGER_TRY(context.approvals.enter_parts_of(whole, requests, call.clerk.name));

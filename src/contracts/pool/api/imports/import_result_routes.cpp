@@ -295,7 +295,6 @@ struct RetriedRows {
     if (std::ranges::any_of(rows, could_undo)) PLEDGER_TRY(check_fresh(context, *call));
     const Result<Source> source = imports_of(context).tables().source(import);
     PLEDGER_TRY(source);
-    PLEDGER_TRY(check_not_removed(context, *call));
     Import retry{
         {}, import.name, call->clerk.name, context.audit_trail.date_entry_by(call->clerk.name)};
     retry.is_retry = true;
@@ -311,11 +310,10 @@ struct RetriedRows {
     };
     auto begin = [&context = context, call, origin = import.id,
                   its_source = Source{source->is_workbook, {}, source->detail_names}](auto named) {
-      return check_not_removed(context, *call).map([&] {
-        auto& [whole, its_rows, its_rounds] = named;
-        imports_of(context).tables().put_retry(whole.id, origin, its_rounds);
-        begin_once(context, call, whole, std::move(its_rows), its_source);
-      });
+      auto& [whole, its_rows, its_rounds] = named;
+      imports_of(context).tables().put_retry(whole.id, origin, its_rounds);
+      begin_once(context, call, whole, std::move(its_rows), its_source);
+      return Result<>();
     };
     return context.offload(context.setup.workers, pool_of(context).upload_slots, call,
                            std::move(name_it), std::move(begin));

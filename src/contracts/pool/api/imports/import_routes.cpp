@@ -3,6 +3,7 @@
 #include "contracts/pool/api/imports/import_corrections.h"
 #include "contracts/pool/api/imports/import_profiles.h"
 #include "contracts/pool/api/imports/import_replies.h"
+#include "contracts/pool/api/imports/row_stakes.h"
 #include "contracts/pool/files/lookalikes.h"
 #include "contracts/pool/wallet/state_of.h"
 #include "service/api/member_names.h"
@@ -314,6 +315,7 @@ struct Forecast {
   size_t corrected = 0;
   size_t past_due = 0;
   size_t need_approval = 0;
+  RowStakes stakes{};
   json first_rows = json::array();
 
   bool has_standing_draw(const std::string& ref) const {
@@ -349,8 +351,8 @@ struct Forecast {
     if (is_pair && !has_standing_draw(row.request.ref))
       add_to(new_sums, {pool::Operation::draw, row.request.ref, row.request.amount});
     add_to(new_sums, row.request);
-    need_approval +=
-        needs_approval(engine_of(context).stake(to_wallet(row.request)), approval_above) ? 1 : 0;
+    const notes::Amount stake = stakes.of_next(engine_of(context), to_wallet(row.request));
+    need_approval += needs_approval(stake, approval_above) ? 1 : 0;
     return true;
   }
 
@@ -395,7 +397,7 @@ Result<> preview(Context& context, const Call::Ptr& call, Upload upload) {
 
 Result<> save(Context& context, const Call::Ptr& call, Upload upload) {
   sheets::Sheet& sheet = upload.sheet;
-  PLEDGER_TRY(check_not_removed(context, *call));
+  PLEDGER_TRY(call->check_rights_hold());
   PLEDGER_TRY(ImportProfiles(context.wallet.store())
                   .remember(std::move(sheet.profile), upload.forgets_profiles));
   const uint64_t entered_ms = context.audit_trail.date_entry_by(call->clerk.name);
@@ -408,7 +410,7 @@ Result<> save(Context& context, const Call::Ptr& call, Upload upload) {
 }
 
 Result<> begin(Context& context, const Call::Ptr& call, Upload upload) {
-  PLEDGER_TRY(check_not_removed(context, *call));
+  PLEDGER_TRY(call->check_rights_hold());
   PLEDGER_TRY(check_encoding_is_sure(upload.sheet));
   Imports& imports = imports_of(context);
   Imports::Rows rows = Imports::rows_in(upload.sheet.rows);

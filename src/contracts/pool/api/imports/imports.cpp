@@ -4,6 +4,8 @@
 #include <ranges>
 
 #include "base/check.h"
+#include "contracts/pool/api/imports/row_stakes.h"
+#include "contracts/pool/api/plugin.h"
 #include "contracts/pool/api/upgrade/imports_upgrade.h"
 #include "contracts/pool/api/wiring.h"
 #include "contracts/pool/rules/wire.h"
@@ -144,6 +146,9 @@ void Imports::save_some(std::unique_ptr<Saving> saving) {
 void Imports::end_saving(Saving& saving) {
   const ImportId& id = saving.import.id;
   saving_.erase(id);
+  if (const Result<> allowed = saving.call->check_may_resume(); !allowed)
+    return saving.done(fail(allowed.error()));
+  saving.call->is_owed_an_answer = true;
   auto earlier = find(id);
   if (earlier && !*earlier) {
     tables_.put(saving.import);
@@ -506,6 +511,11 @@ Result<> Imports::enter_some(Entering& file, size_t most) {
     if (is_orphan) order.entered_ms = import.entered_ms;
   }
   if (index == rows->size()) std::for_each(above, open->end(), ask_for);
+  if (const auto& threshold = context_.approvals.threshold()) {
+    RowStakes stakes;
+    for (wallet::Order& order : orders)
+      order.needs_approval = stakes.of_next(engine_of(context_), order.request()) > *threshold;
+  }
   PLEDGER_TRY(context_.approvals.enter_many(std::move(orders), file_of(import.id)));
   if (index == rows->size()) file.origin_read = origin_read;
   tables_.set_entered(import.id, file.entered += index);
