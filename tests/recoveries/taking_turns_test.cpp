@@ -80,6 +80,32 @@ TEST_F(TakingTurns, AReleaseOfAnotherAmountEndsTheWaitForTheLostOne) {
   EXPECT_EQ(bank.get("/v1/requests?operation=grant&ref=LATER")["status"], "committed");
 }
 
+// The bank has confirmed, and waits for its borrower's payment when a day goes by.
+class AfterADay : public TakingTurns {
+ protected:
+  AfterADay() {
+    const ledger::SealNumber kept = now();
+    lend("INV", "4", 30, 0);
+    recover(kept);
+    bank.confirm();
+    loop.run_for(5s);
+  }
+  void let_a_day_pass() {
+    loop.set_clock_error(25h);
+    bank.ledger.set_time(loop.unix_time_ms());
+  }
+};
+
+// REPLAY-1
+TEST_F(AfterADay, TheTimeThatAWalletWasDownDoesNotCount) {
+  let_a_day_pass();
+  bank.cut_power_and_restart();
+  loop.run_for(90s);
+  mill.confirm();
+  loop.run_for(90s);
+  EXPECT_EQ(bank.line().paid_out, notes::Amount{400});
+}
+
 // REPLAY-8
 TEST_F(TakingTurns, TwoBanksAcceptancesKeepTheirOrder) {
   Party birch(kBirch, bank);

@@ -11,6 +11,8 @@ namespace {
 
 constexpr std::string_view kStepsTable = "replay_steps.1";        // By ticket.
 constexpr std::string_view kPatienceTable = "replay_patience.1";  // One row, with no key.
+constexpr std::string_view kRanAtTable = "replay_ran_at.1";       // Likewise.
+constexpr uint64_t kBetweenSignsOfLifeMs = 60'000;
 
 // A prompt step would let a relay link it to the transaction that it waited for.
 constexpr Duration kMeanPauseBetweenLooks = std::chrono::seconds(1);
@@ -46,6 +48,9 @@ Result<> RequestReplay::load() {
   PLEDGER_TRY(steps);
   PLEDGER_TRY(patience);
   patient_until_ms_ = *patience;
+  const auto ran_at = parts_.store.get_as<uint64_t>(kRanAtTable, {});
+  PLEDGER_TRY(ran_at);
+  ran_at_ms_ = *ran_at;
   for (const Step& step : *steps)
     record_of(step.ticket) ? void(steps_.emplace(step.ticket, step)) : erase(step.ticket);
   for (const auto& [ticket, step] : steps_) give_turn(step);
@@ -176,13 +181,30 @@ bool RequestReplay::on_answered(const RequestRecord& record, const Decision& dec
          record.request().to == decision.request.to;
 }
 
+// A store that does not say when it last ran begins a new day.
+void RequestReplay::count_patience() {
+  const bool makes_up = std::exchange(was_down_, false) && !steps_.empty();
+  if (is_over()) return;
+  const uint64_t now_ms = parts_.host.loop().unix_time_ms();
+  const std::optional<uint64_t> before = patient_until_ms_;
+  if (!before || (makes_up && !ran_at_ms_)) {
+    patient_until_ms_ = now_ms + kPatience / std::chrono::milliseconds(1);
+  } else if (makes_up) {
+    *patient_until_ms_ += now_ms - std::min(now_ms, *ran_at_ms_);
+  }
+  if (patient_until_ms_ != before) {
+    parts_.store.put(kPatienceTable, {}, encode(*patient_until_ms_));
+  } else if (now_ms < ran_at_ms_.value_or(0) + kBetweenSignsOfLifeMs) {
+    return;
+  }
+  ran_at_ms_ = now_ms;
+  parts_.store.put(kRanAtTable, {}, encode(now_ms));
+}
+
 void RequestReplay::advance() {
   if (!has_started_ || !wave_.empty()) return;
   Loop& loop = parts_.host.loop();
-  if (!is_over() && !patient_until_ms_) {
-    patient_until_ms_ = loop.unix_time_ms() + kPatience / std::chrono::milliseconds(1);
-    parts_.store.put(kPatienceTable, {}, encode(*patient_until_ms_));
-  }
+  count_patience();
 
   const bool has_work = !steps_.empty() || !new_requests_.empty();
   trials_.clear();
@@ -316,6 +338,8 @@ bool RequestReplay::take_turn(Step& step, const SharedRecord& record, Pass& pass
     pass.has_commits |= may_commit && wave_.size() > before;
     return true;
   }
+  // The later steps may need this one, so none of them is given up either.
+  pass.is_patient |= obstacle == Obstacle::unsure;
   const bool is_up_to_others = obstacle <= Obstacle::unprovable;
   if (!is_up_to_others &&
       (pass.has_commits || (pass.has_refusals && obstacle != Obstacle::refusal) ||
@@ -361,6 +385,8 @@ RequestReplay::Obstacle RequestReplay::obstacle_to(const Step& step, const Reque
     Result<Request> anew =
         rules.restate(last_state_of(record), pass.is_patient ? step.past.position : 0, transfers_);
     if (!anew && anew.error().code == "conflict") return Obstacle::hopeless;
+    if (!anew && anew.error().code == "catching_up")
+      return because(Obstacle::unsure, anew.error().message);
     if (!anew) {
       const bool is_awaited = anew.error().code == LostTransfers::kAwaited;
       return because(is_awaited ? Obstacle::awaited : Obstacle::unfit, anew.error().message);
@@ -380,7 +406,7 @@ RequestReplay::Obstacle RequestReplay::obstacle_to(const Step& step, const Reque
     return is_resting(step, pass) ? because(Obstacle::unprovable, kStalled) : Obstacle::none;
   if (!fit) {
     const bool will_pass = fit.error().code == "catching_up";
-    return because(will_pass ? Obstacle::awaited : Obstacle::unfit, fit.error().message);
+    return because(will_pass ? Obstacle::unsure : Obstacle::unfit, fit.error().message);
   }
   const bool needs_first = !record.second && (step.past.followed_its_first || record.saved.after);
   const Obstacle in_first = needs_first ? obstacle_in_first(restated, pass) : Obstacle::none;

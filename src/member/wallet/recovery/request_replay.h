@@ -1,7 +1,8 @@
 // Asks again for what a recovery has lost, as the history that it was.
 //
 // The rule: what had committed commits again, or waits and says why. When the wallet's patience
-// ends it is given up, and listed as `dropped`. It is never refused.
+// ends it is given up, and listed as `dropped`. It is never refused. Patience runs only while
+// the wallet does, and no step is given up while the wallet cannot yet judge it.
 //
 // It stands between the book and the contracts. Each request that is open at a recovery becomes a
 // step, of which its contract hears only in its turn. Those that the ledger had taken come first,
@@ -87,6 +88,7 @@ class RequestReplay {
   // What keeps a step from going as it did.
   enum class Obstacle : uint8_t {
     none,
+    unsure,       // The wallet cannot tell yet, as when it is in doubt about the date.
     awaited,      // It needs what another member has yet to ask for again, or the banks to enact.
     unprovable,   // No transaction can be made of it, not even one that refuses it.
     earlier_try,  // The round before it is open, or stands.
@@ -98,6 +100,7 @@ class RequestReplay {
   bool is_over() const { return steps_.empty() && !transfers_.awaits_any_before(UINT64_MAX); }
   void give_turn(const Step& step);
   void put_in_order();
+  void count_patience();
   void advance();
   void look_again_later();
   bool has_wave_stalled();
@@ -139,6 +142,8 @@ class RequestReplay {
   std::map<Ticket, SharedRecord> gone_ahead_;  // New requests that passed a step, until their seal.
   std::map<const Contract*, std::unique_ptr<Trial>> trials_;  // Of the last pass.
   std::optional<uint64_t> patient_until_ms_;
+  std::optional<uint64_t> ran_at_ms_;  // As last saved.
+  bool was_down_ = true;               // Since then.
   // The first step that waits lacks something that no other member is to send. The ledger has
   // parted from the record, and a duty may mend that.
   bool awaits_duties_ = false;
