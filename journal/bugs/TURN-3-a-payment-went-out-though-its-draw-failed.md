@@ -15,3 +15,7 @@ In one lane that would have been a new bug. A blocked payment holds up the lane'
 **Cost.** Each tied draw has one more stake. Other requests cost one look into an empty set. A file of 100 draws and payments, half of them refused, is answered within 8 s of virtual time.
 
 **Tests.** The three of `PaymentBehindItsDraw` failed before the fix. The model had the same exception as the desk, and has lost it. `RetriedPair.APlainPaymentIsWithdrawnIfItsClerksOpenDrawIsRefused` had asserted the bug. `Paired.APaymentThatWaitsForItsDrawsApproverIsNoSlowAnswer` now expects one transaction's wait, where it allowed two.
+
+**The tester of the fix** found that it had made a new bug. Thirty invoices, each a draw and a payment, to three banks in turn took 48 s where 0.7 took 5, and a stream of them fell behind without bound. Release 0.7 had gathered the payments by bank, by sending them ahead of their draws. Now each waited for its draw, which could not pass the payment above it, so every row had a transaction of its own. My test had only one bank.
+
+A tied draw now counts as having its payment's counterparty, and a tied payment no longer bars later draws, just as with a draw-and-pay. That file takes eight transactions in place of sixty. `PaymentBehindItsDraw.TakesNoTransactionAtEachChangeOfBank` failed before this.

@@ -211,6 +211,20 @@ TEST_F(PaymentBehindItsDraw, IsWithdrawnIfTheRowAboveItIsRejected) {
   EXPECT_EQ(last(pay, "INVOICE").outcome, withdrawn);
 }
 
+TEST_F(PaymentBehindItsDraw, TakesNoTransactionAtEachChangeOfBank) {
+  script.acts.clear();
+  script.cores = 4;
+  std::vector<Order> rows;
+  for (MemberId number = 0; number < 30; ++number) {
+    const Amount amount{20 + number * 7 % 50};
+    rows.push_back({draw, "ROW" + std::to_string(number), amount});
+    rows.push_back({pay, "ROW" + std::to_string(number), amount, std::array{kAlder, kBirch, consortium::kCedar}.at(number % 3)});
+  }
+  add(Verb::upload, rows);
+  script.longest_wait = 5s;
+  play_it();
+}
+
 TEST_F(PaymentBehindItsDraw, SharesItsTransactionInALongFileWhetherThatIsRefusedOrNot) {
   std::vector<Order> rows;
   for (int number = 0; number < 100; ++number) {

@@ -45,7 +45,7 @@ void Docket::add(Want want) {
   entry.came_bound = entry.want.is_bound;
   if (entry.came_bound) bound_.emplace(rank, &entry);
   if (entry.want.kept_refusal) kept_.emplace(rank, &entry);
-  if (entry.want.draw) tied_draws_.insert(*entry.want.draw);
+  if (entry.want.draw) tied_draws_.emplace(*entry.want.draw, &entry);
   lane.newest = std::max(lane.newest, rank);
   put_on(entry);
 }
@@ -62,8 +62,17 @@ void Docket::erase(Entry& entry) {
 }
 
 void Docket::untie(Entry& payment) {
-  if (const auto draw = std::exchange(payment.want.draw, std::nullopt))
-    tied_draws_.erase(tied_draws_.find(*draw));
+  const std::optional<Rank> draw = std::exchange(payment.want.draw, std::nullopt);
+  if (!draw) return;
+  auto tie = tied_draws_.lower_bound(*draw);
+  while (tie->second != &payment) ++tie;
+  tied_draws_.erase(tie);
+}
+
+std::optional<MemberId> Docket::counterparty_of(const Want& want) const {
+  const auto tie = tied_draws_.find(want.rank);
+  const bool is_followed = tie != tied_draws_.end() && !tie->second->want.is_blocked;
+  return is_followed ? tie->second->want.request.to : want.request.to;
 }
 
 Entry* Docket::find(Rank rank) {

@@ -65,8 +65,10 @@ struct Want {
   // Whether it only moves the member's own balances, so that it does the same wherever it commits.
   bool is_plain() const;
   // Whether no later request of its lane may pass it and add to what it takes, once it is admitted.
+  // A tied payment has its draw's cash, as a draw-and-pay has.
   bool bars_later_gifts(Values values) const {
-    return !ruling && (lane == kLostRequests || can_be_forestalled(request, kind, values));
+    return !ruling &&
+           (lane == kLostRequests || (!draw && can_be_forestalled(request, kind, values)));
   }
   // To the member's notes, if it commits. `redraws` is as in its Verdict.
   Sums change(bool redraws = false) const;
@@ -189,6 +191,8 @@ class Docket {
 
   bool has_a_payment_tied_to(Rank draw) const { return tied_draws_.contains(draw); }
   void untie(Entry& payment);
+  // Its own, or else that of the payment which is tied to it and had better go with it.
+  std::optional<MemberId> counterparty_of(const Want& want) const;
 
   // Whether it, or an earlier one of a lane that it is in, awaits a person.
   bool is_behind_a_person(const Entry& entry) const;
@@ -240,7 +244,7 @@ class Docket {
   absl::btree_map<Rank, Entry*> bound_;
   absl::btree_map<Rank, Entry*> kept_;
   absl::btree_map<LaneId, Lane*> with_rows_;
-  absl::btree_multiset<Rank> tied_draws_;
+  absl::btree_multimap<Rank, const Entry*> tied_draws_;  // With their payments.
   // Those that switch a line, and have neither a turn nor a ruling.
   absl::btree_map<std::tuple<MemberId, wallet::Ticket, Rank>, Entry*> switches_;
   bool has_other_copies_ = false;

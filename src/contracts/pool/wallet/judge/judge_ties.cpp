@@ -5,6 +5,7 @@
 // file of draws and payments would take a turnaround for each invoice. So it is *tied* to the draw
 // by a counter, which the draw gives and the payment needs. The two may then share a transaction.
 // If they do not, the payment's waits for the receipt of the draw's, and is dropped if that is.
+// For packing and passing the two count as a draw-and-pay, so they still gather by bank.
 #include "contracts/pool/wallet/judge/judge.h"
 
 namespace pledger::pool::judging {

@@ -432,8 +432,14 @@ class Run::Pass {
                              !(left->second.only_open && only_opens(entry));
     // With a request that is newer than the books, a second try would not be safe from gains.
     const bool is_too_new = run_.is_second_try_ && entry.arrival > run_.docket_->known_through();
-    if (entry.is_doomed || is_too_soon || is_too_new || must_follow_the_run(entry, verdict))
+    // A draw goes with the payment that is tied to it, so that such rows still gather by bank.
+    const std::optional<MemberId> bank = run_.docket_->counterparty_of(entry.want);
+    const bool leaves_its_payment =
+        !entry.want.request.to && bank && run_.counterparty_ && bank != run_.counterparty_;
+    if (entry.is_doomed || is_too_soon || is_too_new || leaves_its_payment ||
+        must_follow_the_run(entry, verdict)) {
       return Reply::skip;
+    }
     const bool is_serial =
         !entry.want.ruling &&
         needs_serial(entry.want.request, *verdict.outcome, std::bind_front(&Pass::in_turn, this));
@@ -461,7 +467,7 @@ class Run::Pass {
     }
     if (verdict.outcome == Outcome::committed) run_.amounts_ += entry.want.request.amount.cents;
     if (is_serial) take_serial(to, window_keys);
-    if (entry.want.request.to) run_.counterparty_ = to;
+    if (bank) run_.counterparty_ = bank;
     take_refusal_keys(refusal_keys);
     if (stamp) take_number({Counter::stamp, to});
     run_.needs_confirming_ |= verdict.needs_confirming;
@@ -545,7 +551,7 @@ class Run::Pass {
   void leave_amounts_to(const Entry& entry, const Verdict& verdict) {
     const bool bars_gifts = entry.want.bars_later_gifts(std::bind_front(&Pass::in_turn, this));
     // Passing it saves a proof only if it has another counterparty, and may cost it its outcome.
-    const std::optional<MemberId>& to = entry.want.request.to;
+    const std::optional<MemberId> to = run_.docket_->counterparty_of(entry.want);
     const bool keeps_turn = !to || !run_.counterparty_ || to == run_.counterparty_;
     leave_booking_to(entry);
     for (const Stake& stake : verdict.stakes) {
