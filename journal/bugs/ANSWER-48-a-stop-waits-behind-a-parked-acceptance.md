@@ -33,3 +33,5 @@ The same mistake had three more forms, which this cures too. A stop waited for a
 **Tests.** `ParkedAcceptance.HoldsUpNoStop…` and `Scene.AStopPassesTheSwitchesOfItsFileThatAwaitApproval` failed before the fix. The model now fails any history in which an approved stop is still open at rest. Its one new excuse is for an acceptance that is called overtaken, above a stop of its line that started while an earlier entry of that lane awaited a person.
 
 Four tests of `LineOrder` and two of `ParkedAcceptance` had demanded that the stop wait, and now demand the opposite. The property that a file ends as its rows would one by one leaves out the rows that a stop has passed, and checks that each of those had a held row above it and a stop below.
+
+A later sweep of the model (seed 12461) found one more form. The file's acceptance only repeated a single request that awaited approval, which the judge does not know. Approved just after the stop had passed, it was refused. The wallet now overtakes it through its seat.

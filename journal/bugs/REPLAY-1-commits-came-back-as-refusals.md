@@ -32,3 +32,5 @@
 **Tests.** `tests/recoveries/lost_acts_test.cpp`, and `recovery_sim --acts`. Two stories of `replay_test.cpp` expected a refusal and a withdrawal at the end of patience, and now expect a listed drop. The model found that the tests' own ledger signed a recovery with the banks of the lost seals, which is mended.
 
 **What is still open** shows in `OpenBugOfRecoveries.ALostBidIsNotDroppedThoughItsAuctionHasClosedMeanwhile`, which is expected to fail.
+
+**The tester of the fix** found that a file's row which is given up stayed `pending` for good, so `pledger import` never returned and could not try it again. A file took a row with no request for one that it had yet to enter. Such a row now ends as `not_entered`, which a retry takes up. `Replaying.ARowThatIsGivenUpEndsAndCanBeTriedAgain` shows it.

@@ -19,3 +19,5 @@ In one lane that would have been a new bug. A blocked payment holds up the lane'
 **The tester of the fix** found that it had made a new bug. Thirty invoices, each a draw and a payment, to three banks in turn took 48 s where 0.7 took 5, and a stream of them fell behind without bound. Release 0.7 had gathered the payments by bank, by sending them ahead of their draws. Now each waited for its draw, which could not pass the payment above it, so every row had a transaction of its own. My test had only one bank.
 
 A tied draw now counts as having its payment's counterparty, and a tied payment no longer bars later draws, just as with a draw-and-pay. That file takes eight transactions in place of sixty. `PaymentBehindItsDraw.TakesNoTransactionAtEachChangeOfBank` failed before this.
+
+The model's seed 12315 then showed the payment as half of a pair between its receipt and its seal. One that waits for a draw now counts as single from its entry.

@@ -78,4 +78,6 @@ add_test(NAME Judge.WithdrawsNothingForARefusalThatAnotherFileLifts
          COMMAND judge_sim_tiny 800098786 1)
 set_tests_properties(Judge.WithdrawsNothingForARefusalThatAnotherFileLifts
                      PROPERTIES PASS_REGULAR_EXPRESSION "nobody withdrew it")
+add_test(NAME Judge.TakesNoWithdrawnPaymentForAPairBeforeItsSeal COMMAND judge_sim 12315 1)
+add_test(NAME Judge.OvertakesAHeldAcceptanceThatAStopsFileRepeats COMMAND judge_sim 12461 1)
 add_test(NAME Judge.SplitsNoFailedPaybackOverALaterAcceptance COMMAND judge_sim_tiny 800096453 1)

@@ -631,6 +631,27 @@ TEST_F(Replaying, ADrawWaitsADayForItsGrantAndHoldsNothingUp) {
   EXPECT_EQ(std::pair(loss["kind"], loss["ref"]), std::pair(json("dropped"), json("BIG")));
 }
 
+TEST_F(Replaying, ARowThatIsGivenUpEndsAndCanBeTriedAgain) {
+  const ledger::SealNumber kept = now();
+  to_mill("grant", "G", "1000");
+  const std::string sheet = "ref,type,amount\nBIG,draw,1500\n";
+  const std::string id =
+      mill.send(TestService::request_by("enterer", "POST /v1/imports", sheet)).json().at("id");
+  const std::string file = "/v1/imports/" + id;
+  loop.run_for(10s);
+  recover(kept);
+  mill.confirm();
+  ASSERT_EQ(mill.get(file)["pending"], 1);
+  loop.set_clock_error(24h);
+  loop.run_for(20s);
+  EXPECT_EQ(json({mill.get(file)["pending"], mill.get(file)["refused"]}), json({0, 1}));
+
+  to_mill("grant", "ANOTHER", "1000");
+  ASSERT_LT(mill.call("enterer", "POST " + file + "/retry", json::object()).status, 300);
+  loop.run_for(10s);
+  EXPECT_EQ(mill.get(file)["committed"], 1);
+}
+
 TEST_F(Replaying, NewDrawsLeaveTheRoomOfALostOneAndKeepTheirOwnOrder) {
   leave_room(10);
   const ledger::SealNumber kept = now();

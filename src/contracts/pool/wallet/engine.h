@@ -73,7 +73,8 @@ class Engine final : public wallet::Contract {
   // For this round of a draw or a payment, however old.
   Result<std::optional<Pair>> pair_of(const wallet::Request& half) const;
   Result<bool> is_single(const wallet::Request& payment) const {
-    return is_known_as_single(host_->store(), payment);
+    const wallet::RecordView unsealed = record_of(payment);
+    return unsealed && unsealed->saved.after ? true : is_known_as_single(host_->store(), payment);
   }
   // What is left for a reference whose payment came back or failed.
   Amount cash_of(const std::string& ref) const {

@@ -199,14 +199,26 @@ bool OpenRequests::save_admissions() {
   }
   for (const auto& [rank, is_overtaken] : judge_.take_withdrawn()) {
     const auto found = ranked_.find(rank);
-    if (found == ranked_.end() || found->second->is_decided()) continue;  // The first is a seat.
-    const wallet::RecordView record = found->second;
+    const bool is_a_seat = found == ranked_.end();
+    const wallet::RecordView record =
+        !is_a_seat ? found->second : (is_overtaken ? unranked_holder_of(rank) : nullptr);
+    if (!record || record->is_decided()) continue;
     const bool is_recorded = host_.follower().head()->anchor().format >= ledger::Format::v4;
     const char* overtaker = is_recorded ? wallet::kOvertaken : wallet::kOvertakenUnrecorded;
     host_.rule(*record, wallet::Outcome::withdrawn, is_overtaken ? overtaker : "");
-    if (judge_.entry_of(rank).want.is_blocked) on_entered(record);
+    if (is_a_seat || judge_.entry_of(rank).want.is_blocked) on_entered(record);
   }
   return !changes.empty();
+}
+
+// A stop has passed the seat of an acceptance that awaits approval, and so has no rank of its own.
+wallet::RecordView OpenRequests::unranked_holder_of(wallet::Rank seat) const {
+  for (const auto& [ticket, open] : open_) {
+    const wallet::RequestRecord& record = *open.record;
+    if (!record.saved.rank && !record.saved.ruling && seats_of(record).contains(seat))
+      return open.record;
+  }
+  return nullptr;
 }
 
 // The judge does not know a single request that awaits approval, since that has no rank yet.

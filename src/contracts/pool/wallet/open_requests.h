@@ -73,6 +73,7 @@ class OpenRequests {
   void withdraw(const wallet::RecordView& record);
   wallet::RecordView payment_after(const wallet::RequestRecord& draw) const;
   std::optional<wallet::Rank> draw_in_the_lane_of(const wallet::RequestRecord& pay) const;
+  wallet::RecordView unranked_holder_of(wallet::Rank seat) const;
   wallet::Rank first_rank_of(const wallet::RequestRecord& record);
   bool is_awaited_by_a_row(const wallet::RequestRecord& record) const;
 

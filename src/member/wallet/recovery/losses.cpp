@@ -44,7 +44,10 @@ void Losses::index(const Loss& loss) {
   if (loss.kind == Loss::Kind::answer)
     first_receipts_.try_emplace(try_of(request), loss.state.position);
   // Its round is free again, and whatever takes that is another try.
-  if (loss.kind == Loss::Kind::dropped) first_receipts_.erase(try_of(request));
+  if (loss.kind == Loss::Kind::dropped) {
+    first_receipts_.erase(try_of(request));
+    dropped_.emplace(request.operation, notes::plain_ref(request.ref));
+  }
   if (!may_have_acted_on(loss)) return;
   acted_on_.emplace(loss.counterparty, false, request.ref);
   if (!loss.about.empty()) acted_on_.emplace(loss.counterparty, true, loss.about);

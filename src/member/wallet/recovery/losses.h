@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "notes/ref.h"
 #include "ledger/recovery.h"
 #include "wallet/requests/catalogue.h"
 #include "wallet/requests/record.h"
@@ -44,6 +45,10 @@ class Losses {
   void add(Loss loss);
   // This one does not stop a wallet that has gone on, or it would hold every other request.
   void add_dropped(const RequestState& state, ledger::Epoch epoch);
+  // Whether a request with this operation and reference has ever been given up.
+  bool has_dropped(Operation operation, const std::string& ref) const {
+    return dropped_.contains({operation, notes::plain_ref(ref)});
+  }
   const std::map<uint64_t, Loss>& all() const { return all_; }
 
   // The number of the newest, and of the newest that an administrator has confirmed.
@@ -86,6 +91,7 @@ class Losses {
   std::map<Try, ledger::Position> first_positions_;
   std::map<Try, ledger::Position> first_receipts_;
   std::map<Try, std::string> waits_;
+  std::set<std::pair<Operation, std::string>> dropped_;
 };
 
 }  // namespace pledger::wallet

@@ -37,6 +37,11 @@ void ImportCounts::count(const Call::Ptr& call, const Import& import,
   }
   for (const auto& refs = engine().corrected_refs(); corrections_seen_ < refs.size();)
     mark_stale(refs[corrections_seen_++]);
+  const auto& losses = context_.wallet.losses().all();
+  for (auto loss = losses.upper_bound(losses_seen_); loss != losses.end(); ++loss) {
+    mark_stale(loss->second.state.request.ref);
+    losses_seen_ = loss->first;
+  }
   const auto progress = imports_.progress(import.id);
   const size_t entered = progress ? progress->requests_entered : import.requests();
   const Result<> begun = refresh(

@@ -99,6 +99,7 @@ class ImportCounts {
   Imports& imports_;
   std::map<ImportId, File> files_;
   size_t corrections_seen_ = 0;
+  uint64_t losses_seen_ = 0;
   absl::btree_set<std::tuple<size_t, File*, uint32_t>> by_ref_;  // Followed rows, by a hash.
 };
 

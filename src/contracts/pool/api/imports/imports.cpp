@@ -313,8 +313,13 @@ Result<WholeRow> Imports::look_up(const ImportId& id, size_t index,
   }
   // Until a retry's row is entered, its reference shows the round before.
   const auto file = entering_.find(id);
-  const bool is_ahead =
-      file != entering_.end() && file->second.import.is_retry && index >= file->second.entered;
+  const bool was_entered = file == entering_.end() || index < file->second.entered;
+  const pool::LedgerRequest& asked = whole->row.request;
+  if (!whole->state && was_entered && !whole->why_turned_away &&
+      wallet_.losses().has_dropped(to_wallet(asked.operation), asked.ref)) {
+    whole->why_turned_away = "a recovery of the ledger lost it, and it has been given up";
+  }
+  const bool is_ahead = !was_entered && file->second.import.is_retry;
   if (is_ahead || whole->why_turned_away) whole->state.reset();
   return whole;
 }

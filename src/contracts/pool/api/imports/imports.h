@@ -103,7 +103,8 @@ class Imports {
   // pair.
   bool is_held_as_its_own(const Import& import, const WholeRow& row) const;
 
-  size_t rows_turned_away() const { return turned_away_.size(); }  // Of all files.
+  // It rises whenever a row of any file is turned away, or may have been given up.
+  size_t rows_turned_away() const { return turned_away_.size() + wallet_.losses().last(); }
 
   ImportTables& tables() { return tables_; }
 
