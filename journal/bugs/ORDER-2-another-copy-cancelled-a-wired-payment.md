@@ -18,3 +18,5 @@ It lists an `unknown` order, which an administrator and an approver can resolve 
 **What stays.** A hub of 0.7 announces nothing, and a copy of 0.7 refuses nothing. Beside such a hub, a file that is taken while a copy's cancellation is on its way can still leave.
 
 **Tests.** `Cancellations.AnotherCopyWaitsForTwoPeoplesWord`, `CancellationsWithNoHub.*` and `Giving.WhatAnotherCopyAcceptsDuringARestartGetsNoOrder`, which fail on 0.7, `CancellationsAtACopy.*`, and the model of [ORDER-1](ORDER-1-a-wired-payment-could-be-cancelled.md).
+
+The promise check's lender cancels at any copy, and so met the new refusal. It now does what the message says, and sends the cancellation again. The check still demands that each commits exactly once.

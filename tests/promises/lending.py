@@ -21,7 +21,8 @@ from promises.wallets import Wallet
 
 Body = dict[str, Any]
 # A copy of a wallet that is behind does not yet know a payment, a loan or a payback.
-ASK_AGAIN = ["lost", "pending", "not_signed_in", "restored", "not_found"]
+# Nor does one cancel what another store may have wired, until it is told that none has.
+ASK_AGAIN = ["lost", "pending", "not_signed_in", "restored", "not_found", "may_be_wired"]
 REPORTS = ["loans", "ageing", "lines", "balances"]
 LASTING_LOAN = 10**8  # It takes whatever other loans leave of a payback, and is never repaid.
 LASTING_DAYS = 100
@@ -86,9 +87,18 @@ class Lending:
         else:
             code, view = wallet.ask("POST", "/v1/requests?wait=2", order)
         status = "not_found" if "since it is awaiting" in str(view) else status_in(code, view)
+        if operation == "cancel" and "another store of this wallet accepted" in str(view):
+            status = "may_be_wired"
+            self.say_that_nobody_wired(wallet, order["ref"])
         self.tape.add(LoanCall(office.party.name, wallet.name, order, status, view))
         lacks_its_id = "payment" in view and not view["payment"]["id"]  # Until its seal is read.
         return None if status in [*ASK_AGAIN, "old_format"] or lacks_its_id else view
+
+    def say_that_nobody_wired(self, wallet: Wallet, payment: str) -> None:
+        code, order = wallet.ask("GET", f"/v1/wires/{payment}")
+        if code == 200:
+            named = {name: order[name] for name in ["id", "revision"]}
+            wallet.ask("POST", "/v1/wires/resolve", {"as": "not_wired", "orders": [named]})
 
     def settle(self, office: Office, order: Body) -> Any:
         """Often a second clerk enters the same at the same time."""
