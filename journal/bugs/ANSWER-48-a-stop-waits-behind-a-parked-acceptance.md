@@ -30,7 +30,7 @@ The same mistake had three more forms, which this cures too. A stop waited for a
 
 **Cost.** If an approver approves a file's stop before the rows above it, those acceptances are lost, and their payments go back. A colleague's stop has always done that. A stop that passes reads its lane's earlier open requests once.
 
-**Tests.** `ParkedAcceptance.HoldsUpNoStop…` and `Scene.AStopPassesTheSwitchesOfItsFileThatAwaitApproval` failed before the fix. The model now fails any history in which an approved stop is still open at rest. Its one new excuse is for an acceptance that is called overtaken, above a stop of its line that started while an earlier entry of that lane awaited a person.
+**Tests.** `ParkedAcceptance.HoldsUpNoStop…` and `Scene.AStopPassesTheSwitchesOfItsFileThatAwaitApproval` failed before the fix. The model now fails any history in which an approved stop is still open at rest. Its one new excuse is for an acceptance that is called overtaken, above a stop of its line, if at the stop's start it awaited a person or followed a request that did. That request must concern its line or take cash. The second reader found that the first form of this excuse took any held row of the lane, and that no scene still had an approved stop that waits. Both are mended, with two more scenes.
 
 Four tests of `LineOrder` and two of `ParkedAcceptance` had demanded that the stop wait, and now demand the opposite. The property that a file ends as its rows would one by one leaves out the rows that a stop has passed, and checks that each of those had a held row above it and a stop below.
 

@@ -274,15 +274,24 @@ bool is_overruled(const Record& record, const Step& step) {
   });
 }
 
-// Whether the entry, or one that it follows however indirectly, awaited a person at that time.
-bool was_behind_a_person(const Record& record, const Entry& entry, Instant at) {
-  std::set<const Entry*> above{&entry};
-  for (const Entry& each : std::span(record.entries.data(), &entry + 1) | std::views::reverse) {
+// Whether the acceptance awaited a person at that time, or followed a request that did. That one
+// must concern its line, or else take the cash which the acceptance frees.
+bool was_behind_a_person(const Record& record, const Entry& acceptance, Instant at) {
+  const auto is_held = [at](const Entry& entry) {
+    return entry.entered <= at && (!entry.started || *entry.started > at);
+  };
+  std::set<const Entry*> above;
+  for (const size_t index : acceptance.follows) {
+    const Order& order = record.entries[index].order;
+    if (order.other == acceptance.order.other || order.operation == pay || order.operation == repay)
+      above.insert(&record.entries[index]);
+  }
+  for (const Entry& each : record.entries | std::views::reverse) {
     if (!above.contains(&each)) continue;
-    if (each.entered <= at && (!each.started || *each.started > at)) return true;
     for (const size_t earlier : each.follows) above.insert(&record.entries[earlier]);
   }
-  return false;
+  return is_held(acceptance) ||
+         std::ranges::any_of(above, [&](auto* one) { return is_held(*one); });
 }
 
 // A stop waits for no person. So it ends the acceptances above it on its line that do.
@@ -291,11 +300,7 @@ bool was_passed_by_a_stop(const Record& record, const Step& step) {
   return std::ranges::any_of(record.entries, [&](const Entry& later) {
     return is_stopped_by(*step.entry, later) && std::ranges::count(later.follows, index) > 0 &&
            later.started && *later.started < step.ended && is_called_overtaken(record, step) &&
-           std::ranges::any_of(
-               later.follows,
-               [&](size_t earlier) {
-                 return was_behind_a_person(record, record.entries[earlier], *later.started);
-               });
+           was_behind_a_person(record, *step.entry, *later.started);
   });
 }
 

@@ -164,6 +164,25 @@ TEST_F(ParkedAcceptance, HoldsUpNoStopOfAClerkWhoRepeatedTheRowsAboveIt) {
   EXPECT_TRUE(play_to_the_approval().lent[kMill].is_stopped);
 }
 
+TEST_F(ParkedAcceptance, IsNotOvertakenForAHeldRowOfAnotherLine) {
+  const Order elsewhere{grant, "ELSEWHERE", {4'000}, consortium::kPress};
+  add(Verb::upload, {elsewhere, parked, stopping}, 5s);
+  add(Verb::approve, {stopping});
+  add(Verb::approve, {elsewhere}, 20s);
+  play_it();
+  EXPECT_EQ(record.books.lent[kMill].paid_out, Amount{4'500});
+}
+
+// The stop waits for its own file's payback, which is slow but needs no approval.
+TEST_F(ParkedAcceptance, LetsNoColleagueAcceptWhileAnApprovedStopIsQueued) {
+  add(Verb::jam, {}, 5s).span = 6s;
+  add(Verb::upload, {{pay, "SLOW", {1'000}, kMill}, parked, stopping});
+  add(Verb::approve, {stopping});
+  add(Verb::enter, {{accept, "OTHER", {}, kMill}}, 2s).clerk = kClerks[1];
+  play_it();
+  EXPECT_EQ(record.books.lent[kMill].paid_out, Amount{3'500}) << "only the file's is accepted";
+}
+
 TEST_F(Scene, AStopPassesTheSwitchesOfItsFileThatAwaitApproval) {
   script.approval_above = {3'000};
   const Order last_word{stop, "LAST", {}, kMill};
@@ -218,7 +237,8 @@ TEST_F(PaymentBehindItsDraw, TakesNoTransactionAtEachChangeOfBank) {
   for (MemberId number = 0; number < 30; ++number) {
     const Amount amount{20 + number * 7 % 50};
     rows.push_back({draw, "ROW" + std::to_string(number), amount});
-    rows.push_back({pay, "ROW" + std::to_string(number), amount, std::array{kAlder, kBirch, consortium::kCedar}.at(number % 3)});
+    rows.push_back({pay, "ROW" + std::to_string(number), amount,
+                    std::array{kAlder, kBirch, consortium::kCedar}.at(number % 3)});
   }
   add(Verb::upload, rows);
   script.longest_wait = 5s;

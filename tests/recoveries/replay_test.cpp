@@ -646,7 +646,8 @@ TEST_F(Replaying, ARowThatIsGivenUpEndsAndCanBeTriedAgain) {
   loop.run_for(20s);
   EXPECT_EQ(json({mill.get(file)["pending"], mill.get(file)["refused"]}), json({0, 1}));
 
-  to_mill("grant", "ANOTHER", "1000");
+  bank.confirm();
+  loop.run_for(10s);
   ASSERT_LT(mill.call("enterer", "POST " + file + "/retry", json::object()).status, 300);
   loop.run_for(10s);
   EXPECT_EQ(mill.get(file)["committed"], 1);

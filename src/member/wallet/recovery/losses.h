@@ -4,8 +4,8 @@
 #include <map>
 #include <set>
 
-#include "notes/ref.h"
 #include "ledger/recovery.h"
+#include "notes/ref.h"
 #include "wallet/requests/catalogue.h"
 #include "wallet/requests/record.h"
 #include "wallet/store/store.h"
