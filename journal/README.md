@@ -172,6 +172,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [counted-notes](counted-notes.md) | Plan notes so that a party's clerks never wait on each other, given unlimited provers | No. note-choice replaced this planner |
 | [note-choice](note-choice.md) | Start full transactions at a steady pace, and choose notes in turn | The rules for notes do. one-judge replaced its line, gate and runs |
 | [pacing-by-the-ledgers-rate](pacing-by-the-ledgers-rate.md) | Wallets start slowly, and widen their gap by the rate in the seals | The slow start does. The pace that servers publish replaced the rest |
+| [pacing-by-the-links](pacing-by-the-links.md) | Validators hold back at the door what their links cannot carry | Yes |
 | [failover-and-hedging](failover-and-hedging.md) | The wallet ranks validators, hedges late calls and throttles itself | In part. simpler-link took out most of the throttles |
 | [simpler-link](simpler-link.md) | One adaptive limit, one retry budget and three ranks of validator | The budget and the ranks do. The published pace and a cap replaced the limit |
 | [published-pace](published-pace.md) | Validators and relays publish the pace that they can bear, and wallets believe the median | Yes |
@@ -202,6 +203,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [what-one-disk-cannot-know](what-one-disk-cannot-know.md) | Proofs that COPY-3, READ-1 and the rest of COPY-1 have no fix | Yes |
 | [typed-clients](typed-clients.md) | The API's description suits three generators as it is | Yes |
 | [wire-orders](wire-orders.md) | A payment goes to the hub once, behind a mark, and a statement books each wire once | Yes |
+| [which-credits-wait](which-credits-wait.md) | A credit is booked unasked only if it is fully explained, and leaves traces for later ones | Yes |
 | [towards-a-replicated-host](towards-a-replicated-host.md) | Skip a group's needless confirmation, save a host's tag keys, and give hosts remote provers | Yes |
 | [a-replicated-host](a-replicated-host.md) | One log keeps all of a host's stores on three machines | Yes |
 | [a-large-hosts-start](a-large-hosts-start.md) | A start opens at once only the wallets that have work. With 10,000 members some targets are still missed | Yes |
@@ -243,7 +245,8 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [nothing-passed-over](nothing-passed-over.md) | Refuse every value that a route does not read and every cursor that the ledger did not give, and check all output once | Yes |
 | [patterns-of-references](patterns-of-references.md) | Find a reference that was typed again by the patterns that a member uses, with no index of references | Yes |
 | [answers-and-their-evidence](answers-and-their-evidence.md) | Saved answers and their evidence | Yes |
-| [one-test-of-likeness](one-test-of-likeness.md) | One test of like references at every door, with patterns in place of an index (ANSWER-52) | Yes |
+| [one-test-of-likeness](one-test-of-likeness.md) | One test of like references at every door, with patterns in place of an index (ANSWER-52) | In part. an-index-of-likeness replaced its patterns |
+| [an-index-of-likeness](an-index-of-likeness.md) | Find like references by an ordered index, at the cost of more writes | Yes |
 | [balances-by-receipt](balances-by-receipt.md) | History shows one balance for each receipt. [Another fix](keeping-refusals-in-place.patch) failed | Yes |
 | [backups-by-comparison](backups-by-comparison.md) | A host judges its backups by what is in the folder | Yes |
 

@@ -1,6 +1,6 @@
 # Which credits wait for a clerk
 
-Release 0.7 booked a bank's entry unless one of a few heuristics objected. Testers had one wire booked twice, money booked that never came, and true credits dropped ([CREDIT-1](CREDIT-1-one-wire-was-booked-twice.md) to CREDIT-5). Making everything wait would cure that and make the hub useless. So the question was how little can wait.
+Release 0.7 booked a bank's entry unless one of a few heuristics objected. Testers had one wire booked twice, money booked that never came, and true credits dropped ([CREDIT-1](bugs/CREDIT-1-one-wire-was-booked-twice.md) to CREDIT-5). Making everything wait would cure that and make the hub useless. So the question was how little can wait.
 
 ## The rules that we tried
 
