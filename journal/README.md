@@ -15,26 +15,52 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [ANSWER-12: busy clerks starved at a full limit](bugs/ANSWER-12-clerks-starved-at-a-full-limit.md) | Fixed in part |
 | [ANSWER-21: checks at entry ignore an earlier acceptance or cancellation](bugs/ANSWER-21-checks-ignore-an-earlier-acceptance-or-cancellation.md) | Fixed in part |
 | [ANSWER-30: two copies each refuse what the other's commit covers](bugs/ANSWER-30-two-copies-refuse-crosswise.md) | Fixed in format 4 |
-| [ANSWER-48: a stop waits behind a parked acceptance](bugs/ANSWER-48-a-stop-waits-behind-a-parked-acceptance.md) | Fixed in part |
 | [ANSWER-53: a file of 200,000 draws had not ended after 160 s](bugs/ANSWER-53-a-long-file-of-uuids.md) | Fixed in part |
 | [ANSWER-58: a refusal rests on a draw-and-pay that lost its line to another copy](bugs/ANSWER-58-a-refusal-rests-on-a-pair-that-lost-its-line.md) | Fixed in part |
 | [ANSWER-70: a stream of large requests falls behind](bugs/ANSWER-70-a-stream-of-large-requests-falls-behind.md) | Open |
 | [ANSWER-83: a freeze's refusals of draws go at one transaction for each commit](bugs/ANSWER-83-slow-refusals-in-a-freeze.md) | Open |
 | [ANSWER-86: a lifted refusal takes what another file's passed row needed](bugs/ANSWER-86-a-lifted-refusal-overtakes-a-row.md) | Open |
-| [ANSWER-87: a failed payback is split again over a later acceptance](bugs/ANSWER-87-a-failed-payback-is-split-again.md) | Open |
+| [BID-1: an auction's own route takes no bid in an outage](bugs/BID-1-a-bid-is-not-taken-in-an-outage.md) | Open |
 | [BOOK-35: a wire repays a loan that is not paid out yet](bugs/BOOK-35-a-wire-repays-a-loan-that-is-not-paid-out.md) | Fixed from format 4, and before it for a clerk's corrections |
-| [CELL-5: rows whose remark said "already paid" were financed with no question](bugs/CELL-5-remarks-were-ignored-unasked.md) | Fixed in part |
+| [CLERK-1: one person was two clerks](bugs/CLERK-1-one-person-was-two-clerks.md) | Fixed in part |
+| [CLERK-2: one person got round the second clerk](bugs/CLERK-2-an-administrator-got-round-the-second-clerk.md) | Fixed in part |
 | [COPY-4: sound copies ended each other's tokens](bugs/COPY-4-sound-copies-ended-each-others-tokens.md) | Fixed in part |
+| [CREDIT-1: one wire was booked twice](bugs/CREDIT-1-one-wire-was-booked-twice.md) | Fixed in part |
+| [CREDIT-2: money that never came repaid a loan](bugs/CREDIT-2-money-that-never-came-repaid-a-loan.md) | Fixed in part |
+| [CREDIT-6: a statement in ISO-8859-15 was refused](bugs/CREDIT-6-a-statement-in-latin-9-was-refused.md) | Fixed in part |
 | [EPOCH-5: a wallet erased its notes to read a history that was gone](bugs/EPOCH-5-notes-erased-for-a-history-that-is-gone.md) | Fixed in part |
+| [GROUP-2: damage at one machine asked for a restore](bugs/GROUP-2-damage-at-one-machine-asked-for-a-restore.md) | Fixed in part |
 | [GUARD-6: a replaced key showed later bids and pledges](bugs/GUARD-6-what-a-replaced-key-shows.md) | Fixed under `pledge/2` |
 | [LAG-3: a light wallet threw its proofs away, and requests starved behind mail](bugs/LAG-3-requests-starved-behind-mail.md) | Fixed in part |
 | [LAG-17: a lender's flood silences its borrower's light wallet](bugs/LAG-17-a-flood-silences-a-light-wallet.md) | Fixed in part |
+| [LINK-1: a peak beyond the links took commits to zero](bugs/LINK-1-a-peak-beyond-the-links.md) | Fixed in part |
+| [LINK-4: a brief jump after a step back dated the ledger 20 days ahead](bugs/LINK-4-a-brief-jump-after-a-step-back.md) | Fixed in part |
 | [NET-8: a busy party falls behind at a distance](bugs/NET-8-a-busy-party-falls-behind-at-a-distance.md) | Fixed |
+| [ORDER-2: another copy cancelled a wired payment](bugs/ORDER-2-another-copy-cancelled-a-wired-payment.md) | Fixed in part |
+| [ORDER-3: a duplicate passed for a rejection](bugs/ORDER-3-a-duplicate-passed-for-a-rejection.md) | Fixed in part |
+| [ORDER-4: a paid order went to the hub again](bugs/ORDER-4-a-paid-order-went-to-the-hub-again.md) | Fixed in part |
 | [POOL-14: returns starved a bank's clerks, a later file an earlier one, and small repayments a large one](bugs/POOL-14-starvation.md) | Fixed, but for requests that need thousands of notes |
 | [REC-52: draw-and-pays overshot a line that had shrunk](bugs/REC-52-pairs-overshot-a-line-that-had-shrunk.md) | Fixed, but for a race with what has been sent |
+| [REPLAY-1: commits came back from a recovery as refusals](bugs/REPLAY-1-commits-came-back-as-refusals.md) | Fixed in part |
+| [REPLAY-2: one lost request stopped all of a member's requests](bugs/REPLAY-2-one-lost-request-stopped-all.md) | Fixed in part |
+| [REPLAY-3: a retry, a clerk's name and an extract did not outlast a recovery](bugs/REPLAY-3-receipts-names-and-extracts-after-a-recovery.md) | Fixed in part |
+| [REPLAY-7: a receiver waited for a transfer that its sender had given up](bugs/REPLAY-7-waiting-for-what-was-given-up.md) | Fixed in part |
+| [REPLAY-9: a host stayed stopped after a fork, and a new key's wallet could not lock again](bugs/REPLAY-9-a-stopped-host-and-a-second-lock.md) | Fixed in part |
+| [SCREEN-6: by keyboard, a second tick changes another clerk's role](bugs/SCREEN-6-a-tick-by-keyboard-changes-another-clerks-role.md) | Open |
+| [SCREEN-7: a statement's file lacks the pledges that its screen shows](bugs/SCREEN-7-a-statements-file-lacks-the-pledges-of-its-screen.md) | Open |
+| [SHOW-1: an edited statement passes for one of release 0.5](bugs/SHOW-1-an-edited-statement-passes-for-an-old-one.md) | Open |
 | [TEST-4: checks that could fail for the wrong reason](bugs/TEST-4-fragile-checks.md) | Fixed in part |
 | [TEST-10: no test held the guard that a group's new leader applies its log before it serves](bugs/TEST-10-a-guard-that-no-test-held.md) | Fixed in part |
 | [TOOL-3: a bar missed a name, and a locked bank kept its vote](bugs/TOOL-3-bars-and-locks-that-missed.md) | Fixed in part |
+| [TURN-1: an invoice is financed twice under a reference that is nearly the same](bugs/TURN-1-an-invoice-is-financed-twice.md) | Fixed in part |
+| [TURN-5: a committed repayment was answered `rejected`, and a try is not bound to its call](bugs/TURN-5-a-committed-repayment-was-answered-rejected.md) | Fixed in part |
+| [VAULT-1: an archive called itself whole or level when it was not, and a recovery lost what it held](bugs/VAULT-1-an-archive-took-silence-for-evidence.md) | Fixed in part |
+| [VAULT-2: after a recovery, validators crashed, stayed behind or never voted again](bugs/VAULT-2-validators-after-a-recovery.md) | Fixed in part |
+| [VOTE-1: the page hides a corrected raise behind the dead one](bugs/VOTE-1-the-page-hides-a-corrected-raise.md) | Open |
+| [VOTE-2: a raise that a freeze has voided is still reviewed and signed](bugs/VOTE-2-a-raise-that-a-freeze-voided-is-still-signed.md) | Open |
+| [VOTE-3: governance ignores unknown fields](bugs/VOTE-3-governance-ignores-unknown-fields.md) | Open |
+| [VOTE-4: a second copy erases a signature that was confirmed](bugs/VOTE-4-a-second-copy-erases-a-confirmed-signature.md) | Open |
+| [VOTE-5: news about another firm voids a vote to lock or suspend](bugs/VOTE-5-an-admission-voids-a-vote-on-another-member.md) | Open |
 | [WIRE-16: an acceptance committed after its own wallet's stop was answered](bugs/WIRE-16-acceptance-after-the-stop.md) | Fixed, but for a race with what has been sent |
 
 ## The ledger and its contracts
@@ -343,13 +369,12 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | Bug | State |
 | --- | --- |
 | [ANSWER-1: a draw-and-pay that was tried again drew twice, or not at all](bugs/ANSWER-1-a-retry-drew-twice.md) | Fixed |
-| [ANSWER-7: a later request took an earlier one's balance](bugs/ANSWER-7-a-held-payment-takes-a-later-rows-cash.md) | Fixed |
-| [ANSWER-33: a copy that had been paused withdrew a later stop](bugs/ANSWER-33-a-paused-copy-withdraws-a-later-stop.md) | Fixed |
-| [ANSWER-51: a parked payback lives off a later row](bugs/ANSWER-51-a-parked-payback-lives-off-a-later-row.md) | Fixed |
 | [ANSWER-2: approving a draw also approved a payment](bugs/ANSWER-2-approval-covered-an-unseen-payment.md) | Fixed |
 | [ANSWER-3: a clerk was told to wire a payment that goes back](bugs/ANSWER-3-told-to-wire-a-payment-that-goes-back.md) | Fixed |
 | [ANSWER-4: an earlier resumption undid a later stop](bugs/ANSWER-4-earlier-resumption-undid-a-stop.md) | Fixed |
 | [ANSWER-5: a file's rows were half known to the desk](bugs/ANSWER-5-rows-half-known-to-the-desk.md) | Fixed |
+| [ANSWER-6: answers that rested on old books](bugs/ANSWER-6-answers-from-old-books.md) | Fixed |
+| [ANSWER-7: a later request took an earlier one's balance](bugs/ANSWER-7-a-held-payment-takes-a-later-rows-cash.md) | Fixed |
 | [ANSWER-9: draws and payments went at one invoice a second](bugs/ANSWER-9-one-invoice-a-second.md) | Fixed |
 | [ANSWER-11: a repeat loses its answer or its place](bugs/ANSWER-11-a-repeat-loses-its-answer-or-place.md) | Fixed |
 | [ANSWER-13: behind nginx, a command gives up when the wallet restarts](bugs/ANSWER-13-commands-give-up-behind-nginx.md) | Fixed |
@@ -364,17 +389,20 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [ANSWER-26: a payment's id had to be typed exactly](bugs/ANSWER-26-a-payments-id-had-to-be-typed-exactly.md) | Fixed |
 | [ANSWER-31: an approved row lost its place in its file](bugs/ANSWER-31-an-approved-row-lost-its-place.md) | Fixed |
 | [ANSWER-32: a copy that was upgraded after another could not stop a line or accept a payment](bugs/ANSWER-32-a-copy-that-was-upgraded-late-hangs.md) | Fixed |
+| [ANSWER-33: a copy that had been paused withdrew a later stop](bugs/ANSWER-33-a-paused-copy-withdraws-a-later-stop.md) | Fixed |
 | [ANSWER-37: six histories that the judge's model rejects](bugs/ANSWER-37-histories-that-the-model-rejects.md) | Fixed |
 | [ANSWER-38: a second repayment under one reference hid the first, or came too soon](bugs/ANSWER-38-a-second-repayment-hid-the-first.md) | Fixed |
 | [ANSWER-39: a release was refused, though the ledger had covered it all along](bugs/ANSWER-39-a-covered-release-was-refused.md) | Fixed |
+| [ANSWER-40: a corrected try passes the check for lookalikes](bugs/ANSWER-40-a-corrected-try-passes-the-check-for-lookalikes.md) | Fixed |
+| [ANSWER-41: a failed try hides a committed repayment](bugs/ANSWER-41-a-failed-try-hides-a-committed-repayment.md) | Fixed |
 | [ANSWER-42: a row that books a loan passes one that awaits approval](bugs/ANSWER-42-a-row-that-books-a-loan-passes-a-held-one.md) | Fixed |
 | [ANSWER-43: a file's stop waits for terms that await approval](bugs/ANSWER-43-a-files-stop-waits-for-held-terms.md) | Fixed |
 | [ANSWER-46: a recovery drops a second repayment](bugs/ANSWER-46-a-recovery-drops-a-second-repayment.md) | Fixed |
 | [ANSWER-47: a parked acceptance keeps a stopped line's payment](bugs/ANSWER-47-a-parked-acceptance-keeps-a-stopped-payment.md) | Fixed |
+| [ANSWER-48: a stop waits behind a parked acceptance](bugs/ANSWER-48-a-stop-waits-behind-a-parked-acceptance.md) | Fixed |
 | [ANSWER-49: a row that has repaid holds up its file](bugs/ANSWER-49-a-repaid-row-holds-up-its-file.md) | Fixed |
 | [ANSWER-50: the planner aborts on its second pass](bugs/ANSWER-50-the-planner-aborts-on-its-second-pass.md) | Fixed |
-| [ANSWER-40: a corrected try passes the check for lookalikes](bugs/ANSWER-40-a-corrected-try-passes-the-check-for-lookalikes.md) | Fixed |
-| [ANSWER-41: a failed try hides a committed repayment](bugs/ANSWER-41-a-failed-try-hides-a-committed-repayment.md) | Fixed |
+| [ANSWER-51: a parked payback lives off a later row](bugs/ANSWER-51-a-parked-payback-lives-off-a-later-row.md) | Fixed |
 | [ANSWER-54: a passed refusal rested on overtaken rows](bugs/ANSWER-54-a-passed-refusal-rested-on-overtaken-rows.md) | Fixed |
 | [ANSWER-55: an image forgets a refusal that later rows have passed](bugs/ANSWER-55-an-image-forgets-a-passed-refusal.md) | Fixed |
 | [ANSWER-56: a colleague takes what a passed payback needed](bugs/ANSWER-56-a-colleague-takes-what-a-passed-payback-needed.md) | Fixed |
@@ -382,12 +410,13 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [ANSWER-59: a request ended as `overtaken` though nobody outside had acted](bugs/ANSWER-59-needless-withdrawals.md) | Fixed |
 | [ANSWER-60: a passed draw lived off a repayment that was netted](bugs/ANSWER-60-a-passed-draw-lives-off-a-netted-repayment.md) | Fixed |
 | [ANSWER-61: the planner chose a job for ever](bugs/ANSWER-61-an-acceptance-stays-open.md) | Fixed |
+| [ANSWER-71: a request looked like itself](bugs/ANSWER-71-a-request-looked-like-itself.md) | Fixed |
 | [ANSWER-80: a retry just before a restart made a wallet take itself for an image](bugs/ANSWER-80-a-retry-before-a-restart.md) | Fixed |
 | [ANSWER-81: ways in which a passed request lost its outcome](bugs/ANSWER-81-passed-requests-that-were-refused.md) | Fixed |
 | [ANSWER-82: a thaw overtook a request that nothing had passed](bugs/ANSWER-82-a-thaw-overtook-too-much.md) | Fixed |
 | [ANSWER-84: after a thaw, a busy clerk's proof was dropped for ever](bugs/ANSWER-84-a-proof-dropped-for-ever-after-a-thaw.md) | Fixed |
 | [ANSWER-85: a release that a cut overtook counted as a later gain](bugs/ANSWER-85-a-release-counted-as-a-later-gain.md) | Fixed |
-| [ANSWER-71: a request looked like itself](bugs/ANSWER-71-a-request-looked-like-itself.md) | Fixed |
+| [ANSWER-87: a failed payback is split again over a later acceptance](bugs/ANSWER-87-a-failed-payback-is-split-again.md) | Fixed |
 | [BOOK-1: a wire was split at its entry, and never again](bugs/BOOK-1-a-wire-was-split-at-its-entry.md) | Fixed |
 | [BOOK-2: one wire was booked as `WIRE-88` and as `WIRE 88`](bugs/BOOK-2-a-respelt-wire-was-booked-twice.md) | Fixed |
 | [BOOK-3: two copies booked paybacks from the same books](bugs/BOOK-3-two-copies-booked-from-the-same-books.md) | Fixed |
@@ -428,15 +457,15 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [BOOK-46: a wire behind a waiver misses a credit](bugs/BOOK-46-a-wire-behind-a-waiver-misses-a-credit.md) | Fixed |
 | [BOOK-47 and BOOK-48: what the last sweep of the loans' model left](bugs/BOOK-47-what-the-last-sweep-of-loans-left.md) | Fixed. The second was the model's fault |
 | [BOOK-50: another loan's cancellation moves a waiver](bugs/BOOK-50-another-loans-cancellation-moves-a-waiver.md) | Fixed |
-| [BOOK-95: a bank's reversal could make its borrower's disclosure unreadable](bugs/BOOK-95-a-reversal-could-spoil-a-borrowers-disclosure.md) | Fixed |
 | [BOOK-60: during a replay, a repeat was told that nothing had been entered](bugs/BOOK-60-a-repeat-during-a-replay-was-turned-away.md) | Fixed |
 | [BOOK-61: a replay waited needlessly for paybacks](bugs/BOOK-61-a-replay-waited-needlessly-for-paybacks.md) | Fixed |
-| [EPOCH-49 and EPOCH-50: bookings that had passed each other came back otherwise](bugs/EPOCH-49-bookings-out-of-turn-came-back-otherwise.md) | Fixed |
+| [BOOK-95: a bank's reversal could make its borrower's disclosure unreadable](bugs/BOOK-95-a-reversal-could-spoil-a-borrowers-disclosure.md) | Fixed |
 | [BUILD-1: a program that had linked could not load](bugs/BUILD-1-a-linked-program-could-not-load.md) | Fixed |
 | [CELL-1: a saved answer outranked the file](bugs/CELL-1-saved-answers-outranked-the-file.md) | Fixed |
 | [CELL-2: loan columns had a second, laxer reader](bugs/CELL-2-loan-columns-had-a-laxer-reader.md) | Fixed |
 | [CELL-3: a result offered half-read rows for upload](bugs/CELL-3-a-result-offered-half-read-rows.md) | Fixed |
 | [CELL-4: an invoice's number as a payback's reference, and document numbers as amounts](bugs/CELL-4-invoice-numbers-and-document-numbers.md) | Fixed |
+| [CELL-5: rows whose remark said "already paid" were financed with no question](bugs/CELL-5-remarks-were-ignored-unasked.md) | Fixed |
 | [CELL-6: Enter took other requests than the preview showed](bugs/CELL-6-enter-took-other-rows-than-the-preview.md) | Fixed |
 | [CELL-7: a host invited firms that were struck out](bugs/CELL-7-a-list-of-firms-was-read-laxly.md) | Fixed |
 | [CELL-11: a row's invoice is ignored beside its loan](bugs/CELL-11-an-invoice-beside-a-loan-is-ignored.md) | Fixed |
@@ -450,6 +479,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [CELL-19: a total made sound rows of terms bad](bugs/CELL-19-a-total-made-sound-rows-bad.md) | Fixed |
 | [CELL-20: a saved order of dates outranked a title that spelt out another](bugs/CELL-20-words-that-spell-out-an-order-of-dates.md) | Fixed |
 | [CHECK-3: the simulator never struck a growth of the validators](bugs/CHECK-3-a-growth-that-was-never-struck.md) | Fixed |
+| [CLERK-3, and page 5 of SCREEN-1: a removed clerk still acted](bugs/CLERK-3-a-removed-clerk-still-acted.md) | Fixed |
 | [CLIENT-1: a restored wallet said that another copy's clerk wires](bugs/CLIENT-1-no-clerk-after-a-restore.md) | Fixed |
 | [CLIENT-2: the page followed an entry that a restore had lost for good](bugs/CLIENT-2-lost-entries-on-the-page.md) | Fixed |
 | [CLIENT-3: a pair's payment went ahead after its draw had failed](bugs/CLIENT-3-payment-after-a-failed-draw.md) | Fixed |
@@ -466,19 +496,18 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [CLIENT-15: balances and units in other words were drawn](bugs/CLIENT-15-balances-and-units-in-other-words.md) | Fixed |
 | [CLIENT-16: ordinary files were refused for a false reason](bugs/CLIENT-16-needless-refusals.md) | Fixed |
 | [CLIENT-17: two forms of a row that were uploaded at one moment were both drawn](bugs/CLIENT-17-two-uploads-at-one-moment.md) | Fixed |
-| [ANSWER-6: answers that rested on old books](bugs/ANSWER-6-answers-from-old-books.md) | Fixed |
 | [COPY-2: no backups after a restart in an outage, and two other holes](bugs/COPY-2-a-lone-wallets-backups.md) | Fixed |
 | [COPY-5: a confirmation took back orders to wire, and turned `repay-unasked` on unseen](bugs/COPY-5-what-a-confirmation-did-unseen.md) | Fixed |
 | [COPY-6: an image that started in an outage judged by its old books](bugs/COPY-6-an-image-judged-by-old-books.md) | Fixed |
-| [COPY-8: an upgraded store gives other outcomes than one from the seed](bugs/COPY-8-upgraded-stores-give-other-outcomes.md) | Fixed |
 | [COPY-7: a backup of another ledger passes its check](bugs/COPY-7-a-backup-of-another-ledger-passes.md) | Fixed |
+| [COPY-8: an upgraded store gives other outcomes than one from the seed](bugs/COPY-8-upgraded-stores-give-other-outcomes.md) | Fixed |
 | [COPY-9: a wallet from a seed with a past may not count as restored](bugs/COPY-9-a-rebuilt-wallet-may-not-count-as-restored.md) | Fixed |
 | [COPY-10: one backup by hand lets an old image remove the good backups](bugs/COPY-10-a-backup-by-hand-lets-an-image-in.md) | Fixed |
 | [COPY-11: a restored wallet cannot be told not to repay unasked](bugs/COPY-11-a-restored-wallet-cannot-be-told-not-to-repay.md) | Fixed |
+| [COPY-14: a page that the disk did not rewrite passed unnoticed](bugs/COPY-14-a-dropped-page-passed-unnoticed.md) | Fixed |
 | [COPY-15: `group replace` passed on a blank member that it could not ask](bugs/COPY-15-replace-on-a-member-that-it-cannot-ask.md) | Fixed |
 | [COPY-18: a bank that lent to another bank under 0.5 does not start on 0.6](bugs/COPY-18-a-lender-to-a-bank-cannot-upgrade.md) | Fixed |
 | [COPY-19 and HOST-28: consent and health were remembered, and not worked out](bugs/COPY-19-words-that-outlived-their-givers.md) | Fixed |
-| [COPY-14: a page that the disk did not rewrite passed unnoticed](bugs/COPY-14-a-dropped-page-passed-unnoticed.md) | Fixed |
 | [CORE-1: a validator that took a snapshot lost its standing](bugs/CORE-1-a-snapshot-cost-the-standing.md) | Fixed |
 | [CORE-2: an expired proposal was enacted across an election](bugs/CORE-2-expired-act-at-an-election.md) | Fixed |
 | [CORE-3: a damaged inode kept a validator from starting](bugs/CORE-3-a-damaged-inode.md) | Fixed: a damaged disk is one crash |
@@ -488,6 +517,11 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [CORE-8: a joiner whose `validator-set` was damaged could not start](bugs/CORE-8-a-joiners-damaged-set.md) | Fixed |
 | [CORE-13: a log that was lost with its mark, or cut short, passed for a whole one](bugs/CORE-13-a-log-lost-with-its-mark.md) | Fixed |
 | [CORE-15: status counted validators below their reserve as margin](bugs/CORE-15-low-disks-count-as-margin.md) | Fixed |
+| [CREDIT-3: a true credit was dropped as a repeat](bugs/CREDIT-3-a-true-credit-was-dropped.md) | Fixed |
+| [CREDIT-4: a credit was not one unit](bugs/CREDIT-4-a-credit-was-not-one-unit.md) | Fixed |
+| [CREDIT-5: a wire paid the wrong loans](bugs/CREDIT-5-a-wire-paid-the-wrong-loans.md) | Fixed |
+| [DEBT-1: a second write-off booked nothing, and a credit was used before it came](bugs/DEBT-1-a-second-write-off-and-an-early-credit.md) | Fixed |
+| [DEBT-8: a new loan to another bank passed for a payback](bugs/DEBT-8-a-new-loan-to-a-bank-passed-for-a-payback.md) | Fixed |
 | [DISK-1: one failed read of a backup's copy stopped a sound wallet](bugs/DISK-1-a-failed-read-of-a-backup.md) | Fixed |
 | [DISK-2: one failed read of the mark hid the loss of a wallet's log](bugs/DISK-2-a-failed-read-of-the-mark.md) | Fixed |
 | [DISK-3: a group at work did not go on after read errors had passed](bugs/DISK-3-a-failed-read-during-a-sync.md) | Fixed |
@@ -508,24 +542,25 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [EPOCH-15: a recovery waits for the validators that it was to do without](bugs/EPOCH-15-a-recovery-waits-for-the-returning.md) | Fixed |
 | [EPOCH-17: a wallet that went back kept the acts that a recovery had lost](bugs/EPOCH-17-going-back-kept-lost-acts.md) | Fixed |
 | [EPOCH-18: a wallet that went back replaced its member's second copy](bugs/EPOCH-18-going-back-replaced-a-second-copy.md) | Fixed |
-| [EPOCH-24: after a recovery, a payback that had been spent is repaid unasked](bugs/EPOCH-24-a-spent-payback-is-repaid-unasked.md) | Fixed |
 | [EPOCH-19: after a recovery has lost coded history, no validator may ever fail](bugs/EPOCH-19-no-margin-after-history-is-lost.md) | Fixed |
+| [EPOCH-21: a lost repayment spends other cash than it had](bugs/EPOCH-21-a-lost-repayment-spends-other-cash.md) | Fixed |
+| [EPOCH-22: a lost wire comes back on another loan's fee](bugs/EPOCH-22-a-lost-wire-pays-another-loans-fee.md) | Fixed |
+| [EPOCH-24: after a recovery, a payback that had been spent is repaid unasked](bugs/EPOCH-24-a-spent-payback-is-repaid-unasked.md) | Fixed |
 | [EPOCH-26: a draft counts a validator that is rebuilding as a holder of shards](bugs/EPOCH-26-a-rebuilding-witness-counts-as-a-holder.md) | Fixed |
+| [EPOCH-27: a validator aborts when it hears of a recovery that lost a joiner](bugs/EPOCH-27-a-lost-joiner-aborts-a-validator.md) | Fixed |
+| [EPOCH-28: an act understates the history that it loses](bugs/EPOCH-28-an-act-understates-the-lost-history.md) | Fixed |
+| [EPOCH-29: after a recovery, positions were shown as counts of records](bugs/EPOCH-29-positions-were-shown-as-counts.md) | Fixed |
+| [EPOCH-30: an image overlooks a mark between two recoveries](bugs/EPOCH-30-a-mark-between-two-recoveries.md) | Fixed |
+| [EPOCH-31: a drafter that wakes from a pause drops the only copy of old seals](bugs/EPOCH-31-a-drafter-that-wakes-drops-the-only-copy.md) | Fixed |
+| [EPOCH-34: after a recovery, a refund takes the room of a confirmed draw](bugs/EPOCH-34-a-refund-takes-a-confirmed-draws-room.md) | Fixed |
+| [EPOCH-35: a lost repayment that awaits its payback holds all other cash](bugs/EPOCH-35-a-lost-repayment-holds-other-cash.md) | Fixed |
+| [EPOCH-36: a lost reversal holds up its line](bugs/EPOCH-36-a-lost-reversal-holds-up-its-line.md) | Fixed |
 | [EPOCH-37: the draws for a refund come back otherwise](bugs/EPOCH-37-a-refunds-draws-come-back-otherwise.md) | Fixed |
 | [EPOCH-38: an act lost what it did not declare](bugs/EPOCH-38-an-act-lost-what-it-did-not-declare.md) | Fixed |
 | [EPOCH-40: a second recovery left a bank and its borrower waiting for each other](bugs/EPOCH-40-a-second-recovery-left-both-sides-waiting.md) | Fixed |
 | [EPOCH-41, EPOCH-42, EPOCH-43 and EPOCH-44: a replay spent other cash, or split a return](bugs/EPOCH-41-a-replay-spent-other-cash.md) | Fixed |
 | [EPOCH-46, EPOCH-47, EPOCH-48 and EPOCH-51: replays in another order, and wallets stayed in a lost epoch](bugs/EPOCH-46-a-refund-and-a-second-act.md) | Fixed |
-| [EPOCH-28: an act understates the history that it loses](bugs/EPOCH-28-an-act-understates-the-lost-history.md) | Fixed |
-| [EPOCH-21: a lost repayment spends other cash than it had](bugs/EPOCH-21-a-lost-repayment-spends-other-cash.md) | Fixed |
-| [EPOCH-22: a lost wire comes back on another loan's fee](bugs/EPOCH-22-a-lost-wire-pays-another-loans-fee.md) | Fixed |
-| [EPOCH-27: a validator aborts when it hears of a recovery that lost a joiner](bugs/EPOCH-27-a-lost-joiner-aborts-a-validator.md) | Fixed |
-| [EPOCH-29: after a recovery, positions were shown as counts of records](bugs/EPOCH-29-positions-were-shown-as-counts.md) | Fixed |
-| [EPOCH-30: an image overlooks a mark between two recoveries](bugs/EPOCH-30-a-mark-between-two-recoveries.md) | Fixed |
-| [EPOCH-34: after a recovery, a refund takes the room of a confirmed draw](bugs/EPOCH-34-a-refund-takes-a-confirmed-draws-room.md) | Fixed |
-| [EPOCH-35: a lost repayment that awaits its payback holds all other cash](bugs/EPOCH-35-a-lost-repayment-holds-other-cash.md) | Fixed |
-| [EPOCH-36: a lost reversal holds up its line](bugs/EPOCH-36-a-lost-reversal-holds-up-its-line.md) | Fixed |
-| [EPOCH-31: a drafter that wakes from a pause drops the only copy of old seals](bugs/EPOCH-31-a-drafter-that-wakes-drops-the-only-copy.md) | Fixed |
+| [EPOCH-49 and EPOCH-50: bookings that had passed each other came back otherwise](bugs/EPOCH-49-bookings-out-of-turn-came-back-otherwise.md) | Fixed |
 | [FILE-1: another column was taken for the reference](bugs/FILE-1-another-reference-column.md) | Fixed |
 | [FILE-2: an export that was saved again was drawn twice](bugs/FILE-2-respelt-references.md) | Fixed |
 | [FILE-3: rows were dropped in silence](bugs/FILE-3-rows-dropped-in-silence.md) | Fixed |
@@ -535,6 +570,8 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [FILE-7: a workbook was not read as it is shown](bugs/FILE-7-colours-and-stale-results.md) | Fixed |
 | [FILE-8: a small workbook stalled a wallet](bugs/FILE-8-small-workbook-long-work.md) | Fixed |
 | [FILE-9: sound files were refused](bugs/FILE-9-needless-refusals.md) | Fixed |
+| [GROUP-1: silence passed for a lost store](bugs/GROUP-1-silence-passed-for-a-lost-store.md) | Fixed |
+| [GROUP-3: one upload held up the neighbours](bugs/GROUP-3-one-upload-held-up-the-neighbours.md) | Fixed |
 | [GUARD-1: a restored wallet went on entering files before anyone had confirmed it](bugs/GUARD-1-unconfirmed-restore.md) | Fixed |
 | [GUARD-2: a consent to a role gave an administrator an approver's token](bugs/GUARD-2-consent-to-a-role.md) | Fixed |
 | [GUARD-3: the posted signature of a bank that had locked itself still counted](bugs/GUARD-3-locked-banks-signature.md) | Fixed |
@@ -554,9 +591,9 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [HOST-1: one call aborted a whole host](bugs/HOST-1-one-call-aborted-a-host.md) | Fixed |
 | [HOST-2: a short outage stopped a host for good](bugs/HOST-2-an-outage-leaked-provers.md) | Fixed |
 | [HOST-3: a host reported backups that were not there](bugs/HOST-3-backups-that-were-not-there.md) | Fixed |
-| [HOST-6: a reset by the recovery sheet was answered before its mark](bugs/HOST-6-a-reset-before-its-mark.md) | Fixed |
 | [HOST-4: a host called sound stores damaged](bugs/HOST-4-sound-stores-were-called-damaged.md) | Fixed |
 | [HOST-5: one party used up what a host's members share](bugs/HOST-5-using-up-what-members-share.md) | Fixed |
+| [HOST-6: a reset by the recovery sheet was answered before its mark](bugs/HOST-6-a-reset-before-its-mark.md) | Fixed |
 | [HOST-7: a relay told a host's members apart](bugs/HOST-7-a-relay-told-members-apart.md) | Fixed |
 | [HOST-8: a member that left a host named the wrong end of a period](bugs/HOST-8-a-leaver-named-the-wrong-end.md) | Fixed |
 | [HOST-10: a hosted wallet that wakes in an outage says `ready`](bugs/HOST-10-a-waking-wallet-says-ready-in-an-outage.md) | Fixed |
@@ -578,15 +615,15 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [HOST-30: a short stall passed for a death](bugs/HOST-30-a-stall-passed-for-a-death.md) | Fixed |
 | [HOST-60: a recovery stopped a host that was making its mail anew](bugs/HOST-60-a-recovery-stopped-a-host-with-no-mail.md) | Fixed |
 | [HUB-1 to HUB-9: what a second reader found in the payment hub](bugs/HUB-1-what-banks-do-differently.md) | Fixed |
-| [LAG-5: a crowd that fell behind as the ledger turned busy never caught up](bugs/LAG-5-a-crowd-behind-never-caught-up.md) | Fixed |
-| [LAG-10: the feed stops at a change of voters after many removals](bugs/LAG-10-the-feed-stops-after-many-removals.md) | Fixed |
 | [LAG-1: steady mail kept a light wallet from locking itself](bugs/LAG-1-mail-kept-a-light-wallet-from-locking.md) | Fixed |
 | [LAG-2: a light wallet drew on a limit that had been cut](bugs/LAG-2-a-light-wallet-drew-on-a-cut-limit.md) | Fixed |
-| [LAG-8: a light wallet behind mail ignores `wait`](bugs/LAG-8-a-light-wallet-ignores-wait.md) | Fixed |
-| [LAG-9: a light wallet repays a payback from before `repay-unasked on`](bugs/LAG-9-an-earlier-payback-is-repaid-unasked.md) | Fixed |
 | [LAG-4: two busy programs livelocked a wallet](bugs/LAG-4-busy-programs-livelocked-a-wallet.md) | Fixed |
+| [LAG-5: a crowd that fell behind as the ledger turned busy never caught up](bugs/LAG-5-a-crowd-behind-never-caught-up.md) | Fixed |
 | [LAG-6: mail made a restarted wallet read in full, and one relay held seals back](bugs/LAG-6-mail-and-one-relay-changed-what-a-wallet-read.md) | Fixed |
 | [LAG-7: a hung read at a takeover stopped a group, and a wallet far behind said `ready`](bugs/LAG-7-a-hung-takeover-and-a-false-ready.md) | Fixed |
+| [LAG-8: a light wallet behind mail ignores `wait`](bugs/LAG-8-a-light-wallet-ignores-wait.md) | Fixed |
+| [LAG-9: a light wallet repays a payback from before `repay-unasked on`](bugs/LAG-9-an-earlier-payback-is-repaid-unasked.md) | Fixed |
+| [LAG-10: the feed stops at a change of voters after many removals](bugs/LAG-10-the-feed-stops-after-many-removals.md) | Fixed |
 | [LAG-11: a wallet that missed a change of voters hangs after one failed write](bugs/LAG-11-a-hang-after-a-failed-scratch-write.md) | Fixed |
 | [LAG-12: a group's leader whose store could not be read held calls without end](bugs/LAG-12-a-leader-with-an-unreadable-store-held-calls.md) | Fixed |
 | [LAG-13: one false Confirm hangs a starting wallet](bugs/LAG-13-one-false-confirm-hangs-a-wallet.md) | Fixed |
@@ -601,8 +638,10 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [LAG-27: a restored hosted wallet was not ready for minutes in one storm](bugs/LAG-27-a-restore-was-not-confirmed-in-a-storm.md) | Fixed |
 | [LAG-28: a far light wallet never got past empty seals](bugs/LAG-28-a-far-light-wallet-among-empty-seals.md) | Fixed |
 | [LAG-29: progress stood still on a slow link](bugs/LAG-29-progress-stands-still.md) | Fixed |
+| [LINK-2: a region that returned on a narrow link fell ever further behind](bugs/LINK-2-a-region-returns-on-a-narrow-link.md) | Fixed |
 | [LOAD-3: other programs could starve a validator's verifiers](bugs/LOAD-3-starved-verifiers.md) | Fixed |
 | [LOAD-4: banks that fell behind together never caught up](bugs/LOAD-4-banks-that-never-caught-up.md) | Fixed |
+| [LOAN-1: loans between two states](bugs/LOAN-1-loans-between-two-states.md) | Fixed |
 | [LOSS-1: a wallet acknowledged requests while every sync failed](bugs/LOSS-1-failed-syncs.md) | Fixed |
 | [LOSS-2: a log built on a frame that was only in memory](bugs/LOSS-2-unsynced-frames.md) | Fixed |
 | [LOSS-3: a restart after a failed sync lost later requests](bugs/LOSS-3-restart-after-a-failed-sync.md) | Fixed |
@@ -624,6 +663,9 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [LOSS-20: a damaged seal can be mended from another history](bugs/LOSS-20-a-seal-mended-with-no-check.md) | Fixed |
 | [LOSS-21: a validator that started with a damaged seal took another history's, and erased itself](bugs/LOSS-21-a-start-took-a-seal-of-another-history.md) | Fixed |
 | [LOSS-22: during the upgrade, the runbook's count for an override was too low](bugs/LOSS-22-the-override-during-an-upgrade.md) | Fixed |
+| [MAIL-1: draws from an outage ignored a cut](bugs/MAIL-1-draws-from-an-outage-ignored-a-cut.md) | Fixed |
+| [MAIL-2: an upload denied a member from old books](bugs/MAIL-2-a-file-denied-a-member-from-old-books.md) | Fixed |
+| [MAIL-2: a light wallet denied what its mail would have told it, and aborted](bugs/MAIL-2-errors-from-old-books-and-an-abort.md) | Fixed |
 | [MONEY-1: after a restore, a late acceptance was called another copy's](bugs/MONEY-1-a-late-acceptance-after-a-restore.md) | Fixed |
 | [MONEY-2: after a restart, a wallet's own acceptances committed after its stop](bugs/MONEY-2-acceptances-from-before-a-restart.md) | Fixed |
 | [MONEY-3: a new clerk with a removed clerk's name was told to wire](bugs/MONEY-3-a-removed-clerks-name.md) | Fixed |
@@ -711,12 +753,15 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [OPS-64: `may_fail` was 1 although no follower could reach a relay](bugs/OPS-64-followers-that-reach-no-relay.md) | Fixed |
 | [OPS-65: `admin.toml` forgot the company's authority](bugs/OPS-65-a-login-that-forgot-the-companys-authority.md) | Fixed |
 | [OPS-66: a scheduled backup removed the copy that the runbook's block was making](bugs/OPS-66-a-scheduled-backup-removed-the-operators-copy.md) | Fixed |
+| [ORDER-1: a wired payment could be cancelled](bugs/ORDER-1-a-wired-payment-could-be-cancelled.md) | Fixed |
+| [ORDER-5: a payment was never wired, and nothing said so](bugs/ORDER-5-a-payment-was-never-wired.md) | Fixed |
+| [ORDER-6: clerks were told to wire what had been paid](bugs/ORDER-6-clerks-were-told-to-wire-again.md) | Fixed |
 | [PAGE-1: an order to wire outlived its cancellation](bugs/PAGE-1-an-order-to-wire-outlived-its-cancellation.md) | Fixed |
 | [PAGE-2: Try again did something other than it showed](bugs/PAGE-2-try-again-did-other-than-it-showed.md) | Fixed |
 | [PAGE-3: an approver did not see all that she approved](bugs/PAGE-3-an-approver-did-not-see-all.md) | Fixed |
-| [PAGE-6: Try again turns a dated payback of principal into a wire](bugs/PAGE-6-try-again-turns-principal-into-a-wire.md) | Fixed |
 | [PAGE-4: old passwords came back unseen, and the recovery sheet's screens misled](bugs/PAGE-4-passwords-and-the-recovery-sheet.md) | Fixed |
 | [PAGE-5: smaller faults of the page](bugs/PAGE-5-smaller-faults-of-the-page.md) | Fixed |
+| [PAGE-6: Try again turns a dated payback of principal into a wire](bugs/PAGE-6-try-again-turns-principal-into-a-wire.md) | Fixed |
 | [PAGE-9: an approved wire reads "Too late"](bugs/PAGE-9-an-approved-wire-reads-too-late.md) | Fixed |
 | [PAGE-10: two dialogs show a wire as $0.00](bugs/PAGE-10-two-dialogs-show-a-wire-as-nothing.md) | Fixed |
 | [PAGE-11: Lines on a past day fills Terms with that day's terms](bugs/PAGE-11-a-past-day-fills-in-old-terms.md) | Fixed |
@@ -734,6 +779,9 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [PEER-7: joiners that cannot serve replace sound validators](bugs/PEER-7-unfit-joiners-replace-sound-validators.md) | Fixed |
 | [PEER-8: a recovery believes a certificate that nobody signed](bugs/PEER-8-a-recovery-believes-an-unsigned-certificate.md) | Fixed |
 | [PEER-9: one false log makes a recovery drop a commit, and say that nothing is lost](bugs/PEER-9-one-false-log-drops-a-commit.md) | Fixed |
+| [PEER-10: one witness of a recovery moves the ledger's time](bugs/PEER-10-one-witness-moves-the-ledgers-time.md) | Fixed |
+| [PEER-11: one witness names the last term, and the recovered ledger never commits](bugs/PEER-11-one-witness-names-the-last-term.md) | Fixed |
+| [PEER-12: one uncertified seal stops a bank's wallet, and accuses the banks](bugs/PEER-12-an-uncertified-seal-stops-a-bank.md) | Fixed |
 | [PEER-13: one false position in a verdict hangs a wallet](bugs/PEER-13-a-false-position-in-a-verdict-hangs-a-wallet.md) | Fixed |
 | [PEER-15: a disk that hung while nothing was written counted in the margin](bugs/PEER-15-an-idle-hung-disk-counted.md) | Fixed |
 | [PEER-17: one slow sync moved the lead of an idle cluster](bugs/PEER-17-one-slow-sync-moved-an-idle-lead.md) | Fixed |
@@ -741,9 +789,6 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [PEER-21: a refusal that is sealed late hides the next try's commit](bugs/PEER-21-a-late-refusal-hides-a-commit.md) | Fixed |
 | [PEER-24: a new disk never learns of a recovery that lost a change of the voters](bugs/PEER-24-a-new-disk-never-learns-of-the-act.md) | Fixed |
 | [PEER-25: `pledger status` follows a change of the voters that a recovery lost](bugs/PEER-25-status-follows-a-lost-change.md) | Fixed |
-| [PEER-10: one witness of a recovery moves the ledger's time](bugs/PEER-10-one-witness-moves-the-ledgers-time.md) | Fixed |
-| [PEER-11: one witness names the last term, and the recovered ledger never commits](bugs/PEER-11-one-witness-names-the-last-term.md) | Fixed |
-| [PEER-12: one uncertified seal stops a bank's wallet, and accuses the banks](bugs/PEER-12-an-uncertified-seal-stops-a-bank.md) | Fixed |
 | [PEER-26: the office's lists of addresses slip when a recovery loses a joiner](bugs/PEER-26-the-offices-lists-slip.md) | Fixed |
 | [POOL-1: a draw-and-pay that was tried again at once was judged by the failed try](bugs/POOL-1-new-try-judged-as-the-old.md) | Fixed |
 | [POOL-2: a later request took the cash of a draw-and-pay](bugs/POOL-2-later-request-takes-the-cash.md) | Fixed |
@@ -793,6 +838,18 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [REC-60: a file's payment does not wait for a pending draw from elsewhere](bugs/REC-60-a-files-payment-ignored-a-pending-draw.md) | Fixed |
 | [REC-61: a file counted a row as refused while its result said `conflict`](bugs/REC-61-a-conflict-was-counted-late.md) | Fixed |
 | [REC-62: a single payment that waits for its draw loses its turn on the line](bugs/REC-62-a-single-payment-behind-its-draw-is-overtaken.md) | Fixed |
+| [REPLAY-1: a pledge that had committed was dropped at once](bugs/REPLAY-1-a-committed-pledge-was-dropped.md) | Fixed |
+| [REPLAY-1: a restart after a day dropped sound loans and wires](bugs/REPLAY-1-a-restart-dropped-sound-loans.md) | Fixed |
+| [REPLAY-4: a lost admission killed a wallet, and with it a whole host](bugs/REPLAY-4-a-lost-admission-killed-the-host.md) | Fixed |
+| [REPLAY-5: a hosted firm lost its books with a lost new key](bugs/REPLAY-5-a-hosted-firm-lost-its-books.md) | Fixed |
+| [REPLAY-6: a light wallet did not list its lost lock](bugs/REPLAY-6-a-lost-lock-was-not-listed.md) | Fixed |
+| [REPLAY-8: a recovery swapped two banks' loans](bugs/REPLAY-8-two-banks-loans-were-swapped.md) | Fixed |
+| [ROW-1: "Retry corrected rows" entered the uncorrected amount](bugs/ROW-1-a-retry-entered-the-uncorrected-row.md) | Fixed |
+| [ROW-2: an answer about some cells was applied to others](bugs/ROW-2-an-answer-covered-other-cells.md) | Fixed |
+| [ROW-3: cells that decide money were dropped or guessed](bugs/ROW-3-cells-were-dropped-or-guessed.md) | Fixed |
+| [SAFE-1: the manual destroyed a passphrase, and its change left backups behind](bugs/SAFE-1-a-change-of-passphrase-left-backups-behind.md) | Fixed |
+| [SCREEN-4: a slip in a due date swallowed the next entries](bugs/SCREEN-4-a-slip-in-a-date-swallowed-entries.md) | Fixed |
+| [SCREEN-5: a day that does not exist was taken for no day](bugs/SCREEN-5-an-impossible-day-was-taken-for-none.md) | Fixed |
 | [SHEET-1 and SHEET-5: punctuation made dollars a unit, and hid other units](bugs/SHEET-1-titles-of-dollars-and-units.md) | Fixed |
 | [SHEET-2 and SHEET-3: the check of shifted rows refused sound exports, and missed other shifts](bugs/SHEET-2-shifts-by-kinds.md) | Fixed |
 | [SHEET-4: a reference that had lost only its prefix was drawn again](bugs/SHEET-4-a-lost-prefix.md) | Fixed |
@@ -883,6 +940,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [TOOL-9: a signature of an earlier act blocks a majority](bugs/TOOL-9-a-stale-signature-blocks-a-majority.md) | Fixed |
 | [TOOL-10: `check-extract` rules out a return that has happened](bugs/TOOL-10-an-extract-vouches-for-a-cancelled-acceptance.md) | Fixed |
 | [TOOL-11: the audit says that a folder with no shards agrees](bugs/TOOL-11-the-audit-passes-a-folder-with-no-shards.md) | Fixed |
+| [TOOL-12: this release's command cannot confirm a restore at a wallet of 0.5](bugs/TOOL-12-a-new-command-cannot-confirm-an-old-wallets-restore.md) | Ended by the upgrade and its steps |
 | [TOOL-13: a signature of a first draft blocks a recovery's majority](bugs/TOOL-13-a-first-drafts-signature-blocks-a-recovery.md) | Fixed |
 | [TOOL-14: a mistyped `--out` destroys a seed or a private key](bugs/TOOL-14-a-mistyped-out-destroys-a-key.md) | Fixed |
 | [TOOL-18: the status blamed the validators for a slow name server](bugs/TOOL-18-status-blamed-validators-for-a-slow-name-server.md) | Fixed |
@@ -892,8 +950,12 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [TOOL-24: an import's result replaces the file that was imported](bugs/TOOL-24-a-result-replaces-its-own-file.md) | Fixed |
 | [TRUST-1: one validator made all others store a seal that it had made up](bugs/TRUST-1-one-validator-made-up-a-seal.md) | Fixed |
 | [TRUST-11: a wallet's list of lost answers is wrong after a recovery behind a partition](bugs/TRUST-11-wrong-losses-after-a-recovery.md) | Fixed |
-| [TOOL-12: this release's command cannot confirm a restore at a wallet of 0.5](bugs/TOOL-12-a-new-command-cannot-confirm-an-old-wallets-restore.md) | Ended by the upgrade and its steps |
 | [TRUST-12: two requests were withdrawn with nobody asking](bugs/TRUST-12-withdrawn-with-nobody-asking.md) | Fixed |
+| [TURN-2: the test of likeness crawls, and holds up a host's other firms](bugs/TURN-2-the-test-of-likeness-stalls-a-host.md) | Fixed |
+| [TURN-3: a payment went out though its draw was rejected](bugs/TURN-3-a-payment-went-out-though-its-draw-failed.md) | Fixed |
+| [TURN-7: a payback starved while undecided payments kept arriving](bugs/TURN-7-a-payback-starved-while-payments-arrived.md) | Fixed |
+| [VAULT-3: an archive could not bring back a ledger with a past](bugs/VAULT-3-an-archive-and-a-ledger-with-a-past.md) | Fixed |
+| [VAULT-4: a locked bucket refused every write, and a maintenance page hung the archive](bugs/VAULT-4-locked-buckets-and-maintenance-pages.md) | Fixed |
 | [WIRE-1: `wallet accept` exited 0 for two clerks](bugs/WIRE-1-two-commands-told-to-wire.md) | Fixed |
 | [WIRE-2: asking after an acceptance gave another request's success](bugs/WIRE-2-anothers-answer-to-an-acceptance.md) | Fixed |
 | [WIRE-3: a file of acceptances told two clerks to wire, or none](bugs/WIRE-3-files-of-acceptances.md) | Fixed |
